@@ -1,0 +1,53 @@
+#include "base/address.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace tidemesh {
+namespace {
+
+constexpr std::array<uint8_t, 12> kMappedPrefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+}  // namespace
+
+Address Address::v4(uint32_t ip_in_host_order, uint16_t port) {
+  Address address{.port = port};
+  std::ranges::copy(kMappedPrefix, address.ip.begin());
+  for (int i = 0; i < 4; ++i) address.ip[12 + i] = static_cast<uint8_t>(ip_in_host_order >> (24 - 8 * i));
+  return address;
+}
+
+std::optional<Address> Address::parse(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) return std::nullopt;
+  uint16_t port = 0;
+  const char* end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, port);
+  if (error != std::errc{} || stop != end) return std::nullopt;
+
+  const std::string host{text.substr(0, colon)};
+  if (host.starts_with('[') && host.ends_with(']')) {
+    Address address{.port = port};
+    if (inet_pton(AF_INET6, host.substr(1, host.size() - 2).c_str(), address.ip.data()) != 1) return std::nullopt;
+    return address;
+  }
+  uint32_t ip = 0;
+  if (inet_pton(AF_INET, host.c_str(), &ip) != 1) return std::nullopt;
+  return v4(ntohl(ip), port);
+}
+
+bool Address::is_v4() const { return std::equal(kMappedPrefix.begin(), kMappedPrefix.end(), ip.begin()); }
+
+uint32_t Address::v4_ip() const { return uint32_t{ip[12]} << 24 | ip[13] << 16 | ip[14] << 8 | ip[15]; }
+
+std::string Address::to_string() const {
+  if (is_v4()) return fmt::format("{}.{}.{}.{}:{}", ip[12], ip[13], ip[14], ip[15], port);
+  char text[INET6_ADDRSTRLEN];
+  inet_ntop(AF_INET6, ip.data(), text, sizeof text);
+  return fmt::format("[{}]:{}", text, port);
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace tidemesh {
+
+// An IP address and a UDP port. IPv4 is held in its IPv6-mapped form.
+struct Address {
+  std::array<uint8_t, 16> ip{};
+  uint16_t port = 0;
+
+  static Address v4(uint32_t ip_in_host_order, uint16_t port);
+  // "192.0.2.1:7400" or "[2001:db8::1]:7400".
+  static std::optional<Address> parse(std::string_view text);
+
+  auto operator<=>(const Address&) const = default;
+  bool is_v4() const;
+  uint32_t v4_ip() const;  // in host order; only if is_v4()
+  std::string to_string() const;
+};
+
+}  // namespace tidemesh

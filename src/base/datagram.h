@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/address.h"
+#include "base/bytes.h"
+
+namespace tidemesh {
+
+// Passes unfragmented through a 1,420-byte tunnel over IPv4, and through PPPoE over IPv6.
+inline constexpr size_t kMaxDatagramBytes = 1392;
+
+struct Datagram {
+  Address to;
+  size_t size = 0;
+  std::array<uint8_t, kMaxDatagramBytes> bytes;
+
+  ByteView view() const { return {bytes.data(), size}; }
+  // What it costs on the link, with its IP and UDP headers. Caps count this.
+  size_t packet_bytes() const { return size + (to.is_v4() ? 28 : 48); }
+};
+
+}  // namespace tidemesh

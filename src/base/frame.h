@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/rate.h"
+#include "base/time.h"
+
+namespace tidemesh {
+
+inline constexpr size_t kMaxFrameBytes = 256 * 1024;
+
+enum class Codec : uint8_t { opaque, vp8, h264, opus };
+
+// What an application says about a frame. It is sealed with the frame and reaches receivers unchanged.
+struct FrameInfo {
+  bool key = false;
+  uint8_t layer = 0;  // temporal layer, 0 to 3: nothing in a lower layer refers to a higher one
+  Codec codec = Codec::opaque;
+  uint16_t refers_back = 0;  // how many frames before this one its reference is; 0 for none
+  Duration capture_lead{};   // how long before it was handed in it was captured, up to 1 s; for lip sync
+
+  bool operator==(const FrameInfo&) const = default;
+};
+
+// A frame for the application to play, unless it reads it after `play_by`.
+struct PlayFrame {
+  PeerId source;
+  StreamId stream;
+  FrameNumber number;
+  FrameInfo info;
+  Instant sent_at;  // when it was handed to the source's node, on this host's clock, as best known
+  Instant play_by;  // on this host's clock, with all clock uncertainty taken off
+  Bytes data;
+};
+
+// Frames `first` to `last` inclusive will never be played.
+struct MissedFrames {
+  PeerId source;
+  StreamId stream;
+  FrameNumber first;
+  FrameNumber last;
+};
+
+// The rate at which this node's camera should now encode. Zero: the meeting has no room for it at present.
+struct TargetRate {
+  Rate rate;
+};
+
+// Viewers of this node's camera need a key frame. Already merged and limited.
+struct KeyFrameWanted {};
+
+// Somebody joined or left, or turned a camera or a microphone on or off.
+struct MembersChanged {};
+
+// What a node has to tell its application, in order.
+using Event = std::variant<PlayFrame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged>;
+
+// The cameras that a user wants. Speech is always heard.
+struct Watch {
+  std::vector<PeerId> cameras;  // most important first: a short downlink sheds from the end
+  bool all_others = false;      // also every camera that is not listed
+
+  bool operator==(const Watch&) const = default;
+};
+
+}  // namespace tidemesh

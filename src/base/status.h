@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/rate.h"
+#include "base/time.h"
+
+namespace tidemesh {
+
+// How others can reach a node, as far as it has been able to tell.
+enum class Reach : uint8_t { unknown, open, cone, symmetric };
+
+// Totals since the node started.
+struct Counters {
+  // Where the upload went. These add up to all bytes offered to the network.
+  uint64_t sent_symbol_bytes = 0;   // the symbols that a frame needs if nothing is lost
+  uint64_t sent_parity_bytes = 0;   // spare symbols sent ahead of any loss
+  uint64_t sent_repair_bytes = 0;   // symbols that were asked for
+  uint64_t sent_routing_bytes = 0;  // subscriptions, offers, requests and prices
+  uint64_t sent_mesh_bytes = 0;     // handshakes, membership, keep-alives and probes
+  uint64_t sent_header_bytes = 0;   // IP, UDP and sealing around symbols and routing
+
+  uint64_t media_bytes_received = 0;    // every symbol, of any kind
+  uint64_t useless_bytes_received = 0;  // those that raised no rank and were not forwarded
+  uint64_t datagrams_sent = 0;
+  uint64_t datagrams_received = 0;
+  uint64_t bad_datagrams = 0;    // failed to open, or were replayed
+  uint64_t bad_messages = 0;     // came from a member and made no sense
+  uint64_t corrupt_frames = 0;   // decoded, but failed their seal
+  uint64_t expired_symbols = 0;  // dropped from the uplink because they could no longer arrive in time
+  uint64_t repair_requests = 0;
+  uint64_t route_changes = 0;
+  uint64_t policed_frames = 0;  // refused because the application ignored its target
+};
+
+struct MemberStatus {
+  PeerId id;
+  std::string name;
+  bool camera = false;
+  bool microphone = false;
+};
+
+enum class StreamState : uint8_t {
+  connecting,
+  playing,
+  thinned,      // top layers are left out to fit the downlink
+  shed,         // left out to fit the downlink or the meeting's upload
+  too_far,      // it arrives, but after the deadline
+  unreachable,  // no path to its source
+};
+
+// A stream that this node's user wants.
+struct StreamStatus {
+  PeerId source;
+  Track track = Track::video;
+  StreamState state = StreamState::connecting;
+  Duration delay{};  // typical, of late
+  uint64_t frames_played = 0;
+  uint64_t frames_missed = 0;
+};
+
+struct Status {
+  PeerId id;
+  std::string name;
+  bool joined = false;  // has a live link to another member, or founded the meeting
+  Reach reach = Reach::unknown;
+  std::optional<Address> seen_at;  // this node's address as others see it
+  Duration deadline{};
+  size_t members = 0;
+  size_t links = 0;
+  std::optional<Rate> cap;
+  Rate capacity;  // what the uplink is believed to carry; never above the cap
+  Rate upload;    // over the last second or so
+  Rate target;    // of this node's camera; zero while it is off
+  size_t streams_relayed = 0;
+  std::vector<StreamStatus> streams;
+  Counters counters;
+};
+
+}  // namespace tidemesh

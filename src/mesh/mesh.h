@@ -1,0 +1,99 @@
+#pragma once
+
+#include <optional>
+
+#include "base/datagram.h"
+#include "base/tuning.h"
+#include "mesh/peer.h"
+#include "wire/invitation.h"
+
+namespace tidemesh {
+
+// The most that the layers above can put in one datagram.
+inline constexpr size_t kMaxPayloadBytes = kMaxDatagramBytes - 24;
+
+struct MeshConfig {
+  Seed identity{};
+  Seed entropy{};
+  Invitation invitation;
+  std::string name;
+  std::vector<Address> local_addresses;
+  Tuning tuning;
+};
+
+struct MeshEvent {
+  enum class Kind : uint8_t {
+    announced,  // a new member, or a change in what one says
+    gone,       // it left, restarted or has long been silent; its handle is void from now on
+  };
+  Kind kind;
+  Peer peer;
+};
+
+// The one-way delay of one datagram, above the least seen in that direction on its link.
+struct DelaySample {
+  enum class Direction : uint8_t { out, in };
+  Direction direction;
+  Peer peer;
+  Instant at;  // when it left here, or arrived here
+  Duration queued;
+};
+
+// Who is in the meeting, and sealed links to those that matter to this node.
+class Mesh {
+ public:
+  Mesh(MeshConfig config, Counters& counters, Instant now);
+
+  struct Received {
+    Peer from;
+    ByteView payload;  // inside `bytes`; never empty
+  };
+  // Opens a datagram in place, deals with the mesh's own part, and returns the rest, if any.
+  std::optional<Received> handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes);
+  void handle_timeout(Instant now);
+  Instant next_wake() const;
+
+  // Seals a payload as it leaves, adding the link's timing if that is due and fits. False without keys.
+  bool seal(Instant now, Peer to, ByteView payload, Datagram& out);
+  // The mesh's own datagrams, most pressing first, stamped as they leave. The caller paces them.
+  bool has_transmit() const;
+  bool poll_transmit(Instant now, Datagram& out);
+  std::optional<MeshEvent> poll_event();
+  std::optional<DelaySample> poll_delay_sample();
+
+  // Opens a link, and keeps it open and measured for the next few seconds. Cheap to repeat. It keeps trying
+  // through a cut. `via`, if given, is linked to both ends and can help them through their NATs.
+  void want_link(Instant now, Peer peer, std::optional<Peer> via = std::nullopt);
+  // Asks for an immediate answer, which moves the link's `confirmed_at`.
+  void probe(Instant now, Peer peer);
+  // Closes the link and refuses another for a while.
+  void shun(Instant now, Peer peer);
+
+  const Member& self() const;
+  const Member& member(Peer peer) const;
+  const LinkView& link(Peer peer) const;
+  std::optional<Peer> find(RunTag run) const;
+  std::optional<Peer> find(const PeerId& id) const;
+  // False if the two NATs are known to rule out a direct link.
+  bool could_link(Peer peer) const;
+  std::span<const Peer> members() const;  // all but this node
+  std::span<const Peer> linked() const;   // those whose link is up
+  // Linked members worth relaying through: the nearest and strongest, nearest first, up to 24.
+  std::span<const Peer> neighbours() const;
+  // The first search for neighbours is over, so choices made now will mostly stand.
+  bool settled() const;
+  // How likely a datagram to this node is to be lost when the one before it on its link was.
+  float loss_persistence() const;
+
+  void set_strength(Instant now, Rate upload);
+  void set_tracks(Instant now, bool camera, bool microphone);
+  void set_name(Instant now, std::string name);
+  void set_local_addresses(Instant now, std::vector<Address> addresses);
+  void leave(Instant now);
+
+  bool joined() const;
+  std::optional<Address> seen_at() const;
+  Invitation invitation(size_t doors) const;
+};
+
+}  // namespace tidemesh

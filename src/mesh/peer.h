@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/rate.h"
+#include "base/status.h"
+#include "base/time.h"
+
+namespace tidemesh {
+
+// This node's own handle for one run of another member: small and dense, so that tables can be vectors.
+// It is reused only after MeshEvent::Kind::gone has been polled for it.
+enum class Peer : uint16_t {};
+constexpr size_t index(Peer peer) { return static_cast<size_t>(peer); }
+
+// What a member says about itself, signed, to the whole meeting.
+struct Member {
+  PeerId id;
+  RunTag run{};
+  std::string name;
+  Reach reach = Reach::unknown;
+  Rate strength;  // its upload, coarsely: for choosing whom to get to know
+  bool camera = false;
+  bool microphone = false;
+  std::vector<RunTag> anchors;  // up to three near, strong, open members that it keeps links to
+};
+
+// Add `offset` to a time on the other clock to get this host's. Lopsided last miles aside, which cancel
+// along a path and are allowed for once at its end, the result is off by at most `uncertainty`.
+struct ClockOffset {
+  Duration offset{};
+  Duration uncertainty{};
+};
+
+// What this node has measured of its direct link to a peer.
+struct LinkView {
+  bool up = false;                   // datagrams have lately passed both ways; all below is then valid
+  Instant heard_at = kLongAgo;       // when the newest authentic datagram from it arrived
+  Instant confirmed_at = kLongAgo;   // when we sent the newest datagram that it is known to have got
+  Duration rtt{};                    // smoothed; follows a lasting change within a few samples
+  Duration base_rtt{};               // without jitter and queues: steady to a fraction of a millisecond
+  float loss_in = 0;                 // share lost from it to us, leaning on this node's mean while samples are few
+  float loss_out = 0;                // share lost from us to it, as it reports
+  ClockOffset clock;
+};
+
+}  // namespace tidemesh

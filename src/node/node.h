@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/datagram.h"
+#include "base/frame.h"
+#include "base/result.h"
+#include "base/status.h"
+#include "base/tuning.h"
+#include "wire/invitation.h"
+
+namespace tidemesh {
+
+class Delivery;
+struct DeliveryContext;
+using DeliveryFactory = std::unique_ptr<Delivery> (*)(const DeliveryContext&, Instant now);
+
+struct NodeConfig {
+  Seed identity{};  // the secret behind the PeerId; kept in the state folder
+  Seed entropy{};   // fresh from the host at every start, and never stored
+  Invitation invitation;
+  std::string name;
+  std::optional<Rate> cap;
+  std::vector<Address> local_addresses;   // where the socket is bound, and any mapped port
+  DeliveryFactory delivery = nullptr;     // a rival design, for the lab; null for Tidemesh's own
+  Tuning tuning;
+};
+
+// One participant, as a value with no clock, socket or thread. After feeding it anything, the host
+// drains poll_transmit() and poll_event(), and calls handle_timeout() no earlier than next_wake().
+// A host may batch: feed many datagrams, then drain once. `now` never goes back.
+class Node {
+ public:
+  Node(NodeConfig config, Instant now);
+  ~Node();
+
+  // From the network. `arrived` is when the host's kernel took the datagram in, at or before `now`.
+  // The bytes may be overwritten.
+  void handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes);
+  void handle_timeout(Instant now);
+
+  // From the application.
+  void set_camera(Instant now, std::optional<RateRange> range);  // nothing turns it off
+  void set_microphone(Instant now, bool on);
+  // The track must be on. `handed_at`, at or before `now`, is where the frame's deadline runs from.
+  Result<FrameNumber> publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
+                              ByteView data);
+  void watch(Instant now, Watch watch);
+  void request_key_frame(Instant now, const PeerId& source);
+  void set_cap(Instant now, std::optional<Rate> cap);
+  void set_name(Instant now, std::string name);
+  void set_local_addresses(Instant now, std::vector<Address> addresses);
+  // Hands its duties over and says goodbye. The host keeps it running until has_left(), under a second.
+  void leave(Instant now);
+
+  // Fills `out` and returns true while there is something to send that the pace allows.
+  bool poll_transmit(Instant now, Datagram& out);
+  std::optional<Event> poll_event();
+  Instant next_wake() const;
+
+  PeerId id() const;
+  StreamId own_stream(Track track) const;
+  bool has_left() const;
+  Status status(Instant now) const;
+  std::vector<MemberStatus> members() const;  // this node among them
+  // A fresh invitation with up to `doors` members that are up and easy to reach. Three suit a person.
+  // A host stores one with many, and starts from it after a restart.
+  Invitation invitation(size_t doors) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidemesh
