@@ -8,3 +8,4 @@ include(cmake/compiler.cmake)
 include(cmake/modules.cmake)
 
 add_subdirectory(src)
+add_subdirectory(lab)

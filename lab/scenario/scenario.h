@@ -1,0 +1,149 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/rate.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "scenario/trace.h"
+
+// A scenario file as written, checked and with its defaults filled in. Nothing here depends on the seed:
+// see cast.h for what is drawn. Every moment is a Duration since the start of the run.
+namespace tidemesh::lab {
+
+using PeerIndex = uint32_t;    // into Cast::peers: the groups' peers, in the order of the file
+using RegionIndex = uint32_t;  // into NetworkSpec::regions
+using GroupIndex = uint32_t;   // into Scenario::groups
+
+// A number that each peer draws for itself, uniformly. A plain number has low == high.
+struct Range {
+  double low = 0;
+  double high = 0;
+};
+
+enum class Nat : uint8_t { none, cone, symmetric };
+
+struct NetworkSpec {
+  std::vector<std::string> regions;
+  std::vector<std::vector<Duration>> rtt;  // between region cores; symmetric
+  double loss = 0;
+  double loss_burst = 1;
+  Duration jitter{};
+  double duplicate = 0;
+  double corrupt = 0;
+};
+
+struct Group {
+  std::string name;
+  uint32_t count = 0;
+  std::vector<double> region_weights;  // one for each region
+  Range up_kbps;
+  Range down_kbps;
+  Range access_ms;
+  Range asymmetry_ms;
+  Range buffer_ms{100, 100};
+  Range loss;
+  Nat nat = Nat::none;
+  Range clock_offset_ms;
+  Range clock_drift_ppm;
+  std::optional<Range> watch;  // how many cameras; none means all
+  Range rewatch_s;
+  Range start_s;
+};
+
+enum class Role : uint8_t { any, source, relay, invite };
+enum class Pick : uint8_t { random, busiest };
+
+// A `who`. See selector.h for applying it.
+struct Selector {
+  std::vector<GroupIndex> groups;    // empty: any
+  std::vector<RegionIndex> regions;  // empty: any
+  Role role = Role::any;
+  std::optional<uint32_t> count;  // none: all that match
+  Pick pick = Pick::random;
+};
+
+struct CameraSpec {
+  Selector who;
+  Range max_kbps{400, 400};
+  Range min_kbps{100, 100};
+  Range fps{30, 30};
+  std::vector<TracePtr> traces;  // each camera draws one
+  uint32_t talking = 0;
+  Range start_s{5, 5};
+  Range stop_s;
+};
+
+enum class Disk : uint8_t { keep, empty, old };
+
+struct Crash {
+  Disk disk = Disk::keep;
+};
+struct Leave {
+  Disk disk = Disk::keep;
+};
+struct Pause {};
+struct Cut {
+  std::optional<Selector> from;  // none: everyone else
+  bool one_way = false;
+};
+// Each peer that it hits draws its own values, with draw() from cast.h.
+struct SetLink {
+  std::optional<Range> up_kbps;
+  std::optional<Range> down_kbps;
+  std::optional<Range> access_ms;
+  std::optional<Range> loss;
+  bool told = true;
+};
+struct Move {};
+struct StepClock {
+  Range by_ms;
+};
+struct Flood {
+  Range pps;
+};
+using Action = std::variant<Crash, Leave, Pause, Cut, SetLink, Move, StepClock, Flood>;
+
+// The word after `do =`.
+std::string_view name_of(const Action& action);
+
+// One occurrence of an [[event]]: a repeated one becomes several.
+struct ScenarioEvent {
+  Duration at{};
+  std::optional<Duration> lasts;  // `for_s`; the undoing may fall after the end of the run
+  Selector who;
+  Action action;
+};
+
+struct Expectation {
+  Duration from{};                         // by default the end of warm-up
+  Duration to{};                           // by default the end of the run
+  std::map<std::string, double> at_least;  // by the key of a figure
+  std::map<std::string, double> at_most;
+};
+
+struct Scenario {
+  std::string file;  // as the user named it, for messages
+  std::string name;
+  uint64_t seed = 1;  // overwrite it for --seed, before drawing the cast
+  Duration duration{};
+  Duration warmup{};
+  Duration deadline = 150ms;
+  NetworkSpec network;
+  std::vector<Group> groups;
+  std::vector<CameraSpec> cameras;
+  std::vector<ScenarioEvent> events;  // by time, then in the order of the file
+  std::vector<Expectation> expectations;
+};
+
+// Errors read "FILE: KEY: what is wrong".
+Result<Scenario> load_scenario(const std::filesystem::path& file);
+// `file` is named in errors, and other files are found relative to it. It need not exist.
+Result<Scenario> parse_scenario(std::string_view toml, const std::filesystem::path& file = "scenario.toml");
+
+}  // namespace tidemesh::lab
