@@ -1,0 +1,28 @@
+#include "record/record.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tidemesh::lab {
+
+std::string_view name_of(FaultKind kind) {
+  constexpr std::array<std::string_view, std::variant_size_v<Action>> kNames{
+      "crash", "leave", "pause", "cut", "set", "move", "step_clock", "flood"};
+  return kNames.at(static_cast<size_t>(kind));
+}
+
+void LagHistogram::add(Duration lag) {
+  const auto bin = std::min(static_cast<size_t>(std::max(lag, Duration{}) / kBin), kBins - 1);
+  if (bin >= bins.size()) bins.resize(bin + 1);
+  ++bins[bin];
+}
+
+void LagHistogram::merge(const LagHistogram& other) {
+  bins.resize(std::max(bins.size(), other.bins.size()));
+  for (size_t i = 0; i < other.bins.size(); ++i) bins[i] += other.bins[i];
+}
+
+Record::Record(Scenario played, Cast drawn)
+    : scenario(std::move(played)), cast(std::move(drawn)), peers(cast.peers.size()) {}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "record/peer_log.h"
+#include "scenario/cast.h"
+#include "scenario/scenario.h"
+
+namespace tidemesh::lab {
+
+// In the order of Action's alternatives, so `FaultKind(action.index())` converts.
+enum class FaultKind : uint8_t { crash, leave, pause, cut, set, move, step_clock, flood };
+
+// The word after `do =`.
+std::string_view name_of(FaultKind kind);
+
+// One firing of a scenario's event, as it fell on actual peers.
+struct Fault {
+  FaultKind kind = FaultKind::crash;
+  Span span;  // from the doing to the undoing; open-ended if that never came
+  std::vector<PeerIndex> who;
+  std::vector<PeerIndex> from;  // the other side of a cut, spelt out even when it is everyone else
+  bool one_way = false;         // a cut that loses only what `who` sends
+
+  bool operator==(const Fault&) const = default;
+};
+
+// How late the lab itself moved each datagram or frame.
+struct LagHistogram {
+  static constexpr Duration kBin = 100us;
+  static constexpr size_t kBins = 10'000;  // the last holds all that is later still
+
+  std::vector<uint64_t> bins;
+
+  void add(Duration lag);
+  void merge(const LagHistogram& other);
+};
+
+// All that the judge sees.
+struct Record {
+  Record(Scenario played, Cast drawn);  // with an empty log for each peer
+
+  Scenario scenario;
+  Cast cast;
+  std::string design = "tidemesh";
+  bool real_processes = false;
+  std::vector<Fault> faults;  // in the order in which they were done
+  std::vector<PeerLog> peers;
+  LagHistogram lag;  // real processes only; keep one for each thread, and merge them at the end
+};
+
+}  // namespace tidemesh::lab
