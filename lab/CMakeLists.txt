@@ -2,8 +2,19 @@ find_package(tomlplusplus REQUIRED)
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
+# The traces are built in, so that the lab is one file that runs anywhere.
+file(GLOB traces CONFIGURE_DEPENDS traces/*.csv)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${traces})
+foreach(trace ${traces})
+  cmake_path(GET trace STEM name)
+  file(READ ${trace} rows)
+  string(APPEND built_in_traces "{\"${name}\", R\"(${rows})\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT built_in_traces.inc CONTENT "${built_in_traces}")
+
 # Each module depends only on those above it.
 tidemesh_module(scenario tm_base tomlplusplus::tomlplusplus)
+target_include_directories(tm_scenario PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 tidemesh_module(record tm_scenario nlohmann_json::nlohmann_json PkgConfig::xxhash)
 tidemesh_module(judge tm_record Threads::Threads)
 tidemesh_module(report tm_judge)

@@ -118,6 +118,7 @@ struct ScenarioEvent {
   std::optional<Duration> lasts;  // `for_s`; the undoing may fall after the end of the run
   Selector who;
   Action action;
+  size_t entry = 0;  // which [[event]] of the file it comes from, from 1
 };
 
 struct Expectation {

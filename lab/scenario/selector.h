@@ -17,7 +17,8 @@ using RecentBytes = std::function<uint64_t(PeerIndex)>;
 
 // Those of `candidates` that the selector chooses, in index order: fewer than its count if fewer match.
 // `recent_bytes` is called only for Pick::busiest, where ties go to the lower index.
-std::vector<PeerIndex> select_peers(const Selector& who, const Cast& cast, std::span<const PeerIndex> candidates,
-                                    Random& random, const RecentBytes& recent_bytes);
+std::vector<PeerIndex> select_peers(const Selector& who, const Cast& cast,
+                                    std::span<const PeerIndex> candidates, Random& random,
+                                    const RecentBytes& recent_bytes);
 
 }  // namespace tidemesh::lab

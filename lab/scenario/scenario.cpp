@@ -1,0 +1,166 @@
+#include "scenario/scenario.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "scenario/csv.h"
+#include "scenario/sections.h"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr Limits kCameraRate{1, 100'000};  // kbit/s
+
+// clang-format off
+constexpr std::string_view kFigures[] = {
+    "served_pairs", "rate_kbps", "fairness", "eligible_share", "on_time", "speech_on_time", "worst_pair",
+    "watchable", "freeze_ms", "delay_p50_ms", "delay_p99_ms", "worst_receiver_p99_ms", "excess_p99_ms",
+    "upload_per_useful", "useless_share", "recovery_s", "settle_s", "join_s", "wrong_frames",
+    "misordered_frames", "late_frames", "unreported_misses", "cap_breaches", "cores_per_peer", "max_cores",
+    "max_rss_mb", "lab_lag_ms"};
+// clang-format on
+
+std::vector<double> read_region_weights(Fields& group, const std::vector<std::string>& regions) {
+  auto fields = group.table("regions");
+  if (!fields) return std::vector<double>(regions.size(), 1);
+  std::vector<double> weights;
+  for (const std::string& region : regions) weights.push_back(fields->number(region, {0, 1e9}).value_or(0));
+  fields->finish();
+  if (std::reduce(weights.begin(), weights.end()) == 0) group.reject("regions", "needs a weight above 0");
+  return weights;
+}
+
+std::optional<Range> read_watch(Fields& fields) {
+  if (!fields.has_text("watch")) return fields.range("watch", {0, kPeerCount.max});
+  fields.choice("watch", {"all"});
+  return std::nullopt;
+}
+
+Group read_group(Fields fields, const Scenario& scenario) {
+  fields.require({"name", "count", "up_kbps", "down_kbps"});
+  const auto or_zero = [&](std::string_view key, Limits limits) {
+    return fields.range(key, limits).value_or(Range{});
+  };
+  Group group{.name = fields.text("name").value_or(""),
+              .count = static_cast<uint32_t>(fields.integer("count", kPeerCount).value_or(0)),
+              .region_weights = read_region_weights(fields, scenario.network.regions),
+              .up_kbps = or_zero("up_kbps", kLinkRate),
+              .down_kbps = or_zero("down_kbps", kLinkRate),
+              .access_ms = or_zero("access_ms", kDelay),
+              .asymmetry_ms = or_zero("asymmetry_ms", kDelay),
+              .loss = or_zero("loss", kShare),
+              .nat = static_cast<Nat>(fields.choice("nat", {"none", "cone", "symmetric"}).value_or(0)),
+              .clock_offset_ms = or_zero("clock_offset_ms", kClockError),
+              .clock_drift_ppm = or_zero("clock_drift_ppm", {-100'000, 100'000}),
+              .watch = read_watch(fields),
+              .rewatch_s = or_zero("rewatch_s", kMoment),
+              .start_s = or_zero("start_s", {0, to_seconds(scenario.duration)})};
+  group.buffer_ms = fields.range("buffer_ms", kDelay).value_or(group.buffer_ms);
+  if (std::ranges::count(scenario.groups, group.name, &Group::name) > 0)
+    fields.reject("name", "is used twice");
+  fields.finish();
+  return group;
+}
+
+CameraSpec read_camera(Fields fields, const Scenario& scenario, const std::filesystem::path& folder) {
+  const double end_s = to_seconds(scenario.duration);
+  CameraSpec camera;
+  if (const auto who = fields.table("who")) camera.who = read_selector(*who, scenario);
+  if (camera.who.pick == Pick::busiest) fields.reject("who", "nobody is busiest before the run starts");
+  camera.max_kbps = fields.range("max_kbps", kCameraRate).value_or(camera.max_kbps);
+  const double usual_min = std::min(camera.min_kbps.low, camera.max_kbps.low);
+  camera.min_kbps = fields.range("min_kbps", kCameraRate).value_or(Range{usual_min, usual_min});
+  if (camera.min_kbps.low > camera.max_kbps.low) fields.reject("min_kbps", "is above max_kbps");
+  camera.fps = fields.range("fps", {0.1, 240}).value_or(camera.fps);
+  camera.talking = static_cast<uint32_t>(fields.integer("talking", {0, kPeerCount.max}).value_or(0));
+  camera.start_s = fields.range("start_s", {0, end_s}).value_or(camera.start_s);
+  camera.stop_s = fields.range("stop_s", kMoment).value_or(Range{end_s, end_s});
+  if (camera.stop_s.low <= camera.start_s.high) fields.reject("stop_s", "must be after start_s");
+
+  const double fps = std::midpoint(camera.fps.low, camera.fps.high);
+  const auto traces = find_traces(fields.text("trace").value_or("mixed"), folder, fps);
+  if (!traces) fields.reject("trace", traces.error().message);
+  camera.traces = traces.value_or(camera.traces);
+  fields.finish();
+  return camera;
+}
+
+std::map<std::string, double> read_bounds(std::optional<Fields> fields) {
+  std::map<std::string, double> bounds;
+  if (!fields) return bounds;
+  for (const std::string_view figure : kFigures) {
+    if (const auto bound = fields->number(figure, {-1e15, 1e15})) bounds.emplace(figure, *bound);
+  }
+  fields->finish();
+  return bounds;
+}
+
+Expectation read_expectation(Fields fields, const Scenario& scenario) {
+  const Limits in_the_run{0, to_seconds(scenario.duration)};
+  const Expectation expectation{.from = fields.seconds("from_s", in_the_run).value_or(scenario.warmup),
+                                .to = fields.seconds("to_s", in_the_run).value_or(scenario.duration),
+                                .at_least = read_bounds(fields.table("at_least")),
+                                .at_most = read_bounds(fields.table("at_most"))};
+  if (expectation.to <= expectation.from) fields.reject("to_s", "must be after from_s");
+  fields.finish();
+  return expectation;
+}
+
+void read_events(Fields& fields, Scenario& scenario) {
+  size_t entry = 0;
+  for (const Fields& table : fields.tables("event")) {
+    ++entry;
+    for (ScenarioEvent& event : read_event(table, scenario)) {
+      event.entry = entry;
+      scenario.events.push_back(std::move(event));
+    }
+  }
+  std::ranges::stable_sort(scenario.events, {}, &ScenarioEvent::at);
+}
+
+Scenario read_scenario(Fields fields, const std::filesystem::path& file) {
+  fields.require({"duration_s", "network", "group"});
+  Scenario scenario{.file = file.string(),
+                    .name = fields.text("name").value_or(file.stem().string()),
+                    .seed = static_cast<uint64_t>(fields.integer("seed", {0, 0x1p63}).value_or(1)),
+                    .duration = fields.seconds("duration_s", kPeriod).value_or(1s),
+                    .warmup = fields.seconds("warmup_s", kMoment).value_or(0s),
+                    .deadline = from_ms(fields.number("deadline_ms", {10, kDelay.max}).value_or(150))};
+  if (scenario.warmup >= scenario.duration) fields.reject("warmup_s", "must be less than duration_s");
+
+  const std::filesystem::path folder = file.parent_path();
+  if (const auto network = fields.table("network")) scenario.network = read_network(*network, folder);
+  uint64_t peers = 0;
+  for (const Fields& table : fields.tables("group")) {
+    peers += scenario.groups.emplace_back(read_group(table, scenario)).count;
+  }
+  if (static_cast<double>(peers) > kPeerCount.max) fields.reject("group", "there are too many peers in all");
+  for (const Fields& table : fields.tables("camera"))
+    scenario.cameras.push_back(read_camera(table, scenario, folder));
+  read_events(fields, scenario);
+  for (const Fields& table : fields.tables("expect"))
+    scenario.expectations.push_back(read_expectation(table, scenario));
+  fields.finish();
+  return scenario;
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(std::string_view toml, const std::filesystem::path& file) {
+  toml::table root;
+  try {
+    root = toml::parse(toml);
+  } catch (const toml::parse_error& error) {
+    return fail("{}: line {}: {}", file.string(), error.source().begin.line, error.description());
+  }
+  std::optional<std::string> mistake;
+  Scenario scenario = read_scenario(Fields{root, "", mistake}, file);
+  if (mistake) return fail("{}: {}", file.string(), *mistake);
+  return scenario;
+}
+
+Result<Scenario> load_scenario(const std::filesystem::path& file) {
+  return read_text(file).and_then([&](const std::string& toml) { return parse_scenario(toml, file); });
+}
+
+}  // namespace tidemesh::lab
