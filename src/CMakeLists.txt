@@ -8,3 +8,6 @@ tidemesh_module(relay tm_route tm_coding)
 tidemesh_module(rate tm_relay)
 tidemesh_module(playout tm_base)
 tidemesh_module(node tm_rate tm_playout)
+
+find_package(nlohmann_json REQUIRED)
+tidemesh_module(client tm_base nlohmann_json::nlohmann_json)

@@ -1,0 +1,148 @@
+#include "client/client.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kReadBytes = 64 * 1024;
+constexpr size_t kMaxUnsentBytes = 4 << 20;
+
+tl::unexpected<Error> node_gone() {
+  return fail("the node has stopped; start it again with `tidemesh join`");
+}
+bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+std::filesystem::path default_state_folder() {
+  if (const char* state = std::getenv("XDG_STATE_HOME"); state && *state) {
+    return std::filesystem::path{state} / "tidemesh";
+  }
+  const char* home = std::getenv("HOME");
+  return std::filesystem::path{home ? home : "."} / ".local/state/tidemesh";
+}
+
+std::filesystem::path socket_in(const std::filesystem::path& state_folder) {
+  return state_folder / "api.sock";
+}
+
+Result<Client> Client::connect(const std::filesystem::path& socket, Clock clock) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (socket.native().size() >= sizeof address.sun_path) {
+    return fail("the path {} is too long for a socket; choose a shorter one with --socket", socket.native());
+  }
+  std::ranges::copy(socket.native(), address.sun_path);
+  Fd fd{::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  if (!fd || ::connect(fd.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+    return fail(
+        "no node answers at {} ({}); start one with `tidemesh host` or `tidemesh join`, or name its folder "
+        "with --state",
+        socket.native(), errno_text());
+  }
+  return Client{std::move(fd), std::move(clock)};
+}
+
+Client::Client(Fd socket, Clock clock) : socket_(std::move(socket)), clock_(std::move(clock)) {
+  api::encode(api::Hello{}, unsent_);
+  flush();  // a failure shows again at the next call
+}
+
+Result<> Client::send(const api::Request& request) {
+  if (unsent_.size() > kMaxUnsentBytes && (!flush() || unsent_.size() > kMaxUnsentBytes)) {
+    return fail("the node is not reading; see whether it is paused");
+  }
+  api::encode(request, unsent_);
+  return flush();
+}
+
+Result<Instant> Client::publish(Track track, const FrameInfo& info, ByteView data) {
+  const Instant now = clock_();
+  if (data.size() > kMaxFrameBytes) {
+    return fail("a frame may have at most {} bytes, not {}; lower the resolution", kMaxFrameBytes,
+                data.size());
+  }
+  return send(api::Publish{track, info, now, data}).map([&] { return now; });
+}
+
+Result<> Client::flush() {
+  if (unsent_.empty()) return {};
+  const ssize_t sent = ::send(fd(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (sent < 0 && !would_block()) {
+    unsent_.clear();
+    return node_gone();
+  }
+  if (sent > 0) unsent_.erase(unsent_.begin(), unsent_.begin() + sent);
+  return {};
+}
+
+Result<> Client::pump() {
+  if (received_.broken()) return fail("what answers at this socket is not a Tidemesh node");
+  flush();  // if the node is gone, its last words are still to be read
+  const MutableBytes room = received_.prepare(kReadBytes);
+  const ssize_t count = recv(fd(), room.data(), room.size(), MSG_DONTWAIT);
+  if (count == 0 || (count < 0 && !would_block())) return node_gone();
+  if (count > 0) received_.commit(static_cast<size_t>(count));
+  return {};
+}
+
+std::optional<api::Notice> Client::decode_next() {
+  while (const std::optional<ByteView> message = received_.next()) {
+    // A newer node may know notices that this library does not.
+    if (Result<api::Notice> notice = api::decode_notice(*message)) return std::move(*notice);
+  }
+  return std::nullopt;
+}
+
+std::optional<api::Notice> Client::next() {
+  std::optional<api::Notice> notice = kept_.empty() ? decode_next() : std::move(kept_.front());
+  if (!kept_.empty()) kept_.pop_front();
+  if (api::Frame* frame = notice ? std::get_if<api::Frame>(&*notice) : nullptr) {
+    frame->read_at = clock_();
+    if (frame->read_at > frame->play_by) {
+      return MissedFrames{frame->source, frame->stream, frame->number, frame->number};
+    }
+  }
+  return notice;
+}
+
+Result<> Client::pump_when_ready(Instant until) {
+  pollfd ready{.fd = fd(), .events = static_cast<short>(POLLIN | (wants_write() ? POLLOUT : 0))};
+  const Duration left = std::clamp<Duration>(until - clock_(), 0s, 1h);
+  poll(&ready, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count()));
+  return pump();
+}
+
+Result<std::optional<api::Notice>> Client::wait(Duration patience) {
+  const Instant until = clock_() + patience;
+  std::optional<api::Notice> notice = next();
+  for (bool in_time = true; !notice && in_time; in_time = clock_() < until) {
+    if (const Result<> pumped = pump_when_ready(until); !pumped) return tl::unexpected{pumped.error()};
+    notice = next();
+  }
+  return notice;
+}
+
+Result<api::Notice> Client::ask_for(size_t answer_index, const api::Request& request, Duration patience) {
+  Result<> alive = send(request);
+  for (const Instant until = clock_() + patience; alive; alive = pump_when_ready(until)) {
+    while (std::optional<api::Notice> notice = decode_next()) {
+      if (notice->index() == answer_index) return std::move(*notice);
+      const auto* refused = std::get_if<api::Refused>(&*notice);
+      if (refused &&
+          (refused->request == api::type_of(request) || refused->request == api::type_of(api::Hello{}))) {
+        return fail("{}", refused->reason);
+      }
+      kept_.push_back(std::move(*notice));
+    }
+    if (clock_() >= until) return fail("the node does not answer; see whether it is paused");
+  }
+  return tl::unexpected{alive.error()};
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <functional>
+
+#include "client/clock.h"
+#include "client/codec.h"
+#include "client/posix.h"
+
+namespace tidemesh {
+
+// Where a node keeps its state unless told otherwise, and where in that folder it listens.
+std::filesystem::path default_state_folder();
+std::filesystem::path socket_in(const std::filesystem::path& state_folder);
+
+// An application's connection to its node. For one thread at a time. Only wait() and ask() ever block.
+//
+// From an event loop: watch fd() for reading (level-triggered), and for writing while wants_write(). When it
+// is ready call pump(), then next() until that gives nothing. Without a loop, call wait() instead.
+class Client {
+ public:
+  using Clock = std::function<Instant()>;
+
+  // Says hello, so the first notice is api::Welcome. `clock` must read what the node's own clock reads.
+  static Result<Client> connect(const std::filesystem::path& socket, Clock clock = host_now);
+  // The same, over a stream socket that is already connected.
+  Client(Fd socket, Clock clock);
+
+  // Sends at once, or queues what the socket will not take. Fails if the node is gone, or has stalled with
+  // megabytes queued; the request is then not sent, and will not be answered.
+  Result<> send(const api::Request& request);
+  // Returns the clock reading from which the frame's deadline runs. Its number follows in api::Published.
+  Result<Instant> publish(Track track, const FrameInfo& info, ByteView data);
+
+  int fd() const { return socket_.get(); }
+  bool wants_write() const { return !unsent_.empty(); }
+  // Writes what is queued and reads what has come. Fails once the node is gone and all that it sent is read.
+  Result<> pump();
+  // The next notice among those read. This is where a frame is played: one that is past its `play_by` comes
+  // out as MissedFrames instead, so call this only when ready to use the frame.
+  std::optional<api::Notice> next();
+
+  // The next notice, or nothing if `patience` runs out first.
+  Result<std::optional<api::Notice>> wait(Duration patience);
+  // Sends a request and waits for its answer, as in ask<Status>(api::GetStatus{}). Other notices are kept.
+  template <typename Answer>
+  Result<Answer> ask(const api::Request& request, Duration patience = 5s) {
+    return ask_for(api::Notice{Answer{}}.index(), request, patience).map([](api::Notice answer) {
+      return std::get<Answer>(std::move(answer));
+    });
+  }
+
+ private:
+  Result<api::Notice> ask_for(size_t answer_index, const api::Request& request, Duration patience);
+  std::optional<api::Notice> decode_next();
+  Result<> flush();
+  Result<> pump_when_ready(Instant until);
+
+  Fd socket_;
+  Clock clock_;
+  Bytes unsent_;
+  api::Splitter received_{api::kMaxNoticeBytes};
+  std::deque<api::Notice> kept_;  // passed over by ask(); bounded by its patience
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,269 @@
+#include "client/codec.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "client/json.h"
+
+namespace tidemesh::api {
+namespace {
+
+constexpr size_t kLengthBytes = sizeof(uint32_t);
+
+// Each message's layout is written once, as a list of fields that an Encoder or a Decoder walks.
+template <typename Coder, typename Message>
+void fields(Coder& code, Message& m) {
+  using M = std::remove_const_t<Message>;
+  if constexpr (std::is_same_v<M, FrameInfo>)
+    code(m.key, m.layer, m.codec, m.refers_back, m.capture_lead);
+  else if constexpr (std::is_same_v<M, RateRange>)
+    code(m.min, m.max);
+  else if constexpr (std::is_same_v<M, Hello>)
+    code(m.version);
+  else if constexpr (std::is_same_v<M, SetCamera>)
+    code(m.range);
+  else if constexpr (std::is_same_v<M, SetMicrophone>)
+    code(m.on);
+  else if constexpr (std::is_same_v<M, Publish>)
+    code(m.track, m.info, m.handed_at, m.data);
+  else if constexpr (std::is_same_v<M, Watch>)
+    code(m.all_others, m.cameras);
+  else if constexpr (std::is_same_v<M, RequestKeyFrame>)
+    code(m.source);
+  else if constexpr (std::is_same_v<M, SetCap>)
+    code(m.cap);
+  else if constexpr (std::is_same_v<M, SetName>)
+    code(m.name);
+  else if constexpr (std::is_same_v<M, Welcome>)
+    code(m.version, m.id, m.deadline, m.video, m.speech);
+  else if constexpr (std::is_same_v<M, Refused>)
+    code(m.request, m.reason);
+  else if constexpr (std::is_same_v<M, Published>)
+    code(m.stream, m.number);
+  else if constexpr (std::is_base_of_v<PlayFrame, M>)
+    code(m.source, m.stream, m.number, m.info, m.sent_at, m.play_by, m.data);
+  else if constexpr (std::is_same_v<M, MissedFrames>)
+    code(m.source, m.stream, m.first, m.last);
+  else if constexpr (std::is_same_v<M, TargetRate>)
+    code(m.rate);
+  else if constexpr (std::is_same_v<M, InvitationText>)
+    code(m.text);
+  else if constexpr (std::is_same_v<M, ClockReading>)
+    code(m.now);
+  else
+    static_assert(std::is_empty_v<M>);
+}
+
+template <typename T>
+concept Plain = std::is_integral_v<T> || std::is_enum_v<T>;
+
+class Encoder {
+ public:
+  explicit Encoder(Bytes& out) : writer_(out) {}
+  void operator()(const auto&... values) { (put(values), ...); }
+
+ private:
+  template <typename T>
+  void put(const T& value) {
+    if constexpr (Plain<T>)
+      writer_.bytes({reinterpret_cast<const uint8_t*>(&value), sizeof value});
+    else
+      fields(*this, value);
+  }
+  template <typename T>
+  void put(const std::optional<T>& value) {
+    (*this)(value.has_value(), value.value_or(T{}));
+  }
+  void put(Duration duration) { put(duration.count()); }
+  void put(Instant instant) { put(instant.time_since_epoch()); }
+  void put(Rate rate) { put(static_cast<uint32_t>(std::llround(std::clamp(rate.kbps(), 0.0, 1e9)))); }
+  void put(const PeerId& id) { writer_.bytes(id.key); }
+
+  // These run to the end of their message.
+  void put(ByteView bytes) { writer_.bytes(bytes); }
+  void put(const Bytes& bytes) { writer_.bytes(bytes); }
+  void put(const std::string& text) {
+    writer_.bytes({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
+  }
+  void put(const Members& members) { put(members_to_json(members.all)); }
+  void put(const Status& status) { put(status_to_json(status)); }
+  void put(const std::vector<PeerId>& ids) {
+    for (const PeerId& id : ids) put(id);
+  }
+
+  Writer writer_;
+};
+
+class Decoder {
+ public:
+  explicit Decoder(ByteView body) : reader_(body) {}
+  void operator()(auto&... values) { (get(values), ...); }
+  bool ended_well() const { return reader_.ok() && reader_.empty(); }
+
+ private:
+  template <typename T>
+  void get(T& value) {
+    if constexpr (Plain<T>)
+      reader_.fill({reinterpret_cast<uint8_t*>(&value), sizeof value});
+    else
+      fields(*this, value);
+  }
+  template <typename T>
+  void get(std::optional<T>& value) {
+    bool present = false;
+    (*this)(present, value.emplace());
+    if (!present) value.reset();
+  }
+  void get(bool& flag) { flag = byte_up_to(true); }
+  void get(Track& track) { track = byte_up_to(Track::speech); }
+  void get(Codec& codec) { codec = byte_up_to(Codec::opus); }
+  void get(Duration& duration) {
+    duration = std::clamp(Duration{static_cast<int64_t>(reader_.u64())}, kLongAgo.time_since_epoch(),
+                          kNever.time_since_epoch());
+  }
+  void get(Instant& instant) {
+    Duration since_boot;
+    get(since_boot);
+    instant = Instant{since_boot};
+  }
+  void get(Rate& rate) { rate = Rate::from_kbps(reader_.u32()); }
+  void get(PeerId& id) { reader_.fill(id.key); }
+
+  void get(ByteView& bytes) { bytes = rest(); }
+  void get(Bytes& bytes) {
+    const ByteView view = rest();
+    bytes.assign(view.begin(), view.end());
+  }
+  void get(std::string& text) { text = rest_as_text(); }
+  void get(Members& members) { take(members_from_json(rest_as_text()), members.all); }
+  void get(Status& status) { take(status_from_json(rest_as_text()), status); }
+  void get(std::vector<PeerId>& ids) {
+    while (!reader_.empty()) get(ids.emplace_back());
+  }
+
+  template <typename T>
+  T byte_up_to(T highest) {
+    const uint8_t byte = reader_.u8();
+    if (byte > static_cast<uint8_t>(highest)) reader_.reject();
+    return static_cast<T>(byte);
+  }
+  template <typename T>
+  void take(std::optional<T> parsed, T& out) {
+    if (parsed)
+      out = std::move(*parsed);
+    else
+      reader_.reject();
+  }
+  ByteView rest() { return reader_.bytes(reader_.rest().size()); }
+  std::string_view rest_as_text() {
+    const ByteView view = rest();
+    return {reinterpret_cast<const char*>(view.data()), view.size()};
+  }
+
+  Reader reader_;
+};
+
+void encode_message(size_t index, const auto& message, Bytes& out) {
+  const size_t start = out.size();
+  Encoder{out}(uint32_t{0}, static_cast<uint8_t>(index + 1), message);
+  const auto length = static_cast<uint32_t>(out.size() - start - kLengthBytes);
+  std::memcpy(out.data() + start, &length, kLengthBytes);
+}
+
+template <typename Variant, size_t kIndex = 0>
+Result<Variant> decode_message(uint8_t type, ByteView body) {
+  if constexpr (kIndex == std::variant_size_v<Variant>) {
+    return fail("there is no message of type {}; see docs/api.md", type);
+  } else {
+    if (type != kIndex + 1) return decode_message<Variant, kIndex + 1>(type, body);
+    Variant message{std::in_place_index<kIndex>};
+    Decoder decoder{body};
+    decoder(std::get<kIndex>(message));
+    if (!decoder.ended_well()) return fail("a message of type {} is malformed; see docs/api.md", type);
+    return message;
+  }
+}
+
+Result<> check(const auto&) { return {}; }
+
+Result<> check(const SetCamera& request) {
+  if (request.range && (request.range->min <= Rate{} || request.range->min > request.range->max)) {
+    return fail("a camera's lowest rate must be above 0 and no more than its highest");
+  }
+  return {};
+}
+
+Result<> check(const Publish& request) {
+  if (request.data.empty() || request.data.size() > kMaxFrameBytes) {
+    return fail("a frame must have 1 to {} bytes, not {}", kMaxFrameBytes, request.data.size());
+  }
+  if (request.info.layer > 3) return fail("a frame's layer must be 0 to 3");
+  if (request.info.capture_lead < 0s || request.info.capture_lead > 1s) {
+    return fail("a frame's capture lead must be 0 to 1 s");
+  }
+  return {};
+}
+
+Result<> check(const Watch& request) {
+  if (request.cameras.size() > kMaxWatchedCameras) return fail("list at most {} cameras", kMaxWatchedCameras);
+  return {};
+}
+
+Result<> check(const SetCap& request) {
+  if (request.cap && *request.cap < kMinCap) return fail("a cap must be at least {} kbit/s", kMinCap.kbps());
+  return {};
+}
+
+Result<> check(const SetName& request) {
+  if (request.name.size() > kMaxNameBytes) return fail("a name may have at most {} bytes", kMaxNameBytes);
+  return {};
+}
+
+}  // namespace
+
+void encode(const Request& request, Bytes& out) {
+  std::visit([&](const auto& message) { encode_message(request.index(), message, out); }, request);
+}
+
+void encode(const Notice& notice, Bytes& out) {
+  std::visit([&](const auto& message) { encode_message(notice.index(), message, out); }, notice);
+}
+
+void encode_frame(const PlayFrame& frame, Bytes& out) { encode_message(Notice{Frame{}}.index(), frame, out); }
+
+Result<Request> decode_request(ByteView message) {
+  Result<Request> request = decode_message<Request>(message[0], message.subspan(1));
+  if (!request) return request;
+  const Result<> checked = std::visit([](const auto& m) { return check(m); }, *request);
+  if (!checked) return tl::unexpected{checked.error()};
+  return request;
+}
+
+Result<Notice> decode_notice(ByteView message) {
+  return decode_message<Notice>(message[0], message.subspan(1));
+}
+
+MutableBytes Splitter::prepare(size_t count) {
+  if (begin_ > 0) std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
+  end_ -= std::exchange(begin_, 0);
+  if (buffer_.size() < end_ + count) buffer_.resize(end_ + count);
+  return MutableBytes{buffer_}.subspan(end_, count);
+}
+
+void Splitter::append(ByteView bytes) {
+  std::ranges::copy(bytes, prepare(bytes.size()).begin());
+  commit(bytes.size());
+}
+
+std::optional<ByteView> Splitter::next() {
+  Reader reader{ByteView{buffer_}.subspan(begin_, end_ - begin_)};
+  const size_t length = reader.u32();
+  if (!reader.ok()) return std::nullopt;
+  broken_ = length == 0 || length > max_message_bytes_;
+  if (broken_ || reader.rest().size() < length) return std::nullopt;
+  begin_ += kLengthBytes + length;
+  return reader.bytes(length);
+}
+
+}  // namespace tidemesh::api

@@ -1,0 +1,122 @@
+#include "client/json.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace tidemesh::api {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Other members choose their own names, so a name may not be valid UTF-8.
+std::string dump(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+// The library reports a missing key or a wrong type by throwing, and the readers below do likewise.
+template <typename Read>
+auto parse(std::string_view text, Read read) -> std::optional<decltype(read(Json{}))> {
+  try {
+    return read(Json::parse(text));
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
+int64_t whole_kbps(Rate rate) { return std::llround(rate.kbps()); }
+Rate read_rate(const Json& json) { return Rate::from_kbps(json.get<double>()); }
+Duration read_ms(const Json& json) { return from_ms(std::clamp(json.get<double>(), -1e12, 1e12)); }
+PeerId read_id(const Json& json) { return PeerId::parse(json.get<std::string>()).value(); }
+
+template <typename Enum>
+Enum read_enum(const Json& json, const auto& names) {
+  const auto found = std::find(names.begin(), names.end(), json.get<std::string>());
+  if (found == names.end()) throw std::out_of_range{"unknown name"};
+  return static_cast<Enum>(found - names.begin());
+}
+
+Json write_stream(const StreamStatus& stream) {
+  return {{"source", stream.source.to_string()},
+          {"track", kTrackNames[static_cast<size_t>(stream.track)]},
+          {"state", kStreamStateNames[static_cast<size_t>(stream.state)]},
+          {"delay_ms", to_ms(stream.delay)},
+          {"frames_played", stream.frames_played},
+          {"frames_missed", stream.frames_missed}};
+}
+
+StreamStatus read_stream(const Json& json) {
+  return {.source = read_id(json.at("source")),
+          .track = read_enum<Track>(json.at("track"), kTrackNames),
+          .state = read_enum<StreamState>(json.at("state"), kStreamStateNames),
+          .delay = read_ms(json.at("delay_ms")),
+          .frames_played = json.at("frames_played"),
+          .frames_missed = json.at("frames_missed")};
+}
+
+Status read_status(const Json& json) {
+  Status status{.id = read_id(json.at("id")),
+                .name = json.at("name"),
+                .joined = json.at("joined"),
+                .reach = read_enum<Reach>(json.at("reach"), kReachNames),
+                .deadline = read_ms(json.at("deadline_ms")),
+                .members = json.at("members"),
+                .links = json.at("links"),
+                .capacity = read_rate(json.at("capacity_kbps")),
+                .upload = read_rate(json.at("upload_kbps")),
+                .target = read_rate(json.at("target_kbps")),
+                .streams_relayed = json.at("streams_relayed")};
+  if (!json.at("seen_at").is_null()) status.seen_at = Address::parse(json["seen_at"].get<std::string>());
+  if (!json.at("cap_kbps").is_null()) status.cap = read_rate(json["cap_kbps"]);
+  for (const Json& stream : json.at("streams")) status.streams.push_back(read_stream(stream));
+  for (const CounterField& field : kCounterFields) {
+    status.counters.*field.value = json.at("counters").value(field.name, uint64_t{0});
+  }
+  return status;
+}
+
+std::vector<MemberStatus> read_members(const Json& json) {
+  std::vector<MemberStatus> members;
+  for (const Json& m : json) {
+    members.push_back({read_id(m.at("id")), m.at("name"), m.at("camera"), m.at("microphone")});
+  }
+  return members;
+}
+
+}  // namespace
+
+std::string status_to_json(const Status& status) {
+  Json json{{"id", status.id.to_string()},
+            {"name", status.name},
+            {"joined", status.joined},
+            {"reach", kReachNames[static_cast<size_t>(status.reach)]},
+            {"seen_at", status.seen_at ? Json(status.seen_at->to_string()) : Json()},
+            {"deadline_ms", to_ms(status.deadline)},
+            {"members", status.members},
+            {"links", status.links},
+            {"cap_kbps", status.cap ? Json(whole_kbps(*status.cap)) : Json()},
+            {"capacity_kbps", whole_kbps(status.capacity)},
+            {"upload_kbps", whole_kbps(status.upload)},
+            {"target_kbps", whole_kbps(status.target)},
+            {"streams_relayed", status.streams_relayed},
+            {"streams", Json::array()}};
+  for (const StreamStatus& stream : status.streams) json["streams"].push_back(write_stream(stream));
+  for (const CounterField& field : kCounterFields)
+    json["counters"][field.name] = status.counters.*field.value;
+  return dump(json);
+}
+
+std::string members_to_json(const std::vector<MemberStatus>& members) {
+  Json json = Json::array();
+  for (const MemberStatus& m : members) {
+    json.push_back(
+        {{"id", m.id.to_string()}, {"name", m.name}, {"camera", m.camera}, {"microphone", m.microphone}});
+  }
+  return dump(json);
+}
+
+std::optional<Status> status_from_json(std::string_view text) { return parse(text, read_status); }
+
+std::optional<std::vector<MemberStatus>> members_from_json(std::string_view text) {
+  return parse(text, read_members);
+}
+
+}  // namespace tidemesh::api

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <variant>
+
+#include "base/frame.h"
+#include "base/status.h"
+
+// The messages of the local API. docs/api.md gives their meaning and their bytes.
+namespace tidemesh::api {
+
+inline constexpr uint16_t kVersion = 1;
+inline constexpr size_t kMaxNameBytes = 64;
+inline constexpr size_t kMaxWatchedCameras = 4096;
+inline constexpr Rate kMinCap = Rate::from_kbps(64);
+
+// From a client to its node.
+
+struct Hello {
+  uint16_t version = kVersion;
+};
+struct SetCamera {
+  std::optional<RateRange> range;  // nothing turns it off
+};
+struct SetMicrophone {
+  bool on = false;
+};
+struct Publish {
+  Track track = Track::video;
+  FrameInfo info;
+  Instant handed_at;  // where the frame's deadline runs from
+  ByteView data;
+};
+struct RequestKeyFrame {
+  PeerId source;
+};
+struct SetCap {
+  std::optional<Rate> cap;
+};
+struct SetName {
+  std::string name;
+};
+struct GetMembers {};
+struct GetStatus {};
+struct GetInvitation {};
+struct GetClock {};
+struct Leave {};
+
+// A message's type on the wire is its place in its list, counted from 1. Only ever append.
+using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
+                             SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave>;
+
+enum class RequestType : uint8_t { unreadable };
+inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
+
+// From a node to a client.
+
+struct Welcome {
+  uint16_t version = kVersion;
+  PeerId id;
+  Duration deadline{};
+  StreamId video{};
+  StreamId speech{};
+};
+struct Refused {
+  RequestType request{};
+  std::string reason;
+};
+// Every Publish is answered, in order, by this or by Refused.
+struct Published {
+  StreamId stream{};
+  FrameNumber number = 0;
+};
+struct Frame : PlayFrame {
+  Instant read_at;  // the library's clock reading as it handed the frame over, never after play_by; not sent
+};
+struct Members {
+  std::vector<MemberStatus> all;
+};
+struct InvitationText {
+  std::string text;
+};
+struct ClockReading {
+  Instant now;
+};
+
+using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
+                            MembersChanged, Members, Status, InvitationText, ClockReading>;
+
+}  // namespace tidemesh::api

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "node/node.h"
+
+namespace tidemesh {
+
+class Session;
+
+// Shares one node among several clients: merges their watches, and gives each track to one publisher.
+class Hub {
+ public:
+  // What the hub needs from the loop that runs the node.
+  struct Host {
+    std::function<Instant()> now;
+    std::function<void()> on_request;  // the node may have something to send, and sessions some output
+    std::function<void()> leave;
+  };
+  Hub(Node& node, Host host) : node_(node), host_(std::move(host)) {}
+
+  // For the loop.
+  void deliver(const Event& event);
+  void flush();
+
+  // For sessions.
+  void add(Session& session) { sessions_.push_back(&session); }
+  void remove(Session& session);
+  Result<> set_camera(Session& session, std::optional<RateRange> range);
+  Result<> set_microphone(Session& session, bool on);
+  bool publishes(const Session& session, Track track) const;
+  void merge_watches();
+
+  Node& node() { return node_; }
+  const Host& host() const { return host_; }
+  Status status() const { return node_.status(host_.now()); }
+
+ private:
+  Result<> claim(Session& session, Track track, bool on);
+
+  Node& node_;
+  Host host_;
+  std::vector<Session*> sessions_;
+  std::array<Session*, 2> publishers_{};  // by track
+  std::optional<TargetRate> target_;      // the latest, for a publisher that comes later
+  Watch merged_;
+};
+
+}  // namespace tidemesh

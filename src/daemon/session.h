@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "client/codec.h"
+
+namespace tidemesh {
+
+class Hub;
+
+// One client of the local API, whatever carries its bytes: a Unix socket or a WebSocket. The transport owns
+// the session, feeds it what the client sends, and keeps one write under way while there is output.
+// Destroying it releases the client's tracks and its watch.
+class Session {
+ public:
+  // `on_output` is called, at most once in a turn of the loop, while there is output to take or the session
+  // has ended. It must not destroy the session there and then. The hub must outlive the session.
+  Session(Hub& hub, std::function<void()> on_output);
+  ~Session();
+  Session(const Session&) = delete;
+
+  // For the transport.
+
+  // Any piece of the client's stream of bytes.
+  void feed(ByteView bytes);
+  // Replaces `out` with whole messages for the client; with none if there are none. Call it again only when
+  // those are written: that is how a stalled client is noticed.
+  void take_output(Bytes& out);
+  // The client broke the protocol. Write what output is left, then close.
+  bool ended() const { return ended_; }
+
+  // For the hub.
+
+  // Passes on what this client should see of an event.
+  void deliver(const Event& event);
+  void flush();
+  const std::optional<Watch>& watch() const { return watch_; }
+
+ private:
+  void handle_message(ByteView message);
+  Result<> handle(const api::Hello& request);
+  Result<> handle(const api::SetCamera& request);
+  Result<> handle(const api::SetMicrophone& request);
+  Result<> handle(const api::Publish& request);
+  Result<> handle(const Watch& request);
+  Result<> handle(const api::RequestKeyFrame& request);
+  Result<> handle(const api::SetCap& request);
+  Result<> handle(const api::SetName& request);
+  Result<> handle(api::GetMembers);
+  Result<> handle(api::GetStatus);
+  Result<> handle(api::GetInvitation);
+  Result<> handle(api::GetClock);
+  Result<> handle(api::Leave);
+
+  void pass_on(const PlayFrame& frame);
+  void pass_on(const MissedFrames& missed);
+  void pass_on(const auto& news);
+  bool wants(const PeerId& source, StreamId stream) const;
+  bool stalled() const;
+  Result<> reply(const api::Notice& notice);
+  void end(api::RequestType request, std::string reason);
+
+  Hub& hub_;
+  std::function<void()> on_output_;
+  api::Splitter input_{api::kMaxRequestBytes};
+  Bytes output_;
+  bool greeted_ = false;
+  bool ended_ = false;
+  std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
+
+  // What a stalled client is told once it reads again, in place of all that it was not sent.
+  std::map<StreamId, MissedFrames> owed_misses_;
+  std::map<size_t, api::Notice> owed_news_;  // the latest of each type
+};
+
+}  // namespace tidemesh
