@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 
 #include "base/bytes.h"
 #include "base/random.h"
@@ -27,7 +28,8 @@ struct Layout {
 using Coefficients = std::array<uint8_t, kMaxGenerationSymbols>;
 
 // Coefficients named by a small number, to save header. A seed below `size` is that symbol itself, and
-// any other gives pseudo-random weights, none of them zero.
+// any other gives weights none of which is zero. Any `size` different seeds below 256 are certain to
+// decode; the weights of higher ones are pseudo-random, and fall short about once in 256 tries.
 Coefficients coefficients_from_seed(uint16_t seed, size_t size);
 
 // Encoder, recoder and progressive decoder in one: the span of the combinations absorbed so far.
@@ -40,15 +42,30 @@ class Generation {
   // Returns whether it raised the rank. `payload` is symbol_bytes long.
   bool absorb(const Coefficients& coefficients, ByteView payload);
 
-  size_t size() const;
-  size_t rank() const;
-  bool complete() const;
+  size_t size() const { return size_; }
+  size_t rank() const { return static_cast<size_t>(std::popcount(pivots_)); }
+  bool complete() const { return rank() == size_; }
 
   // Only when complete: the symbols end to end, and any chosen combination of them.
   ByteView data() const;
   void encode(const Coefficients& coefficients, MutableBytes out) const;
   // At any rank above zero: a random combination of what is held, never the zero one.
   Coefficients recode(Random& random, MutableBytes out) const;
+
+ private:
+  // Row i, if held, has weight 1 in column i and 0 in the column of every other row that is held.
+  // So nothing is left to solve when the last row comes, and the payloads then lie in order.
+  bool holds(size_t row) const { return pivots_ >> row & 1; }
+  MutableBytes payload_of(size_t row);
+  ByteView payload_of(size_t row) const;
+  MutableBytes weights_of(size_t row);
+  ByteView weights_of(size_t row) const;
+  void clear_column(size_t pivot);
+
+  size_t size_;
+  size_t symbol_bytes_;
+  uint32_t pivots_ = 0;  // bit i: row i is held
+  Bytes rows_;           // every payload, then every row's weights
 };
 
 }  // namespace tidemesh
