@@ -4,6 +4,7 @@
 
 #include "base/frame.h"
 #include "base/random.h"
+#include "wire/aead.h"
 
 namespace tidemesh {
 
@@ -11,7 +12,7 @@ namespace tidemesh {
 struct PlainFrame {
   FrameInfo info;
   Instant sent_at;          // on the source's clock; carried to 0.1 ms, rounded down
-  Duration since_previous;  // from the stream's previous frame to this one, rounded up; saturates
+  Duration since_previous;  // from the stream's previous frame to this one, rounded up to 1 ms; saturates
   Bytes data;
 };
 
@@ -23,8 +24,12 @@ class FrameSeal {
  public:
   FrameSeal(const Seed& meeting_secret, const PeerId& source, StreamId stream);
 
+  // A layer or a capture lead beyond its range is taken as the nearest within it.
   Bytes seal(FrameNumber number, const PlainFrame& frame);
   std::optional<PlainFrame> open(FrameNumber number, ByteView sealed);
+
+ private:
+  Aead aead_;
 };
 
 }  // namespace tidemesh

@@ -1,0 +1,113 @@
+#include "wire/frame_seal.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+// Inside the seal, before the frame's own bytes:
+//
+//   flags           1 byte: key (bit 0), layer (1-2), codec (3-4), refers_back (5-6), has a capture lead (7)
+//   sent_at         signed varint, in 0.1 ms: 5 bytes for a host that has been up for less than 19 days
+//   since_previous  varint, in ms: 1 byte above 8 frames a second
+//   refers_back     varint, only if the flags give it as 3
+//   capture_lead    varint, in microseconds, only if flagged
+namespace tidemesh {
+namespace {
+
+using Ticks = std::chrono::duration<int64_t, std::ratio<1, 10'000>>;
+
+constexpr size_t kMaxOverheadBytes = kMaxSealedFrameBytes - kMaxFrameBytes;
+constexpr unsigned kMaxLayer = 3;
+constexpr unsigned kLongReference = 3;
+constexpr Duration kMaxCaptureLead = 1s;
+constexpr Duration kMaxSincePrevious = 16'383ms;  // the most that two bytes hold
+constexpr uint64_t kMaxSentAt = 2 * std::chrono::floor<Ticks>(kNever.time_since_epoch()).count();
+
+static_assert(static_cast<unsigned>(Codec::opus) == 3, "a further codec needs a further bit");
+
+uint64_t zigzag(int64_t value) {
+  return static_cast<uint64_t>(value) << 1 ^ static_cast<uint64_t>(value >> 63);
+}
+int64_t unzigzag(uint64_t value) { return static_cast<int64_t>(value >> 1 ^ -(value & 1)); }
+
+Aead::Key stream_key(const Seed& meeting_secret, const PeerId& source, StreamId stream) {
+  constexpr std::string_view kLabel = "tidemesh frame key 1";
+  Bytes name{kLabel.begin(), kLabel.end()};
+  Writer writer{name};
+  writer.bytes(source.key);
+  writer.u32(static_cast<uint32_t>(stream));
+  Aead::Key key;
+  TM_CHECK(crypto_generichash(key.data(), key.size(), name.data(), name.size(), meeting_secret.data(),
+                              meeting_secret.size()) == 0);
+  return key;
+}
+
+void write_header(Writer& writer, const PlainFrame& frame) {
+  const FrameInfo& info = frame.info;
+  const unsigned layer = std::min<unsigned>(info.layer, kMaxLayer);
+  const unsigned reference = std::min<unsigned>(info.refers_back, kLongReference);
+  const Duration lead = std::clamp(info.capture_lead, Duration{}, kMaxCaptureLead);
+  const Duration gap = std::clamp(frame.since_previous, Duration{}, kMaxSincePrevious);
+
+  writer.u8(static_cast<uint8_t>(info.key | layer << 1 | static_cast<unsigned>(info.codec) << 3 |
+                                 reference << 5 | (lead > 0us) << 7));
+  writer.varint(zigzag(std::chrono::floor<Ticks>(frame.sent_at.time_since_epoch()).count()));
+  writer.varint(std::chrono::ceil<std::chrono::milliseconds>(gap).count());
+  if (reference == kLongReference) writer.varint(info.refers_back);
+  if (lead > 0us) writer.varint(lead.count());
+}
+
+// Any member can seal, so an authentic header may still be absurd.
+int64_t varint_up_to(Reader& reader, uint64_t limit) {
+  const uint64_t value = reader.varint();
+  if (value > limit) reader.reject();
+  return static_cast<int64_t>(std::min(value, limit));
+}
+
+void read_header(Reader& reader, PlainFrame& frame) {
+  const uint8_t flags = reader.u8();
+  FrameInfo& info = frame.info;
+  info.key = flags & 1;
+  info.layer = flags >> 1 & 3;
+  info.codec = static_cast<Codec>(flags >> 3 & 3);
+  info.refers_back = flags >> 5 & 3;
+  frame.sent_at = Instant{Ticks{unzigzag(varint_up_to(reader, kMaxSentAt))}};
+  frame.since_previous = 1ms * varint_up_to(reader, kMaxSincePrevious / 1ms);
+  if (info.refers_back == kLongReference)
+    info.refers_back = static_cast<uint16_t>(varint_up_to(reader, UINT16_MAX));
+  if (flags >> 7) info.capture_lead = Duration{varint_up_to(reader, kMaxCaptureLead.count())};
+}
+
+}  // namespace
+
+FrameSeal::FrameSeal(const Seed& meeting_secret, const PeerId& source, StreamId stream)
+    : aead_(stream_key(meeting_secret, source, stream)) {}
+
+Bytes FrameSeal::seal(FrameNumber number, const PlainFrame& frame) {
+  TM_CHECK(frame.data.size() <= kMaxFrameBytes);
+  Bytes sealed;
+  sealed.reserve(frame.data.size() + kMaxOverheadBytes);
+  Writer writer{sealed};
+  write_header(writer, frame);
+  writer.bytes(frame.data);
+  sealed.resize(sealed.size() + Aead::kTagBytes);
+  aead_.seal(number, {}, sealed);
+  return sealed;
+}
+
+std::optional<PlainFrame> FrameSeal::open(FrameNumber number, ByteView sealed) {
+  PlainFrame frame{.data = Bytes(sealed.begin(), sealed.end())};
+  const std::optional<MutableBytes> text = aead_.open(number, {}, frame.data);
+  if (!text) return std::nullopt;
+  Reader reader{*text};
+  read_header(reader, frame);
+  if (reader.empty() || reader.rest().size() > kMaxFrameBytes) return std::nullopt;
+  const size_t header_bytes = text->size() - reader.rest().size();
+  frame.data.resize(text->size());
+  frame.data.erase(frame.data.begin(), frame.data.begin() + static_cast<ptrdiff_t>(header_bytes));
+  return frame;
+}
+
+}  // namespace tidemesh
