@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/frame.h"
+#include "playout/sequencer.h"
 
 namespace tidemesh {
 
@@ -20,19 +22,30 @@ class Playout {
   void offer(Instant now, PlayFrame frame, Duration since_previous);
   // This frame is not coming, so nothing should wait for it: its layer was shed.
   void skip(Instant now, StreamId stream, FrameNumber number);
+  // Drops what is held. If the watch is taken up again, the frames in between are reported as missed.
   void stop(StreamId stream);
 
   void handle_timeout(Instant now);
-  Instant next_wake() const;
+  Instant next_wake() const { return wake_; }
 
-  struct Tally {
-    uint64_t played = 0;
-    uint64_t missed = 0;
-    Duration delay{};            // typical age on arrival, late frames included
-    Instant played_at = kLongAgo;
-    Instant offered_at = kLongAgo;
-  };
+  using Tally = Sequencer::Tally;
   Tally tally(StreamId stream) const;
+
+ private:
+  struct Run {
+    Sequencer sequencer;
+    Instant first_offered_at;  // every frame of an earlier run was sent before this
+  };
+
+  Sequencer* sequencer_for(Instant now, const PlayFrame& frame);
+  void forget_stalest();
+  void update_wake();
+
+  std::deque<Event>& events_;
+  Duration deadline_;
+  Instant remembers_from_;  // a frame sent earlier may have been played without this object knowing
+  Instant wake_ = kNever;
+  std::map<StreamId, Run> runs_;  // the latest run of each source and track
 };
 
 }  // namespace tidemesh
