@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "base/address.h"
+#include "scenario/scenario.h"
+
+// The lab's addresses. They all lie in 127/8, so that real processes can use them without any rights.
+//   127.1.H.L        where peer H.L - 1 binds its socket; nobody else can reach this
+//   127.(2+P).H.L    where others see that peer while it is at place P
+//   127.254.0.1      the stranger who floods
+namespace tidemesh::lab {
+
+// Where a peer is connected. It starts at 0, and each `move` takes it to another.
+using Place = uint8_t;
+inline constexpr Place kPlaces = 250;
+
+struct AddressPlan {
+  // Peers are seen at this port, except behind a symmetric NAT, which takes turns with the `nat_ports` above it.
+  uint16_t port = 7400;
+  uint16_t nat_ports = 20000;
+  uint16_t inside_port = 7399;
+
+  Address inside(PeerIndex peer) const;
+  Address outside(PeerIndex peer, Place place = 0) const;
+  Address stranger() const;
+};
+
+// The peer whose outside address this is or was, if the cast is large enough to have it.
+std::optional<PeerIndex> peer_seen_at(const Address& address);
+std::optional<PeerIndex> peer_bound_at(const Address& address);
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,55 @@
+#include "network/nat.h"
+
+namespace tidemesh::lab {
+
+NatBox::NatBox(Nat kind, PeerIndex peer, size_t peer_count, AddressPlan plan)
+    : kind_(kind),
+      peer_(peer),
+      plan_(plan),
+      outside_(plan.outside(peer)),
+      mappings_(kind == Nat::none ? 0 : peer_count) {}
+
+Address NatBox::leave(Duration now, PeerIndex to_peer, const Address& to) {
+  if (kind_ == Nat::none) return outside_;
+  Mapping* mapping = find(now, to_peer, to);
+  if (!mapping) {
+    std::vector<Mapping>& known = mappings_[to_peer];
+    std::erase_if(known, [&](const Mapping& old) { return now - old.used_at >= kForgetsAfter; });
+    mapping = &known.emplace_back(Mapping{now, to.v4_ip(), to.port, next_port()});
+  }
+  mapping->used_at = std::max(mapping->used_at, now);
+  return {outside_.ip, mapping->own_port};
+}
+
+bool NatBox::admits(Duration now, const Address& from, const Address& to) {
+  if (to.ip != outside_.ip) return false;
+  if (kind_ == Nat::none) return to.port == outside_.port;
+  const auto far_peer = peer_seen_at(from);
+  if (!far_peer || *far_peer >= mappings_.size()) return false;
+  Mapping* mapping = find(now, *far_peer, from);
+  if (!mapping || mapping->own_port != to.port) return false;
+  mapping->used_at = std::max(mapping->used_at, now);
+  return true;
+}
+
+void NatBox::move(Place place) {
+  outside_ = plan_.outside(peer_, place);
+  for (std::vector<Mapping>& known : mappings_) known.clear();
+}
+
+NatBox::Mapping* NatBox::find(Duration now, PeerIndex far_peer, const Address& far) {
+  const uint32_t ip = far.v4_ip();
+  for (Mapping& mapping : mappings_[far_peer]) {
+    if (mapping.far_ip == ip && mapping.far_port == far.port && now - mapping.used_at < kForgetsAfter) {
+      return &mapping;
+    }
+  }
+  return nullptr;
+}
+
+uint16_t NatBox::next_port() {
+  if (kind_ == Nat::cone) return plan_.port;
+  return static_cast<uint16_t>(plan_.port + 1 + ports_taken_++ % plan_.nat_ports);
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "network/addresses.h"
+
+namespace tidemesh::lab {
+
+// What stands between one peer and the network. It decides where the peer is seen and who gets in.
+class NatBox {
+ public:
+  static constexpr Duration kForgetsAfter = 30s;
+
+  NatBox(Nat kind, PeerIndex peer, size_t peer_count, AddressPlan plan);
+
+  // The address that a datagram to `to`, which is at `to_peer`, appears to come from.
+  Address leave(Duration now, PeerIndex to_peer, const Address& to);
+  // Whether a datagram from `from`, addressed to `to`, gets through to the peer.
+  bool admits(Duration now, const Address& from, const Address& to);
+  // Takes a new outside address and forgets every mapping.
+  void move(Place place);
+
+  const Address& outside() const { return outside_; }
+
+ private:
+  struct Mapping {
+    Duration used_at{};
+    uint32_t far_ip = 0;
+    uint16_t far_port = 0;
+    uint16_t own_port = 0;
+  };
+
+  Mapping* find(Duration now, PeerIndex far_peer, const Address& far);
+  uint16_t next_port();
+
+  Nat kind_;
+  PeerIndex peer_;
+  AddressPlan plan_;
+  Address outside_;
+  uint32_t ports_taken_ = 0;
+  std::vector<std::vector<Mapping>> mappings_;  // by the far peer, which seldom has more than one address
+};
+
+}  // namespace tidemesh::lab
