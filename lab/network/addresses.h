@@ -16,7 +16,8 @@ using Place = uint8_t;
 inline constexpr Place kPlaces = 250;
 
 struct AddressPlan {
-  // Peers are seen at this port, except behind a symmetric NAT, which takes turns with the `nat_ports` above it.
+  // Peers are seen at this port, except behind a symmetric NAT, which takes turns with the `nat_ports` above
+  // it.
   uint16_t port = 7400;
   uint16_t nat_ports = 20000;
   uint16_t inside_port = 7399;

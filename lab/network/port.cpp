@@ -47,7 +47,8 @@ Copies Port::send(Duration now, const Address& to, size_t size) {
 
 std::optional<Duration> Port::receive(const Envelope& envelope, MutableBytes bytes) {
   if (envelope.to.ip != nat_.outside().ip || happens(link_.loss)) return std::nullopt;
-  const auto passed = downlink_.pass(envelope.due, bytes.size() + kPacketHeaderBytes, link_.down, link_.buffer);
+  const auto passed =
+      downlink_.pass(envelope.due, bytes.size() + kPacketHeaderBytes, link_.down, link_.buffer);
   if (!passed || !nat_.admits(envelope.due, envelope.from, envelope.to)) return std::nullopt;
   if (!bytes.empty() && happens(network_.corrupt)) {
     const uint64_t bit = random_.below(bytes.size() * 8);

@@ -23,8 +23,8 @@ void Stranger::set_rate(Duration now, double datagrams_per_second) {
 
 void Stranger::overhear(const Envelope& envelope, ByteView bytes) {
   if (per_second_ <= 0 || bytes.empty()) return;
-  Overheard& slot =
-      overheard_.size() < kMaxOverheard ? overheard_.emplace_back() : overheard_[random_.below(kMaxOverheard)];
+  Overheard& slot = overheard_.size() < kMaxOverheard ? overheard_.emplace_back()
+                                                      : overheard_[random_.below(kMaxOverheard)];
   slot.envelope = envelope;
   slot.bytes.assign(bytes.begin(), bytes.end());
 }

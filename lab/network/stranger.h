@@ -6,7 +6,8 @@
 
 namespace tidemesh::lab {
 
-// Floods one peer, at its downlink. The stranger has no invitation, but taps the line and can forge addresses.
+// Floods one peer, at its downlink. The stranger has no invitation, but taps the line and can forge
+// addresses.
 class Stranger {
  public:
   Stranger(uint64_t seed, PeerIndex victim, AddressPlan plan = {});

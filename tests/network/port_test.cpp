@@ -241,7 +241,10 @@ TEST_F(NetworkTest, AStrangerSendsNoiseAndCutAlteredAndReplayedCopiesAtItsRate) 
   for (Bytes forged; stranger.next_due() < 4s; ++sent) {
     stranger.forge(ports[1].outside(), forged);
     const auto intact = static_cast<size_t>(std::ranges::count(forged, 7));
-    kinds.insert(forged == real ? "replayed" : intact == forged.size() ? "cut" : intact == 99 ? "altered" : "noise");
+    kinds.insert(forged == real            ? "replayed"
+                 : intact == forged.size() ? "cut"
+                 : intact == 99            ? "altered"
+                                           : "noise");
   }
   EXPECT_EQ(sent, 1'000);
   EXPECT_EQ(kinds.size(), 4u);

@@ -1,0 +1,25 @@
+#include "director/cue.h"
+
+namespace tidemesh::lab {
+namespace {
+
+void close(std::vector<Span>& spans, Duration at) {
+  if (!spans.empty() && spans.back().to == kOpenEnded) spans.back().to = at;
+}
+
+}  // namespace
+
+void log_cue(const Cue& cue, Duration at, PeerLog& log) {
+  const Cue::What& what = cue.what;
+  const bool ends_run = holds_alternative<cue::Kill>(what) || holds_alternative<cue::Quit>(what);
+  if (holds_alternative<cue::Start>(what)) log.runs.push_back({at});
+  if (ends_run) close(log.runs, at);
+  if (holds_alternative<cue::CameraOn>(what)) log.cameras.push_back({at});
+  if (ends_run || holds_alternative<cue::CameraOff>(what)) close(log.cameras, at);
+  if (const auto* watching = get_if<cue::Watching>(&what)) {
+    log.watches.push_back({at, watching->all, watching->cameras});
+  }
+  if (const auto* link = get_if<cue::Link>(&what)) log.links.push_back({at, link->link, link->told_cap});
+}
+
+}  // namespace tidemesh::lab

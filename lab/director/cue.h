@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "network/addresses.h"
+#include "record/peer_log.h"
+
+// What the director tells a host to do to one peer. Overlapping events are already resolved: a cue gives the
+// state that holds from now on, never a difference.
+namespace tidemesh::lab {
+namespace cue {
+
+enum class Entry : uint8_t {
+  founds,            // `tidemesh host`
+  first_invitation,  // whose doors are the cast's
+  fresh_invitation,  // from Start::inviter
+  from_disk,         // it gets none
+};
+
+// Always followed, at the same moment, by a Watching, and by a CameraOn if its camera is due.
+// If the last run is still saying goodbye, kill it first.
+struct Start {
+  Entry entry = Entry::first_invitation;
+  PeerIndex inviter = 0;
+  Disk disk = Disk::empty;
+  Rate cap;
+};
+// These two end the camera as well, with no CameraOff.
+struct Kill {};
+struct Quit {};
+
+struct Freeze {};
+struct Thaw {};
+
+// The microphone goes with the camera, for those who talk.
+struct CameraOn {};
+struct CameraOff {};
+
+// Look up each source's PeerId now: it changes with an empty disk, and then this cue comes again.
+struct Watching {
+  bool all = false;
+  std::vector<PeerIndex> cameras;
+};
+
+// The cues below also come while the peer is down or frozen.
+
+// For Port::set_link. Tell a running node `told_cap` if it differs from what it was last told.
+struct Link {
+  LinkSpec link;
+  Rate told_cap;
+};
+// For Port::cut_off.
+struct CutOff {
+  std::vector<PeerIndex> peers;
+};
+// For Port::move.
+struct MoveTo {
+  Place place = 0;
+};
+// How far the wall clock is now from where it would have been.
+struct WallClock {
+  Duration stepped_by{};
+};
+// For Stranger::set_rate.
+struct Flooding {
+  double per_second = 0;
+};
+
+}  // namespace cue
+
+struct Cue {
+  using What =
+      std::variant<cue::Start, cue::Kill, cue::Quit, cue::Freeze, cue::Thaw, cue::CameraOn, cue::CameraOff,
+                   cue::Watching, cue::Link, cue::CutOff, cue::MoveTo, cue::WallClock, cue::Flooding>;
+  PeerIndex peer = 0;
+  What what;
+};
+
+// Writes what the cue means into its peer's `runs`, `cameras`, `watches` and `links`.
+void log_cue(const Cue& cue, Duration at, PeerLog& log);
+
+}  // namespace tidemesh::lab

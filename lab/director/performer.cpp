@@ -1,0 +1,64 @@
+#include "director/performer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr uint64_t kPerformerDraws = 0x63616d;
+
+}  // namespace
+
+Performer::Performer(const Camera& camera, uint64_t seed)
+    : camera_(camera),
+      random_(scramble(seed ^ kPerformerDraws) + camera.peer),
+      position_(camera.trace_start) {}
+
+void Performer::start(Duration now) {
+  on_ = true;
+  has_reference_ = false;
+  target_ = camera_.rates.min;
+  // Cameras that are switched on together still do not tick together.
+  first_video_at_ = now + from_seconds(random_.unit() / camera_.fps);
+  video_ticks_ = 0;
+  if (camera_.talking) next_speech_at_ = now + from_ms(random_.unit() * to_ms(kSpeechInterval));
+}
+
+void Performer::stop() { on_ = false; }
+
+void Performer::set_target(Rate target) {
+  target_ = target > Rate{} ? std::clamp(target, camera_.rates.min, camera_.rates.max) : Rate{};
+}
+
+Duration Performer::next_at() const {
+  return on_ ? std::min(next_video_at(), next_speech_at_) : Duration::max();
+}
+
+std::optional<CapturedFrame> Performer::capture() {
+  const Duration at = next_at();
+  if (at == next_speech_at_) {
+    next_speech_at_ += kSpeechInterval;
+    return CapturedFrame{at, Track::speech, {}, noise(kSpeechFrameBytes)};
+  }
+  ++video_ticks_;
+  if (target_ == Rate{}) return std::nullopt;
+  const TraceFrame frame = camera_.trace->at(position_++, target_);
+  const bool refers = std::exchange(has_reference_, true) && !frame.key;
+  return CapturedFrame{at, Track::video, {.key = frame.key, .refers_back = refers}, noise(frame.bytes)};
+}
+
+Duration Performer::next_video_at() const {
+  return first_video_at_ + from_seconds(static_cast<double>(video_ticks_) / camera_.fps);
+}
+
+Bytes Performer::noise(size_t size) {
+  Bytes bytes(size);
+  for (size_t done = 0; done < size; done += sizeof(uint64_t)) {
+    const uint64_t word = random_();
+    std::memcpy(&bytes[done], &word, std::min(sizeof word, size - done));
+  }
+  return bytes;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "base/frame.h"
+#include "scenario/cast.h"
+
+namespace tidemesh::lab {
+
+struct CapturedFrame {
+  Duration at{};
+  Track track = Track::video;
+  FrameInfo info;
+  Bytes data;
+};
+
+// The person at one camera: an encoder that follows a trace and the node's target, and a voice if they talk.
+// Keep one for the whole scenario, so that no two frames have the same bytes, across restarts too.
+class Performer {
+ public:
+  // The camera must outlive it.
+  Performer(const Camera& camera, uint64_t seed);
+
+  // The target is the camera's floor until the node gives another.
+  void start(Duration now);
+  void stop();
+  // Zero: no video, though speech goes on. Anything else is kept within the camera's range.
+  void set_target(Rate target);
+
+  // Duration::max() while stopped.
+  Duration next_at() const;
+  // The frame that is due at next_at(), or nothing if it is video and the target is zero.
+  std::optional<CapturedFrame> capture();
+
+  const Camera& camera() const { return camera_; }
+
+ private:
+  Duration next_video_at() const;
+  Bytes noise(size_t size);
+
+  const Camera& camera_;
+  Random random_;
+  Rate target_;
+  size_t position_;  // in the trace
+  bool on_ = false;
+  bool has_reference_ = false;
+  Duration first_video_at_{};
+  uint64_t video_ticks_ = 0;
+  Duration next_speech_at_ = Duration::max();
+};
+
+}  // namespace tidemesh::lab
