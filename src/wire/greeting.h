@@ -1,0 +1,68 @@
+#pragma once
+
+#include <variant>
+
+#include "base/datagram.h"
+#include "base/time.h"
+#include "wire/keys.h"
+#include "wire/session.h"
+
+namespace tidemesh {
+
+// Shows that whoever sends a hello can lately receive at the address that it comes from.
+using Cookie = std::array<uint8_t, 16>;
+
+// Stands for whoever lives at a door.
+inline constexpr RunTag kAnyRun{};
+
+// Asks for an Answer. A member that it is not meant for passes it on, which is how holes are punched.
+struct Knock {
+  RunTag from{};
+  RunTag to{};
+  Instant sent_at;
+};
+
+// Costs its sender no state and is no longer than the knock.
+struct Answer {
+  RunTag from{};
+  RunTag to{};
+  Instant knocked_at;      // the knock's own sent_at
+  bool passed_on = false;  // the knock came by way of another member
+  Address seen;            // where the knock came from
+  Cookie cookie{};
+};
+
+struct Hello {
+  RunTag from{};
+  Slot slot{};  // the initiator's
+  Cookie cookie{};
+  Bytes noise;
+};
+
+struct Welcome {
+  Slot slot{};  // the hello's
+  Bytes noise;
+};
+
+// The datagrams that come before a link has keys, in their order.
+using Greeting = std::variant<Knock, Answer, Hello, Welcome>;
+
+// Every greeting ends with a MAC under the meeting's secret, so a stranger's costs one hash to refuse.
+class GreetingSeal {
+ public:
+  explicit GreetingSeal(const Seed& meeting_secret);
+
+  struct Opened {
+    Greeting greeting;
+    uint64_t fingerprint;  // the same only for a copy
+  };
+
+  // `salt` tells apart greetings that are otherwise alike.
+  void seal(const Greeting& greeting, uint16_t salt, Datagram& out) const;
+  std::optional<Opened> open(ByteView datagram) const;
+
+ private:
+  Key key_;
+};
+
+}  // namespace tidemesh

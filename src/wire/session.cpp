@@ -1,0 +1,52 @@
+#include "wire/session.h"
+
+#include "base/check.h"
+
+namespace tidemesh {
+namespace {
+
+// The nonce is the whole 64-bit counter, which never wraps; the receiver infers the bits that are left out.
+constexpr int kCounterBits = 30;
+constexpr uint32_t kCounterMask = (1u << kCounterBits) - 1;
+constexpr uint32_t kForMesh = 1u << 30;
+constexpr uint32_t kHasTiming = 1u << 31;
+
+}  // namespace
+
+Session::Session(const LinkKeys& keys, Slot remote_slot)
+    : sending_(keys.sending), receiving_(keys.receiving), remote_slot_(remote_slot) {}
+
+void Session::seal(const Contents& contents, Datagram& out) {
+  out.size = kOverheadBytes + contents.body.size() + contents.timing.size();
+  TM_CHECK(out.size <= out.bytes.size());
+  const uint32_t word = (static_cast<uint32_t>(next_counter_) & kCounterMask) |
+                        (contents.for_mesh ? kForMesh : 0) | (contents.timing.empty() ? 0 : kHasTiming);
+  const MutableBytes datagram{out.bytes.data(), out.size};
+  std::memcpy(&datagram[0], &remote_slot_, sizeof remote_slot_);
+  std::memcpy(&datagram[sizeof remote_slot_], &word, sizeof word);
+  uint8_t* const body_end = std::copy(contents.body.begin(), contents.body.end(), &datagram[kHeaderBytes]);
+  std::copy(contents.timing.begin(), contents.timing.end(), body_end);
+  sending_.seal(next_counter_++, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes));
+}
+
+std::optional<Session::Opened> Session::open(MutableBytes datagram) {
+  if (datagram.size() < kOverheadBytes) return std::nullopt;
+  const uint32_t word = Reader{datagram.subspan(sizeof(Slot))}.u32();
+  const int64_t unwrapped = unwrap(word & kCounterMask, kCounterBits, static_cast<int64_t>(received_.end()));
+  const auto counter = static_cast<uint64_t>(unwrapped);
+  const size_t timing_bytes = word & kHasTiming ? kTimingBytes : 0;
+  const ByteView plain = datagram.subspan(kHeaderBytes, datagram.size() - kOverheadBytes);
+  if (unwrapped < 0 || counter + ReplayWindow::kSpan < received_.end() || plain.size() < timing_bytes ||
+      !receiving_.open(counter, datagram.first(kHeaderBytes), datagram.subspan(kHeaderBytes))) {
+    return std::nullopt;
+  }
+
+  const Contents contents{(word & kForMesh) != 0, plain.first(plain.size() - timing_bytes),
+                          plain.last(timing_bytes)};
+  if (received_.seen(counter)) return Opened{contents, Order::repeated};
+  const Order order = counter >= received_.end() ? Order::newest : Order::overtaken;
+  received_.insert(counter);
+  return Opened{contents, order};
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "base/datagram.h"
+#include "wire/link_cipher.h"
+#include "wire/noise.h"
+#include "wire/replay_window.h"
+
+namespace tidemesh {
+
+// The first two bytes of a sealed datagram: the receiver's own name for the session.
+// Values below kFirstSlot mark the datagrams of a handshake instead.
+enum class Slot : uint16_t {};
+inline constexpr uint16_t kFirstSlot = 4;
+
+// The keys and counters that one handshake gave. A sealed datagram is
+//   slot (2) | low 30 bits of the counter, and two flags (4) | body | timing, if flagged | tag (16).
+class Session {
+ public:
+  static constexpr size_t kHeaderBytes = 6;
+  static constexpr size_t kOverheadBytes = kHeaderBytes + LinkCipher::kTagBytes;
+  static constexpr size_t kTimingBytes = 10;
+
+  struct Contents {
+    bool for_mesh = false;  // the body is for the mesh itself, not for the layers above
+    ByteView body;
+    ByteView timing;  // empty, or kTimingBytes
+  };
+
+  enum class Order : uint8_t { newest, overtaken, repeated };
+  struct Opened {
+    Contents contents;
+    Order order;  // a repeat is authentic, but must not be acted on
+  };
+
+  Session(const LinkKeys& keys, Slot remote_slot);
+
+  // The contents must fit in a datagram.
+  void seal(const Contents& contents, Datagram& out);
+  // Works in place. Nothing if the datagram is not authentic.
+  std::optional<Opened> open(MutableBytes datagram);
+
+  const ReplayWindow& received() const { return received_; }
+
+ private:
+  LinkCipher sending_;
+  LinkCipher receiving_;
+  Slot remote_slot_;
+  uint64_t next_counter_ = 0;
+  ReplayWindow received_;
+};
+
+}  // namespace tidemesh
