@@ -9,3 +9,6 @@ include(cmake/modules.cmake)
 
 add_subdirectory(src)
 add_subdirectory(lab)
+if(TIDEMESH_TESTS)
+  add_subdirectory(bench)
+endif()

@@ -1,0 +1,10 @@
+find_package(benchmark REQUIRED)
+
+function(tidemesh_bench name)
+  add_executable(bench_${name} ${name}.cpp)
+  set_target_properties(bench_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(bench_${name} PRIVATE ${ARGN})
+endfunction()
+
+tidemesh_bench(frame_path tm_coding tm_wire tm_playout benchmark::benchmark_main)
+tidemesh_bench(generation_size tm_coding tm_scenario)
