@@ -1,0 +1,113 @@
+#include <unistd.h>
+
+#include <charconv>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "client/json.h"
+#include "command/command.h"
+#include "rivals/rivals.h"
+#include "sim/simulation.h"
+
+namespace tidemesh::lab {
+namespace {
+
+struct SimFlags {
+  ScenarioFlags scenario;
+  OutputFlags output;
+  unsigned threads;
+  std::string design = "tidemesh";
+  std::vector<std::string> tunes;
+  double wake_ms = to_ms(SimOptions{}.wake_gap);
+  std::vector<double> status_at_s;
+  std::filesystem::path status_file = "status.jsonl";
+};
+
+Result<Tuning> parse_tunes(const std::vector<std::string>& tunes) {
+  Tuning tuning;
+  for (const std::string& tune : tunes) {
+    const size_t equals = tune.find('=');
+    const char* end = tune.data() + tune.size();
+    double value = 0;
+    if (equals == std::string::npos ||
+        std::from_chars(&tune[equals + 1], end, value) != std::from_chars_result{end, std::errc{}}) {
+      return fail("--tune {}: write it as NAME=NUMBER", tune);
+    }
+    tuning.set(tune.substr(0, equals), value);
+  }
+  return tuning;
+}
+
+// One line that is rewritten on a terminal, and one for each 10 s elsewhere.
+std::function<void(Duration)> progress_of(const Scenario& scenario) {
+  return
+      [&scenario, began = std::chrono::steady_clock::now(), terminal = isatty(STDERR_FILENO)](Duration now) {
+        const bool last = now + 1s > scenario.duration;
+        if (!terminal && !last && (now == 0s || now % 10s != 0s)) return;
+        const std::chrono::duration<double> spent = std::chrono::steady_clock::now() - began;
+        fmt::print(stderr, "{}: {:.0f} of {:.0f} s simulated in {:.1f} s{}", scenario.name, to_seconds(now),
+                   to_seconds(scenario.duration), spent.count(), terminal && !last ? '\r' : '\n');
+      };
+}
+
+nlohmann::json status_line(const Record& record, Duration now, PeerIndex peer, const Status& status) {
+  constexpr std::array kNatNames{"none", "cone", "symmetric"};
+  const PeerSpec& spec = record.cast.peers[peer];
+  return {{"at_s", to_seconds(now)},
+          {"peer", peer},
+          {"group", record.scenario.groups[spec.group].name},
+          {"region", record.scenario.network.regions[spec.region]},
+          {"access_ms", to_ms(spec.link.access)},
+          {"up_kbps", spec.link.up.kbps()},
+          {"nat", kNatNames[static_cast<size_t>(spec.nat)]},
+          {"source", spec.camera.has_value()},
+          {"status", nlohmann::json::parse(api::status_to_json(status))}};
+}
+
+Result<int> run_sim(const SimFlags& flags) {
+  Result<Record> record = flags.output.check().and_then([&] { return flags.scenario.load(); });
+  if (!record) return tl::unexpected{record.error()};
+  const Result<Tuning> tuning = parse_tunes(flags.tunes);
+  if (!tuning) return tl::unexpected{tuning.error()};
+
+  std::ofstream status_file;
+  if (!flags.status_at_s.empty()) status_file.open(flags.status_file);
+  if (!status_file) return fail("cannot write {}: choose another --status-file", flags.status_file.string());
+
+  SimOptions options{.threads = flags.threads,
+                     .design = kDesigns.at(flags.design),
+                     .tuning = *tuning,
+                     .wake_gap = from_ms(flags.wake_ms),
+                     .on_second = progress_of(record->scenario)};
+  for (const double at_s : flags.status_at_s) options.status_at.insert(from_seconds(at_s));
+  options.on_status = [&](Duration now, PeerIndex peer, const Status& status) {
+    status_file << status_line(*record, now, peer, status) << std::endl;
+  };
+
+  record->design = flags.design;
+  simulate(*record, options);
+  return flags.output.conclude(*record, flags.threads);
+}
+
+}  // namespace
+
+Command add_sim_command(CLI::App& app) {
+  const auto flags = std::make_shared<SimFlags>();
+  CLI::App* parser = app.add_subcommand("sim", "Play a scenario in virtual time, in one process");
+  flags->scenario.add_to(*parser);
+  flags->output.add_to(*parser);
+  add_threads_flag(*parser, flags->threads);
+  parser->add_option("--design", flags->design, "Play a rival design instead")
+      ->check(CLI::IsMember(kDesigns));
+  parser->add_option("--tune", flags->tunes, "NAME=NUMBER: turn an idea off or move a constant; repeatable")
+      ->allow_extra_args(false);
+  parser->add_option("--wake-ms", flags->wake_ms, "The least time between two wake-ups of one daemon")
+      ->check(CLI::Range(0.01, 100.0))
+      ->capture_default_str();
+  parser->add_option("--status-at", flags->status_at_s, "Write each node's status at this second; repeatable")
+      ->allow_extra_args(false);
+  parser->add_option("--status-file", flags->status_file, "Where to, as JSON lines")->capture_default_str();
+  return {parser, [flags] { return run_sim(*flags); }};
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <variant>
+
+#include "director/performer.h"
+#include "node/node.h"
+#include "record/peer_log.h"
+#include "sim/wrong_clock.h"
+
+namespace tidemesh::lab {
+
+// What runs on top of a simulated node: the user's program and the client library. It writes what it hands in
+// and what it plays into the peer's log. Its requests wait, as they would in the socket, until the node
+// wakes.
+class Application {
+ public:
+  Application(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerLog& log);
+
+  void watch(Duration now, Watch watch);
+  void set_cap(Duration now, Rate cap);
+  void set_camera(Duration now, bool on);
+  // Its node has stopped, or been told to.
+  void disconnect();
+
+  // When it has or will have something for the node; Duration::max() if nothing is in sight.
+  Duration next_request() const;
+  // Hands the node all that was asked for up to `now`.
+  void hand_over(Duration now, Node& node);
+  // Takes all that the node has to tell.
+  void take_events(Duration now, Node& node);
+
+ private:
+  struct CameraSwitch {
+    bool on;
+  };
+  struct Request {
+    Duration at;
+    std::variant<Watch, Rate, CameraSwitch, CapturedFrame> what;
+  };
+
+  void ask(Request request);
+  void capture_until(Duration now);
+  void publish(Instant now, const CapturedFrame& frame, Node& node);
+  void play(Duration now, const PlayFrame& frame);
+
+  WrongClock clock_;
+  PeerLog& log_;
+  std::optional<Performer> performer_;
+  std::deque<Request> requests_;
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,157 @@
+#include "sim/machine.h"
+
+#include <algorithm>
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr uint64_t kMachineDraws = 0x6d6163;
+// As the daemon does it.
+constexpr size_t kSavedDoors = 32;
+constexpr Duration kSaveEvery = 5s;
+
+}  // namespace
+
+Seed draw_seed(Random& random) {
+  Seed seed;
+  for (uint8_t& byte : seed) byte = static_cast<uint8_t>(random());
+  return seed;
+}
+
+Machine::Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, const SimOptions& options,
+                 std::span<Inbox> inboxes, PeerLog& log)
+    : spec_(cast.peers[peer]),
+      peer_(peer),
+      options_(options),
+      log_(log),
+      clock_(spec_.clock),
+      random_(scramble(scenario.seed ^ kMachineDraws) + peer),
+      line_(scenario, cast, peer, inboxes),
+      application_(scenario, cast, peer, log) {}
+
+void Machine::run_until(Duration end) {
+  line_.collect();
+  for (;;) {
+    const Duration wake_at = next_wake();
+    const Duration due = line_.next_due();
+    if (std::min(wake_at, due) >= end) return;
+    if (due <= wake_at) {
+      line_.admit_next(process_.has_value());
+    } else {
+      wake(wake_at);
+    }
+  }
+}
+
+Duration Machine::next_wake() const {
+  if (!process_ || process_->frozen) return Duration::max();
+  return std::max(awake_from_,
+                  std::min({process_->timer, line_.next_arrival(), application_.next_request()}));
+}
+
+void Machine::wake(Duration now) {
+  Node& node = process_->node;
+  const Instant reading = clock_.reading(now);
+  while (line_.next_arrival() <= now) {
+    const Line::Arrival arrival = line_.read();
+    node.handle_datagram(reading, clock_.reading(arrival.at), arrival.packet->envelope.from,
+                         arrival.packet->bytes());
+  }
+  application_.hand_over(now, node);
+  if (node.next_wake() <= reading) node.handle_timeout(reading);
+  transmit(now, node);
+  if (process_->leaving) {
+    while (node.poll_event()) continue;
+  } else {
+    application_.take_events(now, node);
+  }
+
+  awake_from_ = now + options_.wake_gap;
+  process_->timer = clock_.when(node.next_wake());
+  if (process_->leaving && node.has_left()) kill(now);
+}
+
+void Machine::transmit(Duration now, Node& node) {
+  const Instant reading = clock_.reading(now);
+  for (PacketPtr packet = make_packet(); node.poll_transmit(reading, packet->datagram);
+       packet = make_packet()) {
+    log_.offered.add(now, packet->datagram.packet_bytes());
+    line_.send(now, std::move(packet));
+  }
+}
+
+void Machine::keep_books(Duration now) {
+  if (!process_ || process_->leaving) return;
+  sample_counters(now);
+  if (!process_->frozen && now >= process_->save_at) save(now);
+}
+
+void Machine::start(Duration now, const cue::Start& start, const std::optional<Invitation>& invitation) {
+  kill(now);
+  if (start.disk == Disk::empty) disk_ = {draw_seed(random_)};
+  if (start.disk == Disk::old) disk_ = old_disk_.value_or(disk_);
+  if (invitation) {
+    const std::vector<Address> known = std::exchange(disk_.invitation, *invitation).doors;
+    std::vector<Address>& doors = disk_.invitation.doors;
+    for (const Address& door : known) {
+      if (doors.size() < kSavedDoors && std::ranges::find(doors, door) == doors.end()) doors.push_back(door);
+    }
+  }
+  process_.emplace(NodeConfig{.identity = disk_.identity,
+                              .entropy = draw_seed(random_),
+                              .invitation = disk_.invitation,
+                              .name = spec_.name,
+                              .cap = start.cap,
+                              .local_addresses = {AddressPlan{}.inside(peer_)},
+                              .delivery = options_.design,
+                              .tuning = options_.tuning},
+                   clock_.reading(now));
+  awake_from_ = now;
+}
+
+void Machine::kill(Duration now) {
+  if (process_ && !process_->leaving) sample_counters(now);
+  process_.reset();
+  application_.disconnect();
+  line_.close_socket();
+}
+
+void Machine::quit(Duration now) {
+  sample_counters(now);
+  save(now);
+  application_.disconnect();
+  process_->node.leave(clock_.reading(now));
+  process_->leaving = true;
+  process_->timer = now;
+}
+
+void Machine::set_frozen(Duration now, bool frozen) {
+  process_->frozen = frozen;
+  awake_from_ = std::max(awake_from_, now);
+}
+
+void Machine::set_link(Duration now, const cue::Link& link) {
+  line_.port().set_link(link.link);
+  // A last mile that shrinks makes datagrams on it due in the past.
+  awake_from_ = std::max(awake_from_, now);
+  if (process_ && !process_->leaving && std::exchange(process_->cap, link.told_cap) != link.told_cap) {
+    application_.set_cap(now, link.told_cap);
+  }
+}
+
+std::optional<Status> Machine::status(Duration now) const {
+  if (!process_) return std::nullopt;
+  return process_->node.status(clock_.reading(now));
+}
+
+void Machine::sample_counters(Duration now) { log_.counters.push_back({now, status(now)->counters}); }
+
+void Machine::save(Duration now) {
+  Invitation fresh = process_->node.invitation(kSavedDoors);
+  if (!status(now)->joined || fresh.doors.empty()) return;
+  disk_.invitation = std::move(fresh);
+  if (!old_disk_) old_disk_ = disk_;
+  process_->save_at = now + kSaveEvery;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+
+#include "director/cue.h"
+#include "sim/application.h"
+#include "sim/line.h"
+#include "sim/options.h"
+
+namespace tidemesh::lab {
+
+// One peer's computer: a clock, a disk, a line, and the daemon's loop around a Node while one is running.
+// While windows run it touches nothing of any other machine but their inboxes.
+class Machine {
+ public:
+  Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, const SimOptions& options,
+          std::span<Inbox> inboxes, PeerLog& log);
+
+  // Does all that happens before `end`. Every packet that could arrive by then must have been posted.
+  void run_until(Duration end);
+  // Samples the node's counters, and lets it save its state if that is due.
+  void keep_books(Duration now);
+
+  // Between windows. Without an invitation, the node has only what its disk holds.
+  void start(Duration now, const cue::Start& start, const std::optional<Invitation>& invitation);
+  void kill(Duration now);
+  void quit(Duration now);
+  void set_frozen(Duration now, bool frozen);
+  void set_link(Duration now, const cue::Link& link);
+
+  Application& application() { return application_; }
+  Line& line() { return line_; }
+  // Null while it is down.
+  const Node* node() const { return process_ ? &process_->node : nullptr; }
+  std::optional<Status> status(Duration now) const;
+
+ private:
+  struct StateFolder {
+    Seed identity{};
+    Invitation invitation;
+  };
+  struct Process {
+    Process(NodeConfig config, Instant now) : cap(*config.cap), node(std::move(config), now) {}
+
+    Rate cap;
+    Node node;
+    Duration timer{};
+    Duration save_at{};
+    bool frozen = false;
+    bool leaving = false;
+  };
+
+  Duration next_wake() const;
+  void wake(Duration now);
+  void transmit(Duration now, Node& node);
+  void sample_counters(Duration now);
+  void save(Duration now);
+
+  const PeerSpec& spec_;
+  const PeerIndex peer_;
+  const SimOptions& options_;
+  PeerLog& log_;
+  WrongClock clock_;
+  Random random_;
+  Line line_;
+  Application application_;
+  std::optional<Process> process_;
+  Duration awake_from_{};  // the daemon is asleep, stopped or not yet started until then
+  StateFolder disk_;
+  std::optional<StateFolder> old_disk_;
+};
+
+Seed draw_seed(Random& random);
+
+}  // namespace tidemesh::lab

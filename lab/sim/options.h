@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "node/node.h"
+#include "scenario/scenario.h"
+
+namespace tidemesh::lab {
+
+struct SimOptions {
+  unsigned threads = 1;              // changes nothing but the speed
+  DeliveryFactory design = nullptr;  // null for Tidemesh's own
+  Tuning tuning;
+  // A daemon under load batches its work: after waking, it does not wake again for this long. Above zero.
+  Duration wake_gap = 1ms;
+
+  // The callbacks are optional, and are called one at a time.
+  std::function<void(Duration now)> on_second;
+  // For each running node, at each of these moments.
+  std::set<Duration> status_at;
+  std::function<void(Duration now, PeerIndex peer, const Status& status)> on_status;
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,152 @@
+#include "sim/simulation.h"
+
+#include <deque>
+
+#include "director/director.h"
+#include "sim/machine.h"
+#include "sim/rounds.h"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr uint64_t kSecretDraws = 0x736563;
+constexpr size_t kInvitationDoors = 3;
+constexpr Duration kBusiestOver = 2s;
+
+class Simulation {
+ public:
+  Simulation(Record& record, const SimOptions& options)
+      : record_(record),
+        scenario_(record.scenario),
+        options_(options),
+        director_(record.scenario, record.cast),
+        inboxes_(record.cast.peers.size()) {
+    for (PeerIndex peer = 0; peer < inboxes_.size(); ++peer) {
+      machines_.emplace_back(scenario_, record.cast, peer, options, inboxes_, record.peers[peer]);
+    }
+    Random random{scenario_.seed ^ kSecretDraws};
+    first_invitation_ = {draw_seed(random), scenario_.deadline};
+    for (const PeerIndex door : record.cast.doors)
+      first_invitation_.doors.push_back(AddressPlan{}.outside(door));
+    lookahead_ = least_delay();
+  }
+
+  void run() {
+    run_rounds(
+        options_.threads, machines_.size(), [this] { return open_window(); },
+        [this](size_t peer) {
+          machines_[peer].run_until(end_);
+          if (books_due_) machines_[peer].keep_books(end_);
+        });
+    record_.faults = director_.faults();
+  }
+
+ private:
+  bool open_window() {
+    now_ = end_;
+    report();
+    if (now_ >= scenario_.duration) return false;
+    if (director_.next_at() == now_) direct();
+
+    Duration books_at =
+        std::min<Duration>(std::chrono::floor<std::chrono::seconds>(now_) + 1s, scenario_.duration);
+    if (scenario_.warmup > now_) books_at = std::min(books_at, scenario_.warmup);
+    end_ = std::min({now_ + lookahead_, books_at, director_.next_at()});
+    if (const auto next = options_.status_at.upper_bound(now_); next != options_.status_at.end()) {
+      end_ = std::min(end_, *next);
+    }
+    books_due_ = end_ == books_at;
+    return true;
+  }
+
+  void report() const {
+    if (options_.on_second && now_ % 1s == 0s) options_.on_second(now_);
+    if (!options_.status_at.contains(now_)) return;
+    for (PeerIndex peer = 0; peer < machines_.size(); ++peer) {
+      if (const auto status = machines_[peer].status(now_)) options_.on_status(now_, peer, *status);
+    }
+  }
+
+  void direct() {
+    const auto recent_bytes = [this](PeerIndex peer) {
+      return record_.peers[peer].offered.total({std::max<Duration>(now_ - kBusiestOver, 0s), now_});
+    };
+    for (const Cue& cue : director_.advance(recent_bytes)) {
+      log_cue(cue, now_, record_.peers[cue.peer]);
+      std::visit([&](const auto& what) { obey(machines_[cue.peer], what); }, cue.what);
+    }
+    lookahead_ = least_delay();
+  }
+
+  void obey(Machine& machine, const cue::Start& start) { machine.start(now_, start, invitation_for(start)); }
+  void obey(Machine& machine, cue::Kill) { machine.kill(now_); }
+  void obey(Machine& machine, cue::Quit) { machine.quit(now_); }
+  void obey(Machine& machine, cue::Freeze) { machine.set_frozen(now_, true); }
+  void obey(Machine& machine, cue::Thaw) { machine.set_frozen(now_, false); }
+  void obey(Machine& machine, cue::CameraOn) { machine.application().set_camera(now_, true); }
+  void obey(Machine& machine, cue::CameraOff) { machine.application().set_camera(now_, false); }
+  void obey(Machine& machine, const cue::Link& link) { machine.set_link(now_, link); }
+  void obey(Machine& machine, const cue::CutOff& cut) { machine.line().port().cut_off(cut.peers); }
+  void obey(Machine& machine, cue::MoveTo move) { machine.line().port().move(move.place); }
+  void obey(Machine& machine, cue::Flooding flood) {
+    machine.line().stranger().set_rate(now_, flood.per_second);
+  }
+  // A node is never shown a wall clock. Only real processes can tell whether the daemon keeps it that way.
+  void obey(Machine&, cue::WallClock) {}
+
+  void obey(Machine& machine, const cue::Watching& watching) {
+    Watch watch{.all_others = watching.all};
+    for (const PeerIndex source : watching.cameras) watch.cameras.push_back(machines_[source].node()->id());
+    machine.application().watch(now_, std::move(watch));
+  }
+
+  std::optional<Invitation> invitation_for(const cue::Start& start) const {
+    switch (start.entry) {
+      case cue::Entry::founds:
+        return Invitation{first_invitation_.secret, first_invitation_.deadline};
+      case cue::Entry::first_invitation:
+        return first_invitation_;
+      case cue::Entry::fresh_invitation:
+        return machines_[start.inviter].node()->invitation(kInvitationDoors);
+      case cue::Entry::from_disk:
+        break;
+    }
+    return std::nullopt;
+  }
+
+  // From any peer's socket to any other's, on the links as they now are.
+  Duration least_delay() {
+    const auto& rtt = scenario_.network.rtt;
+    std::vector<Duration> out(rtt.size(), 1s), in(rtt.size(), 1s);
+    for (PeerIndex peer = 0; peer < machines_.size(); ++peer) {
+      const RegionIndex region = record_.cast.peers[peer].region;
+      const LinkSpec& link = machines_[peer].line().port().link();
+      out[region] = std::min(out[region], link.access + link.asymmetry);
+      in[region] = std::min(in[region], link.access);
+    }
+    Duration least = 1s;
+    for (RegionIndex from = 0; from < rtt.size(); ++from) {
+      for (RegionIndex to = 0; to < rtt.size(); ++to)
+        least = std::min(least, out[from] + rtt[from][to] / 2 + in[to]);
+    }
+    return std::max(least, kLeastDelay);
+  }
+
+  Record& record_;
+  const Scenario& scenario_;
+  const SimOptions& options_;
+  Director director_;
+  std::vector<Inbox> inboxes_;
+  std::deque<Machine> machines_;
+  Invitation first_invitation_;
+  Duration lookahead_{};
+  Duration now_{};  // the present window, from here
+  Duration end_{};  // to just before here
+  bool books_due_ = false;
+};
+
+}  // namespace
+
+void simulate(Record& record, const SimOptions& options) { Simulation{record, options}.run(); }
+
+}  // namespace tidemesh::lab
