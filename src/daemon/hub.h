@@ -36,6 +36,7 @@ class Hub {
   Node& node() { return node_; }
   const Host& host() const { return host_; }
   Status status() const { return node_.status(host_.now()); }
+  std::string invitation() const;  // a fresh one, for a person
 
  private:
   Result<> claim(Session& session, Track track, bool on);
@@ -44,7 +45,6 @@ class Hub {
   Host host_;
   std::vector<Session*> sessions_;
   std::array<Session*, 2> publishers_{};  // by track
-  std::optional<TargetRate> target_;      // the latest, for a publisher that comes later
   Watch merged_;
 };
 

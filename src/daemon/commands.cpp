@@ -1,0 +1,94 @@
+#include "daemon/commands.h"
+
+#include <future>
+
+#include "client/client.h"
+#include "client/json.h"
+#include "daemon/interfaces.h"
+#include "daemon/metrics.h"
+#include "daemon/port_mapping.h"
+#include "daemon/udp_socket.h"
+#include "daemon/wording.h"
+
+namespace tidemesh {
+namespace {
+
+template <typename Answer>
+Result<Answer> ask(const std::filesystem::path& socket, const api::Request& request) {
+  return Client::connect(socket).and_then([&](Client client) { return client.ask<Answer>(request); });
+}
+
+std::optional<PortMapping> try_mapping(uint16_t port) {
+  std::promise<std::optional<PortMapping>> outcome;
+  const PortMapper mapper{port, [&](std::optional<PortMapping> mapping) { outcome.set_value(mapping); }};
+  return outcome.get_future().get();
+}
+
+// Prints what the router says, and gives the outside address if that is of any use.
+std::optional<Address> check_router(uint16_t port) {
+  const std::optional<PortMapping> mapping = try_mapping(port);
+  if (!mapping) {
+    fmt::print("Router    opens no port by NAT-PMP or UPnP\n");
+    return std::nullopt;
+  }
+  const bool useful = scope_of(mapping->outside) == Scope::internet;
+  fmt::print("Router    opens {} by {}{}\n", mapping->outside.to_string(), mapping->protocol,
+             useful ? "" : ", but is itself behind a NAT");
+  return useful ? std::optional{mapping->outside} : std::nullopt;
+}
+
+}  // namespace
+
+Result<> print_status(const std::filesystem::path& socket, StatusFormat format) {
+  const Result<Status> status = ask<Status>(socket, api::GetStatus{});
+  if (!status) return tl::unexpected{status.error()};
+  if (format == StatusFormat::text) {
+    return ask<api::Members>(socket, api::GetMembers{}).map([&](const api::Members& members) {
+      fmt::print("{}", describe_status(*status, members.all));
+    });
+  }
+  fmt::print("{}",
+             format == StatusFormat::json ? api::status_to_json(*status) + "\n" : render_metrics(*status));
+  return {};
+}
+
+Result<> print_invitation(const std::filesystem::path& socket) {
+  return ask<api::InvitationText>(socket, api::GetInvitation{})
+      .map([](const api::InvitationText& invitation) { fmt::print("{}\n", invitation.text); });
+}
+
+Result<> ask_to_leave(const std::filesystem::path& socket) {
+  Result<Client> client = Client::connect(socket);
+  if (!client) return tl::unexpected{client.error()};
+  client->send(api::Leave{});
+  for (const Instant until = host_now() + 10s; host_now() < until;) {
+    if (!client->wait(1s)) return {};
+  }
+  return fail("the node does not answer; see whether it is paused");
+}
+
+Result<> check_network(const NodeOptions& options) {
+  if (const Result<Status> status = ask<Status>(options.socket, api::GetStatus{})) {
+    fmt::print("A node is running, so this is what the other members find.\n\nLinks     {}\nReach     {}",
+               status->links, describe_reach(*status));
+    if (!status->joined)
+      fmt::print(
+          "\nNo member answers. Either none is at the invitation's addresses any more, or this\nnetwork "
+          "blocks UDP. Ask for a fresh invitation, or try another network.\n");
+    return {};
+  }
+  return UdpSocket::open(options.listen).map([&](const UdpSocket& socket) {
+    const uint16_t port = socket.bound().port;
+    std::vector<Address> addresses = addresses_of(socket.bound());
+    for (const Address& address : addresses) fmt::print("Address   {}\n", address.to_string());
+    if (options.port_mapping && could_use_mapping(addresses)) {
+      if (const std::optional<Address> outside = check_router(port)) addresses.push_back(*outside);
+    }
+    fmt::print(
+        "\nFor hosting:\n{}\nFor joining, it is enough that UDP gets out. Run this again during a meeting to "
+        "see what\nthe other members find.\n",
+        describe_addresses(addresses, port));
+  });
+}
+
+}  // namespace tidemesh

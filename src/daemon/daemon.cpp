@@ -1,0 +1,168 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "daemon/api_server.h"
+
+#include <boost/asio/signal_set.hpp>
+
+#include "client/clock.h"
+#include "daemon/interfaces.h"
+#include "daemon/meeting_keeper.h"
+#include "daemon/node_loop.h"
+#include "daemon/port_mapping.h"
+#include "daemon/wording.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kChoreGap = 1s;
+constexpr Duration kKnockPatience = 10s;
+
+// Everything around a running node: its clients, its addresses, its state folder and its user's terminal.
+class Daemon {
+ public:
+  Daemon(const NodeOptions& options, StateFolder folder, UdpSocket socket, const Invitation& meeting)
+      : options_(options),
+        folder_(std::move(folder)),
+        bound_(socket.bound()),
+        addresses_(own_addresses()),
+        loop_(io_, std::move(socket),
+              {.identity = folder_.identity(),
+               .entropy = fresh_seed(),
+               .invitation = meeting,
+               .name = options.name,
+               .cap = options.cap,
+               .local_addresses = addresses_},
+              options.batch) {}
+
+  Result<> run(const Invitation& meeting) {
+    if (Result<> listening = api_.listen(options_.socket); !listening) return listening;
+    // Last of all that can fail, so that a node which does not start leaves the stored meeting alone.
+    keeper_.emplace(folder_, meeting);
+    spdlog::info("listening on UDP {}", bound_.to_string());
+    await_signal();
+    map_port();
+    do_chores();
+    io_.run();
+    spdlog::info("left the meeting");
+    return {};
+  }
+
+ private:
+  std::vector<Address> own_addresses() const {
+    std::vector<Address> addresses = options_.advertise.empty() ? addresses_of(bound_) : options_.advertise;
+    // A router that is itself behind a NAT maps the port to an address that is no use.
+    if (mapping_ && scope_of(mapping_->outside) == Scope::internet)
+      addresses.insert(addresses.begin(), mapping_->outside);
+    return addresses;
+  }
+
+  void refresh_addresses() {
+    std::vector<Address> addresses = own_addresses();
+    if (addresses == addresses_) return;
+    addresses_ = addresses;
+    loop_.node().set_local_addresses(host_now(), std::move(addresses));
+    loop_.turn_soon();
+  }
+
+  void map_port() {
+    if (!options_.port_mapping || !options_.advertise.empty() || !could_use_mapping(addresses_))
+      return invite();
+    mapper_.emplace(bound_.port, [this](std::optional<PortMapping> mapping) {
+      asio::post(io_, [this, mapping] {
+        if (mapping && !mapping_)
+          spdlog::info("the router forwards {} to this node ({})", mapping->outside.to_string(),
+                       mapping->protocol);
+        mapping_ = mapping;
+        refresh_addresses();
+        invite();
+      });
+    });
+  }
+
+  // Once, as soon as the founder's addresses are known.
+  void invite() {
+    if (!options_.found_meeting || std::exchange(invited_, true)) return;
+    show(
+        fmt::format("The meeting has started. Others join it with:\n\n  tidemesh join {}\n\n"
+                    "Anyone who has that line can join, so pass it on privately.\n{}",
+                    loop_.hub().invitation(), describe_addresses(addresses_, bound_.port)));
+  }
+
+  void show(const std::string& text) const {
+    if (options_.quiet) return;
+    std::fputs(text.c_str(), stdout);
+    std::fflush(stdout);
+  }
+
+  void await_signal() {
+    signals_.async_wait([this](ErrorCode, int) {
+      loop_.leave();
+      signals_.async_wait([this](ErrorCode, int) { io_.stop(); });  // a second one means now
+    });
+  }
+
+  void do_chores() {
+    const Status status = loop_.hub().status();
+    refresh_addresses();
+    std::vector<Address> own = addresses_;
+    if (status.seen_at) own.push_back(*status.seen_at);
+    keeper_->tend(host_now(), loop_.node(), own);
+    report_progress(status);
+    chores_.expires_after(kChoreGap);
+    chores_.async_wait([this](ErrorCode) { do_chores(); });
+  }
+
+  void report_progress(const Status& status) {
+    const bool was_joined = std::exchange(joined_, status.joined);
+    if (joined_ && !was_joined && status.members > 1)
+      spdlog::info("in the meeting, with {} members", status.members);
+    if (joined_) {
+      complain_at_ = host_now() + kKnockPatience;
+    } else if (host_now() >= complain_at_) {
+      complain_at_ = kNever;
+      spdlog::warn(
+          "no member answers; still trying. Check that UDP gets out (`tidemesh netcheck`), or ask for a "
+          "fresh invitation");
+    }
+  }
+
+  const NodeOptions& options_;
+  asio::io_context io_{1};
+  asio::signal_set signals_{io_, SIGTERM, SIGINT, SIGHUP};
+  asio::steady_timer chores_{io_};
+  StateFolder folder_;
+  const Address bound_;
+  std::optional<PortMapping> mapping_;
+  std::vector<Address> addresses_;
+  NodeLoop loop_;
+  ApiServer api_{io_, loop_.hub()};
+  std::optional<MeetingKeeper> keeper_;
+  std::optional<PortMapper> mapper_;
+
+  bool invited_ = false;
+  bool joined_ = false;
+  Instant complain_at_ = host_now() + kKnockPatience;
+};
+
+Result<Invitation> choose_meeting(const NodeOptions& options, const StateFolder& folder) {
+  if (options.found_meeting) return Invitation{.secret = fresh_seed(), .deadline = options.deadline};
+  const Result<Invitation> stored = folder.load_meeting();
+  if (!options.invitation) return stored;
+  return stored ? with_doors_of(*options.invitation, *stored) : *options.invitation;
+}
+
+}  // namespace
+
+Result<> run_node(const NodeOptions& options) {
+  Result<StateFolder> folder = StateFolder::open(options.state);
+  if (!folder) return tl::unexpected{folder.error()};
+  const Result<Invitation> meeting = choose_meeting(options, *folder);
+  if (!meeting) return tl::unexpected{meeting.error()};
+  Result<UdpSocket> socket = UdpSocket::open(options.listen);
+  if (!socket) return tl::unexpected{socket.error()};
+  return Daemon{options, std::move(*folder), std::move(*socket), *meeting}.run(*meeting);
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,69 @@
+#include "daemon/interfaces.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+
+#include <algorithm>
+
+#include "daemon/socket_address.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMaxAddresses = 4;
+
+Scope scope_of_v4(uint32_t ip) {
+  const auto within = [ip](uint32_t a, uint32_t b, int bits) {
+    return (ip ^ (a << 24 | b << 16)) >> (32 - bits) == 0;
+  };
+  if (within(127, 0, 8) || ip == 0) return Scope::machine;
+  // RFC 1918, carrier-grade NAT, and link-local.
+  const bool inside = within(10, 0, 8) || within(172, 16, 12) || within(192, 168, 16) ||
+                      within(100, 64, 10) || within(169, 254, 16);
+  return inside ? Scope::network : Scope::internet;
+}
+
+bool is_any(const Address& address) {
+  return address.is_v4() ? address.v4_ip() == 0 : address.ip == Address{}.ip;
+}
+
+}  // namespace
+
+Scope scope_of(const Address& address) {
+  if (address.is_v4()) return scope_of_v4(address.v4_ip());
+  if ((address.ip[0] & 0xe0) == 0x20) return Scope::internet;
+  // A link-local address is no use without its interface's name, which another machine does not know.
+  return (address.ip[0] & 0xfe) == 0xfc ? Scope::network : Scope::machine;
+}
+
+std::vector<Address> addresses_of(const Address& bound) {
+  if (!is_any(bound)) return {bound};
+  std::vector<Address> found;
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) interfaces = nullptr;
+  for (const ifaddrs* entry = interfaces; entry; entry = entry->ifa_next) {
+    const int family =
+        entry->ifa_addr && (entry->ifa_flags & IFF_RUNNING) ? entry->ifa_addr->sa_family : AF_UNSPEC;
+    if (family != AF_INET && (family != AF_INET6 || bound.is_v4())) continue;
+    const Address address{to_address(*entry->ifa_addr).ip, bound.port};
+    if (scope_of(address) != Scope::machine) found.push_back(address);
+  }
+  freeifaddrs(interfaces);
+
+  std::ranges::stable_sort(found, std::greater{}, [](const Address& a) {
+    return std::pair{scope_of(a), a.is_v4()};
+  });
+  // A machine may have many IPv6 addresses, and some peers have no IPv6: keep a place for IPv4.
+  const auto v4 = std::ranges::find_if(found, &Address::is_v4);
+  if (v4 != found.end() && v4 - found.begin() > 1) std::rotate(found.begin() + 1, v4, v4 + 1);
+  if (found.size() > kMaxAddresses) found.resize(kMaxAddresses);
+  if (found.empty()) found.push_back(Address::v4(INADDR_LOOPBACK, bound.port));
+  return found;
+}
+
+bool could_use_mapping(const std::vector<Address>& addresses) {
+  return std::ranges::any_of(addresses,
+                             [](const Address& a) { return a.is_v4() && scope_of(a) == Scope::network; });
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "daemon/asio.h"
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+
+#include "daemon/hub.h"
+#include "daemon/udp_socket.h"
+
+namespace tidemesh {
+
+// Gives a node its clock and its socket. Each turn feeds it all that has arrived, sends what it has to send,
+// and hands its events to the clients.
+//
+// While little arrives, each datagram starts a turn at once. Under load, waking up costs more than the work
+// itself, so the loop stops watching the socket and takes a turn every `batch`. The kernel's receive stamps
+// keep that wait out of what the node measures. A client's request always starts a turn at once.
+class NodeLoop {
+ public:
+  // Stops `io` once the node has left.
+  NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Duration batch);
+  ~NodeLoop();
+
+  Node& node() { return node_; }
+  Hub& hub() { return hub_; }
+
+  // For after a call to the node from outside a turn.
+  void turn_soon();
+  void leave();
+
+ private:
+  void turn();
+  size_t receive();
+  void transmit();
+  void weigh_load(Instant now, size_t datagrams);
+  void watch_socket(bool wanted);
+  void wake_at(Instant when);
+
+  asio::io_context& io_;
+  UdpSocket socket_;
+  Node node_;
+  Hub hub_;
+  const Duration batch_;
+  std::vector<Datagram> outbox_{UdpSocket::kBatch};
+
+  asio::posix::stream_descriptor readable_;  // holds the socket only while it is watched
+  asio::steady_timer timer_;
+  Instant timer_due_ = kNever;
+  bool awaiting_socket_ = false;
+  bool turn_posted_ = false;
+  Instant give_up_at_ = kNever;  // set while leaving
+
+  Instant load_since_;
+  size_t load_wakes_ = 0;  // the wake-ups since then that there would have been without batching
+  bool batching_ = false;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/rate.h"
+#include "wire/invitation.h"
+
+namespace tidemesh {
+
+// What the command line and the config file say about a node, already checked.
+struct NodeOptions {
+  bool found_meeting = false;
+  Duration deadline = 150ms;             // of a meeting that it founds
+  std::optional<Invitation> invitation;  // nothing: rejoin the stored meeting
+
+  std::filesystem::path state;
+  std::filesystem::path socket;
+  std::optional<Address> listen;
+  std::vector<Address> advertise;  // instead of the machine's own addresses
+  bool port_mapping = true;
+  std::string name;
+  std::optional<Rate> cap;
+  Duration batch = 2ms;
+
+  bool page = true;
+  std::optional<uint16_t> page_port;
+  bool quiet = false;  // print neither the invitation nor the page's address, which are secrets
+};
+
+}  // namespace tidemesh

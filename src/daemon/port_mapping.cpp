@@ -1,0 +1,133 @@
+#include "daemon/port_mapping.h"
+
+#include <miniupnpc/miniupnpc.h>
+#include <miniupnpc/upnpcommands.h>
+#include <natpmp.h>
+#include <poll.h>
+
+#include <condition_variable>
+#include <memory>
+
+#include "base/time.h"
+
+namespace tidemesh {
+namespace {
+
+// Short, so that a killed node's mapping soon goes and a restarted router's soon comes back.
+constexpr std::chrono::seconds kLease = 10min;
+constexpr std::chrono::seconds kRenewal = 2min;
+// A router on the same network answers in milliseconds. `tidemesh host` waits this long if none does.
+constexpr int kNatPmpPolls = 8;
+constexpr int kNatPmpPollMs = 100;
+constexpr int kUpnpDiscoveryMs = 1000;
+constexpr uint16_t kUpnpPortsTried = 4;
+
+class NatPmp {
+ public:
+  NatPmp() : open_(initnatpmp(&client_, 0, 0) == 0) {}
+  NatPmp(const NatPmp&) = delete;
+  ~NatPmp() { closenatpmp(&client_); }
+
+  // A lease of zero removes the mapping.
+  std::optional<Address> map(uint16_t port, std::chrono::seconds lease) {
+    const auto address = answer_to(open_ ? sendpublicaddressrequest(&client_) : -1);
+    if (!address) return std::nullopt;
+    const auto mapping = answer_to(sendnewportmappingrequest(
+        &client_, NATPMP_PROTOCOL_UDP, port, lease > 0s ? port : 0, static_cast<uint32_t>(lease.count())));
+    if (!mapping || mapping->type != NATPMP_RESPTYPE_UDPPORTMAPPING) return std::nullopt;
+    return Address::v4(ntohl(address->pnu.publicaddress.addr.s_addr),
+                       mapping->pnu.newportmapping.mappedpublicport);
+  }
+
+ private:
+  std::optional<natpmpresp_t> answer_to(int sent) {
+    natpmpresp_t answer;
+    int result = sent < 0 ? sent : NATPMP_TRYAGAIN;
+    for (int i = 0; i < kNatPmpPolls && result == NATPMP_TRYAGAIN; ++i) {
+      pollfd readable{.fd = client_.s, .events = POLLIN};
+      poll(&readable, 1, kNatPmpPollMs);
+      result = readnatpmpresponseorretry(&client_, &answer);
+    }
+    return result == 0 ? std::optional{answer} : std::nullopt;
+  }
+
+  natpmp_t client_{};
+  bool open_;
+};
+
+class Upnp {
+ public:
+  Upnp() {
+    int error = 0;
+    UPNPDev* devices = upnpDiscover(kUpnpDiscoveryMs, nullptr, nullptr, UPNP_LOCAL_PORT_ANY, 0, 2, &error);
+    found_ = devices && UPNP_GetValidIGD(devices, &urls_, &gateway_, inside_, sizeof inside_) > 0;
+    freeUPNPDevlist(devices);
+  }
+  Upnp(const Upnp&) = delete;
+  ~Upnp() { FreeUPNPUrls(&urls_); }
+
+  std::optional<Address> map(uint16_t port) {
+    char ip[40] = "";
+    if (!found_ || UPNP_GetExternalIPAddress(urls_.controlURL, gateway_.first.servicetype, ip) != 0)
+      return std::nullopt;
+    std::optional<Address> outside = Address::parse(std::string{ip} + ":" + std::to_string(port));
+    // Another machine behind the same router may have the port already.
+    for (int tried = 0; outside && tried < kUpnpPortsTried; ++tried, ++outside->port) {
+      if (add(outside->port, port, kLease) || add(outside->port, port, 0s)) return outside;
+    }
+    return std::nullopt;
+  }
+
+  void unmap(uint16_t outside_port) {
+    UPNP_DeletePortMapping(urls_.controlURL, gateway_.first.servicetype, std::to_string(outside_port).c_str(),
+                           "UDP", nullptr);
+  }
+
+ private:
+  // A lease of zero lasts for ever. Some old routers take no other.
+  bool add(uint16_t outside_port, uint16_t port, std::chrono::seconds lease) {
+    return UPNP_AddPortMapping(urls_.controlURL, gateway_.first.servicetype,
+                               std::to_string(outside_port).c_str(), std::to_string(port).c_str(), inside_,
+                               "Tidemesh", "UDP", nullptr, std::to_string(lease.count()).c_str()) == 0;
+  }
+
+  UPNPUrls urls_{};
+  IGDdatas gateway_{};
+  char inside_[64] = "";
+  bool found_ = false;
+};
+
+struct Attempt {
+  std::optional<PortMapping> mapping;
+  std::function<void()> undo = [] {};
+};
+
+// The router is looked for afresh each time, since a laptop may have moved to another network.
+Attempt attempt(uint16_t port) {
+  if (const auto outside = NatPmp{}.map(port, kLease)) {
+    return {PortMapping{*outside, "NAT-PMP"}, [port] { NatPmp{}.map(port, 0s); }};
+  }
+  const auto upnp = std::make_shared<Upnp>();
+  if (const auto outside = upnp->map(port)) {
+    return {PortMapping{*outside, "UPnP"}, [upnp, outside] { upnp->unmap(outside->port); }};
+  }
+  return {};
+}
+
+void keep_mapped(std::stop_token stop, uint16_t port, const PortMapper::Report& report) {
+  std::mutex mutex;
+  std::unique_lock lock{mutex};
+  std::condition_variable_any never_notified;
+  Attempt latest;
+  do {
+    latest = attempt(port);
+    report(latest.mapping);
+  } while (!never_notified.wait_for(lock, stop, kRenewal, [&] { return stop.stop_requested(); }));
+  latest.undo();
+}
+
+}  // namespace
+
+PortMapper::PortMapper(uint16_t port, Report report) : thread_(keep_mapped, port, std::move(report)) {}
+
+}  // namespace tidemesh

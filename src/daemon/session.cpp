@@ -1,0 +1,166 @@
+#include "daemon/session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "daemon/hub.h"
+
+namespace tidemesh {
+namespace {
+
+// A second of 40 cameras, and room for several of the largest frames at once. A client that is this far
+// behind would find what follows late anyway.
+constexpr size_t kStalledBytes = 2 << 20;
+// Answers cannot be dropped, so a client that asks and never reads has to be cut off.
+constexpr size_t kMaxOutputBytes = 16 << 20;
+constexpr size_t kMaxOwedStreams = 16384;
+
+}  // namespace
+
+Session::Session(Hub& hub, std::function<void()> on_output) : hub_(hub), on_output_(std::move(on_output)) {
+  hub_.add(*this);
+}
+
+Session::~Session() { hub_.remove(*this); }
+
+void Session::feed(ByteView bytes) {
+  if (ended_) return;
+  input_.append(bytes);
+  while (const std::optional<ByteView> message = ended_ ? std::nullopt : input_.next())
+    handle_message(*message);
+  if (input_.broken())
+    end(api::RequestType::unreadable, "a message's length is out of range; see docs/api.md");
+  hub_.host().on_request();
+}
+
+void Session::handle_message(ByteView message) {
+  const api::RequestType type{message[0]};
+  if (!greeted_ && type != api::type_of(api::Hello{})) return end(type, "say hello first; see docs/api.md");
+
+  const Result<> done = api::decode_request(message).and_then([this](const api::Request& request) {
+    return std::visit([this](const auto& which) { return handle(which); }, request);
+  });
+  if (!greeted_) return end(type, done.error().message);
+  if (!done) reply(api::Refused{type, done.error().message});
+  if (output_.size() > kMaxOutputBytes) end(type, "too many answers are unread");
+}
+
+Result<> Session::handle(const api::Hello& request) {
+  if (request.version != api::kVersion) {
+    return fail("this node speaks version {} of the API, not {}; use a client from the same release",
+                api::kVersion, request.version);
+  }
+  greeted_ = true;
+  const Node& node = hub_.node();
+  return reply(api::Welcome{api::kVersion, node.id(), hub_.status().deadline, node.own_stream(Track::video),
+                            node.own_stream(Track::speech)});
+}
+
+Result<> Session::handle(const api::SetCamera& request) { return hub_.set_camera(*this, request.range); }
+
+Result<> Session::handle(const api::SetMicrophone& request) { return hub_.set_microphone(*this, request.on); }
+
+Result<> Session::handle(const api::Publish& request) {
+  if (!hub_.publishes(*this, request.track)) return fail("turn the track on before publishing to it");
+  // A browser only estimates this clock. A frame from the future would be given more than its deadline.
+  const Instant now = hub_.host().now();
+  const Instant handed_at = std::clamp(request.handed_at, now - 1h, now);
+  return hub_.node()
+      .publish(now, handed_at, request.track, request.info, request.data)
+      .and_then([&](FrameNumber number) {
+        return reply(api::Published{hub_.node().own_stream(request.track), number});
+      });
+}
+
+Result<> Session::handle(const Watch& request) {
+  watch_ = request;
+  hub_.merge_watches();
+  return {};
+}
+
+Result<> Session::handle(const api::RequestKeyFrame& request) {
+  hub_.node().request_key_frame(hub_.host().now(), request.source);
+  return {};
+}
+
+Result<> Session::handle(const api::SetCap& request) {
+  hub_.node().set_cap(hub_.host().now(), request.cap);
+  return {};
+}
+
+Result<> Session::handle(const api::SetName& request) {
+  hub_.node().set_name(hub_.host().now(), request.name);
+  return {};
+}
+
+Result<> Session::handle(api::GetMembers) { return reply(api::Members{hub_.node().members()}); }
+
+Result<> Session::handle(api::GetStatus) { return reply(hub_.status()); }
+
+Result<> Session::handle(api::GetInvitation) { return reply(api::InvitationText{hub_.invitation()}); }
+
+Result<> Session::handle(api::GetClock) { return reply(api::ClockReading{hub_.host().now()}); }
+
+Result<> Session::handle(api::Leave) {
+  hub_.host().leave();
+  return {};
+}
+
+void Session::pass_on(const PlayFrame& frame) {
+  if (stalled()) return pass_on(MissedFrames{frame.source, frame.stream, frame.number, frame.number});
+  if (wants(frame.source, frame.stream)) api::encode_frame(frame, output_);
+}
+
+void Session::pass_on(const MissedFrames& missed) {
+  if (!wants(missed.source, missed.stream)) return;
+  if (!stalled()) return api::encode(missed, output_);
+  // Nothing is played while the client is stalled, so one range covers all that a stream loses.
+  MissedFrames& owed = owed_misses_.try_emplace(missed.stream, missed).first->second;
+  owed.first = std::min(owed.first, missed.first);
+  owed.last = std::max(owed.last, missed.last);
+  if (owed_misses_.size() > kMaxOwedStreams)
+    end(api::RequestType::unreadable, "this client stalled for too long");
+}
+
+void Session::pass_on(const auto& news) {
+  const api::Notice notice{news};
+  if (!stalled()) return api::encode(notice, output_);
+  owed_news_.insert_or_assign(notice.index(), notice);
+}
+
+void Session::deliver(const Event& event) {
+  if (greeted_ && !ended_) std::visit([this](const auto& which) { pass_on(which); }, event);
+}
+
+bool Session::wants(const PeerId& source, StreamId stream) const {
+  if (!watch_) return false;
+  return track_of(stream) == Track::speech || watch_->all_others ||
+         std::ranges::find(watch_->cameras, source) != watch_->cameras.end();
+}
+
+bool Session::stalled() const { return output_.size() >= kStalledBytes; }
+
+void Session::flush() {
+  if (ended_ || !output_.empty()) on_output_();
+}
+
+void Session::take_output(Bytes& out) {
+  for (const auto& [stream, missed] : std::exchange(owed_misses_, {})) api::encode(missed, output_);
+  for (const auto& [type, notice] : std::exchange(owed_news_, {})) api::encode(notice, output_);
+  // The two buffers take turns, so nothing is allocated; but one that a stall has swollen is given back.
+  if (out.capacity() >= kStalledBytes) out = Bytes{};
+  out.clear();
+  out.swap(output_);
+}
+
+Result<> Session::reply(const api::Notice& notice) {
+  api::encode(notice, output_);
+  return {};
+}
+
+void Session::end(api::RequestType request, std::string reason) {
+  reply(api::Refused{request, std::move(reason)});
+  ended_ = true;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,123 @@
+#include "daemon/wording.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/json.h"
+#include "daemon/interfaces.h"
+
+namespace tidemesh {
+namespace {
+
+// Members choose their own names, and must not be able to send commands to a terminal by them.
+std::string printable(std::string name) {
+  for (size_t i = 0; i < name.size(); ++i) {
+    const auto byte = static_cast<uint8_t>(name[i]);
+    const bool c1_control = byte == 0xc2 && i + 1 < name.size() && static_cast<uint8_t>(name[i + 1]) < 0xa0;
+    if (byte < 0x20 || byte == 0x7f) name[i] = '?';
+    if (c1_control) name.replace(i, 2, "?");
+  }
+  return name;
+}
+
+std::string name_of(const PeerId& id, const std::vector<MemberStatus>& members) {
+  const auto member = std::ranges::find(members, id, &MemberStatus::id);
+  return member == members.end() || member->name.empty() ? id.to_string().substr(0, 8)
+                                                         : printable(member->name);
+}
+
+std::string describe(Rate rate) {
+  return rate.kbps() < 1000 ? fmt::format("{:.0f} kbit/s", rate.kbps())
+                            : fmt::format("{:.1f} Mbit/s", rate.kbps() / 1000);
+}
+
+const char* describe(StreamState state) {
+  switch (state) {
+    case StreamState::connecting:
+      return "connecting";
+    case StreamState::playing:
+      return "playing";
+    case StreamState::thinned:
+      return "fewer frames, to fit your downlink";
+    case StreamState::shed:
+      return "off, for lack of bandwidth";
+    case StreamState::too_far:
+      return "too far away for the deadline";
+    case StreamState::unreachable:
+      return "unreachable";
+  }
+  return "";
+}
+
+std::string describe_streams(const Status& status, const std::vector<MemberStatus>& members) {
+  if (status.streams.empty()) return "";
+  constexpr auto kRow = "{:<20} {:<7} {:>7} {:>9} {:>7}  {}\n";
+  std::string text = "\n" + fmt::format(kRow, "SOURCE", "TRACK", "DELAY", "PLAYED", "MISSED", "STATE");
+  for (const StreamStatus& stream : status.streams) {
+    text += fmt::format(kRow, name_of(stream.source, members),
+                        api::kTrackNames[static_cast<size_t>(stream.track)],
+                        fmt::format("{:.0f} ms", to_ms(stream.delay)), stream.frames_played,
+                        stream.frames_missed, describe(stream.state));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string describe_addresses(const std::vector<Address>& addresses, uint16_t port) {
+  const auto find = [&](Scope scope, bool needs_v4) {
+    return std::ranges::find_if(
+        addresses, [&](const Address& a) { return scope_of(a) == scope && (a.is_v4() || !needs_v4); });
+  };
+  const std::string remedy = fmt::format(
+      "To let anyone in, forward UDP port {0} on your router to this machine and start with\n"
+      "--advertise PUBLIC_ADDRESS:{0}, or let someone with a public address host the meeting.\n",
+      port);
+  if (const auto open = find(Scope::internet, true); open != addresses.end()) {
+    return fmt::format("The internet can reach this machine at {}, if no firewall blocks that UDP port.\n",
+                       open->to_string());
+  }
+  if (const auto open = find(Scope::internet, false); open != addresses.end()) {
+    return fmt::format(
+        "Only people with IPv6 can reach this machine from outside, at {}, and only if no\n"
+        "firewall blocks that UDP port.\n{}",
+        open->to_string(), remedy);
+  }
+  if (find(Scope::network, false) != addresses.end()) {
+    return "Nobody outside your own network can reach this machine: it has no public address.\n" + remedy;
+  }
+  return "Nobody outside this machine can reach it. Connect to a network, and leave out --listen.\n";
+}
+
+std::string describe_reach(const Status& status) {
+  const std::string seen = status.seen_at ? ", seen at " + status.seen_at->to_string() : "";
+  switch (status.reach) {
+    case Reach::unknown:
+      return fmt::format("not known yet{}\n", seen);
+    case Reach::open:
+      return fmt::format("open{}: any member can link to this node\n", seen);
+    case Reach::cone:
+      return fmt::format("behind a NAT or firewall{}: most members can link to this node\n", seen);
+    case Reach::symmetric:
+      return fmt::format("behind a strict NAT{}: open members relay for this node\n", seen);
+  }
+  return "\n";
+}
+
+std::string describe_status(const Status& status, const std::vector<MemberStatus>& members) {
+  std::string text =
+      fmt::format("Node      {} ({})\n", printable(status.name), status.id.to_string().substr(0, 8));
+  text += status.joined
+              ? fmt::format("Meeting   {} in it, {} with a camera on; deadline {:.0f} ms\n", status.members,
+                            std::ranges::count_if(members, &MemberStatus::camera), to_ms(status.deadline))
+              : "Meeting   no member answers; still trying\n";
+  text += fmt::format("Links     {}\nReach     {}", status.links, describe_reach(status));
+  text += fmt::format("Upload    {} of {} ({}); streams relayed: {}\n", describe(status.upload),
+                      describe(status.capacity), status.cap ? "cap " + describe(*status.cap) : "no cap",
+                      status.streams_relayed);
+  if (status.target > Rate{}) text += fmt::format("Camera    target {}\n", describe(status.target));
+  return text + describe_streams(status, members);
+}
+
+}  // namespace tidemesh
