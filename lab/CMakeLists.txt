@@ -21,6 +21,17 @@ tidemesh_module(report tm_judge)
 tidemesh_module(network tm_scenario)
 tidemesh_module(director tm_network tm_record)
 
+# The shim is built in too. It is loaded before any sanitizer could be, so it is built without them.
+add_library(shim MODULE shim/shim.cpp)
+target_include_directories(shim PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_compile_options(shim PRIVATE -fno-sanitize=all -fno-exceptions -fno-threadsafe-statics)
+target_link_options(shim PRIVATE -fno-sanitize=all -Wl,--as-needed)
+set(shim_file ${CMAKE_CURRENT_BINARY_DIR}/libshim.so)
+set_source_files_properties(fleet/peer_clock.cpp PROPERTIES
+  OBJECT_DEPENDS ${shim_file} COMPILE_DEFINITIONS TIDEMESH_SHIM_FILE="${shim_file}")
+tidemesh_module(fleet tm_director tm_client tm_wire Threads::Threads)
+add_dependencies(tm_fleet shim)
+
 file(GLOB node_sources CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/src/node/*.cpp)
 if(node_sources)
   find_package(CLI11 REQUIRED)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tidemesh::lab {
+
+struct Command {
+  std::vector<std::string> words;      // the program's path, then its arguments
+  std::vector<std::string> variables;  // "NAME=value", on top of this process's own
+  std::filesystem::path log;           // takes all that it prints
+};
+
+struct ProcessUsage {
+  Duration cpu{};
+  uint64_t peak_rss_bytes = 0;
+};
+
+// A child that cannot be left behind. It is killed when this is destroyed, and by the kernel if the thread
+// that started it ends first, even by SIGKILL. It runs at a lower priority than the lab, which keeps its
+// time.
+class Process {
+ public:
+  static Result<Process> start(const Command& command);
+  Process(Process&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
+  ~Process();
+
+  void signal(int number) const;
+  // How it ended, in words. Given once, when it has.
+  std::optional<std::string> poll_end();
+  std::optional<ProcessUsage> usage() const;
+
+ private:
+  explicit Process(pid_t pid) : pid_(pid) {}
+  pid_t pid_;  // zero once it has been reaped, and may be somebody else's
+};
+
+// This process's own.
+ProcessUsage own_usage();
+// The number after `key` in a file such as /proc/meminfo, in bytes.
+uint64_t read_kilobytes(const std::filesystem::path& file, std::string_view key);
+
+}  // namespace tidemesh::lab

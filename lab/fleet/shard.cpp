@@ -1,0 +1,183 @@
+#include "fleet/shard.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "fleet/parcel.h"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr size_t kMaxMailboxBytes = 64 << 20;
+// About a millisecond's work, after which what is due must have its turn.
+constexpr int kMaxBatchesPerTick = 16;
+
+}  // namespace
+
+void SwitchTally::merge(const SwitchTally& other) {
+  delivered += other.delivered;
+  dropped += other.dropped;
+  lag.merge(other.lag);
+}
+
+Shard::Shard(const Scenario& scenario, const Cast& cast, std::span<const PeerIndex> peers, AddressPlan plan,
+             std::vector<Fd> sockets, const TrueClock& clock, Dispatch dispatch)
+    : plan_(plan),
+      clock_(clock),
+      dispatch_(std::move(dispatch)),
+      sockets_(std::move(sockets)),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      lines_(cast.peers.size()) {
+  for (const PeerIndex peer : peers) {
+    lines_[peer] =
+        std::make_unique<Line>(Port{scenario, cast, peer, plan}, Stranger{scenario.seed, peer, plan});
+  }
+  // The first socket is read at every tick anyway, and watching it would tax each sender.
+  for (uint32_t i = 1; i < sockets_.size(); ++i) {
+    epoll_event readable{EPOLLIN, {.u32 = i}};
+    TM_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_[i].get(), &readable) == 0);
+  }
+}
+
+void Shard::tick() {
+  read_sockets();
+  dispatch_(batch_);
+  batch_.clear();
+  empty_mailbox();
+  const Duration now = clock_.now();
+  flood(now);
+  release(now);
+}
+
+void Shard::read_sockets() {
+  const auto read = [&](uint32_t socket) {
+    const std::span<const Received> batch = reader_.read(sockets_[socket]);
+    for (const Received& received : batch) take_in(received, static_cast<uint16_t>(plan_.port + socket));
+    return batch.size();
+  };
+  for (int batches = 1; read(0) == kBatchSize && batches < kMaxBatchesPerTick;) ++batches;
+  if (sockets_.size() == 1) return;
+
+  std::array<epoll_event, kBatchSize> ready;
+  const int count = epoll_wait(epoll_.get(), ready.data(), ready.size(), 0);
+  for (int i = 0; i < count; ++i) read(ready[i].data.u32);
+}
+
+// The journey starts at the kernel's stamp, so the wait for this tick is part of the path's own delay.
+void Shard::take_in(const Received& received, uint16_t to_port) {
+  const std::optional<PeerIndex> sender = peer_bound_at(received.from);
+  if (!sender || *sender >= lines_.size() || !lines_[*sender] || received.from.port != plan_.inside_port)
+    return;
+  Line& line = *lines_[*sender];
+  const Duration sent_at = std::max(clock_.at(received.at), Duration{});
+  line.offered.add(sent_at, received.bytes.size() + kPacketHeaderBytes);
+  if (received.bytes.size() > kMaxCarriedBytes) return;
+  for (const Envelope& envelope :
+       line.port.send(sent_at, Address::v4(received.to_ip, to_port), received.bytes.size())) {
+    append_parcel(envelope, received.bytes, batch_);
+  }
+}
+
+void Shard::post(const Envelope& envelope, ByteView datagram) {
+  const std::lock_guard lock{mailbox_mutex_};
+  if (mailbox_.size() < kMaxMailboxBytes) {
+    append_parcel(envelope, datagram, mailbox_);
+  } else {
+    ++mailbox_overflows_;
+  }
+}
+
+void Shard::empty_mailbox() {
+  {
+    const std::lock_guard lock{mailbox_mutex_};
+    std::swap(mailbox_, batch_);
+  }
+  for_each_parcel(batch_, [&](const Envelope& envelope, ByteView datagram) {
+    lines_[envelope.receiver]->stranger.overhear(envelope, datagram);
+    hold(envelope.due, std::make_unique<Held>(envelope, Bytes{datagram.begin(), datagram.end()}));
+  });
+  batch_.clear();
+}
+
+void Shard::flood(Duration now) {
+  for (const PeerIndex victim : flooded_) {
+    Line& line = *lines_[victim];
+    for (Duration due; (due = line.stranger.next_due()) <= now;) {
+      auto held = std::make_unique<Held>();
+      held->envelope = line.stranger.forge(line.port.outside(), held->datagram);
+      hold(due, std::move(held));
+    }
+  }
+}
+
+void Shard::hold(Duration until, std::unique_ptr<Held> held) {
+  waiting_.push_back({until, turns_++, std::move(held)});
+  std::push_heap(waiting_.begin(), waiting_.end(), std::greater{});
+}
+
+void Shard::release(Duration now) {
+  while (!waiting_.empty() && waiting_.front().until <= now) {
+    std::pop_heap(waiting_.begin(), waiting_.end(), std::greater{});
+    Waiting next = std::move(waiting_.back());
+    waiting_.pop_back();
+    if (next.held->past_last_mile) {
+      due_.push_back(std::move(next));
+    } else {
+      cross_last_mile(std::move(next.held));
+    }
+  }
+  // Each goes out by the socket whose port it seems to come from.
+  const auto from_port = [](const Waiting& waiting) { return waiting.held->envelope.from.port; };
+  for (auto first = due_.begin(); first != due_.end();) {
+    const auto limit = first + std::min<ptrdiff_t>(kBatchSize, due_.end() - first);
+    const auto last =
+        std::find_if(first, limit, [&](const Waiting& w) { return from_port(w) != from_port(*first); });
+    deliver({first, last});
+    first = last;
+  }
+  due_.clear();
+}
+
+void Shard::cross_last_mile(std::unique_ptr<Held> held) {
+  const auto arrival = lines_[held->envelope.receiver]->port.receive(held->envelope, held->datagram);
+  held->past_last_mile = true;
+  if (arrival) hold(*arrival, std::move(held));
+}
+
+void Shard::deliver(std::span<const Waiting> due) {
+  const size_t socket = due.front().held->envelope.from.port - plan_.port;
+  if (socket >= sockets_.size()) return;
+  outgoing_.clear();
+  for (const Waiting& waiting : due) {
+    const Held& held = *waiting.held;
+    outgoing_.push_back({held.envelope.from.v4_ip(), plan_.inside(held.envelope.receiver), held.datagram});
+  }
+  const size_t refused = send_all(sockets_[socket], outgoing_);
+  tally_.dropped += refused;
+  tally_.delivered += due.size() - refused;
+  const Duration now = clock_.now();
+  for (const Waiting& waiting : due) tally_.lag.add(now - waiting.until);
+}
+
+void Shard::apply(const Cue& cue) {
+  Line& line = *lines_[cue.peer];
+  if (const auto* link = get_if<cue::Link>(&cue.what)) line.port.set_link(link->link);
+  if (const auto* cut = get_if<cue::CutOff>(&cue.what)) line.port.cut_off(cut->peers);
+  if (const auto* move = get_if<cue::MoveTo>(&cue.what)) line.port.move(move->place);
+  if (const auto* flooding = get_if<cue::Flooding>(&cue.what)) {
+    line.stranger.set_rate(clock_.now(), flooding->per_second);
+    std::erase(flooded_, cue.peer);
+    if (flooding->per_second > 0) flooded_.push_back(cue.peer);
+  }
+}
+
+SwitchTally Shard::tally() const {
+  SwitchTally tally = tally_;
+  tally.dropped += mailbox_overflows_;
+  for (const Fd& socket : sockets_) tally.dropped += overflow_count(socket);
+  return tally;
+}
+
+}  // namespace tidemesh::lab

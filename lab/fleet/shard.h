@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "director/cue.h"
+#include "fleet/true_clock.h"
+#include "fleet/udp.h"
+#include "network/stranger.h"
+#include "record/record.h"
+
+namespace tidemesh::lab {
+
+struct SwitchTally {
+  uint64_t delivered = 0;
+  uint64_t dropped = 0;  // by the lab itself, for want of time: never what the scenario asked for
+  LagHistogram lag;
+
+  void merge(const SwitchTally& other);
+};
+
+// One thread's share of the switch: some peers' ports, and the datagrams on their way to those peers.
+// Only post() may be called while another thread is inside.
+class Shard {
+ public:
+  // Takes a batch of parcels that have left their senders.
+  using Dispatch = std::function<void(ByteView batch)>;
+
+  Shard(const Scenario& scenario, const Cast& cast, std::span<const PeerIndex> peers, AddressPlan plan,
+        std::vector<Fd> sockets, const TrueClock& clock, Dispatch dispatch);
+
+  // Reads what the peers have sent, and gives them what is due.
+  void tick();
+  void post(const Envelope& envelope, ByteView datagram);
+
+  void apply(const Cue& cue);
+  const OfferedBytes& offered(PeerIndex peer) const { return lines_[peer]->offered; }
+  SwitchTally tally() const;
+
+ private:
+  struct Line {
+    Port port;
+    Stranger stranger;
+    OfferedBytes offered;
+  };
+  struct Held {
+    Envelope envelope;
+    Bytes datagram;
+    bool past_last_mile = false;
+  };
+  struct Waiting {
+    Duration until;
+    uint64_t turn;  // equal times keep their order
+    std::unique_ptr<Held> held;
+
+    bool operator>(const Waiting& other) const {
+      return std::tie(until, turn) > std::tie(other.until, other.turn);
+    }
+  };
+
+  void read_sockets();
+  void take_in(const Received& received, uint16_t to_port);
+  void empty_mailbox();
+  void flood(Duration now);
+  void hold(Duration until, std::unique_ptr<Held> held);
+  void release(Duration now);
+  void cross_last_mile(std::unique_ptr<Held> held);
+  void deliver(std::span<const Waiting> due);
+
+  AddressPlan plan_;
+  const TrueClock& clock_;
+  Dispatch dispatch_;
+  std::vector<Fd> sockets_;  // by port, from plan_.port
+  Fd epoll_;
+  UdpReader reader_;
+  std::vector<std::unique_ptr<Line>> lines_;  // by peer; null for those of other shards
+  std::vector<PeerIndex> flooded_;
+  std::vector<Waiting> waiting_;  // a heap, soonest first; the links' buffers and delays bound it
+  uint64_t turns_ = 0;
+  SwitchTally tally_;
+  // Kept from tick to tick only for their room.
+  Bytes batch_;
+  std::vector<Waiting> due_;
+  std::vector<Outgoing> outgoing_;
+
+  std::mutex mailbox_mutex_;
+  Bytes mailbox_;
+  std::atomic<uint64_t> mailbox_overflows_ = 0;
+};
+
+}  // namespace tidemesh::lab

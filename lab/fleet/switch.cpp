@@ -1,0 +1,95 @@
+#include "fleet/switch.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "fleet/parcel.h"
+
+namespace tidemesh::lab {
+namespace {
+
+// A datagram is late by half of this on average.
+constexpr Duration kTick = 250us;
+// In the daily call that is 60,000 datagrams a second: about a third of what one thread can move.
+constexpr size_t kPeersPerShard = 25;
+
+size_t shards_for(size_t peers) {
+  return std::clamp<size_t>((peers + kPeersPerShard - 1) / kPeersPerShard, 1,
+                            std::max<size_t>(usable_cores() / 2, 1));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Switch>> Switch::start(const Scenario& scenario, const Cast& cast,
+                                              const TrueClock& clock, std::optional<Part> part) {
+  std::vector<PeerIndex> peers(cast.peers.size());
+  std::iota(peers.begin(), peers.end(), 0);
+  if (part) peers = part->peers;
+
+  const size_t shards = shards_for(peers.size());
+  Result<PortBlock> block =
+      take_port_block({.shards = shards,
+                       .symmetric_nats = std::ranges::count(cast.peers, Nat::symmetric, &PeerSpec::nat) > 0,
+                       .same_on_all_hosts = part.has_value()});
+  if (!block) return tl::unexpected{block.error()};
+
+  std::unique_ptr<Switch> self{new Switch};
+  self->claim_ = std::move(block->claim);
+  self->plan_ = block->plan;
+  self->here_.resize(cast.peers.size());
+  if (part) self->send_away_ = std::move(part->send_away);
+  std::vector<std::vector<PeerIndex>> shares(shards);
+  for (const PeerIndex peer : peers) {
+    self->here_[peer] = true;
+    shares[shard_of(peer, shards)].push_back(peer);
+  }
+  for (size_t i = 0; i < shards; ++i) {
+    self->shards_.push_back(std::make_unique<Shard>(scenario, cast, shares[i], block->plan,
+                                                    std::move(block->sockets[i]), clock,
+                                                    std::bind_front(&Switch::dispatch, self.get())));
+  }
+  for (const auto& shard : self->shards_) {
+    self->tickers_.push_back(
+        std::make_unique<Ticker>("switch", kTick, std::bind_front(&Shard::tick, shard.get())));
+  }
+  return self;
+}
+
+void Switch::dispatch(ByteView batch) {
+  accept(batch);
+  if (send_away_ && !batch.empty()) send_away_(batch);
+}
+
+void Switch::accept(ByteView batch) {
+  for_each_parcel(batch, [&](const Envelope& envelope, ByteView datagram) {
+    if (is_here(envelope.receiver)) shards_[shard_for(envelope.receiver)]->post(envelope, datagram);
+  });
+}
+
+void Switch::apply(const Cue& cue) {
+  const auto held = tickers_[shard_for(cue.peer)]->hold();
+  shards_[shard_for(cue.peer)]->apply(cue);
+}
+
+void Switch::stop() {
+  for (const auto& ticker : tickers_) ticker->stop();
+}
+
+void Switch::copy_offered(PeerIndex peer, Duration from, OfferedBytes& log) {
+  const auto held = tickers_[shard_for(peer)]->hold();
+  const std::vector<uint32_t>& slots = shards_[shard_for(peer)]->offered(peer).slots;
+  const size_t first = std::min<size_t>(std::max(from, Duration{}) / OfferedBytes::kSlot, log.slots.size());
+  log.slots.resize(first);
+  log.slots.insert(log.slots.end(), slots.begin() + static_cast<ptrdiff_t>(first), slots.end());
+}
+
+SwitchTally Switch::tally() {
+  SwitchTally total;
+  for (size_t i = 0; i < shards_.size(); ++i) {
+    const auto held = tickers_[i]->hold();
+    total.merge(shards_[i]->tally());
+  }
+  return total;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,112 @@
+// Preloaded into every node that the lab starts, so that the product needs no test flags. It stands in for
+// two things that a laptop would have of its own: its clocks, and a private address.
+//
+// CLOCK_MONOTONIC is left alone. The node only sleeps by it, and the kernel would misread its deadlines.
+
+#include <arpa/inet.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <cstring>
+#include <ctime>
+#include <iterator>
+
+#include "shim/wrong_clock.h"
+
+namespace {
+
+using tidemesh::lab::WrongClock;
+
+constexpr int64_t kBillion = 1'000'000'000;
+constexpr uint32_t kInsideNet = 127 << 8 | 1;  // see network/addresses.h
+
+template <typename Function>
+Function* find_real(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+// Null until the shim is set up: a sanitizer reads the clock before that.
+const WrongClock* wrong_clock = nullptr;
+
+[[gnu::constructor]] void map_clock() {
+  const char* path = std::getenv(tidemesh::lab::kWrongClockVariable);
+  const int fd = path ? open(path, O_RDONLY | O_CLOEXEC) : -1;
+  void* memory = mmap(nullptr, sizeof(WrongClock), PROT_READ, MAP_SHARED, fd, 0);
+  if (memory == MAP_FAILED) std::abort();  // a run with true clocks would prove less than it claims
+  close(fd);
+  wrong_clock = static_cast<const WrongClock*>(memory);
+}
+
+int64_t to_nanoseconds(const timespec& time) { return time.tv_sec * kBillion + time.tv_nsec; }
+timespec to_timespec(int64_t nanoseconds) { return {nanoseconds / kBillion, nanoseconds % kBillion}; }
+
+int read_real(clockid_t clock, timespec* time) {
+  static decltype(clock_gettime)* real = nullptr;
+  if (!real) real = find_real<decltype(clock_gettime)>("clock_gettime");
+  return real(clock, time);
+}
+
+int64_t wall_error() {
+  timespec uptime;
+  read_real(CLOCK_BOOTTIME, &uptime);
+  return wrong_clock->wall_offset + wrong_clock->gained_by(to_nanoseconds(uptime));
+}
+
+// The kernel stamps arrivals by its wall clock, so the stamps must be as wrong as that is.
+void restamp(msghdr& message, int64_t error) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control; control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPNS) continue;
+    timespec stamp;
+    std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+    stamp = to_timespec(to_nanoseconds(stamp) + error);
+    std::memcpy(CMSG_DATA(control), &stamp, sizeof stamp);
+  }
+}
+
+// All nodes share one loopback, so one that learnt another's inside address could get round the switch.
+void refuse_other_insiders(int socket) {
+  sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF + 12)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kInsideNet, 0, 1),  //
+                         BPF_STMT(BPF_RET | BPF_K, 0),                           //
+                         BPF_STMT(BPF_RET | BPF_K, UINT32_MAX)};
+  const sock_fprog program{std::size(steps), steps};
+  if (setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) != 0) std::abort();
+}
+
+bool is_inside(const sockaddr* address) {
+  if (address->sa_family == AF_INET) {
+    return ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr) >> 16 == kInsideNet;
+  }
+  if (address->sa_family != AF_INET6) return false;
+  const in6_addr& ip = reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr;
+  return IN6_IS_ADDR_V4MAPPED(&ip) && ntohl(ip.s6_addr32[3]) >> 16 == kInsideNet;
+}
+
+}  // namespace
+
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  const int result = read_real(clock, time);
+  if (result != 0 || !wrong_clock) return result;
+  if (clock == CLOCK_BOOTTIME) *time = to_timespec(wrong_clock->reading_at(to_nanoseconds(*time)));
+  if (clock == CLOCK_REALTIME) *time = to_timespec(to_nanoseconds(*time) + wall_error());
+  return 0;
+}
+
+extern "C" int recvmmsg(int socket, mmsghdr* messages, unsigned room, int flags, timespec* timeout) {
+  static const auto real = find_real<decltype(recvmmsg)>("recvmmsg");
+  const int count = real(socket, messages, room, flags, timeout);
+  const int64_t error = count > 0 ? wall_error() : 0;
+  for (int i = 0; i < count; ++i) restamp(messages[i].msg_hdr, error);
+  return count;
+}
+
+extern "C" int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
+  static const auto real = find_real<decltype(bind)>("bind");
+  if (is_inside(address)) refuse_other_insiders(socket);
+  return real(socket, address, size);
+}
