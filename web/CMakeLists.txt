@@ -1,0 +1,18 @@
+# The page: esbuild bundles it, and embed.cmake turns the result into a source file of the daemon.
+find_program(ESBUILD esbuild REQUIRED)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/*)
+file(GLOB static CONFIGURE_DEPENDS static/*)
+set(out ${CMAKE_CURRENT_BINARY_DIR})
+
+add_custom_command(
+  OUTPUT ${out}/page_files.cpp
+  COMMAND ${ESBUILD} page=src/main.ts page=src/style/page.css --bundle --format=esm --target=es2022
+          --charset=utf8 --log-level=warning --outdir=${out}
+  COMMAND ${CMAKE_COMMAND} "-DFILES=${static};${out}/page.js;${out}/page.css" -DOUTPUT=${out}/page_files.cpp
+          -P embed.cmake
+  DEPENDS ${sources} ${static} embed.cmake
+  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
+  COMMENT "Bundling the page"
+  VERBATIM)
+add_library(tm_page_files STATIC ${out}/page_files.cpp)
+target_include_directories(tm_page_files PRIVATE ${CMAKE_SOURCE_DIR}/src)

@@ -1,0 +1,85 @@
+import { Signal } from "../signal";
+import { CAMERA, SCREEN } from "./video_plan";
+
+export type InputKind = "camera" | "microphone" | "screen";
+
+function open(kind: InputKind, device: string): Promise<MediaStream> {
+  // A wish and no demand, so that another device stands in for one that was unplugged.
+  const deviceId = device ? { ideal: device } : undefined;
+  switch (kind) {
+    case "camera":
+      return navigator.mediaDevices.getUserMedia({
+        video: { deviceId, width: 640, height: 360, frameRate: CAMERA.fps },
+      });
+    case "microphone":
+      return navigator.mediaDevices.getUserMedia({
+        audio: { deviceId, echoCancellation: true, noiseSuppression: true, autoGainControl: true },
+      });
+    case "screen":
+      return navigator.mediaDevices.getDisplayMedia({ video: { frameRate: { max: SCREEN.fps } } });
+  }
+}
+
+function explain(kind: InputKind, error: unknown): string {
+  const name = error instanceof Error ? error.name : "";
+  if (kind === "screen") return name === "NotAllowedError" ? "" : "Your screen could not be shared.";
+  const meanwhile = "You can still see and hear the others.";
+  if (name === "NotAllowedError")
+    return `The browser is blocking your ${kind}. Allow it with the icon in the address bar. ${meanwhile}`;
+  if (name === "NotFoundError") return `No ${kind} was found. ${meanwhile}`;
+  return `Your ${kind} would not start. Another program may be using it. ${meanwhile}`;
+}
+
+/** A camera, a microphone or a shared screen. While it is off, the device is released. */
+export class Input {
+  readonly changed = new Signal();
+  track: MediaStreamTrack | null = null;
+  /** Why there is no track although the user wants one, in words for the user. */
+  problem = "";
+  wanted = false;
+  private attempts = 0;
+
+  constructor(
+    readonly kind: InputKind,
+    public device = "",
+  ) {
+    if (kind === "screen") return;
+    const retry = () => this.problem && void this.turn(this.wanted);
+    navigator.mediaDevices.addEventListener("devicechange", retry);
+    navigator.permissions.query({ name: kind }).then(
+      (permission) => permission.addEventListener("change", retry),
+      () => {}, // a browser that cannot tell us leaves the retry to the user
+    );
+  }
+
+  async turn(on: boolean): Promise<void> {
+    const attempt = ++this.attempts;
+    this.wanted = on;
+    this.settle(null, "");
+    if (!on) return;
+    try {
+      const track = (await open(this.kind, this.device)).getTracks()[0]!;
+      if (attempt !== this.attempts) return track.stop();
+      track.addEventListener("ended", () => void this.turn(this.kind !== "screen"));
+      this.settle(track, "");
+    } catch (error) {
+      if (attempt === this.attempts) this.settle(null, explain(this.kind, error));
+    }
+  }
+
+  toggle(): void {
+    void this.turn(!this.track);
+  }
+
+  choose(device: string): void {
+    this.device = device;
+    void this.turn(true);
+  }
+
+  private settle(track: MediaStreamTrack | null, problem: string): void {
+    this.track?.stop();
+    this.track = track;
+    this.problem = problem;
+    this.changed.raise();
+  }
+}

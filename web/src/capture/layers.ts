@@ -1,0 +1,18 @@
+/**
+ * Names the reference of each frame that leaves a VP8 encoder in L1T3 mode, whose layers run 0 2 1 2.
+ * A base frame refers to the last base frame, and any other to the newest frame of a lower layer.
+ */
+export class Layers {
+  private count = 0;
+  private newestBase = 0;
+  private newestBelowTop = 0;
+
+  /** Call once for each frame, in order. */
+  refersBack(key: boolean, layer: number): number {
+    const number = this.count++;
+    const reference = layer < 2 ? this.newestBase : this.newestBelowTop;
+    if (layer < 1) this.newestBase = number;
+    if (layer < 2) this.newestBelowTop = number;
+    return key ? 0 : number - reference;
+  }
+}

@@ -1,0 +1,73 @@
+import type { OwnFrame } from "../node/model";
+import { bytesOf, readTrack } from "./read_track";
+import { levelOf, VoiceGate } from "./voice_gate";
+
+const BITRATE = 32_000; // 80 bytes in each 20 ms packet
+
+/** Encodes a microphone as Opus, and hands on the packets that hold speech. */
+export class SpeechSender {
+  /** Of the newest sound, in dB below full scale. */
+  level = -Infinity;
+
+  private readonly stopped = new AbortController();
+  private readonly gate = new VoiceGate();
+  private encoder: AudioEncoder | null = null;
+  // The encoder invents its own timestamps, so a packet's capture time is counted back from the newest sound.
+  private newestAt = 0;
+  private insideEncoderMs = 0;
+
+  constructor(
+    track: MediaStreamTrack,
+    private readonly send: (frame: OwnFrame) => void,
+  ) {
+    void readTrack<AudioData>(track, this.stopped.signal, (sound, at) => this.encode(sound, at));
+  }
+
+  get speaking(): boolean {
+    return this.gate.isOpen(performance.now());
+  }
+
+  stop(): void {
+    this.stopped.abort();
+    if (this.encoder?.state === "configured") this.encoder.close();
+  }
+
+  /** `endAt` is when the last sample was captured: sound cannot arrive before it is complete. */
+  private encode(sound: AudioData, endAt: number): void {
+    const samples = new Float32Array(sound.numberOfFrames);
+    sound.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
+    this.level = levelOf(samples);
+    this.gate.hear(this.level, endAt);
+
+    const { sampleRate, numberOfFrames, timestamp } = sound;
+    if (this.encoder?.state !== "configured") this.encoder = this.openEncoder(sampleRate);
+    const format = "f32-planar";
+    const mono = new AudioData({
+      format,
+      sampleRate,
+      numberOfFrames,
+      numberOfChannels: 1,
+      timestamp,
+      data: samples,
+    });
+    this.newestAt = endAt;
+    this.insideEncoderMs += (1000 * numberOfFrames) / sampleRate;
+    this.encoder.encode(mono);
+    mono.close();
+  }
+
+  private openEncoder(sampleRate: number): AudioEncoder {
+    const encoder = new AudioEncoder({ output: (chunk) => this.emit(chunk), error: console.warn });
+    encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate: BITRATE });
+    this.insideEncoderMs = 0;
+    return encoder;
+  }
+
+  private emit(chunk: EncodedAudioChunk): void {
+    const capturedAt = this.newestAt - this.insideEncoderMs;
+    this.insideEncoderMs -= (chunk.duration ?? 0) / 1000;
+    if (!this.gate.isOpen(capturedAt)) return;
+    const data = bytesOf(chunk);
+    this.send({ track: "speech", codec: "opus", key: true, layer: 0, refersBack: 0, capturedAt, data });
+  }
+}

@@ -1,0 +1,73 @@
+import type { PeerId } from "./model";
+
+const ID_BYTES = 32;
+const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
+
+/** Reads the fields of docs/api.md. Times are microseconds there and milliseconds here. */
+export class Reader {
+  private readonly view: DataView;
+  private at = 0;
+
+  constructor(private readonly data: Uint8Array) {
+    this.view = new DataView(data.buffer, data.byteOffset, data.byteLength);
+  }
+
+  get empty(): boolean {
+    return this.at >= this.data.length;
+  }
+
+  u8(): number {
+    return this.view.getUint8(this.skip(1));
+  }
+
+  u16(): number {
+    return this.view.getUint16(this.skip(2), true);
+  }
+
+  u32(): number {
+    return this.view.getUint32(this.skip(4), true);
+  }
+
+  time(): number {
+    return Number(this.view.getBigInt64(this.skip(8), true)) / 1000;
+  }
+
+  id(): PeerId {
+    let id = "";
+    for (const byte of this.bytes(ID_BYTES)) id += HEX[byte];
+    return id;
+  }
+
+  /** By default, all the rest. */
+  bytes(count = this.data.length - this.at): Uint8Array {
+    return this.data.subarray(this.skip(count), this.at);
+  }
+
+  text(): string {
+    return new TextDecoder().decode(this.bytes());
+  }
+
+  private skip(count: number): number {
+    return (this.at += count) - count;
+  }
+}
+
+function integer(value: number, bytes: number): Uint8Array {
+  const wide = new DataView(new ArrayBuffer(8));
+  wide.setBigInt64(0, BigInt(Math.floor(value)), true);
+  return new Uint8Array(wide.buffer, 0, bytes);
+}
+
+/** Writes the same fields. */
+export const write = {
+  u8: (value: number | boolean) => integer(Number(value), 1),
+  u16: (value: number) => integer(value, 2),
+  u32: (value: number) => integer(value, 4),
+  time: (ms: number) => integer(ms * 1000, 8),
+  id: (id: PeerId) => Uint8Array.from(id.match(/../g) ?? [], (pair) => parseInt(pair, 16)),
+  /** As many whole characters as fit. */
+  text(text: string, maxBytes: number): Uint8Array {
+    const bytes = new Uint8Array(maxBytes);
+    return bytes.subarray(0, new TextEncoder().encodeInto(text, bytes).written);
+  },
+};

@@ -1,0 +1,55 @@
+// Both clocks tick on one machine, so they differ in rate only while NTP slews one: 500 ppm at most.
+const MAX_DRIFT = 500e-6;
+// Browsers blur performance.now() by up to a millisecond.
+const BLUR_MS = 1;
+// The wall clock running ahead of the page's by this much means that the machine may have slept.
+const SLEEP_MS = 20;
+
+/** One reading of the page's two clocks. */
+export interface Reading {
+  page: number;
+  wall: number;
+}
+
+export const readClocks = (): Reading => ({ page: performance.now(), wall: Date.now() });
+
+/**
+ * Maps between the node's clock and the page's, erring only on the safe side.
+ *
+ * The node reads its clock after the page asks and before the page hears, however long either waited. That
+ * bounds how far ahead it is from both sides, and each direction of the mapping takes the bound that makes
+ * a time early. So no deadline is ever stretched.
+ */
+export class NodeClock {
+  private most: { ahead: number; at: Reading } | null = null;
+  private least = { ahead: -Infinity, at: 0 };
+
+  learn(asked: Reading, nodeMs: number, heard: number): void {
+    const [most, least] = [nodeMs - asked.page + BLUR_MS, nodeMs - heard - BLUR_MS];
+    if (most < this.aheadAtMost(asked)) this.most = { ahead: most, at: asked };
+    if (least > this.aheadAtLeast(heard)) this.least = { ahead: least, at: heard };
+  }
+
+  /** Never later than the true time: minus infinity while nothing is known. */
+  toPage(nodeMs: number, now: Reading): number {
+    return nodeMs - this.aheadAtMost(now);
+  }
+
+  /** Never later than the node's true time. */
+  nodeNow(now: number): number {
+    return now + this.aheadAtLeast(now);
+  }
+
+  private aheadAtMost(now: Reading): number {
+    if (!this.most) return Infinity;
+    const { ahead, at } = this.most;
+    const elapsed = now.page - at.page;
+    // The page's clock may stand still during sleep, while the node's runs on.
+    if (now.wall - at.wall - elapsed > SLEEP_MS) return Infinity;
+    return ahead + elapsed * MAX_DRIFT;
+  }
+
+  private aheadAtLeast(now: number): number {
+    return this.least.ahead - (now - this.least.at) * MAX_DRIFT;
+  }
+}

@@ -1,0 +1,130 @@
+// The messages of docs/api.md that the page uses.
+
+import { Reader, write } from "./bytes";
+import type { Codec, Frame, Member, OwnFrame, PeerId, RateRange, Status } from "./model";
+
+const VERSION = 1;
+const MAX_NAME_BYTES = 64;
+const MAX_CAPTURE_LEAD_MS = 1000;
+const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
+
+export const RequestType = { hello: 1, setCamera: 2, setMicrophone: 3, publish: 4 };
+
+function message(type: number, ...fields: Uint8Array[]): Uint8Array<ArrayBuffer> {
+  const length = fields.reduce((sum, field) => sum + field.length, 1);
+  const bytes = new Uint8Array(4 + length);
+  let at = 0;
+  for (const field of [write.u32(length), write.u8(type), ...fields]) {
+    bytes.set(field, at);
+    at += field.length;
+  }
+  return bytes;
+}
+
+const { u8, u16, u32, time, id, text } = write;
+
+export const request = {
+  hello: () => message(RequestType.hello, u16(VERSION)),
+  setCamera: (range: RateRange | null) =>
+    message(RequestType.setCamera, u8(range !== null), u32(range?.minKbps ?? 0), u32(range?.maxKbps ?? 0)),
+  setMicrophone: (on: boolean) => message(RequestType.setMicrophone, u8(on)),
+  publish(frame: OwnFrame, captureLeadMs: number, handedAt: number) {
+    const lead = Math.max(0, Math.min(captureLeadMs, MAX_CAPTURE_LEAD_MS));
+    const info = [
+      u8(frame.key),
+      u8(frame.layer),
+      u8(CODECS.indexOf(frame.codec)),
+      u16(frame.refersBack),
+      time(lead),
+    ];
+    return message(RequestType.publish, u8(frame.track === "speech"), ...info, time(handedAt), frame.data);
+  },
+  watch: (cameras: PeerId[]) => message(5, u8(false), ...cameras.map(id)),
+  requestKeyFrame: (source: PeerId) => message(6, id(source)),
+  setCap: (kbps: number | null) => message(7, u8(kbps !== null), u32(kbps ?? 0)),
+  setName: (name: string) => message(8, text(name, MAX_NAME_BYTES)),
+  getMembers: () => message(9),
+  getStatus: () => message(10),
+  getInvitation: () => message(11),
+  getClock: () => message(12),
+};
+
+/** Times in a notice are still on the node's clock. */
+export type Notice =
+  | { type: "refused"; request: number; reason: string }
+  | { type: "frame"; frame: Frame }
+  | { type: "target"; kbps: number }
+  | { type: "keyFrameWanted" | "membersChanged" }
+  | { type: "members"; members: Member[] }
+  | { type: "status"; status: Status }
+  | { type: "invitation"; text: string }
+  | { type: "clock"; now: number };
+
+function readFrame(from: Reader): Frame {
+  const [source, stream, number] = [from.id(), from.u32(), from.u32()];
+  const [key, layer, codec, refersBack] = [
+    from.u8() === 1,
+    from.u8(),
+    CODECS[from.u8()] ?? "opaque",
+    from.u16(),
+  ];
+  const [captureLead, sentAt, playBy] = [from.time(), from.time(), from.time()];
+  const [track, capturedAt] = [stream & 1 ? "speech" : "video", sentAt - captureLead] as const;
+  return {
+    source,
+    stream,
+    track,
+    number,
+    key,
+    layer,
+    codec,
+    refersBack,
+    capturedAt,
+    playBy,
+    data: from.bytes(),
+  };
+}
+
+/** Turns snake_case keys into camelCase. */
+function readJson<Value>(from: Reader): Value {
+  const camel = (key: string) => key.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+  return JSON.parse(from.text(), (_, value) =>
+    value?.constructor === Object
+      ? Object.fromEntries(Object.keys(value).map((key) => [camel(key), value[key]]))
+      : value,
+  );
+}
+
+function readNotice(from: Reader): Notice | null {
+  switch (from.u8()) {
+    case 2:
+      return { type: "refused", request: from.u8(), reason: from.text() };
+    case 4:
+      return { type: "frame", frame: readFrame(from) };
+    case 6:
+      return { type: "target", kbps: from.u32() };
+    case 7:
+      return { type: "keyFrameWanted" };
+    case 8:
+      return { type: "membersChanged" };
+    case 9:
+      return { type: "members", members: readJson(from) };
+    case 10:
+      return { type: "status", status: readJson(from) };
+    case 11:
+      return { type: "invitation", text: from.text() };
+    case 12:
+      return { type: "clock", now: from.time() };
+    default:
+      // That includes `missed`: a frame names its reference, which tells a player more.
+      return null;
+  }
+}
+
+/** The node puts only whole messages into a WebSocket message. */
+export function* readNotices(bytes: Uint8Array): Generator<Notice> {
+  for (const all = new Reader(bytes); !all.empty; ) {
+    const notice = readNotice(new Reader(all.bytes(all.u32())));
+    if (notice) yield notice;
+  }
+}

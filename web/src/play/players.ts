@@ -1,0 +1,80 @@
+import type { Connection } from "../node/connection";
+import type { Frame, PeerId } from "../node/model";
+import { Loudspeaker } from "./loudspeaker";
+import { SpeechPlayer } from "./speech_player";
+import { Timeline } from "./timeline";
+import { VideoPlayer } from "./video_player";
+
+export interface SourcePlayer {
+  readonly timeline: Timeline;
+  readonly speech: SpeechPlayer;
+  /** Null while its tile is not watched. */
+  video: VideoPlayer | null;
+  /** Frames that the node delivered in time, and that this computer was then too slow for. */
+  dropped: number;
+}
+
+/** Plays all speech, and the video of the cameras that are watched. */
+export class Players {
+  readonly loudspeaker = new Loudspeaker();
+  private readonly sources = new Map<PeerId, SourcePlayer>();
+  private watched: PeerId[] = [];
+  private listening = false;
+
+  constructor(private readonly node: Connection) {
+    node.frame.listen((frame) => this.take(frame));
+    node.opened.listen(() => node.watch(this.watched));
+    node.members.listen((members) => this.keepOnly(new Set(members.map(({ id }) => id))));
+  }
+
+  of(source: PeerId): SourcePlayer | undefined {
+    return this.sources.get(source);
+  }
+
+  listen(listening: boolean): void {
+    this.listening = listening;
+    if (listening) this.loudspeaker.unblock();
+  }
+
+  /** Most important first. */
+  watch(cameras: PeerId[]): void {
+    if (cameras.join() === this.watched.join()) return;
+    this.watched = cameras;
+    this.node.watch(cameras);
+    for (const [id, source] of this.sources) {
+      if (cameras.includes(id)) continue;
+      source.video?.close();
+      source.video = null;
+    }
+  }
+
+  private take(frame: Frame): void {
+    // Without a reading of the node's clock, as after sleep, no frame can be known to be in time.
+    if (!this.listening || frame.playBy === -Infinity) return;
+    const source = this.sources.get(frame.source) ?? this.add(frame.source);
+    if (frame.track === "video" && !source.video && this.watched.includes(frame.source))
+      source.video = new VideoPlayer(source.timeline, () => this.node.requestKeyFrame(frame.source));
+    if (source[frame.track]?.take(frame) === false) source.dropped++;
+  }
+
+  private add(id: PeerId): SourcePlayer {
+    const timeline = new Timeline();
+    const source = {
+      timeline,
+      speech: new SpeechPlayer(timeline, this.loudspeaker),
+      video: null,
+      dropped: 0,
+    };
+    this.sources.set(id, source);
+    return source;
+  }
+
+  private keepOnly(members: Set<PeerId>): void {
+    for (const [id, source] of this.sources) {
+      if (members.has(id)) continue;
+      source.video?.close();
+      source.speech.close();
+      this.sources.delete(id);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+import { levelOf } from "../capture/voice_gate";
+import type { Frame } from "../node/model";
+import { type Loudspeaker, SAMPLE_RATE } from "./loudspeaker";
+import type { Timeline } from "./timeline";
+
+const MAX_DECODE_QUEUE = 25;
+const AUDIBLE_DB = -45;
+const SPEAKING_FOR_MS = 700;
+// The loudspeaker's reading of its own clock wobbles. Following every wobble would put seams in the speech.
+const ORIGIN_TOLERANCE_MS = 15;
+
+/** Decodes one source's speech and plays it where its timeline says. */
+export class SpeechPlayer {
+  lastSpokeAt = -Infinity;
+  private decoder: AudioDecoder | null = null;
+  // The decoder closes up the gaps in timestamps, so each packet's own waits here.
+  private decoding: Frame[] = [];
+  private origin = -Infinity;
+
+  constructor(
+    private readonly timeline: Timeline,
+    private readonly loudspeaker: Loudspeaker,
+  ) {}
+
+  isSpeaking(now: number): boolean {
+    return now - this.lastSpokeAt < SPEAKING_FOR_MS;
+  }
+
+  /** Returns false if the frame had to be dropped. */
+  take(frame: Frame): boolean {
+    if (frame.codec !== "opus") return true;
+    if (this.decoder?.state !== "configured") this.decoder = this.openDecoder();
+    const chunk = new EncodedAudioChunk({
+      type: "key",
+      timestamp: frame.capturedAt * 1000,
+      data: frame.data,
+    });
+    if (this.decoding.length >= MAX_DECODE_QUEUE || performance.now() > frame.playBy) return false;
+    this.decoder.decode(chunk);
+    this.decoding.push(frame);
+    return true;
+  }
+
+  close(): void {
+    if (this.decoder?.state === "configured") this.decoder.close();
+  }
+
+  private openDecoder(): AudioDecoder {
+    const decoder = new AudioDecoder({ output: (sound) => this.play(sound), error: console.warn });
+    decoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 1 });
+    this.decoding = [];
+    return decoder;
+  }
+
+  private play(sound: AudioData): void {
+    const samples = new Float32Array(sound.numberOfFrames);
+    sound.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
+    sound.close();
+    const frame = this.decoding.shift();
+    const now = performance.now();
+    if (levelOf(samples) > AUDIBLE_DB) this.lastSpokeAt = now;
+    if (!frame || this.loudspeaker.blocked) return;
+
+    const origin = this.loudspeaker.origin();
+    if (Math.abs(origin - this.origin) > ORIGIN_TOLERANCE_MS) this.origin = origin;
+    const durationMs = (1000 * samples.length) / SAMPLE_RATE;
+    const packet = { number: frame.number, capturedAt: frame.capturedAt, durationMs };
+    const start = this.timeline.placeSpeech(packet, this.origin + this.loudspeaker.earliest(), now);
+    if (start !== null) this.loudspeaker.play(samples, start - this.origin);
+  }
+}

@@ -1,0 +1,104 @@
+import type { Frame } from "../node/model";
+import { codecName } from "./codec_name";
+import { References } from "./references";
+import type { Timeline } from "./timeline";
+
+// A computer that falls behind leaves out the upper layers, which is exact. Only then does it break the chain.
+const MAX_DECODE_QUEUE = { upper: 4, base: 12 };
+const MAX_WAITING = 30;
+const ASK_AGAIN_MS = 500;
+const STALLED_AFTER_MS = 1500;
+
+export type PictureState = "waiting" | "live" | "held" | "stalled" | "unplayable";
+
+/** Decodes one source's video, and gives out each picture when its timeline says. It never guesses one. */
+export class VideoPlayer {
+  private readonly references = new References();
+  private decoder: VideoDecoder | null = null;
+  private codec: string | null = null;
+  private unplayable = false;
+  private waiting: VideoFrame[] = [];
+  private lastDecodedAt: number | null = null;
+  private lastAskedAt = -Infinity;
+
+  constructor(
+    private readonly timeline: Timeline,
+    private readonly askForKeyFrame: () => void,
+  ) {}
+
+  state(now: number): PictureState {
+    if (this.unplayable) return "unplayable";
+    if (this.lastDecodedAt === null) return "waiting";
+    if (this.references.broken) return "held";
+    return now - this.lastDecodedAt > STALLED_AFTER_MS ? "stalled" : "live";
+  }
+
+  /** Returns false if this computer was too slow for the frame. */
+  take(frame: Frame): boolean {
+    if (frame.key) this.prepareDecoder(frame);
+    if (this.unplayable) return true;
+    const type = frame.key ? "key" : "delta";
+    const chunk = new EncodedVideoChunk({ type, timestamp: frame.capturedAt * 1000, data: frame.data });
+    const room = MAX_DECODE_QUEUE[frame.layer > 0 ? "upper" : "base"] - (this.decoder?.decodeQueueSize ?? 0);
+    const now = performance.now();
+    if (room <= 0 || now > frame.playBy) return false;
+
+    if (this.references.admit(frame)) {
+      this.decoder?.decode(chunk);
+    } else if (this.references.broken && now - this.lastAskedAt > ASK_AGAIN_MS) {
+      this.lastAskedAt = now;
+      this.askForKeyFrame();
+    }
+    return true;
+  }
+
+  /** The newest picture that is due by `time`, if there is a new one. The caller closes it. */
+  pictureDue(time: number): VideoFrame | undefined {
+    const capturedBy = time - this.timeline.pictureDelay(time);
+    let due: VideoFrame | undefined;
+    while (this.waiting[0] && this.waiting[0].timestamp / 1000 <= capturedBy) {
+      due?.close();
+      due = this.waiting.shift();
+    }
+    return due;
+  }
+
+  close(): void {
+    this.closeDecoder();
+    for (const picture of this.waiting.splice(0)) picture.close();
+  }
+
+  private prepareDecoder(keyFrame: Frame): void {
+    const codec = codecName(keyFrame);
+    if (codec === null) this.unplayable = true;
+    if (codec === this.codec) return;
+    this.closeDecoder();
+    this.codec = codec;
+    if (codec === null) return;
+    this.unplayable = false;
+    this.decoder = new VideoDecoder({
+      output: (picture) => this.keep(picture),
+      error: (error) => this.fail(error),
+    });
+    // Hardware has few decoders to give, and a grid needs forty.
+    this.decoder.configure({ codec, optimizeForLatency: true, hardwareAcceleration: "prefer-software" });
+  }
+
+  private keep(picture: VideoFrame): void {
+    this.lastDecodedAt = performance.now();
+    this.timeline.notePicture(picture.timestamp / 1000, this.lastDecodedAt);
+    if (this.waiting.push(picture) > MAX_WAITING) this.waiting.shift()?.close();
+  }
+
+  private fail(error: DOMException): void {
+    this.closeDecoder();
+    this.unplayable = error.name === "NotSupportedError";
+    if (!this.unplayable) this.codec = null;
+  }
+
+  private closeDecoder(): void {
+    if (this.decoder?.state === "configured") this.decoder.close();
+    this.decoder = null;
+    this.references.reset();
+  }
+}
