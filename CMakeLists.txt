@@ -7,6 +7,7 @@ option(TIDEMESH_SANITIZE "Build with ASan and UBSan" OFF)
 include(cmake/compiler.cmake)
 include(cmake/modules.cmake)
 
+add_subdirectory(web)
 add_subdirectory(src)
 add_subdirectory(lab)
 if(TIDEMESH_TESTS)

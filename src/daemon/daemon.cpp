@@ -7,6 +7,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "client/clock.h"
+#include "daemon/http_server.h"
 #include "daemon/interfaces.h"
 #include "daemon/meeting_keeper.h"
 #include "daemon/node_loop.h"
@@ -38,6 +39,7 @@ class Daemon {
 
   Result<> run(const Invitation& meeting) {
     if (Result<> listening = api_.listen(options_.socket); !listening) return listening;
+    if (Result<> serving = serve_page(); !serving) return serving;
     // Last of all that can fail, so that a node which does not start leaves the stored meeting alone.
     keeper_.emplace(folder_, meeting);
     spdlog::info("listening on UDP {}", bound_.to_string());
@@ -50,6 +52,16 @@ class Daemon {
   }
 
  private:
+  Result<> serve_page() {
+    if (!options_.page) return {};
+    return HttpServer::start(io_, loop_.hub(), options_.page_port, folder_.page_token())
+        .map([this](auto server) {
+          page_ = std::move(server);
+          show(fmt::format("Open the meeting in Chrome, Chromium or Edge on this computer:\n\n  {}\n\n",
+                           page_->url()));
+        });
+  }
+
   std::vector<Address> own_addresses() const {
     std::vector<Address> addresses = options_.advertise.empty() ? addresses_of(bound_) : options_.advertise;
     // A router that is itself behind a NAT maps the port to an address that is no use.
@@ -138,6 +150,7 @@ class Daemon {
   std::vector<Address> addresses_;
   NodeLoop loop_;
   ApiServer api_{io_, loop_.hub()};
+  std::unique_ptr<HttpServer> page_;
   std::optional<MeetingKeeper> keeper_;
   std::optional<PortMapper> mapper_;
 

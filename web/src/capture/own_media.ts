@@ -21,6 +21,7 @@ export class OwnMedia {
 
   private video: VideoSender | null = null;
   private onAir = false;
+  private announced = { showing: false, audible: false };
   private retry = 0;
 
   constructor(private readonly node: Connection) {
@@ -81,8 +82,11 @@ export class OwnMedia {
   private announce(): void {
     const showing = this.onAir && this.picture !== null;
     if (!showing) this.setTarget(null);
-    this.node.setCamera(showing ? this.plan.range : null);
-    this.node.setMicrophone(this.onAir && this.speech !== null);
+    const audible = this.onAir && this.speech !== null;
+    // A page that has turned nothing on says nothing, since the tracks may be another tab's.
+    if (showing || this.announced.showing) this.node.setCamera(showing ? this.plan.range : null);
+    if (audible || this.announced.audible) this.node.setMicrophone(audible);
+    this.announced = { showing, audible };
     this.changed.raise();
   }
 

@@ -1,0 +1,243 @@
+#include "daemon/http_server.h"
+
+// Boost 1.74 uses <utility> without including it.
+#include <utility>
+
+#include <algorithm>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket.hpp>
+
+#include "daemon/hub.h"
+#include "daemon/metrics.h"
+#include "daemon/page_access.h"
+#include "daemon/page_files.h"
+#include "daemon/session.h"
+
+namespace tidemesh {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using boost::beast::error_code;
+using Tcp = asio::ip::tcp;
+using Response = http::response<http::string_body>;
+
+constexpr size_t kMaxConnections = 64;
+constexpr Duration kRequestPatience = 10s;
+constexpr Duration kAcceptRetry = 100ms;
+// Below the ports that Linux hands out by itself.
+constexpr int kFirstPort = 20'000, kPortCount = 12'000, kPortAttempts = 20;
+constexpr size_t kReadBytes = 64 * 1024;
+constexpr const char* kPlainText = "text/plain; charset=utf-8";
+constexpr const char* kContentSecurityPolicy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+const char* content_type(std::string_view name) {
+  if (name.ends_with(".html")) return "text/html; charset=utf-8";
+  if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
+  if (name.ends_with(".css")) return "text/css; charset=utf-8";
+  return name.ends_with(".svg") ? "image/svg+xml" : kPlainText;
+}
+
+Response response_of(http::status status, std::string_view body, const char* type = kPlainText) {
+  Response response{status, 11, std::string{body}};
+  response.set(http::field::content_type, type);
+  response.set(http::field::cache_control, "no-store");
+  response.set("Content-Security-Policy", kContentSecurityPolicy);
+  response.set("Cross-Origin-Resource-Policy", "same-origin");
+  response.set("Referrer-Policy", "no-referrer");
+  response.set("X-Content-Type-Options", "nosniff");
+  response.keep_alive(false);
+  response.prepare_payload();
+  return response;
+}
+
+PageRequest describe(const http::request<http::empty_body>& request) {
+  const auto view = [](auto text) { return std::string_view{text.data(), text.size()}; };
+  PageRequest described{.target = view(request.target()),
+                        .host = view(request[http::field::host]),
+                        .websocket = boost::beast::websocket::is_upgrade(request)};
+  if (request.count(http::field::origin) > 0) described.origin = view(request[http::field::origin]);
+  return described;
+}
+
+// Answers one request and closes, or becomes a WebSocket that carries one session. What is under way on its
+// socket keeps it alive.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(Tcp::socket socket, Hub& hub, std::string token)
+      : stream_(std::move(socket)), patience_(stream_.get_executor()), hub_(hub), token_(std::move(token)) {}
+
+  void start() {
+    patience_.expires_after(kRequestPatience);
+    patience_.async_wait([self = shared_from_this()](error_code cancelled) {
+      if (!cancelled) self->close();
+    });
+    http::async_read(socket(), head_, request_, then([this](size_t) { route(); }));
+  }
+
+  void close() {
+    error_code ignored;
+    socket().close(ignored);
+    patience_.cancel();
+    session_.reset();
+  }
+
+  bool has_session() const { return session_.has_value(); }
+
+ private:
+  Tcp::socket& socket() { return stream_.next_layer(); }
+
+  // A completion handler that closes on an error, and does nothing once closed: the hub may be gone by then.
+  std::function<void(error_code, size_t)> then(std::function<void(size_t)> next) {
+    return [self = shared_from_this(), next = std::move(next)](error_code error, size_t bytes) {
+      error || !self->socket().is_open() ? self->close() : next(bytes);
+    };
+  }
+
+  void route() {
+    const PageRequest request = describe(request_);
+    const Result<std::string_view> name = admit(request, token_);
+    if (name && *name == "api" && request.websocket) return upgrade();
+    response_ = name ? answer(*name) : response_of(http::status::forbidden, name.error().message);
+    http::async_write(socket(), response_, then([this](size_t) { close(); }));
+  }
+
+  Response answer(std::string_view name) const {
+    if (request_.method() != http::verb::get)
+      return response_of(http::status::method_not_allowed, "Use GET.");
+    if (name == "metrics") return response_of(http::status::ok, render_metrics(hub_.status()));
+    if (const auto file = page_file(name)) return response_of(http::status::ok, *file, content_type(name));
+    return response_of(http::status::not_found, "There is no such page.");
+  }
+
+  void upgrade() {
+    error_code ignored;
+    socket().set_option(Tcp::no_delay{true}, ignored);
+    stream_.binary(true);
+    stream_.auto_fragment(false);
+    auto opened = then([this](size_t) {
+      patience_.cancel();
+      session_.emplace(hub_, [this] { write(); });
+      input_.resize(kReadBytes);
+      read();
+    });
+    stream_.async_accept(request_, [opened](error_code error) { opened(error, 0); });
+  }
+
+  void read() {
+    stream_.async_read_some(asio::buffer(input_), then([this](size_t bytes) {
+                              session_->feed(ByteView{input_}.first(bytes));
+                              read();
+                            }));
+  }
+
+  void write() {
+    if (writing_) return;
+    session_->take_output(output_);
+    if (!output_.empty()) {
+      writing_ = true;
+      stream_.async_write(asio::buffer(output_), then([this](size_t) {
+                            writing_ = false;
+                            write();
+                          }));
+    } else if (session_->ended()) {
+      // The session may be the caller, so it cannot be destroyed here.
+      asio::post(stream_.get_executor(), [self = shared_from_this()] { self->close(); });
+    }
+  }
+
+  boost::beast::websocket::stream<Tcp::socket, /*deflateSupported=*/false> stream_;
+  asio::steady_timer patience_;
+  Hub& hub_;
+  std::string token_;
+  boost::beast::flat_buffer head_;
+  http::request<http::empty_body> request_;
+  Response response_;
+  std::optional<Session> session_;
+  Bytes input_;
+  Bytes output_;
+  bool writing_ = false;
+};
+
+class Listener : public HttpServer {
+ public:
+  Listener(Tcp::acceptor acceptor, Hub& hub, std::string token)
+      : acceptor_(std::move(acceptor)),
+        retry_(acceptor_.get_executor()),
+        hub_(hub),
+        token_(std::move(token)) {
+    accept();
+  }
+
+  ~Listener() override {
+    for (const auto& weak : connections_) {
+      if (const auto connection = weak.lock()) connection->close();
+    }
+  }
+
+  std::string url() const override {
+    return fmt::format("http://127.0.0.1:{}/{}/", acceptor_.local_endpoint().port(), token_);
+  }
+
+ private:
+  void accept() {
+    acceptor_.async_accept([this, alive = std::weak_ptr{alive_}](error_code error, Tcp::socket socket) {
+      if (alive.expired()) return;
+      if (!error) take(std::move(socket));
+      // An error such as running out of files would otherwise spin the loop that the meeting runs on.
+      retry_.expires_after(error ? kAcceptRetry : Duration{});
+      retry_.async_wait([this, alive](error_code) {
+        if (!alive.expired()) accept();
+      });
+    });
+  }
+
+  void take(Tcp::socket socket) {
+    std::erase_if(connections_, [](const auto& weak) { return weak.expired(); });
+    if (connections_.size() >= kMaxConnections && !close_oldest_stranger()) return;
+    const auto connection = std::make_shared<Connection>(std::move(socket), hub_, token_);
+    connections_.push_back(connection);
+    connection->start();
+  }
+
+  // So that idle connections from somebody without the token cannot lock the user out.
+  bool close_oldest_stranger() {
+    const auto oldest =
+        std::ranges::find_if(connections_, [](auto& weak) { return !weak.lock()->has_session(); });
+    if (oldest == connections_.end()) return false;
+    oldest->lock()->close();
+    connections_.erase(oldest);
+    return true;
+  }
+
+  Tcp::acceptor acceptor_;
+  asio::steady_timer retry_;
+  Hub& hub_;
+  std::string token_;
+  std::vector<std::weak_ptr<Connection>> connections_;      // oldest first
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // handlers can outlive the server
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::start(asio::io_context& io, Hub& hub,
+                                                      std::optional<uint16_t> port, std::string token) {
+  const int first = port.value_or(kFirstPort + Reader{hub.node().id().key}.u32() % kPortCount);
+  for (int attempt = 0;; ++attempt) {
+    try {
+      Tcp::acceptor acceptor{io, {asio::ip::address_v4::loopback(), static_cast<uint16_t>(first + attempt)}};
+      return std::make_unique<Listener>(std::move(acceptor), hub, std::move(token));
+    } catch (const boost::system::system_error& error) {
+      if (!port && attempt < kPortAttempts) continue;
+      return fail("cannot serve the page on port {} ({}); choose another with --page-port", first,
+                  error.code().message());
+    }
+  }
+}
+
+}  // namespace tidemesh

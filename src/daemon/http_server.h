@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace tidemesh {
+
+class Hub;
+
+// Serves, on loopback and under /TOKEN/ only: the page, the local API as the WebSocket `api`, and `metrics`.
+class HttpServer {
+ public:
+  // Without a port it picks one that follows from the node's id, so that an open page finds the node again
+  // after a restart. `io` and `hub` must outlive the server.
+  static Result<std::unique_ptr<HttpServer>> start(boost::asio::io_context& io, Hub& hub,
+                                                   std::optional<uint16_t> port, std::string token);
+  // Closes every connection, and ends its session.
+  virtual ~HttpServer() = default;
+
+  // The page's address. It holds the token, so it is a secret.
+  virtual std::string url() const = 0;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+namespace tidemesh {
+
+// A file of the page, such as "index.html". The build makes the definition from web/.
+std::optional<std::string_view> page_file(std::string_view name);
+
+}  // namespace tidemesh
