@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace tidemesh::lab {
+
+struct CounterField {
+  std::string_view name;
+  uint64_t Counters::*member;
+
+  // Whether it is one of those that add up to all bytes offered.
+  constexpr bool is_upload() const { return name.starts_with("sent_"); }
+};
+
+inline constexpr auto kCounterFields = std::to_array<CounterField>({
+    {"sent_symbol_bytes", &Counters::sent_symbol_bytes},
+    {"sent_parity_bytes", &Counters::sent_parity_bytes},
+    {"sent_repair_bytes", &Counters::sent_repair_bytes},
+    {"sent_routing_bytes", &Counters::sent_routing_bytes},
+    {"sent_mesh_bytes", &Counters::sent_mesh_bytes},
+    {"sent_header_bytes", &Counters::sent_header_bytes},
+    {"media_bytes_received", &Counters::media_bytes_received},
+    {"useless_bytes_received", &Counters::useless_bytes_received},
+    {"datagrams_sent", &Counters::datagrams_sent},
+    {"datagrams_received", &Counters::datagrams_received},
+    {"bad_datagrams", &Counters::bad_datagrams},
+    {"bad_messages", &Counters::bad_messages},
+    {"corrupt_frames", &Counters::corrupt_frames},
+    {"expired_symbols", &Counters::expired_symbols},
+    {"repair_requests", &Counters::repair_requests},
+    {"route_changes", &Counters::route_changes},
+    {"policed_frames", &Counters::policed_frames},
+});
+static_assert(sizeof(Counters) == kCounterFields.size() * sizeof(uint64_t), "list every counter above");
+
+}  // namespace tidemesh::lab
