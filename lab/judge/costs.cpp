@@ -1,0 +1,94 @@
+#include "judge/costs.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "judge/scores.h"
+#include "judge/spans.h"
+#include "record/counters.h"
+
+namespace tidemesh::lab {
+namespace {
+
+Duration overlap(Span a, Span b) {
+  return std::max(Duration{}, std::min(a.to, b.to) - std::max(a.from, b.from));
+}
+
+// How much of a total, which every run begins at zero, was run up within a window.
+template <typename Sample, typename Total>
+double rise(const std::vector<Sample>& samples, const Spans& runs, Span window, const Total& total_of) {
+  double sum = 0;
+  for (size_t run = 0; run < runs.size(); ++run) {
+    Duration since = runs[run].from;
+    double before = 0;
+    // A node that was told to leave is sampled once more, after its run has ended.
+    const Duration next_run = run + 1 < runs.size() ? runs[run + 1].from : kOpenEnded;
+    for (const Sample& sample : during(samples, {since + 1us, next_run})) {
+      if (sample.at == since) continue;
+      const auto total = static_cast<double>(total_of(sample));
+      sum +=
+          (total - before) * to_seconds(overlap({since, sample.at}, window)) / to_seconds(sample.at - since);
+      since = sample.at;
+      before = total;
+    }
+  }
+  return std::max(sum, 0.0);
+}
+
+}  // namespace
+
+uint64_t offered_bytes(const Record& record, Span window) {
+  uint64_t bytes = 0;
+  for (const PeerLog& log : record.peers) bytes += log.offered.total(window);
+  return bytes;
+}
+
+Duration running_time(const PeerLog& log, Span window) {
+  Duration time{};
+  for (const Span& run : log.runs) time += overlap(run, window);
+  return time;
+}
+
+Counters counted(const Record& record, Span window) {
+  Counters sum;
+  for (const PeerLog& log : record.peers) {
+    for (const CounterField& field : kCounterFields) {
+      const auto total_of = [&](const CounterSample& sample) { return sample.counters.*field.member; };
+      sum.*field.member += std::llround(rise(log.counters, log.runs, window, total_of));
+    }
+  }
+  return sum;
+}
+
+ProcessCosts process_costs(const Record& record, Span window) {
+  ProcessCosts costs;
+  double all_cpu = 0;
+  double all_time = 0;
+  for (const PeerLog& log : record.peers) {
+    // Only as far as the samples go, so that a missing one cannot make a node look cheap.
+    const double time = rise(log.process, log.runs, window, [&](const ProcessSample& sample) {
+      return to_seconds(sample.at -
+                        std::prev(std::ranges::upper_bound(log.runs, sample.at, {}, &Span::from))->from);
+    });
+    if (time == 0) continue;
+    const double cpu =
+        rise(log.process, log.runs, window, [](const auto& sample) { return to_seconds(sample.cpu); });
+    all_cpu += cpu;
+    all_time += time;
+    keep_highest(costs.max_cores, {cpu / time});
+    for (const ProcessSample& sample : during(log.process, {0s, window.to + 1s})) {
+      keep_highest(costs.max_rss_mb, {static_cast<double>(sample.peak_rss_bytes) / 1e6});
+    }
+  }
+  if (all_time > 0) costs.cores_per_peer = all_cpu / all_time;
+  return costs;
+}
+
+std::optional<Duration> lab_lag(const Record& record) {
+  const std::vector<uint64_t>& bins = record.lag.bins;
+  const auto bin = quantile_bin(bins, std::reduce(bins.begin(), bins.end()), 0.999);
+  if (!bin) return std::nullopt;
+  return LagHistogram::kBin * static_cast<int64_t>(*bin + 1);
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "record/record.h"
+
+// What a call cost within a window: bytes, by the network's count and the nodes' own, and processors and
+// memory.
+namespace tidemesh::lab {
+
+uint64_t offered_bytes(const Record& record, Span window);
+// How long a peer's node ran.
+Duration running_time(const PeerLog& log, Span window);
+// Between two samples, a counter is taken to have risen evenly.
+Counters counted(const Record& record, Span window);
+
+struct ProcessCosts {
+  std::optional<double> cores_per_peer;
+  std::optional<double> max_cores;
+  std::optional<double> max_rss_mb;
+};
+ProcessCosts process_costs(const Record& record, Span window);
+
+std::optional<Duration> lab_lag(const Record& record);
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,224 @@
+#include "judge/epoch.h"
+
+#include <map>
+#include <set>
+
+#include "judge/rules.h"
+
+namespace tidemesh::lab {
+namespace {
+
+// Which sides of each cut in force a peer is on.
+struct Side {
+  bool who = false;
+  bool from = false;
+  auto operator<=>(const Side&) const = default;
+};
+using Sides = std::vector<Side>;
+
+bool severed(const std::vector<const Fault*>& cuts, const Sides& sender, const Sides& receiver) {
+  for (size_t i = 0; i < cuts.size(); ++i) {
+    if (sender[i].who && receiver[i].from) return true;
+    if (sender[i].from && receiver[i].who && !cuts[i]->one_way) return true;
+  }
+  return false;
+}
+
+bool nats_allow(Nat a, Nat b) {
+  return (a != Nat::symmetric && b != Nat::symmetric) || a == Nat::none || b == Nat::none;
+}
+
+// What relaying through a peer costs: delay first, then loss.
+std::pair<Duration, double> transit(const LinkSpec& link) {
+  return {2 * link.access + link.asymmetry, link.loss};
+}
+
+// The rates of the cameras that a watch takes in, of those for which `counts` holds.
+template <typename Counts>
+RateRange watched_rates(const Cast& cast, const WatchChange& watch, const Counts& counts) {
+  RateRange sum;
+  for (CameraIndex index = 0; index < cast.cameras.size(); ++index) {
+    const Camera& camera = cast.cameras[index];
+    if (!counts(index) || !includes(watch, camera.peer)) continue;
+    sum = {sum.min + camera.rates.min, sum.max + camera.rates.max};
+  }
+  return sum;
+}
+
+struct Budget {
+  Rate upload;
+  Rate needed;
+  bool suffices() const { return upload >= needed * rules::kUploadMargin; }
+};
+
+}  // namespace
+
+Epoch::Epoch(const Record& record, const Timeline& timeline, Span span) : record_(&record), span_(span) {
+  for (PeerIndex peer = 0; peer < record.peers.size(); ++peer) {
+    seats_.push_back({.link = &link_at(record, peer, span.from)});
+  }
+  find_sites(timeline);
+  find_islands();
+  find_capacity(timeline);
+}
+
+void Epoch::find_sites(const Timeline& timeline) {
+  std::vector<const Fault*> cuts;
+  for (const Fault& fault : record_->faults) {
+    if (fault.kind == FaultKind::cut && fault.span.contains(span_.from)) cuts.push_back(&fault);
+  }
+  std::vector<Sides> sides(seats_.size(), Sides(cuts.size()));
+  for (size_t i = 0; i < cuts.size(); ++i) {
+    for (const PeerIndex peer : cuts[i]->who) sides[peer][i].who = true;
+    for (const PeerIndex peer : cuts[i]->from) sides[peer][i].from = true;
+  }
+
+  std::map<std::tuple<RegionIndex, Nat, Sides>, SiteIndex> known;
+  for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
+    if (!span_at(timeline.awake[peer], span_.from)) continue;
+    const PeerSpec& spec = record_->cast.peers[peer];
+    const auto [entry, fresh] = known.try_emplace({spec.region, spec.nat, sides[peer]}, sites_.size());
+    if (fresh) sites_.push_back({.region = spec.region, .nat = spec.nat, .relay = peer});
+    Site& site = sites_[entry->second];
+    if (transit(link(peer)) < transit(link(site.relay))) site.relay = peer;
+    seats_[peer].site = entry->second;
+  }
+
+  for (const Site& from : sites_) {
+    for (const Site& to : sites_) {
+      passes_.push_back(nats_allow(from.nat, to.nat) && !severed(cuts, sides[from.relay], sides[to.relay]));
+    }
+  }
+}
+
+std::vector<bool> Epoch::reached_from(SiteIndex start, bool backwards) const {
+  std::vector<bool> reached(sites_.size());
+  for (std::vector<SiteIndex> open{start}; !open.empty();) {
+    const SiteIndex here = open.back();
+    open.pop_back();
+    for (SiteIndex there = 0; there < sites_.size(); ++there) {
+      if (reached[there] || !(backwards ? passes(there, here) : passes(here, there))) continue;
+      reached[there] = true;
+      open.push_back(there);
+    }
+  }
+  return reached;
+}
+
+void Epoch::find_islands() {
+  for (SiteIndex first = 0; first < sites_.size(); ++first) {
+    if (sites_[first].island) continue;
+    const std::vector<bool> out = reached_from(first, false);
+    const std::vector<bool> back = reached_from(first, true);
+    for (SiteIndex site = 0; site < sites_.size(); ++site) {
+      if (out[site] && back[site]) sites_[site].island = first;
+    }
+  }
+}
+
+std::optional<Epoch::SiteIndex> Epoch::island_of(PeerIndex peer) const {
+  const auto site = seats_[peer].site;
+  return site ? sites_[*site].island : std::nullopt;
+}
+
+void Epoch::find_capacity(const Timeline& timeline) {
+  const Cast& cast = record_->cast;
+  std::vector<Budget> everyone(sites_.size());
+  std::vector<Budget> open_for_symmetric(sites_.size());
+  for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
+    const auto island = island_of(peer);
+    if (!island) continue;
+    const auto arrives = [&](CameraIndex camera) {
+      const PeerIndex source = cast.cameras[camera].peer;
+      return source != peer && island_of(source) == island && span_at(timeline.sending[camera], span_.from);
+    };
+    const WatchChange* watch = in_force(record_->peers[peer].watches, span_.from);
+    const RateRange video = watch ? watched_rates(cast, *watch, arrives) : RateRange{};
+    Rate speech;
+    for (CameraIndex camera = 0; camera < cast.cameras.size(); ++camera) {
+      if (cast.cameras[camera].talking && arrives(camera)) {
+        speech = speech + Rate::of(kSpeechFrameBytes, kSpeechInterval);
+      }
+    }
+    seats_[peer].has_capacity = link(peer).down >= (video.max + speech) * rules::kDownlinkMargin;
+
+    Budget& all = everyone[*island];
+    all = {all.upload + link(peer).up, all.needed + video.min};
+    Budget& open = open_for_symmetric[*island];
+    if (cast.peers[peer].nat == Nat::none) open.upload = open.upload + link(peer).up;
+    if (cast.peers[peer].nat == Nat::symmetric) open.needed = open.needed + video.min;
+  }
+  for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
+    const auto island = island_of(peer);
+    seats_[peer].has_capacity &=
+        island && everyone[*island].suffices() && open_for_symmetric[*island].suffices();
+  }
+}
+
+std::vector<std::optional<Path>> Epoch::paths_from(PeerIndex source) const {
+  std::vector<std::optional<Path>> paths(seats_.size());
+  if (!island_of(source)) return paths;
+  const NetworkSpec& network = record_->scenario.network;
+
+  // A datagram at the core of a site's region, with one last mile to go.
+  struct Approach {
+    Path so_far{.delay = kOpenEnded};
+    double sender_loss = 0;
+    bool settled = false;
+  };
+  std::vector<Approach> approaches(sites_.size());
+  const auto arrive = [&](PeerIndex peer) {
+    const Approach& approach = approaches[*seats_[peer].site];
+    const double loss = 1 - (1 - approach.sender_loss) * (1 - network.loss) * (1 - link(peer).loss);
+    return Path{approach.so_far.delay + link(peer).access, std::max(approach.so_far.worst_hop_loss, loss)};
+  };
+  const auto depart = [&](PeerIndex peer, Path path) {
+    const SiteIndex here = *seats_[peer].site;
+    for (SiteIndex there = 0; there < sites_.size(); ++there) {
+      const Duration delay = path.delay + link(peer).access + link(peer).asymmetry +
+                             network.rtt[sites_[here].region][sites_[there].region] / 2;
+      if (!passes(here, there) || delay >= approaches[there].so_far.delay) continue;
+      approaches[there] = {{delay, path.worst_hop_loss}, link(peer).loss};
+    }
+  };
+
+  depart(source, {});
+  for (;;) {  // Dijkstra's search
+    const auto nearest = std::ranges::min_element(
+        approaches, {}, [](const Approach& a) { return a.settled ? kOpenEnded : a.so_far.delay; });
+    if (nearest->settled || nearest->so_far.delay == kOpenEnded) break;
+    nearest->settled = true;
+    const PeerIndex relay = sites_[nearest - approaches.begin()].relay;
+    depart(relay, arrive(relay));
+  }
+  for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
+    if (peer != source && island_of(peer) == island_of(source)) paths[peer] = arrive(peer);
+  }
+  return paths;
+}
+
+std::vector<Span> epoch_spans(const Record& record, const Timeline& timeline) {
+  // Whether a frame at the end of warm-up is scored depends on the network no further back than this.
+  const Duration first = record.scenario.warmup - rules::kAfterRejoining;
+  std::set<Duration> edges(timeline.changes.begin(), timeline.changes.end());
+  edges.insert(first);
+  for (const PeerLog& log : record.peers) {
+    for (const Span& run : log.runs) edges.insert(run.to);
+    for (const LinkChange& change : log.links) edges.insert(change.at);
+    // Swapping one camera for an equal one changes nobody's capacity, and happens thousands of times.
+    RateRange before;
+    for (const WatchChange& watch : log.watches) {
+      const RateRange after = watched_rates(record.cast, watch, [&](CameraIndex camera) {
+        return watch.all || span_at(timeline.sending[camera], watch.at);
+      });
+      if (std::exchange(before, after) != after) edges.insert(watch.at);
+    }
+  }
+  std::vector<Span> spans;
+  for (auto edge = edges.find(first); *edge < record.scenario.duration; ++edge) {
+    spans.push_back({*edge, *std::next(edge)});
+  }
+  return spans;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,81 @@
+#include "judge/standing.h"
+
+#include "judge/epoch.h"
+#include "judge/parallel.h"
+#include "judge/rules.h"
+
+namespace tidemesh::lab {
+namespace {
+
+// So that a hop that loses exactly the most allowed is not ruled out by rounding.
+constexpr double kRounding = 1e-9;
+
+void extend(std::vector<Standing>& standings, const Standing& next) {
+  if (!standings.empty()) {
+    Standing& last = standings.back();
+    if (last.span.to == next.span.from && last.shortest == next.shortest && last.floor == next.floor &&
+        last.eligible == next.eligible) {
+      last.span.to = next.span.to;
+      return;
+    }
+  }
+  standings.push_back(next);
+}
+
+std::vector<std::vector<Standing>> standings_of(const Camera& camera, const Record& record,
+                                                const std::vector<std::optional<Epoch>>& epochs) {
+  const Scenario& scenario = record.scenario;
+  const auto highest_floor = std::chrono::round<Duration>(scenario.deadline * rules::kFloorShareOfDeadline) -
+                             scenario.network.jitter;
+  const double largest_frame = camera.trace->largest_frame_bytes(camera.rates.max);
+
+  std::vector<std::vector<Standing>> by_receiver(record.peers.size());
+  for (const auto& epoch : epochs) {
+    const auto paths = epoch->paths_from(camera.peer);
+    for (PeerIndex receiver = 0; receiver < paths.size(); ++receiver) {
+      const auto& path = paths[receiver];
+      if (!path) continue;
+      const Duration floor = path->delay + epoch->link(camera.peer).up.time_for(largest_frame) +
+                             epoch->link(receiver).down.time_for(largest_frame);
+      const bool eligible = floor <= highest_floor && epoch->has_capacity(receiver) &&
+                            path->worst_hop_loss <= rules::kMostHopLoss + kRounding;
+      extend(by_receiver[receiver], {epoch->span(), path->delay, floor, eligible});
+    }
+  }
+  return by_receiver;
+}
+
+}  // namespace
+
+Standings::Standings(const Record& record, const Timeline& timeline, unsigned threads)
+    : record_(record), by_camera_(record.cast.cameras.size()) {
+  const std::vector<Span> spans = epoch_spans(record, timeline);
+  std::vector<std::optional<Epoch>> epochs(spans.size());
+  for_each_in_parallel(spans.size(), threads,
+                       [&](size_t i, unsigned) { epochs[i].emplace(record, timeline, spans[i]); });
+  for_each_in_parallel(by_camera_.size(), threads, [&](size_t i, unsigned) {
+    by_camera_[i] = standings_of(record.cast.cameras[i], record, epochs);
+  });
+}
+
+Spans Standings::scored(CameraIndex camera, PeerIndex receiver, Track track) const {
+  const PeerIndex source = record_.cast.cameras[camera].peer;
+  const Duration deadline = record_.scenario.deadline;
+  std::vector<Span> joined;
+  for (const Standing& standing : of(camera, receiver)) joined.push_back(standing.span);
+
+  Spans spans{{record_.scenario.warmup, kOpenEnded}};
+  const auto require = [&](const Spans& condition, Duration lead, Duration tail) {
+    spans = intersection(spans, trimmed(condition, lead, tail));
+  };
+  require(merged(std::move(joined)), rules::kAfterRejoining, deadline);
+  require(record_.peers[source].runs, rules::kAfterStart, deadline);
+  require(record_.peers[receiver].runs, rules::kAfterStart, deadline);
+  require(record_.peers[source].cameras, rules::kAfterWatching, 0s);
+  if (track == Track::video) {
+    require(watched_spans(record_.peers[receiver], source), rules::kAfterWatching, deadline);
+  }
+  return spans;
+}
+
+}  // namespace tidemesh::lab

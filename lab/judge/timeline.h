@@ -1,0 +1,26 @@
+#pragma once
+
+#include "judge/spans.h"
+#include "record/record.h"
+
+namespace tidemesh::lab {
+
+// When things happened, gathered from a record's faults and logs.
+struct Timeline {
+  explicit Timeline(const Record& record);
+
+  std::vector<Spans> awake;         // for each peer: running and not paused
+  std::vector<Spans> sending;       // for each camera: on, and its peer awake
+  std::vector<Span> graces;         // each one, though they may overlap
+  Spans grace;                      // all together
+  std::vector<Duration> accidents;  // every event and every undoing, in order
+  std::vector<Duration> changes;    // those, joins, and cameras starting and stopping; the last is the end
+};
+
+bool includes(const WatchChange& watch, PeerIndex source);
+// Each unbroken watch of a source's camera.
+Spans watched_spans(const PeerLog& receiver, PeerIndex source);
+
+const LinkSpec& link_at(const Record& record, PeerIndex peer, Duration at);
+
+}  // namespace tidemesh::lab
