@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tidemesh::lab {
+
+// A whole scenario, as the text of its file: the map, the people, their links and NATs, the cameras and the
+// accidents. Even seeds give meetings that could happen any day. Odd seeds give harsh ones, with short links,
+// heavy loss and overlapping faults. Promise 2's condition, at most 10 ms of asymmetry, holds in all.
+std::string draw_scenario(uint64_t seed);
+
+}  // namespace tidemesh::lab

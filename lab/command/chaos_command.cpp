@@ -1,0 +1,111 @@
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "chaos/draw.h"
+#include "chaos/trial.h"
+#include "command/command.h"
+
+namespace tidemesh::lab {
+namespace {
+
+// The largest scenario takes a minute or so. One that takes this long is stuck.
+constexpr rlim_t kCpuSecondsEach = 900;
+
+struct ChaosFlags {
+  uint64_t first = 1;
+  uint64_t count = 100;
+  std::filesystem::path folder = "chaos";
+  bool print = false;
+  unsigned threads;
+};
+
+enum Outcome { kHeld, kBrokeTimingOrCaps, kBrokeOrderOrBytes, kCrashed, kOutcomes };
+// A seed's process exits with this plus its outcome: above the codes that a sanitizer ends a process with.
+constexpr int kFirstOutcomeCode = 100;
+
+// Prints one line for the seed, and writes its scenario if anything failed, with what failed at the top.
+void announce(const ChaosFlags& flags, uint64_t seed, std::string summary, const std::vector<std::string>& failures) {
+  if (!failures.empty()) {
+    const std::filesystem::path file = flags.folder / fmt::format("chaos-{}.toml", seed);
+    std::ofstream{file} << fmt::format("# {}\n", fmt::join(failures, "\n# ")) << draw_scenario(seed);
+    summary += fmt::format("  {}: {}", file.string(), failures.front());
+  }
+  fmt::print("seed {:<5} {}\n", seed, summary);
+  std::fflush(stdout);
+}
+
+Outcome try_seed(const ChaosFlags& flags, uint64_t seed) {
+  const Verdict verdict = try_scenario(draw_scenario(seed));
+  std::string summary = verdict.broken_promises.empty() ? "held  " : "BROKEN";
+  for (const char* key : {"on_time", "served_pairs", "eligible_share"}) {
+    const auto value = verdict.figures[key];
+    summary += fmt::format("  {} {:<6}", key, value ? fmt::format("{:.4f}", *value) : "-");
+  }
+  announce(flags, seed, summary, verdict.broken_promises);
+  return verdict.wrong_or_late ? kBrokeOrderOrBytes : verdict.broken_promises.empty() ? kHeld : kBrokeTimingOrCaps;
+}
+
+// Each seed has a process of its own, since a broken invariant aborts.
+pid_t spawn(const ChaosFlags& flags, uint64_t seed) {
+  const pid_t child = fork();
+  if (child != 0) return child;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const rlimit cpu{kCpuSecondsEach, kCpuSecondsEach + 1};
+  setrlimit(RLIMIT_CPU, &cpu);
+  _exit(kFirstOutcomeCode + try_seed(flags, seed));
+}
+
+Outcome reap(const ChaosFlags& flags, std::map<pid_t, uint64_t>& running) {
+  int status = 0;
+  const uint64_t seed = running.extract(wait(&status)).mapped();
+  if (WIFEXITED(status) && WEXITSTATUS(status) >= kFirstOutcomeCode) {
+    return static_cast<Outcome>(WEXITSTATUS(status) - kFirstOutcomeCode);
+  }
+  announce(flags, seed, "CRASHED", {WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "it exited early"});
+  return kCrashed;
+}
+
+Result<int> run_chaos(const ChaosFlags& flags) {
+  if (flags.print) {
+    fmt::print("{}", draw_scenario(flags.first));
+    return 0;
+  }
+  std::error_code error;
+  std::filesystem::create_directories(flags.folder, error);
+  if (access(flags.folder.c_str(), W_OK) != 0) return fail("cannot write to {}: choose another --out", flags.folder.string());
+
+  std::array<uint64_t, kOutcomes> tally{};
+  std::map<pid_t, uint64_t> running;
+  for (uint64_t seed = flags.first; seed < flags.first + flags.count; ++seed) {
+    if (running.size() == flags.threads) ++tally[reap(flags, running)];
+    const pid_t child = spawn(flags, seed);
+    if (child < 0) return fail("cannot start a process: {}; lower --threads", std::strerror(errno));
+    running[child] = seed;
+  }
+  while (!running.empty()) ++tally[reap(flags, running)];
+
+  fmt::print("{} scenarios: {} held, {} broke only promise 3 or 4, {} broke promise 1 or 2, {} crashed\n", flags.count,
+             tally[kHeld], tally[kBrokeTimingOrCaps], tally[kBrokeOrderOrBytes], tally[kCrashed]);
+  return tally[kHeld] == flags.count ? 0 : 1;
+}
+
+}  // namespace
+
+Command add_chaos_command(CLI::App& app) {
+  const auto flags = std::make_shared<ChaosFlags>();
+  CLI::App* parser = app.add_subcommand("chaos", "Draw whole scenarios from seeds, simulate them, and keep any that fails");
+  parser->add_option("--seed", flags->first, "The first seed")->check(CLI::Range(0.0, 1e15))->capture_default_str();
+  parser->add_option("--count", flags->count, "How many seeds")->check(CLI::Range(1.0, 1e9))->capture_default_str();
+  parser->add_option("--out", flags->folder, "The folder for scenarios that fail")->capture_default_str();
+  parser->add_flag("--print", flags->print, "Only print the first seed's scenario");
+  add_threads_flag(*parser, flags->threads);
+  return {parser, [flags] { return run_chaos(*flags); }};
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,37 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "chaos/draw.h"
+#include "chaos/trial.h"
+
+namespace tidemesh::lab {
+namespace {
+
+TEST(Chaos, SeedsDrawValidScenariosOfEverySizeWithEveryFault) {
+  std::set<size_t> sizes, faults;
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    const std::string text = draw_scenario(seed);
+    ASSERT_EQ(text, draw_scenario(seed));
+    const Scenario scenario = parse_scenario(text).value();
+    const Cast cast = draw_cast(scenario).value();
+    sizes.insert(cast.peers.size());
+    for (const ScenarioEvent& event : scenario.events) faults.insert(event.action.index());
+    for (const PeerSpec& peer : cast.peers) ASSERT_LE(peer.link.asymmetry, 10ms);
+  }
+  EXPECT_EQ(*sizes.begin(), 2u);
+  EXPECT_GT(*sizes.rbegin(), 100u);
+  EXPECT_EQ(faults.size(), std::variant_size_v<Action>);
+}
+
+class ChaosSeed : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ChaosSeed, PlaysNothingWrongLateOrOutOfOrder) {
+  const Verdict verdict = try_scenario(draw_scenario(GetParam()));
+  EXPECT_FALSE(verdict.wrong_or_late) << testing::PrintToString(verdict.broken_promises);
+}
+
+INSTANTIATE_TEST_SUITE_P(First, ChaosSeed, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace tidemesh::lab
