@@ -57,7 +57,8 @@ class Author {
     for (size_t region = 0; region < regions_; ++region) names.push_back(fmt::format("\"r{}\"", region));
     line("\n[network]\nregions = [{}]\nrtt_ms = [", fmt::join(names, ", "));
     for (const auto& row : rtt) line("  [{}],", fmt::join(row, ", "));
-    line("]\nloss = {}", dice_.harsh() ? dice_.one_of({0.0, 0.02, 0.04, 0.05, 0.1}) : dice_.one_of({0.0, 0.01, 0.02, 0.03}));
+    line("]\nloss = {}",
+         dice_.harsh() ? dice_.one_of({0.0, 0.02, 0.04, 0.05, 0.1}) : dice_.one_of({0.0, 0.01, 0.02, 0.03}));
     if (dice_.chance(0.3)) line("loss_burst = {}", dice_.count(2, dice_.harsh() ? 8 : 3));
     line("jitter_ms = {}", dice_.one_of({0, 2, 2, dice_.harsh() ? 20 : 5}));
     if (dice_.chance(0.3)) line("duplicate = {}", dice_.harsh() ? 0.05 : 0.001);
@@ -80,14 +81,17 @@ class Author {
     const bool first = groups_.empty();
     groups_.push_back(fmt::format("{}{}", link.name, groups_.size()));
     line("\n[[group]]\nname = \"{}\"\ncount = {}", groups_.back(), count);
-    if (regions_ > 1 && dice_.chance(0.25)) line("regions = {{ r0 = {}, r{} = 1 }}", dice_.count(0, 8), regions_ - 1);
+    if (regions_ > 1 && dice_.chance(0.25))
+      line("regions = {{ r0 = {}, r{} = 1 }}", dice_.count(0, 8), regions_ - 1);
     range("up_kbps", link.up_kbps);
     range("down_kbps", link.down_kbps);
     range("access_ms", link.access_ms);
-    if (dice_.chance(0.4)) range("asymmetry_ms", dice_.harsh() ? Range{dice_.one_of({0.0, 10.0}), 10} : Range{0, 5});
+    if (dice_.chance(0.4))
+      range("asymmetry_ms", dice_.harsh() ? Range{dice_.one_of({0.0, 10.0}), 10} : Range{0, 5});
     if (dice_.chance(0.4)) line("buffer_ms = {}", dice_.one_of({dice_.harsh() ? 10 : 50, 250, 500}));
     if (dice_.harsh_chance(0.2)) range("loss", {0, 0.05});
-    line("nat = \"{}\"", dice_.one_of({"none", "cone", "cone", first && !dice_.harsh() ? "none" : "symmetric"}));
+    line("nat = \"{}\"",
+         dice_.one_of({"none", "cone", "cone", first && !dice_.harsh() ? "none" : "symmetric"}));
     const double offset_ms = dice_.one_of({2'000, 3'600'000});
     range("clock_offset_ms", {-offset_ms, offset_ms});
     const double drift_ppm = dice_.harsh_chance(0.5) ? 200 : 50;
@@ -117,8 +121,8 @@ class Author {
 
   void write_event() {
     const double at_s = dice_.between(dice_.harsh() ? 2 : kWarmupS, duration_s_ - 5);
-    const std::string_view action =
-        dice_.one_of({"crash", "crash", "leave", "pause", "cut", "cut", "set", "set", "move", "step_clock", "flood"});
+    const std::string_view action = dice_.one_of(
+        {"crash", "crash", "leave", "pause", "cut", "cut", "set", "set", "move", "step_clock", "flood"});
     line("\n[[event]]\nat_s = {:.2f}\ndo = \"{}\"", at_s, action);
     line("who = {{ {} }}", draw_selector());
     if (dice_.chance(0.8)) line("for_s = {:.2f}", dice_.scale(dice_.harsh() ? 0.05 : 1, 15));

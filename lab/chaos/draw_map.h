@@ -6,8 +6,8 @@
 
 namespace tidemesh::lab {
 
-// Round trips in ms between the regions of a made-up world: one town, a continent, the globe, or a countryside
-// with so many places that there are no clusters to find.
+// Round trips in ms between the regions of a made-up world: one town, a continent, the globe, or a
+// countryside with so many places that there are no clusters to find.
 std::vector<std::vector<double>> draw_map(Dice& dice, size_t peers);
 
 }  // namespace tidemesh::lab

@@ -30,7 +30,8 @@ enum Outcome { kHeld, kBrokeTimingOrCaps, kBrokeOrderOrBytes, kCrashed, kOutcome
 constexpr int kFirstOutcomeCode = 100;
 
 // Prints one line for the seed, and writes its scenario if anything failed, with what failed at the top.
-void announce(const ChaosFlags& flags, uint64_t seed, std::string summary, const std::vector<std::string>& failures) {
+void announce(const ChaosFlags& flags, uint64_t seed, std::string summary,
+              const std::vector<std::string>& failures) {
   if (!failures.empty()) {
     const std::filesystem::path file = flags.folder / fmt::format("chaos-{}.toml", seed);
     std::ofstream{file} << fmt::format("# {}\n", fmt::join(failures, "\n# ")) << draw_scenario(seed);
@@ -48,7 +49,9 @@ Outcome try_seed(const ChaosFlags& flags, uint64_t seed) {
     summary += fmt::format("  {} {:<6}", key, value ? fmt::format("{:.4f}", *value) : "-");
   }
   announce(flags, seed, summary, verdict.broken_promises);
-  return verdict.wrong_or_late ? kBrokeOrderOrBytes : verdict.broken_promises.empty() ? kHeld : kBrokeTimingOrCaps;
+  return verdict.wrong_or_late             ? kBrokeOrderOrBytes
+         : verdict.broken_promises.empty() ? kHeld
+                                           : kBrokeTimingOrCaps;
 }
 
 // Each seed has a process of its own, since a broken invariant aborts.
@@ -78,7 +81,8 @@ Result<int> run_chaos(const ChaosFlags& flags) {
   }
   std::error_code error;
   std::filesystem::create_directories(flags.folder, error);
-  if (access(flags.folder.c_str(), W_OK) != 0) return fail("cannot write to {}: choose another --out", flags.folder.string());
+  if (access(flags.folder.c_str(), W_OK) != 0)
+    return fail("cannot write to {}: choose another --out", flags.folder.string());
 
   std::array<uint64_t, kOutcomes> tally{};
   std::map<pid_t, uint64_t> running;
@@ -90,8 +94,9 @@ Result<int> run_chaos(const ChaosFlags& flags) {
   }
   while (!running.empty()) ++tally[reap(flags, running)];
 
-  fmt::print("{} scenarios: {} held, {} broke only promise 3 or 4, {} broke promise 1 or 2, {} crashed\n", flags.count,
-             tally[kHeld], tally[kBrokeTimingOrCaps], tally[kBrokeOrderOrBytes], tally[kCrashed]);
+  fmt::print("{} scenarios: {} held, {} broke only promise 3 or 4, {} broke promise 1 or 2, {} crashed\n",
+             flags.count, tally[kHeld], tally[kBrokeTimingOrCaps], tally[kBrokeOrderOrBytes],
+             tally[kCrashed]);
   return tally[kHeld] == flags.count ? 0 : 1;
 }
 
@@ -99,9 +104,14 @@ Result<int> run_chaos(const ChaosFlags& flags) {
 
 Command add_chaos_command(CLI::App& app) {
   const auto flags = std::make_shared<ChaosFlags>();
-  CLI::App* parser = app.add_subcommand("chaos", "Draw whole scenarios from seeds, simulate them, and keep any that fails");
-  parser->add_option("--seed", flags->first, "The first seed")->check(CLI::Range(0.0, 1e15))->capture_default_str();
-  parser->add_option("--count", flags->count, "How many seeds")->check(CLI::Range(1.0, 1e9))->capture_default_str();
+  CLI::App* parser =
+      app.add_subcommand("chaos", "Draw whole scenarios from seeds, simulate them, and keep any that fails");
+  parser->add_option("--seed", flags->first, "The first seed")
+      ->check(CLI::Range(0.0, 1e15))
+      ->capture_default_str();
+  parser->add_option("--count", flags->count, "How many seeds")
+      ->check(CLI::Range(1.0, 1e9))
+      ->capture_default_str();
   parser->add_option("--out", flags->folder, "The folder for scenarios that fail")->capture_default_str();
   parser->add_flag("--print", flags->print, "Only print the first seed's scenario");
   add_threads_flag(*parser, flags->threads);
