@@ -42,4 +42,11 @@ if(node_sources)
 
   add_executable(tidemesh-lab main.cpp)
   target_link_libraries(tidemesh-lab PRIVATE tm_command)
+
+  # A program of its own, so that the lab needs no codecs.
+  pkg_check_modules(media REQUIRED IMPORTED_TARGET cairo espeak-ng opus vpx)
+  tidemesh_module(demo tm_fleet PkgConfig::media)
+  add_executable(tidemesh-demo demo/main.cpp)
+  target_link_libraries(tidemesh-demo PRIVATE tm_demo CLI11::CLI11)
+  add_dependencies(tidemesh-demo tidemesh)
 endif()

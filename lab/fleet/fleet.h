@@ -40,6 +40,8 @@ class Fleet {
 
   std::filesystem::path socket(PeerIndex peer) const;
   std::filesystem::path log(PeerIndex peer) const { return folder_of(peer) / "log"; }
+  // Of a peer that has been started.
+  pid_t pid(PeerIndex peer) const { return members_[peer].process->pid(); }
   PeerClock& clock(PeerIndex peer) { return members_[peer].clock; }
   std::optional<ProcessUsage> usage(PeerIndex peer) const;
   // The same invitation, naming the cast's doors as others see them.

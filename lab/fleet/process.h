@@ -33,6 +33,7 @@ class Process {
   Process(Process&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
   ~Process();
 
+  pid_t pid() const { return pid_; }
   void signal(int number) const;
   // How it ended, in words. Given once, when it has.
   std::optional<std::string> poll_end();
