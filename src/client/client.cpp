@@ -11,6 +11,7 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kReadBytes = 64 * 1024;
+constexpr size_t kMaxPumpBytes = 1 << 20;
 constexpr size_t kMaxUnsentBytes = 4 << 20;
 
 tl::unexpected<Error> node_gone() {
@@ -84,10 +85,14 @@ Result<> Client::flush() {
 Result<> Client::pump() {
   if (received_.broken()) return fail("what answers at this socket is not a Tidemesh node");
   flush();  // if the node is gone, its last words are still to be read
-  const MutableBytes room = received_.prepare(kReadBytes);
-  const ssize_t count = recv(fd(), room.data(), room.size(), MSG_DONTWAIT);
-  if (count == 0 || (count < 0 && !would_block())) return node_gone();
-  if (count > 0) received_.commit(static_cast<size_t>(count));
+  // A short read has emptied the socket, so no further call is spent on learning that.
+  for (size_t total = 0; total < kMaxPumpBytes; total += kReadBytes) {
+    const MutableBytes room = received_.prepare(kReadBytes);
+    const ssize_t count = recv(fd(), room.data(), room.size(), MSG_DONTWAIT);
+    if (total == 0 && (count == 0 || (count < 0 && !would_block()))) return node_gone();
+    if (count > 0) received_.commit(static_cast<size_t>(count));
+    if (count < std::ssize(room)) break;
+  }
   return {};
 }
 
