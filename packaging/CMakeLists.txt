@@ -1,0 +1,15 @@
+include(GNUInstallDirs)
+install(TARGETS tidemesh)
+install(FILES tidemesh.service DESTINATION lib/systemd/user)
+install(FILES config.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(FILES ../docs/usage.md ../docs/api.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+
+set(CPACK_PACKAGE_CONTACT "The Tidemesh developers <tidemesh@example.org>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "live meetings for hundreds of people, with no server")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+  "Tidemesh carries the cameras and voices of a meeting between its members' own\nmachines. One person runs \"tidemesh host\" and passes on the line that it\nprints; everyone takes part through a page in their browser.")
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_STRIP_FILES ON)
+include(CPack)
