@@ -52,7 +52,7 @@ class CommandLine {
  public:
   CommandLine() {
     app_.set_version_flag("--version",
-                          fmt::format("tidemesh {} (API version {})\n", TIDEMESH_VERSION, api::kVersion));
+                          fmt::format("tidemesh {} (API version {})", TIDEMESH_VERSION, api::kVersion));
     app_.footer(
         "To begin, one person runs `tidemesh host` and passes on the line that it prints.\n"
         "`tidemesh COMMAND --help` lists a command's flags.");

@@ -1,0 +1,104 @@
+#include "daemon/process.h"
+#include "wire/invitation.h"
+
+namespace tidemesh {
+namespace {
+
+class CallTest : public testing::Test {
+ protected:
+  CallTest() { viewer.send(Watch{.all_others = true}); }
+
+  ScratchFolder folder;
+  RunningNode host{kHost + kLocal, folder / "host"};
+  RunningNode guest{"tidemesh join " + host.invitation() + kLocal, folder / "guest"};
+  Client viewer = guest.connect();
+};
+
+TEST_F(CallTest, FramesCrossBetweenRealProcessesUnchangedAndInOrder) {
+  EXPECT_TRUE(Camera{host}.is_seen_by(viewer));
+}
+
+TEST_F(CallTest, TheLargestFrameCrosses) {
+  EXPECT_TRUE((Camera{host, kMaxFrameBytes}.is_seen_by(viewer, 2)));
+}
+
+TEST_F(CallTest, TwoClientsOfOneNodeWatchDifferentCameras) {
+  const RunningNode third{"tidemesh join " + host.invitation() + kLocal, folder / "third"};
+  Camera first{host}, second{third};
+  Client recorder = guest.connect();
+  viewer.send(Watch{{first.id()}});
+  recorder.send(Watch{{second.id()}});
+  EXPECT_TRUE(first.is_seen_by(viewer));
+  EXPECT_TRUE(second.is_seen_by(recorder));
+}
+
+TEST_F(CallTest, AStalledClientHoldsUpNobodyAndLearnsWhatItMissed) {
+  Client stalled = guest.connect();
+  stalled.send(Watch{.all_others = true});
+  Camera camera{host, 60'000};
+  ASSERT_TRUE(camera.is_seen_by(viewer, 120));  // 7 MB, well past what is held for a client
+
+  std::optional<FrameNumber> next;
+  size_t missed_frames = 0;
+  bool played_since = false;
+  ASSERT_TRUE(eventually([&] {
+    while (const std::optional<api::Notice> notice = stalled.wait(0s).value()) {
+      if (const auto* frame = std::get_if<api::Frame>(&*notice)) {
+        EXPECT_EQ(frame->number, next.value_or(frame->number));
+        EXPECT_LE(frame->read_at, frame->play_by);
+        next = frame->number + 1;
+        played_since = true;
+      } else if (const auto* missed = std::get_if<MissedFrames>(&*notice)) {
+        EXPECT_EQ(missed->first, next.value_or(missed->first));
+        next = missed->last + 1;
+        missed_frames += missed->last - missed->first + 1;
+        played_since = false;
+      }
+    }
+    camera.film();
+    return missed_frames > 60 && played_since;
+  }));
+}
+
+TEST_F(CallTest, APausedNodePlaysOnOnceResumed) {
+  Camera camera{host};
+  ASSERT_TRUE(camera.is_seen_by(viewer));
+  guest.signal(SIGSTOP);
+  for (int i = 0; i < 30; ++i) camera.film();
+  guest.signal(SIGCONT);
+  EXPECT_TRUE(camera.is_seen_by(viewer, 40));
+}
+
+TEST_F(CallTest, ANodeLeavesPolitelyOnSigtermOrWhenAsked) {
+  ASSERT_TRUE(host.comes_to_know(2));
+  guest.signal(SIGTERM);
+  EXPECT_EQ(guest.wait(), 0) << guest.err();
+  EXPECT_FALSE(std::filesystem::exists(socket_in(guest.state())));
+  EXPECT_TRUE(host.comes_to_know(1));
+
+  EXPECT_EQ(run("tidemesh leave --state " + host.state()).exit_code, 0);
+  EXPECT_EQ(host.wait(), 0) << host.err();
+}
+
+TEST_F(CallTest, AKilledNodeRejoinsFromItsFolderThoughItsInviterHasGone) {
+  const PeerId id = guest.status().id;
+  const RunningNode third{"tidemesh join " + host.invitation() + kLocal, folder / "third"};
+  const Address third_door = third.listens_at();
+  ASSERT_TRUE(eventually([&] {
+    return std::ranges::count(Invitation::parse(read_file(guest.state() + "/meeting"))->doors, third_door) >
+           0;
+  }));
+  for (RunningNode* node : {&host, &guest}) {
+    node->signal(SIGKILL);
+    node->wait();
+  }
+
+  const RunningNode again{"tidemesh join" + kLocal, guest.state()};
+  EXPECT_EQ(again.status().id, id);
+  viewer = again.connect();
+  viewer.send(Watch{.all_others = true});
+  EXPECT_TRUE(Camera{third}.is_seen_by(viewer));
+}
+
+}  // namespace
+}  // namespace tidemesh

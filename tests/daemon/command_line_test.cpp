@@ -1,0 +1,122 @@
+#include "daemon/process.h"
+#include "daemon/udp_socket.h"
+#include "daemon/wording.h"
+
+namespace tidemesh {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+void expect_one_line(const std::string& command, const std::string& words) {
+  const Outcome outcome = run(command);
+  EXPECT_THAT(outcome.exit_code, testing::AnyOf(1, 2)) << command;
+  EXPECT_THAT(outcome.err, HasSubstr(words)) << command;
+  EXPECT_EQ(std::ranges::count(outcome.err, '\n'), 1) << outcome.err;
+}
+
+TEST(CommandLine, HelpNamesEveryCommandAndVersionIsOneLine) {
+  const Outcome help = run("tidemesh --help");
+  for (const char* command : {"host", "join", "status", "invite", "leave", "netcheck"})
+    EXPECT_THAT(help.out, HasSubstr(command));
+  EXPECT_THAT(run("tidemesh --version").out, testing::MatchesRegex("tidemesh [0-9.]+ [^\n]*\n"));
+}
+
+TEST(CommandLine, BadInputGivesOneLineThatSaysWhatToDo) {
+  expect_one_line("tidemesh dance", "--help");
+  expect_one_line("tidemesh host --colour" + kLocal, "tidemesh host --help");
+  expect_one_line("tidemesh host --listen nowhere", "such as 0.0.0.0:7400");
+  expect_one_line("tidemesh host --deadline-ms nan" + kLocal, "a number from");
+  expect_one_line("tidemesh host --state /proc/tidemesh" + kLocal, "choose another with --state");
+  expect_one_line("tidemesh host --socket /proc/api.sock" + kLocal, "--socket");
+  expect_one_line("tidemesh join hello" + kLocal, "not an invitation");
+  expect_one_line("tidemesh join ''" + kLocal, "not an invitation");
+  expect_one_line("tidemesh join tidemesh1_AAAAAAAAAAAA" + kLocal, "copy all of it");
+  expect_one_line("tidemesh join --invitation-file /nonexistent" + kLocal, "cannot read");
+  expect_one_line("tidemesh join" + kLocal, "tidemesh join INVITATION");
+  expect_one_line("tidemesh status", "tidemesh host");
+}
+
+TEST(CommandLine, ABusyPortFolderOrSocketIsLeftToItsOwner) {
+  const ScratchFolder folder;
+  const RunningNode owner{kHost + kLocal, folder / "owner"};
+  const UdpSocket busy = UdpSocket::open(Address::parse("127.0.0.1:0")).value();
+  expect_one_line("tidemesh host --listen " + busy.bound().to_string(), "choose another with --listen");
+  expect_one_line("tidemesh host --state " + owner.state() + kLocal, "another node is using");
+  expect_one_line("tidemesh host --socket " + socket_in(owner.state()).native() + kLocal,
+                  "another node answers");
+  EXPECT_TRUE(owner.status().joined);
+}
+
+TEST(CommandLine, TheLineThatHostPrintsJoinsTheMeetingAndStaysOutOfLogsAndTheProcessList) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  ASSERT_TRUE(
+      eventually([&] { return host.out().find("Nobody outside this machine") != std::string::npos; }));
+  const std::string printed = host.out().substr(host.out().find("tidemesh join "));
+  const RunningNode guest{printed.substr(0, printed.find('\n')) + kLocal, folder / "guest"};
+  EXPECT_TRUE(guest.comes_to_know(2));
+  EXPECT_THAT(
+      host.err() + guest.err() + guest.out() + read_file(fmt::format("/proc/{}/cmdline", guest.pid())),
+      Not(HasSubstr("tidemesh1_")));
+}
+
+TEST(CommandLine, AnInvitationMayComeByFileStandardInputOrEnvironment) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const std::string file = folder / "invitation";
+  ASSERT_EQ(run(fmt::format("tidemesh invite --state {} >{}", host.state(), file)).exit_code, 0);
+  const RunningNode by_file{"tidemesh join --invitation-file " + file + kLocal, folder / "file"};
+  const RunningNode by_input{"tidemesh join - <" + file + kLocal, folder / "input"};
+  const RunningNode by_variable{"env TIDEMESH_INVITATION=" + host.invitation() + " tidemesh join" + kLocal,
+                                folder / "variable"};
+  EXPECT_TRUE(host.comes_to_know(4));
+}
+
+TEST(CommandLine, TheConfigFileGivesDefaultsAndFlagsWin) {
+  const ScratchFolder folder;
+  const std::string file = folder / "config.toml";
+  write_file(file,
+             "name = 'Filed'\ncap_kbps = 900\nlisten = '127.0.0.1:0'\npage = false\nquiet = true\nadvertise "
+             "= ['127.0.0.1:9']\n");
+  const RunningNode host{kHost + " --name Typed --config " + file, folder / "host"};
+  EXPECT_EQ(host.status().name, "Typed");
+  EXPECT_EQ(host.status().cap, Rate::from_kbps(900));
+  EXPECT_EQ(host.out(), "");
+  write_file(file, fmt::format("state = '{}'\nname = 'Not for status'\n", host.state()));
+  EXPECT_THAT(run("tidemesh status --config " + file).out, HasSubstr("Typed"));
+
+  for (const auto& [text, words] : {std::pair{"nmae = 'x'", "no setting 'nmae'"},
+                                    {"\nname = ", "config.toml:2"},
+                                    {"cap-kbps = 1", "a number from"},
+                                    {"[page]", "a string"}}) {
+    write_file(file, text);
+    expect_one_line("tidemesh host --listen 127.0.0.1:0 --config " + file, words);
+  }
+}
+
+TEST(CommandLine, MetricsPassPromtool) {
+  if (run("command -v promtool").exit_code != 0)
+    GTEST_SKIP() << "promtool is not on the path; ./dev test fetches it";
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const RunningNode guest{"tidemesh join " + host.invitation() + kLocal, folder / "guest"};
+  Client viewer = guest.connect();
+  viewer.send(Watch{.all_others = true});
+  Camera camera{host};
+  ASSERT_TRUE(camera.is_seen_by(viewer));
+
+  const std::string metrics = "tidemesh status --prometheus --state " + guest.state();
+  EXPECT_THAT(run(metrics).out, HasSubstr("\ntidemesh_members 2\n"));
+  const Outcome check = run(metrics + " | promtool check metrics");
+  EXPECT_EQ(check.exit_code, 0) << check.err;
+  EXPECT_EQ(run("tidemesh status --json --state " + guest.state() + " | jq .members").out, "2\n");
+}
+
+TEST(CommandLine, AMembersNameCannotSendCommandsToTheTerminal) {
+  const std::string text = describe_status({.streams = {{.source = {}}}}, {{.name = "\x1b[2J\xc2\x9bZoë"}});
+  EXPECT_THAT(text, HasSubstr("?[2J?Zoë"));
+}
+
+}  // namespace
+}  // namespace tidemesh

@@ -1,0 +1,113 @@
+// Calls through the kernel's own NAT, and a real router's port-mapping server.
+
+#include "daemon/namespaces.h"
+
+namespace tidemesh {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string kTools = "source " TIDEMESH_SOURCE_DIR "/tests/daemon/internet.sh\n";
+
+class NatTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (const Result<> entered = enter_own_namespaces(); !entered) GTEST_SKIP() << entered.error().message;
+    const Outcome trial = run(kTools + "home_machine trial 250");
+    if (trial.exit_code != 0) GTEST_SKIP() << "this machine cannot make a NAT: " << trial.err;
+  }
+
+  static void build(const std::string& machines) {
+    const Outcome built = run(kTools + machines);
+    ASSERT_EQ(built.exit_code, 0) << built.err;
+  }
+
+  RunningNode start(const std::string& machine, const std::string& command) {
+    return {fmt::format("ip netns exec {} {} --no-page --cap-kbps 50000", machine, command),
+            folder_ / machine};
+  }
+
+  static void expect_all_see_each_other(const std::vector<const RunningNode*>& nodes) {
+    for (const RunningNode* source : nodes) {
+      Camera camera{*source};
+      for (const RunningNode* receiver : nodes) {
+        if (receiver == source) continue;
+        Client viewer = receiver->connect();
+        viewer.send(Watch{{camera.id()}});
+        ASSERT_TRUE(camera.is_seen_by(viewer)) << source->state() << " to " << receiver->state();
+      }
+    }
+  }
+
+ private:
+  ScratchFolder folder_;
+};
+
+TEST_F(NatTest, PeopleBehindConeAndSymmetricNatsAllSeeEachOther) {
+  build(
+      "open_machine office 1; home_machine cone 2; home_machine strict 3 fully-random; home_machine hotel 4 "
+      "fully-random");
+  const RunningNode office = start("office", kHost);
+  const std::string join = "tidemesh join --no-port-mapping " + office.invitation();
+  const RunningNode cone = start("cone", join), strict = start("strict", join), hotel = start("hotel", join);
+  expect_all_see_each_other({&office, &cone, &strict, &hotel});
+}
+
+TEST_F(NatTest, TwoHomesCarryOnThroughAPunchedHoleAfterTheOnlyOpenMemberDies) {
+  build("open_machine office 1; home_machine north 2; home_machine south 3");
+  RunningNode office = start("office", kHost);
+  const std::string join = "tidemesh join --no-port-mapping " + office.invitation();
+  const RunningNode north = start("north", join), south = start("south", join);
+  ASSERT_TRUE(eventually([&] { return north.status().links == 2 && south.status().links == 2; }));
+  office.signal(SIGKILL);
+  office.wait();
+  expect_all_see_each_other({&north, &south});
+}
+
+TEST_F(NatTest, SomeoneWithOnlyIpv6MeetsSomeoneWithOnlyIpv4) {
+  build("open_machine office 1; ipv6_machine six 2; home_machine four 3");
+  const RunningNode office = start("office", kHost);
+  const std::string join = "tidemesh join --no-port-mapping " + office.invitation();
+  const RunningNode six = start("six", join), four = start("four", join);
+  expect_all_see_each_other({&office, &six, &four});
+}
+
+TEST_F(NatTest, AHostBehindASilentRouterIsToldThatNobodyCanReachIt) {
+  build("home_machine home 2");
+  EXPECT_THAT(run("ip netns exec home tidemesh netcheck").out, HasSubstr("opens no port"));
+  const RunningNode home = start("home", kHost);
+  ASSERT_TRUE(eventually([&] { return home.out().find("tidemesh join") != std::string::npos; }));
+  EXPECT_THAT(home.out(), HasSubstr("Nobody outside your own network"));
+  EXPECT_THAT(home.out(), HasSubstr("forward UDP port 7400"));
+}
+
+class PortMappingTest : public NatTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(PortMappingTest, AHostAtHomeHasItsRouterLetOthersInUntilItLeaves) {
+  if (run("command -v miniupnpd").exit_code != 0)
+    GTEST_SKIP() << "miniupnpd is not on the path; ./dev test fetches it";
+  build("home_machine home 2; home_machine hotel 3 fully-random");
+  const Process router{kTools + "serve_mappings home " + GetParam()};
+  ASSERT_TRUE(eventually([] {
+    return run("ip netns exec home tidemesh netcheck").out.find("opens 11.0.0.2:7400") != std::string::npos;
+  })) << router.err();
+
+  RunningNode home = start("home", kHost);
+  ASSERT_TRUE(eventually([&] { return home.out().find("tidemesh join") != std::string::npos; }));
+  EXPECT_THAT(home.out(), HasSubstr("can reach this machine at 11.0.0.2:7400"));
+  const RunningNode hotel = start("hotel", "tidemesh join --no-port-mapping " + home.invitation());
+  expect_all_see_each_other({&home, &hotel});
+
+  const std::string list_rules = "ip netns exec home-gw nft list ruleset";
+  EXPECT_THAT(run(list_rules).out, HasSubstr("7400"));
+  home.signal(SIGTERM);
+  EXPECT_EQ(home.wait(), 0) << home.err();
+  EXPECT_THAT(run(list_rules).out, Not(HasSubstr("7400")));
+}
+
+INSTANTIATE_TEST_SUITE_P(By, PortMappingTest, testing::Values("natpmp", "upnp"),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace tidemesh

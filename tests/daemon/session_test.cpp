@@ -1,0 +1,178 @@
+#include "daemon/session.h"
+
+#include <gmock/gmock.h>
+
+#include "daemon/hub.h"
+
+namespace tidemesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const PeerId kAda{{1}};
+const PeerId kBo{{2}};
+const RateRange kRange{Rate::from_kbps(100), Rate::from_kbps(400)};
+const Bytes kData(100);
+
+PlayFrame frame_of(const PeerId& source, Track track, FrameNumber number, size_t bytes = 10) {
+  return {.source = source,
+          .stream = stream_of(RunTag{source.key[0]}, track),
+          .number = number,
+          .data = Bytes(bytes)};
+}
+
+// A client at the far end of a session.
+class Application {
+ public:
+  explicit Application(Hub& hub, bool says_hello = true) : session(hub, [] {}) {
+    if (says_hello) send(api::Hello{});
+  }
+
+  void send(const api::Request& request) {
+    Bytes bytes;
+    api::encode(request, bytes);
+    session.feed(bytes);
+  }
+
+  std::vector<api::Notice> read() {
+    Bytes bytes;
+    session.take_output(bytes);
+    api::Splitter splitter{api::kMaxNoticeBytes};
+    splitter.append(bytes);
+    std::vector<api::Notice> notices;
+    while (const auto message = splitter.next()) notices.push_back(api::decode_notice(*message).value());
+    return notices;
+  }
+
+  template <typename Wanted>
+  std::vector<Wanted> read_only() {
+    std::vector<Wanted> wanted;
+    for (const api::Notice& notice : read()) {
+      if (const auto* one = std::get_if<Wanted>(&notice)) wanted.push_back(*one);
+    }
+    return wanted;
+  }
+
+  std::vector<FrameNumber> read_frame_numbers() {
+    std::vector<FrameNumber> numbers;
+    for (const api::Frame& frame : read_only<api::Frame>()) numbers.push_back(frame.number);
+    return numbers;
+  }
+
+  Session session;
+};
+
+MATCHER_P(RefusedFor, words, "") { return testing::Value(arg.reason, HasSubstr(words)); }
+
+class SessionTest : public testing::Test {
+ protected:
+  Instant now{10s};
+  Node node{{.identity = {1}, .entropy = {2}, .cap = Rate::from_kbps(10000)}, now};
+  Hub hub{node, {.now = [this] { return now; }, .on_request = [] {}, .leave = [] {}}};
+};
+
+TEST_F(SessionTest, EachClientGetsOnlyItsOwnCamerasAndAllSpeech) {
+  Application page{hub}, recorder{hub}, monitor{hub};
+  page.send(Watch{.all_others = true});
+  recorder.send(Watch{{kBo}});
+  hub.deliver(frame_of(kAda, Track::video, 1));
+  hub.deliver(frame_of(kBo, Track::video, 2));
+  hub.deliver(frame_of(kAda, Track::speech, 3));
+
+  EXPECT_THAT(page.read_frame_numbers(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(recorder.read_frame_numbers(), ElementsAre(2, 3));
+  EXPECT_THAT(monitor.read_frame_numbers(), IsEmpty());
+}
+
+TEST_F(SessionTest, ATrackHasOnePublisherUntilThatClientGoesAway) {
+  std::optional<Application> first{hub};
+  Application second{hub};
+  first->send(api::SetCamera{kRange});
+  second.send(api::SetCamera{kRange});
+  second.send(api::SetCamera{});
+  second.send(api::Publish{.handed_at = now, .data = kData});
+  EXPECT_THAT(second.read_only<api::Refused>(),
+              ElementsAre(RefusedFor("another application"), RefusedFor("another application"),
+                          RefusedFor("turn the track on")));
+  EXPECT_TRUE(node.members().front().camera);
+
+  first.reset();
+  EXPECT_FALSE(node.members().front().camera);
+  second.send(api::SetCamera{kRange});
+  second.send(api::Publish{.handed_at = now, .data = kData});
+  EXPECT_EQ(second.read_only<api::Published>().at(0).stream, node.own_stream(Track::video));
+}
+
+TEST_F(SessionTest, OnlyTheCamerasPublisherIsAskedForKeyFrames) {
+  Application camera{hub}, microphone{hub};
+  camera.send(api::SetCamera{kRange});
+  microphone.send(api::SetMicrophone{true});
+  hub.deliver(KeyFrameWanted{});
+  EXPECT_EQ(camera.read_only<KeyFrameWanted>().size(), 1u);
+  EXPECT_EQ(microphone.read_only<KeyFrameWanted>().size(), 0u);
+}
+
+TEST_F(SessionTest, AStalledClientIsToldOfEveryFrameDroppedForItAndDelaysNobody) {
+  constexpr FrameNumber kFrames = 2000;
+  Application stalled{hub}, lively{hub};
+  stalled.send(Watch{{kAda}});
+  stalled.send(api::SetCamera{kRange});
+  lively.send(Watch{{kAda}});
+  for (FrameNumber number = 0; number < kFrames; ++number) {
+    hub.deliver(frame_of(kAda, Track::video, number, 20'000));
+    hub.deliver(TargetRate{Rate::from_kbps(number)});
+    ASSERT_THAT(lively.read_frame_numbers(), ElementsAre(number));
+  }
+
+  FrameNumber next = 0;
+  size_t held_bytes = 0;
+  Rate target;
+  for (const api::Notice& notice : stalled.read()) {
+    if (const auto* frame = std::get_if<api::Frame>(&notice)) {
+      EXPECT_EQ(frame->number, next++);
+      held_bytes += frame->data.size();
+    } else if (const auto* missed = std::get_if<MissedFrames>(&notice)) {
+      EXPECT_EQ(missed->first, std::exchange(next, missed->last + 1));
+    } else if (const auto* latest = std::get_if<TargetRate>(&notice)) {
+      target = latest->rate;
+    }
+  }
+  EXPECT_EQ(next, kFrames);
+  EXPECT_LT(held_bytes, 3u << 20);
+  EXPECT_EQ(target, Rate::from_kbps(kFrames - 1));
+
+  hub.deliver(frame_of(kAda, Track::video, kFrames));
+  EXPECT_THAT(stalled.read_frame_numbers(), ElementsAre(kFrames));
+}
+
+TEST_F(SessionTest, ABadRequestIsRefusedAndTheSessionGoesOn) {
+  Application client{hub};
+  client.session.feed(Bytes{1, 0, 0, 0, 200});
+  client.send(api::SetCap{Rate{}});
+  EXPECT_THAT(client.read_only<api::Refused>(),
+              ElementsAre(RefusedFor("type 200"), RefusedFor("at least 64")));
+  client.send(api::GetClock{});
+  EXPECT_EQ(client.read_only<api::ClockReading>().at(0).now, now);
+}
+
+TEST_F(SessionTest, AClientThatCannotBeUnderstoodIsToldWhyAndCutOff) {
+  Application newer{hub, false}, rude{hub, false}, garbled{hub};
+  newer.send(api::Hello{api::kVersion + 1});
+  rude.send(api::GetInvitation{});
+  garbled.session.feed(Bytes{255, 255, 255, 255});
+  EXPECT_THAT(newer.read_only<api::Refused>(), ElementsAre(RefusedFor("version 1")));
+  EXPECT_THAT(rude.read_only<api::Refused>(), ElementsAre(RefusedFor("hello first")));
+  EXPECT_THAT(garbled.read_only<api::Refused>(), ElementsAre(RefusedFor("length")));
+  EXPECT_TRUE(newer.session.ended() && rude.session.ended() && garbled.session.ended());
+}
+
+TEST_F(SessionTest, AClientThatAsksAndNeverReadsIsCutOff) {
+  Application greedy{hub};
+  for (int i = 0; i < 2'000'000 && !greedy.session.ended(); ++i) greedy.send(api::GetClock{});
+  EXPECT_TRUE(greedy.session.ended());
+}
+
+}  // namespace
+}  // namespace tidemesh

@@ -1,0 +1,103 @@
+#include "daemon/state_folder.h"
+
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "daemon/namespaces.h"
+#include "daemon/process.h"
+
+namespace tidemesh {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+Invitation meeting_with(uint16_t doors) {
+  Invitation meeting{.secret = {7}};
+  for (uint16_t i = 0; i < doors; ++i) meeting.doors.push_back(Address::v4(0x7f000001, 1000 + i));
+  return meeting;
+}
+
+TEST(StateFolder, IsPrivateToItsUser) {
+  const ScratchFolder scratch;
+  const RunningNode node{kHost + kLocal, scratch / "a/b"};
+  EXPECT_EQ(fs::status(node.state()).permissions(), fs::perms{0700});
+  for (const fs::directory_entry& file : fs::directory_iterator{node.state()}) {
+    EXPECT_EQ(file.status().permissions(), fs::perms{0600}) << file.path();
+  }
+}
+
+TEST(StateFolder, SurvivesKillsInMidWrite) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  const Seed identity = StateFolder::open(path)->identity();
+  StateFolder::open(path)->save_meeting(meeting_with(1));
+  for (int round = 0; round < 50; ++round) {
+    int writing[2];
+    ASSERT_EQ(pipe(writing), 0);
+    const pid_t writer = fork();
+    if (writer == 0) {
+      StateFolder folder = StateFolder::open(path).value();
+      close(writing[1]);
+      for (uint16_t i = 0; i < 60'000; ++i) folder.save_meeting(meeting_with(1 + i % 24));
+      _exit(0);
+    }
+    close(writing[1]);
+    char nothing;
+    ASSERT_EQ(read(Fd{writing[0]}.get(), &nothing, 1), 0);
+    std::this_thread::sleep_for(round * 40us);
+    kill(writer, SIGKILL);
+    waitpid(writer, nullptr, 0);
+
+    StateFolder folder = StateFolder::open(path).value();
+    EXPECT_EQ(folder.identity(), identity);
+    EXPECT_TRUE(folder.load_meeting());
+  }
+}
+
+TEST(StateFolder, KeepsTheMeetingThatANewOneReplaces) {
+  const ScratchFolder scratch;
+  StateFolder folder = StateFolder::open(scratch / "state").value();
+  folder.save_meeting(meeting_with(2));
+  folder.save_meeting({.secret = {8}});
+  folder.save_meeting({.secret = {8}});
+  EXPECT_EQ(read_file(scratch / "state/meeting.previous"), meeting_with(2).to_string() + "\n");
+}
+
+TEST(StateFolder, WhenDamagedSaysSoKeepsThePiecesAndTheCallGoesOn) {
+  const ScratchFolder scratch;
+  const RunningNode host{kHost + kLocal, scratch / "host"};
+  const std::string path = scratch / "guest";
+  StateFolder::open(path)->identity();
+  std::string identity = read_file(path + "/identity");
+  identity[5] = identity[5] == '0' ? '1' : '0';
+  write_file(path + "/identity", identity);
+  write_file(path + "/meeting", meeting_with(3).to_string().substr(0, 40));
+
+  const Outcome alone = run("tidemesh join --state " + path + kLocal);
+  EXPECT_EQ(alone.exit_code, 1);
+  EXPECT_THAT(alone.err, HasSubstr("is damaged; ask any member for an invitation"));
+
+  const RunningNode guest{"tidemesh join " + host.invitation() + kLocal, path};
+  EXPECT_TRUE(guest.comes_to_know(2));
+  EXPECT_THAT(guest.err(), HasSubstr("identity is damaged"));
+  EXPECT_THAT(guest.err(), HasSubstr("meeting is damaged"));
+  EXPECT_EQ(read_file(path + "/identity.damaged"), identity);
+}
+
+TEST(StateFolder, WhenFullSaysSoAndTheCallGoesOn) {
+  if (const Result<> entered = enter_own_namespaces(); !entered) GTEST_SKIP() << entered.error().message;
+  const ScratchFolder scratch;
+  run("mkdir /run/full && mount -t tmpfs -o size=4k none /run/full && head -c 8k /dev/zero "
+      ">/run/full/filler");
+  const RunningNode host{kHost + kLocal, scratch / "host"};
+  const RunningNode guest{"tidemesh join " + host.invitation() + kLocal, "/run/full/guest"};
+  Client viewer = guest.connect();
+  viewer.send(Watch{.all_others = true});
+  EXPECT_TRUE(Camera{host}.is_seen_by(viewer));
+  EXPECT_THAT(guest.err(), HasSubstr("No space left on device); the call goes on"));
+}
+
+}  // namespace
+}  // namespace tidemesh

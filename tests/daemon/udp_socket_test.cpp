@@ -1,0 +1,66 @@
+#include "daemon/udp_socket.h"
+
+#include "daemon/interfaces.h"
+#include "daemon/process.h"
+
+namespace tidemesh {
+namespace {
+
+Address at(std::string_view text) { return Address::parse(text).value(); }
+
+TEST(ArrivalClock, ADatagramThatWaitedThroughAPauseKeepsItsArrivalTime) {
+  ArrivalClock clock;
+  clock.after_read(1000s, Instant{5s}, true);
+  clock.after_read(1010s, Instant{15s}, true);
+  EXPECT_EQ(clock.arrival(1001s), Instant{6s});
+}
+
+TEST(ArrivalClock, ASteppedWallClockNeverMakesAnArrivalEarly) {
+  for (const Duration step : {-1h + 0us, -5ms + 0us, 5ms + 0us, 1h + 0us}) {
+    ArrivalClock clock;
+    clock.after_read(1000s, Instant{5s}, true);
+    // Stamped at 6 s, before the step, and more than one read can take.
+    clock.after_read(1002s + step, Instant{7s}, false);
+    EXPECT_GE(clock.arrival(1001s), Instant{6s});
+    clock.after_read(1002s + step, Instant{7s}, true);
+    EXPECT_GE(clock.arrival(1001s), Instant{6s});
+    EXPECT_LE(clock.arrival(1001s), Instant{7s});
+
+    clock.after_read(1004s + step, Instant{9s}, true);
+    EXPECT_EQ(clock.arrival(1003s + step), Instant{8s});
+  }
+}
+
+TEST(UdpSocket, AnUnreachablePeerCostsTheRestOfABatchNothing) {
+  UdpSocket sender = UdpSocket::open(at("127.0.0.1:0")).value();
+  UdpSocket receiver = UdpSocket::open(at("127.0.0.1:0")).value();
+  const Instant before = host_now();
+  sender.send(std::vector<Datagram>{{receiver.bound(), 1, {1}},
+                                    {at("127.0.0.1:0"), 1, {2}},
+                                    {at("[::1]:9"), 1, {3}},
+                                    {receiver.bound(), 1, {4}}});
+
+  Bytes received;
+  ASSERT_TRUE(eventually([&] {
+    for (const UdpSocket::Arrival& arrival : receiver.receive()) {
+      EXPECT_EQ(arrival.from, sender.bound());
+      EXPECT_GE(arrival.at, before - 2us);  // each of the readings is cut to a microsecond
+      received.push_back(arrival.bytes[0]);
+    }
+    return received.size() >= 2;
+  }));
+  EXPECT_EQ(received, (Bytes{1, 4}));
+}
+
+TEST(Interfaces, KnowWhichAddressesTheInternetCanReach) {
+  for (const char* text : {"127.0.0.9:1", "[::1]:1", "[fe80::1]:1"})
+    EXPECT_EQ(scope_of(at(text)), Scope::machine) << text;
+  for (const char* text : {"10.1.2.3:1", "172.31.0.1:1", "192.168.1.1:1", "100.127.0.1:1", "[fd00::1]:1"}) {
+    EXPECT_EQ(scope_of(at(text)), Scope::network) << text;
+  }
+  for (const char* text : {"172.32.0.1:1", "100.128.0.1:1", "[2001:db8::1]:1"})
+    EXPECT_EQ(scope_of(at(text)), Scope::internet) << text;
+}
+
+}  // namespace
+}  // namespace tidemesh
