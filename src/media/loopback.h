@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "client/posix.h"
+
+namespace tidemesh::media {
+
+// A UDP socket on 127.0.0.1 that never blocks. RTP is not encrypted, so it stays on this machine.
+class LoopbackSocket {
+ public:
+  static Result<LoopbackSocket> listening_on(uint16_t port);
+  static Result<LoopbackSocket> sending_to(uint16_t port);
+
+  int fd() const { return fd_.get(); }
+  // Inside `buffer`; nothing if none is waiting.
+  std::optional<ByteView> receive(MutableBytes buffer);
+  // False if nobody listens, which on loopback is known at once.
+  bool send(ByteView datagram);
+
+ private:
+  LoopbackSocket();
+
+  Fd fd_;
+};
+
+}  // namespace tidemesh::media

@@ -1,0 +1,113 @@
+#include "media/publish.h"
+
+#include <sys/stat.h>
+
+#include "media/ivf.h"
+#include "media/loopback.h"
+#include "media/publisher.h"
+#include "media/rtp_reader.h"
+
+namespace tidemesh::media {
+namespace {
+
+constexpr size_t kReadBytes = 64 * 1024;  // holds any datagram
+
+class IvfFeed {
+ public:
+  explicit IvfFeed(Publisher& publisher) : publisher_(publisher) {
+    struct stat input {};
+    from_file_ = fstat(STDIN_FILENO, &input) == 0 && S_ISREG(input.st_mode);
+  }
+
+  Result<> run() {
+    Bytes buffer(kReadBytes);
+    while (true) {
+      if (const Result<> waited = publisher_.wait(std::array{STDIN_FILENO}); !waited) return waited;
+      const ssize_t count = read(STDIN_FILENO, buffer.data(), buffer.size());
+      if (count < 0) return unusable({errno_text()});
+      if (count == 0) return reader_.finish().or_else(unusable);
+      reader_.append(ByteView{buffer}.first(static_cast<size_t>(count)));
+      if (const Result<> published = publish_whole_frames(); !published) return published;
+    }
+  }
+
+ private:
+  static Result<> unusable(const Error& error) {
+    return fail("cannot publish standard input: {}", error.message);
+  }
+
+  Result<> publish_whole_frames() {
+    while (true) {
+      const Result<std::optional<FeedFrame>> next = reader_.next();
+      if (!next) return unusable(next.error());
+      if (!*next) return {};
+      const FeedFrame& frame = **next;
+      // A file is played at its own speed. What comes down a pipe is live, and must not be held up.
+      if (from_file_) {
+        origin_ = origin_.value_or(host_now() - frame.time);
+        if (const Result<> waited = publisher_.wait({}, *origin_ + frame.time); !waited) return waited;
+      }
+      publisher_.publish(kVp8, frame);
+    }
+  }
+
+  Publisher& publisher_;
+  IvfReader reader_;
+  bool from_file_;
+  std::optional<Instant> origin_;
+};
+
+struct RtpFeed {
+  const Format& format;
+  uint16_t port;
+  LoopbackSocket socket;
+  RtpReader reader{format};
+
+  Result<> publish_one(Publisher& publisher, MutableBytes buffer) {
+    const std::optional<ByteView> datagram = socket.receive(buffer);
+    if (!datagram) return {};
+    const Result<std::optional<FeedFrame>> frame = reader.read(*datagram);
+    if (!frame) return fail("cannot publish what comes to port {}: {}", port, frame.error().message);
+    if (*frame) publisher.publish(format, **frame);
+    return {};
+  }
+};
+
+Result<> run_rtp(Publisher& publisher, std::span<RtpFeed> feeds) {
+  std::vector<int> sockets;
+  for (const RtpFeed& feed : feeds) {
+    sockets.push_back(feed.socket.fd());
+    fmt::print(stderr, "Publishing the {} that comes to rtp://127.0.0.1:{}\n", feed.format.name, feed.port);
+  }
+  Bytes buffer(kReadBytes);
+  while (true) {
+    if (const Result<> waited = publisher.wait(sockets); !waited) return waited;
+    for (RtpFeed& feed : feeds) {
+      if (const Result<> published = feed.publish_one(publisher, buffer); !published) return published;
+    }
+  }
+}
+
+}  // namespace
+
+Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options) {
+  Result<Client> client = Client::connect(api_socket);
+  if (!client) return tl::unexpected{client.error()};
+  Publisher publisher{*client};
+  const Rate rate = Rate::from_kbps(options.kbps);
+  if (options.ivf) return publisher.turn_on(kVp8, rate).and_then([&] { return IvfFeed{publisher}.run(); });
+
+  std::vector<RtpFeed> feeds;
+  for (const auto& [format, port] :
+       {std::pair{&kVp8, options.vp8_port}, {&kH264, options.h264_port}, {&kOpus, options.opus_port}}) {
+    if (!port) continue;
+    Result<LoopbackSocket> socket = LoopbackSocket::listening_on(*port);
+    if (!socket) return tl::unexpected{socket.error()};
+    if (const Result<> on = publisher.turn_on(*format, rate); !on) return on;
+    feeds.push_back({*format, *port, std::move(*socket)});
+  }
+  if (feeds.empty()) return fail("say what to publish: --ivf, or --vp8, --h264 or --opus with a port");
+  return run_rtp(publisher, feeds);
+}
+
+}  // namespace tidemesh::media

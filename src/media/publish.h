@@ -1,0 +1,20 @@
+#pragma once
+
+#include "client/client.h"
+
+namespace tidemesh::media {
+
+// Either `ivf`, or at most one of the video ports and perhaps the speech port.
+struct PublishOptions {
+  bool ivf = false;  // VP8, on standard input
+  std::optional<uint16_t> vp8_port;
+  std::optional<uint16_t> h264_port;
+  std::optional<uint16_t> opus_port;
+  unsigned kbps = 400;  // of the video
+};
+
+// `tidemesh publish`: makes another program's output this node's camera and microphone.
+// It runs until the IVF ends, the input proves unusable, or the node stops.
+Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options);
+
+}  // namespace tidemesh::media

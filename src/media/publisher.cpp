@@ -1,0 +1,71 @@
+#include "media/publisher.h"
+
+#include <poll.h>
+
+#include <algorithm>
+
+namespace tidemesh::media {
+namespace {
+
+constexpr Duration kWarningInterval = 5s;
+constexpr Duration kKeyFramePatience = 4s;  // twice the interval that docs/ffmpeg.md asks for
+
+}  // namespace
+
+Result<> Publisher::turn_on(const Format& format, Rate rate) {
+  labellers_.emplace(format.track, format.codec);
+  if (format.track == Track::speech) return client_.send(api::SetMicrophone{true});
+  rate_ = rate;
+  return client_.send(api::SetCamera{RateRange{rate, rate}});
+}
+
+void Publisher::publish(const Format& format, const FeedFrame& frame) {
+  Labeller& labeller = labellers_.at(format.track);
+  const Instant now = host_now();
+  const std::optional<FrameInfo> info = labeller.label(frame, now);
+  if (!info) {
+    stuck_since_ = stuck_since_.value_or(now);
+    if (now - *stuck_since_ > kKeyFramePatience) warn("waiting for a key frame; send one every 2 s (-g 60)");
+    return;
+  }
+  if (info->key) stuck_since_.reset();
+  // The next frame's label depends on the answer, which takes well under a millisecond.
+  const Result<api::Published> published =
+      client_.ask<api::Published>(api::Publish{format.track, *info, now, frame.data});
+  if (published) return;
+  labeller.break_chain();
+  warn(fmt::format("a frame was left out: {}. The feed must keep to --kbps {:.0f}, in real time (-re)",
+                   published.error().message, rate_.kbps()));
+}
+
+Result<> Publisher::wait(std::span<const int> inputs, Instant until) {
+  std::vector<pollfd> watched;
+  for (const int input : inputs) watched.push_back({.fd = input, .events = POLLIN});
+  watched.push_back({.fd = client_.fd(), .events = POLLIN});
+  while (true) {
+    if (const Result<> read = read_notices(); !read) return read;
+    const Duration left = std::min<Duration>(until - host_now(), 1s);
+    if (left <= 0us) return {};
+    poll(watched.data(), watched.size(),
+         static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count()));
+    if (std::any_of(watched.begin(), watched.end() - 1, [](const pollfd& input) { return input.revents; }))
+      return {};
+  }
+}
+
+Result<> Publisher::read_notices() {
+  const Result<> alive = client_.pump();
+  while (const std::optional<api::Notice> notice = client_.next()) {
+    const auto* refused = std::get_if<api::Refused>(&*notice);
+    if (refused && refused->request != api::type_of(api::Publish{})) return fail("{}", refused->reason);
+  }
+  return alive;
+}
+
+void Publisher::warn(const std::string& message) {
+  if (host_now() - warned_at_ < kWarningInterval) return;
+  warned_at_ = host_now();
+  fmt::print(stderr, "tidemesh: {}\n", message);
+}
+
+}  // namespace tidemesh::media

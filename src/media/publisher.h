@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "client/client.h"
+#include "media/references.h"
+
+namespace tidemesh::media {
+
+// Hands a feed's frames to the node, leaving out those that no viewer could decode, and tells the user
+// on standard error when the feed and the meeting do not fit each other.
+class Publisher {
+ public:
+  explicit Publisher(Client& client) : client_(client) {}
+
+  // A feed cannot be told to change its rate, so it asks the meeting for exactly `rate`.
+  Result<> turn_on(const Format& format, Rate rate);
+  void publish(const Format& format, const FeedFrame& frame);
+  // Attends to the node until one of `inputs` can be read, or `until`. Fails once the node is gone.
+  Result<> wait(std::span<const int> inputs, Instant until = kNever);
+
+ private:
+  Result<> read_notices();
+  void warn(const std::string& message);
+
+  Client& client_;
+  Rate rate_;
+  std::map<Track, Labeller> labellers_;
+  Instant warned_at_ = kLongAgo;
+  std::optional<Instant> stuck_since_;  // video has been left out since then
+};
+
+}  // namespace tidemesh::media

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "media/format.h"
+#include "media/rtp.h"
+
+namespace tidemesh::media {
+
+// Cuts one track's frames into RTP, timed by their capture.
+class RtpWriter {
+ public:
+  // Timestamps count from `origin`, which tracks that belong together must share.
+  RtpWriter(const Format& format, Instant origin) : format_(format), origin_(origin) {}
+
+  std::vector<Bytes> write(ByteView frame, Instant captured);
+  // RTCP for the frame last written.
+  Bytes report() const;
+
+ private:
+  Duration place(ByteView frame, Duration captured);
+  uint32_t sender() const { return format_.payload_type; }
+  uint32_t timestamp() const;
+
+  const Format& format_;
+  Instant origin_;
+  Duration time_{};       // of the frame last written
+  Duration next_time_{};  // the earliest that the next may have
+  uint32_t packets_ = 0;
+  uint32_t payload_bytes_ = 0;
+};
+
+struct RtpTrack {
+  const Format* format;
+  uint16_t port;  // on 127.0.0.1; its RTCP goes to the next one
+};
+
+// The SDP by which ffmpeg, GStreamer or a player receives these tracks.
+std::string describe(std::span<const RtpTrack> tracks);
+
+}  // namespace tidemesh::media

@@ -1,0 +1,111 @@
+#include "media/sink.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <map>
+
+#include "media/ivf.h"
+#include "media/loopback.h"
+#include "media/rtp_writer.h"
+
+namespace tidemesh::media {
+namespace {
+
+constexpr Duration kReportInterval = 1s;
+
+Result<Sink::Outcome> write_out(const void* data, size_t size) {
+  if (std::fwrite(data, 1, size, stdout) == size && std::fflush(stdout) == 0) return Sink::Outcome::taken;
+  if (errno == EPIPE) return Sink::Outcome::closed;
+  return fail("cannot write to standard output: {}", errno_text());
+}
+
+class IvfSink final : public Sink {
+ public:
+  Result<Outcome> write(const Format& format, ByteView frame, Instant captured) override {
+    return writer_.write(format, frame, captured).and_then([](const Bytes& bytes) {
+      return write_out(bytes.data(), bytes.size());
+    });
+  }
+
+ private:
+  IvfWriter writer_;
+};
+
+class RtpSink final : public Sink {
+ public:
+  Result<> add(Track track, uint16_t port) {
+    Result<LoopbackSocket> media = LoopbackSocket::sending_to(port);
+    Result<LoopbackSocket> reports = LoopbackSocket::sending_to(port + 1);
+    if (!media || !reports) return tl::unexpected{media ? reports.error() : media.error()};
+    outlets_.emplace(track, Outlet{{&kOpus, port}, std::move(*media), std::move(*reports)});
+    return {};
+  }
+
+  Result<Outcome> write(const Format& format, ByteView frame, Instant captured) override {
+    if (!origin_) {
+      if (format.track != outlets_.begin()->first) return Outcome::not_ready;  // video first, if it is wanted
+      origin_ = captured;
+      outlets_.at(format.track).track.format = &format;
+      if (const Result<Outcome> told = announce(); told != Outcome::taken) return told;
+    }
+    Outlet& outlet = outlets_.at(format.track);
+    if (outlet.track.format != &format) {
+      return fail("the source changed from {} to {}; start watching again", outlet.track.format->name,
+                  format.name);
+    }
+    return outlet.send(frame, captured, *origin_);
+  }
+
+ private:
+  struct Outlet {
+    RtpTrack track;
+    LoopbackSocket media;
+    LoopbackSocket reports;
+    std::optional<RtpWriter> writer;  // once somebody has listened
+    Instant reported_at = kLongAgo;
+
+    Outcome send(ByteView frame, Instant captured, Instant origin) {
+      const bool first = !writer;
+      if (first) writer.emplace(*track.format, origin);
+      const std::vector<Bytes> packets = writer->write(frame, captured);
+      // Ahead of the packets, so that even the first can be placed beside the other track's.
+      if (captured - reported_at >= kReportInterval && reports.send(writer->report())) reported_at = captured;
+      if (std::ranges::all_of(packets, [&](const Bytes& packet) { return media.send(packet); }))
+        return Outcome::taken;
+      writer.reset();
+      return first ? Outcome::not_ready : Outcome::closed;
+    }
+  };
+
+  Result<Outcome> announce() const {
+    std::vector<RtpTrack> tracks;
+    for (const auto& [track, outlet] : outlets_) tracks.push_back(outlet.track);
+    const std::string sdp = describe(tracks);
+    const Result<Outcome> outcome = write_out(sdp.data(), sdp.size());
+    if (!std::freopen("/dev/null", "w", stdout))
+      return fail("cannot close standard output: {}", errno_text());
+    return outcome;
+  }
+
+  std::map<Track, Outlet> outlets_;
+  std::optional<Instant> origin_;
+};
+
+}  // namespace
+
+std::unique_ptr<Sink> make_ivf_sink() { return std::make_unique<IvfSink>(); }
+
+Result<std::unique_ptr<Sink>> make_rtp_sink(std::optional<uint16_t> video_port,
+                                            std::optional<uint16_t> speech_port) {
+  if (video_port && speech_port && std::abs(*video_port - *speech_port) < 2) {
+    return fail("each track takes two ports; try --video 5004 --speech 5006");
+  }
+  auto sink = std::make_unique<RtpSink>();
+  for (const auto& [track, port] : {std::pair{Track::video, video_port}, {Track::speech, speech_port}}) {
+    if (!port) continue;
+    if (const Result<> added = sink->add(track, *port); !added) return tl::unexpected{added.error()};
+  }
+  return sink;
+}
+
+}  // namespace tidemesh::media

@@ -1,0 +1,133 @@
+#include "media/watch.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "media/references.h"
+#include "media/sink.h"
+
+namespace tidemesh::media {
+namespace {
+
+constexpr Duration kSearchPatience = 3s;  // a node that has just joined is still learning who is there
+constexpr Duration kSearchInterval = 100ms;
+constexpr Duration kKeyRequestInterval = 1s;
+constexpr size_t kShortIdDigits = 8;
+
+std::string short_id(const MemberStatus& member) { return member.id.to_string().substr(0, kShortIdDigits); }
+
+// Those with that name or, failing that, with an id that starts so.
+std::vector<MemberStatus> matching(std::span<const MemberStatus> members, const std::string& wanted) {
+  std::vector<MemberStatus> by_name;
+  std::vector<MemberStatus> by_id;
+  for (const MemberStatus& member : members) {
+    if (member.name == wanted) by_name.push_back(member);
+    if (member.id.to_string().starts_with(wanted)) by_id.push_back(member);
+  }
+  return by_name.empty() ? by_id : by_name;
+}
+
+std::string list_cameras(std::span<const MemberStatus> members) {
+  std::vector<std::string> names;
+  for (const MemberStatus& member : members) {
+    if (member.camera) names.push_back(fmt::format("{} ({})", member.name, short_id(member)));
+  }
+  return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
+}
+
+Result<MemberStatus> find_member(Client& client, const std::string& wanted) {
+  for (const Instant until = host_now() + kSearchPatience;; std::this_thread::sleep_for(kSearchInterval)) {
+    const Result<api::Members> members = client.ask<api::Members>(api::GetMembers{});
+    if (!members) return tl::unexpected{members.error()};
+    const std::vector<MemberStatus> found = matching(members->all, wanted);
+    if (found.size() == 1) return found.front();
+    if (found.size() > 1) {
+      return fail("\"{}\" fits {} members; name one by its id. Their cameras: {}", wanted, found.size(),
+                  list_cameras(found));
+    }
+    if (host_now() > until) {
+      return fail("nobody in the meeting is called \"{}\". Cameras: {}", wanted, list_cameras(members->all));
+    }
+  }
+}
+
+class Watcher {
+ public:
+  Watcher(Client& client, const WatchOptions& options, PeerId source, Sink& sink)
+      : client_(client),
+        source_(source),
+        sink_(sink),
+        wants_video_(options.ivf || options.video_port),
+        wants_speech_(options.speech_port) {}
+
+  Result<> run() {
+    if (const Result<> sent = client_.send(wants_video_ ? Watch{{source_}} : Watch{}); !sent) return sent;
+    while (true) {
+      const Result<std::optional<api::Notice>> notice = client_.wait(1s);
+      if (!notice) return tl::unexpected{notice.error()};
+      const auto* frame = *notice ? std::get_if<api::Frame>(&**notice) : nullptr;
+      if (!frame || frame->source != source_) continue;
+      const Result<Sink::Outcome> outcome = pass_on(*frame);
+      if (!outcome) return tl::unexpected{outcome.error()};
+      if (*outcome == Sink::Outcome::closed) return {};
+    }
+  }
+
+ private:
+  Result<Sink::Outcome> pass_on(const PlayFrame& frame) {
+    const bool video = track_of(frame.stream) == Track::video;
+    if (!(video ? wants_video_ : wants_speech_)) return Sink::Outcome::not_ready;
+    const Format* format = format_of(frame.info.codec);
+    if (!format || format->track != track_of(frame.stream)) {
+      return fail("this member sends neither VP8, H.264 nor Opus; read its frames through the local API");
+    }
+    if (video && !gate_.admit(frame)) {
+      // A missed frame of an upper layer costs only those that hang from it.
+      if (frame.info.layer == 0) ask_for_key_frame();
+      return Sink::Outcome::not_ready;
+    }
+    const Result<Sink::Outcome> outcome =
+        sink_.write(*format, frame.data, frame.sent_at - frame.info.capture_lead);
+    if (video && outcome == Sink::Outcome::not_ready) gate_.reset();
+    return outcome;
+  }
+
+  void ask_for_key_frame() {
+    if (host_now() - asked_at_ < kKeyRequestInterval) return;
+    asked_at_ = host_now();
+    client_.send(api::RequestKeyFrame{source_});  // a failure shows at the next wait
+  }
+
+  Client& client_;
+  PeerId source_;
+  Sink& sink_;
+  bool wants_video_;
+  bool wants_speech_;
+  DecodeGate gate_;
+  Instant asked_at_ = kLongAgo;
+};
+
+Result<std::unique_ptr<Sink>> make_sink(const WatchOptions& options) {
+  if (options.video_port || options.speech_port)
+    return make_rtp_sink(options.video_port, options.speech_port);
+  if (!options.ivf) return fail("say where it should go: --ivf, or --video or --speech with a port");
+  if (isatty(STDOUT_FILENO)) return fail("IVF is not text; send it to a file with > or to a program with |");
+  return make_ivf_sink();
+}
+
+}  // namespace
+
+Result<> run_watch(const std::filesystem::path& api_socket, const WatchOptions& options) {
+  const Result<std::unique_ptr<Sink>> sink = make_sink(options);
+  if (!sink) return tl::unexpected{sink.error()};
+  Result<Client> client = Client::connect(api_socket);
+  if (!client) return tl::unexpected{client.error()};
+  const Result<MemberStatus> member = find_member(*client, options.member);
+  if (!member) return tl::unexpected{member.error()};
+  fmt::print(stderr, "Watching {} ({}){}\n", member->name, short_id(*member),
+             member->camera || member->microphone ? "" : ", who is not sending yet");
+  return Watcher{*client, options, member->id, **sink}.run();
+}
+
+}  // namespace tidemesh::media

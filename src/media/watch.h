@@ -1,0 +1,19 @@
+#pragma once
+
+#include "client/client.h"
+
+namespace tidemesh::media {
+
+// Either `ivf`, or one or both ports.
+struct WatchOptions {
+  std::string member;  // a name, or the start of an id
+  bool ivf = false;    // VP8, on standard output
+  std::optional<uint16_t> video_port;
+  std::optional<uint16_t> speech_port;
+};
+
+// `tidemesh watch`: passes one member's camera and microphone to another program, never with a frame whose
+// reference was missed. It runs until that program stops reading, or the node stops. SIGPIPE is ignored.
+Result<> run_watch(const std::filesystem::path& api_socket, const WatchOptions& options);
+
+}  // namespace tidemesh::media

@@ -1,0 +1,128 @@
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+
+#include "media/rtp_reader.h"
+#include "media/rtp_writer.h"
+#include "media/samples.h"
+
+namespace tidemesh::media {
+namespace {
+
+using testing::HasSubstr;
+
+// A writer's packets, fed to a reader.
+struct Pipe {
+  const Format& written_as;
+  const Format& read_as = written_as;
+  RtpWriter writer{written_as, Instant{}};
+  RtpReader reader{read_as};
+  Instant now{};
+  std::string error{};
+
+  std::optional<FeedFrame> pass(const Bytes& frame, size_t lost_packet = SIZE_MAX) {
+    std::optional<FeedFrame> result;
+    const std::vector<Bytes> packets = writer.write(frame, now += 40ms);
+    for (size_t i = 0; i < packets.size(); ++i) {
+      if (i != lost_packet) result = take(packets[i]);
+    }
+    return result;
+  }
+
+  std::optional<FeedFrame> take(const Bytes& datagram) {
+    const Result<std::optional<FeedFrame>> read = reader.read(datagram);
+    if (!read) error = read.error().message;
+    return read.value_or(std::nullopt);
+  }
+};
+
+TEST(Rtp, FramesOfEverySizeComeThroughUnchanged) {
+  Pipe vp8{kVp8};
+  Pipe h264{kH264};
+  for (size_t filler = 0; filler < 3 * kMaxRtpPayloadBytes; ++filler) {
+    ASSERT_EQ(vp8.pass(vp8_key(filler)).value().data, vp8_key(filler));
+    ASSERT_EQ(h264.pass(h264_key(filler)).value().data, h264_key(filler));
+  }
+  EXPECT_EQ(Pipe{kOpus}.pass(opus_20ms()).value().data, opus_20ms());
+}
+
+TEST(Rtp, TimesKeepTheirSpacingWhenTimestampsWrap) {
+  Pipe pipe{kVp8};
+  pipe.now += from_seconds(0x1p32 / 90'000) - 60ms;
+  const Duration first = pipe.pass(vp8_key(1)).value().time;
+  EXPECT_NEAR(to_ms(pipe.pass(vp8_inter(1)).value().time - first), 40, 0.02);
+}
+
+TEST(Rtp, AFrameThatLostAnyPacketIsDroppedAndTheNextSaysSo) {
+  for (const auto& [format, frame] : {std::pair{&kVp8, vp8_inter(3000)}, {&kH264, h264_inter(3000)}}) {
+    Pipe pipe{*format};
+    for (size_t round = 0; round < 60; ++round) {
+      EXPECT_FALSE(pipe.pass(frame, round % 3));
+      EXPECT_TRUE(pipe.pass(frame).value().after_loss);
+      EXPECT_FALSE(pipe.pass(frame).value().after_loss);
+    }
+    EXPECT_EQ(pipe.error, "");
+  }
+}
+
+TEST(Rtp, PaddingExtensionsAndPictureIdsAreTakenOff) {
+  const Bytes header{0xb1, 0xe0, 0, 1, 0, 0, 0, 1, 0, 0, 0, 1};
+  const Bytes contributor_and_extension{9, 9, 9, 9, 0xbe, 0xde, 0, 1, 9, 9, 9, 9};
+  const Bytes descriptor{0x90, 0xe0, 0x81, 0x23, 9, 9};
+  const Bytes packet = joined({header, contributor_and_extension, descriptor, vp8_key(5), {0, 0, 3}});
+  EXPECT_EQ(Pipe{kVp8}.take(packet).value().data, vp8_key(5));
+}
+
+TEST(Rtp, EveryH264KeyFrameGetsTheParametersThatCameOnce) {
+  Pipe pipe{kH264};
+  pipe.pass(h264_key(10));
+  EXPECT_EQ(pipe.pass(h264_key_slice(20)).value().data, h264_key(20));
+}
+
+TEST(Rtp, SpeechStaysGaplessThroughJitterButKeepsASilence) {
+  RtpWriter writer{kOpus, Instant{}};
+  std::vector<uint32_t> timestamps;
+  for (const Duration captured : {0ms, 24ms, 35ms, 1000ms}) {
+    timestamps.push_back(parse_rtp(writer.write(opus_20ms(), Instant{captured}).at(0))->timestamp);
+  }
+  EXPECT_THAT(timestamps, testing::ElementsAre(0, 960, 1920, 48'000));
+}
+
+std::string complaint(Pipe pipe, const Bytes& frame) {
+  for (int i = 0; i < 20; ++i) pipe.pass(frame);
+  return pipe.error;
+}
+
+TEST(Rtp, AnUnusableFeedIsToldWhatToChange) {
+  EXPECT_THAT(complaint({kH264, kVp8}, h264_inter(10)), HasSubstr("not VP8"));
+  EXPECT_THAT(complaint({kVp8, kH264}, vp8_inter(10)), HasSubstr("not H.264"));
+  EXPECT_THAT(complaint({kH264}, h264_b_frame()), HasSubstr("-bf 0"));
+  EXPECT_THAT(complaint({kH264}, h264_key_slice(10)), HasSubstr("SPS and PPS"));
+  EXPECT_THAT(complaint({kVp8}, vp8_key(kMaxFrameBytes)), HasSubstr("lower the bit rate"));
+}
+
+TEST(Rtp, AStrayDatagramDoesNotEndAFeed) {
+  Pipe pipe{kVp8};
+  for (int i = 0; i < 1000; ++i) {
+    if (i % 50 == 0) pipe.take({'h', 'i'});
+    pipe.take(pipe.writer.report());
+    EXPECT_TRUE(pipe.pass(vp8_inter(10)));
+  }
+  EXPECT_EQ(pipe.error, "");
+}
+
+TEST(Rtp, NoPayloadCrashesAnyFormat) {
+  EXPECT_TRUE(rc::check([](const std::vector<Bytes>& payloads) {
+    for (const Format* format : {&kVp8, &kH264, &kOpus}) {
+      Pipe pipe{*format};
+      uint16_t sequence = 0;
+      for (const Bytes& payload : payloads) {
+        pipe.take(payload);
+        pipe.take(write_rtp({payload.size() % 2 == 0, 96, sequence++, 0, 1, payload}));
+        pipe.pass(joined({{0, 0, 1}, payload}));
+      }
+    }
+  }));
+}
+
+}  // namespace
+}  // namespace tidemesh::media
