@@ -11,6 +11,7 @@ tidemesh_module(node tm_rate tm_playout)
 
 find_package(nlohmann_json REQUIRED)
 tidemesh_module(client tm_base nlohmann_json::nlohmann_json)
+tidemesh_module(media tm_client)
 
 find_package(Boost REQUIRED)
 find_package(CLI11 REQUIRED)
@@ -21,7 +22,7 @@ pkg_check_modules(miniupnpc REQUIRED IMPORTED_TARGET miniupnpc)
 
 file(GLOB node_sources CONFIGURE_DEPENDS node/*.cpp)
 if(node_sources)
-  tidemesh_module(daemon tm_node tm_client tm_page_files
+  tidemesh_module(daemon tm_node tm_client tm_media tm_page_files
     Boost::headers CLI11::CLI11 spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::miniupnpc ${NATPMP} Threads::Threads)
   set_source_files_properties(daemon/command_line.cpp PROPERTIES COMPILE_DEFINITIONS TIDEMESH_VERSION="${PROJECT_VERSION}")
   add_executable(tidemesh daemon/main.cpp)

@@ -10,6 +10,7 @@
 #include "daemon/commands.h"
 #include "daemon/config_file.h"
 #include "daemon/daemon.h"
+#include "daemon/media_flags.h"
 
 namespace tidemesh {
 namespace {
@@ -64,6 +65,12 @@ class CommandLine {
                 [this] { return print_invitation(options_.socket); });
     add_command("leave", "Make the running node hand over its duties and stop",
                 [this] { return ask_to_leave(options_.socket); });
+    add_publish_flags(add_command("publish", "Send a feed from ffmpeg or GStreamer into the meeting",
+                                  [this] { return media::run_publish(options_.socket, publish_); }),
+                      publish_);
+    add_watch_flags(add_command("watch", "Pass a member's camera and speech to ffmpeg or GStreamer",
+                                [this] { return media::run_watch(options_.socket, watch_); }),
+                    watch_);
     add_network_flags(add_command("netcheck", "Say who can reach this machine, and what to do about it",
                                   [this] { return check_network(options_); }));
   }
@@ -255,6 +262,8 @@ class CommandLine {
   std::filesystem::path config_;
   std::string log_level_ = "info";
   StatusFormat format_ = StatusFormat::text;
+  media::PublishOptions publish_;
+  media::WatchOptions watch_;
 };
 
 }  // namespace
