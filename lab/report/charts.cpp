@@ -148,8 +148,9 @@ Chart upload_chart(const Record& record, const Detail& detail) {
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](PeerIndex peer) { return record.cast.peers[peer].link.up; });
 
+  const double most = std::ranges::max(detail.uploads, {}, &Detail::Upload::busiest_second).busiest_second;
   Plot plot{Axis::up_to(static_cast<double>(order.size()), "peers, from the lowest cap to the highest"),
-            Axis::up_to(100, "% of cap")};
+            Axis::up_to(100 * std::max(most, 1.0), "% of cap")};
   for (double rank = 0.5; const PeerIndex peer : order) {
     const PeerSpec& spec = record.cast.peers[peer];
     const auto [mean, busiest] = detail.uploads[peer];

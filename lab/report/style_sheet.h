@@ -20,7 +20,7 @@ section, details { min-width: 0; padding: 16px 18px; background: var(--card); bo
 details { margin-bottom: 8px; padding-block: 10px }
 summary { cursor: pointer; font-size: 14px }
 .outcome { margin-top: 14px; border-left: 6px solid var(--c) }
-.outcome ul { margin: 6px 0 0; padding-left: 18px; font-size: 13px }
+.outcome ul { max-height: 150px; overflow-y: auto; margin: 6px 0 0; padding-left: 18px; font-size: 13px }
 .outcome ul:empty { display: none }
 .tiles, .charts { display: grid; gap: 14px; margin: 14px 0 }
 .tiles { grid-template-columns: repeat(auto-fit, minmax(160px, 1fr)) }
