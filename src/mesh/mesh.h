@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/datagram.h"
@@ -21,35 +22,19 @@ struct MeshConfig {
   Tuning tuning;
 };
 
-struct MeshEvent {
-  enum class Kind : uint8_t {
-    announced,  // a new member, or a change in what one says
-    gone,       // it left, restarted or has long been silent; its handle is void from now on
-  };
-  Kind kind;
-  Peer peer;
-};
-
-// The one-way delay of one datagram, above the least seen in that direction on its link.
-struct DelaySample {
-  enum class Direction : uint8_t { out, in };
-  Direction direction;
-  Peer peer;
-  Instant at;  // when it left here, or arrived here
-  Duration queued;
-};
-
 // Who is in the meeting, and sealed links to those that matter to this node.
 class Mesh {
  public:
   Mesh(MeshConfig config, Counters& counters, Instant now);
+  ~Mesh();
 
   struct Received {
     Peer from;
     ByteView payload;  // inside `bytes`; never empty
   };
   // Opens a datagram in place, deals with the mesh's own part, and returns the rest, if any.
-  std::optional<Received> handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes);
+  std::optional<Received> handle_datagram(Instant now, Instant arrived, const Address& from,
+                                          MutableBytes bytes);
   void handle_timeout(Instant now);
   Instant next_wake() const;
 
@@ -94,6 +79,10 @@ class Mesh {
   bool joined() const;
   std::optional<Address> seen_at() const;
   Invitation invitation(size_t doors) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace tidemesh

@@ -37,14 +37,35 @@ struct ClockOffset {
 
 // What this node has measured of its direct link to a peer.
 struct LinkView {
-  bool up = false;                   // datagrams have lately passed both ways; all below is then valid
-  Instant heard_at = kLongAgo;       // when the newest authentic datagram from it arrived
-  Instant confirmed_at = kLongAgo;   // when we sent the newest datagram that it is known to have got
-  Duration rtt{};                    // smoothed; follows a lasting change within a few samples
-  Duration base_rtt{};               // without jitter and queues: steady to a fraction of a millisecond
-  float loss_in = 0;                 // share lost from it to us, leaning on this node's mean while samples are few
-  float loss_out = 0;                // share lost from us to it, as it reports
+  bool up = false;                  // datagrams have lately passed both ways; all below is then valid
+  Instant heard_at = kLongAgo;      // when the newest authentic datagram from it arrived
+  Instant confirmed_at = kLongAgo;  // when we sent the newest datagram that it is known to have got
+  Duration rtt{};                   // smoothed; follows a lasting change within a few samples
+  Duration base_rtt{};              // without jitter and queues: steady to a fraction of a millisecond
+  float loss_in = 0;   // share lost from it to us, leaning on this node's mean while samples are few
+  float loss_out = 0;  // share lost from us to it, as it reports
   ClockOffset clock;
+};
+
+struct MeshEvent {
+  enum class Kind : uint8_t {
+    announced,  // a new member, or a change in what one says
+    gone,       // it left, restarted or has long been silent; its handle is void from now on
+  };
+  Kind kind;
+  Peer peer;
+};
+
+// The one-way delay of one datagram, above the least seen in that direction on its link.
+struct DelaySample {
+  enum class Direction : uint8_t { out, in };
+  Direction direction;
+  Peer peer;
+  Instant at;  // when it left here, or arrived here
+  Duration queued;
+  // Datagrams that way on that link since its previous sample.
+  uint16_t arrived = 0;
+  uint16_t lost = 0;
 };
 
 }  // namespace tidemesh

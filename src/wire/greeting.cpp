@@ -1,7 +1,7 @@
 #include "wire/greeting.h"
 
 #include "base/check.h"
-#include "wire/address_codec.h"
+#include "wire/fields.h"
 
 namespace tidemesh {
 namespace {
@@ -11,19 +11,13 @@ static_assert(std::variant_size_v<Greeting> == kFirstSlot);
 // What an answer to an IPv6 address holds beyond a knock's fields. Padding knocks by it rules out amplifying.
 constexpr size_t kKnockPaddingBytes = 1 + 19 + sizeof(Cookie);
 
-void write_runs_and_time(Writer& out, RunTag from, RunTag to, Instant at) {
-  out.u32(static_cast<uint32_t>(from));
-  out.u32(static_cast<uint32_t>(to));
-  out.u64(static_cast<uint64_t>(at.time_since_epoch().count()));
-}
-
 void write(Writer& out, const Knock& knock) {
-  write_runs_and_time(out, knock.from, knock.to, knock.sent_at);
+  write_knock(out, knock);
   out.bytes(std::array<uint8_t, kKnockPaddingBytes>{});
 }
 
 void write(Writer& out, const Answer& answer) {
-  write_runs_and_time(out, answer.from, answer.to, answer.knocked_at);
+  write_knock(out, {answer.from, answer.to, answer.knocked_at});
   out.u8(answer.passed_on);
   write_address(out, answer.seen);
   out.bytes(answer.cookie);
@@ -41,10 +35,6 @@ void write(Writer& out, const Welcome& welcome) {
   out.bytes(welcome.noise);
 }
 
-Knock read_runs_and_time(Reader& in) {
-  return {RunTag{in.u32()}, RunTag{in.u32()}, Instant{Duration{static_cast<int64_t>(in.u64())}}};
-}
-
 Bytes read_rest(Reader& in) {
   const ByteView rest = in.bytes(in.rest().size());
   return {rest.begin(), rest.end()};
@@ -59,7 +49,7 @@ Cookie read_cookie(Reader& in) {
 Greeting read(uint16_t kind, Reader& in) {
   if (kind == 2) return Hello{RunTag{in.u32()}, Slot{in.u16()}, read_cookie(in), read_rest(in)};
   if (kind == 3) return Welcome{Slot{in.u16()}, read_rest(in)};
-  const Knock knock = read_runs_and_time(in);
+  const Knock knock = read_knock(in);
   if (kind == 1)
     return Answer{knock.from, knock.to, knock.sent_at, in.u8() != 0, read_address(in), read_cookie(in)};
   in.bytes(kKnockPaddingBytes);
@@ -67,6 +57,14 @@ Greeting read(uint16_t kind, Reader& in) {
 }
 
 }  // namespace
+
+void write_knock(Writer& out, const Knock& knock) {
+  out.u32(static_cast<uint32_t>(knock.from));
+  out.u32(static_cast<uint32_t>(knock.to));
+  write_instant(out, knock.sent_at);
+}
+
+Knock read_knock(Reader& in) { return {RunTag{in.u32()}, RunTag{in.u32()}, read_instant(in)}; }
 
 GreetingSeal::GreetingSeal(const Seed& meeting_secret)
     : key_(derive_key(meeting_secret, "tidemesh 1 greeting")) {}

@@ -22,6 +22,9 @@ struct Knock {
   Instant sent_at;
 };
 
+void write_knock(Writer& out, const Knock& knock);
+Knock read_knock(Reader& in);
+
 // Costs its sender no state and is no longer than the knock.
 struct Answer {
   RunTag from{};

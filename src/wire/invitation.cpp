@@ -2,7 +2,7 @@
 
 #include <sodium.h>
 
-#include "wire/address_codec.h"
+#include "wire/fields.h"
 #include "wire/keys.h"
 
 namespace tidemesh {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "wire/link_cipher.h"
+#include "wire/aead.h"
 
 namespace tidemesh {
 namespace {
@@ -121,23 +121,23 @@ void Noise::read_ephemeral(Reader& message) {
 }
 
 void Noise::encrypt(ByteView plain, Bytes& message) {
-  Bytes sealed(plain.size() + LinkCipher::kTagBytes);
+  Bytes sealed(plain.size() + Aead::kTagBytes);
   std::ranges::copy(plain, sealed.begin());
-  LinkCipher{key_}.seal(nonce_++, hash_, sealed);
+  Aead{key_}.seal(nonce_++, hash_, sealed);
   mix_hash(sealed);
   Writer{message}.bytes(sealed);
 }
 
 std::optional<Bytes> Noise::decrypt(ByteView sealed) {
   Bytes plain(sealed.begin(), sealed.end());
-  if (!LinkCipher{key_}.open(nonce_++, hash_, plain)) return std::nullopt;
+  if (!Aead{key_}.open(nonce_++, hash_, plain)) return std::nullopt;
   mix_hash(sealed);
-  plain.resize(plain.size() - LinkCipher::kTagBytes);
+  plain.resize(plain.size() - Aead::kTagBytes);
   return plain;
 }
 
 bool Noise::read_static(Reader& message) {
-  const std::optional<Bytes> shown = decrypt(message.bytes(sizeof(Key) + LinkCipher::kTagBytes));
+  const std::optional<Bytes> shown = decrypt(message.bytes(sizeof(Key) + Aead::kTagBytes));
   if (shown) std::ranges::copy(*shown, remote_static_.begin());
   return shown.has_value();
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/datagram.h"
-#include "wire/link_cipher.h"
+#include "wire/aead.h"
 #include "wire/noise.h"
 #include "wire/replay_window.h"
 
@@ -17,7 +17,7 @@ inline constexpr uint16_t kFirstSlot = 4;
 class Session {
  public:
   static constexpr size_t kHeaderBytes = 6;
-  static constexpr size_t kOverheadBytes = kHeaderBytes + LinkCipher::kTagBytes;
+  static constexpr size_t kOverheadBytes = kHeaderBytes + Aead::kTagBytes;
   static constexpr size_t kTimingBytes = 10;
 
   struct Contents {
@@ -42,8 +42,8 @@ class Session {
   const ReplayWindow& received() const { return received_; }
 
  private:
-  LinkCipher sending_;
-  LinkCipher receiving_;
+  Aead sending_;
+  Aead receiving_;
   Slot remote_slot_;
   uint64_t next_counter_ = 0;
   ReplayWindow received_;

@@ -2,6 +2,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace tidemesh {
 
@@ -23,6 +24,19 @@ inline Address read_address(Reader& in) {
   in.fill(MutableBytes{address.ip}.last(length));
   address.port = in.u16();
   return address;
+}
+
+inline void write_instant(Writer& out, Instant at) {
+  out.u64(static_cast<uint64_t>(at.time_since_epoch().count()));
+}
+
+// Refuses a time so large that sums with it could overflow. A thousand years either way pass.
+inline Instant read_instant(Reader& in) {
+  constexpr int64_t kLimit = int64_t{1} << 55;
+  const auto count = static_cast<int64_t>(in.u64());
+  if (count > -kLimit && count < kLimit) return Instant{Duration{count}};
+  in.reject();
+  return {};
 }
 
 }  // namespace tidemesh

@@ -1,0 +1,93 @@
+#include "mesh/announcement.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "wire/fields.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr uint8_t kTopStrengthStep = 50;
+
+uint8_t strength_step(Rate upload) {
+  return static_cast<uint8_t>(
+      std::min<long>(std::lround(2 * std::log2(std::max(upload.kbps(), 1.0))), kTopStrengthStep));
+}
+
+Rate strength_at(uint8_t step) { return Rate::from_kbps(step == 0 ? 0 : std::exp2(step / 2.0)); }
+
+size_t read_up_to(Reader& in, size_t most) {
+  const size_t value = in.u8();
+  if (value <= most) return value;
+  in.reject();
+  return 0;
+}
+
+void write_signed_part(Writer& out, const Announcement& announcement) {
+  const Member& member = announcement.member;
+  out.bytes(member.id.key);
+  out.u32(static_cast<uint32_t>(member.run));
+  out.varint(announcement.version);
+  out.u8(static_cast<uint8_t>(static_cast<int>(announcement.stage) << 4 |
+                              static_cast<int>(member.reach) << 2 | member.camera << 1 | member.microphone));
+  out.u8(strength_step(member.strength));
+  out.u8(static_cast<uint8_t>(member.name.size()));
+  out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
+  out.u8(static_cast<uint8_t>(member.anchors.size()));
+  for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
+  out.u8(static_cast<uint8_t>(announcement.addresses.size()));
+  for (const Address& address : announcement.addresses) write_address(out, address);
+}
+
+Bytes signed_message(const Announcement& announcement, const Key& meeting) {
+  Bytes message(meeting.begin(), meeting.end());
+  Writer out{message};
+  write_signed_part(out, announcement);
+  return message;
+}
+
+}  // namespace
+
+Rate coarse_strength(Rate upload) { return strength_at(strength_step(upload)); }
+
+void Announcement::write(Writer& out) const {
+  write_signed_part(out, *this);
+  out.bytes(signature);
+}
+
+Announcement Announcement::read(Reader& in) {
+  Announcement result;
+  Member& member = result.member;
+  in.fill(member.id.key);
+  const uint32_t run = in.u32();
+  const uint64_t version = in.varint();
+  if (run == 0 || run >> 31 || version > kMaxVersion) in.reject();
+  member.run = RunTag{run};
+  result.version = static_cast<Version>(version);
+
+  const size_t flags = read_up_to(in, static_cast<size_t>(Stage::left) << 4 | 15);
+  result.stage = static_cast<Stage>(flags >> 4);
+  member.reach = static_cast<Reach>(flags >> 2 & 3);
+  member.camera = flags & 2;
+  member.microphone = flags & 1;
+  member.strength = strength_at(static_cast<uint8_t>(read_up_to(in, kTopStrengthStep)));
+  const ByteView name = in.bytes(read_up_to(in, kMaxNameBytes));
+  member.name.assign(name.begin(), name.end());
+  member.anchors.resize(read_up_to(in, kMaxAnchors));
+  for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
+  result.addresses.resize(read_up_to(in, kMaxAddresses));
+  for (Address& address : result.addresses) address = read_address(in);
+  in.fill(result.signature);
+  return result;
+}
+
+void Announcement::sign(const Identity& identity, const Key& meeting) {
+  signature = identity.sign(signed_message(*this, meeting));
+}
+
+bool Announcement::is_authentic(const Key& meeting) const {
+  return is_signed_by(member.id, signed_message(*this, meeting), signature);
+}
+
+}  // namespace tidemesh

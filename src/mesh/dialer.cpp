@@ -1,0 +1,95 @@
+#include "mesh/dialer.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+constexpr uint32_t kEagerRounds = 5;
+constexpr Duration kEagerKnockEvery = 100ms;
+constexpr Duration kPatientKnockEvery = 250ms;
+// With many links cut at once the rounds are spread out: the first link to return hurries all the others.
+constexpr Duration kPatientKnockSpacing = 15ms;
+constexpr Duration kOutage = 1s;
+constexpr Duration kHelloGrace = 30ms;
+constexpr Duration kWakeSpacing = 10ms;
+
+}  // namespace
+
+void Dialer::want(Instant now, Peer peer, std::optional<Peer> via) {
+  links_.want(now, peer);
+  if (links_.view(peer).up || !directory_.is_listed(peer)) return;
+  if (via) dial(now, peer).via = via;
+  dial(now, peer);
+}
+
+void Dialer::want_partner(Instant now, Peer peer) {
+  links_.want_partner(now, peer);
+  want(now, peer);
+}
+
+Dialer::Dial& Dialer::dial(Instant now, Peer peer) {
+  const auto [found, is_new] = dials_.try_emplace(peer, Dial{.since = now, .knock_at = now});
+  if (is_new) next_wake_ = now;
+  return found->second;
+}
+
+void Dialer::link_changed(Instant now, Peer peer) {
+  if (!links_.view(peer).up) {
+    if (links_.is_wanted(now, peer)) dial(now, peer);
+    return;
+  }
+  const auto finished = dials_.extract(peer);
+  if (!finished || now < finished.mapped().since + kOutage || now < hurried_all_at_ + kOutage) return;
+  hurried_all_at_ = now;
+  for (auto& [other, waiting] : dials_) hurry(now, waiting);
+}
+
+void Dialer::member_changed(Instant now, Peer peer) {
+  if (const auto found = dials_.find(peer); found != dials_.end()) hurry(now, found->second);
+}
+
+void Dialer::hurry(Instant now, Dial& waiting) {
+  next_wake_ = waiting.knock_at = std::min(waiting.knock_at, now);
+}
+
+void Dialer::handle(Instant now, Peer peer, const Address& from, const Answer& answer) {
+  const auto found = dials_.find(peer);
+  if (found == dials_.end() || now < found->second.hello_again_at || !links_.is_wanted(now, peer)) return;
+  const Duration rtt = now - answer.knocked_at;
+  found->second.hello_again_at = now + rtt + kHelloGrace;
+  found->second.knock_at = now + rtt / 2 + kHelloGrace;
+  next_wake_ = std::min(next_wake_, found->second.knock_at);
+  handshakes_.start(from, answer);
+}
+
+void Dialer::handle_timeout(Instant now) {
+  if (now < next_wake_) return;
+  next_wake_ = kNever;
+  std::erase_if(dials_, [&](const auto& each) { return !links_.is_wanted(now, each.first); });
+  for (auto& [peer, waiting] : dials_) {
+    if (waiting.knock_at <= now) knock(now, peer, waiting);
+    next_wake_ = std::min(next_wake_, std::max(waiting.knock_at, now + kWakeSpacing));
+  }
+}
+
+void Dialer::knock(Instant now, Peer peer, Dial& waiting) {
+  const uint32_t round = waiting.rounds++;
+  const Duration patient =
+      std::max(kPatientKnockEvery, kPatientKnockSpacing * static_cast<int64_t>(dials_.size()));
+  waiting.knock_at = now + (round < kEagerRounds ? kEagerKnockEvery : patient);
+  if (!could_link(peer)) return;
+
+  const Announcement& target = directory_.entry(peer).announcement;
+  if (target.member.reach != Reach::symmetric) knocker_.knock_straight(target, reachability_.seen_at());
+  if (target.member.reach == Reach::open && round < 2) return;
+  if (waiting.via && links_.view(*waiting.via).up && round % 2 == 0) {
+    knocker_.knock_by(*waiting.via, target.member.run);
+  } else if (round % 8 == 7) {
+    knocker_.knock_by_anyone(target.member.run);
+  } else {
+    knocker_.knock_by_anchor(target.member, round);
+  }
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,146 @@
+#include "mesh/directory.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMaxDeparted = 4096;
+// For this long, the two sides of a partition keep looking for each other.
+constexpr Duration kDepartedKept = 30min;
+
+bool supersedes(const Announcement& a, const Announcement& b) {
+  return std::pair{a.version, a.member.run} > std::pair{b.version, b.member.run};
+}
+
+template <typename Key>
+std::optional<Peer> look_up(const std::map<Key, Peer>& map, const Key& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? std::nullopt : std::optional{found->second};
+}
+
+}  // namespace
+
+bool reaches_allow_link(Reach a, Reach b) {
+  const auto behind_nat = [](Reach reach) { return reach == Reach::cone || reach == Reach::symmetric; };
+  return !(behind_nat(a) && behind_nat(b) && (a == Reach::symmetric || b == Reach::symmetric));
+}
+
+bool Directory::learn(Instant now, Announcement announcement) {
+  const RunTag run = announcement.member.run;
+  if (const Entry* known = recall(run)) {
+    const Announcement& held = known->announcement;
+    if (held.member.id != announcement.member.id || held.version >= announcement.version) return false;
+  }
+  const std::optional<Peer> peer = find(run);
+  const std::optional<Peer> other_run = peer ? std::nullopt : find(announcement.member.id);
+  if (other_run && supersedes(announcement, entry(*other_run).announcement)) remove(now, *other_run);
+
+  if (announcement.stage == Announcement::Stage::left || (other_run && is_listed(*other_run))) {
+    if (peer) remove(now, *peer);
+    bury(now, {std::move(announcement)});
+    return true;
+  }
+  if (!peer) return list(now, {std::move(announcement)}).has_value();
+  entries_[index(*peer)] = {std::move(announcement)};
+  changes_.push_back({MeshEvent::Kind::announced, *peer});
+  return true;
+}
+
+std::optional<Peer> Directory::admit(Instant now, Announcement announcement) {
+  const RunTag run = announcement.member.run;
+  const Entry* known = recall(run);
+  if (known && known->announcement.member.id != announcement.member.id) return std::nullopt;
+  const std::optional<Peer> other_run = find(announcement.member.id);
+  if (other_run && member(*other_run).run != run) remove(now, *other_run);
+
+  learn(now, std::move(announcement));
+  if (const std::optional<Peer> peer = find(run)) return peer;
+  // It was given up for dead. It stays suspected until it hears so and announces itself again.
+  known = recall(run);
+  if (!known || known->announcement.stage == Announcement::Stage::left) return std::nullopt;
+  return list(now, {known->announcement, now});
+}
+
+bool Directory::suspect(Instant now, RunTag run, Version version) {
+  const std::optional<Peer> peer = find(run);
+  if (!peer || entry(*peer).rumour() != Rumour{run, version, false}) return false;
+  entries_[index(*peer)].suspected_at = now;
+  return true;
+}
+
+std::optional<Peer> Directory::list(Instant now, Entry entry) {
+  if (free_.empty()) {
+    if (entries_.size() == kMaxMembers) {
+      bury(now, std::move(entry));
+      return std::nullopt;
+    }
+    free_.push_back(static_cast<Peer>(entries_.size()));
+    entries_.emplace_back();
+    listed_.push_back(false);
+    event_waiting_.push_back(false);
+  }
+  const Peer peer = free_.front();
+  free_.pop_front();
+  departed_.erase(entry.announcement.member.run);
+  by_run_[entry.announcement.member.run] = peer;
+  by_id_[entry.announcement.member.id] = peer;
+  entries_[index(peer)] = std::move(entry);
+  listed_[index(peer)] = true;
+  members_.push_back(peer);
+  changes_.push_back({MeshEvent::Kind::announced, peer});
+  return peer;
+}
+
+void Directory::remove(Instant now, Peer peer) {
+  by_run_.erase(member(peer).run);
+  by_id_.erase(member(peer).id);
+  listed_[index(peer)] = false;
+  std::erase(members_, peer);
+  bury(now, entry(peer));
+  changes_.push_back({MeshEvent::Kind::gone, peer});
+}
+
+void Directory::bury(Instant now, Entry entry) {
+  if (departed_.size() == kMaxDeparted) {
+    departed_.erase(
+        std::ranges::min_element(departed_, {}, [](const auto& each) { return each.second.suspected_at; }));
+  }
+  entry.suspected_at = now;
+  const RunTag run = entry.announcement.member.run;
+  departed_[run] = std::move(entry);
+}
+
+void Directory::forget_old_departures(Instant now) {
+  std::erase_if(departed_, [&](const auto& each) { return now > each.second.suspected_at + kDepartedKept; });
+}
+
+std::optional<Peer> Directory::find(RunTag run) const { return look_up(by_run_, run); }
+
+std::optional<Peer> Directory::find(const PeerId& id) const { return look_up(by_id_, id); }
+
+const Directory::Entry* Directory::recall(RunTag run) const {
+  if (const std::optional<Peer> peer = find(run)) return &entry(*peer);
+  const auto found = departed_.find(run);
+  return found == departed_.end() ? nullptr : &found->second;
+}
+
+std::optional<MeshEvent> Directory::poll_change() {
+  if (changes_.empty()) return std::nullopt;
+  const MeshEvent change = changes_.front();
+  changes_.pop_front();
+  if (change.kind == MeshEvent::Kind::gone || !event_waiting_[index(change.peer)]) events_.push_back(change);
+  event_waiting_[index(change.peer)] = true;
+  return change;
+}
+
+std::optional<MeshEvent> Directory::poll_event() {
+  if (events_.empty()) return std::nullopt;
+  const MeshEvent event = events_.front();
+  events_.pop_front();
+  event_waiting_[index(event.peer)] = false;
+  if (event.kind == MeshEvent::Kind::gone) free_.push_back(event.peer);
+  return event;
+}
+
+}  // namespace tidemesh

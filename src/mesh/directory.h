@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "mesh/announcement.h"
+
+namespace tidemesh {
+
+inline constexpr size_t kMaxMembers = 8192;
+
+// The short form of what is known about a run. Of two, the greater is the newer, so suspicion beats the
+// announcement that it is about, and only its owner can beat that, by announcing again.
+struct Rumour {
+  RunTag run{};
+  Version version = 0;
+  bool suspected = false;
+
+  auto operator<=>(const Rumour&) const = default;
+};
+
+// Every other member's newest announcement, and the last ones of those who have gone. It checks no
+// signatures.
+class Directory {
+ public:
+  struct Entry {
+    Announcement announcement;
+    Instant suspected_at = kNever;
+    Rumour rumour() const { return {announcement.member.run, announcement.version, suspected_at != kNever}; }
+  };
+
+  // Takes in an announcement if it is newer than what is held, and says whether it was.
+  bool learn(Instant now, Announcement announcement);
+  // For a run that has just shown itself to be alive, which ends any other run of its identity.
+  // Nothing if it has left, or there is no room.
+  std::optional<Peer> admit(Instant now, Announcement announcement);
+  // False if that is nothing new.
+  bool suspect(Instant now, RunTag run, Version version);
+  void remove(Instant now, Peer peer);
+  // Records a run that is not listed as having gone.
+  void bury(Instant now, Entry entry);
+  void forget_old_departures(Instant now);
+
+  bool is_listed(Peer peer) const { return index(peer) < listed_.size() && listed_[index(peer)]; }
+  const Entry& entry(Peer peer) const { return entries_[index(peer)]; }
+  const Member& member(Peer peer) const { return entry(peer).announcement.member; }
+  std::span<const Peer> members() const { return members_; }
+  const std::map<RunTag, Peer>& by_run() const { return by_run_; }
+  const std::map<RunTag, Entry>& departed() const { return departed_; }
+  std::optional<Peer> find(RunTag run) const;
+  std::optional<Peer> find(const PeerId& id) const;
+  // Among the listed and the departed.
+  const Entry* recall(RunTag run) const;
+
+  // Changes, first for the mesh's own parts and then, once they have had them, for the layers above.
+  std::optional<MeshEvent> poll_change();
+  std::optional<MeshEvent> poll_event();
+
+ private:
+  std::optional<Peer> list(Instant now, Entry entry);
+
+  std::deque<Entry> entries_;  // by handle; a deque, so that references outlive its growth
+  std::vector<bool> listed_;
+  std::vector<bool> event_waiting_;
+  std::vector<Peer> members_;
+  std::deque<Peer> free_;
+  std::map<RunTag, Peer> by_run_;
+  std::map<PeerId, Peer> by_id_;
+  std::map<RunTag, Entry> departed_;  // suspected_at is when each went
+  std::deque<MeshEvent> changes_;
+  std::deque<MeshEvent> events_;  // at most two for each handle
+};
+
+// False if the two NATs are known to rule out a direct link.
+bool reaches_allow_link(Reach a, Reach b);
+
+}  // namespace tidemesh

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "mesh/reachability.h"
+
+namespace tidemesh {
+
+// Up to `count` addresses for an invitation, the surest first: open members that this node is linked to, or
+// is; other open members; those whose reach is unknown; and last the doors that this node was itself given.
+std::vector<Address> choose_doors(size_t count, const Directory& directory, const Links& links,
+                                  const Reachability& reachability, const std::vector<Address>& given);
+
+}  // namespace tidemesh

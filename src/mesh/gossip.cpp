@@ -1,0 +1,251 @@
+#include "mesh/gossip.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+using Stage = Announcement::Stage;
+
+constexpr Duration kFlushEvery = 15ms;
+constexpr Duration kCompareEvery = 1s;
+// A member weaker than this passes on only rumours, which its partners will mostly have had already.
+constexpr Rate kLeastStrengthToPush = Rate::from_kbps(4000);
+
+// Whether others cannot watch it, reach it or stop relying on it until they have heard.
+bool is_pressing(const Directory::Entry* before, const Announcement& after) {
+  if (after.stage == Stage::left) return true;
+  if (!before || before->rumour().suspected || before->announcement.stage == Stage::arriving)
+    return is_source(after.member);
+  const Announcement& old = before->announcement;
+  return old.member.camera != after.member.camera || old.member.microphone != after.member.microphone ||
+         old.addresses != after.addresses;
+}
+
+uint64_t hash_of(const Rumour& rumour) {
+  return scramble(uint64_t{rumour.version} << 32 | static_cast<uint32_t>(rumour.run));
+}
+
+size_t part_of(const Rumour& rumour) {
+  return static_cast<size_t>(rumour.run) % std::tuple_size_v<PartDigests::Hashes>;
+}
+
+Digest digest_of(std::span<const Rumour> rumours) {
+  Digest digest;
+  for (const Rumour& rumour : rumours) digest.hash ^= hash_of(rumour);
+  return digest;
+}
+
+PartDigests part_digests_of(std::span<const Rumour> rumours) {
+  PartDigests parts;
+  for (const Rumour& rumour : rumours)
+    parts.hashes[part_of(rumour)] ^= static_cast<uint16_t>(hash_of(rumour));
+  return parts;
+}
+
+}  // namespace
+
+Gossip::Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Counters& counters, uint64_t seed,
+               Instant now)
+    : self_(self),
+      directory_(directory),
+      links_(links),
+      counters_(counters),
+      random_(seed),
+      wishes_(links),
+      compare_at_(now) {}
+
+void Gossip::handle(Instant now, Peer from, Announcement announcement) {
+  const RunTag run = announcement.member.run;
+  wishes_.fulfil(run, announcement.version);
+  const Directory::Entry* before = directory_.recall(run);
+  if (run == self_.run() || (before && before->announcement.version >= announcement.version)) return;
+  if (announcement.stage == Stage::arriving || !announcement.is_authentic(self_.meeting())) {
+    ++counters_.bad_messages;
+    return;
+  }
+  if (announcement.member.id == self_.member().id) {
+    self_.outbid(announcement.version, true);
+    return directory_.bury(now, {std::move(announcement)});
+  }
+  const bool pressing = is_pressing(before, announcement) && self_.member().strength >= kLeastStrengthToPush;
+  if (!directory_.learn(now, announcement)) return;
+  if (directory_.find(run) || announcement.stage == Stage::left) spread(now, announcement, pressing, from);
+}
+
+void Gossip::handle(Instant now, Peer from, const Have& have) {
+  std::vector<Rumour> corrections;
+  for (const Rumour& rumour : have.rumours) {
+    if (const std::optional<Rumour> better = weigh(now, from, rumour)) corrections.push_back(*better);
+  }
+  tell(from, corrections);
+  wishes_.ask(now);
+  if (!wishes_.empty()) flush_at_ = std::min(flush_at_, now + kFlushEvery);
+}
+
+std::optional<Rumour> Gossip::weigh(Instant now, Peer from, const Rumour& rumour) {
+  if (rumour.run == self_.run()) {
+    if (rumour.suspected) self_.outbid(rumour.version, false);
+    return rumour.version < self_.announced().version
+               ? std::optional{Rumour{rumour.run, self_.announced().version}}
+               : std::nullopt;
+  }
+  const Directory::Entry* known = directory_.recall(rumour.run);
+  if (!known || known->announcement.version < rumour.version) {
+    if (known || !rumour.suspected) wishes_.add(rumour, from);
+    return std::nullopt;
+  }
+  if (known->rumour() > rumour) return known->rumour();
+  if (rumour.suspected && directory_.suspect(now, rumour.run, rumour.version))
+    spread_rumour(now, rumour, from);
+  return std::nullopt;
+}
+
+void Gossip::handle(Peer from, const Want& want) {
+  for (const RunTag run : want.runs) {
+    const Directory::Entry* entry = directory_.recall(run);
+    const Announcement* held = run == self_.run() ? &self_.announced()
+                               : entry            ? &entry->announcement
+                                                  : nullptr;
+    if (held && held->stage != Stage::arriving) links_.gossip(from, encode(*held));
+  }
+}
+
+void Gossip::handle(Peer from, const Digest& digest) {
+  const std::vector<Rumour> rumours = living();
+  if (digest_of(rumours).hash != digest.hash) links_.send(from, part_digests_of(rumours));
+}
+
+void Gossip::handle(Peer from, const PartDigests& parts) {
+  std::vector<Rumour> rumours = living();
+  PartDigests own = part_digests_of(rumours);
+  own.is_reply = true;
+  if (!parts.is_reply) links_.send(from, own);
+  std::erase_if(rumours, [&](const Rumour& rumour) {
+    return own.hashes[part_of(rumour)] == parts.hashes[part_of(rumour)];
+  });
+  tell(from, rumours);
+}
+
+void Gossip::introduce(Peer newcomer, const AskIntroductions& ask, std::span<const Peer> others) {
+  std::vector<Peer> chosen;
+  std::ranges::copy_if(directory_.members(), std::back_inserter(chosen),
+                       [&](Peer peer) { return is_source(directory_.member(peer)); });
+  chosen.resize(std::min(chosen.size(), kMaxListed));
+  for (const Peer peer : others) {
+    if (std::ranges::count(chosen, peer) == 0) chosen.push_back(peer);
+  }
+  std::vector<Rumour> rumours;
+  for (const Peer peer : chosen) {
+    const Directory::Entry& entry = directory_.entry(peer);
+    if (entry.announcement.stage != Stage::present || entry.rumour().suspected) continue;
+    if (ask.whole) links_.gossip(newcomer, encode(entry.announcement));
+    rumours.push_back(entry.rumour());
+  }
+  // The rumours show up what was lost on the way, and even none of them tell that the answer is complete.
+  tell(newcomer, rumours);
+  if (rumours.empty()) links_.gossip(newcomer, encode(Have{}));
+}
+
+std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
+  const Directory::Entry* before = directory_.recall(announcement.member.run);
+  const bool is_news = announcement.stage == Stage::present &&
+                       (!before || before->announcement.version < announcement.version);
+  const std::optional<Peer> peer = directory_.admit(now, std::move(announcement));
+  if (peer && is_news) spread_rumour(now, directory_.entry(*peer).rumour(), peer);
+  return peer;
+}
+
+void Gossip::link_came_up(Instant now, Peer peer) {
+  const Rumour rumour = directory_.entry(peer).rumour();
+  if (rumour.suspected) tell(peer, {&rumour, 1});
+  if (self_.announced().stage != Stage::present) return;
+  // This node may have announced itself again while the handshake was under way.
+  const Rumour own{self_.run(), self_.announced().version};
+  if (self_.published_lately(now)) tell(peer, {&own, 1});
+  if (rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
+}
+
+void Gossip::suspect(Instant now, Peer peer) {
+  const Rumour rumour = directory_.entry(peer).rumour();
+  if (directory_.suspect(now, rumour.run, rumour.version))
+    spread_rumour(now, directory_.entry(peer).rumour(), std::nullopt);
+}
+
+void Gossip::handle_timeout(Instant now) {
+  if (now >= self_.next_wake()) publish(now);
+  if (now >= flush_at_) flush(now);
+  if (now < compare_at_) return;
+  compare_at_ = now + kCompareEvery;
+  if (const std::vector<Peer> peers = partners(now); !peers.empty())
+    compare_with(peers[random_.below(peers.size())]);
+}
+
+void Gossip::publish(Instant now) {
+  const Directory::Entry before{self_.announced()};
+  self_.publish(now);
+  const bool first = before.announcement.stage == Stage::arriving;
+  if (!first && !is_pressing(&before, self_.announced()))
+    return spread(now, self_.announced(), true, std::nullopt);
+  const Bytes message = encode(self_.announced());
+  for (const Peer peer : links_.up()) links_.gossip(peer, message);
+  spread_rumour(now, {self_.run(), self_.announced().version}, std::nullopt);
+  if (first) compare_at_ = now;
+}
+
+void Gossip::spread(Instant now, const Announcement& announcement, bool pressing, std::optional<Peer> from) {
+  if (!pressing) return spread_rumour(now, {announcement.member.run, announcement.version}, from);
+  const Bytes message = encode(announcement);
+  for (const Peer partner : partners(now)) {
+    if (partner != from) links_.gossip(partner, message);
+  }
+}
+
+void Gossip::spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer> from) {
+  if (news_.size() < kMaxMembers) news_.push_back({rumour, from});
+  flush_at_ = std::min(flush_at_, now + kFlushEvery);
+}
+
+void Gossip::flush(Instant now) {
+  for (const Peer partner : news_.empty() ? std::vector<Peer>{} : partners(now)) {
+    std::vector<Rumour> rumours;
+    for (const News& news : news_) {
+      if (news.from != partner) rumours.push_back(news.rumour);
+    }
+    tell(partner, rumours);
+  }
+  news_.clear();
+  wishes_.ask(now);
+  flush_at_ = wishes_.empty() ? kNever : now + kFlushEvery;
+}
+
+void Gossip::compare_with(Peer peer) { links_.send(peer, digest_of(living())); }
+
+void Gossip::tell(Peer peer, std::span<const Rumour> rumours) {
+  while (!rumours.empty()) {
+    const auto some = rumours.first(std::min(rumours.size(), kMaxListed));
+    links_.gossip(peer, encode(Have{{some.begin(), some.end()}}));
+    rumours = rumours.subspan(some.size());
+  }
+}
+
+std::vector<Peer> Gossip::partners(Instant now) const {
+  std::vector<Peer> peers;
+  std::ranges::copy_if(links_.up(), std::back_inserter(peers),
+                       [&](Peer peer) { return links_.is_partner(now, peer); });
+  return peers;
+}
+
+std::vector<Rumour> Gossip::living() const {
+  std::vector<Rumour> rumours;
+  rumours.reserve(directory_.members().size() + 1);
+  if (self_.announced().stage == Stage::present) rumours.push_back({self_.run(), self_.announced().version});
+  for (const Peer peer : directory_.members()) {
+    const Directory::Entry& entry = directory_.entry(peer);
+    if (entry.announcement.stage == Stage::present && !entry.rumour().suspected)
+      rumours.push_back(entry.rumour());
+  }
+  return rumours;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "mesh/own_announcement.h"
+#include "mesh/wishes.h"
+
+namespace tidemesh {
+
+// Keeps the directory the same everywhere. Pressing news is pushed whole to every partner. Other news goes as
+// a rumour of six bytes, and is fetched once. Digests, compared with a partner each second, catch what was
+// lost.
+class Gossip {
+ public:
+  Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Counters& counters, uint64_t seed,
+         Instant now);
+
+  void handle(Instant now, Peer from, Announcement announcement);
+  void handle(Instant now, Peer from, const Have& have);
+  void handle(Peer from, const Want& want);
+  void handle(Peer from, const Digest& digest);
+  void handle(Peer from, const PartDigests& parts);
+
+  // Tells a newcomer of the sources, and then of `others`.
+  void introduce(Peer newcomer, const AskIntroductions& ask, std::span<const Peer> others);
+  // For a peer that has shown itself in a handshake. Returns its handle, unless it is refused.
+  std::optional<Peer> admit(Instant now, Announcement announcement);
+  void link_came_up(Instant now, Peer peer);
+  void suspect(Instant now, Peer peer);
+  // Signs and sends this node's own announcement. handle_timeout() does so whenever one is due.
+  void publish(Instant now);
+
+  void handle_timeout(Instant now);
+  Instant next_wake() const { return std::min({flush_at_, compare_at_, self_.next_wake()}); }
+
+ private:
+  struct News {
+    Rumour rumour;
+    std::optional<Peer> from;
+  };
+
+  void spread(Instant now, const Announcement& announcement, bool pressing, std::optional<Peer> from);
+  void spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer> from);
+  // Returns what this node knows better, if anything.
+  std::optional<Rumour> weigh(Instant now, Peer from, const Rumour& rumour);
+  void flush(Instant now);
+  void compare_with(Peer peer);
+  void tell(Peer peer, std::span<const Rumour> rumours);
+  std::vector<Peer> partners(Instant now) const;
+  // One for each member that is present and not suspected, this node among them.
+  std::vector<Rumour> living() const;
+
+  OwnAnnouncement& self_;
+  Directory& directory_;
+  Links& links_;
+  Counters& counters_;
+  Random random_;
+  Wishes wishes_;
+  std::vector<News> news_;
+  Instant flush_at_ = kNever;
+  Instant compare_at_;
+};
+
+}  // namespace tidemesh

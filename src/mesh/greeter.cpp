@@ -1,0 +1,96 @@
+#include "mesh/greeter.h"
+
+#include <algorithm>
+
+#include "wire/fields.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMaxWaiting = 256;
+constexpr uint32_t kCookieLastsMs = 3000;
+// A stranger who wins the race with a copy must not be able to spoil every greeting, so a few repeats from
+// other addresses get through.
+constexpr Duration kCopySpacing = 50ms;
+
+uint32_t wrapping_ms(Instant at) { return static_cast<uint32_t>(at.time_since_epoch() / 1ms); }
+
+uint64_t hash_of(const Address& address) {
+  Reader in{address.ip};
+  const uint64_t first = scramble(in.u64() + address.port);
+  return scramble(first + in.u64());
+}
+
+}  // namespace
+
+bool Greeter::Seen::insert(uint64_t fingerprint) {
+  auto& set = sets_[fingerprint % sets_.size()];
+  const auto mark = static_cast<uint32_t>(fingerprint >> 32);
+  const auto found = std::ranges::find(set, mark);
+  const bool is_new = found == set.end();
+  const auto last = is_new ? set.end() - 1 : found;
+  std::copy_backward(set.begin(), last, last + 1);
+  set.front() = mark;
+  return is_new;
+}
+
+Greeter::Greeter(const Seed& meeting_secret, RunTag run, const Key& cookie_key, Counters& counters)
+    : seal_(meeting_secret), run_(run), cookie_key_(cookie_key), counters_(counters) {}
+
+std::optional<Greeting> Greeter::open(Instant now, const Address& from, ByteView datagram) {
+  std::optional<GreetingSeal::Opened> opened = seal_.open(datagram);
+  if (opened) {
+    const bool is_new = seen_.insert(opened->fingerprint);
+    if ((is_new || now >= copy_allowed_at_) && seen_.insert(opened->fingerprint ^ hash_of(from))) {
+      if (!is_new) copy_allowed_at_ = now + kCopySpacing;
+      return std::move(opened->greeting);
+    }
+  }
+  ++counters_.bad_datagrams;
+  return std::nullopt;
+}
+
+void Greeter::seal(const Greeting& greeting, const Address& to, Datagram& out) {
+  seal_.seal(greeting, ++salt_, out);
+  out.to = to;
+}
+
+Cookie Greeter::cookie_for(uint32_t issued_ms, RunTag run, const Address& address) const {
+  Bytes subject;
+  Writer out{subject};
+  out.u32(issued_ms);
+  out.u32(static_cast<uint32_t>(run));
+  write_address(out, address);
+  Cookie cookie = mac_of(cookie_key_, subject);
+  std::memcpy(cookie.data(), &issued_ms, sizeof issued_ms);
+  return cookie;
+}
+
+bool Greeter::is_fresh(Instant now, const Address& from, const Hello& hello) const {
+  const uint32_t issued_ms = Reader{hello.cookie}.u32();
+  return wrapping_ms(now) - issued_ms < kCookieLastsMs &&
+         same_secret(hello.cookie, cookie_for(issued_ms, hello.from, from));
+}
+
+void Greeter::knock(RunTag run, const Address& address) { enqueue({Knock{run_, run}, address}); }
+
+void Greeter::answer(Instant now, const Knock& knock, const Address& seen, bool passed_on) {
+  enqueue({Answer{run_, knock.from, knock.sent_at, passed_on, seen,
+                  cookie_for(wrapping_ms(now), knock.from, seen)},
+           seen});
+}
+
+void Greeter::enqueue(Waiting waiting) {
+  if (waiting_.size() < kMaxWaiting) waiting_.push_back(std::move(waiting));
+}
+
+bool Greeter::poll_transmit(Instant now, Datagram& out) {
+  if (waiting_.empty()) return false;
+  Waiting& next = waiting_.front();
+  if (auto* knock = std::get_if<Knock>(&next.greeting)) knock->sent_at = now;
+  seal(next.greeting, next.to, out);
+  waiting_.pop_front();
+  return true;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "base/status.h"
+#include "wire/greeting.h"
+
+namespace tidemesh {
+
+// The front door: refuses forged and replayed greetings, issues and checks cookies, and queues knocks and
+// answers. All that a stranger can make it touch is of a fixed size.
+class Greeter {
+ public:
+  Greeter(const Seed& meeting_secret, RunTag run, const Key& cookie_key, Counters& counters);
+
+  // Nothing for a forgery, or for a copy of a greeting that has been here before.
+  std::optional<Greeting> open(Instant now, const Address& from, ByteView datagram);
+  void seal(const Greeting& greeting, const Address& to, Datagram& out);
+  bool is_fresh(Instant now, const Address& from, const Hello& hello) const;
+
+  void knock(RunTag run, const Address& address);
+  void answer(Instant now, const Knock& knock, const Address& seen, bool passed_on);
+
+  bool has_transmit() const { return !waiting_.empty(); }
+  bool poll_transmit(Instant now, Datagram& out);
+
+ private:
+  // Remembers nearly all of the last few thousand fingerprints.
+  class Seen {
+   public:
+    bool insert(uint64_t fingerprint);
+
+   private:
+    std::array<std::array<uint32_t, 4>, 1024> sets_{};
+  };
+  struct Waiting {
+    Greeting greeting;
+    Address to;
+  };
+
+  Cookie cookie_for(uint32_t issued_ms, RunTag run, const Address& address) const;
+  void enqueue(Waiting waiting);
+
+  GreetingSeal seal_;
+  RunTag run_;
+  Key cookie_key_;
+  Counters& counters_;
+  uint16_t salt_ = 0;
+  Seen seen_;
+  Instant copy_allowed_at_ = kLongAgo;
+  std::deque<Waiting> waiting_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+
+#include "mesh/peer.h"
+
+namespace tidemesh {
+
+// Datagrams that came or were lost, with the older ones fading.
+struct LossTally {
+  float expected = 0;
+  float lost = 0;
+  float runs = 0;  // of consecutive losses
+
+  void add(const LossTally& more, float memory);
+};
+
+// What all of this node's links have in common: its own last mile.
+class LastMile {
+ public:
+  // `unseen` is how much more the datagram may have queued than its link can tell.
+  void add_delay(Instant now, const DelaySample& sample, Duration unseen);
+  std::optional<DelaySample> poll_delay_sample();
+  // At most this much is waiting in the uplink and the downlink together: the least that any link has just
+  // seen.
+  Duration queues() const { return ways_[0].latest + ways_[1].latest; }
+
+  void add_loss(DelaySample::Direction direction, const LossTally& tally);
+  // A link's loss, leaning on the mean of all links while its own tally is small.
+  float loss_of(DelaySample::Direction direction, const LossTally& link) const;
+  float loss_persistence() const;
+
+ private:
+  struct Queue {
+    Duration latest{};
+    Duration least = Duration::max();  // since `since`
+    Instant since = kLongAgo;
+    int count = 0;
+  };
+
+  std::array<Queue, 2> ways_;
+  std::deque<DelaySample> samples_;
+  std::array<LossTally, 2> losses_;
+};
+
+}  // namespace tidemesh

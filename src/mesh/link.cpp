@@ -1,0 +1,41 @@
+#include "mesh/link.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+// Idle ends speak in turn, each a while after the other, which keeps both confirmations freshest.
+constexpr Duration kTurnAfter = 350ms;
+constexpr Duration kSoonestKeepAlive = 500ms;
+constexpr Duration kLatestKeepAlive = 750ms;
+
+// The time between these two holds six questions, so 10% loss each way takes a link down once in 20,000
+// worries.
+constexpr Duration kWorryAfter = 1100ms;
+constexpr Duration kDownAfter = 1600ms;
+constexpr Duration kAskEvery = 80ms;
+constexpr Duration kAskEveryWhileDown = 250ms;
+
+// A new link asks this often at once, to find the floor under the jitter.
+constexpr uint32_t kFirstRoundTrips = 5;
+constexpr Duration kFirstAskEvery = 30ms;
+
+}  // namespace
+
+Instant Link::question_due(const LinkView& view) const {
+  if (meter.round_trips() < kFirstRoundTrips && asked_at < keyed_at + kWorryAfter) {
+    return asked_at + std::max(kFirstAskEvery, view.rtt / 2);
+  }
+  if (!view.up) return asked_at + kAskEveryWhileDown;
+  return std::max(view.confirmed_at + view.rtt + kWorryAfter, asked_at + kAskEvery);
+}
+
+Instant Link::keep_alive_due() const {
+  return std::clamp(meter.timing_arrived_at() + kTurnAfter, timed_at + kSoonestKeepAlive,
+                    timed_at + kLatestKeepAlive);
+}
+
+Instant up_until(const LinkView& view) { return view.confirmed_at + view.rtt + kDownAfter; }
+
+}  // namespace tidemesh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "mesh/link_meter.h"
+#include "mesh/path.h"
+
+namespace tidemesh {
+
+// A session, and the slot by which its datagrams name it.
+struct Channel {
+  Peer peer;
+  Slot slot;
+  Session session;
+};
+
+// One link that has keys: its sessions, its address, its measurements, and when it next has to speak.
+struct Link {
+  Link(Peer peer, const Address& address, Duration rough_offset) : path(address), meter(peer, rough_offset) {}
+
+  // When a timing that asks for an answer must leave, and when one that does not.
+  Instant question_due(const LinkView& view) const;
+  Instant keep_alive_due() const;
+  bool is_timing_due(Instant now) const { return must_time || now >= timed_at + kTimingEvery; }
+
+  static constexpr Duration kTimingEvery = 100ms;
+
+  // Both ends may shake hands at once, and each then sends in the session that it finished last.
+  std::unique_ptr<Channel> current;
+  std::unique_ptr<Channel> previous;
+  const Channel* heard_on = nullptr;
+  Instant timed_at = kLongAgo;
+  Instant used_at = kLongAgo;  // by the layers above
+  bool must_time = true;
+  bool must_ask = false;
+  bool timing_queued = false;
+  bool peer_wants = true;
+  bool peer_gossips = false;
+  Path path;
+  LinkMeter meter;
+  Instant asked_at = kLongAgo;
+  Instant keyed_at = kLongAgo;
+};
+
+// A link is up until then, unless more of what was sent on it is confirmed.
+Instant up_until(const LinkView& view);
+
+}  // namespace tidemesh

@@ -1,0 +1,153 @@
+#include "mesh/link_clock.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+constexpr double kRoundingMs = 0.2;
+// The first timings have not yet found the floor under the jitter. This, over their number, allows for it.
+constexpr double kFirstJitterMs = 3;
+// Changes smaller than this are taken for jitter.
+constexpr double kStepMs = 1.5;
+constexpr double kLeastDriftError = 15e-6;
+constexpr double kDriftWanderPerMs = 2e-9;
+constexpr Duration kMarkLife = 120s;
+// News of a queue lags it by up to a keep-alive and the queue itself.
+constexpr Duration kYouth = 2s;
+constexpr Duration kFallSettles = 1500ms;
+constexpr Duration kReviewEvery = 1200ms;
+constexpr int kTimingsPerReview = 3;
+constexpr int kLopsidedReviewsToRestart = 8;
+
+}  // namespace
+
+Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Duration queues) {
+  age(now);
+  Bound& bound = ways_[static_cast<size_t>(way)];
+  const double apparent_ms = to_ms(apparent) + loosening(way) * to_ms(now - at);
+  tighten(bound, apparent_ms);
+  if (ready() && gap_ms() < -kStepMs) {  // impossible, unless a clock has jumped: a host was suspended
+    *this = {};
+    return add(now, way, at, apparent, queues);
+  }
+
+  const double queued_ms = apparent_ms - bound.least_ms;
+  bound.period = {std::min(bound.period.least_ms, queued_ms), bound.period.sum_ms + queued_ms,
+                  bound.period.count + 1};
+  if (ready()) {
+    update_base(now, to_ms(queues));
+    update_drift(now);
+    review(now, to_ms(queues));
+  }
+  return from_ms(queued_ms);
+}
+
+ClockOffset LinkClock::offset(Instant now, Instant until) const {
+  const double fall = now < fall_until_ ? fall_ms_ / 2 : 0;
+  const double ageing = drift_error_ * to_ms(until - aged_to_) + std::abs(drift_) * to_ms(until - now);
+  // However little is known, the truth lies between the bounds.
+  const double error =
+      std::min(error_ms(gap_ms()) + fall, std::max(gap_ms(), 0.0) / 2 + kRoundingMs) + ageing;
+  return {from_ms(middle_ms() + drift_ * to_ms(now - aged_to_)), from_ms(error)};
+}
+
+double LinkClock::error_ms(double gap) const {
+  const double timings = std::min(ways_[0].count, ways_[1].count);
+  return (std::max(gap - base_ms_, 0.0) + hidden_ms_) / 2 + kRoundingMs + kFirstJitterMs / timings;
+}
+
+double LinkClock::loosening(Way way) const { return drift_error_ + (way == Way::in ? drift_ : -drift_); }
+
+void LinkClock::age(Instant now) {
+  const double elapsed_ms = aged_to_ == kLongAgo ? 0 : to_ms(now - aged_to_);
+  aged_to_ = now;
+  ways_[0].least_ms += loosening(Way::in) * elapsed_ms;
+  ways_[1].least_ms += loosening(Way::out) * elapsed_ms;
+  drift_error_ += kDriftWanderPerMs * elapsed_ms;
+}
+
+void LinkClock::tighten(Bound& bound, double apparent_ms) {
+  // What was taken for a longer path is over, or was two queues. Either way the offset has not moved.
+  const double fall_ms = bound.least_ms - apparent_ms;
+  if (raised_ms_ > 0 && fall_ms > kStepMs) shift_both(-std::min(fall_ms, raised_ms_));
+  bound.least_ms = std::min(bound.least_ms, apparent_ms);
+  bound.count += bound.count < UINT32_MAX;
+}
+
+void LinkClock::shift_both(double ms) {
+  for (Bound& bound : ways_) bound.least_ms += ms;
+  raised_ms_ += ms;
+  base_ms_ = std::max(base_ms_ + 2 * ms, 0.0);
+  mark_.gap_ms += 2 * ms;
+}
+
+void LinkClock::update_base(Instant now, double queues_ms) {
+  const double gap = std::max(gap_ms(), 0.0);
+  if (ready_at_ == kNever) {
+    ready_at_ = now;
+    review_at_ = now + kReviewEvery;
+    base_ms_ = gap;
+  }
+  if (const double fall = base_ms_ - gap; fall > 0) {
+    const double unexplained = fall - hidden_ms_;
+    if (unexplained > 2 * kStepMs) {
+      fall_ms_ = std::max(now < fall_until_ ? fall_ms_ : 0, unexplained);
+      fall_until_ = now + kFallSettles;
+    }
+    hidden_ms_ = std::max(-unexplained, 0.0);
+    base_ms_ = gap;
+  }
+  // Queueing that the two ends know of, and that this link does not show, is part of its base.
+  const double shown = std::min(ways_[0].period.least_ms, base_ms_) * (ways_[0].period.count > 0) +
+                       std::min(ways_[1].period.least_ms, base_ms_) * (ways_[1].period.count > 0) + gap -
+                       base_ms_;
+  if (now < ready_at_ + kYouth) hidden_ms_ = std::max(hidden_ms_, queues_ms - shown);
+  hidden_ms_ = std::min({hidden_ms_, queues_ms + gap - base_ms_, base_ms_});
+}
+
+void LinkClock::update_drift(Instant now) {
+  const double error = error_ms(gap_ms());
+  if (mark_.at != kLongAgo && now > mark_.at && now >= fall_until_) {
+    const double span_ms = to_ms(now - mark_.at);
+    const double drift_error = std::max((error + error_ms(mark_.gap_ms)) / span_ms, kLeastDriftError);
+    if (drift_error < drift_error_) {
+      drift_ = (middle_ms() - mark_.middle_ms) / span_ms;
+      drift_error_ = drift_error;
+    }
+  }
+  if (error_ms(mark_.gap_ms) > 2 * error + kStepMs || now > mark_.at + kMarkLife)
+    mark_ = {now, middle_ms(), gap_ms()};
+}
+
+// Delay that has risen alike both ways, and stays, is a longer path. Delay that has risen one way is a queue,
+// unless it lasts although neither end has one: then the route has changed, and all is learnt afresh.
+void LinkClock::review(Instant now, double queues_ms) {
+  const Period in = ways_[0].period;
+  const Period out = ways_[1].period;
+  if (now < review_at_ || std::min(in.count, out.count) < kTimingsPerReview) return;
+  review_at_ = now + kReviewEvery;
+  for (Bound& bound : ways_) bound.period = {};
+
+  const double absorbed = (gap_ms() - base_ms_) / 2;
+  const double rise = std::min(in.least_ms, out.least_ms);
+  const double difference = std::abs(in.least_ms - out.least_ms);
+  const double noise = kStepMs + std::max(in.spread_ms(), out.spread_ms());
+  if (rise > noise && difference < noise + rise / 10) {
+    shift_both(rise);
+    lopsided_reviews_ = 0;
+    return;
+  }
+  const double unexplained = std::max(in.least_ms, out.least_ms) + absorbed - 2 * queues_ms;
+  lopsided_reviews_ = unexplained > 2 * noise ? lopsided_reviews_ + 1 : 0;
+  if (lopsided_reviews_ < kLopsidedReviewsToRestart) return;
+  ways_[0].least_ms += in.least_ms;
+  ways_[1].least_ms += out.least_ms;
+  base_ms_ = gap_ms();
+  mark_ = {};
+  drift_error_ = LinkClock{}.drift_error_ + std::abs(drift_);
+  lopsided_reviews_ = 0;
+}
+
+}  // namespace tidemesh

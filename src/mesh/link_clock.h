@@ -1,0 +1,82 @@
+#pragma once
+
+#include <limits>
+
+#include "mesh/peer.h"
+
+namespace tidemesh {
+
+// Works out a link's clock offset and its least round trip from one-way timings. See journal/time.md.
+//
+// No datagram arrives before it is sent, so every timing bounds the offset: from above if it came in, from
+// below if it went out. The tightest bounds are kept, and loosened as time passes by as much as the drift is
+// in doubt. The offset is their middle. Their gap, less the least gap ever seen, is what queues may have
+// added.
+class LinkClock {
+ public:
+  enum class Way : uint8_t { in, out };
+
+  // `apparent` is arrival less sending, each on its own host's clock; `at` is when it passed this host.
+  // `queues` is what both ends believe to be waiting on their last miles. Returns this datagram's queueing.
+  Duration add(Instant now, Way way, Instant at, Duration apparent, Duration queues);
+
+  // There is a timing for each way; all below is then valid.
+  bool ready() const { return ways_[0].count > 0 && ways_[1].count > 0; }
+  // Holds from `now` until `until`.
+  ClockOffset offset(Instant now, Instant until) const;
+  Duration base_rtt() const { return from_ms(base_ms_); }
+  // How much of base_rtt() may be a queue that has stood since before the link opened.
+  Duration hidden_queue() const { return from_ms(hidden_ms_); }
+
+ private:
+  static constexpr double kUnknown = std::numeric_limits<double>::infinity();
+
+  // The queueing seen one way during the present review period.
+  struct Period {
+    double least_ms = kUnknown;
+    double sum_ms = 0;
+    int count = 0;
+    double spread_ms() const { return sum_ms / count - least_ms; }
+  };
+  struct Bound {
+    double least_ms = kUnknown;  // the least apparent delay, as of `aged_to_`
+    uint32_t count = 0;
+    Period period;
+  };
+  // An earlier reading, against which the drift is measured.
+  struct Mark {
+    Instant at = kLongAgo;
+    double middle_ms = 0;
+    double gap_ms = kUnknown;
+  };
+
+  double gap_ms() const { return ways_[0].least_ms + ways_[1].least_ms; }
+  double middle_ms() const { return (ways_[0].least_ms - ways_[1].least_ms) / 2; }
+  double error_ms(double gap) const;
+  double loosening(Way way) const;
+  void age(Instant now);
+  void tighten(Bound& bound, double apparent_ms);
+  void shift_both(double ms);
+  void update_base(Instant now, double queues_ms);
+  void update_drift(Instant now);
+  void review(Instant now, double queues_ms);
+
+  std::array<Bound, 2> ways_;
+  Instant aged_to_ = kLongAgo;
+  Instant ready_at_ = kNever;
+  double base_ms_ = kUnknown;
+  double hidden_ms_ = 0;
+  double raised_ms_ = 0;  // added to each way because the path seemed to have grown longer
+
+  double fall_ms_ = 0;  // by how much the round trip has just shortened, perhaps one way only so far
+  Instant fall_until_ = kLongAgo;
+
+  double drift_ = 0;
+  double drift_error_ = 2100e-6;  // two clocks, each up to 1,000 ppm out
+  Mark mark_;
+
+  Instant review_at_ = kNever;
+  int lopsided_reviews_ = 0;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,136 @@
+#include "mesh/link_meter.h"
+
+#include <utility>
+
+namespace tidemesh {
+namespace {
+
+constexpr auto kIn = DelaySample::Direction::in;
+constexpr auto kOut = DelaySample::Direction::out;
+
+// The view's clock is refreshed at least this often.
+constexpr Duration kClockHolds = 300ms;
+constexpr Duration kReorderingEnds = 80ms;
+constexpr float kLossMemory = 1000;
+// A longer run of losses is an outage, against which parity is no help.
+constexpr uint64_t kLongestLossRun = 24;
+// Clocks and counts settle over the first few round trips, and would mislead until then.
+constexpr uint32_t kRoundTripsBeforeSamples = 3;
+
+LossTally tally_gaps(const ReplayWindow& window, uint64_t from, uint64_t to) {
+  LossTally tally;
+  uint64_t run = 0;
+  for (uint64_t counter = std::max(from + ReplayWindow::kSpan, window.end()) - ReplayWindow::kSpan;
+       counter < to; ++counter) {
+    if (!window.seen(counter)) {
+      ++run;
+      continue;
+    }
+    if (run > 0 && run <= kLongestLossRun) {
+      tally.lost += static_cast<float>(run);
+      ++tally.runs;
+    }
+    ++tally.expected;
+    run = 0;
+  }
+  tally.expected += tally.lost;
+  return tally;
+}
+
+uint16_t take_count(uint32_t& count) {
+  return static_cast<uint16_t>(std::min<uint32_t>(std::exchange(count, 0), UINT16_MAX));
+}
+
+}  // namespace
+
+uint16_t LinkMeter::Flow::newly_lost(uint8_t missing, bool up) {
+  // The count falls again when a datagram that was only overtaken comes in.
+  const int rise = static_cast<uint8_t>(missing - most_missing);
+  if (up && rise > 255 - static_cast<int>(kLongestLossRun)) return 0;
+  most_missing = missing;
+  return static_cast<uint16_t>(up ? rise : 0);
+}
+
+Timing LinkMeter::unpack(ByteView packed, Instant arrived) const {
+  return Timing::unpack(packed, arrived - rough_offset_, arrived);
+}
+
+bool LinkMeter::add(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view) {
+  if (timing.sent_at < newest_sent_at_) return false;
+  newest_sent_at_ = timing.sent_at;
+  newest_arrived_ = arrived;
+  rough_offset_ = arrived - timing.sent_at;
+
+  const DelaySample sample{.direction = kIn,
+                           .peer = peer_,
+                           .at = arrived,
+                           .arrived = take_count(in_.datagrams),
+                           .lost = in_.newly_lost(missing_, view.up)};
+  add_one_way(now, sample, arrived - timing.sent_at, timing.queues, last_mile);
+  if (timing.echo && timing.echo->sent_at > view.confirmed_at && timing.echo->sent_at <= arrived) {
+    add_echo(now, arrived, timing, last_mile, view);
+  }
+  return true;
+}
+
+void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile,
+                         LinkView& view) {
+  const auto [sent_at, held] = *timing.echo;
+  const Duration rtt = std::max(arrived - sent_at - held, Duration{});
+  view.rtt = view.up ? view.rtt + (rtt - view.rtt) * 3 / 8 : rtt;
+  view.confirmed_at = sent_at;
+  round_trips_ += round_trips_ < UINT32_MAX;
+
+  const uint16_t lost = out_.newly_lost(timing.missing, view.up);
+  const uint16_t sent = std::max(take_count(out_.datagrams), lost);
+  if (lost <= kLongestLossRun || lost < sent / 2) {
+    const LossTally tally{.expected = static_cast<float>(sent), .lost = static_cast<float>(lost)};
+    out_.losses.add(tally, kLossMemory);
+    last_mile.add_loss(kOut, tally);
+  }
+  view.loss_out = last_mile.loss_of(kOut, out_.losses);
+
+  const DelaySample sample{.direction = kOut,
+                           .peer = peer_,
+                           .at = sent_at,
+                           .arrived = static_cast<uint16_t>(sent - lost),
+                           .lost = lost};
+  add_one_way(now, sample, timing.sent_at - held - sent_at, timing.queues, last_mile);
+}
+
+void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
+                            LastMile& last_mile) {
+  const auto way = sample.direction == kIn ? LinkClock::Way::in : LinkClock::Way::out;
+  sample.queued = clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues());
+  if (round_trips_ >= kRoundTripsBeforeSamples && clock_.ready())
+    last_mile.add_delay(now, sample, clock_.hidden_queue());
+}
+
+void LinkMeter::count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view) {
+  if (now < counted_at_ + kReorderingEnds) return;
+  const LossTally tally = tally_gaps(window, counted_to_, count_next_to_);
+  counted_to_ = std::exchange(count_next_to_, window.end());
+  counted_at_ = now;
+  in_.losses.add(tally, kLossMemory);
+  last_mile.add_loss(kIn, tally);
+  view.loss_in = last_mile.loss_of(kIn, in_.losses);
+}
+
+void LinkMeter::restart_counting_gaps(const ReplayWindow& window) {
+  counted_to_ = count_next_to_ = window.end();
+}
+
+bool LinkMeter::read_clock(Instant now, LinkView& view) const {
+  if (!clock_.ready()) return false;
+  view.clock = clock_.offset(now, now + kClockHolds);
+  view.base_rtt = clock_.base_rtt();
+  return true;
+}
+
+Timing LinkMeter::report(Instant now) const {
+  Timing timing{.sent_at = now, .missing = missing_};
+  if (newest_arrived_ != kLongAgo) timing.echo = Timing::Echo{newest_sent_at_, now - newest_arrived_};
+  return timing;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "mesh/last_mile.h"
+#include "mesh/link_clock.h"
+#include "mesh/timing.h"
+
+namespace tidemesh {
+
+// Turns the timings and counters that arrive on one link into its delays, clock offset and loss.
+class LinkMeter {
+ public:
+  // `rough_offset` need only be right to within a minute.
+  LinkMeter(Peer peer, Duration rough_offset) : peer_(peer), rough_offset_(rough_offset) {}
+
+  void count_sent() { ++out_.datagrams; }
+  // `skipped` is how many counters it jumped over, or -1 if it filled such a gap.
+  void count_arrived(int64_t skipped) {
+    ++in_.datagrams;
+    missing_ = static_cast<uint8_t>(missing_ + skipped);
+  }
+
+  Timing unpack(ByteView packed, Instant arrived) const;
+  // Takes in a timing from the peer. False if a newer one has overtaken it.
+  bool add(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view);
+  // Counts the gaps in `window` that reordering has had time to fill.
+  void count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view);
+  // For when the peer begins to send in another session, and after an outage, which is not loss.
+  void restart_counting_gaps(const ReplayWindow& window);
+  // Brings the view's clock up to date. False while that is unknown.
+  bool read_clock(Instant now, LinkView& view) const;
+
+  // The measured parts of a timing that leaves now.
+  Timing report(Instant now) const;
+  Instant timing_arrived_at() const { return newest_arrived_; }
+  uint32_t round_trips() const { return round_trips_; }
+
+ private:
+  // One direction's datagrams since its last sample.
+  struct Flow {
+    uint32_t datagrams = 0;
+    uint8_t most_missing = 0;
+    LossTally losses;
+    uint16_t newly_lost(uint8_t missing, bool up);
+  };
+
+  void add_echo(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view);
+  void add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
+                   LastMile& last_mile);
+
+  Flow in_;
+  Flow out_;
+  uint8_t missing_ = 0;
+  Peer peer_;
+  uint32_t round_trips_ = 0;
+  Duration rough_offset_;
+  Instant newest_sent_at_ = kLongAgo;  // on the peer's clock
+  Instant newest_arrived_ = kLongAgo;
+  uint64_t counted_to_ = 0;
+  uint64_t count_next_to_ = 0;
+  Instant counted_at_ = kLongAgo;
+  LinkClock clock_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,109 @@
+#pragma once
+
+#include "mesh/link.h"
+#include "mesh/outbox.h"
+
+namespace tidemesh {
+
+// What a finished handshake hands over.
+struct NewSession {
+  Slot slot{};
+  Slot remote_slot{};
+  LinkKeys keys;
+  Address address;
+  Instant arrived;  // of the peer's half of the handshake
+  Timing timing;    // which carried this
+};
+
+// Every link that has keys: seals and opens, keeps wanted links alive, and closes the others.
+class Links {
+ public:
+  Links(Counters& counters, uint64_t seed) : counters_(counters), random_(seed) {}
+
+  // Both last for a few seconds. Partners gossip, if either of them wants to.
+  void want(Instant now, Peer peer);
+  void want_partner(Instant now, Peer peer);
+  void shun(Instant now, Peer peer);
+  void forget(Peer peer);
+  bool is_wanted(Instant now, Peer peer) const;
+  bool is_shunned(Instant now, Peer peer) const;
+
+  Slot reserve_slot();
+  void release_slot(Slot slot);
+  void attach(Instant now, Peer peer, const NewSession& fresh);
+  bool is_attached(Slot slot) const;
+
+  struct Arrival {
+    Peer from;
+    bool for_mesh;
+    ByteView body;
+  };
+  // The slot must be attached. Nothing for a datagram that is not authentic, or is a repeat.
+  std::optional<Arrival> open(Instant now, Instant arrived, const Address& from, Slot slot,
+                              MutableBytes bytes);
+  bool seal(Instant now, Peer to, ByteView payload, Datagram& out);
+
+  // These do nothing without keys.
+  void send(Peer to, const Message& message);
+  void gossip(Peer to, const Bytes& message);
+  void probe(Peer peer);
+  void check_path(Instant now, Peer peer, const Address& candidate);
+  void handle(Peer from, const Address& address, const PathReply& reply);
+  void drop(Peer peer);
+
+  void handle_timeout(Instant now);
+  Instant next_wake() const { return next_wake_; }
+  bool has_transmit() const { return !outbox_.empty(); }
+  bool poll_transmit(Instant now, Datagram& out);
+  // A peer whose link has come up or gone down.
+  bool has_change() const { return !changes_.empty(); }
+  std::optional<Peer> poll_change();
+
+  const LinkView& view(Peer peer) const {
+    return index(peer) < ties_.size() ? ties_[index(peer)].view : no_view_;
+  }
+  std::span<const Peer> up() const { return up_; }
+  bool is_partner(Instant now, Peer peer) const;
+  std::optional<Address> address(Peer peer) const;
+  LastMile& last_mile() { return last_mile_; }
+
+ private:
+  // What is kept for each member, linked or not.
+  struct Tie {
+    std::unique_ptr<Link> link;
+    LinkView view;
+    Instant wanted_until = kLongAgo;
+    Instant partner_until = kLongAgo;
+    Instant shunned_until = kLongAgo;
+  };
+  struct Alarm {
+    Instant at;
+    Peer peer;
+  };
+
+  Tie& tie(Peer peer);
+  Link* find(Peer peer) const { return index(peer) < ties_.size() ? ties_[index(peer)].link.get() : nullptr; }
+  void take_timing(Instant now, Instant arrived, Peer peer, const Timing& timing);
+  void seal(Instant now, Peer to, Session::Contents contents, Datagram& out);
+  void queue_timing(Peer peer);
+  void refresh(Instant now, Peer peer);
+  void set_up(Peer peer, bool up);
+  // Returns when to tend it again, or nothing if the link is to be dropped.
+  std::optional<Instant> tend(Instant now, Peer peer);
+  void release(std::unique_ptr<Channel>& channel);
+
+  Counters& counters_;
+  Random random_;
+  std::vector<Tie> ties_;
+  std::vector<Channel*> channels_{kFirstSlot};  // by slot
+  std::deque<Slot> free_slots_;
+  std::vector<Peer> up_;
+  std::vector<Alarm> alarms_;  // one for each link
+  Instant next_wake_ = kNever;
+  std::deque<Peer> changes_;
+  Outbox outbox_;
+  LastMile last_mile_;
+  LinkView no_view_;
+};
+
+}  // namespace tidemesh

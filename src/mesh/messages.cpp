@@ -1,0 +1,102 @@
+#include "mesh/messages.h"
+
+#include "wire/fields.h"
+
+namespace tidemesh {
+namespace {
+
+template <typename List>
+void read_size(Reader& in, List& list) {
+  const size_t size = in.u8();
+  if (size > kMaxListed) return in.reject();
+  list.resize(size);
+}
+
+void write(Writer&, const Close&) {}
+void read(Reader&, Close&) {}
+
+void write(Writer& out, const PathCheck& check) {
+  out.u64(check.token);
+  write_address(out, check.sent_to);
+}
+void read(Reader& in, PathCheck& check) { check = {in.u64(), read_address(in)}; }
+
+void write(Writer& out, const PathReply& reply) { out.u64(reply.token); }
+void read(Reader& in, PathReply& reply) { reply.token = in.u64(); }
+
+void write(Writer& out, const PassedKnock& passed) {
+  write_knock(out, passed.knock);
+  write_address(out, passed.seen);
+}
+void read(Reader& in, PassedKnock& passed) { passed = {read_knock(in), read_address(in)}; }
+
+void write(Writer& out, const AskIntroductions& ask) { out.u8(ask.whole); }
+void read(Reader& in, AskIntroductions& ask) { ask.whole = in.u8() != 0; }
+
+void write(Writer& out, const Announcement& announcement) { announcement.write(out); }
+void read(Reader& in, Announcement& announcement) { announcement = Announcement::read(in); }
+
+void write(Writer& out, const Have& have) {
+  out.u8(static_cast<uint8_t>(have.rumours.size()));
+  for (const Rumour& rumour : have.rumours) {
+    out.u32(static_cast<uint32_t>(rumour.run));
+    out.varint(uint64_t{rumour.version} << 1 | rumour.suspected);
+  }
+}
+void read(Reader& in, Have& have) {
+  read_size(in, have.rumours);
+  for (Rumour& rumour : have.rumours) {
+    const RunTag run{in.u32()};
+    const uint64_t state = in.varint();
+    if (state >> 1 > kMaxVersion) in.reject();
+    rumour = {run, static_cast<Version>(state >> 1), (state & 1) != 0};
+  }
+}
+
+void write(Writer& out, const Want& want) {
+  out.u8(static_cast<uint8_t>(want.runs.size()));
+  for (const RunTag run : want.runs) out.u32(static_cast<uint32_t>(run));
+}
+void read(Reader& in, Want& want) {
+  read_size(in, want.runs);
+  for (RunTag& run : want.runs) run = RunTag{in.u32()};
+}
+
+void write(Writer& out, const Digest& digest) { out.u64(digest.hash); }
+void read(Reader& in, Digest& digest) { digest.hash = in.u64(); }
+
+void write(Writer& out, const PartDigests& parts) {
+  for (const uint16_t hash : parts.hashes) out.u16(hash);
+  out.u8(parts.is_reply);
+}
+void read(Reader& in, PartDigests& parts) {
+  for (uint16_t& hash : parts.hashes) hash = in.u16();
+  parts.is_reply = in.u8() != 0;
+}
+
+template <size_t kKind = 0>
+std::optional<Message> blank_message(size_t kind) {
+  if constexpr (kKind == std::variant_size_v<Message>) {
+    return std::nullopt;
+  } else {
+    return kind == kKind ? Message{std::in_place_index<kKind>} : blank_message<kKind + 1>(kind);
+  }
+}
+
+}  // namespace
+
+Bytes encode(const Message& message) {
+  Bytes bytes;
+  Writer out{bytes};
+  out.u8(static_cast<uint8_t>(message.index()));
+  std::visit([&](const auto& each) { write(out, each); }, message);
+  return bytes;
+}
+
+std::optional<Message> decode(Reader& in) {
+  std::optional<Message> message = blank_message(in.u8());
+  if (message) std::visit([&](auto& each) { read(in, each); }, *message);
+  return in.ok() ? std::move(message) : std::nullopt;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <variant>
+
+#include "mesh/directory.h"
+#include "wire/greeting.h"
+
+// What the mesh says on a link. A datagram holds any number of these, each led by its place in Message.
+namespace tidemesh {
+
+// Neither end wants the link any more.
+struct Close {};
+
+// Sent to an address at which the peer may now be. It moves there only if the reply comes from there.
+struct PathCheck {
+  uint64_t token = 0;
+  Address sent_to;
+};
+struct PathReply {
+  uint64_t token = 0;
+};
+
+// A knock that came to the sender from `seen`, for the receiver or for one whom the receiver anchors.
+struct PassedKnock {
+  Knock knock;
+  Address seen;
+};
+
+// A newcomer asks for the sources, and for members who may be near it.
+struct AskIntroductions {
+  bool whole = false;  // it knows nobody yet, so send announcements, not only rumours of them
+};
+
+inline constexpr size_t kMaxListed = 128;
+
+struct Have {
+  std::vector<Rumour> rumours;  // up to kMaxListed
+};
+struct Want {
+  std::vector<RunTag> runs;  // up to kMaxListed
+};
+
+// Hashes of the sender's directory: first of all of it, and then, if that differs, of each part.
+struct Digest {
+  uint64_t hash = 0;
+};
+struct PartDigests {
+  using Hashes = std::array<uint16_t, 64>;
+  Hashes hashes{};
+  bool is_reply = false;
+};
+
+using Message = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement, Have,
+                             Want, Digest, PartDigests>;
+
+Bytes encode(const Message& message);
+std::optional<Message> decode(Reader& in);
+
+}  // namespace tidemesh

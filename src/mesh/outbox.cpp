@@ -1,0 +1,58 @@
+#include "mesh/outbox.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMaxBodyBytes = kMaxDatagramBytes - Session::kOverheadBytes - Session::kTimingBytes;
+constexpr size_t kMaxPressing = 1024;
+constexpr size_t kMaxGossipDatagrams = 1024;
+constexpr size_t kMaxGossipDatagramsEach = 64;
+
+}  // namespace
+
+void Outbox::push_pressing(Letter letter) {
+  if (pressing_.size() < kMaxPressing) pressing_.push_back(std::move(letter));
+}
+
+void Outbox::push_gossip(Peer to, const Bytes& message) {
+  if (gossip_datagrams_ == kMaxGossipDatagrams) return;
+  std::deque<Bytes>& bodies = gossip_[to];
+  if (bodies.empty()) turns_.push_back(to);
+  if (!bodies.empty() && bodies.back().size() + message.size() <= kMaxBodyBytes) {
+    Writer{bodies.back()}.bytes(message);
+  } else if (bodies.size() < kMaxGossipDatagramsEach) {
+    bodies.push_back(message);
+    ++gossip_datagrams_;
+  }
+}
+
+void Outbox::forget(Peer peer) {
+  std::erase_if(pressing_, [&](const Letter& letter) { return letter.to == peer; });
+  if (const auto dropped = gossip_.extract(peer)) {
+    gossip_datagrams_ -= dropped.mapped().size();
+    std::erase(turns_, peer);
+  }
+}
+
+std::optional<Outbox::Letter> Outbox::pop() {
+  if (!pressing_.empty()) {
+    Letter letter = std::move(pressing_.front());
+    pressing_.pop_front();
+    return letter;
+  }
+  if (turns_.empty()) return std::nullopt;
+  const Peer to = turns_.front();
+  turns_.pop_front();
+  std::deque<Bytes>& bodies = gossip_[to];
+  Letter letter{to, std::move(bodies.front())};
+  bodies.pop_front();
+  --gossip_datagrams_;
+  if (bodies.empty()) {
+    gossip_.erase(to);
+  } else {
+    turns_.push_back(to);
+  }
+  return letter;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "mesh/messages.h"
+
+namespace tidemesh {
+
+// The mesh's messages that wait for the uplink. When it is full it drops them, as the network might have.
+class Outbox {
+ public:
+  struct Letter {
+    Peer to;
+    Bytes body;                      // empty for a bare timing
+    std::optional<Address> address;  // if not the link's own
+    bool is_last = false;            // the link is dropped once it has left
+  };
+
+  // Goes ahead of all gossip, in a datagram of its own.
+  void push_pressing(Letter letter);
+  // As pressing, and never dropped: the caller queues at most one for each link.
+  void push_timing(Peer to) { pressing_.push_back({to}); }
+  // Shares datagrams with other gossip for that peer. Peers take turns.
+  void push_gossip(Peer to, const Bytes& message);
+  void forget(Peer peer);
+
+  bool empty() const { return pressing_.empty() && turns_.empty(); }
+  std::optional<Letter> pop();
+
+ private:
+  std::deque<Letter> pressing_;
+  std::map<Peer, std::deque<Bytes>> gossip_;
+  std::deque<Peer> turns_;
+  size_t gossip_datagrams_ = 0;
+};
+
+}  // namespace tidemesh

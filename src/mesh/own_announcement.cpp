@@ -1,0 +1,93 @@
+#include "mesh/own_announcement.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+// Every announcement costs every member a signature check, so each kind of change waits for the last one.
+constexpr Duration kAtOnceSpacing = 50ms;
+constexpr Duration kPromptSpacing = 400ms;
+constexpr Duration kLeisurelySpacing = 10s;
+// An earlier run may have announced again after the version that this one got to see.
+constexpr Version kLeadOverEarlierRun = 64;
+// Strength is announced again only when it is out by more than a whole step.
+constexpr double kStrengthTolerance = 1.5;
+
+std::string shortened(std::string name) {
+  if (name.size() <= kMaxNameBytes) return name;
+  size_t size = kMaxNameBytes;
+  while (size > 0 && (name[size] & 0xc0) == 0x80) --size;  // not in the middle of a UTF-8 character
+  return name.substr(0, size);
+}
+
+}  // namespace
+
+OwnAnnouncement::OwnAnnouncement(const Seed& identity, RunTag run, const Seed& meeting_secret,
+                                 std::string name)
+    : identity_(identity), meeting_(derive_key(meeting_secret, "tidemesh 1 announcement")) {
+  draft_.member = {.id = identity_.id(), .run = run, .name = shortened(std::move(name))};
+  announced_ = draft_;
+  announced_.sign(identity_, meeting_);
+}
+
+template <typename T>
+void OwnAnnouncement::change(T& field, T value, Haste haste) {
+  if (field == value || has_left()) return;
+  field = std::move(value);
+  haste_ = std::max(haste_, haste);
+}
+
+void OwnAnnouncement::set_name(std::string name) {
+  change(draft_.member.name, shortened(std::move(name)), Haste::prompt);
+}
+
+void OwnAnnouncement::set_strength(Rate upload) {
+  const Rate held = draft_.member.strength;
+  if (upload <= held * kStrengthTolerance && held <= upload * kStrengthTolerance) return;
+  change(draft_.member.strength, coarse_strength(upload), held == Rate{} ? Haste::prompt : Haste::leisurely);
+}
+
+void OwnAnnouncement::set_tracks(bool camera, bool microphone) {
+  change(draft_.member.camera, camera, Haste::at_once);
+  change(draft_.member.microphone, microphone, Haste::at_once);
+}
+
+void OwnAnnouncement::set_reach(Reach reach, std::vector<Address> addresses) {
+  addresses.resize(std::min(addresses.size(), kMaxAddresses));
+  change(draft_.member.reach, reach, Haste::prompt);
+  change(draft_.addresses, std::move(addresses), Haste::prompt);
+}
+
+void OwnAnnouncement::set_anchors(std::vector<RunTag> anchors) {
+  const bool keeps_one = std::ranges::find_first_of(anchors, announced_.member.anchors) != anchors.end();
+  change(draft_.member.anchors, std::move(anchors),
+         keeps_one && !is_source(member()) ? Haste::leisurely : Haste::prompt);
+}
+
+void OwnAnnouncement::arrive() { change(draft_.stage, Announcement::Stage::present, Haste::at_once); }
+
+void OwnAnnouncement::leave() { change(draft_.stage, Announcement::Stage::left, Haste::at_once); }
+
+void OwnAnnouncement::outbid(Version version, bool of_another_run) {
+  if (version < announced_.version || (!of_another_run && version != announced_.version)) return;
+  draft_.version =
+      std::max(draft_.version, std::min(version + (of_another_run ? kLeadOverEarlierRun : 0), kMaxVersion));
+  haste_ = std::max(haste_, Haste::prompt);
+}
+
+Instant OwnAnnouncement::next_wake() const {
+  if (haste_ == Haste::none || draft_.stage == Announcement::Stage::arriving) return kNever;
+  if (haste_ == Haste::at_once) return published_at_ + kAtOnceSpacing;
+  return published_at_ + (haste_ == Haste::prompt ? kPromptSpacing : kLeisurelySpacing);
+}
+
+void OwnAnnouncement::publish(Instant now) {
+  draft_.version += draft_.version < kMaxVersion;
+  announced_ = draft_;
+  announced_.sign(identity_, meeting_);
+  haste_ = Haste::none;
+  published_at_ = now;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "mesh/directory.h"
+
+namespace tidemesh {
+
+// What this node says about itself, and when it says it anew.
+class OwnAnnouncement {
+ public:
+  OwnAnnouncement(const Seed& identity, RunTag run, const Seed& meeting_secret, std::string name);
+
+  const Identity& identity() const { return identity_; }
+  const Key& meeting() const { return meeting_; }
+  RunTag run() const { return draft_.member.run; }
+  // As it is now, which the meeting may not have been told yet.
+  const Member& member() const { return draft_.member; }
+  const Announcement& announced() const { return announced_; }
+  bool has_left() const { return draft_.stage == Announcement::Stage::left; }
+  bool published_lately(Instant now) const { return now < published_at_ + 1s; }
+
+  void set_name(std::string name);
+  void set_strength(Rate upload);
+  void set_tracks(bool camera, bool microphone);
+  void set_reach(Reach reach, std::vector<Address> addresses);
+  void set_anchors(std::vector<RunTag> anchors);
+  void arrive();
+  void leave();
+  // The meeting holds `version` against this run: a suspicion, or an announcement of an earlier run.
+  void outbid(Version version, bool of_another_run);
+
+  // When publish() is next due.
+  Instant next_wake() const;
+  // Signs the draft as announced().
+  void publish(Instant now);
+
+ private:
+  enum class Haste : uint8_t { none, leisurely, prompt, at_once };
+
+  template <typename T>
+  void change(T& field, T value, Haste haste);
+
+  Identity identity_;
+  Key meeting_;
+  Announcement draft_;
+  Announcement announced_;
+  Haste haste_ = Haste::none;
+  Instant published_at_ = kLongAgo;
+};
+
+}  // namespace tidemesh

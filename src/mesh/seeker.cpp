@@ -1,0 +1,85 @@
+#include "mesh/seeker.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kDoorsAtOnce = 6;
+constexpr Duration kDoorsWhileAlone = 150ms;
+// Doors that start together may each gather a meeting of their own, so all are tried until their owners are
+// known.
+constexpr Duration kDoorsWhileYoung = 1s;
+constexpr Duration kYouth = 10s;
+// All members together knock at a dead door, or for a departed member, about this often.
+constexpr Duration kSearchEvery = 250ms;
+constexpr Duration kHelloGrace = 50ms;
+// By then a newcomer has the directory, and an unknown door is really another meeting.
+constexpr Duration kDirectoryFetched = 1s;
+
+}  // namespace
+
+Seeker::Seeker(const std::vector<Address>& doors, RunTag own_run, const Directory& directory,
+               const Links& links, Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now)
+    : own_run_(own_run),
+      directory_(directory),
+      links_(links),
+      greeter_(greeter),
+      handshakes_(handshakes),
+      random_(seed),
+      started_at_(now),
+      doors_at_(now),
+      departed_at_(now) {
+  for (const Address& address : doors) doors_.push_back({address});
+}
+
+bool Seeker::is_founder() const {
+  return std::ranges::all_of(doors_, [&](const Door& door) { return door.run == own_run_; });
+}
+
+void Seeker::handle(Instant now, const Address& from, const Answer& answer) {
+  const auto door = std::ranges::find(doors_, from, &Door::address);
+  if (door != doors_.end()) door->run = answer.from;
+  if (answer.from == own_run_ || now < hello_again_at_) return;
+  const bool alone = links_.up().empty();
+  const bool unknown = !directory_.find(answer.from) && now > started_at_ + kDirectoryFetched;
+  if (!unknown && !(alone && door != doors_.end())) return;
+  hello_again_at_ = now + (now - answer.knocked_at) + kHelloGrace;
+  handshakes_.start(from, answer);
+}
+
+void Seeker::handle_timeout(Instant now) {
+  if (now >= doors_at_) knock_at_doors(now);
+  if (now < departed_at_) return;
+  departed_at_ = now + kSearchEvery;
+  knock_at_departed();
+}
+
+void Seeker::knock_at_doors(Instant now) {
+  const bool alone = links_.up().empty();
+  const bool young = now < started_at_ + kYouth;
+  doors_at_ = now + (alone && young ? kDoorsWhileAlone : alone || !young ? kSearchEvery : kDoorsWhileYoung);
+  if (!alone && !young && random_.below(directory_.members().size() + 1) != 0) return;
+  for (size_t i = 0; i < std::min(doors_.size(), kDoorsAtOnce); ++i) {
+    const Door& door = doors_[next_door_++ % doors_.size()];
+    if (door.run != own_run_ && (alone || !directory_.find(door.run))) greeter_.knock(kAnyRun, door.address);
+  }
+}
+
+void Seeker::knock_at_departed() {
+  const auto& departed = directory_.departed();
+  if (random_.below(directory_.members().size() + 1) >= departed.size()) return;
+  // Of a few drawn at random, an open one is the likeliest to hear.
+  const Announcement* chosen = nullptr;
+  for (int draw = 0; draw < 8 && !(chosen && chosen->member.reach == Reach::open); ++draw) {
+    auto found = departed.lower_bound(RunTag{static_cast<uint32_t>(random_() >> 33)});
+    const Announcement& candidate = (found == departed.end() ? departed.begin() : found)->second.announcement;
+    if (candidate.stage == Announcement::Stage::present && !candidate.addresses.empty() &&
+        !directory_.find(candidate.member.id)) {
+      chosen = &candidate;
+    }
+  }
+  if (chosen) greeter_.knock(chosen->member.run, chosen->addresses.front());
+}
+
+}  // namespace tidemesh

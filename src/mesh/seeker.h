@@ -1,0 +1,44 @@
+#pragma once
+
+#include "mesh/dialer.h"
+
+namespace tidemesh {
+
+// Looks for parts of the meeting that this node does not know: at the invitation's doors, and where members
+// were before they fell silent. That is how a node joins, and how the sides of a long partition meet again.
+class Seeker {
+ public:
+  Seeker(const std::vector<Address>& doors, RunTag own_run, const Directory& directory, const Links& links,
+         Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now);
+
+  void handle(Instant now, const Address& from, const Answer& answer);
+  void handle_timeout(Instant now);
+  Instant next_wake() const { return std::min(doors_at_, departed_at_); }
+
+  // It was given no door but its own.
+  bool is_founder() const;
+
+ private:
+  struct Door {
+    Address address;
+    RunTag run = kAnyRun;  // who last answered there
+  };
+
+  void knock_at_doors(Instant now);
+  void knock_at_departed();
+
+  RunTag own_run_;
+  const Directory& directory_;
+  const Links& links_;
+  Greeter& greeter_;
+  Handshakes& handshakes_;
+  Random random_;
+  std::vector<Door> doors_;
+  size_t next_door_ = 0;
+  Instant started_at_;
+  Instant doors_at_;
+  Instant departed_at_;
+  Instant hello_again_at_ = kLongAgo;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,122 @@
+#include "mesh/survey.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tidemesh {
+namespace {
+
+// Four times the upload is worth 5 ms: enough to order a region, too little to prefer the next one.
+constexpr float kBonusPerDoublingMs = 2.5f;
+constexpr Duration kFirstRetry = 150ms;
+constexpr uint8_t kMostBackOff = 9;
+constexpr Duration kTimingLasts = 60s;
+constexpr Duration kDisregardFor = 5s;
+// Knocks a round at members that hold no promise, so that a search which began badly still ends well.
+constexpr size_t kLongShots = 1;
+
+}  // namespace
+
+void Survey::member_changed(Peer peer) {
+  if (index(peer) >= records_.size()) records_.resize(index(peer) + 1);
+  const Announcement& announcement = directory_.entry(peer).announcement;
+  Record& record = records_[index(peer)];
+  record.bonus_ms =
+      kBonusPerDoublingMs * static_cast<float>(std::log2(1 + announcement.member.strength.kbps() / 1000));
+  record.reach = announcement.member.reach;
+  record.present = announcement.stage == Announcement::Stage::present;
+  if (std::exchange(record.unanswered, 0) > 0) record.knock_again_at = kLongAgo;
+  find_anchor(peer);
+}
+
+void Survey::find_anchor(Peer peer) {
+  const std::vector<RunTag>& anchors = directory_.member(peer).anchors;
+  Record& record = records_[index(peer)];
+  record.anchored_here = std::ranges::count(anchors, own_run_) > 0;
+  record.anchor = std::nullopt;
+  for (const RunTag anchor : anchors) {
+    if (!record.anchor) record.anchor = directory_.find(anchor);
+  }
+}
+
+void Survey::forget(Peer peer) {
+  if (index(peer) < records_.size()) records_[index(peer)] = {};
+}
+
+void Survey::disregard(Instant now, Peer peer) {
+  records_[index(peer)].rtt_ms = kUnknown;
+  records_[index(peer)].knock_again_at = now + kDisregardFor;
+}
+
+void Survey::handle(Instant now, Instant arrived, Peer peer, const Address& from, const Answer& answer) {
+  Record& record = records_[index(peer)];
+  if (record.unanswered == 0) return;
+  if (answer.passed_on) return knocker_.knock_at(answer.from, from);  // the way is now open to time it
+  record.rtt_ms = static_cast<float>(to_ms(arrived - answer.knocked_at));
+  record.unanswered = 0;
+  record.knock_again_at = now + kTimingLasts;
+}
+
+float Survey::likely_cost_ms(const Record& record) const {
+  if (record.rtt_ms != kUnknown) return record.rtt_ms - record.bonus_ms;
+  if (record.anchored_here) return -record.bonus_ms;
+  const bool has_anchor = record.anchor && index(*record.anchor) < records_.size();
+  return (has_anchor ? records_[index(*record.anchor)].rtt_ms : kUnknown) - record.bonus_ms;
+}
+
+size_t Survey::explore(Instant now, float cost_to_beat_ms, size_t most) {
+  const Reach own_reach = reachability_.reach();
+  std::vector<std::pair<float, Peer>> promising;
+  size_t long_shots = 0;
+  for (size_t i = 0; i < records_.size(); ++i) {
+    const Record& record = records_[i];
+    const auto peer = static_cast<Peer>(i);
+    if (!record.present || now < record.knock_again_at || !reaches_allow_link(own_reach, record.reach))
+      continue;
+    if (!record.anchor && record.rtt_ms == kUnknown) find_anchor(peer);
+    const float cost = likely_cost_ms(record);
+    const bool untimed_open = record.reach == Reach::open && record.rtt_ms == kUnknown;
+    if (cost <= cost_to_beat_ms || (untimed_open && cost == kUnknown)) {
+      if (!reachability_.is_witness(peer))
+        promising.emplace_back(untimed_open ? std::min(cost, cost_to_beat_ms) : cost, peer);
+    } else if (untimed_open && long_shots++ < kLongShots) {
+      knock(now, peer);
+    }
+  }
+  std::ranges::sort(promising, {}, [&](const auto& each) {
+    return std::tuple{each.first, records_[index(each.second)].reach, each.second};
+  });
+  promising.resize(std::min(promising.size(), most));
+  for (const auto& [cost, peer] : promising) knock(now, peer);
+  return promising.size();
+}
+
+void Survey::knock(Instant now, Peer peer) {
+  Record& record = records_[index(peer)];
+  if (record.unanswered > 1) record.rtt_ms = kUnknown;
+  record.knock_again_at = now + kFirstRetry * (1 << record.unanswered);
+  const Announcement& target = directory_.entry(peer).announcement;
+  if (record.reach != Reach::symmetric) knocker_.knock_straight(target, reachability_.seen_at());
+  if (record.reach != Reach::open) knocker_.knock_by_anchor(target.member, record.unanswered);
+  record.unanswered += record.unanswered < kMostBackOff;
+}
+
+std::vector<Survey::Candidate> Survey::candidates(Instant now) {
+  for (const Peer peer : links_.up()) {
+    Record& record = records_[index(peer)];
+    record.rtt_ms = static_cast<float>(to_ms(links_.view(peer).base_rtt));
+    record.knock_again_at = now + kTimingLasts;
+  }
+  const Reach own_reach = reachability_.reach();
+  std::vector<Candidate> timed;
+  for (size_t i = 0; i < records_.size(); ++i) {
+    const Record& record = records_[i];
+    if (record.present && record.rtt_ms != kUnknown && reaches_allow_link(own_reach, record.reach)) {
+      timed.push_back({static_cast<Peer>(i), record.rtt_ms - record.bonus_ms, record.reach});
+    }
+  }
+  return timed;
+}
+
+}  // namespace tidemesh

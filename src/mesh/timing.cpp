@@ -1,0 +1,60 @@
+#include "mesh/timing.h"
+
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+constexpr int kTickShift = 4;  // 16 us
+constexpr int kStampBits = 24;
+constexpr uint64_t kStampMask = (1 << kStampBits) - 1;
+constexpr Duration kHoldUnit = 32us;
+constexpr int64_t kNoEcho = 0xffff;
+constexpr int kTopQueueStep = 31;
+constexpr double kQueueStepRatio = 1.26;
+
+int64_t ticks(Instant at) { return at.time_since_epoch().count() >> kTickShift; }
+
+Instant unwrap_stamp(uint64_t stamp, Instant near) {
+  return Instant{Duration{unwrap(stamp & kStampMask, kStampBits, ticks(near)) * (1 << kTickShift)}};
+}
+
+int queue_step(Duration queues) {
+  if (queues < 1ms) return 0;
+  return std::min(1 + static_cast<int>(std::ceil(std::log(to_ms(queues)) / std::log(kQueueStepRatio))),
+                  kTopQueueStep);
+}
+
+Duration queue_at(int step) { return step == 0 ? 0ms : from_ms(std::pow(kQueueStepRatio, step - 1)); }
+
+}  // namespace
+
+Timing::Packed Timing::pack() const {
+  const int64_t hold = echo ? std::clamp<int64_t>(echo->held / kHoldUnit, 0, kNoEcho) : kNoEcho;
+  const uint64_t times = (static_cast<uint64_t>(ticks(sent_at)) & kStampMask) |
+                         (echo ? static_cast<uint64_t>(ticks(echo->sent_at)) & kStampMask : 0) << kStampBits |
+                         static_cast<uint64_t>(hold) << 2 * kStampBits;
+  Packed packed;
+  std::memcpy(packed.data(), &times, sizeof times);
+  packed[8] = static_cast<uint8_t>(queue_step(queues) << 3 | partner << 2 | wanted << 1 | answer_now);
+  packed[9] = missing;
+  return packed;
+}
+
+Timing Timing::unpack(ByteView packed, Instant senders_clock, Instant receivers_clock) {
+  Reader in{packed};
+  const uint64_t times = in.u64();
+  const uint8_t flags = in.u8();
+  Timing timing{.sent_at = unwrap_stamp(times, senders_clock),
+                .answer_now = (flags & 1) != 0,
+                .wanted = (flags & 2) != 0,
+                .partner = (flags & 4) != 0,
+                .queues = queue_at(flags >> 3),
+                .missing = in.u8()};
+  if (const auto hold = static_cast<int64_t>(times >> 2 * kStampBits); hold != kNoEcho) {
+    timing.echo = Echo{unwrap_stamp(times >> kStampBits, receivers_clock), hold * kHoldUnit};
+  }
+  return timing;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "wire/session.h"
+
+namespace tidemesh {
+
+// What rides on about ten of a link's datagrams a second, and is all of a keep-alive.
+struct Timing {
+  // The newest timing that the sender has had from the receiver.
+  struct Echo {
+    Instant sent_at;  // on the receiver's clock
+    Duration held;    // from its arrival until this one was sent
+  };
+
+  Instant sent_at;  // on the sender's clock
+  std::optional<Echo> echo;
+  bool answer_now = false;
+  bool wanted = false;   // the sender wants the link kept
+  bool partner = false;  // the sender wants gossip on it
+  Duration queues{};     // on the sender's last mile, both ways together; rounded up
+  uint8_t missing = 0;   // how many of the receiver's datagrams have not come, modulo 256
+
+  using Packed = std::array<uint8_t, Session::kTimingBytes>;
+  Packed pack() const;
+  // Times are sent modulo 268 s, so each clock must be known to within half of that.
+  static Timing unpack(ByteView packed, Instant senders_clock, Instant receivers_clock);
+};
+
+}  // namespace tidemesh

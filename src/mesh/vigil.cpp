@@ -1,0 +1,92 @@
+#include "mesh/vigil.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kWatchEvery = 500ms;
+constexpr Duration kSweepEvery = 2s;
+// Longer than the cuts and pauses that a call rides out. It doubles for a ward that refutes a suspicion,
+// because then only the path between the two is at fault.
+constexpr Duration kPatience = 10s;
+constexpr Duration kMostPatience = 320s;
+// A silent member's own ward is unwatched, so it is taken over.
+constexpr Duration kTakeOverAfter = 1500ms;
+constexpr size_t kMaxSuccessors = 12;
+constexpr Duration kSuspectsKept = 15s;
+// Those who watch a source keep knocking for as long as it is listed, and so find it at once when a cut
+// heals.
+constexpr Duration kSuspectedSourcesKept = 75s;
+
+}  // namespace
+
+void Vigil::handle_timeout(Instant now) {
+  if (now < next_wake_) return;
+  next_wake_ = now + kWatchEvery;
+  watch_successors(now);
+  if (now < sweep_at_) return;
+  sweep_at_ = now + kSweepEvery;
+  sweep(now);
+}
+
+void Vigil::watch_successors(Instant now) {
+  const std::map<RunTag, Peer>& ring = directory_.by_run();
+  auto next = ring.upper_bound(own_run_);
+  size_t watched = 0;
+  for (size_t step = 0; step < ring.size() && watched < kMaxSuccessors; ++step, ++next) {
+    if (next == ring.end()) next = ring.begin();
+    const Peer peer = next->second;
+    const Directory::Entry& entry = directory_.entry(peer);
+    if (entry.rumour().suspected || entry.announcement.stage != Announcement::Stage::present) continue;
+    ++watched;
+    if (!dialer_.could_link(peer) || links_.is_shunned(now, peer)) {
+      watch(now, peer, has_living_anchor(entry.announcement.member));
+      continue;
+    }
+    dialer_.want_partner(now, peer);
+    if (watch(now, peer, links_.view(peer).up) < kTakeOverAfter) return;
+  }
+}
+
+void Vigil::sweep(Instant now) {
+  std::vector<Peer> dead;
+  for (const Peer peer : directory_.members()) {
+    const Directory::Entry& entry = directory_.entry(peer);
+    const Member& member = entry.announcement.member;
+    const bool up = links_.view(peer).up;
+    if (entry.rumour().suspected) {
+      if (!up && now > entry.suspected_at + (is_source(member) ? kSuspectedSourcesKept : kSuspectsKept))
+        dead.push_back(peer);
+    } else if (entry.announcement.stage == Announcement::Stage::arriving) {
+      if (!links_.address(peer)) dead.push_back(peer);
+    } else if (member.reach == Reach::symmetric && std::ranges::count(member.anchors, own_run_) > 0) {
+      watch(now, peer, up);
+    }
+  }
+  for (const Peer peer : dead) directory_.remove(now, peer);
+  std::erase_if(wards_, [&](const auto& each) { return now > each.second.watched_at + kMostPatience; });
+  directory_.forget_old_departures(now);
+}
+
+Duration Vigil::watch(Instant now, Peer peer, bool alive) {
+  Ward& ward = wards_.try_emplace(peer, Ward{now, now, kPatience}).first->second;
+  // Silence counts only while it was listened for: this node may itself have been paused.
+  if (alive || now > ward.watched_at + 2 * kSweepEvery) ward.alive_at = now;
+  ward.watched_at = now;
+  if (now > ward.alive_at + ward.patience) {
+    gossip_.suspect(now, peer);
+    ward.alive_at = now;
+    ward.patience = std::min(2 * ward.patience, kMostPatience);
+  }
+  return now - ward.alive_at;
+}
+
+bool Vigil::has_living_anchor(const Member& member) const {
+  return std::ranges::any_of(member.anchors, [&](RunTag run) {
+    const std::optional<Peer> anchor = directory_.find(run);
+    return run == own_run_ || (anchor && !directory_.entry(*anchor).rumour().suspected);
+  });
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "mesh/dialer.h"
+#include "mesh/gossip.h"
+
+namespace tidemesh {
+
+// Notices members that have died without a word. Each node keeps a link to the next in the order of run tags,
+// so everyone is watched, at a cost that does not grow with the meeting. One whom a NAT puts out of its
+// watcher's reach is watched by its anchors. Long silence spreads as a suspicion, which a living member
+// refutes. This is the slow path: routing goes by its links, and never waits for it.
+class Vigil {
+ public:
+  Vigil(RunTag own_run, Directory& directory, const Links& links, Dialer& dialer, Gossip& gossip, Instant now)
+      : own_run_(own_run),
+        directory_(directory),
+        links_(links),
+        dialer_(dialer),
+        gossip_(gossip),
+        next_wake_(now) {}
+
+  void forget(Peer peer) { wards_.erase(peer); }
+  void handle_timeout(Instant now);
+  Instant next_wake() const { return next_wake_; }
+
+ private:
+  struct Ward {
+    Instant alive_at;
+    Instant watched_at;
+    Duration patience;
+  };
+
+  void watch_successors(Instant now);
+  void sweep(Instant now);
+  // Returns for how long it has shown no sign of life.
+  Duration watch(Instant now, Peer peer, bool alive);
+  bool has_living_anchor(const Member& member) const;
+
+  RunTag own_run_;
+  Directory& directory_;
+  const Links& links_;
+  Dialer& dialer_;
+  Gossip& gossip_;
+  std::map<Peer, Ward> wards_;
+  Instant next_wake_;
+  Instant sweep_at_ = kLongAgo;
+};
+
+}  // namespace tidemesh

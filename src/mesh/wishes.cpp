@@ -1,0 +1,48 @@
+#include "mesh/wishes.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+// Their answers come as one burst of about 17 kB.
+constexpr ptrdiff_t kMaxAskedAtOnce = kMaxListed;
+constexpr int kMaxTries = 4;
+constexpr Duration kAnswerGrace = 80ms;
+
+}  // namespace
+
+void Wishes::add(const Rumour& rumour, Peer holder) {
+  if (wishes_.size() == kMaxMembers) return;
+  const auto [found, is_new] = wishes_.try_emplace(rumour.run);
+  Wish& wish = found->second;
+  const bool better = wish.tries > 0 || links_.view(holder).rtt < links_.view(wish.holder).rtt;
+  if (is_new || rumour.version > wish.version || (rumour.version == wish.version && better)) {
+    wish.version = rumour.version;
+    wish.holder = holder;
+  }
+}
+
+void Wishes::fulfil(RunTag run, Version version) {
+  const auto found = wishes_.find(run);
+  if (found != wishes_.end() && found->second.version <= version) wishes_.erase(found);
+}
+
+void Wishes::ask(Instant now) {
+  std::erase_if(wishes_, [&](const auto& each) {
+    return now >= each.second.overdue_at &&
+           (each.second.tries == kMaxTries || !links_.address(each.second.holder));
+  });
+  ptrdiff_t asked =
+      std::ranges::count_if(wishes_, [&](const auto& each) { return now < each.second.overdue_at; });
+  std::map<Peer, Want> wants;
+  for (auto& [run, wish] : wishes_) {
+    if (now < wish.overdue_at) continue;
+    if (asked++ >= kMaxAskedAtOnce) break;
+    wish.overdue_at = now + (links_.view(wish.holder).rtt + kAnswerGrace) * ++wish.tries;
+    wants[wish.holder].runs.push_back(run);
+  }
+  for (const auto& [holder, want] : wants) links_.send(holder, want);
+}
+
+}  // namespace tidemesh
