@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+namespace tidemesh {
+
+// A small ordered table for hot look-ups: the keys lie side by side, and the values never move.
+template <typename Key, typename Value>
+class FlatMap {
+ public:
+  Value* find(Key key) const {
+    const size_t at = position(key);
+    return at < keys_.size() && keys_[at] == key ? values_[at].get() : nullptr;
+  }
+
+  // Returns the value at `key`, first making it from `args` if there is none.
+  template <typename... Args>
+  Value& obtain(Key key, Args&&... args) {
+    if (Value* found = find(key)) return *found;
+    const size_t at = position(key);
+    keys_.insert(keys_.begin() + at, key);
+    return **values_.insert(values_.begin() + at, std::make_unique<Value>(std::forward<Args>(args)...));
+  }
+
+  template <typename Predicate>
+  void erase_if(Predicate unwanted) {
+    for (size_t at = keys_.size(); at-- > 0;) {
+      if (!unwanted(*values_[at])) continue;
+      keys_.erase(keys_.begin() + at);
+      values_.erase(values_.begin() + at);
+    }
+  }
+
+  size_t size() const { return keys_.size(); }
+
+  // Iterates over the values, in the order of their keys.
+  struct Iterator {
+    const std::unique_ptr<Value>* at;
+    Value& operator*() const { return **at; }
+    void operator++() { ++at; }
+    bool operator==(const Iterator&) const = default;
+  };
+  Iterator begin() const { return {values_.data()}; }
+  Iterator end() const { return {values_.data() + values_.size()}; }
+
+ private:
+  size_t position(Key key) const { return std::lower_bound(keys_.begin(), keys_.end(), key) - keys_.begin(); }
+
+  std::vector<Key> keys_;
+  std::vector<std::unique_ptr<Value>> values_;
+};
+
+}  // namespace tidemesh

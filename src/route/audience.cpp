@@ -1,0 +1,103 @@
+#include "route/audience.h"
+
+#include "route/spreader.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kSubscriptionLifetime = 1600ms;  // three renewals, each of them retried
+constexpr size_t kMaxSubscribers = 1024;
+// The share of its uplink that a distributor spends on its own streams before it turns to relays.
+constexpr double kOwnShare = 0.4;
+constexpr double kRepairCopiesPerSubscriber = 0.05;
+constexpr double kTrunkCopies = 1.7;  // a trunk's parity
+
+}  // namespace
+
+Audience::Audience(RouteContext& context)
+    : context_(context), own_share_(context.tuning.get("own_share", kOwnShare)) {}
+
+bool Audience::admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms) {
+  auto known = std::ranges::find(stream.subscribers, from, &Subscriber::peer);
+  const bool is_new = known == stream.subscribers.end();
+  if (is_new) {
+    if (stream.subscribers.size() >= kMaxSubscribers) return false;
+    known = stream.subscribers.insert(known, Subscriber{.peer = from});
+  }
+  known->terms = terms;
+  known->renewed_at = now;
+  measure(stream, *known);
+  context_.mesh.want_link(now, from);
+  return is_new;
+}
+
+void Audience::remove(StreamRoute& stream, Peer peer) {
+  std::erase_if(stream.subscribers, [&](const Subscriber& s) { return s.peer == peer; });
+}
+
+bool Audience::live(Instant now, const StreamRoute& stream) const {
+  return stream.own() || (stream.feeding() && stream.clock.at(now));
+}
+
+void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
+  Feed feed{.stream = stream.id, .live = live(now, stream), .handover = stream.handover, .age = stream.age};
+  if (stream.standby) feed.standby = context_.mesh.member(*stream.standby).run;
+  if (feed.live && !stream.own()) {
+    const Upstream& upstream = *stream.feeding();
+    feed.clock = *stream.clock.at(now);
+    feed.path = upstream.feed.path;
+    feed.path.push_back(context_.mesh.member(upstream.peer).run);
+  }
+  context_.send(to, std::move(feed));
+}
+
+void Audience::tell_all(Instant now, StreamRoute& stream) {
+  stream.announced_live = live(now, stream);
+  for (const Subscriber& subscriber : stream.subscribers) send_feed(now, stream, subscriber.peer);
+}
+
+void Audience::tell_if_changed(Instant now, StreamRoute& stream) {
+  if (stream.announced_live != live(now, stream)) tell_all(now, stream);
+}
+
+void Audience::review(Instant now) {
+  for (StreamRoute& stream : context_.streams) {
+    std::erase_if(stream.subscribers, [&](const Subscriber& s) { return now - s.renewed_at > kSubscriptionLifetime; });
+    for (Subscriber& subscriber : stream.subscribers) measure(stream, subscriber);
+    std::ranges::sort(stream.subscribers, {}, [](const Subscriber& s) { return std::pair{s.slack, s.peer}; });
+  }
+  share_out_own_upload();
+}
+
+void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const {
+  const LinkView& link = context_.mesh.link(subscriber.peer);
+  subscriber.hop = link.rtt / 2;
+  subscriber.loss = link.loss_out;
+  subscriber.slack = context_.deadline - stream.age - subscriber.hop - subscriber.terms.onward - link.rtt;
+}
+
+// A direct copy saves a hop and halves the loss. Across all streams, those go to trunks first, and then
+// to whoever has the least slack.
+void Audience::share_out_own_upload() {
+  struct Claim {
+    Subscriber* subscriber;
+    Rate cost;
+  };
+  std::vector<Claim> claims;
+  Rate budget = context_.uplink.capacity * own_share_;
+  for (StreamRoute& stream : context_.streams) {
+    for (Subscriber& subscriber : stream.subscribers) {
+      budget = budget - stream.rate * (1.0 / kGroupSize + kRepairCopiesPerSubscriber);
+      claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
+    }
+  }
+  std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
+    return std::pair{!claim.subscriber->terms.trunk, claim.subscriber->slack};
+  });
+  for (const Claim& claim : claims) {
+    budget = budget - claim.cost;
+    claim.subscriber->direct = budget >= Rate{};
+  }
+}
+
+}  // namespace tidemesh

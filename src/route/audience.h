@@ -1,0 +1,34 @@
+#pragma once
+
+#include "route/context.h"
+
+namespace tidemesh {
+
+// The downward half of routing: who subscribes to what at this node, how pressed each is for time, and
+// which of them it serves from its own uplink.
+class Audience {
+ public:
+  explicit Audience(RouteContext& context);
+
+  // Returns whether the subscriber is new.
+  bool admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms);
+  void remove(StreamRoute& stream, Peer peer);
+
+  void send_feed(Instant now, const StreamRoute& stream, Peer to);
+  void tell_all(Instant now, StreamRoute& stream);
+  // Tells all subscribers if the stream has come alive or gone dead here since they were last told.
+  void tell_if_changed(Instant now, StreamRoute& stream);
+
+  // Call ten times a second.
+  void review(Instant now);
+
+ private:
+  bool live(Instant now, const StreamRoute& stream) const;
+  void measure(const StreamRoute& stream, Subscriber& subscriber) const;
+  void share_out_own_upload();
+
+  RouteContext& context_;
+  const double own_share_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "base/flat_map.h"
+#include "base/random.h"
+#include "mesh/mesh.h"
+#include "route/messages.h"
+#include "route/stream_route.h"
+
+namespace tidemesh {
+
+// A routing record on its way out. It may wait a while for a datagram that is going to that peer anyway.
+struct Letter {
+  Peer to;
+  Message message;
+  Duration may_wait;
+};
+
+// What the parts of the router share.
+struct RouteContext {
+  Mesh& mesh;
+  Counters& counters;
+  const Tuning& tuning;
+  Duration deadline;
+  Random random;
+
+  FlatMap<StreamId, StreamRoute> streams;
+  Offer uplink;  // this node's own, as last measured
+  bool leaving = false;
+  std::vector<Letter> outbox;
+
+  void send(Peer to, Message message, Duration may_wait = {}) {
+    outbox.push_back({to, std::move(message), may_wait});
+  }
+
+  Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
+
+  // The round trip by which peers are ranked. It ignores jitter and passing queues, so that choices do not
+  // flap, yet shows at once when a peer has turned badly slow.
+  Duration distance(Peer peer) const {
+    const LinkView& link = mesh.link(peer);
+    return std::max(link.base_rtt, link.rtt - 25ms);
+  }
+
+  // The distance of the nearest neighbour: mostly this node's own last mile, and the yardstick for "near".
+  Duration nearest() const {
+    const auto neighbours = mesh.neighbours();
+    return neighbours.empty() ? Duration{} : mesh.link(neighbours.front()).base_rtt;
+  }
+};
+
+}  // namespace tidemesh

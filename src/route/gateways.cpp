@@ -1,0 +1,124 @@
+#include "route/gateways.h"
+
+#include <cmath>
+#include <limits>
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kAdvertLifetime = 1300ms;  // outlasts one lost advert
+// Candidates this close to the best count as equal, so that measuring noise cannot split a region's vote.
+constexpr double kEqualWithinMs = 6;
+constexpr double kMsPerUnfitness = 1.5;
+constexpr double kMsPerLogStrength = 4;
+constexpr double kMsPerDoublingOfDependents = 0.7;
+// A node has no round trip to itself. It ranks itself as a typical one of its nearest neighbours.
+constexpr Duration kSelfBeyondNearest = 4ms;
+constexpr double kUnfitnessPerLoad = 3;
+constexpr double kUnfitnessOfStranger = 2;  // a standby that lacks the stream cannot answer for repair
+constexpr double kUnfitnessOfChange = 1.5;
+constexpr double kNone = std::numeric_limits<double>::infinity();
+
+double log_strength(const Member& member) { return std::log(std::max(member.strength.kbps(), 1.0)); }
+
+double remoteness_ms(const Member& member, Duration distance) {
+  return to_ms(distance) - kMsPerLogStrength * log_strength(member);
+}
+
+// Gumbel noise that everybody draws alike: the highest of these plus log-weights is a weighted choice.
+// It hangs on the source, so that its video and its speech share a gateway, and that gateway one link.
+double shared_luck(StreamId stream, RunTag candidate) {
+  const uint64_t pair = uint64_t{static_cast<uint32_t>(run_of(stream))} << 32 | static_cast<uint32_t>(candidate);
+  return -std::log(-std::log(to_unit(scramble(pair))));
+}
+
+}  // namespace
+
+Gateways::Gateways(RouteContext& context, const Watchdog& watchdog)
+    : context_(context), watchdog_(watchdog), delay_aware_(context.tuning.get("delay_aware", 1) != 0) {}
+
+void Gateways::handle_advert(Instant now, Peer from, Advert advert) { adverts_[from] = {std::move(advert), now}; }
+
+void Gateways::expire(Instant now) {
+  std::erase_if(adverts_, [&](const auto& entry) { return now - entry.second.at > kAdvertLifetime; });
+}
+
+float Gateways::load_of(Peer peer) const {
+  const auto heard = adverts_.find(peer);
+  return heard == adverts_.end() ? 0 : heard->second.advert.load;
+}
+
+bool Gateways::usable(const StreamRoute& stream, Peer peer) const {
+  return watchdog_.responsive(peer) && !stream.avoids(peer);
+}
+
+std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream) const {
+  std::optional<Incumbent> best;
+  double best_ms = kNone;
+  for (const auto& [peer, heard] : adverts_) {
+    const auto entry = std::ranges::find(heard.advert.streams, stream.id, &Advert::Entry::stream);
+    if (entry == heard.advert.streams.end() || !usable(stream, peer) || stream.subscriber(peer)) continue;
+    const double ms = to_ms(context_.distance(peer)) - kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);
+    if (ms < best_ms) {
+      best_ms = ms;
+      best = {peer, entry->dependents};
+    }
+  }
+  return best;
+}
+
+double Gateways::best_remoteness_ms(const StreamRoute& stream) const {
+  double best = kNone;
+  for (const Peer peer : context_.mesh.neighbours()) {
+    if (!usable(stream, peer)) continue;
+    best = std::min(best, remoteness_ms(context_.mesh.member(peer), context_.distance(peer)));
+  }
+  return best;
+}
+
+double Gateways::unfitness(const StreamRoute& stream, const Member& member, Duration distance,
+                           double best_ms) const {
+  const double excess_ms = std::max(0.0, remoteness_ms(member, distance) - best_ms - kEqualWithinMs);
+  return (delay_aware_ ? excess_ms / kMsPerUnfitness : 0) - log_strength(member) -
+         shared_luck(stream.id, member.run);
+}
+
+std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
+  const Mesh& mesh = context_.mesh;
+  const Duration own_distance = context_.nearest() + kSelfBeyondNearest;
+  const double best_ms = std::min(best_remoteness_ms(stream), remoteness_ms(mesh.self(), own_distance));
+
+  std::optional<Peer> best;
+  double least = kNone;
+  for (const Peer peer : mesh.neighbours()) {
+    if (!usable(stream, peer) || peer == stream.source) continue;
+    const double score = unfitness(stream, mesh.member(peer), context_.distance(peer), best_ms);
+    if (score < least) {
+      least = score;
+      best = peer;
+    }
+  }
+  // A much weaker node would be alone in choosing itself, because it cannot see its own last mile.
+  const bool in_the_running = best && mesh.self().strength >= mesh.member(*best).strength * 0.6;
+  if (in_the_running && unfitness(stream, mesh.self(), own_distance, best_ms) < least) return std::nullopt;
+  return best;
+}
+
+std::optional<Peer> Gateways::standby_for(const StreamRoute& stream) const {
+  const double best_ms = best_remoteness_ms(stream);
+  std::optional<Peer> best;
+  double least = kNone;
+  for (const Peer peer : context_.mesh.neighbours()) {
+    if (!usable(stream, peer) || peer == stream.source) continue;
+    const double score = unfitness(stream, context_.mesh.member(peer), context_.distance(peer), best_ms) +
+                         kUnfitnessPerLoad * load_of(peer) + (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
+                         (stream.standby == peer ? 0 : kUnfitnessOfChange);
+    if (score < least) {
+      least = score;
+      best = peer;
+    }
+  }
+  return best;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "route/context.h"
+#include "route/watchdog.h"
+
+namespace tidemesh {
+
+// Who nearby brings each stream in, and who should where nobody does yet.
+//
+// Nobody is elected. Members of one region see much the same neighbours at much the same relative
+// distances, so a weighted hash over those leads nearly all of them to the same nominee. Adverts bring
+// the rest round.
+class Gateways {
+ public:
+  Gateways(RouteContext& context, const Watchdog& watchdog);
+
+  void handle_advert(Instant now, Peer from, Advert advert);
+  void expire(Instant now);
+  void forget(Peer peer) { adverts_.erase(peer); }
+
+  struct Incumbent {
+    Peer peer;
+    uint16_t dependents;
+  };
+  // The nearest that advertises the stream and could serve this node, the more popular among equals.
+  std::optional<Incumbent> incumbent(const StreamRoute& stream) const;
+  // The neighbour best fitted to be the stream's gateway. None if that is this node.
+  std::optional<Peer> nominee(const StreamRoute& stream) const;
+  // The neighbour best fitted to take the stream over from this node, given who is already busy.
+  std::optional<Peer> standby_for(const StreamRoute& stream) const;
+
+  float load_of(Peer peer) const;
+
+ private:
+  struct Heard {
+    Advert advert;
+    Instant at;
+  };
+
+  bool usable(const StreamRoute& stream, Peer peer) const;
+  double best_remoteness_ms(const StreamRoute& stream) const;
+  double unfitness(const StreamRoute& stream, const Member& member, Duration distance, double best_ms) const;
+
+  RouteContext& context_;
+  const Watchdog& watchdog_;
+  const bool delay_aware_;
+  std::map<Peer, Heard> adverts_;
+};
+
+}  // namespace tidemesh

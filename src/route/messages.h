@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "mesh/peer.h"
+
+// The routing records, as docs/protocol.md lays them out. Each states all of its subject and is repeated,
+// so a lost one costs only time.
+namespace tidemesh {
+
+inline constexpr size_t kMaxPathLength = 5;
+inline constexpr size_t kMaxAdvertised = 128;
+inline constexpr size_t kMaxSeats = 160;
+
+// Subscriber to upstream: send me this stream.
+struct Subscribe {
+  StreamId stream{};
+  bool trunk = false;       // I am a gateway, and you are the source or stand in for it
+  uint16_t dependents = 0;  // how many play what I get, myself included
+  Duration onward{};        // how long a frame still needs from me to the furthest of them
+};
+
+struct Cancel {
+  StreamId stream{};
+};
+
+enum class Handover : uint8_t {
+  none,
+  suggested,  // move to my standby if it is about as near to you as I am
+  required,   // move, to my standby if you can
+};
+
+// Upstream to subscriber, in answer to each Subscribe.
+struct Feed {
+  StreamId stream{};
+  bool live = false;  // an unbroken chain of subscriptions leads from me to the source
+  Handover handover = Handover::none;
+  RunTag standby{};          // who takes over from me, and answers second requests for repair
+  ClockOffset clock;         // from the source's clock to mine; only if live
+  Duration age{};            // how old frames typically are when I have them
+  std::vector<RunTag> path;  // those between the source and me
+};
+
+// Gateway to those near it: the streams that I bring into these parts.
+struct Advert {
+  struct Entry {
+    StreamId stream{};
+    uint16_t dependents = 0;
+  };
+  float load = 0;  // what serving all my subscribers myself would take, as a share of my upload
+  std::vector<Entry> streams;
+};
+
+// Distributor to relay: the subscribers that I may ask you to pass symbols to, by seat. Zero is an empty
+// seat, and no seats at all is a dismissal.
+struct Roster {
+  uint8_t version = 0;
+  std::vector<RunTag> seats;
+};
+
+// Relay to distributor: my one-way delay to each seat, in milliseconds.
+struct SeatDelays {
+  static constexpr uint8_t kUnreachable = 255;
+  uint8_t version = 0;
+  std::vector<uint8_t> delays_ms;
+};
+
+// Relay to distributor, ten times a second: the state of my uplink.
+struct Offer {
+  Rate capacity;
+  float utilisation = 0;  // smoothed; above 1 while more is asked of it than it carries
+  Duration queue{};       // how long symbols have lately waited
+};
+
+// Subscriber to upstream, and so on to the source.
+struct KeyRequest {
+  StreamId stream{};
+};
+
+using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest>;
+
+// A record's first byte is its place in Message. Values from here up belong to the relay layer.
+inline constexpr uint8_t kFirstRelayRecord = 0x40;
+
+void write_message(Writer& out, const Message& message);
+std::optional<Message> read_message(Reader& in);
+
+}  // namespace tidemesh

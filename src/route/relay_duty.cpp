@@ -1,0 +1,81 @@
+#include "route/relay_duty.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMaxDuties = 128;
+constexpr Duration kDutyLifetime = 5s;
+constexpr Duration kLinkRenewal = 500ms;
+constexpr Duration kReportRenewal = 2s;
+constexpr int kDelayChangeWorthReportingMs = 8;
+constexpr Duration kOfferMayWait = 30ms;
+
+}  // namespace
+
+void RelayDuty::handle_roster(Instant now, Peer from, Roster roster) {
+  if (roster.seats.empty()) {
+    return duties_.erase_if([&](const Duty& duty) { return duty.distributor == from; });
+  }
+  const bool is_new = !duties_.find(from);
+  if (is_new && duties_.size() >= kMaxDuties) return;
+  Duty& duty = duties_.obtain(from, from);
+  duty.roster = std::move(roster);
+  duty.renewed_at = now;
+  duty.reported_ms.clear();
+  open_links(now, duty);
+  report(now, duty);
+  if (is_new) context_.send(from, offer());
+}
+
+void RelayDuty::forget(Peer peer) {
+  duties_.erase_if([&](const Duty& duty) { return duty.distributor == peer; });
+  for (Duty& duty : duties_) std::ranges::replace(duty.seats, std::optional{peer}, std::optional<Peer>{});
+}
+
+void RelayDuty::review(Instant now) {
+  duties_.erase_if([&](const Duty& duty) { return now - duty.renewed_at > kDutyLifetime; });
+  for (Duty& duty : duties_) {
+    if (now - duty.linked_at >= kLinkRenewal) open_links(now, duty);
+    report(now, duty);
+    context_.send(duty.distributor, offer(), kOfferMayWait);
+  }
+}
+
+std::span<const std::optional<Peer>> RelayDuty::seats(Peer distributor) const {
+  const Duty* duty = duties_.find(distributor);
+  return duty ? std::span{duty->seats} : std::span<const std::optional<Peer>>{};
+}
+
+void RelayDuty::open_links(Instant now, Duty& duty) {
+  Mesh& mesh = context_.mesh;
+  duty.linked_at = now;
+  duty.seats.clear();
+  mesh.want_link(now, duty.distributor);
+  for (const RunTag run : duty.roster.seats) {
+    const std::optional<Peer> peer = duty.seats.emplace_back(mesh.find(run));
+    if (peer && mesh.could_link(*peer)) mesh.want_link(now, *peer, duty.distributor);
+  }
+}
+
+void RelayDuty::report(Instant now, Duty& duty) {
+  SeatDelays report{.version = duty.roster.version};
+  bool changed = duty.reported_ms.size() != duty.seats.size();
+  for (const std::optional<Peer>& peer : duty.seats) {
+    int delay_ms = SeatDelays::kUnreachable;
+    if (peer && context_.mesh.link(*peer).up) {
+      delay_ms = static_cast<int>(std::min(to_ms(context_.one_way(*peer)) + 0.5, delay_ms - 1.0));
+    }
+    changed = changed || std::abs(delay_ms - duty.reported_ms[report.delays_ms.size()]) >= kDelayChangeWorthReportingMs;
+    report.delays_ms.push_back(static_cast<uint8_t>(delay_ms));
+  }
+  if (!changed && duty.repeats_left == 0 && now - duty.reported_at < kReportRenewal) return;
+  // News is said twice, since nothing acknowledges it. The answer to a roster is asked for again if lost.
+  duty.repeats_left = changed && !duty.reported_ms.empty();
+  duty.reported_ms = report.delays_ms;
+  duty.reported_at = now;
+  context_.send(duty.distributor, std::move(report));
+}
+
+Offer RelayDuty::offer() const { return context_.leaving ? Offer{} : context_.uplink; }
+
+}  // namespace tidemesh

@@ -1,0 +1,191 @@
+#include "route/relay_pool.h"
+
+#include <bit>
+#include <cmath>
+#include <map>
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kRosterRetry = 150ms;
+constexpr Duration kRosterRenewal = 2s;
+// Offers come every 100 ms and may wait 30 more. Resting a relay by mistake costs nothing.
+constexpr Duration kSilentAfter = 150ms;
+constexpr Duration kDeafAfter = 450ms;
+constexpr Duration kOfferLifetime = 600ms;
+constexpr Duration kKeepUnchosenFor = 2s;
+// A relay's weight falls as this power of its idle share, which evens out a region's utilisation.
+constexpr double kReluctance = 2;
+constexpr float kLeastIdleShare = 0.04f;
+
+constexpr size_t kHubs = 6;
+constexpr size_t kFewestRelays = 8;
+constexpr size_t kMostRelaysPerCell = 112;
+// A larger audience is split by hash into cells, the same at every gateway, which bounds a relay's links.
+constexpr size_t kCellSize = 128;
+constexpr Duration kLocalBeyondNearest = 7ms;
+constexpr Duration kReceiverRelayBeyondNearest = 30ms;
+constexpr float kBorrowAbove = 0.7f;
+constexpr Duration kBorrowFor = 20s;
+constexpr Rate kWeakestRelay = Rate::from_kbps(900);
+
+void sort_unique(std::vector<Peer>& peers) {
+  std::ranges::sort(peers);
+  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+}
+
+}  // namespace
+
+void Relay::seat(const std::vector<Peer>& subscribers) {
+  for (const std::optional<Peer>& seated : seats_) {
+    if (seated && !std::ranges::binary_search(subscribers, *seated)) unseat(*seated);
+  }
+  if (!subscribers.empty()) places_.resize(std::max(places_.size(), index(subscribers.back()) + 1));
+  for (const Peer subscriber : subscribers) {
+    if (subscriber == peer || places_[index(subscriber)].seat != kNowhere) continue;
+    const size_t vacant = std::ranges::find(seats_, std::optional<Peer>{}) - seats_.begin();
+    if (vacant == kMaxSeats) return;
+    seats_.resize(std::max(seats_.size(), vacant + 1));
+    seats_[vacant] = subscriber;
+    places_[index(subscriber)].seat = static_cast<uint8_t>(vacant);
+    ++version_;
+    confirmed_ = false;
+  }
+}
+
+void Relay::unseat(Peer subscriber) {
+  if (index(subscriber) >= places_.size() || places_[index(subscriber)].seat == kNowhere) return;
+  seats_[places_[index(subscriber)].seat].reset();
+  places_[index(subscriber)] = {};
+}
+
+void Relay::learn(const SeatDelays& report) {
+  if (report.version != version_ || report.delays_ms.size() != seats_.size()) return;
+  confirmed_ = true;
+  for (size_t seat = 0; seat < seats_.size(); ++seat) {
+    if (seats_[seat]) places_[index(*seats_[seat])].delay_ms = report.delays_ms[seat];
+  }
+}
+
+std::optional<Roster> Relay::poll_roster(Instant now, const Mesh& mesh) {
+  const bool heeded = confirmed_ && now - offered_at < kOfferLifetime;
+  if (seats_.empty() || now - sent_at_ < (heeded ? kRosterRenewal : kRosterRetry)) return std::nullopt;
+  sent_at_ = now;
+  Roster roster{.version = version_};
+  for (const std::optional<Peer>& seated : seats_) roster.seats.push_back(seated ? mesh.member(*seated).run : RunTag{});
+  return roster;
+}
+
+RelayPool::RelayPool(RouteContext& context)
+    : context_(context), reluctance_(context.tuning.get("reluctance", kReluctance)) {}
+
+void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
+  Relay* relay = relays_.find(from);
+  if (!relay) return context_.send(from, Roster{});
+  relay->offer = offer;
+  relay->offered_at = now;
+}
+
+void RelayPool::handle_seat_delays(Peer from, const SeatDelays& report) {
+  if (Relay* relay = relays_.find(from)) relay->learn(report);
+}
+
+void RelayPool::forget(Peer peer) {
+  relays_.erase_if([&](const Relay& relay) { return relay.peer == peer; });
+  for (Relay& relay : relays_) relay.unseat(peer);
+}
+
+void RelayPool::recruit(Instant now) {
+  std::vector<Peer> gateways, receivers;
+  for (const StreamRoute& stream : context_.streams) {
+    if (stream.subscribers.size() < 2) continue;  // a relay would save nothing
+    for (const Subscriber& s : stream.subscribers) (s.terms.trunk ? gateways : receivers).push_back(s.peer);
+  }
+  sort_unique(gateways);
+  sort_unique(receivers);
+
+  std::map<Peer, std::vector<Peer>> rosters;
+  if (!gateways.empty()) {
+    for (const Peer hub : hubs()) rosters[hub] = gateways;
+  }
+  const size_t cells = std::bit_ceil((receivers.size() + kCellSize - 1) / kCellSize);
+  const auto cell_of = [&](Peer peer) { return static_cast<uint32_t>(context_.mesh.member(peer).run) % cells; };
+  std::vector<std::vector<Peer>> members(cells);
+  for (const Peer receiver : receivers) members[cell_of(receiver)].push_back(receiver);
+  for (const Peer relay : local_relays(now, receivers)) {
+    const std::vector<Peer>& cell = members[cell_of(relay)];
+    rosters[relay].insert(rosters[relay].end(), cell.begin(), cell.end());
+  }
+
+  for (auto& [peer, roster] : rosters) {
+    sort_unique(roster);
+    Relay& relay = relays_.obtain(peer, peer);
+    relay.chosen_at = now;
+    relay.seat(roster);
+    context_.mesh.want_link(now, peer);
+  }
+  relays_.erase_if([&](const Relay& relay) { return now - relay.chosen_at > kKeepUnchosenFor; });
+}
+
+bool RelayPool::fit(Peer peer) const {
+  return context_.mesh.link(peer).up && context_.mesh.member(peer).strength >= kWeakestRelay;
+}
+
+// The relays between this node and far gateways.
+std::vector<Peer> RelayPool::hubs() const {
+  std::vector<Peer> hubs;
+  for (const Peer peer : context_.mesh.neighbours()) {
+    if (fit(peer)) hubs.push_back(peer);
+  }
+  std::ranges::stable_sort(hubs, {}, [&](Peer peer) { return context_.distance(peer) - (relays_.find(peer) ? 2ms : 0ms); });
+  hubs.resize(std::min(hubs.size(), kHubs));
+  return hubs;
+}
+
+// The receivers themselves, for whom a symbol to pass on is also one to keep, and the neighbours in the
+// same place. Neighbours next door join them when these are too few or too busy.
+std::vector<Peer> RelayPool::local_relays(Instant now, const std::vector<Peer>& receivers) {
+  if (receivers.empty()) return {};
+  if (utilisation() > kBorrowAbove) borrowing_until_ = now + kBorrowFor;
+  const Duration nearest = context_.nearest();
+  const size_t most = kMostRelaysPerCell * ((receivers.size() + kCellSize - 1) / kCellSize);
+
+  std::vector<Peer> relays;
+  for (const Peer peer : receivers) {
+    if (fit(peer) && context_.distance(peer) <= nearest + kReceiverRelayBeyondNearest) relays.push_back(peer);
+  }
+  std::ranges::stable_sort(relays, std::greater{}, [&](Peer peer) { return context_.mesh.member(peer).strength; });
+  relays.resize(std::min(relays.size(), most));
+
+  for (const Peer peer : context_.mesh.neighbours()) {
+    const bool needed = relays.size() < std::min(kFewestRelays, receivers.size()) || now < borrowing_until_;
+    const bool local = context_.distance(peer) <= nearest + kLocalBeyondNearest;
+    if (fit(peer) && (local || needed) && std::ranges::find(relays, peer) == relays.end()) relays.push_back(peer);
+  }
+  return relays;
+}
+
+void RelayPool::review(Instant now) {
+  for (Relay& relay : relays_) {
+    const LinkView& link = context_.mesh.link(relay.peer);
+    const bool alive = link.up && now - link.heard_at < kSilentAfter && now - relay.offered_at < kOfferLifetime &&
+                       now - link.confirmed_at < kDeafAfter + link.rtt;
+    const float idle = std::max(1 - relay.offer.utilisation, kLeastIdleShare);
+    relay.weight = alive ? static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, reluctance_)) : 0;
+    relay.hop_ms = static_cast<float>(to_ms(link.rtt / 2));
+    if (!link.up) continue;
+    if (auto roster = relay.poll_roster(now, context_.mesh)) context_.send(relay.peer, std::move(*roster));
+  }
+}
+
+float RelayPool::utilisation() const {
+  double used = 0, capacity = 0;
+  for (const Relay& relay : relays_) {
+    if (relay.weight == 0) continue;
+    used += relay.offer.capacity.kbps() * relay.offer.utilisation;
+    capacity += relay.offer.capacity.kbps();
+  }
+  return capacity > 0 ? static_cast<float>(used / capacity) : 0;
+}
+
+}  // namespace tidemesh

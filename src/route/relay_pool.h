@@ -1,0 +1,77 @@
+#pragma once
+
+#include "route/context.h"
+
+namespace tidemesh {
+
+// A peer that passes symbols on for this node, as this node sees it.
+class Relay {
+ public:
+  explicit Relay(Peer relay) : peer(relay) {}
+
+  // Through this relay to a subscriber, in milliseconds, queues aside. None if it cannot get there.
+  std::optional<float> path_ms(Peer subscriber) const {
+    const uint8_t delay = index(subscriber) < places_.size() ? places_[index(subscriber)].delay_ms : kNowhere;
+    return delay == kNowhere ? std::nullopt : std::optional{hop_ms + delay};
+  }
+  uint8_t seat_of(Peer subscriber) const { return places_[index(subscriber)].seat; }
+
+  // Makes the roster hold exactly these, sorted, leaving those that stay in their seats.
+  void seat(const std::vector<Peer>& subscribers);
+  void unseat(Peer subscriber);
+  void learn(const SeatDelays& report);
+  // The roster, if it is time to send it.
+  std::optional<Roster> poll_roster(Instant now, const Mesh& mesh);
+
+  const Peer peer;
+  Offer offer;
+  Instant offered_at = kLongAgo;
+  Instant chosen_at;
+  float hop_ms = 0;
+  float weight = 0;               // its claim on the next symbol, delay aside; zero while it is silent
+  Instant busy_until = kLongAgo;  // with what this node alone has given it
+
+ private:
+  static constexpr uint8_t kNowhere = SeatDelays::kUnreachable;
+  struct Place {
+    uint8_t seat = kNowhere;
+    uint8_t delay_ms = kNowhere;
+  };
+
+  std::vector<std::optional<Peer>> seats_;
+  std::vector<Place> places_;  // by peer
+  uint8_t version_ = 0;
+  bool confirmed_ = false;
+  Instant sent_at_ = kLongAgo;
+};
+
+// The relays that this node distributes through: whom it recruits, and for which subscribers.
+class RelayPool {
+ public:
+  explicit RelayPool(RouteContext& context);
+
+  void handle_offer(Instant now, Peer from, const Offer& offer);
+  void handle_seat_delays(Peer from, const SeatDelays& report);
+  void forget(Peer peer);
+
+  // Call when the audience has changed, and twice a second.
+  void recruit(Instant now);
+  // Call every few tens of milliseconds.
+  void review(Instant now);
+
+  const FlatMap<Peer, Relay>& relays() const { return relays_; }
+  // Of the relays in use, weighted by their capacity.
+  float utilisation() const;
+
+ private:
+  std::vector<Peer> local_relays(Instant now, const std::vector<Peer>& receivers);
+  std::vector<Peer> hubs() const;
+  bool fit(Peer peer) const;
+
+  RouteContext& context_;
+  const double reluctance_;
+  FlatMap<Peer, Relay> relays_;
+  Instant borrowing_until_ = kLongAgo;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,171 @@
+#include "route/router.h"
+
+#include "base/overloaded.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kQuickTick = 20ms;
+constexpr size_t kMaxRoutes = 512;
+// A tick this overdue means that the node itself was frozen, and what it knows of its links is stale.
+constexpr Duration kFrozenAfter = 200ms;
+constexpr Duration kThaw = 300ms;
+// Until measured.
+constexpr Rate kUsualVideoRate = Rate::from_kbps(450);
+constexpr Rate kUsualSpeechRate = Rate::from_kbps(70);
+
+}  // namespace
+
+Router::Router(Mesh& mesh, Counters& counters, const Tuning& tuning, Duration deadline, uint64_t seed, Instant now)
+    : context_{mesh, counters, tuning, deadline, Random{seed}},
+      quick_(kQuickTick, now),
+      tenth_(100ms, now),
+      quarter_(250ms, now),
+      half_(500ms, now) {
+  for (const Track track : {Track::video, Track::speech}) open_route(stream_of(mesh.self().run, track));
+}
+
+StreamRoute* Router::open_route(StreamId stream) {
+  if (StreamRoute* known = route(stream)) return known;
+  const std::optional<Peer> source = context_.mesh.find(run_of(stream));
+  const bool own = run_of(stream) == context_.mesh.self().run;
+  if ((!source && !own) || context_.streams.size() >= kMaxRoutes) return nullptr;
+  StreamRoute& opened = context_.streams.obtain(stream, stream, own ? std::nullopt : source);
+  opened.rate = track_of(stream) == Track::video ? kUsualVideoRate : kUsualSpeechRate;
+  return &opened;
+}
+
+void Router::set_watched(std::span<const StreamId> streams) {
+  for (StreamRoute& stream : context_.streams) stream.watched = false;
+  for (const StreamId id : streams) {
+    if (StreamRoute* stream = open_route(id)) stream->watched = true;
+  }
+  close_unneeded_routes();
+}
+
+void Router::handle_message(Instant now, Peer from, Message message) {
+  std::visit(Overloaded{
+                 [&](Subscribe& terms) { handle_subscribe(now, from, terms); },
+                 [&](Cancel& cancel) {
+                   if (StreamRoute* stream = route(cancel.stream)) audience_.remove(*stream, from);
+                 },
+                 [&](Feed& feed) { handle_feed(now, from, std::move(feed)); },
+                 [&](Advert& advert) { gateways_.handle_advert(now, from, std::move(advert)); },
+                 [&](Roster& roster) { duty_.handle_roster(now, from, std::move(roster)); },
+                 [&](SeatDelays& report) { pool_.handle_seat_delays(from, report); },
+                 [&](Offer& offer) { pool_.handle_offer(now, from, offer); },
+                 [&](KeyRequest& request) { request_key_frame(now, request.stream); },
+             },
+             message);
+}
+
+void Router::handle_subscribe(Instant now, Peer from, const Subscribe& terms) {
+  StreamRoute* stream = open_route(terms.stream);
+  if (!stream) return;
+  if (audience_.admit(now, *stream, from, terms)) {
+    audience_grew_ = true;
+    if (!stream->own() && !stream->on_trunk() && may_choose(now)) subscriptions_.reconsider(now, *stream);
+  }
+  audience_.send_feed(now, *stream, from);
+}
+
+void Router::handle_feed(Instant now, Peer from, Feed feed) {
+  StreamRoute* stream = route(feed.stream);
+  const bool handing_over = feed.handover != Handover::none;
+  subscriptions_.handle_feed(now, from, std::move(feed));
+  if (!stream || stream->own()) return;
+  if (handing_over && may_choose(now)) subscriptions_.reconsider(now, *stream);
+  audience_.tell_if_changed(now, *stream);
+}
+
+void Router::handle_gone(Peer peer) {
+  context_.streams.erase_if([&](const StreamRoute& stream) { return stream.source == peer; });
+  for (StreamRoute& stream : context_.streams) {
+    audience_.remove(stream, peer);
+    if (stream.standby == peer) stream.standby.reset();
+    if (stream.previous && stream.previous->peer == peer) stream.previous.reset();
+    if (stream.upstream && stream.upstream->peer == peer) stream.upstream = std::exchange(stream.previous, std::nullopt);
+    std::erase_if(stream.avoided, [&](const StreamRoute::Avoided& avoided) { return avoided.peer == peer; });
+  }
+  std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });
+  watchdog_.forget(peer);
+  gateways_.forget(peer);
+  pool_.forget(peer);
+  duty_.forget(peer);
+}
+
+void Router::handle_timeout(Instant now, const Offer& uplink) {
+  if (now - quick_.next() > kFrozenAfter) {
+    watchdog_.forget_all();
+    hold_choices_until_ = now + kThaw;
+  }
+  if (!quick_.due(now)) return;
+  context_.uplink = uplink;
+  follow_up(now);
+
+  const bool half = half_.due(now);
+  if (tenth_.due(now)) {
+    audience_.review(now);
+    close_unneeded_routes();
+    duty_.review(now);
+    if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
+  }
+  if (quarter_.due(now)) renew(now, half);
+  if (half) succession_.review(now);
+  pool_.review(now);
+}
+
+void Router::follow_up(Instant now) {
+  if (!may_choose(now)) return;
+  watchdog_.check(now);
+  for (StreamRoute& stream : context_.streams) {
+    if (stream.own()) continue;
+    subscriptions_.follow_up(now, stream);
+    audience_.tell_if_changed(now, stream);
+  }
+}
+
+// Those that others depend on renew twice as often.
+void Router::renew(Instant now, bool all) {
+  gateways_.expire(now);
+  for (StreamRoute& stream : context_.streams) {
+    if (stream.own() || (!all && stream.subscribers.empty())) continue;
+    if (may_choose(now)) subscriptions_.reconsider(now, stream);
+    subscriptions_.renew(now, stream);
+  }
+}
+
+void Router::close_unneeded_routes() {
+  context_.streams.erase_if([&](StreamRoute& stream) {
+    if (stream.own() || stream.watched || !stream.subscribers.empty()) return false;
+    subscriptions_.cancel(stream);
+    return true;
+  });
+}
+
+bool Router::may_choose(Instant now) const { return context_.mesh.settled() && now >= hold_choices_until_; }
+
+void Router::request_key_frame(Instant now, StreamId id) {
+  StreamRoute* stream = route(id);
+  if (!stream || track_of(id) != Track::video) return;
+  if (stream->own()) {
+    key_requested_ = true;
+  } else {
+    subscriptions_.request_key_frame(now, *stream);
+  }
+}
+
+void Router::leave(Instant now) {
+  context_.leaving = true;
+  succession_.review(now);
+  duty_.review(now);
+}
+
+bool Router::handed_over() const {
+  for (const StreamRoute& stream : context_.streams) {
+    if (!stream.own() && stream.has_subscribers(false)) return false;
+  }
+  return true;
+}
+
+}  // namespace tidemesh

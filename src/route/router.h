@@ -1,0 +1,71 @@
+#pragma once
+
+#include <utility>
+
+#include "base/periodic.h"
+#include "route/audience.h"
+#include "route/context.h"
+#include "route/gateways.h"
+#include "route/relay_duty.h"
+#include "route/relay_pool.h"
+#include "route/spreader.h"
+#include "route/subscriptions.h"
+#include "route/succession.h"
+#include "route/watchdog.h"
+
+namespace tidemesh {
+
+// Who relays what. It hands each record and each tick to the part that it concerns.
+class Router {
+ public:
+  Router(Mesh& mesh, Counters& counters, const Tuning& tuning, Duration deadline, uint64_t seed, Instant now);
+
+  void set_watched(std::span<const StreamId> streams);
+  void handle_message(Instant now, Peer from, Message message);
+  void handle_gone(Peer peer);
+  void handle_timeout(Instant now, const Offer& uplink);
+  Instant next_wake() const { return quick_.next(); }
+
+  void request_key_frame(Instant now, StreamId stream);
+  // Whether anybody has asked for a key frame of this node's camera since the last call.
+  bool poll_key_request() { return std::exchange(key_requested_, false); }
+
+  void leave(Instant now);
+  bool handed_over() const;
+
+  StreamRoute* route(StreamId stream) const { return context_.streams.find(stream); }
+  const FlatMap<StreamId, StreamRoute>& routes() const { return context_.streams; }
+  Spreader& spreader() { return spreader_; }
+  const RelayPool& pool() const { return pool_; }
+  const RelayDuty& duty() const { return duty_; }
+  std::vector<Letter>& outbox() { return context_.outbox; }
+
+ private:
+  StreamRoute* open_route(StreamId stream);
+  void handle_subscribe(Instant now, Peer from, const Subscribe& terms);
+  void handle_feed(Instant now, Peer from, Feed feed);
+  void follow_up(Instant now);
+  void renew(Instant now, bool all);
+  void close_unneeded_routes();
+  bool may_choose(Instant now) const;
+
+  RouteContext context_;
+  Watchdog watchdog_{context_};
+  Gateways gateways_{context_, watchdog_};
+  Subscriptions subscriptions_{context_, watchdog_, gateways_};
+  Audience audience_{context_};
+  Succession succession_{context_, gateways_, audience_};
+  RelayPool pool_{context_};
+  RelayDuty duty_{context_};
+  Spreader spreader_{context_, pool_};
+
+  Periodic quick_;
+  Periodic tenth_;
+  Periodic quarter_;
+  Periodic half_;
+  Instant hold_choices_until_ = kLongAgo;
+  bool audience_grew_ = false;
+  bool key_requested_ = false;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,168 @@
+#include "route/spreader.h"
+
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+// Direct copies of a frame may hold the uplink this long. Beyond it a relay is quicker, hop and all.
+constexpr Duration kDirectBurst = 9ms;
+// Above this, losses come in runs, and parity helps only if it takes another path than its frame.
+constexpr float kBurstyAbove = 0.25f;
+constexpr Duration kTightBelow = 25ms;
+// A relay's chance falls by e for each "patience" of delay, which is a share of the subscriber's slack.
+constexpr double kPatienceShare = 0.25;
+constexpr double kLeastPatienceMs = 3;
+constexpr double kMostPatienceMs = 16;
+constexpr double kDetourInPatiences = 3;
+constexpr double kReuseInPatiences = 4;
+constexpr float kFarDetourMs = 60;
+
+size_t divide_up(size_t a, size_t b) { return (a + b - 1) / b; }
+
+}  // namespace
+
+Spreader::Spreader(RouteContext& context, const RelayPool& pool)
+    : context_(context),
+      pool_(pool),
+      delay_aware_(context.tuning.get("delay_aware", 1) != 0),
+      striped_(context.tuning.get("striped", 1) != 0),
+      group_size_(static_cast<size_t>(context.tuning.get("group_size", kGroupSize))),
+      patience_share_(context.tuning.get("patience_share", kPatienceShare)) {}
+
+std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
+                                               std::span<const Subscriber* const> subscribers, FrameSoFar& frame) {
+  split(job, subscribers, frame);
+  form_groups(now, job, frame);
+  ++frame.symbols_sent;
+
+  sends_.clear();
+  for (Group& group : groups_) {
+    if (!group.send.neediest) continue;
+    Relay& relay = *group.relay;
+    const auto bytes = static_cast<double>(job.packet_bytes * group.send.seats.size());
+    relay.busy_until = std::max(relay.busy_until, now) + relay.offer.capacity.time_for(bytes);
+    sends_.push_back(std::move(group.send));
+  }
+  for (const Subscriber* subscriber : direct_) sends_.push_back({subscriber->peer, subscriber, subscriber->hop});
+  return sends_;
+}
+
+size_t Spreader::affordable_copies(const Job& job) const {
+  const double copies = context_.uplink.capacity.bytes_in(kDirectBurst) / static_cast<double>(job.frame_bytes);
+  return static_cast<size_t>(std::max(copies, 1.0));
+}
+
+void Spreader::split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame) {
+  direct_.clear();
+  relayed_.clear();
+  const size_t copies = affordable_copies(job);
+  const size_t groups = subscribers.size() <= copies ? 0 : divide_up(subscribers.size() - copies, group_size_);
+  const size_t most_direct = copies - std::min(copies, groups);
+  const bool vary_paths = frame.symbols_sent > 0 && context_.mesh.loss_persistence() > kBurstyAbove;
+  for (const Subscriber* subscriber : subscribers) {
+    const bool has_parity = subscriber->terms.trunk || subscriber->slack < kTightBelow;
+    const bool direct = subscriber->direct && direct_.size() < most_direct && !(vary_paths && has_parity);
+    (direct ? direct_ : relayed_).push_back(subscriber);
+  }
+  // A relay for one saves nothing.
+  if (relayed_.size() == 1 && !vary_paths) {
+    direct_.push_back(relayed_.front());
+    relayed_.clear();
+  }
+}
+
+void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
+  groups_.clear();
+  if (relayed_.empty()) return;
+  const size_t count = std::max(std::min(divide_up(relayed_.size(), group_size_), 2 * affordable_copies(job)),
+                                divide_up(relayed_.size(), kMaxGroupSize));
+  const size_t quota = divide_up(relayed_.size(), count);
+  const auto add_group = [&](const Subscriber& lead) {
+    Relay* relay = draw_relay(now, job, lead, quota, frame);
+    if (!relay) return;
+    groups_.push_back({relay, {.to = relay->peer}});
+    if (striped_ && frame.relays_used.size() < frame.relays_used.static_capacity) frame.relays_used.push_back(relay->peer);
+  };
+  for (size_t lead = 0; lead < relayed_.size(); lead += quota) add_group(*relayed_[lead]);
+
+  // A relay that subscribes has its own copy by being a relay.
+  const auto served_as_relay = [&](const Subscriber* subscriber) {
+    const auto group = std::ranges::find(groups_, subscriber->peer, [](const Group& g) { return g.send.to; });
+    if (group == groups_.end()) return false;
+    if (!group->send.neediest) group->send = {subscriber->peer, subscriber, subscriber->hop};
+    return true;
+  };
+  std::erase_if(direct_, served_as_relay);
+  std::erase_if(relayed_, served_as_relay);
+
+  size_t extra_groups = count;
+  for (const Subscriber* subscriber : relayed_) {
+    if (served_as_relay(subscriber)) continue;
+    if (join_group(job, *subscriber, quota) || join_group(job, *subscriber, kMaxGroupSize)) continue;
+    // None of those drawn suits it. Another relay pays only if others are still to be placed.
+    if (extra_groups > 0 && !subscriber->direct && subscriber != relayed_.back()) {
+      --extra_groups;
+      add_group(*subscriber);
+      if (join_group(job, *subscriber, kMaxGroupSize)) continue;
+    }
+    direct_.push_back(subscriber);
+  }
+}
+
+Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
+                            const FrameSoFar& frame) {
+  const double patience_ms =
+      std::clamp(to_ms(lead.slack - job.lateness) * patience_share_, kLeastPatienceMs, kMostPatienceMs);
+  const auto half_group_bytes = static_cast<double>(job.packet_bytes * group_size) / 2;
+  Relay* drawn = nullptr;
+  double total = 0;
+  for (Relay& relay : pool_.relays()) {
+    if (relay.weight == 0) continue;
+    const std::optional<float> path_ms = relay.path_ms(lead.peer);
+    if (!path_ms || std::ranges::find(groups_, &relay, &Group::relay) != groups_.end()) continue;
+
+    const Duration wait = std::max(relay.busy_until - now, Duration{}) + relay.offer.queue +
+                          relay.offer.capacity.time_for(half_group_bytes);
+    double exponent = delay_aware_ ? (*path_ms + to_ms(wait - lead.hop)) / patience_ms : 0;
+    if (std::ranges::find(frame.relays_used, relay.peer) != frame.relays_used.end()) exponent += kReuseInPatiences;
+    double weight = relay.weight * std::exp(-std::clamp(exponent, -50.0, 500.0));
+    if (!striped_) {
+      // One tree for each stream: the same draw every time.
+      const uint64_t pair = uint64_t{static_cast<uint32_t>(job.stream)} << 16 | index(relay.peer);
+      weight = relay.offer.capacity.kbps() / -std::log(to_unit(scramble(pair)));
+      if (weight > total) total = weight, drawn = &relay;
+      continue;
+    }
+    total += weight;
+    if (context_.random.unit() * total <= weight) drawn = &relay;
+  }
+  return drawn;
+}
+
+bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t quota) {
+  const double patience_ms =
+      std::clamp(to_ms(subscriber.slack - job.lateness) * patience_share_, kLeastPatienceMs, kMostPatienceMs);
+  Group* best = nullptr;
+  float best_ms = 0;
+  for (Group& group : groups_) {
+    const std::optional<float> path_ms = group.relay->path_ms(subscriber.peer);
+    if (!path_ms || group.send.seats.size() >= quota || (best && *path_ms >= best_ms)) continue;
+    best = &group;
+    best_ms = *path_ms;
+  }
+  if (!best) return false;
+  // Going through a relay costs at least the round trip to it. What counts as a detour is the rest.
+  const double detour_ms = best_ms - to_ms(subscriber.hop) - 2 * best->relay->hop_ms;
+  if (delay_aware_ && detour_ms > std::min<double>(kDetourInPatiences * patience_ms, kFarDetourMs)) return false;
+
+  Send& send = best->send;
+  if (send.seats.empty()) {
+    send.neediest = &subscriber;
+    send.path = from_ms(best_ms);
+  }
+  send.seats.push_back(best->relay->seat_of(subscriber.peer));
+  return true;
+}
+
+}  // namespace tidemesh

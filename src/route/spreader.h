@@ -1,0 +1,68 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "route/context.h"
+#include "route/relay_pool.h"
+
+namespace tidemesh {
+
+// How many subscribers one relay usually serves with one symbol.
+inline constexpr size_t kGroupSize = 12;
+inline constexpr size_t kMaxGroupSize = 44;  // their seats must fit beside the largest symbol
+
+// Plans how one symbol gets to its subscribers: some directly, and the rest in groups, each through a relay
+// drawn afresh. Every symbol thus has a two-level tree of its own, so a frame is striped over many uplinks,
+// load follows spare upload from one symbol to the next, and no route ever has to change.
+class Spreader {
+ public:
+  Spreader(RouteContext& context, const RelayPool& pool);
+
+  // What a frame's symbols have in common. A relay is not used twice for one frame if that can be helped.
+  struct FrameSoFar {
+    size_t symbols_sent = 0;
+    boost::container::small_vector<Peer, 14> relays_used;
+  };
+  struct Job {
+    StreamId stream;
+    size_t frame_bytes;
+    size_t packet_bytes;
+    Duration lateness;  // how much older than usual the frame is
+  };
+  struct Send {
+    Peer to;
+    const Subscriber* neediest;  // of those that this send serves
+    Duration path;               // to that one
+    boost::container::small_vector<uint8_t, kMaxGroupSize> seats;  // none: it is for `to` alone
+  };
+
+  // `subscribers` are in order of slack. The result is valid until the next call.
+  std::span<const Send> plan(Instant now, const Job& job, std::span<const Subscriber* const> subscribers,
+                             FrameSoFar& frame);
+
+ private:
+  struct Group {
+    Relay* relay;
+    Send send;
+  };
+
+  size_t affordable_copies(const Job& job) const;
+  void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
+  void form_groups(Instant now, const Job& job, FrameSoFar& frame);
+  Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size, const FrameSoFar& frame);
+  bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);
+
+  RouteContext& context_;
+  const RelayPool& pool_;
+  const bool delay_aware_;
+  const bool striped_;
+  const size_t group_size_;
+  const double patience_share_;
+
+  std::vector<const Subscriber*> direct_;
+  std::vector<const Subscriber*> relayed_;
+  std::vector<Group> groups_;
+  std::vector<Send> sends_;
+};
+
+}  // namespace tidemesh

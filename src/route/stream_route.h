@@ -1,0 +1,98 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "route/messages.h"
+#include "route/source_clock.h"
+
+namespace tidemesh {
+
+// Somebody to whom this node distributes a stream.
+struct Subscriber {
+  Peer peer{};
+  Subscribe terms;
+  Instant renewed_at;
+
+  // Worked out from the above and the link, ten times a second.
+  Duration hop{};       // one way, by the direct link
+  Duration slack{};     // what a typical frame has to spare after reaching its dependents with one repair
+  float loss = 0;       // on the direct link
+  bool direct = false;  // worth this node's own upload, rather than a relay's
+};
+
+// Somebody from whom this node takes a stream.
+struct Upstream {
+  Peer peer{};
+  bool trunk = false;
+  Instant since;
+  Instant asked_at = kLongAgo;
+  Instant answered_at = kLongAgo;
+  Instant live_since = kNever;
+  Instant live_at = kLongAgo;
+  Feed feed;
+
+  bool live() const { return live_since != kNever; }
+};
+
+// This node's place in one stream's subgraph.
+struct StreamRoute {
+  StreamRoute(StreamId stream, std::optional<Peer> from) : id(stream), source(from) {}
+
+  const StreamId id;
+  const std::optional<Peer> source;  // none for this node's own streams
+  bool watched = false;
+
+  std::optional<Upstream> upstream;
+  std::optional<Upstream> previous;  // kept until the new upstream delivers, so that no frame is lost between
+  struct Avoided {
+    Peer peer;
+    Instant until;
+  };
+  std::vector<Avoided> avoided;    // they answer, but could not get the stream
+  Instant sought_at = kLongAgo;    // since when this node has been trying for a link to the source
+  Instant seeking_until = kLongAgo;
+  SourceClock clock;
+
+  std::vector<Subscriber> subscribers;  // least slack first
+  std::optional<Peer> standby;
+  Handover handover = Handover::none;
+  Instant handover_at = kLongAgo;
+  bool announced_live = false;
+  Instant key_requested_at = kLongAgo;
+
+  // Kept up to date by the relay layer.
+  Instant pushed_at = kLongAgo;  // when a symbol last came unasked
+  Duration frame_interval = 33ms;
+  Duration age{};  // of a typical frame when it is complete here
+  Rate rate;       // of the stream, headers included
+
+  bool own() const { return !source; }
+  bool on_trunk() const { return upstream && upstream->trunk; }
+
+  // The upstream that frames are coming from at present.
+  const Upstream* feeding() const {
+    if (upstream && upstream->live()) return &*upstream;
+    return previous && previous->live() ? &*previous : nullptr;
+  }
+
+  const Subscriber* subscriber(Peer peer) const {
+    const auto found = std::ranges::find(subscribers, peer, &Subscriber::peer);
+    return found == subscribers.end() ? nullptr : &*found;
+  }
+
+  bool has_subscribers(bool trunk) const {
+    return std::ranges::any_of(subscribers, [&](const Subscriber& s) { return s.terms.trunk == trunk; });
+  }
+
+  uint16_t dependents() const {
+    size_t count = watched;
+    for (const Subscriber& s : subscribers) count += s.terms.dependents;
+    return static_cast<uint16_t>(std::min<size_t>(count, UINT16_MAX));
+  }
+
+  bool avoids(Peer peer) const { return std::ranges::find(avoided, peer, &Avoided::peer) != avoided.end(); }
+};
+
+}  // namespace tidemesh

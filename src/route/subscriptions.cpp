@@ -1,0 +1,144 @@
+#include "route/subscriptions.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kFeedLifetime = 2s;
+constexpr Duration kRetryMargin = 30ms;
+constexpr Duration kQuickRetriesFor = 1500ms;
+// The old upstream's last symbols and the new one's first may each be half-way through a frame.
+constexpr Duration kOverlap = 20ms;
+constexpr Duration kGiveUpChangeAfter = 1500ms;
+constexpr Duration kAvoidFor = 5s;
+constexpr Duration kKeyRequestInterval = 400ms;
+constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
+
+Duration onward(const StreamRoute& stream) {
+  Duration longest{};
+  for (const Subscriber& s : stream.subscribers) {
+    longest = std::max(longest, s.hop + s.terms.onward + (s.direct ? Duration{} : kRelayHop));
+  }
+  return longest;
+}
+
+}  // namespace
+
+void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
+  StreamRoute* stream = context_.streams.find(feed.stream);
+  const RunTag self = context_.mesh.self().run;
+  if (!stream) {
+    const std::optional<Peer> source = context_.mesh.find(run_of(feed.stream));
+    if (source && feed.standby == self && context_.mesh.could_link(*source)) context_.mesh.want_link(now, *source);
+    return;
+  }
+  std::optional<Upstream>& upstream =
+      stream->upstream && stream->upstream->peer == from ? stream->upstream : stream->previous;
+  if (!upstream || upstream->peer != from) return;
+
+  const LinkView& link = context_.mesh.link(from);
+  const bool loops = std::ranges::find(feed.path, self) != feed.path.end() || feed.path.size() >= kMaxPathLength;
+  if (feed.live && !loops && link.up) {
+    upstream->live_since = std::min(upstream->live_since, now);
+    upstream->live_at = now;
+    stream->clock.learn(now, {feed.clock.offset + link.clock.offset, feed.clock.uncertainty + link.clock.uncertainty});
+    // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
+    if (now - stream->pushed_at > 1s) stream->age = feed.age + link.rtt / 2;
+  } else {
+    upstream->live_since = kNever;
+  }
+  upstream->answered_at = now;
+  upstream->feed = std::move(feed);
+  if (!upstream->trunk) prepare_for_failure(now, *stream, from, upstream->feed.standby);
+}
+
+// The links that a failover would need are opened beforehand, so that it costs one round trip.
+void Subscriptions::prepare_for_failure(Instant now, const StreamRoute& stream, Peer gateway, RunTag standby) {
+  Mesh& mesh = context_.mesh;
+  const std::optional<Peer> next = standby == mesh.self().run ? stream.source : mesh.find(standby);
+  if (next && mesh.could_link(*next)) mesh.want_link(now, *next, gateway);
+}
+
+void Subscriptions::reconsider(Instant now, StreamRoute& stream) {
+  std::erase_if(stream.avoided, [&](const StreamRoute::Avoided& avoided) { return avoided.until < now; });
+  const auto choice = choice_.choose(now, stream);
+  if (!choice) return;
+  if (stream.upstream && stream.upstream->peer == choice->peer) {
+    stream.upstream->trunk = choice->trunk;
+    return;
+  }
+
+  if (stream.upstream) ++context_.counters.route_changes;
+  if (stream.previous && stream.previous->peer == choice->peer) {
+    std::swap(stream.upstream, stream.previous);
+    stream.upstream->trunk = choice->trunk;
+  } else {
+    if (stream.upstream && stream.upstream->live()) std::swap(stream.upstream, stream.previous);
+    drop(stream, stream.upstream);
+    stream.upstream = Upstream{.peer = choice->peer, .trunk = choice->trunk, .since = now};
+  }
+  subscribe(now, stream, *stream.upstream);
+}
+
+void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
+  for (std::optional<Upstream>* each : {&stream.upstream, &stream.previous}) {
+    if (!*each || !(*each)->live()) continue;
+    if (now - (*each)->answered_at > kFeedLifetime || !watchdog_.responsive((*each)->peer)) {
+      (*each)->live_since = kNever;
+    }
+  }
+  if (stream.previous && stream.upstream) {
+    const Upstream& next = *stream.upstream;
+    if (now - next.live_since >= kOverlap) {
+      drop(stream, stream.previous);
+    } else if (!next.live() && stream.previous->live() && now - next.since > kGiveUpChangeAfter) {
+      stream.avoided.push_back({next.peer, now + kAvoidFor});
+      drop(stream, stream.upstream);
+      std::swap(stream.upstream, stream.previous);
+    }
+  }
+  if (!settled(now, stream)) reconsider(now, stream);
+
+  if (!stream.upstream) return;
+  Upstream& upstream = *stream.upstream;
+  const bool waiting = upstream.live() ? upstream.answered_at < upstream.asked_at
+                                       : now - std::max(upstream.since, upstream.live_at) < kQuickRetriesFor;
+  if (waiting && now - upstream.asked_at > context_.mesh.link(upstream.peer).rtt + kRetryMargin) {
+    subscribe(now, stream, upstream);
+  }
+}
+
+bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {
+  if (!stream.upstream || !stream.upstream->live()) return false;
+  const bool seeking_trunk = !stream.on_trunk() && now < stream.seeking_until;
+  return !seeking_trunk && stream.upstream->feed.handover != Handover::required;
+}
+
+void Subscriptions::renew(Instant now, StreamRoute& stream) {
+  if (stream.upstream) subscribe(now, stream, *stream.upstream);
+  if (stream.previous) subscribe(now, stream, *stream.previous);
+}
+
+void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& upstream) {
+  context_.mesh.want_link(now, upstream.peer);
+  upstream.asked_at = now;
+  context_.send(upstream.peer, Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream)});
+}
+
+void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {
+  const Upstream* upstream = stream.feeding();
+  if (!upstream || now - stream.key_requested_at < kKeyRequestInterval) return;
+  stream.key_requested_at = now;
+  context_.send(upstream->peer, KeyRequest{stream.id});
+}
+
+void Subscriptions::cancel(StreamRoute& stream) {
+  drop(stream, stream.upstream);
+  drop(stream, stream.previous);
+}
+
+void Subscriptions::drop(const StreamRoute& stream, std::optional<Upstream>& upstream) {
+  if (upstream) context_.send(upstream->peer, Cancel{stream.id});
+  upstream.reset();
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,110 @@
+#include "route/succession.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kTwinBeyondNearest = 8ms;
+constexpr size_t kMostDependentsMerged = 160;
+constexpr Duration kHandoverLasts = 2s;
+// One stream at a time, and by chance, so that several busy gateways do not all pick the same idle one.
+constexpr Duration kShedInterval = 1500ms;
+constexpr double kShedChance = 0.5;
+constexpr float kLoadWorthEvening = 0.7f;
+constexpr float kLoadGainWorthMoving = 0.25f;
+constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
+constexpr Duration kAdvertMayWait = 40ms;
+
+// What serving all of a stream's subscribers directly would take.
+Rate demand(const StreamRoute& stream) { return stream.rate * static_cast<double>(stream.subscribers.size()); }
+
+}  // namespace
+
+void Succession::review(Instant now) {
+  const float load = own_load();
+  for (StreamRoute& stream : context_.streams) {
+    const Plan plan = plan_for(now, stream, load);
+    const bool changed = plan.handover != stream.handover || plan.standby != stream.standby;
+    if (plan.handover != stream.handover) stream.handover_at = now;
+    stream.standby = plan.standby;
+    stream.handover = plan.handover;
+    if (changed) audience_.tell_all(now, stream);
+    // A standby that does not subscribe still has to know, to have its link to the source ready.
+    if (plan.standby && stream.on_trunk() && !stream.subscriber(*plan.standby)) {
+      audience_.send_feed(now, stream, *plan.standby);
+    }
+  }
+  advertise(load);
+}
+
+Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, float load) {
+  if (stream.own() || !stream.upstream || !stream.has_subscribers(false)) return {};
+  const Handover asked = context_.leaving ? Handover::required : Handover::suggested;
+  if (!stream.on_trunk()) {
+    // Unless it is about to take over, whoever can reach this node's own gateway is better off there.
+    if (now < stream.seeking_until) return {};
+    return {stream.upstream->peer, asked};
+  }
+  if (const auto twin = senior_twin(stream)) return {twin, asked};
+  const bool under_way = stream.handover != Handover::none && now - stream.handover_at < kHandoverLasts;
+  if (under_way && stream.standby) return {stream.standby, asked};
+
+  const std::optional<Peer> standby = gateways_.standby_for(stream);
+  if (context_.leaving) return {standby, asked};
+  if (standby && stream.feeding() && now - shed_at_ > kShedInterval && lighter_at(*standby, stream, load)) {
+    shed_at_ = now;
+    if (context_.random.chance(kShedChance)) return {standby, asked};
+  }
+  return {standby, Handover::none};
+}
+
+// Another gateway for the same stream in the same place, to which this one should yield.
+std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
+  const auto twin = gateways_.incumbent(stream);
+  if (!twin || context_.distance(twin->peer) > context_.nearest() + kTwinBeyondNearest) return std::nullopt;
+  const uint16_t dependents = stream.dependents();
+  if (size_t{dependents} + twin->dependents > kMostDependentsMerged) return std::nullopt;
+  // The counts are half a second old, so near ties go by name, on which both agree.
+  const bool tied = 2 * twin->dependents < 3 * dependents && 2 * dependents < 3 * twin->dependents;
+  const bool senior =
+      tied ? context_.mesh.member(twin->peer).run > context_.mesh.self().run : twin->dependents > dependents;
+  return senior ? std::optional{twin->peer} : std::nullopt;
+}
+
+bool Succession::lighter_at(Peer standby, const StreamRoute& stream, float load) const {
+  const Rate strength = context_.mesh.member(standby).strength;
+  if (load < kLoadWorthEvening || strength <= Rate{} || track_of(stream.id) != Track::video) return false;
+  if (context_.distance(standby) > context_.nearest() + kTwinBeyondNearest) return false;
+  return gateways_.load_of(standby) + demand(stream) / strength < load - kLoadGainWorthMoving;
+}
+
+float Succession::own_load() const {
+  Rate total;
+  for (const StreamRoute& stream : context_.streams) total = total + demand(stream);
+  return static_cast<float>(total / std::max(context_.uplink.capacity, Rate::from_kbps(1)));
+}
+
+void Succession::advertise(float load) {
+  Advert advert{.load = load};
+  for (const StreamRoute& stream : context_.streams) {
+    const bool open_to_more = stream.on_trunk() && stream.handover == Handover::none && !context_.leaving;
+    if (open_to_more) advert.streams.push_back({stream.id, stream.dependents()});
+  }
+  if (advert.streams.empty() && load == 0) return;
+
+  std::vector<Peer> hearers;
+  const Duration radius = context_.nearest() + kAdvertRadiusBeyondNearest;
+  for (const Peer peer : context_.mesh.linked()) {
+    if (context_.distance(peer) <= radius) hearers.push_back(peer);
+  }
+  // Its subscribers may be far only by their own last mile.
+  for (const StreamRoute& stream : context_.streams) {
+    for (const Subscriber& subscriber : stream.subscribers) {
+      if (!subscriber.terms.trunk) hearers.push_back(subscriber.peer);
+    }
+  }
+  std::ranges::sort(hearers);
+  hearers.erase(std::unique(hearers.begin(), hearers.end()), hearers.end());
+  for (const Peer peer : hearers) context_.send(peer, advert, kAdvertMayWait);
+}
+
+}  // namespace tidemesh

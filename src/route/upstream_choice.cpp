@@ -1,0 +1,153 @@
+#include "route/upstream_choice.h"
+
+namespace tidemesh {
+namespace {
+
+// A receiver follows a suggestion to a gateway this much further away, and leaves of its own accord only
+// for one nearer by more than that. The gap between the two is what keeps it from flapping.
+constexpr Duration kFollowWithin = 7ms;
+constexpr Duration kLeaveBeyond = 10ms;
+// A few dependents, such as those behind symmetric NATs, are fed through a near gateway: that saves the
+// source a subscriber and its parity. More deserve a trunk of their own.
+constexpr uint16_t kMostDependentsOffTrunk = 8;
+constexpr Duration kNearGatewayBeyondNearest = 8ms;
+// Time for a link to open through two NATs across an ocean, before other ways are tried.
+constexpr Duration kLinkPatience = 500ms;
+constexpr Duration kAnchorPatience = 250ms;
+constexpr Duration kStallPatience = 400ms;
+constexpr Duration kSeekingLapses = 2s;
+constexpr Duration kOtherRegionBeyondNearest = 14ms;
+
+bool stalled(Instant now, const Upstream& upstream) {
+  return !upstream.live() && now - std::max(upstream.since, upstream.live_at) > kStallPatience;
+}
+
+}  // namespace
+
+std::optional<UpstreamChoice::Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
+  if (stream.has_subscribers(true)) {
+    // This node stands in for the source, which is of use only if it can reach the source itself.
+    seek_source(now, stream);
+    if (watchdog_.responsive(*stream.source)) return Choice{*stream.source, true};
+  }
+  if (stream.has_subscribers(false)) return as_gateway(now, stream);
+  if (stream.watched) return as_receiver(now, stream);
+  return std::nullopt;
+}
+
+std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& stream) {
+  const uint16_t dependents = stream.dependents();
+  const std::optional<Upstream>& current = stream.upstream;
+  const bool let_down = current && !current->trunk && (stalled(now, *current) || !usable(stream, current->peer));
+  if (dependents > kMostDependentsOffTrunk || let_down || named_successor(stream)) return from_source(now, stream);
+
+  const auto senior = gateways_.incumbent(stream);
+  if (senior && senior->dependents > std::max(dependents, kMostDependentsOffTrunk) &&
+      context_.distance(senior->peer) <= context_.nearest() + kNearGatewayBeyondNearest) {
+    return Choice{senior->peer, false};
+  }
+  return from_source(now, stream);
+}
+
+std::optional<UpstreamChoice::Choice> UpstreamChoice::as_receiver(Instant now, StreamRoute& stream) {
+  if (named_successor(stream)) return from_source(now, stream);
+  const std::optional<Peer> standby = standby_of_upstream(stream);
+  const auto incumbent = gateways_.incumbent(stream);
+  const std::optional<Peer> nominee = gateways_.nominee(stream);
+  const Duration attainable = nominee ? context_.distance(*nominee) : context_.nearest();
+  const auto near_enough = [&](Peer peer, Duration margin) { return context_.distance(peer) <= attainable + margin; };
+
+  const std::optional<Upstream>& current = stream.upstream;
+  if (current && !current->trunk && usable(stream, current->peer)) {
+    const Handover handover = current->feed.handover;
+    if (handover == Handover::suggested && standby && near_enough(*standby, kFollowWithin)) {
+      return Choice{*standby, false};
+    }
+    if (handover != Handover::required && near_enough(current->peer, kLeaveBeyond)) return std::nullopt;
+  }
+  if (standby && near_enough(*standby, kLeaveBeyond)) return Choice{*standby, false};
+  if (incumbent && near_enough(incumbent->peer, kFollowWithin)) return Choice{incumbent->peer, false};
+  // Having once taken the stream from the source, it waits for an advert, lest two nominate each other.
+  if (nominee && !stream.on_trunk()) return Choice{*nominee, false};
+  return from_source(now, stream);
+}
+
+std::optional<UpstreamChoice::Choice> UpstreamChoice::from_source(Instant now, StreamRoute& stream) {
+  const Peer source = *stream.source;
+  const Member& member = context_.mesh.member(source);
+  // Behind a symmetric NAT a source is out of most gateways' reach, and usually on a weak uplink. If all
+  // of them go through one anchor, each symbol has to leave it only once.
+  const bool hidden = member.reach == Reach::symmetric && !member.anchors.empty() &&
+                      member.anchors.front() != context_.mesh.self().run;
+  seek_source(now, stream);
+  const bool reachable = watchdog_.responsive(source);
+  if (reachable && !hidden) return Choice{source, true};
+
+  const Duration sought_for = now - stream.sought_at;
+  if (!hidden && context_.mesh.could_link(source) && sought_for < kLinkPatience) return std::nullopt;
+
+  if (stream.on_trunk() && stream.upstream->peer != source && usable(stream, stream.upstream->peer)) {
+    if (!stalled(now - kLinkPatience, *stream.upstream)) return std::nullopt;
+    stream.avoided.push_back({stream.upstream->peer, now + 5s});
+  }
+  if (const auto anchor = from_anchor(now, stream)) return anchor;
+  if (sought_for < kLinkPatience + kAnchorPatience) return std::nullopt;
+  return reachable ? Choice{source, true} : from_detour(stream);
+}
+
+std::optional<UpstreamChoice::Choice> UpstreamChoice::from_anchor(Instant now, const StreamRoute& stream) {
+  const bool patient = now - stream.sought_at < kLinkPatience;
+  for (const RunTag run : context_.mesh.member(*stream.source).anchors) {
+    const std::optional<Peer> anchor = context_.mesh.find(run);
+    if (!anchor) continue;
+    context_.mesh.want_link(now, *anchor);
+    if (usable(stream, *anchor) && !stream.subscriber(*anchor)) return Choice{*anchor, true};
+    if (patient) break;  // all gateways should settle on the first
+  }
+  return std::nullopt;
+}
+
+// Whatever parts this node from the source probably parts its region too, so it looks next door first.
+std::optional<UpstreamChoice::Choice> UpstreamChoice::from_detour(const StreamRoute& stream) const {
+  const Mesh& mesh = context_.mesh;
+  const Duration next_door = context_.nearest() + kOtherRegionBeyondNearest;
+  const auto rank = [&](Peer peer) {
+    const Duration distance = context_.distance(peer);
+    const bool weak = mesh.member(peer).strength < mesh.self().strength * 0.5;
+    return std::tuple{weak, distance < next_door, distance};
+  };
+  std::optional<Peer> best;
+  for (const Peer peer : mesh.linked()) {
+    if (peer == stream.source || !usable(stream, peer)) continue;
+    const Subscriber* subscriber = stream.subscriber(peer);
+    if (subscriber && subscriber->terms.trunk) continue;
+    if (!best || rank(peer) < rank(*best)) best = peer;
+  }
+  if (!best) return std::nullopt;
+  return Choice{*best, true};
+}
+
+bool UpstreamChoice::usable(const StreamRoute& stream, Peer peer) const {
+  return watchdog_.responsive(peer) && !stream.avoids(peer);
+}
+
+// The upstream has failed or is handing over, and its standby is this node.
+bool UpstreamChoice::named_successor(const StreamRoute& stream) const {
+  const std::optional<Upstream>& upstream = stream.upstream;
+  return upstream && !upstream->trunk && upstream->feed.standby == context_.mesh.self().run &&
+         (upstream->feed.handover != Handover::none || !watchdog_.responsive(upstream->peer));
+}
+
+std::optional<Peer> UpstreamChoice::standby_of_upstream(const StreamRoute& stream) const {
+  if (!stream.upstream || stream.upstream->trunk) return std::nullopt;
+  const std::optional<Peer> standby = context_.mesh.find(stream.upstream->feed.standby);
+  return standby && usable(stream, *standby) ? standby : std::nullopt;
+}
+
+void UpstreamChoice::seek_source(Instant now, StreamRoute& stream) {
+  if (now > stream.seeking_until) stream.sought_at = now;
+  stream.seeking_until = now + kSeekingLapses;
+  if (context_.mesh.could_link(*stream.source)) context_.mesh.want_link(now, *stream.source);
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "route/context.h"
+#include "route/gateways.h"
+#include "route/watchdog.h"
+
+namespace tidemesh {
+
+// Decides where this node should take a stream from, and opens the links that the answer may need.
+class UpstreamChoice {
+ public:
+  UpstreamChoice(RouteContext& context, const Watchdog& watchdog, const Gateways& gateways)
+      : context_(context), watchdog_(watchdog), gateways_(gateways) {}
+
+  struct Choice {
+    Peer peer;
+    bool trunk;
+  };
+  // None: stay as things are, for now.
+  std::optional<Choice> choose(Instant now, StreamRoute& stream);
+
+ private:
+  std::optional<Choice> as_gateway(Instant now, StreamRoute& stream);
+  std::optional<Choice> as_receiver(Instant now, StreamRoute& stream);
+  std::optional<Choice> from_source(Instant now, StreamRoute& stream);
+  std::optional<Choice> from_anchor(Instant now, const StreamRoute& stream);
+  std::optional<Choice> from_detour(const StreamRoute& stream) const;
+
+  bool usable(const StreamRoute& stream, Peer peer) const;
+  bool named_successor(const StreamRoute& stream) const;
+  std::optional<Peer> standby_of_upstream(const StreamRoute& stream) const;
+  void seek_source(Instant now, StreamRoute& stream);
+
+  RouteContext& context_;
+  const Watchdog& watchdog_;
+  const Gateways& gateways_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,57 @@
+#include "route/watchdog.h"
+
+namespace tidemesh {
+namespace {
+
+// Beyond one frame interval: the spread of arrival times over different relays.
+constexpr Duration kQuietMargin = 25ms;
+// At 2% loss in runs of three, four probes in a row go unanswered about once in a hundred doubts, and a
+// false alarm costs a few duplicate frames.
+constexpr int kProbesToFail = 4;
+constexpr Duration kAnswerMargin = 10ms;
+constexpr Duration kFailedProbeInterval = 200ms;
+constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
+
+}  // namespace
+
+bool Watchdog::check(Instant now) {
+  notice_quiet_streams(now);
+  std::erase_if(doubts_, [&](const auto& entry) {
+    const auto& [peer, doubt] = entry;
+    return context_.mesh.link(peer).confirmed_at >= doubt.since || now - doubt.since > kLongestDoubt;
+  });
+
+  bool found = false;
+  for (auto& [peer, doubt] : doubts_) {
+    const Duration waited = now - doubt.probed_at;
+    if (doubt.probes < kProbesToFail || (doubt.failed && waited >= kFailedProbeInterval)) {
+      context_.mesh.probe(now, peer);
+      doubt.probed_at = now;
+      ++doubt.probes;
+    } else if (!doubt.failed && waited >= context_.mesh.link(peer).rtt + kAnswerMargin) {
+      doubt.failed = found = true;
+    }
+  }
+  return found;
+}
+
+void Watchdog::notice_quiet_streams(Instant now) {
+  for (const StreamRoute& stream : context_.streams) {
+    if (!stream.upstream) continue;
+    const Upstream& upstream = *stream.upstream;
+    const LinkView& link = context_.mesh.link(upstream.peer);
+    const Instant quiet_from = std::max(stream.pushed_at, upstream.since) + stream.frame_interval + kQuietMargin;
+    const bool fell_quiet = now > quiet_from && link.confirmed_at < quiet_from;
+    const bool unanswered = upstream.answered_at < upstream.since && link.confirmed_at < upstream.since &&
+                            now > upstream.since + link.rtt + kQuietMargin;
+    if (link.up && (fell_quiet || unanswered)) doubts_.try_emplace(upstream.peer, Doubt{.since = now});
+  }
+}
+
+bool Watchdog::responsive(Peer peer) const {
+  if (!context_.mesh.link(peer).up) return false;
+  const auto doubt = doubts_.find(peer);
+  return doubt == doubts_.end() || !doubt->second.failed;
+}
+
+}  // namespace tidemesh
