@@ -22,8 +22,8 @@ struct NodeConfig {
   Invitation invitation;
   std::string name;
   std::optional<Rate> cap;
-  std::vector<Address> local_addresses;   // where the socket is bound, and any mapped port
-  DeliveryFactory delivery = nullptr;     // a rival design, for the lab; null for Tidemesh's own
+  std::vector<Address> local_addresses;  // where the socket is bound, and any mapped port
+  DeliveryFactory delivery = nullptr;    // a rival design, for the lab; null for Tidemesh's own
   Tuning tuning;
 };
 

@@ -62,7 +62,8 @@ void Audience::tell_if_changed(Instant now, StreamRoute& stream) {
 
 void Audience::review(Instant now) {
   for (StreamRoute& stream : context_.streams) {
-    std::erase_if(stream.subscribers, [&](const Subscriber& s) { return now - s.renewed_at > kSubscriptionLifetime; });
+    std::erase_if(stream.subscribers,
+                  [&](const Subscriber& s) { return now - s.renewed_at > kSubscriptionLifetime; });
     for (Subscriber& subscriber : stream.subscribers) measure(stream, subscriber);
     std::ranges::sort(stream.subscribers, {}, [](const Subscriber& s) { return std::pair{s.slack, s.peer}; });
   }

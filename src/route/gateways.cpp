@@ -28,7 +28,8 @@ double remoteness_ms(const Member& member, Duration distance) {
 // Gumbel noise that everybody draws alike: the highest of these plus log-weights is a weighted choice.
 // It hangs on the source, so that its video and its speech share a gateway, and that gateway one link.
 double shared_luck(StreamId stream, RunTag candidate) {
-  const uint64_t pair = uint64_t{static_cast<uint32_t>(run_of(stream))} << 32 | static_cast<uint32_t>(candidate);
+  const uint64_t pair =
+      uint64_t{static_cast<uint32_t>(run_of(stream))} << 32 | static_cast<uint32_t>(candidate);
   return -std::log(-std::log(to_unit(scramble(pair))));
 }
 
@@ -37,7 +38,9 @@ double shared_luck(StreamId stream, RunTag candidate) {
 Gateways::Gateways(RouteContext& context, const Watchdog& watchdog)
     : context_(context), watchdog_(watchdog), delay_aware_(context.tuning.get("delay_aware", 1) != 0) {}
 
-void Gateways::handle_advert(Instant now, Peer from, Advert advert) { adverts_[from] = {std::move(advert), now}; }
+void Gateways::handle_advert(Instant now, Peer from, Advert advert) {
+  adverts_[from] = {std::move(advert), now};
+}
 
 void Gateways::expire(Instant now) {
   std::erase_if(adverts_, [&](const auto& entry) { return now - entry.second.at > kAdvertLifetime; });
@@ -58,7 +61,8 @@ std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream
   for (const auto& [peer, heard] : adverts_) {
     const auto entry = std::ranges::find(heard.advert.streams, stream.id, &Advert::Entry::stream);
     if (entry == heard.advert.streams.end() || !usable(stream, peer) || stream.subscriber(peer)) continue;
-    const double ms = to_ms(context_.distance(peer)) - kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);
+    const double ms =
+        to_ms(context_.distance(peer)) - kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);
     if (ms < best_ms) {
       best_ms = ms;
       best = {peer, entry->dependents};
@@ -111,7 +115,8 @@ std::optional<Peer> Gateways::standby_for(const StreamRoute& stream) const {
   for (const Peer peer : context_.mesh.neighbours()) {
     if (!usable(stream, peer) || peer == stream.source) continue;
     const double score = unfitness(stream, context_.mesh.member(peer), context_.distance(peer), best_ms) +
-                         kUnfitnessPerLoad * load_of(peer) + (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
+                         kUnfitnessPerLoad * load_of(peer) +
+                         (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
                          (stream.standby == peer ? 0 : kUnfitnessOfChange);
     if (score < least) {
       least = score;

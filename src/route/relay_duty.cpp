@@ -65,7 +65,8 @@ void RelayDuty::report(Instant now, Duty& duty) {
     if (peer && context_.mesh.link(*peer).up) {
       delay_ms = static_cast<int>(std::min(to_ms(context_.one_way(*peer)) + 0.5, delay_ms - 1.0));
     }
-    changed = changed || std::abs(delay_ms - duty.reported_ms[report.delays_ms.size()]) >= kDelayChangeWorthReportingMs;
+    changed = changed ||
+              std::abs(delay_ms - duty.reported_ms[report.delays_ms.size()]) >= kDelayChangeWorthReportingMs;
     report.delays_ms.push_back(static_cast<uint8_t>(delay_ms));
   }
   if (!changed && duty.repeats_left == 0 && now - duty.reported_at < kReportRenewal) return;

@@ -72,7 +72,8 @@ std::optional<Roster> Relay::poll_roster(Instant now, const Mesh& mesh) {
   if (seats_.empty() || now - sent_at_ < (heeded ? kRosterRenewal : kRosterRetry)) return std::nullopt;
   sent_at_ = now;
   Roster roster{.version = version_};
-  for (const std::optional<Peer>& seated : seats_) roster.seats.push_back(seated ? mesh.member(*seated).run : RunTag{});
+  for (const std::optional<Peer>& seated : seats_)
+    roster.seats.push_back(seated ? mesh.member(*seated).run : RunTag{});
   return roster;
 }
 
@@ -109,7 +110,9 @@ void RelayPool::recruit(Instant now) {
     for (const Peer hub : hubs()) rosters[hub] = gateways;
   }
   const size_t cells = std::bit_ceil((receivers.size() + kCellSize - 1) / kCellSize);
-  const auto cell_of = [&](Peer peer) { return static_cast<uint32_t>(context_.mesh.member(peer).run) % cells; };
+  const auto cell_of = [&](Peer peer) {
+    return static_cast<uint32_t>(context_.mesh.member(peer).run) % cells;
+  };
   std::vector<std::vector<Peer>> members(cells);
   for (const Peer receiver : receivers) members[cell_of(receiver)].push_back(receiver);
   for (const Peer relay : local_relays(now, receivers)) {
@@ -137,7 +140,8 @@ std::vector<Peer> RelayPool::hubs() const {
   for (const Peer peer : context_.mesh.neighbours()) {
     if (fit(peer)) hubs.push_back(peer);
   }
-  std::ranges::stable_sort(hubs, {}, [&](Peer peer) { return context_.distance(peer) - (relays_.find(peer) ? 2ms : 0ms); });
+  std::ranges::stable_sort(
+      hubs, {}, [&](Peer peer) { return context_.distance(peer) - (relays_.find(peer) ? 2ms : 0ms); });
   hubs.resize(std::min(hubs.size(), kHubs));
   return hubs;
 }
@@ -154,13 +158,15 @@ std::vector<Peer> RelayPool::local_relays(Instant now, const std::vector<Peer>& 
   for (const Peer peer : receivers) {
     if (fit(peer) && context_.distance(peer) <= nearest + kReceiverRelayBeyondNearest) relays.push_back(peer);
   }
-  std::ranges::stable_sort(relays, std::greater{}, [&](Peer peer) { return context_.mesh.member(peer).strength; });
+  std::ranges::stable_sort(relays, std::greater{},
+                           [&](Peer peer) { return context_.mesh.member(peer).strength; });
   relays.resize(std::min(relays.size(), most));
 
   for (const Peer peer : context_.mesh.neighbours()) {
     const bool needed = relays.size() < std::min(kFewestRelays, receivers.size()) || now < borrowing_until_;
     const bool local = context_.distance(peer) <= nearest + kLocalBeyondNearest;
-    if (fit(peer) && (local || needed) && std::ranges::find(relays, peer) == relays.end()) relays.push_back(peer);
+    if (fit(peer) && (local || needed) && std::ranges::find(relays, peer) == relays.end())
+      relays.push_back(peer);
   }
   return relays;
 }
@@ -168,7 +174,8 @@ std::vector<Peer> RelayPool::local_relays(Instant now, const std::vector<Peer>& 
 void RelayPool::review(Instant now) {
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
-    const bool alive = link.up && now - link.heard_at < kSilentAfter && now - relay.offered_at < kOfferLifetime &&
+    const bool alive = link.up && now - link.heard_at < kSilentAfter &&
+                       now - relay.offered_at < kOfferLifetime &&
                        now - link.confirmed_at < kDeafAfter + link.rtt;
     const float idle = std::max(1 - relay.offer.utilisation, kLeastIdleShare);
     relay.weight = alive ? static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, reluctance_)) : 0;

@@ -16,7 +16,8 @@ constexpr Rate kUsualSpeechRate = Rate::from_kbps(70);
 
 }  // namespace
 
-Router::Router(Mesh& mesh, Counters& counters, const Tuning& tuning, Duration deadline, uint64_t seed, Instant now)
+Router::Router(Mesh& mesh, Counters& counters, const Tuning& tuning, Duration deadline, uint64_t seed,
+               Instant now)
     : context_{mesh, counters, tuning, deadline, Random{seed}},
       quick_(kQuickTick, now),
       tenth_(100ms, now),
@@ -84,7 +85,8 @@ void Router::handle_gone(Peer peer) {
     audience_.remove(stream, peer);
     if (stream.standby == peer) stream.standby.reset();
     if (stream.previous && stream.previous->peer == peer) stream.previous.reset();
-    if (stream.upstream && stream.upstream->peer == peer) stream.upstream = std::exchange(stream.previous, std::nullopt);
+    if (stream.upstream && stream.upstream->peer == peer)
+      stream.upstream = std::exchange(stream.previous, std::nullopt);
     std::erase_if(stream.avoided, [&](const StreamRoute::Avoided& avoided) { return avoided.peer == peer; });
   }
   std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });

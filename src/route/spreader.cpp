@@ -31,7 +31,8 @@ Spreader::Spreader(RouteContext& context, const RelayPool& pool)
       patience_share_(context.tuning.get("patience_share", kPatienceShare)) {}
 
 std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
-                                               std::span<const Subscriber* const> subscribers, FrameSoFar& frame) {
+                                               std::span<const Subscriber* const> subscribers,
+                                               FrameSoFar& frame) {
   split(job, subscribers, frame);
   form_groups(now, job, frame);
   ++frame.symbols_sent;
@@ -44,20 +45,24 @@ std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
     relay.busy_until = std::max(relay.busy_until, now) + relay.offer.capacity.time_for(bytes);
     sends_.push_back(std::move(group.send));
   }
-  for (const Subscriber* subscriber : direct_) sends_.push_back({subscriber->peer, subscriber, subscriber->hop});
+  for (const Subscriber* subscriber : direct_)
+    sends_.push_back({subscriber->peer, subscriber, subscriber->hop});
   return sends_;
 }
 
 size_t Spreader::affordable_copies(const Job& job) const {
-  const double copies = context_.uplink.capacity.bytes_in(kDirectBurst) / static_cast<double>(job.frame_bytes);
+  const double copies =
+      context_.uplink.capacity.bytes_in(kDirectBurst) / static_cast<double>(job.frame_bytes);
   return static_cast<size_t>(std::max(copies, 1.0));
 }
 
-void Spreader::split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame) {
+void Spreader::split(const Job& job, std::span<const Subscriber* const> subscribers,
+                     const FrameSoFar& frame) {
   direct_.clear();
   relayed_.clear();
   const size_t copies = affordable_copies(job);
-  const size_t groups = subscribers.size() <= copies ? 0 : divide_up(subscribers.size() - copies, group_size_);
+  const size_t groups =
+      subscribers.size() <= copies ? 0 : divide_up(subscribers.size() - copies, group_size_);
   const size_t most_direct = copies - std::min(copies, groups);
   const bool vary_paths = frame.symbols_sent > 0 && context_.mesh.loss_persistence() > kBurstyAbove;
   for (const Subscriber* subscriber : subscribers) {
@@ -82,7 +87,8 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
     Relay* relay = draw_relay(now, job, lead, quota, frame);
     if (!relay) return;
     groups_.push_back({relay, {.to = relay->peer}});
-    if (striped_ && frame.relays_used.size() < frame.relays_used.static_capacity) frame.relays_used.push_back(relay->peer);
+    if (striped_ && frame.relays_used.size() < frame.relays_used.static_capacity)
+      frame.relays_used.push_back(relay->peer);
   };
   for (size_t lead = 0; lead < relayed_.size(); lead += quota) add_group(*relayed_[lead]);
 
@@ -125,7 +131,8 @@ Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead,
     const Duration wait = std::max(relay.busy_until - now, Duration{}) + relay.offer.queue +
                           relay.offer.capacity.time_for(half_group_bytes);
     double exponent = delay_aware_ ? (*path_ms + to_ms(wait - lead.hop)) / patience_ms : 0;
-    if (std::ranges::find(frame.relays_used, relay.peer) != frame.relays_used.end()) exponent += kReuseInPatiences;
+    if (std::ranges::find(frame.relays_used, relay.peer) != frame.relays_used.end())
+      exponent += kReuseInPatiences;
     double weight = relay.weight * std::exp(-std::clamp(exponent, -50.0, 500.0));
     if (!striped_) {
       // One tree for each stream: the same draw every time.
@@ -154,7 +161,8 @@ bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t q
   if (!best) return false;
   // Going through a relay costs at least the round trip to it. What counts as a detour is the rest.
   const double detour_ms = best_ms - to_ms(subscriber.hop) - 2 * best->relay->hop_ms;
-  if (delay_aware_ && detour_ms > std::min<double>(kDetourInPatiences * patience_ms, kFarDetourMs)) return false;
+  if (delay_aware_ && detour_ms > std::min<double>(kDetourInPatiences * patience_ms, kFarDetourMs))
+    return false;
 
   Send& send = best->send;
   if (send.seats.empty()) {

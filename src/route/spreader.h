@@ -31,8 +31,8 @@ class Spreader {
   };
   struct Send {
     Peer to;
-    const Subscriber* neediest;  // of those that this send serves
-    Duration path;               // to that one
+    const Subscriber* neediest;                                    // of those that this send serves
+    Duration path;                                                 // to that one
     boost::container::small_vector<uint8_t, kMaxGroupSize> seats;  // none: it is for `to` alone
   };
 
@@ -49,7 +49,8 @@ class Spreader {
   size_t affordable_copies(const Job& job) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
-  Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size, const FrameSoFar& frame);
+  Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
+                    const FrameSoFar& frame);
   bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);
 
   RouteContext& context_;

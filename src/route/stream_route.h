@@ -50,8 +50,8 @@ struct StreamRoute {
     Peer peer;
     Instant until;
   };
-  std::vector<Avoided> avoided;    // they answer, but could not get the stream
-  Instant sought_at = kLongAgo;    // since when this node has been trying for a link to the source
+  std::vector<Avoided> avoided;  // they answer, but could not get the stream
+  Instant sought_at = kLongAgo;  // since when this node has been trying for a link to the source
   Instant seeking_until = kLongAgo;
   SourceClock clock;
 
@@ -75,6 +75,10 @@ struct StreamRoute {
   const Upstream* feeding() const {
     if (upstream && upstream->live()) return &*upstream;
     return previous && previous->live() ? &*previous : nullptr;
+  }
+
+  bool takes_from(Peer peer) const {
+    return (upstream && upstream->peer == peer) || (previous && previous->peer == peer);
   }
 
   const Subscriber* subscriber(Peer peer) const {

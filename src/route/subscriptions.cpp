@@ -28,7 +28,8 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   const RunTag self = context_.mesh.self().run;
   if (!stream) {
     const std::optional<Peer> source = context_.mesh.find(run_of(feed.stream));
-    if (source && feed.standby == self && context_.mesh.could_link(*source)) context_.mesh.want_link(now, *source);
+    if (source && feed.standby == self && context_.mesh.could_link(*source))
+      context_.mesh.want_link(now, *source);
     return;
   }
   std::optional<Upstream>& upstream =
@@ -36,11 +37,13 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   if (!upstream || upstream->peer != from) return;
 
   const LinkView& link = context_.mesh.link(from);
-  const bool loops = std::ranges::find(feed.path, self) != feed.path.end() || feed.path.size() >= kMaxPathLength;
+  const bool loops =
+      std::ranges::find(feed.path, self) != feed.path.end() || feed.path.size() >= kMaxPathLength;
   if (feed.live && !loops && link.up) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
-    stream->clock.learn(now, {feed.clock.offset + link.clock.offset, feed.clock.uncertainty + link.clock.uncertainty});
+    stream->clock.learn(
+        now, {feed.clock.offset + link.clock.offset, feed.clock.uncertainty + link.clock.uncertainty});
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
     if (now - stream->pushed_at > 1s) stream->age = feed.age + link.rtt / 2;
   } else {
@@ -52,7 +55,8 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
 }
 
 // The links that a failover would need are opened beforehand, so that it costs one round trip.
-void Subscriptions::prepare_for_failure(Instant now, const StreamRoute& stream, Peer gateway, RunTag standby) {
+void Subscriptions::prepare_for_failure(Instant now, const StreamRoute& stream, Peer gateway,
+                                        RunTag standby) {
   Mesh& mesh = context_.mesh;
   const std::optional<Peer> next = standby == mesh.self().run ? stream.source : mesh.find(standby);
   if (next && mesh.could_link(*next)) mesh.want_link(now, *next, gateway);

@@ -15,7 +15,9 @@ constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
 
 // What serving all of a stream's subscribers directly would take.
-Rate demand(const StreamRoute& stream) { return stream.rate * static_cast<double>(stream.subscribers.size()); }
+Rate demand(const StreamRoute& stream) {
+  return stream.rate * static_cast<double>(stream.subscribers.size());
+}
 
 }  // namespace
 

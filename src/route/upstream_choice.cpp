@@ -38,8 +38,10 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::choose(Instant now, Stream
 std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& stream) {
   const uint16_t dependents = stream.dependents();
   const std::optional<Upstream>& current = stream.upstream;
-  const bool let_down = current && !current->trunk && (stalled(now, *current) || !usable(stream, current->peer));
-  if (dependents > kMostDependentsOffTrunk || let_down || named_successor(stream)) return from_source(now, stream);
+  const bool let_down =
+      current && !current->trunk && (stalled(now, *current) || !usable(stream, current->peer));
+  if (dependents > kMostDependentsOffTrunk || let_down || named_successor(stream))
+    return from_source(now, stream);
 
   const auto senior = gateways_.incumbent(stream);
   if (senior && senior->dependents > std::max(dependents, kMostDependentsOffTrunk) &&
@@ -55,7 +57,9 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_receiver(Instant now, S
   const auto incumbent = gateways_.incumbent(stream);
   const std::optional<Peer> nominee = gateways_.nominee(stream);
   const Duration attainable = nominee ? context_.distance(*nominee) : context_.nearest();
-  const auto near_enough = [&](Peer peer, Duration margin) { return context_.distance(peer) <= attainable + margin; };
+  const auto near_enough = [&](Peer peer, Duration margin) {
+    return context_.distance(peer) <= attainable + margin;
+  };
 
   const std::optional<Upstream>& current = stream.upstream;
   if (current && !current->trunk && usable(stream, current->peer)) {

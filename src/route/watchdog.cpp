@@ -40,7 +40,8 @@ void Watchdog::notice_quiet_streams(Instant now) {
     if (!stream.upstream) continue;
     const Upstream& upstream = *stream.upstream;
     const LinkView& link = context_.mesh.link(upstream.peer);
-    const Instant quiet_from = std::max(stream.pushed_at, upstream.since) + stream.frame_interval + kQuietMargin;
+    const Instant quiet_from =
+        std::max(stream.pushed_at, upstream.since) + stream.frame_interval + kQuietMargin;
     const bool fell_quiet = now > quiet_from && link.confirmed_at < quiet_from;
     const bool unanswered = upstream.answered_at < upstream.since && link.confirmed_at < upstream.since &&
                             now > upstream.since + link.rtt + kQuietMargin;

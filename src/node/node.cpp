@@ -1,0 +1,250 @@
+#include "node/node.h"
+
+#include <deque>
+
+#include "node/own_tracks.h"
+#include "node/watch_list.h"
+#include "playout/playout.h"
+#include "relay/overlay.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Rate kUncappedRate = Rate::from_kbps(10'000);
+constexpr Rate kLeastCap = Rate::from_kbps(16);
+constexpr Duration kLongestHandover = 600ms;
+constexpr Duration kFarewell = 100ms;
+constexpr Duration kPlayingWithin = 1s;
+
+Rate limit_for(std::optional<Rate> cap) { return std::max(cap.value_or(kUncappedRate), kLeastCap); }
+
+}  // namespace
+
+struct Node::Parts {
+  Parts(NodeConfig from, Instant now)
+      : config(std::move(from)),
+        mesh({config.identity, config.entropy, config.invitation, config.name, config.local_addresses,
+              config.tuning},
+             counters, now),
+        uplink(mesh, counters, limit_for(config.cap), now),
+        playout(events, config.invitation.deadline, now) {
+    const uint64_t seed = scramble(static_cast<uint32_t>(mesh.self().run));
+    const DeliveryContext context{
+        mesh, uplink, counters, config.tuning, delivered, config.invitation.secret, deadline(), seed};
+    delivery = config.delivery ? config.delivery(context, now) : std::make_unique<Overlay>(context, now);
+    mesh.set_strength(now, limit_for(config.cap));
+  }
+
+  Duration deadline() const { return config.invitation.deadline; }
+  OwnTrack& track(Track which) { return tracks[static_cast<size_t>(which)]; }
+
+  // Passes on whatever one part has left for another.
+  void settle(Instant now) {
+    play_delivered(now);
+    follow_members(now);
+    while (mesh.poll_delay_sample()) {
+    }
+  }
+
+  void play_delivered(Instant now) {
+    for (DeliveredFrame& each : delivered) {
+      const Instant sent_at = each.frame.sent_at + each.clock.offset;
+      const Instant play_by = sent_at + deadline() - each.clock.uncertainty - kAsymmetryMargin;
+      playout.offer(now,
+                    {mesh.member(each.source).id, each.stream, each.number, each.frame.info, sent_at, play_by,
+                     std::move(each.frame.data)},
+                    each.frame.since_previous);
+    }
+    delivered.clear();
+  }
+
+  void follow_members(Instant now) {
+    while (const std::optional<MeshEvent> event = mesh.poll_event()) {
+      watch_list.handle(*event);
+      if (event->kind == MeshEvent::Kind::gone) {
+        delivery->handle_gone(event->peer);
+        uplink.forget(event->peer);
+      }
+      members_changed = true;
+    }
+    if (const auto dropped = watch_list.refresh()) {
+      for (const StreamId stream : *dropped) playout.stop(stream);
+      delivery->set_watched(now, watch_list.streams());
+    }
+  }
+
+  void announce_tracks(Instant now) { mesh.set_tracks(now, track(Track::video).on, track(Track::speech).on); }
+
+  void go_on_leaving(Instant now) {
+    if (gone_at == kNever && (now >= leave_by || delivery->handed_over())) {
+      mesh.leave(now);
+      gone_at = now + kFarewell;
+    }
+    left = now >= gone_at;
+  }
+
+  NodeConfig config;
+  Counters counters;
+  std::deque<Event> events;
+  std::vector<DeliveredFrame> delivered;
+
+  Mesh mesh;
+  Uplink uplink;
+  std::unique_ptr<Delivery> delivery;
+  Playout playout;
+  WatchList watch_list{mesh};
+  std::array<OwnTrack, 2> tracks;
+  KeyFrameLimiter key_frames;
+  Rate target;
+
+  bool members_changed = false;
+  Instant leave_by = kNever;
+  Instant gone_at = kNever;
+  bool left = false;
+};
+
+Node::Node(NodeConfig config, Instant now) : parts_(std::make_unique<Parts>(std::move(config), now)) {}
+Node::~Node() = default;
+
+void Node::handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes) {
+  Parts& p = *parts_;
+  ++p.counters.datagrams_received;
+  const std::optional<Mesh::Received> received = p.mesh.handle_datagram(now, arrived, from, bytes);
+  p.follow_members(now);
+  // What lay in the socket through a pause is stale.
+  if (received && now - arrived < p.deadline())
+    p.delivery->handle_payload(now, arrived, received->from, received->payload);
+  p.settle(now);
+}
+
+void Node::handle_timeout(Instant now) {
+  Parts& p = *parts_;
+  if (now >= p.mesh.next_wake()) p.mesh.handle_timeout(now);
+  p.follow_members(now);
+  p.delivery->handle_timeout(now);
+  p.settle(now);
+  if (now >= p.playout.next_wake()) p.playout.handle_timeout(now);
+  if (p.delivery->poll_key_request()) p.key_frames.request();
+  if (p.key_frames.poll(now)) p.events.emplace_back(KeyFrameWanted{});
+  if (p.leave_by != kNever) p.go_on_leaving(now);
+}
+
+void Node::set_camera(Instant now, std::optional<RateRange> range) {
+  Parts& p = *parts_;
+  p.track(Track::video).on = range.has_value();
+  p.announce_tracks(now);
+  p.target = range ? range->max : Rate{};
+  if (range) p.events.emplace_back(TargetRate{p.target});
+  p.members_changed = true;
+}
+
+void Node::set_microphone(Instant now, bool on) {
+  parts_->track(Track::speech).on = on;
+  parts_->announce_tracks(now);
+  parts_->members_changed = true;
+}
+
+Result<FrameNumber> Node::publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
+                                  ByteView data) {
+  Parts& p = *parts_;
+  const Result<OwnTrack::Numbered> accepted = p.track(track).accept(std::min(handed_at, now), info, data);
+  if (!accepted) return tl::unexpected{accepted.error()};
+  if (track == Track::video && info.key) p.key_frames.key_frame_sent(now);
+  p.delivery->publish(now, own_stream(track), accepted->number, accepted->frame);
+  return accepted->number;
+}
+
+void Node::watch(Instant now, Watch watch) {
+  parts_->watch_list.set(std::move(watch));
+  parts_->settle(now);
+}
+
+void Node::request_key_frame(Instant now, const PeerId& source) {
+  Parts& p = *parts_;
+  const std::optional<Peer> peer = p.mesh.find(source);
+  if (peer) p.delivery->request_key_frame(now, stream_of(p.mesh.member(*peer).run, Track::video));
+}
+
+void Node::set_cap(Instant now, std::optional<Rate> cap) {
+  Parts& p = *parts_;
+  p.config.cap = cap;
+  p.uplink.set_limit(limit_for(cap), limit_for(cap));
+  p.mesh.set_strength(now, limit_for(cap));
+}
+
+void Node::set_name(Instant now, std::string name) {
+  parts_->mesh.set_name(now, std::move(name));
+  parts_->members_changed = true;
+}
+
+void Node::set_local_addresses(Instant now, std::vector<Address> addresses) {
+  parts_->mesh.set_local_addresses(now, std::move(addresses));
+}
+
+void Node::leave(Instant now) {
+  Parts& p = *parts_;
+  if (p.leave_by != kNever) return;
+  p.leave_by = now + kLongestHandover;
+  p.delivery->leave(now);
+}
+
+bool Node::poll_transmit(Instant now, Datagram& out) { return parts_->uplink.poll_transmit(now, out); }
+
+std::optional<Event> Node::poll_event() {
+  Parts& p = *parts_;
+  if (std::exchange(p.members_changed, false)) return MembersChanged{};
+  if (p.events.empty()) return std::nullopt;
+  Event event = std::move(p.events.front());
+  p.events.pop_front();
+  return event;
+}
+
+Instant Node::next_wake() const {
+  const Parts& p = *parts_;
+  return std::min({p.mesh.next_wake(), p.delivery->next_wake(), p.playout.next_wake(), p.uplink.next_wake()});
+}
+
+PeerId Node::id() const { return parts_->mesh.self().id; }
+StreamId Node::own_stream(Track track) const { return stream_of(parts_->mesh.self().run, track); }
+bool Node::has_left() const { return parts_->left; }
+Invitation Node::invitation(size_t doors) const { return parts_->mesh.invitation(doors); }
+
+Status Node::status(Instant now) const {
+  const Parts& p = *parts_;
+  const Member& self = p.mesh.self();
+  Status status{.id = self.id,
+                .name = self.name,
+                .joined = p.mesh.joined(),
+                .reach = self.reach,
+                .seen_at = p.mesh.seen_at(),
+                .deadline = p.deadline(),
+                .members = p.mesh.members().size() + 1,
+                .links = p.mesh.linked().size(),
+                .cap = p.config.cap,
+                .capacity = p.uplink.state().capacity,
+                .upload = p.uplink.upload(),
+                .target = p.target,
+                .streams_relayed = p.delivery->streams_relayed(),
+                .counters = p.counters};
+  for (const StreamId stream : p.watch_list.streams()) {
+    const std::optional<Peer> source = p.mesh.find(run_of(stream));
+    if (!source) continue;
+    const Playout::Tally tally = p.playout.tally(stream);
+    const bool playing = now - tally.played_at < kPlayingWithin;
+    status.streams.push_back({p.mesh.member(*source).id, track_of(stream),
+                              playing ? StreamState::playing : p.delivery->diagnose(now, stream), tally.delay,
+                              tally.played, tally.missed});
+  }
+  return status;
+}
+
+std::vector<MemberStatus> Node::members() const {
+  const Mesh& mesh = parts_->mesh;
+  std::vector<MemberStatus> members;
+  const auto add = [&](const Member& m) { members.push_back({m.id, m.name, m.camera, m.microphone}); };
+  add(mesh.self());
+  for (const Peer peer : mesh.members()) add(mesh.member(peer));
+  return members;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,94 @@
+#include "relay/assembly.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMaxHeaderBytes = 16 + kMaxGenerationSymbols;
+
+// The symbol's header, followed by room for its payload.
+Bytes blank_record(const Symbol& symbol, size_t symbol_bytes) {
+  Bytes record;
+  record.reserve(kMaxHeaderBytes + symbol_bytes);
+  Writer out{record};
+  write_symbol_header(out, symbol);
+  record.resize(record.size() + symbol_bytes);
+  return record;
+}
+
+}  // namespace
+
+Assembly::Assembly(const FrameHeader& header)
+    : header_(header), layout_(header.sealed_bytes), lacking_(layout_.symbols) {
+  for (size_t at = 0; at < layout_.generations; ++at) {
+    generations_.emplace_back(layout_.symbols_in(at), layout_.symbol_bytes);
+  }
+}
+
+Assembly::Assembly(const FrameHeader& header, ByteView sealed)
+    : header_(header), layout_(header.sealed_bytes), lacking_(0) {
+  for (size_t at = 0; at < layout_.generations; ++at) {
+    const ByteView rest = sealed.subspan(layout_.first_symbol_of(at) * layout_.symbol_bytes);
+    const size_t size = layout_.symbols_in(at);
+    generations_.emplace_back(size, layout_.symbol_bytes,
+                              rest.first(std::min(rest.size(), size * layout_.symbol_bytes)));
+  }
+}
+
+bool Assembly::absorb(Peer from, const Symbol& symbol) {
+  if (!generations_[symbol.generation].absorb(symbol.coefficients, symbol.payload)) return false;
+  witnesses_.push_back({from, symbol.generation, symbol.coefficients});
+  --lacking_;
+  return true;
+}
+
+ByteView Assembly::sealed(Bytes& scratch) const {
+  if (generations_.size() == 1) return generations_.front().data().first(header_.sealed_bytes);
+  scratch.clear();
+  for (const Generation& generation : generations_) Writer{scratch}.bytes(generation.data());
+  return ByteView{scratch}.first(header_.sealed_bytes);
+}
+
+SharedBytes Assembly::plain_symbol(size_t generation, uint8_t place) const {
+  return seeded_symbol(generation, place, false);
+}
+
+SharedBytes Assembly::fresh_symbol(size_t generation, bool asked_for, Random& random) {
+  if (generations_[generation].complete()) {
+    // Distinct seeds are independent for certain. The random start keeps clear of other senders' seeds.
+    constexpr size_t kSeeds = 256 - kMaxGenerationSymbols;
+    last_seed_ = static_cast<uint8_t>((last_seed_ ? *last_seed_ + 1 : random()) % kSeeds);
+    return seeded_symbol(generation, static_cast<uint8_t>(kMaxGenerationSymbols + *last_seed_), asked_for);
+  }
+  Bytes payload(layout_.symbol_bytes);
+  const Symbol symbol{header_, static_cast<uint8_t>(generation), asked_for, std::nullopt,
+                      generations_[generation].recode(random, payload)};
+  Bytes record = blank_record(symbol, 0);
+  Writer{record}.bytes(payload);
+  return share(std::move(record));
+}
+
+SharedBytes Assembly::seeded_symbol(size_t generation, uint8_t seed, bool asked_for) const {
+  Bytes record =
+      blank_record({header_, static_cast<uint8_t>(generation), asked_for, seed}, layout_.symbol_bytes);
+  const Generation& source = generations_[generation];
+  source.encode(coefficients_from_seed(seed, source.size()), MutableBytes{record}.last(layout_.symbol_bytes));
+  return share(std::move(record));
+}
+
+// A complete assembly agrees with every symbol that built it, so those need not have been kept.
+std::vector<Peer> Assembly::liars(const Assembly& truth) const {
+  std::vector<Peer> liars;
+  Bytes sent(layout_.symbol_bytes), right(layout_.symbol_bytes);
+  for (const Witness& witness : witnesses_) {
+    bool lied = truth.header_ != header_;
+    if (!lied && generations_[witness.generation].complete()) {
+      generations_[witness.generation].encode(witness.coefficients, sent);
+      truth.generations_[witness.generation].encode(witness.coefficients, right);
+      lied = sent != right;
+    }
+    if (lied && std::ranges::find(liars, witness.peer) == liars.end()) liars.push_back(witness.peer);
+  }
+  return liars;
+}
+
+}  // namespace tidemesh

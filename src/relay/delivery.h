@@ -1,0 +1,61 @@
+#pragma once
+
+#include "base/tuning.h"
+#include "mesh/mesh.h"
+#include "relay/uplink.h"
+#include "wire/frame_seal.h"
+
+namespace tidemesh {
+
+// Lopsided last miles put a clock estimate out by half the difference between the source's and the
+// receiver's, and promise 2 allows a difference of 10 ms.
+inline constexpr Duration kAsymmetryMargin = 5ms;
+
+// A frame that has been decoded and has passed its seal.
+struct DeliveredFrame {
+  Peer source;
+  StreamId stream;
+  FrameNumber number;
+  PlainFrame frame;
+  ClockOffset clock;  // from the source's clock to this host's
+};
+
+// What a node lends to its delivery, for as long as that lives.
+struct DeliveryContext {
+  Mesh& mesh;
+  Uplink& uplink;
+  Counters& counters;
+  const Tuning& tuning;
+  std::vector<DeliveredFrame>& delivered;  // append the frames of watched streams here
+  Seed secret;
+  Duration deadline;
+  uint64_t seed;
+};
+
+// How frames get from sources to receivers. Tidemesh's own way is Overlay; the lab has rivals.
+class Delivery {
+ public:
+  virtual ~Delivery() = default;
+
+  // Only streams whose source the mesh knows.
+  virtual void set_watched(Instant now, std::span<const StreamId> streams) = 0;
+  virtual void publish(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame) = 0;
+
+  virtual void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) = 0;
+  virtual void handle_gone(Peer peer) = 0;
+  virtual void handle_timeout(Instant now) = 0;
+  virtual Instant next_wake() const = 0;
+
+  virtual void request_key_frame(Instant, StreamId) {}
+  // Whether anybody has asked for a key frame of this node's camera since the last call.
+  virtual bool poll_key_request() { return false; }
+
+  virtual void leave(Instant) {}
+  virtual bool handed_over() const { return true; }
+
+  // Why a watched stream is not playing.
+  virtual StreamState diagnose(Instant, StreamId) const { return StreamState::connecting; }
+  virtual size_t streams_relayed() const { return 0; }
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,185 @@
+#include "relay/distributor.h"
+
+namespace tidemesh {
+namespace {
+
+// Speech goes before video with up to this much less slack, which is all video but the hopeless.
+constexpr Duration kSpeechLead = 100ms;
+// Whoever asks is already behind.
+constexpr Duration kRepairLead = 20ms;
+// A request that left this soon after the symbols did may simply have crossed them.
+constexpr Duration kCrossingMargin = 10ms;
+constexpr size_t kMaxHeldAsks = 64;
+// However much is asked, one frame costs its subscribers' worth of copies, and a few more, at most.
+constexpr size_t kExtraRepairCopies = 64;
+constexpr size_t kHeadersBytes = 50;
+
+}  // namespace
+
+Distributor::Distributor(const DeliveryContext& context, Router& router)
+    : context_(context),
+      router_(router),
+      protection_(context.tuning, context.deadline),
+      recodes_(context.tuning.get("recode", 1) != 0),
+      least_slack_first_(context.tuning.get("least_slack_first", 1) != 0),
+      random_(context.seed + 1) {}
+
+void Distributor::measure() {
+  relays_busy_ = router_.pool().utilisation();
+  float loss = 0, weight = 0;
+  for (const Relay& relay : router_.pool().relays()) {
+    loss += relay.weight * context_.mesh.link(relay.peer).loss_out;
+    weight += relay.weight;
+  }
+  relay_loss_ = weight > 0 ? loss / weight : 0;
+}
+
+void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol) {
+  // With its coefficients spelt out it would leave no room for seats. finish_frame() makes up for it.
+  if (route.subscribers.empty() || !symbol.seed) return;
+  Symbol onward = symbol;
+  onward.asked_for = false;
+  Bytes record;
+  record.reserve(kHeadersBytes + symbol.payload.size());
+  Writer out{record};
+  write_symbol_header(out, onward);
+  out.bytes(symbol.payload);
+
+  address_all(route);
+  push(now, route, slot, share(std::move(record)), Parcel::Purpose::needed);
+  ++slot.pushed[symbol.generation];
+}
+
+void Distributor::finish_frame(Instant now, const StreamRoute& route, FrameSlot& slot) {
+  Assembly& assembly = *slot.assembly;
+  for (size_t generation = 0; generation < assembly.layout().generations && !route.subscribers.empty();
+       ++generation) {
+    const bool untouched = slot.pushed[generation] == 0;
+    address_all(route);
+    for (uint8_t& place = slot.pushed[generation]; place < assembly.generation(generation).size(); ++place) {
+      const SharedBytes record = untouched ? assembly.plain_symbol(generation, place)
+                                           : assembly.fresh_symbol(generation, false, random_);
+      push(now, route, slot, record, Parcel::Purpose::needed);
+    }
+    push_parity(now, route, slot, generation);
+    slot.pushed_at = now;
+  }
+  for (const auto& [peer, ask] : std::exchange(slot.held_asks, {})) repair(now, peer, route, slot, ask);
+}
+
+void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation) {
+  Assembly& assembly = *slot.assembly;
+  const FrameHeader& header = assembly.header();
+  const size_t size = assembly.generation(generation).size();
+  const Protection::Frame frame{size, header.key, header.layer, track_of(route.id), now - slot.sent_at};
+  spares_.clear();
+  for (const Subscriber& s : route.subscribers)
+    spares_.push_back(protection_.spares(frame, s, relay_loss_, relays_busy_));
+
+  for (size_t spare = 0;; ++spare) {
+    addressees_.clear();
+    for (size_t at = 0; at < spares_.size(); ++at) {
+      if (spares_[at] > spare) addressees_.push_back(&route.subscribers[at]);
+    }
+    if (addressees_.empty()) return;
+    const SharedBytes record = recodes_ || route.own()
+                                   ? assembly.fresh_symbol(generation, false, random_)
+                                   : assembly.plain_symbol(generation, static_cast<uint8_t>(spare % size));
+    push(now, route, slot, record, Parcel::Purpose::parity);
+  }
+}
+
+void Distributor::address_all(const StreamRoute& route) {
+  addressees_.clear();
+  for (const Subscriber& subscriber : route.subscribers) addressees_.push_back(&subscriber);
+}
+
+void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, const SharedBytes& record,
+                       Parcel::Purpose purpose) {
+  const Instant due = slot.sent_at + context_.deadline;
+  const size_t packet_bytes = record->size() + kHeadersBytes;
+  const Spreader::Job job{route.id, packet_bytes * slot.assembly->layout().symbols, packet_bytes,
+                          now - slot.sent_at - route.age};
+  for (const Spreader::Send& send : router_.spreader().plan(now, job, addressees_, slot.spread)) {
+    const Duration onward = send.neediest->terms.onward;
+    Parcel parcel{send.to, purpose, leave_by(due, send.path, onward, track_of(route.id)), due, record};
+    if (send.seats.empty()) {
+      parcel.expires -= send.path;
+    } else {
+      Bytes order;
+      order.reserve(kHeadersBytes + record->size());
+      Writer out{order};
+      write_forward_header(
+          out,
+          {due - now, onward, purpose == Parcel::Purpose::parity, {send.seats.data(), send.seats.size()}});
+      out.bytes(*record);
+      parcel.record = share(std::move(order));
+      parcel.leave_by -= kRepairLead;  // a whole group waits for it
+    }
+    context_.uplink.send(now, std::move(parcel));
+  }
+}
+
+void Distributor::forward(Instant now, Instant arrived, Peer distributor, const Forward& order) {
+  const Mesh& mesh = context_.mesh;
+  const auto seats = router_.duty().seats(distributor);
+  const Instant due =
+      arrived - mesh.link(distributor).base_rtt / 2 + std::min(order.time_left, context_.deadline);
+  const SharedBytes record = share({order.symbol_record.begin(), order.symbol_record.end()});
+  const Parcel::Purpose purpose = order.parity ? Parcel::Purpose::parity : Parcel::Purpose::needed;
+  const Track track = track_of(order.symbol.frame.stream);
+  for (const uint8_t seat : order.seats) {
+    if (seat >= seats.size() || !seats[seat]) continue;
+    const Duration path = mesh.link(*seats[seat]).base_rtt / 2;
+    context_.uplink.send(
+        now, {*seats[seat], purpose, leave_by(due, path, order.onward, track), due - path, record});
+  }
+}
+
+// Early enough to cross the path, be repaired once over it, and still go on from there.
+Instant Distributor::leave_by(Instant due, Duration path, Duration onward, Track track) const {
+  if (!least_slack_first_) return due;
+  return due - 3 * path - onward - (track == Track::speech ? kSpeechLead : Duration{});
+}
+
+void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, FrameSlot& slot,
+                             const Ask& ask) {
+  const Subscriber* subscriber = route.subscriber(from);
+  if (!slot.done) {
+    // A subscriber gets all that this node gets, unasked. Anybody else has to be remembered.
+    if (!subscriber && slot.held_asks.size() < kMaxHeldAsks)
+      return slot.held_asks.emplace_back(from, ask), void();
+    if (slot.assembly && recodes_ &&
+        now - slot.symbol_at > kCrossingMargin + 2 * (subscriber ? subscriber->hop : 0ms)) {
+      repair(now, from, route, slot, ask);
+    }
+    return;
+  }
+  const bool crossed =
+      subscriber && slot.pushed_at != kNever && now - slot.pushed_at < 2 * subscriber->hop + kCrossingMargin;
+  if (slot.assembly && !crossed) repair(now, from, route, slot, ask);
+}
+
+// Sends only what is sure to help: as many combinations as this node's rank exceeds the asker's.
+void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask) {
+  Assembly& assembly = *slot.assembly;
+  const Subscriber* subscriber = route.subscriber(to);
+  const Duration path = context_.mesh.link(to).base_rtt / 2;
+  const Instant due = slot.sent_at + context_.deadline;
+  const Instant by =
+      leave_by(due, path, subscriber ? subscriber->terms.onward : Duration{}, track_of(route.id)) -
+      kRepairLead;
+  const size_t most = assembly.layout().symbols * (route.subscribers.size() + kExtraRepairCopies);
+
+  for (size_t at = 0; at < assembly.layout().generations; ++at) {
+    const Generation& generation = assembly.generation(at);
+    if (generation.rank() <= ask.rank_of(at)) continue;
+    const size_t count = generation.rank() - ask.rank_of(at) + (ask.spare && generation.complete());
+    for (size_t sent = 0; sent < count && slot.repairs_sent < most; ++sent, ++slot.repairs_sent) {
+      context_.uplink.send(
+          now, {to, Parcel::Purpose::repair, by, due - path, assembly.fresh_symbol(at, true, random_)});
+    }
+  }
+}
+
+}  // namespace tidemesh

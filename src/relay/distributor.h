@@ -1,0 +1,48 @@
+#pragma once
+
+#include "relay/delivery.h"
+#include "relay/protection.h"
+#include "relay/stream_frames.h"
+#include "route/router.h"
+
+namespace tidemesh {
+
+// The sending side of a source, a gateway and a relay: pushes symbols to subscribers, adds their parity,
+// answers requests for repair, and passes on what other distributors hand it.
+class Distributor {
+ public:
+  Distributor(const DeliveryContext& context, Router& router);
+
+  // A symbol has raised the rank of a frame that is still arriving: it goes on at once, without waiting.
+  void push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol);
+  // The frame is done: sends what its subscribers still lack, and answers the requests held for it.
+  void finish_frame(Instant now, const StreamRoute& route, FrameSlot& slot);
+
+  void handle_ask(Instant now, Peer from, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
+  void forward(Instant now, Instant arrived, Peer distributor, const Forward& order);
+
+  // Call every few tens of milliseconds.
+  void measure();
+
+ private:
+  void push(Instant now, const StreamRoute& route, FrameSlot& slot, const SharedBytes& record,
+            Parcel::Purpose purpose);
+  void push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation);
+  void address_all(const StreamRoute& route);
+  void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
+  Instant leave_by(Instant due, Duration path, Duration onward, Track track) const;
+
+  const DeliveryContext& context_;
+  Router& router_;
+  const Protection protection_;
+  const bool recodes_;
+  const bool least_slack_first_;
+  Random random_;
+
+  float relay_loss_ = 0;
+  float relays_busy_ = 0;
+  std::vector<const Subscriber*> addressees_;
+  std::vector<size_t> spares_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,185 @@
+#include "relay/overlay.h"
+
+#include "base/overloaded.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kTidyInterval = 100ms;
+constexpr double kRateBlend = 0.08;
+constexpr size_t kOverheadBytesPerFrame = 110;  // the headers of a typical frame's symbols
+constexpr Duration kUnreachableAfter = 3s;
+
+}  // namespace
+
+Overlay::Overlay(const DeliveryContext& context, Instant now)
+    : context_(context),
+      router_(context.mesh, context.counters, context.tuning, context.deadline - kAsymmetryMargin,
+              context.seed, now),
+      tidying_(kTidyInterval, now) {}
+
+void Overlay::set_watched(Instant now, std::span<const StreamId> streams) {
+  router_.set_watched(streams);
+  post_letters(now);
+}
+
+void Overlay::publish(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame) {
+  const StreamRoute& route = *router_.route(stream);
+  StreamFrames& frames = frames_of(route);
+  const Bytes sealed = frames.seal.seal(number, frame);
+  frames.bytes_seen += sealed.size();
+  if (route.subscribers.empty()) return;
+
+  FrameSlot& slot = frames.slots[number];
+  slot.sent_at = frame.sent_at;
+  slot.done = true;
+  slot.assembly.emplace(FrameHeader{stream, number, static_cast<uint32_t>(sealed.size()),
+                                    Stamp::of(frame.sent_at), frame.info.key, frame.info.layer},
+                        sealed);
+  frames.held_bytes += sealed.size();
+  distributor_.finish_frame(now, route, slot);
+}
+
+void Overlay::handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) {
+  for (Reader in{payload}; !in.empty();) {
+    if (handle_record(now, arrived, from, in)) continue;
+    ++context_.counters.bad_messages;
+    break;
+  }
+  post_letters(now);
+}
+
+bool Overlay::handle_record(Instant now, Instant arrived, Peer from, Reader& in) {
+  if (in.rest().front() < kFirstRelayRecord) {
+    std::optional<Message> message = read_message(in);
+    if (message) router_.handle_message(now, from, std::move(*message));
+    return message.has_value();
+  }
+  const std::optional<MediaRecord> record = read_media_record(in);
+  if (!record) return false;
+  std::visit(Overloaded{
+                 [&](const Symbol& symbol) { handle_symbol(now, arrived, from, symbol, false); },
+                 [&](const Forward& order) {
+                   distributor_.forward(now, arrived, from, order);
+                   handle_symbol(now, arrived, from, order.symbol, true);
+                 },
+                 [&](const Ask& ask) { handle_ask(now, from, ask); },
+             },
+             *record);
+  return true;
+}
+
+void Overlay::handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded) {
+  StreamRoute* route = router_.route(symbol.frame.stream);
+  bool useful = forwarded;
+  // What passes through on its way to other regions is left alone: the upstream will send its own copy.
+  const bool meant_for_here = route && route->upstream && (!forwarded || route->takes_from(from));
+  if (meant_for_here) {
+    StreamFrames& frames = frames_of(*route);
+    useful |= receiver_.absorb(now, arrived, from, *route, frames, symbol);
+    next_ask_ = std::min(next_ask_, frames.next_ask);
+  }
+  context_.counters.media_bytes_received += symbol.payload.size();
+  if (!useful) context_.counters.useless_bytes_received += symbol.payload.size();
+}
+
+void Overlay::handle_ask(Instant now, Peer from, const Ask& ask) {
+  const StreamRoute* route = router_.route(ask.stream);
+  StreamFrames* frames = frames_.find(ask.stream);
+  if (!route || !frames) return;
+  const auto slot = frames->slots.find(ask.number);
+  if (slot != frames->slots.end()) distributor_.handle_ask(now, from, *route, slot->second, ask);
+}
+
+StreamFrames& Overlay::frames_of(const StreamRoute& route) {
+  if (StreamFrames* known = frames_.find(route.id)) return *known;
+  const Member& source = route.own() ? context_.mesh.self() : context_.mesh.member(*route.source);
+  return frames_.obtain(route.id, context_.secret, source.id, route.id);
+}
+
+void Overlay::handle_gone(Peer peer) {
+  router_.handle_gone(peer);
+  receiver_.forget(peer);
+  for (StreamFrames& frames : frames_) {
+    for (auto& [number, slot] : frames.slots) {
+      std::erase_if(slot.held_asks, [&](const auto& held) { return held.first == peer; });
+      slot.spoilt.reset();
+    }
+  }
+}
+
+void Overlay::handle_timeout(Instant now) {
+  if (now >= router_.next_wake()) {
+    context_.uplink.measure(now);
+    router_.handle_timeout(now, context_.uplink.state());
+    if (tidying_.due(now)) tidy(now);
+    post_letters(now);
+  }
+  if (now >= next_ask_) ask_for_repairs(now);
+}
+
+void Overlay::ask_for_repairs(Instant now) {
+  next_ask_ = kNever;
+  for (StreamFrames& frames : frames_) {
+    if (frames.next_ask <= now) {
+      frames.next_ask = kNever;
+      if (const StreamRoute* route = router_.route(frames.id)) repair_.handle_timeout(now, *route, frames);
+    }
+    next_ask_ = std::min(next_ask_, frames.next_ask);
+  }
+}
+
+void Overlay::tidy(Instant now) {
+  distributor_.measure();
+  frames_.erase_if([&](const StreamFrames& frames) { return !router_.route(frames.id); });
+  for (StreamFrames& frames : frames_) {
+    receiver_.expire(now, frames);
+    StreamRoute& route = *router_.route(frames.id);
+    if (frames.bytes_seen == 0) continue;
+    const double overhead =
+        kOverheadBytesPerFrame * to_ms(kTidyInterval) / to_ms(std::max<Duration>(route.frame_interval, 1ms));
+    const Rate seen =
+        Rate::of(static_cast<double>(std::exchange(frames.bytes_seen, 0)) + overhead, kTidyInterval);
+    route.rate = route.rate + (seen - route.rate) * kRateBlend;
+  }
+}
+
+void Overlay::post_letters(Instant now) {
+  for (const Letter& letter : router_.outbox()) {
+    record_.clear();
+    Writer out{record_};
+    write_message(out, letter.message);
+    context_.uplink.send_control(now, letter.to, record_, letter.may_wait);
+  }
+  router_.outbox().clear();
+}
+
+void Overlay::request_key_frame(Instant now, StreamId stream) {
+  router_.request_key_frame(now, stream);
+  post_letters(now);
+}
+
+void Overlay::leave(Instant now) {
+  router_.leave(now);
+  post_letters(now);
+}
+
+StreamState Overlay::diagnose(Instant now, StreamId stream) const {
+  const StreamRoute* route = router_.route(stream);
+  if (!route || !route->upstream) return StreamState::connecting;
+  const Upstream& upstream = *route->upstream;
+  if (route->feeding()) {
+    return route->age > context_.deadline - 2 * kAsymmetryMargin ? StreamState::too_far
+                                                                 : StreamState::connecting;
+  }
+  const bool never_worked = upstream.live_at == kLongAgo && now - upstream.since < kUnreachableAfter;
+  return never_worked && route->pushed_at == kLongAgo ? StreamState::connecting : StreamState::unreachable;
+}
+
+size_t Overlay::streams_relayed() const {
+  size_t count = 0;
+  for (const StreamRoute& route : router_.routes()) count += !route.own() && !route.subscribers.empty();
+  return count;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "base/periodic.h"
+#include "relay/delivery.h"
+#include "relay/distributor.h"
+#include "relay/receiver.h"
+#include "relay/repair.h"
+#include "route/router.h"
+
+namespace tidemesh {
+
+// Tidemesh's own delivery. It joins the router, which says who sends what to whom, to the parts that move
+// the symbols.
+class Overlay final : public Delivery {
+ public:
+  Overlay(const DeliveryContext& context, Instant now);
+
+  void set_watched(Instant now, std::span<const StreamId> streams) override;
+  void publish(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame) override;
+
+  void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) override;
+  void handle_gone(Peer peer) override;
+  void handle_timeout(Instant now) override;
+  Instant next_wake() const override { return std::min(router_.next_wake(), next_ask_); }
+
+  void request_key_frame(Instant now, StreamId stream) override;
+  bool poll_key_request() override { return router_.poll_key_request(); }
+  void leave(Instant now) override;
+  bool handed_over() const override { return router_.handed_over(); }
+
+  StreamState diagnose(Instant now, StreamId stream) const override;
+  size_t streams_relayed() const override;
+
+ private:
+  bool handle_record(Instant now, Instant arrived, Peer from, Reader& in);
+  void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);
+  void handle_ask(Instant now, Peer from, const Ask& ask);
+  StreamFrames& frames_of(const StreamRoute& route);
+  void ask_for_repairs(Instant now);
+  void tidy(Instant now);
+  void post_letters(Instant now);
+
+  const DeliveryContext context_;
+  Router router_;
+  Distributor distributor_{context_, router_};
+  Repair repair_{context_};
+  Receiver receiver_{context_, distributor_, repair_};
+
+  FlatMap<StreamId, StreamFrames> frames_;
+  Instant next_ask_ = kNever;
+  Periodic tidying_;
+  Bytes record_;
+};
+
+}  // namespace tidemesh

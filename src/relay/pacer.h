@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/datagram.h"
+#include "base/rate.h"
+
+namespace tidemesh {
+
+// Spaces datagrams so that no second holds more than the rate allows.
+class Pacer {
+ public:
+  // `limit` is above zero.
+  void set_limit(Rate limit) {
+    // A second can hold the pace, a full burst, and one datagram that began within it.
+    const Rate one_datagram = Rate::of(kMaxDatagramBytes + 48, 1s);
+    pace_ = std::max(limit * kShareOfLimit - one_datagram, limit * 0.1);
+  }
+
+  Rate pace() const { return pace_; }
+  bool ready(Instant now) const { return now >= free_at_; }
+  Instant ready_at() const { return free_at_; }
+
+  void spend(Instant now, size_t packet_bytes) {
+    // Rounded up, or a fast link's microseconds would go uncounted.
+    free_at_ = std::max(free_at_, now - kBurst) + pace_.time_for(static_cast<double>(packet_bytes)) + 1us;
+  }
+
+ private:
+  // Covers the burst, a drifting clock, and a host that is up to 15 ms late in sending.
+  static constexpr double kShareOfLimit = 0.98;
+  // Lets a host that wakes only every few milliseconds keep the link full.
+  static constexpr Duration kBurst = 3ms;
+
+  Rate pace_;
+  Instant free_at_ = kLongAgo;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,89 @@
+#include "relay/protection.h"
+
+#include <cmath>
+
+#include "relay/delivery.h"
+
+namespace tidemesh {
+namespace {
+
+// What it is worth, in symbols, to spare one viewer:
+constexpr double kMissHarm = 200;  // a missed frame
+constexpr double kSlowHarm = 8;    // a frame that is repaired in the last sixth of its deadline
+constexpr double kWaitHarm = 1;    // any wait for repair
+constexpr double kSlowShare = 5.0 / 6;
+constexpr double kKeyFrameFactor = 4;  // the whole picture hangs on it
+constexpr double kSpeechFactor = 2;
+constexpr double kTopLayerFactor = 0.5;
+
+// From when a frame is due at a subscriber until it asks for what is missing.
+constexpr Duration kNotice = 14ms;
+constexpr Duration kRelayHop = 12ms;
+constexpr Duration kRoundMargin = 5ms;
+// Parity that fills the uplinks makes frames late, which calls for more parity. So it is rationed.
+constexpr float kRationFrom = 0.7f;
+constexpr float kRationTo = 0.95f;
+constexpr double kLeastRation = 0.05;
+constexpr double kMostLoss = 0.35;
+
+}  // namespace
+
+size_t cheapest_spares(size_t symbols, double loss, double harm) {
+  const auto k = static_cast<double>(symbols);
+  if (harm * k * loss <= 1) return 0;
+  // `exactly` is the chance that the last symbol needed arrives with the latest spare.
+  double exactly = std::pow(1 - loss, k);
+  double short_of = 1 - exactly;
+  size_t best = 0;
+  double least = harm * short_of;
+  for (size_t spares = 1; spares <= symbols / 2 + 4 && static_cast<double>(spares) < least; ++spares) {
+    const auto r = static_cast<double>(spares);
+    exactly *= loss * (k + r - 1) / r;
+    short_of -= exactly;
+    if (r + harm * short_of < least) {
+      least = r + harm * short_of;
+      best = spares;
+    }
+  }
+  return best;
+}
+
+Protection::Protection(const Tuning& tuning, Duration deadline)
+    : deadline_(deadline),
+      miss_harm_(tuning.get("miss_harm", kMissHarm)),
+      slow_harm_(tuning.get("slow_harm", kSlowHarm)),
+      wait_harm_(tuning.get("wait_harm", kWaitHarm)),
+      notice_(from_ms(tuning.get("notice_ms", to_ms(kNotice)))),
+      fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
+
+size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, float relay_loss,
+                          float busy) const {
+  if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return static_cast<size_t>(fixed_spares_);
+  const double loss = std::min<double>(subscriber.loss + (subscriber.direct ? 0 : relay_loss), kMostLoss);
+  return cheapest_spares(frame.symbols, loss, harm_of_shortfall(frame, subscriber, busy));
+}
+
+double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, float busy) const {
+  const Duration played_at =
+      frame.age + subscriber.hop + (subscriber.direct ? Duration{} : kRelayHop) + subscriber.terms.onward;
+  const Duration round = 2 * subscriber.hop + kRoundMargin;
+  const Duration repaired_at = played_at + notice_ + round;
+  const Duration usable = deadline_ - kAsymmetryMargin;
+
+  // A round fails if the request or its answer is lost, and the last is asked of two peers.
+  double unrepaired = 1;
+  if (repaired_at <= usable) {
+    const int64_t rounds = 1 + std::min<int64_t>((usable - repaired_at) / round, 3);
+    for (int64_t tries = 0; tries <= rounds; ++tries) unrepaired *= std::min(2.0 * subscriber.loss, 1.0);
+  }
+  const bool slow = to_ms(repaired_at) > kSlowShare * to_ms(deadline_);
+  const double importance = frame.track == Track::speech ? kSpeechFactor
+                            : frame.key                  ? kKeyFrameFactor
+                            : frame.layer > 0            ? kTopLayerFactor
+                                                         : 1;
+  const double ration = std::clamp<double>((kRationTo - busy) / (kRationTo - kRationFrom), kLeastRation, 1);
+  const double each = miss_harm_ * importance * unrepaired + (slow ? slow_harm_ : 0) + wait_harm_;
+  return each * subscriber.terms.dependents * ration;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,135 @@
+#include "relay/receiver.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMaxSlots = 256;
+constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
+constexpr Duration kFutureTolerance = 100ms;
+constexpr Duration kLongestInterval = 250ms;
+constexpr int kIntervalMemory = 8;
+// A gateway passes symbols on before it can check them, so those below it see honest relays carry bad ones.
+// It shuns the culprit at the first proof, and they wait for more.
+constexpr int kStrikesToShun = 4;
+constexpr Duration kStrikesLapse = 20s;
+
+void release(StreamFrames& frames, FrameSlot& slot) {
+  if (slot.assembly) frames.held_bytes -= slot.assembly->header().sealed_bytes;
+  slot.assembly.reset();
+}
+
+}  // namespace
+
+bool Receiver::absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, StreamFrames& frames,
+                      const Symbol& symbol) {
+  const std::optional<ClockOffset> clock = route.clock.at(now);
+  if (!clock) return false;
+  const Instant sent_at = symbol.frame.stamp.near(now - clock->offset) + clock->offset;
+  if (!symbol.asked_for) route.pushed_at = arrived;
+  if (now - sent_at > context_.deadline || sent_at - now > kFutureTolerance) return false;
+
+  FrameSlot* slot = slot_for(from, route, frames, symbol, sent_at);
+  if (!symbol.asked_for && symbol.frame.sealed_bytes <= 3 * kMaxSymbolBytes)
+    frames.arrival.add(arrived - sent_at);
+  if (!slot || !slot->assembly->absorb(from, symbol)) return false;
+  slot->symbol_at = now;
+
+  if (slot->assembly->complete()) {
+    finish(now, route, frames, *slot, *clock);
+    if (!slot->done) return true;
+  }
+  if (slot->assembly && !slot->spoilt) distributor_.push_symbol(now, route, *slot, symbol);
+  if (!slot->done) {
+    repair_.schedule(route, frames, *slot);
+    return true;
+  }
+  distributor_.finish_frame(now, route, *slot);
+  if (!may_be_asked(route)) release(frames, *slot);
+  return true;
+}
+
+// None if the symbol is of no use, or not to be trusted.
+FrameSlot* Receiver::slot_for(Peer from, const StreamRoute& route, StreamFrames& frames, const Symbol& symbol,
+                              Instant sent_at) {
+  const FrameHeader& header = symbol.frame;
+  auto entry = frames.slots.find(header.number);
+  if (entry == frames.slots.end()) {
+    if (frames.slots.size() >= kMaxSlots) return nullptr;
+    entry = frames.slots.try_emplace(header.number, FrameSlot{.sent_at = sent_at}).first;
+  }
+  FrameSlot& slot = entry->second;
+  if (slot.done) return nullptr;
+
+  // Once there is reason for doubt, only the upstream itself is believed.
+  const bool conflicts = slot.assembly && slot.assembly->header() != header;
+  if ((conflicts || slot.spoilt) && !route.takes_from(from)) return nullptr;
+  if (conflicts) spoil(frames, slot);
+  if (!slot.assembly) {
+    if (frames.held_bytes + header.sealed_bytes > kMaxHeldBytes) return nullptr;
+    frames.held_bytes += header.sealed_bytes;
+    slot.assembly.emplace(header);
+    if (std::chrono::abs(slot.sent_at - sent_at) > 5ms) slot.asks = 0;  // those were for a wrong guess
+    slot.sent_at = sent_at;
+  }
+  return &slot;
+}
+
+void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, FrameSlot& slot,
+                      const ClockOffset& clock) {
+  const FrameHeader header = slot.assembly->header();
+  std::optional<PlainFrame> frame = frames.seal.open(header.number, slot.assembly->sealed(scratch_));
+  if (!frame) {
+    ++context_.counters.corrupt_frames;
+    if (slot.spoilt && route.feeding()) accuse(now, route, route.feeding()->peer);
+    spoil(frames, slot);
+    slot.ask_at = frames.next_ask = now;
+    return;
+  }
+  slot.done = true;
+  slot.ask_at = kNever;
+  if (slot.spoilt) {
+    for (const Peer liar : slot.spoilt->liars(*slot.assembly)) accuse(now, route, liar);
+  }
+
+  frames.bytes_seen += header.sealed_bytes;
+  route.age = frames.arrival.mean() + frames.arrival.deviation() / 2;
+  if (frame->since_previous < kLongestInterval) {
+    route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;
+  }
+  repair_.expect_around(route, frames, header.number, slot.sent_at, frame->since_previous);
+  if (route.watched)
+    context_.delivered.push_back({*route.source, route.id, header.number, std::move(*frame), clock});
+}
+
+void Receiver::spoil(StreamFrames& frames, FrameSlot& slot) {
+  slot.spoilt = std::make_unique<Assembly>(*slot.assembly);
+  slot.pushed = {};
+  slot.asks = 0;
+  release(frames, slot);
+}
+
+void Receiver::accuse(Instant now, const StreamRoute& route, Peer peer) {
+  Strikes& strikes = strikes_[peer];
+  strikes.count = now - strikes.latest > kStrikesLapse ? 1 : strikes.count + 1;
+  strikes.latest = now;
+  const bool first_hand = route.on_trunk() && !route.takes_from(peer);
+  if (first_hand || strikes.count >= kStrikesToShun) context_.mesh.shun(now, peer);
+}
+
+bool Receiver::may_be_asked(const StreamRoute& route) const {
+  return !route.subscribers.empty() ||
+         (route.upstream && route.upstream->feed.standby == context_.mesh.self().run);
+}
+
+void Receiver::expire(Instant now, StreamFrames& frames) const {
+  for (auto entry = frames.slots.begin(); entry != frames.slots.end();) {
+    if (now - entry->second.sent_at <= context_.deadline + kAsymmetryMargin) {
+      ++entry;
+      continue;
+    }
+    release(frames, entry->second);
+    entry = frames.slots.erase(entry);
+  }
+}
+
+}  // namespace tidemesh

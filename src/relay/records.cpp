@@ -1,0 +1,116 @@
+#include "relay/records.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+// The high bits of the first byte tell the kind, and the low ones are its flags.
+constexpr uint8_t kAsk = kFirstRelayRecord, kLast = 1, kSpare = 2;
+constexpr uint8_t kForward = 0x50, kParity = 1;
+constexpr uint8_t kSymbol = 0x80, kLayerMask = 3, kKey = 4, kAskedFor = 8, kSeeded = 16;
+
+constexpr uint64_t kMaxWireMs = 16'000;
+
+uint8_t flag(bool set, uint8_t bit) { return set ? bit : 0; }
+
+void write_ms(Writer& out, Duration time) { out.varint(std::clamp<int64_t>(time / 1ms, 0, kMaxWireMs)); }
+Duration read_ms(Reader& in) { return 1ms * static_cast<int64_t>(std::min(in.varint(), kMaxWireMs)); }
+
+FrameNumber read_number(Reader& in) {
+  const uint64_t number = in.varint();
+  if (number > UINT32_MAX) in.reject();
+  return static_cast<FrameNumber>(number);
+}
+
+std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
+  Symbol symbol;
+  FrameHeader& frame = symbol.frame;
+  frame.layer = first & kLayerMask;
+  frame.key = first & kKey;
+  symbol.asked_for = first & kAskedFor;
+  frame.stream = StreamId{in.u32()};
+  frame.number = read_number(in);
+  frame.stamp = Stamp{in.u16()};
+  const uint64_t bytes = in.varint();
+  if (!(first & kSymbol) || bytes == 0 || bytes > kMaxSealedFrameBytes) return std::nullopt;
+  frame.sealed_bytes = static_cast<uint32_t>(bytes);
+
+  const Layout layout{bytes};
+  if (layout.generations > 1) symbol.generation = in.u8();
+  if (symbol.generation >= layout.generations) return std::nullopt;
+  const size_t size = layout.symbols_in(symbol.generation);
+  if (first & kSeeded) {
+    symbol.seed = in.u8();
+    symbol.coefficients = coefficients_from_seed(*symbol.seed, size);
+  } else {
+    in.fill({symbol.coefficients.data(), size});
+  }
+  symbol.payload = in.bytes(layout.symbol_bytes);
+  if (!in.ok()) return std::nullopt;
+  return symbol;
+}
+
+std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
+  Forward forward{.time_left = read_ms(in), .onward = read_ms(in), .parity = (first & kParity) != 0};
+  forward.seats = in.bytes(in.u8());
+  const ByteView from_symbol = in.rest();
+  const std::optional<Symbol> symbol = read_symbol(in.u8(), in);
+  if (!symbol || forward.seats.size() > kMaxGroupSize) return std::nullopt;
+  forward.symbol = *symbol;
+  forward.symbol_record = from_symbol.first(from_symbol.size() - in.rest().size());
+  return forward;
+}
+
+std::optional<MediaRecord> read_ask(uint8_t first, Reader& in) {
+  Ask ask{StreamId{in.u32()}, read_number(in), (first & kLast) != 0, (first & kSpare) != 0};
+  const ByteView ranks = in.bytes(in.u8());
+  if (!in.ok() || ranks.size() > kMaxGenerations) return std::nullopt;
+  ask.ranks.assign(ranks.begin(), ranks.end());
+  return ask;
+}
+
+}  // namespace
+
+void write_symbol_header(Writer& out, const Symbol& symbol) {
+  const FrameHeader& frame = symbol.frame;
+  out.u8(kSymbol | (frame.layer & kLayerMask) | flag(frame.key, kKey) | flag(symbol.asked_for, kAskedFor) |
+         flag(symbol.seed.has_value(), kSeeded));
+  out.u32(static_cast<uint32_t>(frame.stream));
+  out.varint(frame.number);
+  out.u16(frame.stamp.bits());
+  out.varint(frame.sealed_bytes);
+  const Layout layout{frame.sealed_bytes};
+  if (layout.generations > 1) out.u8(symbol.generation);
+  if (symbol.seed) {
+    out.u8(*symbol.seed);
+  } else {
+    out.bytes({symbol.coefficients.data(), layout.symbols_in(symbol.generation)});
+  }
+}
+
+void write_forward_header(Writer& out, const Forward& forward) {
+  out.u8(kForward | flag(forward.parity, kParity));
+  write_ms(out, forward.time_left);
+  write_ms(out, forward.onward);
+  out.u8(static_cast<uint8_t>(forward.seats.size()));
+  out.bytes(forward.seats);
+}
+
+void write_ask(Writer& out, const Ask& ask) {
+  out.u8(kAsk | flag(ask.last, kLast) | flag(ask.spare, kSpare));
+  out.u32(static_cast<uint32_t>(ask.stream));
+  out.varint(ask.number);
+  out.u8(static_cast<uint8_t>(ask.ranks.size()));
+  out.bytes({ask.ranks.data(), ask.ranks.size()});
+}
+
+std::optional<MediaRecord> read_media_record(Reader& in) {
+  const uint8_t first = in.u8();
+  if (first & kSymbol) return read_symbol(first, in);
+  if ((first & ~kParity) == kForward) return read_forward(first, in);
+  if ((first & ~(kLast | kSpare)) == kAsk) return read_ask(first, in);
+  return std::nullopt;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+#include <variant>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "coding/generation.h"
+#include "route/spreader.h"
+#include "wire/frame_seal.h"
+
+// The media records, as docs/protocol.md lays them out.
+namespace tidemesh {
+
+inline constexpr size_t kMaxGenerations =
+    kMaxSealedFrameBytes / (kMaxSymbolBytes * kMaxGenerationSymbols) + 1;
+
+// When a frame was sent, on its source's clock, to half a millisecond and modulo half a minute. It is
+// enough to schedule by; the exact time is inside the seal.
+class Stamp {
+ public:
+  Stamp() = default;
+  explicit Stamp(uint16_t bits) : bits_(bits) {}
+  static Stamp of(Instant time) {
+    return Stamp{static_cast<uint16_t>(time.time_since_epoch().count() >> kShift)};
+  }
+
+  // The time with this stamp that is nearest to `about`.
+  Instant near(Instant about) const {
+    return about + Duration{int64_t{static_cast<int16_t>(bits_ - of(about).bits_)} * (1 << kShift)};
+  }
+  uint16_t bits() const { return bits_; }
+  bool operator==(const Stamp&) const = default;
+
+ private:
+  static constexpr int kShift = 9;
+  uint16_t bits_ = 0;
+};
+
+// What every symbol says of its frame.
+struct FrameHeader {
+  StreamId stream{};
+  FrameNumber number = 0;
+  uint32_t sealed_bytes = 0;
+  Stamp stamp;
+  bool key = false;
+  uint8_t layer = 0;
+
+  bool operator==(const FrameHeader&) const = default;
+};
+
+// One combination of one generation.
+struct Symbol {
+  FrameHeader frame;
+  uint8_t generation = 0;
+  bool asked_for = false;
+  std::optional<uint8_t> seed;  // if it names the coefficients
+  Coefficients coefficients{};
+  ByteView payload;
+};
+
+// Distributor to relay: keep the symbol that follows, and pass it to these seats of my roster.
+struct Forward {
+  Duration time_left{};  // until its frame's deadline
+  Duration onward{};     // what the neediest of those still needs once it has it
+  bool parity = false;
+  ByteView seats;
+  Symbol symbol;
+  ByteView symbol_record;  // the same, as it is to be passed on
+};
+
+// A request for repair by rank: any fresh combinations will do.
+struct Ask {
+  StreamId stream{};
+  FrameNumber number = 0;
+  bool last = false;                                                // there will be no time to ask again
+  bool spare = false;                                               // send one more than is lacking
+  boost::container::static_vector<uint8_t, kMaxGenerations> ranks;  // none: nothing of the frame has come
+
+  size_t rank_of(size_t generation) const { return generation < ranks.size() ? ranks[generation] : 0; }
+};
+
+using MediaRecord = std::variant<Symbol, Forward, Ask>;
+
+// Writes all but the payload, which the caller appends.
+void write_symbol_header(Writer& out, const Symbol& symbol);
+// Writes all but the symbol, whose record the caller appends.
+void write_forward_header(Writer& out, const Forward& forward);
+void write_ask(Writer& out, const Ask& ask);
+
+// For a record whose first byte is kFirstRelayRecord or more. The result points into the reader's bytes.
+std::optional<MediaRecord> read_media_record(Reader& in);
+
+}  // namespace tidemesh

@@ -1,0 +1,129 @@
+#include "relay/repair.h"
+
+namespace tidemesh {
+namespace {
+
+// A frame is overdue this many mean deviations past its stream's usual age.
+constexpr double kOverdueDeviations = 3;
+constexpr Duration kOverdueMargin = 2ms;
+// If repair can still end within this share of the deadline, it waits, up to the limit below.
+constexpr double kPatientShare = 0.65;
+constexpr Duration kMostPatience = 25ms;
+// A large frame's symbols keep coming for a while. Only a pause in them means a loss.
+constexpr size_t kLargeFrameSymbols = 4;
+constexpr Duration kLargeFramePause = 14ms;
+constexpr Duration kAnswerMargin = 5ms;
+constexpr int kMostAsks = 5;
+constexpr FrameNumber kMostExpectedAhead = 3;
+constexpr FrameNumber kMostExpectedBehind = 16;
+
+}  // namespace
+
+Repair::Repair(const DeliveryContext& context)
+    : context_(context),
+      deviations_(context.tuning.get("overdue_deviations", kOverdueDeviations)),
+      patient_share_(context.tuning.get("patient_share", kPatientShare)),
+      asks_(context.tuning.get("repair", 1) != 0) {}
+
+void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
+  const Upstream* upstream = route.upstream ? &*route.upstream : nullptr;
+  if (!upstream || !asks_ || (slot.asks > 0 && slot.assembly && slot.ask_at != kNever)) return;
+  const Duration rtt = context_.mesh.link(upstream->peer).rtt;
+  const Spread& arrival = frames.arrival;
+  const Duration overdue =
+      arrival.mean() + from_ms(deviations_ * to_ms(arrival.deviation())) + kOverdueMargin;
+  const Duration patient = from_ms(patient_share_ * to_ms(context_.deadline)) - rtt;
+  const bool alone = route.subscribers.empty();
+  Instant at = slot.sent_at + (alone ? std::clamp(patient, overdue, overdue + kMostPatience) : overdue);
+  if (slot.assembly && slot.assembly->layout().symbols >= kLargeFrameSymbols) {
+    at = std::max(at, slot.symbol_at + kLargeFramePause);
+  }
+  // Rather early than never, but not so early that most frames would be asked for.
+  const Instant last = last_moment(slot, rtt);
+  if (at > last && last >= slot.sent_at + arrival.mean() + arrival.deviation() * 3 / 2) at = last;
+  slot.ask_at = at;
+  frames.next_ask = std::min(frames.next_ask, at);
+}
+
+// After this a request cannot be answered in time.
+Instant Repair::last_moment(const FrameSlot& slot, Duration rtt) const {
+  return slot.sent_at + context_.deadline - kAsymmetryMargin - rtt - kAnswerMargin;
+}
+
+void Repair::expect_around(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
+                           Instant sent_at, Duration since_previous) const {
+  if (frames.newest_done && number <= *frames.newest_done) return;
+  if (frames.newest_done) {
+    const FrameNumber missing = std::min(number - *frames.newest_done - 1, kMostExpectedBehind);
+    for (FrameNumber back = 1; back <= missing; ++back) {
+      expect(route, frames, number - back, sent_at - since_previous - route.frame_interval * (back - 1));
+    }
+  }
+  frames.newest_done = number;
+  expect(route, frames, number + 1, sent_at + route.frame_interval);
+}
+
+void Repair::expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
+                    Instant sent_at) const {
+  const auto [entry, is_new] = frames.slots.try_emplace(number);
+  FrameSlot& slot = entry->second;
+  if (slot.done || slot.assembly || (!is_new && std::chrono::abs(slot.sent_at - sent_at) < kAnswerMargin))
+    return;
+  slot.sent_at = sent_at;
+  slot.asks = 0;
+  schedule(route, frames, slot);
+}
+
+void Repair::handle_timeout(Instant now, const StreamRoute& route, StreamFrames& frames) {
+  frames.next_ask = kNever;
+  for (auto& [number, slot] : frames.slots) {
+    if (slot.ask_at <= now) {
+      ask(now, route, number, slot);
+      // This frame would have foretold the next.
+      if (frames.newest_done && number - *frames.newest_done < kMostExpectedAhead) {
+        expect(route, frames, number + 1, slot.sent_at + route.frame_interval);
+      }
+    }
+    frames.next_ask = std::min(frames.next_ask, slot.ask_at);
+  }
+}
+
+// Tries go to the upstream and its standby in turn, since losses may come in runs on one path. The last
+// goes to both.
+void Repair::ask(Instant now, const StreamRoute& route, FrameNumber number, FrameSlot& slot) {
+  slot.ask_at = kNever;
+  const Upstream* upstream = route.feeding();
+  if (!upstream) return;
+  const Duration rtt = context_.mesh.link(upstream->peer).rtt;
+  const Instant last = last_moment(slot, rtt);
+  if (now > last + kAnswerMargin) return;
+
+  const Instant retry_at = now + rtt + rtt / 8 + kAnswerMargin;
+  const std::optional<Peer> other = second_opinion(route);
+  Ask request{route.id, number, retry_at > last + kAnswerMargin || slot.asks + 1 >= kMostAsks};
+  request.spare = (request.last || !route.subscribers.empty()) && !other;
+  for (size_t at = 0; slot.assembly && at < slot.assembly->layout().generations; ++at) {
+    request.ranks.push_back(static_cast<uint8_t>(slot.assembly->generation(at).rank()));
+  }
+
+  const bool others_turn = other && slot.asks % 2 == 1;
+  if (request.last || !others_turn) send(now, upstream->peer, request);
+  if (other && (request.last || others_turn)) send(now, *other, request);
+  ++slot.asks;
+  if (!request.last) slot.ask_at = retry_at;
+}
+
+std::optional<Peer> Repair::second_opinion(const StreamRoute& route) const {
+  const std::optional<Peer> standby = context_.mesh.find(route.feeding()->feed.standby);
+  return standby && context_.mesh.link(*standby).up ? standby : std::nullopt;
+}
+
+void Repair::send(Instant now, Peer to, const Ask& ask) {
+  record_.clear();
+  Writer out{record_};
+  write_ask(out, ask);
+  context_.uplink.send_control(now, to, record_);
+  ++context_.counters.repair_requests;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "relay/delivery.h"
+#include "relay/stream_frames.h"
+
+namespace tidemesh {
+
+// When a subscriber asks for what it lacks, and whom. It is patient where there is time, because an eager
+// request doubles the load on the very relay that is slow, and it expects frames that it has not heard of,
+// because a third of all frames are a single packet.
+class Repair {
+ public:
+  explicit Repair(const DeliveryContext& context);
+
+  // Call when a frame is first heard of, and when a symbol has raised its rank.
+  void schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const;
+  // A frame is done, which shows that those before it exist, and when the next is likely.
+  void expect_around(const StreamRoute& route, StreamFrames& frames, FrameNumber number, Instant sent_at,
+                     Duration since_previous) const;
+
+  void handle_timeout(Instant now, const StreamRoute& route, StreamFrames& frames);
+
+ private:
+  void expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number, Instant sent_at) const;
+  void ask(Instant now, const StreamRoute& route, FrameNumber number, FrameSlot& slot);
+  void send(Instant now, Peer to, const Ask& ask);
+  std::optional<Peer> second_opinion(const StreamRoute& route) const;
+  Instant last_moment(const FrameSlot& slot, Duration rtt) const;
+
+  const DeliveryContext& context_;
+  const double deviations_;
+  const double patient_share_;
+  const bool asks_;
+  Bytes record_;
+};
+
+}  // namespace tidemesh

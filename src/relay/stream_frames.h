@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "relay/assembly.h"
+#include "route/spreader.h"
+
+namespace tidemesh {
+
+// What a node holds of one frame, from when it first expects it until its deadline.
+struct FrameSlot {
+  Instant sent_at;  // on this host's clock; a guess until a symbol has come
+  std::optional<Assembly> assembly;
+  bool done = false;  // it passed its seal. The assembly is kept only if others may ask for it.
+  std::unique_ptr<Assembly> spoilt;  // an earlier try that did not, kept to find out whose fault that was
+
+  // As a subscriber.
+  Instant symbol_at = kLongAgo;
+  Instant ask_at = kNever;
+  int asks = 0;
+
+  // As a distributor.
+  std::array<uint8_t, kMaxGenerations> pushed{};
+  Instant pushed_at = kNever;  // when the last symbol was
+  Spreader::FrameSoFar spread;
+  size_t repairs_sent = 0;
+  std::vector<std::pair<Peer, Ask>> held_asks;  // to be answered once it is done
+};
+
+// A mean and a mean deviation, as TCP keeps them for its round trip.
+class Spread {
+ public:
+  void add(Duration sample) {
+    samples_ = std::min(samples_ + 1, kMemory);
+    if (samples_ > 1)
+      deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / std::max(samples_, kMemory / 4);
+    mean_ += (sample - mean_) / samples_;
+  }
+  Duration mean() const { return mean_; }
+  Duration deviation() const { return deviation_; }
+
+ private:
+  static constexpr int kMemory = 32;
+  Duration mean_{};
+  Duration deviation_ = 6ms;
+  int samples_ = 0;
+};
+
+// The frames of one stream that are in flight at this node.
+struct StreamFrames {
+  StreamFrames(const Seed& secret, const PeerId& source, StreamId stream)
+      : id(stream), seal(secret, source, stream) {}
+
+  const StreamId id;
+  FrameSeal seal;
+  std::map<FrameNumber, FrameSlot> slots;
+  size_t held_bytes = 0;
+  std::optional<FrameNumber> newest_done;
+  Spread arrival;  // the age of symbols that come unasked
+  Instant next_ask = kNever;
+
+  size_t bytes_seen = 0;  // since the rate was last measured
+};
+
+}  // namespace tidemesh

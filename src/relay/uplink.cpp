@@ -1,0 +1,175 @@
+#include "relay/uplink.h"
+
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMaxParcels = 16'384;
+constexpr Duration kLongestQueue = 2s;
+constexpr size_t kMaxFullMailboxes = 256;
+// Slow enough that relays' weights, which follow it, do not swing.
+constexpr Duration kDemandMemory = 800ms;
+constexpr Duration kWaitMemory = 200ms;
+
+double blend(Duration elapsed, Duration memory) { return 1 - std::exp(-to_ms(elapsed) / to_ms(memory)); }
+
+}  // namespace
+
+Uplink::Uplink(Mesh& mesh, Counters& counters, Rate limit, Instant now)
+    : mesh_(mesh), counters_(counters), measured_at_(now) {
+  set_limit(limit, limit);
+}
+
+void Uplink::set_limit(Rate limit, Rate capacity) {
+  pacer_.set_limit(limit);
+  capacity_ = std::min(capacity, pacer_.pace());
+}
+
+void Uplink::send(Instant now, Parcel parcel) {
+  const size_t bytes = parcel.record->size();
+  if (parcel.expires < now) {
+    ++counters_.expired_symbols;
+  } else if (parcels_.size() >= kMaxParcels ||
+             static_cast<double>(queued_bytes_) > capacity_.bytes_in(kLongestQueue)) {
+    ++counters_.expired_symbols;
+    dropped_bytes_ += bytes;
+  } else {
+    queued_bytes_ += bytes;
+    parcels_.push({std::move(parcel), now});
+  }
+}
+
+void Uplink::send_control(Instant now, Peer to, ByteView record, Duration may_wait) {
+  if (index(to) >= mailboxes_.size()) mailboxes_.resize(index(to) + 1);
+  Mailbox& mailbox = mailboxes_[index(to)];
+  if (mailbox.records.size() + record.size() > kMaxPayloadBytes) {
+    if (full_mailboxes_.size() < kMaxFullMailboxes) full_mailboxes_.emplace(to, std::move(mailbox.records));
+    mailbox.records.clear();
+  }
+  Writer{mailbox.records}.bytes(record);
+  if (now + may_wait < mailbox.due) {
+    mailbox.due = now + may_wait;
+    reminders_.emplace(mailbox.due, to);
+  }
+}
+
+void Uplink::forget(Peer peer) {
+  if (index(peer) < mailboxes_.size()) mailboxes_[index(peer)] = {};
+  drop_spent_reminders();
+}
+
+bool Uplink::poll_transmit(Instant now, Datagram& out) {
+  if (!pacer_.ready(now)) return false;
+  const bool sending = (mesh_.has_transmit() && mesh_.poll_transmit(now, out)) || poll_control(now, out) ||
+                       poll_parcel(now, out);
+  drop_spent_reminders();
+  if (!sending) return false;
+  pacer_.spend(now, out.packet_bytes());
+  sent_bytes_ += out.packet_bytes();
+  ++counters_.datagrams_sent;
+  return true;
+}
+
+bool Uplink::poll_control(Instant now, Datagram& out) {
+  for (;;) {
+    Peer to;
+    if (!full_mailboxes_.empty()) {
+      std::tie(to, payload_) = std::move(full_mailboxes_.front());
+      full_mailboxes_.pop();
+    } else if (!reminders_.empty() && reminders_.top().first <= now) {
+      to = reminders_.top().second;
+      Mailbox& mailbox = mailboxes_[index(to)];
+      payload_ = mailbox.records;
+      mailbox.records.clear();
+      mailbox.due = kNever;
+      drop_spent_reminders();
+    } else {
+      return false;
+    }
+    if (!mesh_.seal(now, to, payload_, out)) continue;
+    counters_.sent_routing_bytes += out.packet_bytes();
+    return true;
+  }
+}
+
+bool Uplink::poll_parcel(Instant now, Datagram& out) {
+  while (!parcels_.empty()) {
+    const Queued next = parcels_.top();
+    parcels_.pop();
+    const Parcel& parcel = next.parcel;
+    const size_t bytes = parcel.record->size();
+    queued_bytes_ -= bytes;
+    if (parcel.expires < now) {
+      ++counters_.expired_symbols;
+      dropped_bytes_ += bytes;
+      continue;
+    }
+    const ByteView payload = with_waiting_control(parcel.to, *parcel.record);
+    if (!mesh_.seal(now, parcel.to, payload, out)) continue;
+    count(parcel.purpose, bytes);
+    counters_.sent_routing_bytes += payload.size() - bytes;
+    counters_.sent_header_bytes += out.packet_bytes() - payload.size();
+    waited_ += now - next.since;
+    ++parcels_sent_;
+    return true;
+  }
+  return false;
+}
+
+ByteView Uplink::with_waiting_control(Peer to, const Bytes& record) {
+  if (index(to) >= mailboxes_.size()) return record;
+  Mailbox& mailbox = mailboxes_[index(to)];
+  if (mailbox.due == kNever || mailbox.records.size() + record.size() > kMaxPayloadBytes) return record;
+  payload_ = mailbox.records;
+  Writer{payload_}.bytes(record);
+  mailbox.records.clear();
+  mailbox.due = kNever;
+  return payload_;
+}
+
+// Leaves a reminder on top that still stands, so that next_wake() asks for no needless wake-up.
+void Uplink::drop_spent_reminders() {
+  while (!reminders_.empty() && mailboxes_[index(reminders_.top().second)].due != reminders_.top().first) {
+    reminders_.pop();
+  }
+}
+
+void Uplink::count(Parcel::Purpose purpose, size_t bytes) {
+  switch (purpose) {
+    case Parcel::Purpose::needed:
+      counters_.sent_symbol_bytes += bytes;
+      break;
+    case Parcel::Purpose::parity:
+      counters_.sent_parity_bytes += bytes;
+      break;
+    case Parcel::Purpose::repair:
+      counters_.sent_repair_bytes += bytes;
+      break;
+  }
+}
+
+Instant Uplink::next_wake() const {
+  if (!parcels_.empty() || !full_mailboxes_.empty() || mesh_.has_transmit()) return pacer_.ready_at();
+  return reminders_.empty() ? kNever : std::max(reminders_.top().first, pacer_.ready_at());
+}
+
+void Uplink::measure(Instant now) {
+  const Duration elapsed = now - measured_at_;
+  if (elapsed <= Duration{}) return;
+  const double slowly = blend(elapsed, kDemandMemory);
+  upload_ = upload_ + (Rate::of(static_cast<double>(sent_bytes_), elapsed) - upload_) * slowly;
+  demand_ =
+      demand_ + (Rate::of(static_cast<double>(sent_bytes_ + dropped_bytes_), elapsed) - demand_) * slowly;
+  const Duration wait = parcels_sent_ > 0 ? waited_ / parcels_sent_ : Duration{};
+  wait_ += from_ms(to_ms(wait - wait_) * blend(elapsed, kWaitMemory));
+
+  measured_at_ = now;
+  sent_bytes_ = dropped_bytes_ = 0;
+  waited_ = {};
+  parcels_sent_ = 0;
+}
+
+Offer Uplink::state() const { return {capacity_, static_cast<float>(demand_ / capacity_), wait_}; }
+
+}  // namespace tidemesh

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <boost/smart_ptr/local_shared_ptr.hpp>
+#include <boost/smart_ptr/make_local_shared.hpp>
+#include <queue>
+
+#include "mesh/mesh.h"
+#include "relay/pacer.h"
+#include "route/messages.h"
+
+namespace tidemesh {
+
+// One record, shared by all the parcels that carry it.
+using SharedBytes = boost::local_shared_ptr<const Bytes>;
+
+inline SharedBytes share(Bytes bytes) { return boost::make_local_shared<Bytes>(std::move(bytes)); }
+
+// A media record on its way to one peer.
+struct Parcel {
+  enum class Purpose : uint8_t { needed, parity, repair };
+
+  Peer to;
+  Purpose purpose;
+  Instant leave_by;  // to arrive with time for all that must follow; the earliest goes first
+  Instant expires;   // after this it cannot arrive in time at all
+  SharedBytes record;
+};
+
+// Everything that leaves the node goes through this one paced queue: the mesh's datagrams, then control
+// records, then parcels, least slack first. That is the min-max rule at the level of packets.
+class Uplink {
+ public:
+  Uplink(Mesh& mesh, Counters& counters, Rate limit, Instant now);
+
+  // No second carries more than `limit`. `capacity` is what the load is measured against.
+  void set_limit(Rate limit, Rate capacity);
+
+  void send(Instant now, Parcel parcel);
+  // Small records for one peer share a datagram, with a parcel if one leaves within `may_wait`.
+  void send_control(Instant now, Peer to, ByteView record, Duration may_wait = {});
+  void forget(Peer peer);
+
+  bool poll_transmit(Instant now, Datagram& out);
+  Instant next_wake() const;
+
+  // Brings the measurements up to date. Call every few tens of milliseconds.
+  void measure(Instant now);
+  Offer state() const;
+  Rate upload() const { return upload_; }
+
+ private:
+  struct Queued {
+    Parcel parcel;
+    Instant since;
+    bool operator<(const Queued& other) const { return parcel.leave_by > other.parcel.leave_by; }
+  };
+  struct Mailbox {
+    Bytes records;
+    Instant due = kNever;
+  };
+  using Reminder = std::pair<Instant, Peer>;
+
+  bool poll_control(Instant now, Datagram& out);
+  bool poll_parcel(Instant now, Datagram& out);
+  ByteView with_waiting_control(Peer to, const Bytes& record);
+  void drop_spent_reminders();
+  void count(Parcel::Purpose purpose, size_t bytes);
+
+  Mesh& mesh_;
+  Counters& counters_;
+  Pacer pacer_;
+  Rate capacity_;
+
+  std::priority_queue<Queued> parcels_;
+  size_t queued_bytes_ = 0;
+  std::vector<Mailbox> mailboxes_;  // by peer
+  std::priority_queue<Reminder, std::vector<Reminder>, std::greater<>> reminders_;
+  std::queue<std::pair<Peer, Bytes>> full_mailboxes_;
+  Bytes payload_;
+
+  Instant measured_at_;
+  size_t sent_bytes_ = 0;     // since then
+  size_t dropped_bytes_ = 0;  // likewise
+  Duration waited_{};         // by the parcels sent since then, in all
+  int parcels_sent_ = 0;
+  Rate upload_;
+  Rate demand_;
+  Duration wait_{};
+};
+
+}  // namespace tidemesh
