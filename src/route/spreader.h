@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
 
 #include "route/context.h"
 #include "route/relay_pool.h"
@@ -21,7 +21,7 @@ class Spreader {
   // What a frame's symbols have in common. A relay is not used twice for one frame if that can be helped.
   struct FrameSoFar {
     size_t symbols_sent = 0;
-    boost::container::small_vector<Peer, 14> relays_used;
+    boost::container::static_vector<Peer, 14> relays_used;
   };
   struct Job {
     StreamId stream;
@@ -33,7 +33,7 @@ class Spreader {
     Peer to;
     const Subscriber* neediest;                                    // of those that this send serves
     Duration path;                                                 // to that one
-    boost::container::small_vector<uint8_t, kMaxGroupSize> seats;  // none: it is for `to` alone
+    boost::container::static_vector<uint8_t, kMaxGroupSize> seats;  // none: it is for `to` alone
   };
 
   // `subscribers` are in order of slack. The result is valid until the next call.
