@@ -1,0 +1,39 @@
+#include "relay/protection.h"
+
+#include <gtest/gtest.h>
+
+#include "relay/pacer.h"
+
+namespace tidemesh {
+namespace {
+
+size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, float busy = 0.5f) {
+  const Subscriber subscriber{.terms = {.dependents = dependents}, .hop = 11ms, .loss = loss};
+  return Protection{Tuning{}, 150ms}.spares({2, false, 0, Track::video, age}, subscriber, loss, busy);
+}
+
+TEST(Protection, AViewerWithTimeToAskGetsNoParity) { EXPECT_EQ(spares(30ms, 1), 0u); }
+TEST(Protection, AViewerWithNoTimeToAskGetsSome) { EXPECT_GE(spares(110ms, 1), 1u); }
+TEST(Protection, AGatewayGetsSomeEvenWithTimeToAsk) { EXPECT_GE(spares(0ms, 50), 1u); }
+TEST(Protection, ALosslessPathGetsNone) { EXPECT_EQ(spares(110ms, 50, 0), 0u); }
+TEST(Protection, MoreLossBringsMore) { EXPECT_GT(spares(110ms, 1, 0.1f), spares(110ms, 1)); }
+TEST(Protection, FullUplinksBringLess) { EXPECT_LT(spares(110ms, 1, 0.1f, 1), spares(110ms, 1, 0.1f)); }
+
+TEST(Pacer, NoSecondHoldsMoreThanTheLimitHoweverTheHostWakes) {
+  Random random{3};
+  for (const double kbps : {16.0, 300.0, 25'000.0, 1'000'000.0}) {
+    Pacer pacer;
+    pacer.set_limit(Rate::from_kbps(kbps));
+    std::vector<Instant> sent;
+    for (Instant now{}; now < Instant{5s}; now += from_ms(random.chance(0.01) ? 300 : random.between(0, 3))) {
+      for (; pacer.ready(now); pacer.spend(now, 1420)) sent.push_back(now);
+    }
+    for (auto first = sent.begin(); first != sent.end(); ++first) {
+      const auto packets = static_cast<double>(std::lower_bound(first, sent.end(), *first + 1s) - first);
+      ASSERT_LE(Rate::of(packets * 1420, 1s).kbps(), kbps);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh

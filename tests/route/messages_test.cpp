@@ -1,0 +1,81 @@
+#include "route/messages.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "route/source_clock.h"
+
+namespace tidemesh {
+namespace {
+
+Bytes written(const Message& message) {
+  Bytes bytes;
+  Writer out{bytes};
+  write_message(out, message);
+  return bytes;
+}
+
+const Feed kFeed{StreamId{77},  true, Handover::suggested,   RunTag{5},
+                 {-3h, 1200us}, 41ms, {RunTag{8}, RunTag{9}}};
+
+TEST(Messages, AFeedArrivesAsItWasSent) {
+  const Bytes bytes = written(kFeed);
+  Reader in{bytes};
+  const Feed feed = std::get<Feed>(read_message(in).value());
+  EXPECT_TRUE(in.empty());
+  EXPECT_EQ(feed.clock.offset, kFeed.clock.offset);
+  EXPECT_EQ(feed.clock.uncertainty, kFeed.clock.uncertainty);
+  EXPECT_EQ(feed.path, kFeed.path);
+  EXPECT_EQ(written(feed), bytes);
+}
+
+TEST(Messages, UncertaintyIsNeverRoundedDown) {
+  const Bytes bytes = written(Feed{.clock = {.uncertainty = 101us}});
+  Reader in{bytes};
+  EXPECT_EQ(std::get<Feed>(read_message(in).value()).clock.uncertainty, 200us);
+}
+
+TEST(Messages, ACutRecordIsRefused) {
+  const Bytes bytes = written(kFeed);
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    Reader in{ByteView{bytes}.first(size)};
+    EXPECT_FALSE(read_message(in)) << size;
+  }
+}
+
+TEST(Messages, WhateverIsAcceptedMeansTheSameWhenWrittenAgain) {
+  EXPECT_TRUE(rc::check([](uint8_t type, Bytes bytes) {
+    bytes.insert(bytes.begin(), type % std::variant_size_v<Message>);
+    Reader in{bytes};
+    const std::optional<Message> message = read_message(in);
+    if (!message) return;
+    const Bytes again = written(*message);
+    Reader second{again};
+    RC_ASSERT(read_message(second).has_value());
+    RC_ASSERT(second.empty());
+  }));
+}
+
+TEST(SourceClock, AVagueReadingDoesNotReplaceASureOneThatItAgreesWith) {
+  SourceClock clock;
+  clock.learn(Instant{}, {1s, 1ms});
+  clock.learn(Instant{100ms}, {1s + 40ms, 50ms});
+  EXPECT_EQ(clock.at(Instant{100ms})->offset, 1s);
+}
+
+TEST(SourceClock, AReadingThatContradictsTheOldOneWins) {
+  SourceClock clock;
+  clock.learn(Instant{}, {1s, 1ms});
+  clock.learn(Instant{100ms}, {9s, 50ms});
+  EXPECT_EQ(clock.at(Instant{100ms})->offset, 9s);
+}
+
+TEST(SourceClock, GrowsVaguerAndIsAtLastForgotten) {
+  SourceClock clock;
+  clock.learn(Instant{}, {1s, 1ms});
+  EXPECT_GE(clock.at(Instant{1s})->uncertainty, 3ms);
+  EXPECT_FALSE(clock.at(Instant{1min}));
+}
+
+}  // namespace
+}  // namespace tidemesh
