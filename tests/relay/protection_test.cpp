@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "relay/pacer.h"
 
 namespace tidemesh {
