@@ -8,7 +8,7 @@ constexpr Duration kSpeechLead = 100ms;
 // Whoever asks is already behind.
 constexpr Duration kRepairLead = 20ms;
 // A request that left this soon after the symbols did may simply have crossed them.
-constexpr Duration kCrossingMargin = 10ms;
+constexpr Duration kCrossingMargin = 8ms;
 constexpr size_t kMaxHeldAsks = 64;
 // However much is asked, one frame costs its subscribers' worth of copies, and a few more, at most.
 constexpr size_t kExtraRepairCopies = 64;
@@ -156,7 +156,8 @@ void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, F
     return;
   }
   const bool crossed =
-      subscriber && slot.pushed_at != kNever && now - slot.pushed_at < 2 * subscriber->hop + kCrossingMargin;
+      subscriber && !ask.last && slot.pushed_at != kNever &&
+      now - slot.pushed_at < 2 * subscriber->hop + (subscriber->direct ? 0ms : kCrossingMargin);
   if (slot.assembly && !crossed) repair(now, from, route, slot, ask);
 }
 
