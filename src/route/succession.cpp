@@ -10,6 +10,9 @@ constexpr Duration kHandoverLasts = 2s;
 constexpr Duration kShedInterval = 1500ms;
 constexpr double kShedChance = 0.5;
 constexpr float kLoadWorthEvening = 0.7f;
+// Short of this, a stream does not move to a member with a slower last mile.
+constexpr float kOverload = 2;
+constexpr Duration kEqualBeyondNearest = 5ms;
 constexpr float kLoadGainWorthMoving = 0.25f;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
@@ -75,7 +78,8 @@ std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
 bool Succession::lighter_at(Peer standby, const StreamRoute& stream, float load) const {
   const Rate strength = context_.mesh.member(standby).strength;
   if (load < kLoadWorthEvening || strength <= Rate{} || track_of(stream.id) != Track::video) return false;
-  if (context_.distance(standby) > context_.nearest() + kTwinBeyondNearest) return false;
+  const Duration radius = load > kOverload ? kTwinBeyondNearest : kEqualBeyondNearest;
+  if (context_.distance(standby) > context_.nearest() + radius) return false;
   return gateways_.load_of(standby) + demand(stream) / strength < load - kLoadGainWorthMoving;
 }
 

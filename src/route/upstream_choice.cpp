@@ -15,6 +15,8 @@ constexpr Duration kNearGatewayBeyondNearest = 8ms;
 constexpr Duration kLinkPatience = 500ms;
 constexpr Duration kAnchorPatience = 250ms;
 constexpr Duration kStallPatience = 400ms;
+constexpr Duration kPredecessorFades = 2500ms;
+constexpr Duration kLeastStay = 1s;
 constexpr Duration kSeekingLapses = 2s;
 constexpr Duration kOtherRegionBeyondNearest = 14ms;
 
@@ -25,6 +27,12 @@ bool stalled(Instant now, const Upstream& upstream) {
 }  // namespace
 
 std::optional<UpstreamChoice::Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
+  if (named_successor(stream)) {
+    // The predecessor's last adverts are still about, and must not lead this node back to it.
+    const Peer predecessor = stream.upstream->peer;
+    if (!stream.avoids(predecessor)) stream.avoided.push_back({predecessor, now + kPredecessorFades});
+    return from_source(now, stream);
+  }
   if (stream.has_subscribers(true)) {
     // This node stands in for the source, which is of use only if it can reach the source itself.
     seek_source(now, stream);
@@ -40,8 +48,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, St
   const std::optional<Upstream>& current = stream.upstream;
   const bool let_down =
       current && !current->trunk && (stalled(now, *current) || !usable(stream, current->peer));
-  if (dependents > kMostDependentsOffTrunk || let_down || named_successor(stream))
-    return from_source(now, stream);
+  if (dependents > kMostDependentsOffTrunk || let_down) return from_source(now, stream);
 
   const auto senior = gateways_.incumbent(stream);
   if (senior && senior->dependents > std::max(dependents, kMostDependentsOffTrunk) &&
@@ -52,7 +59,6 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, St
 }
 
 std::optional<UpstreamChoice::Choice> UpstreamChoice::as_receiver(Instant now, StreamRoute& stream) {
-  if (named_successor(stream)) return from_source(now, stream);
   const std::optional<Peer> standby = standby_of_upstream(stream);
   const auto incumbent = gateways_.incumbent(stream);
   const std::optional<Peer> nominee = gateways_.nominee(stream);
@@ -64,10 +70,12 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_receiver(Instant now, S
   const std::optional<Upstream>& current = stream.upstream;
   if (current && !current->trunk && usable(stream, current->peer)) {
     const Handover handover = current->feed.handover;
-    if (handover == Handover::suggested && standby && near_enough(*standby, kFollowWithin)) {
+    const bool free_to_move = now - current->since > kLeastStay;
+    if (handover == Handover::suggested && free_to_move && standby && near_enough(*standby, kFollowWithin)) {
       return Choice{*standby, false};
     }
-    if (handover != Handover::required && near_enough(current->peer, kLeaveBeyond)) return std::nullopt;
+    if (handover != Handover::required && (!free_to_move || near_enough(current->peer, kLeaveBeyond)))
+      return std::nullopt;
   }
   if (standby && near_enough(*standby, kLeaveBeyond)) return Choice{*standby, false};
   if (incumbent && near_enough(incumbent->peer, kFollowWithin)) return Choice{incumbent->peer, false};
