@@ -5,6 +5,7 @@
 #include "daemon/api_server.h"
 
 #include <boost/asio/signal_set.hpp>
+#include <csignal>
 
 #include "client/clock.h"
 #include "daemon/http_server.h"
@@ -109,6 +110,8 @@ class Daemon {
   }
 
   void await_signal() {
+    // Closing the terminal leaves the meeting, except under nohup.
+    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) signals_.add(SIGHUP);
     signals_.async_wait([this](ErrorCode, int) {
       loop_.leave();
       signals_.async_wait([this](ErrorCode, int) { io_.stop(); });  // a second one means now
@@ -142,7 +145,7 @@ class Daemon {
 
   const NodeOptions& options_;
   asio::io_context io_{1};
-  asio::signal_set signals_{io_, SIGTERM, SIGINT, SIGHUP};
+  asio::signal_set signals_{io_, SIGTERM, SIGINT};
   asio::steady_timer chores_{io_};
   StateFolder folder_;
   const Address bound_;

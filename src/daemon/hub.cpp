@@ -38,7 +38,9 @@ Result<> Hub::set_camera(Session& session, std::optional<RateRange> range) {
   const bool was_off = !publishers_[slot(Track::video)];
   return claim(session, Track::video, range.has_value()).map([&] {
     node_.set_camera(host_.now(), range);
-    if (range && was_off) session.deliver(TargetRate{node_.status(host_.now()).target});
+    // The node tells only of changes, and this client may not have heard the last one.
+    const Rate target = status().target;
+    if (range && was_off && target > Rate{}) session.deliver(TargetRate{target});
   });
 }
 

@@ -7,6 +7,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "base/bytes.h"
 #include "base/check.h"
 
@@ -41,6 +43,15 @@ bool write_all(const Fd& file, std::string_view text) {
   return true;
 }
 
+// Waits a moment for a node that is just stopping. Where the file system has no locks, we do without.
+bool lock(const Fd& folder) {
+  for (int tries = 0; tries < 50; ++tries) {
+    if (flock(folder.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return true;
+    std::this_thread::sleep_for(10ms);
+  }
+  return false;
+}
+
 }  // namespace
 
 Seed fresh_seed() {
@@ -67,7 +78,7 @@ Result<StateFolder> StateFolder::open(const std::filesystem::path& path) {
   if (about.st_uid != geteuid() || (about.st_mode & S_ISVTX))
     return unusable("other users own it or share it");
   if (fchmod(folder.get(), 0700) != 0) return unusable(errno_text());
-  if (flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+  if (!lock(folder)) {
     return fail("another node is using {}; stop it with `tidemesh leave`, or give this one its own --state",
                 path.native());
   }

@@ -52,6 +52,19 @@ TEST(UdpSocket, AnUnreachablePeerCostsTheRestOfABatchNothing) {
   EXPECT_EQ(received, (Bytes{1, 4}));
 }
 
+TEST(UdpSocket, ADatagramArrivesWhenTheKernelTookItNotWhenItIsRead) {
+  UdpSocket socket = UdpSocket::open(at("127.0.0.1:0")).value();
+  // Each round reads what the one before it sent. The kernel takes a moment to begin stamping.
+  Instant sent_by = kLongAgo;
+  EXPECT_TRUE(eventually([&] {
+    const auto arrivals = socket.receive();
+    if (!arrivals.empty() && arrivals.back().at <= sent_by) return true;
+    socket.send(std::vector<Datagram>{{socket.bound(), 1, {1}}});
+    sent_by = host_now();
+    return false;
+  }));
+}
+
 TEST(Interfaces, KnowWhichAddressesTheInternetCanReach) {
   for (const char* text : {"127.0.0.9:1", "[::1]:1", "[fe80::1]:1"})
     EXPECT_EQ(scope_of(at(text)), Scope::machine) << text;
