@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kLabNiceness = -15;
+constexpr int kLabAheadBy = 15;
 
 // Leaves out the socket, and any file that vanishes meanwhile.
 void copy_files(const fs::path& from, const fs::path& to) {
@@ -85,30 +85,30 @@ Result<> Fleet::start(PeerIndex peer, const Launch& launch) {
   std::error_code ignored;
   if (launch.disk != Disk::keep) fs::remove_all(state, ignored);
   if (launch.disk == Disk::old) copy_files(folder_of(peer) / "old", state);
-  return Process::start(command_for(peer, launch)).map([&](Process process) {
+  return Process::start(invocation_for(peer, launch)).map([&](Process process) {
     member.process.emplace(std::move(process));
   });
 }
 
-Command Fleet::command_for(PeerIndex peer, const Launch& launch) const {
+Invocation Fleet::invocation_for(PeerIndex peer, const Launch& launch) const {
   const PeerSpec& spec = cast_.peers[peer];
-  Command command{
+  Invocation invocation{
       .words = {program_, launch.founds ? "host" : "join", "--state", folder_of(peer) / "state", "--listen",
                 plan_.inside(peer).to_string(), "--cap-kbps",
                 fmt::format("{:.0f}", std::floor(launch.cap.kbps())), "--name",
                 launch.name.empty() ? spec.name : launch.name, "--no-port-mapping"},
       .variables = {fmt::format("LD_PRELOAD=/proc/self/fd/{}", shim_.get()),
-                    fmt::format("{}={}", kWrongClockVariable, (folder_of(peer) / "clock").string()),
+                    fmt::format("{}={}", kClockErrorVariable, (folder_of(peer) / "clock").string()),
                     "ASAN_OPTIONS=verify_asan_link_order=0",
                     // Keeps the settings of whoever runs the lab out of it.
                     fmt::format("XDG_CONFIG_HOME={}", folder_.string())},
       .log = log(peer)};
   if (launch.founds) {
-    command.words.push_back(fmt::format("--deadline-ms={:.0f}", std::floor(to_ms(scenario_.deadline))));
+    invocation.words.push_back(fmt::format("--deadline-ms={:.0f}", std::floor(to_ms(scenario_.deadline))));
   }
-  if (!launch.invitation.empty()) command.variables.push_back("TIDEMESH_INVITATION=" + launch.invitation);
-  command.words.insert(command.words.end(), launch.flags.begin(), launch.flags.end());
-  return command;
+  if (!launch.invitation.empty()) invocation.variables.push_back("TIDEMESH_INVITATION=" + launch.invitation);
+  invocation.words.insert(invocation.words.end(), launch.flags.begin(), launch.flags.end());
+  return invocation;
 }
 
 void Fleet::signal(PeerIndex peer, int number) {
@@ -156,7 +156,7 @@ void claim_resources() {
     descriptors.rlim_cur = descriptors.rlim_max;
     setrlimit(RLIMIT_NOFILE, &descriptors);
   }
-  setpriority(PRIO_PROCESS, 0, kLabNiceness);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - kLabAheadBy);
 }
 
 }  // namespace tidemesh::lab

@@ -58,7 +58,7 @@ class Fleet {
 
   Fleet(const Scenario& scenario, const Cast& cast) : scenario_(scenario), cast_(cast) {}
   Result<> furnish();
-  Command command_for(PeerIndex peer, const Launch& launch) const;
+  Invocation invocation_for(PeerIndex peer, const Launch& launch) const;
   std::filesystem::path folder_of(PeerIndex peer) const { return folder_ / std::to_string(peer); }
 
   const Scenario& scenario_;
@@ -70,8 +70,8 @@ class Fleet {
   std::vector<Member> members_;
 };
 
-// Lets this process have as many descriptors as the system allows, and run ahead of others if it has the
-// right. Call it before starting any thread.
+// Lets this process have as many descriptors as the system allows. If it has the right, this thread and
+// those that it goes on to start also run ahead of other work.
 void claim_resources();
 
 }  // namespace tidemesh::lab

@@ -24,15 +24,15 @@ Instant to_instant(int64_t nanoseconds) { return Instant{Duration{nanoseconds / 
 Result<PeerClock> PeerClock::create(const std::filesystem::path& file, const ClockSpec& spec,
                                     Duration uptime) {
   const Fd fd{open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
-  void* memory = posix_fallocate(fd.get(), 0, sizeof(WrongClock)) == 0
-                     ? mmap(nullptr, sizeof(WrongClock), PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0)
+  void* memory = posix_fallocate(fd.get(), 0, sizeof(ClockError)) == 0
+                     ? mmap(nullptr, sizeof(ClockError), PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0)
                      : MAP_FAILED;
   if (memory == MAP_FAILED) return fail("cannot write {}; set TMPDIR to a folder with room", file.string());
-  auto* clock = new (memory) WrongClock{.origin = to_nanoseconds(host_now()),
+  auto* clock = new (memory) ClockError{.origin = to_nanoseconds(host_now()),
                                         .drift = spec.drift_ppm / 1e6,
                                         .uptime_offset = to_nanoseconds(uptime + spec.offset),
                                         .wall_offset = to_nanoseconds(spec.offset)};
-  return PeerClock{{clock, [](WrongClock* mapped) { munmap(mapped, sizeof *mapped); }}, spec.offset};
+  return PeerClock{{clock, [](ClockError* mapped) { munmap(mapped, sizeof *mapped); }}, spec.offset};
 }
 
 Instant PeerClock::now() const {

@@ -5,7 +5,7 @@
 
 #include "client/posix.h"
 #include "scenario/cast.h"
-#include "shim/wrong_clock.h"
+#include "shim/clock_error.h"
 
 namespace tidemesh::lab {
 
@@ -23,10 +23,10 @@ class PeerClock {
   void step_wall(Duration by);
 
  private:
-  PeerClock(std::shared_ptr<WrongClock> shared, Duration offset)
+  PeerClock(std::shared_ptr<ClockError> shared, Duration offset)
       : shared_(std::move(shared)), offset_(offset) {}
 
-  std::shared_ptr<WrongClock> shared_;
+  std::shared_ptr<ClockError> shared_;
   Duration offset_;
 };
 

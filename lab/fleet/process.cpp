@@ -69,13 +69,13 @@ std::optional<ProcessUsage> usage_of(pid_t pid) {
 
 }  // namespace
 
-Result<Process> Process::start(const Command& command) {
-  const Fd log{open(command.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600)};
-  if (!log) return fail("cannot write {}: {}", command.log.string(), errno_text());
-  std::vector<char*> words = pointers_to(command.words);
+Result<Process> Process::start(const Invocation& invocation) {
+  const Fd log{open(invocation.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600)};
+  if (!log) return fail("cannot write {}: {}", invocation.log.string(), errno_text());
+  std::vector<char*> words = pointers_to(invocation.words);
   words.push_back(nullptr);
-  const pid_t pid = spawn(words.data(), environment_with(command.variables).data(), log.get());
-  if (pid < 0) return fail("cannot start {}: {}", command.words.front(), errno_text());
+  const pid_t pid = spawn(words.data(), environment_with(invocation.variables).data(), log.get());
+  if (pid < 0) return fail("cannot start {}: {}", invocation.words.front(), errno_text());
   return Process{pid};
 }
 

@@ -13,7 +13,7 @@
 
 namespace tidemesh::lab {
 
-struct Command {
+struct Invocation {
   std::vector<std::string> words;      // the program's path, then its arguments
   std::vector<std::string> variables;  // "NAME=value", on top of this process's own
   std::filesystem::path log;           // takes all that it prints
@@ -29,7 +29,7 @@ struct ProcessUsage {
 // time.
 class Process {
  public:
-  static Result<Process> start(const Command& command);
+  static Result<Process> start(const Invocation& invocation);
   Process(Process&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
   ~Process();
 

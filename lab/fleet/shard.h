@@ -13,6 +13,10 @@
 
 namespace tidemesh::lab {
 
+// The switch counts a datagram under the moment when it was sent, but only once it has read it. That is never
+// this much later in a run that is valid.
+inline constexpr Duration kOfferedSettlesIn = 300ms;
+
 struct SwitchTally {
   uint64_t delivered = 0;
   uint64_t dropped = 0;  // by the lab itself, for want of time: never what the scenario asked for

@@ -13,11 +13,6 @@ constexpr Duration kTick = 250us;
 // In the daily call that is 60,000 datagrams a second: about a third of what one thread can move.
 constexpr size_t kPeersPerShard = 25;
 
-size_t shards_for(size_t peers) {
-  return std::clamp<size_t>((peers + kPeersPerShard - 1) / kPeersPerShard, 1,
-                            std::max<size_t>(usable_cores() / 2, 1));
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Switch>> Switch::start(const Scenario& scenario, const Cast& cast,
@@ -26,7 +21,7 @@ Result<std::unique_ptr<Switch>> Switch::start(const Scenario& scenario, const Ca
   std::iota(peers.begin(), peers.end(), 0);
   if (part) peers = part->peers;
 
-  const size_t shards = shards_for(peers.size());
+  const size_t shards = threads_for(peers.size(), kPeersPerShard);
   Result<PortBlock> block =
       take_port_block({.shards = shards,
                        .symmetric_nats = std::ranges::count(cast.peers, Nat::symmetric, &PeerSpec::nat) > 0,

@@ -32,4 +32,8 @@ size_t usable_cores() {
                                                          : std::thread::hardware_concurrency();
 }
 
+size_t threads_for(size_t peers, size_t peers_per_thread) {
+  return std::max<size_t>(std::min((peers + peers_per_thread - 1) / peers_per_thread, usable_cores() / 2), 1);
+}
+
 }  // namespace tidemesh::lab

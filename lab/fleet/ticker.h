@@ -25,5 +25,7 @@ class Ticker {
 
 // The cores that this process may use.
 size_t usable_cores();
+// Enough threads for `peers`, as far as half of those cores go.
+size_t threads_for(size_t peers, size_t peers_per_thread);
 
 }  // namespace tidemesh::lab

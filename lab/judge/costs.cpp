@@ -1,7 +1,6 @@
 #include "judge/costs.h"
 
 #include <cmath>
-#include <numeric>
 
 #include "judge/scores.h"
 #include "judge/spans.h"
@@ -82,13 +81,6 @@ ProcessCosts process_costs(const Record& record, Span window) {
   }
   if (all_time > 0) costs.cores_per_peer = all_cpu / all_time;
   return costs;
-}
-
-std::optional<Duration> lab_lag(const Record& record) {
-  const std::vector<uint64_t>& bins = record.lag.bins;
-  const auto bin = quantile_bin(bins, std::reduce(bins.begin(), bins.end()), 0.999);
-  if (!bin) return std::nullopt;
-  return LagHistogram::kBin * static_cast<int64_t>(*bin + 1);
 }
 
 }  // namespace tidemesh::lab

@@ -21,6 +21,4 @@ struct ProcessCosts {
 };
 ProcessCosts process_costs(const Record& record, Span window);
 
-std::optional<Duration> lab_lag(const Record& record);
-
 }  // namespace tidemesh::lab

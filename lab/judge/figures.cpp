@@ -70,7 +70,7 @@ Figures make_figures(const Evidence& evidence, Span window, const WindowScore& s
       {"cores_per_peer", process.cores_per_peer},
       {"max_cores", process.max_cores},
       {"max_rss_mb", process.max_rss_mb},
-      {"lab_lag_ms", in_units(lab_lag(record), to_ms)},
+      {"lab_lag_ms", in_units(record.lag.near_worst(), to_ms)},
   }};
 }
 

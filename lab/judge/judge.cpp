@@ -1,6 +1,5 @@
 #include "judge/judge.h"
 
-#include "judge/costs.h"
 #include "judge/parallel.h"
 
 namespace tidemesh::lab {
@@ -43,6 +42,8 @@ void list_broken_promises(const Record& record, const Breaches& breaches, Verdic
       verdict.wrong_or_late |= breach <= Breach::unreported_miss;
     }
   }
+  std::ranges::copy(record.deaths, std::back_inserter(verdict.broken_promises));
+  verdict.wrong_or_late |= !record.deaths.empty();
 }
 
 }  // namespace
@@ -66,7 +67,8 @@ Verdict judge(const Record& record, unsigned threads) {
     figures.push_back(make_figures(evidence, windows[i], totals.windows[i], scorer.recovery(),
                                    totals.breaches, i == 0 ? Span{} : windows[i]));
   }
-  Verdict verdict{.figures = figures.front(), .valid = lab_lag(record).value_or(0s) <= rules::kMostLabLag};
+  Verdict verdict{.figures = figures.front(),
+                  .valid = record.lag.near_worst().value_or(0s) <= rules::kMostLabLag};
   for (const Expectation& expectation : record.scenario.expectations) {
     const auto window = std::ranges::find(windows, window_of(expectation, evidence.scored_run()));
     verdict.windows.push_back({{expectation.from, expectation.to}, figures[window - windows.begin()]});

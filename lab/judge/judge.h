@@ -19,7 +19,7 @@ struct Verdict {
   std::vector<std::string> broken_promises;
   std::vector<std::string> missed_expectations;
   bool valid = true;           // the host kept up, so the timing counts
-  bool wrong_or_late = false;  // promise 1 or 2 was broken, which no slow host excuses
+  bool wrong_or_late = false;  // promise 1 or 2 was broken or a node died, which no slow host excuses
   Detail detail;
 
   // 0: all held. 1: something did not. 3: the host was too slow to tell.

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "record/host_log.h"
 #include "record/peer_log.h"
 #include "scenario/cast.h"
 #include "scenario/scenario.h"
@@ -33,8 +34,10 @@ struct LagHistogram {
 
   std::vector<uint64_t> bins;
 
-  void add(Duration lag);
+  void add(Duration lag, uint64_t times = 1);
   void merge(const LagHistogram& other);
+  // The 99.9th percentile, rounded up.
+  std::optional<Duration> near_worst() const;
 };
 
 // All that the judge sees.
@@ -47,7 +50,12 @@ struct Record {
   bool real_processes = false;
   std::vector<Fault> faults;  // in the order in which they were done
   std::vector<PeerLog> peers;
-  LagHistogram lag;  // real processes only; keep one for each thread, and merge them at the end
+
+  // For real processes only.
+  LagHistogram lag;
+  std::vector<HostLog> hosts;
+  std::vector<std::string> deaths;   // a line for each node that ended unbidden
+  std::vector<std::string> remarks;  // what befell the hosts, and how it was judged
 };
 
 }  // namespace tidemesh::lab

@@ -103,6 +103,11 @@ void check_shape(const Record& record) {
   }
 }
 
+template <typename T>
+void append(const json& from, const char* optional_key, std::vector<T>& to) {
+  std::ranges::move(from.value(optional_key, std::vector<T>{}), std::back_inserter(to));
+}
+
 Record read_all(const fs::path& folder) {
   const json meeting = read_json(folder / "meeting.json");
   require(meeting.at("format") == kFormat, "it is in another version's format");
@@ -115,6 +120,9 @@ Record read_all(const fs::path& folder) {
     const json host = read_json(file);
     add_faults(record, host.at("faults"));
     record.lag.merge({host.at("lag")});
+    append(host, "hosts", record.hosts);
+    append(host, "deaths", record.deaths);
+    append(host, "remarks", record.remarks);
     for (const size_t peer : host.at("peers")) record.peers.at(peer) = read_peer(folder, peer);
   }
   check_shape(record);
@@ -137,8 +145,13 @@ Result<> write_record(const Record& record, const fs::path& folder, unsigned hos
     write_peer(record, peer, folder);
     peers.push_back(peer);
   }
-  write_bytes(folder / fmt::format("host-{}.json", host),
-              json{{"peers", peers}, {"faults", record.faults}, {"lag", record.lag.bins}}.dump());
+  write_bytes(folder / fmt::format("host-{}.json", host), json{{"peers", peers},
+                                                               {"faults", record.faults},
+                                                               {"lag", record.lag.bins},
+                                                               {"hosts", record.hosts},
+                                                               {"deaths", record.deaths},
+                                                               {"remarks", record.remarks}}
+                                                              .dump());
   return {};
 } catch (const std::exception& error) {
   return fail("cannot write the record in {}: {}", folder.string(), error.what());

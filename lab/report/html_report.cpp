@@ -8,9 +8,9 @@
 namespace tidemesh::lab {
 namespace {
 
-std::string outcome(const Verdict& verdict) {
+std::string outcome(const Record& record, const Verdict& verdict) {
   std::string items;
-  for (const auto* lines : {&verdict.broken_promises, &verdict.missed_expectations}) {
+  for (const auto* lines : {&record.remarks, &verdict.broken_promises, &verdict.missed_expectations}) {
     for (const std::string& line : *lines) items += fmt::format("<li>{}</li>", escape_markup(line));
   }
   const std::string_view style = verdict.exit_code() == 0          ? "c2"
@@ -85,7 +85,7 @@ std::string html_report(const Record& record, const Verdict& verdict, const std:
       R"(<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">)"
       "<title>{0}: Tidemesh lab</title><style>{1}</style><body><h1>{0}</h1><p>{2}</p>\n",
       escape_markup(record.scenario.name), kStyleSheet, escape_markup(describe_run(record)));
-  page += outcome(verdict) + tiles(verdict.figures) + R"(<div class="charts">)";
+  page += outcome(record, verdict) + tiles(verdict.figures) + R"(<div class="charts">)";
   for (const Chart& chart : make_charts(record, verdict.detail)) page += card(chart) + '\n';
   page += "</div>" + folded(figures_table(verdict));
   for (const Table& table : breakdowns) page += folded(table) + '\n';

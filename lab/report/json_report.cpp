@@ -44,6 +44,7 @@ std::string json_report(const Record& record, const Verdict& verdict, const std:
            {"figures", json_of(verdict.figures)},
            {"broken_promises", verdict.broken_promises},
            {"missed_expectations", verdict.missed_expectations},
+           {"remarks", record.remarks},
            {"windows", Json::array()}};
   for (const auto& [span, figures] : verdict.windows) {
     out["windows"].push_back(

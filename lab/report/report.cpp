@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "report/breakdowns.h"
+#include "report/hosts_table.h"
 #include "report/html_report.h"
 #include "report/json_report.h"
 #include "report/summary.h"
@@ -20,10 +21,11 @@ Result<> write_file(const std::filesystem::path& file, const std::string& text) 
 
 Result<int> judge_and_report(const Record& record, const ReportOptions& options, unsigned threads) {
   const Verdict verdict = judge(record, threads);
-  const std::vector<Table> breakdowns = make_breakdowns(record, verdict.detail);
+  std::vector<Table> breakdowns = make_breakdowns(record, verdict.detail);
   if (options.detail) {
     for (const Table& table : breakdowns) fmt::print("{}\n", to_text(table));
   }
+  if (!record.hosts.empty()) fmt::print("{}\n", to_text(breakdowns.emplace_back(hosts_table(record))));
   fmt::print("{}", summary_text(record, verdict));
 
   Result<> written;

@@ -51,6 +51,7 @@ std::string format_figure(const Figures::Figure& figure) {
 std::string summary_text(const Record& record, const Verdict& verdict) {
   std::string text =
       fmt::format("{}: {}\n{}", record.scenario.name, describe_run(record), figures_text(verdict.figures));
+  for (const std::string& line : record.remarks) text += "NOTE " + line + '\n';
   for (const std::string& line : verdict.broken_promises) text += "BROKEN " + line + '\n';
   for (const std::string& line : verdict.missed_expectations) text += "MISSED " + line + '\n';
   return text + describe_outcome(verdict) + '\n';

@@ -16,11 +16,11 @@
 #include <ctime>
 #include <iterator>
 
-#include "shim/wrong_clock.h"
+#include "shim/clock_error.h"
 
 namespace {
 
-using tidemesh::lab::WrongClock;
+using tidemesh::lab::ClockError;
 
 constexpr int64_t kBillion = 1'000'000'000;
 constexpr uint32_t kInsideNet = 127 << 8 | 1;  // see network/addresses.h
@@ -31,15 +31,15 @@ Function* find_real(const char* name) {
 }
 
 // Null until the shim is set up: a sanitizer reads the clock before that.
-const WrongClock* wrong_clock = nullptr;
+const ClockError* clock_error = nullptr;
 
 [[gnu::constructor]] void map_clock() {
-  const char* path = std::getenv(tidemesh::lab::kWrongClockVariable);
+  const char* path = std::getenv(tidemesh::lab::kClockErrorVariable);
   const int fd = path ? open(path, O_RDONLY | O_CLOEXEC) : -1;
-  void* memory = mmap(nullptr, sizeof(WrongClock), PROT_READ, MAP_SHARED, fd, 0);
+  void* memory = mmap(nullptr, sizeof(ClockError), PROT_READ, MAP_SHARED, fd, 0);
   if (memory == MAP_FAILED) std::abort();  // a run with true clocks would prove less than it claims
   close(fd);
-  wrong_clock = static_cast<const WrongClock*>(memory);
+  clock_error = static_cast<const ClockError*>(memory);
 }
 
 int64_t to_nanoseconds(const timespec& time) { return time.tv_sec * kBillion + time.tv_nsec; }
@@ -54,7 +54,7 @@ int read_real(clockid_t clock, timespec* time) {
 int64_t wall_error() {
   timespec uptime;
   read_real(CLOCK_BOOTTIME, &uptime);
-  return wrong_clock->wall_offset + wrong_clock->gained_by(to_nanoseconds(uptime));
+  return clock_error->wall_offset + clock_error->gained_by(to_nanoseconds(uptime));
 }
 
 // The kernel stamps arrivals by its wall clock, so the stamps must be as wrong as that is.
@@ -91,8 +91,8 @@ bool is_inside(const sockaddr* address) {
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const int result = read_real(clock, time);
-  if (result != 0 || !wrong_clock) return result;
-  if (clock == CLOCK_BOOTTIME) *time = to_timespec(wrong_clock->reading_at(to_nanoseconds(*time)));
+  if (result != 0 || !clock_error) return result;
+  if (clock == CLOCK_BOOTTIME) *time = to_timespec(clock_error->reading_at(to_nanoseconds(*time)));
   if (clock == CLOCK_REALTIME) *time = to_timespec(to_nanoseconds(*time) + wall_error());
   return 0;
 }

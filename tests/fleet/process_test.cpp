@@ -23,7 +23,7 @@ struct ProcessTest : testing::Test {
     std::filesystem::remove(folder / "log");
     Process date = Process::start({{"/bin/date", "+%s"},
                                    {fmt::format("LD_PRELOAD=/proc/self/fd/{}", shim.get()),
-                                    fmt::format("{}={}", kWrongClockVariable, clock_file.string())},
+                                    fmt::format("{}={}", kClockErrorVariable, clock_file.string())},
                                    folder / "log"})
                        .value();
     while (!date.poll_end()) std::this_thread::sleep_for(1ms);
@@ -43,8 +43,8 @@ TEST_F(ProcessTest, AnUnchangedProgramReadsTheWrongClockAndItsSteps) {
   EXPECT_NEAR(date_by(folder / "clock") - time(nullptr), -2000 * 3600, 600);
 }
 
-TEST(WrongClock, AReadingConvertsBackToTheMomentItWasTaken) {
-  const WrongClock clock{.origin = 5'000'000'000, .drift = 50e-6, .uptime_offset = -2'000'000'000};
+TEST(ClockError, AReadingConvertsBackToTheMomentItWasTaken) {
+  const ClockError clock{.origin = 5'000'000'000, .drift = 50e-6, .uptime_offset = -2'000'000'000};
   const int64_t an_hour_on = clock.origin + 3'600'000'000'000;
   EXPECT_NEAR(clock.reading_at(an_hour_on) - an_hour_on, -2'000'000'000 + 180'000'000, 1);
   EXPECT_NEAR(clock.uptime_when_it_read(clock.reading_at(an_hour_on)), an_hour_on, 2);

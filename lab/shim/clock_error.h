@@ -5,12 +5,12 @@
 
 namespace tidemesh::lab {
 
-// Names the file that holds a process's WrongClock.
-inline constexpr const char* kWrongClockVariable = "TIDEMESH_LAB_CLOCK";
+// Names the file that holds a process's ClockError.
+inline constexpr const char* kClockErrorVariable = "TIDEMESH_LAB_CLOCK";
 
 // How one peer's clocks differ from the host's. The lab and that peer's process share it in memory.
 // Every time here is in nanoseconds.
-struct WrongClock {
+struct ClockError {
   int64_t origin = 0;  // the host's CLOCK_BOOTTIME when the drift began
   double drift = 0;
   int64_t uptime_offset = 0;

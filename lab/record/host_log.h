@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/time.h"
+
+namespace tidemesh::lab {
+
+// What a run of real processes cost one machine. Cores are averages over the scored part of the run.
+struct HostUsage {
+  uint32_t peers = 0;
+  uint32_t cores = 0;
+  double busy_cores = 0;      // all work on the machine, the run's or not
+  double lab_cores = 0;       // the lab's own share of that
+  uint64_t memory_bytes = 0;  // the most that was in use on the machine
+  uint64_t delivered = 0;     // datagrams that its switch handed to nodes
+  uint64_t dropped = 0;       // those that its switch had no time for
+  Duration lag{};             // as lab_lag_ms, for this host alone
+};
+
+// How one host stood to the others.
+struct HostLinks {
+  Duration clock_uncertainty{};  // the most that its true time may have been off the first host's
+  Duration delay{};              // one way to the farthest host, at best
+  uint64_t received = 0;         // datagrams of the call that came from other hosts
+  uint64_t lost = 0;             // those that were sent to it and never came
+};
+
+struct HostLog {
+  std::string name;
+  HostUsage usage;
+  HostLinks links;
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "record/record.h"
+#include "report/table.h"
+
+namespace tidemesh::lab {
+
+// What a run of real processes cost each machine, and how well they kept in step.
+Table hosts_table(const Record& record);
+
+}  // namespace tidemesh::lab
