@@ -31,6 +31,8 @@ set_source_files_properties(fleet/peer_clock.cpp PROPERTIES
   OBJECT_DEPENDS ${shim_file} COMPILE_DEFINITIONS TIDEMESH_SHIM_FILE="${shim_file}")
 tidemesh_module(fleet tm_director tm_client tm_wire Threads::Threads)
 add_dependencies(tm_fleet shim)
+tidemesh_module(hosts tm_fleet)
+tidemesh_module(run tm_hosts)
 
 file(GLOB node_sources CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/src/node/*.cpp)
 if(node_sources)
@@ -38,10 +40,11 @@ if(node_sources)
   tidemesh_module(rivals tm_node)
   tidemesh_module(sim tm_director tm_node Threads::Threads)
   tidemesh_module(chaos tm_sim tm_judge)
-  tidemesh_module(command tm_chaos tm_rivals tm_report tm_client CLI11::CLI11)
+  tidemesh_module(command tm_run tm_chaos tm_rivals tm_report tm_client CLI11::CLI11)
 
   add_executable(tidemesh-lab main.cpp)
   target_link_libraries(tidemesh-lab PRIVATE tm_command)
+  add_dependencies(tidemesh-lab tidemesh)
 
   # A program of its own, so that the lab needs no codecs.
   pkg_check_modules(media REQUIRED IMPORTED_TARGET cairo espeak-ng opus vpx)

@@ -10,7 +10,8 @@ int main(int argc, char** argv) {
       "Exit 0: all held. 1: a promise or an expectation did not. 2: bad input. 3: the host was too slow.",
       "tidemesh-lab"};
   app.require_subcommand(1);
-  const Command commands[] = {add_sim_command(app), add_chaos_command(app), add_judge_command(app)};
+  const Command commands[] = {add_sim_command(app), add_run_command(app), add_chaos_command(app),
+                              add_judge_command(app)};
 
   const auto refuse = [](std::string_view why) {
     fmt::print(stderr, "tidemesh-lab: {}\n", why);

@@ -19,6 +19,7 @@ struct Command {
 };
 
 Command add_sim_command(CLI::App& app);
+Command add_run_command(CLI::App& app);
 Command add_chaos_command(CLI::App& app);
 Command add_judge_command(CLI::App& app);
 

@@ -1,0 +1,81 @@
+#include <unistd.h>
+
+#include "command/command.h"
+#include "fleet/fleet.h"
+#include "fleet/ticker.h"
+#include "record/record_files.h"
+#include "run/run.h"
+
+namespace tidemesh::lab {
+namespace {
+
+struct RunFlags {
+  ScenarioFlags scenario;
+  OutputFlags output;
+  std::filesystem::path program = Fleet::program_beside_this_one();
+  std::vector<std::string> node_flags;
+  std::vector<std::string> hosts;
+  HostIndex host_index = kFirstHost;
+};
+
+// One line that is rewritten on a terminal, and one for each 10 s elsewhere.
+void show_progress(const Record& record, Duration now, const HostUsage& usage) {
+  const bool terminal = isatty(STDERR_FILENO);
+  const bool last = now >= record.scenario.duration;
+  if (!terminal && !last && now / 1s % 10 != 0) return;
+  fmt::print(stderr, "{}: {:.0f} of {:.0f} s, {} nodes here, {:.1f} cores busy, the lab {:.1f} ms behind {}",
+             record.scenario.name, to_seconds(now), to_seconds(record.scenario.duration), usage.peers,
+             usage.busy_cores, to_ms(usage.lag), terminal && !last ? '\r' : '\n');
+}
+
+// A host that is not the first judges nothing. It can keep its own part, in case the first was lost.
+Result<int> conclude_part(const Record& record, const RunFlags& flags) {
+  for (const std::string& remark : record.remarks) fmt::print("{}\n", remark);
+  fmt::print("This host has played its part. The report is {}'s to give.\n", flags.hosts[kFirstHost]);
+  const Result<> written =
+      flags.output.record ? write_record(record, *flags.output.record, flags.host_index) : Result<>{};
+  return written.map([] { return 0; });
+}
+
+Result<int> run_for_real(const RunFlags& flags) {
+  Result<Record> record = flags.output.check().and_then([&] { return flags.scenario.load(); });
+  if (!record) return tl::unexpected{record.error()};
+  RunOptions options{.program = flags.program,
+                     .node_flags = flags.node_flags,
+                     .on_second = std::bind_front(show_progress, std::cref(*record))};
+  if (!flags.hosts.empty()) {
+    const Result<HostList> hosts = resolve_hosts(flags.hosts, flags.host_index);
+    if (!hosts) return tl::unexpected{hosts.error()};
+    options.hosts = *hosts;
+  }
+  return run_scenario(*record, options).and_then([&] {
+    if (flags.host_index != kFirstHost) return conclude_part(*record, flags);
+    return flags.output.conclude(*record, static_cast<unsigned>(usable_cores()));
+  });
+}
+
+}  // namespace
+
+Command add_run_command(CLI::App& app) {
+  const auto flags = std::make_shared<RunFlags>();
+  CLI::App* parser = app.add_subcommand("run", "Play a scenario on real processes, one for each peer");
+  flags->scenario.add_to(*parser);
+  flags->output.add_to(*parser);
+  parser->add_option("--program", flags->program, "The node to run (default: tidemesh beside this program)");
+  parser
+      ->add_option("--node-flag", flags->node_flags,
+                   "For every node, as in --node-flag=--batch-ms=1; repeatable")
+      ->allow_extra_args(false);
+  auto* hosts =
+      parser
+          ->add_option("--hosts", flags->hosts, "A,B,C: share the run between these, each NAME or NAME:PORT")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+  auto* index = parser->add_option("--host-index", flags->host_index,
+                                   "Which of them this is, from 0; the first reports");
+  hosts->needs(index);
+  index->needs(hosts);
+  return {parser, [flags] { return run_for_real(*flags); }};
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "scenario/cast.h"
+
+namespace tidemesh::lab {
+
+using HostIndex = uint32_t;
+// It keeps true time, gathers the record and judges it.
+inline constexpr HostIndex kFirstHost = 0;
+inline constexpr uint16_t kUsualHostPort = 7390;
+
+struct HostList {
+  struct Host {
+    std::string name;
+    Address address;  // for both TCP and UDP
+  };
+  std::vector<Host> all;
+  HostIndex own = 0;
+};
+
+// Each name is NAME or NAME:PORT, and must have an IPv4 address.
+Result<HostList> resolve_hosts(const std::vector<std::string>& names, HostIndex own);
+
+// The host of each peer: whole regions, as evenly as they go. The first host has other work, so it is served
+// last, and gets no peers if there are more hosts than regions.
+std::vector<HostIndex> lay_out(const Cast& cast, size_t hosts);
+std::vector<PeerIndex> peers_on(HostIndex host, const std::vector<HostIndex>& layout);
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,146 @@
+#include "run/crew.h"
+
+#include <csignal>
+
+namespace tidemesh::lab {
+namespace {
+
+// The inviter may be on a host that has been lost.
+constexpr Duration kInvitationPatience = 500ms;
+// Hosts act on the same cue at slightly different true times.
+constexpr Duration kStillFresh = 100ms;
+constexpr Duration kSampleEvery = 1s;
+constexpr Duration kLastAnswers = 100ms;
+
+}  // namespace
+
+Crew::Crew(Record& record, std::vector<PeerIndex> peers, const TrueClock& clock, Switch& network,
+           Fleet& fleet, const std::vector<std::string>& node_flags)
+    : record_(record),
+      peers_(std::move(peers)),
+      clock_(clock),
+      network_(network),
+      fleet_(fleet),
+      node_flags_(node_flags),
+      users_(record.scenario, record.cast, peers_, fleet, clock) {}
+
+void Crew::perform(const Cue& cue, Duration at) {
+  const auto* start = get_if<cue::Start>(&cue.what);
+  if (start && start->entry == cue::Entry::fresh_invitation) ask_for_invitation(start->inviter);
+  if (start && start->entry == cue::Entry::founds) ask_for_invitation(cue.peer);
+  if (!is_here(cue.peer)) return;
+
+  log_cue(cue, at, record_.peers[cue.peer]);
+  if (start) waiting_[cue.peer] = {*start, at};
+  if (const auto* wall = get_if<cue::WallClock>(&cue.what))
+    fleet_.clock(cue.peer).step_wall(wall->stepped_by);
+  signal(cue.peer, cue.what);
+  network_.apply(cue);
+  users_.with(cue.peer, [&](User& user) { user.apply(cue.what); });
+}
+
+void Crew::signal(PeerIndex peer, const Cue::What& what) {
+  if (holds_alternative<cue::Kill>(what) || holds_alternative<cue::Quit>(what)) {
+    sample(peer);
+    fleet_.signal(peer, holds_alternative<cue::Kill>(what) ? SIGKILL : SIGTERM);
+    waiting_.erase(peer);
+    awake_.erase(peer);
+  } else if (holds_alternative<cue::Freeze>(what)) {
+    fleet_.signal(peer, SIGSTOP);
+    awake_.erase(peer);
+  } else if (holds_alternative<cue::Thaw>(what)) {
+    fleet_.signal(peer, SIGCONT);
+    awake_.insert(peer);
+  }
+}
+
+void Crew::ask_for_invitation(PeerIndex inviter) {
+  if (is_here(inviter)) users_.with(inviter, [](User& user) { user.ask_for_invitation(); });
+}
+
+void Crew::learn(const Fact& fact) {
+  if (const auto* identity = get_if<fact::Identity>(&fact)) {
+    if (record_.cast.peers[identity->peer].camera) users_.introduce(identity->peer, identity->id);
+    if (is_here(identity->peer) && ever_ran_.insert(identity->peer).second)
+      fleet_.keep_old_disk(identity->peer);
+  } else if (const auto* invitation = get_if<fact::Invitation>(&fact)) {
+    invitations_[invitation->inviter] = *invitation;
+    if (first_invitation_) return;
+    if (const auto first = fleet_.with_first_doors(invitation->text)) first_invitation_ = *first;
+  }
+}
+
+Result<> Crew::launch_waiting() {
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const PeerIndex peer = next->first;
+    const cue::Start start = next->second.start;
+    const std::optional<std::string> invitation = invitation_for(peer, next->second);
+    next = invitation ? waiting_.erase(next) : std::next(next);
+    if (!invitation) continue;
+
+    Launch launch{start.entry == cue::Entry::founds, *invitation, start.disk, start.cap};
+    launch.flags.insert(launch.flags.end(), node_flags_.begin(), node_flags_.end());
+    if (const Result<> started = fleet_.start(peer, launch); !started) return started;
+    users_.with(peer, [](User& user) { user.dial(); });
+    awake_.insert(peer);
+  }
+  return {};
+}
+
+// Nothing while it must wait, and an empty one if it needs none.
+std::optional<std::string> Crew::invitation_for(PeerIndex newcomer, Waiting& waiting) {
+  if (waiting.start.entry == cue::Entry::first_invitation) return first_invitation_;
+  if (waiting.start.entry != cue::Entry::fresh_invitation) return "";
+
+  const auto latest = invitations_.find(waiting.start.inviter);
+  if (latest != invitations_.end() && latest->second.at >= waiting.at - kStillFresh)
+    return latest->second.text;
+  if (clock_.now() < waiting.at + kInvitationPatience) return std::nullopt;
+
+  const auto neighbour = std::ranges::find(awake_, record_.cast.peers[newcomer].region,
+                                           [&](PeerIndex peer) { return record_.cast.peers[peer].region; });
+  if (waiting.asked_a_neighbour || neighbour == awake_.end()) return first_invitation_;
+  waiting.start.inviter = *neighbour;
+  waiting.at = clock_.now();
+  waiting.asked_a_neighbour = true;
+  ask_for_invitation(*neighbour);
+  return std::nullopt;
+}
+
+void Crew::collect() {
+  const Duration now = clock_.now();
+  const Duration before = std::exchange(collected_at_, now);
+  for (const PeerIndex peer : peers_) {
+    PeerLog& log = record_.peers[peer];
+    users_.with(peer, [&](User& user) { user.hand_in(log); });
+    network_.copy_offered(peer, before - kOfferedSettlesIn, log.offered);
+    // Each has its own turn, so that the asking is no burst of load.
+    const Duration turn = kSampleEvery * peer / static_cast<int64_t>(record_.peers.size());
+    if ((before + turn) / kSampleEvery != (now + turn) / kSampleEvery) sample(peer);
+  }
+}
+
+void Crew::sample(PeerIndex peer) {
+  const std::optional<ProcessUsage> usage = fleet_.usage(peer);
+  if (!usage) return;
+  record_.peers[peer].process.push_back({clock_.now(), usage->cpu, usage->peak_rss_bytes});
+  if (awake_.contains(peer)) users_.with(peer, [](User& user) { user.ask_for_counters(); });
+}
+
+std::vector<uint64_t> Crew::bytes_sent(Span span) {
+  collect();
+  std::vector<uint64_t> bytes(record_.peers.size());
+  for (const PeerIndex peer : peers_) bytes[peer] = record_.peers[peer].offered.total(span);
+  return bytes;
+}
+
+void Crew::close() {
+  for (const PeerIndex peer : peers_) sample(peer);
+  std::this_thread::sleep_for(kLastAnswers);
+  for (const PeerIndex peer : peers_) fleet_.signal(peer, SIGKILL);
+  for (const PeerIndex peer : peers_) users_.with(peer, [](User& user) { user.hang_up(); });
+  network_.stop();
+  collect();
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <set>
+
+#include "fleet/switch.h"
+#include "run/users.h"
+
+namespace tidemesh::lab {
+
+// One host's peers: their nodes, their users and their side of the network. It carries out the director's
+// cues on them, and writes what they do into the record.
+class Crew {
+ public:
+  // The record, the clock, the network and the fleet must outlive it.
+  Crew(Record& record, std::vector<PeerIndex> peers, const TrueClock& clock, Switch& network, Fleet& fleet,
+       const std::vector<std::string>& node_flags);
+
+  // Give it every cue, those for other hosts' peers too.
+  void perform(const Cue& cue, Duration at);
+  // Give it every fact, its own too.
+  void learn(const Fact& fact);
+  std::vector<Fact> take_news() { return users_.take_news(); }
+  // Starts the nodes whose invitations have come.
+  Result<> launch_waiting();
+
+  // Brings the peers' logs up to date.
+  void collect();
+  // What each peer offered to its uplink in `span`, which is recent.
+  std::vector<uint64_t> bytes_sent(Span span);
+  // Takes the last samples, and ends every node.
+  void close();
+
+  const std::vector<PeerIndex>& peers() const { return peers_; }
+  LagHistogram users_lag() { return users_.lag(); }
+
+ private:
+  struct Waiting {
+    cue::Start start;
+    Duration at{};
+    bool asked_a_neighbour = false;
+  };
+
+  bool is_here(PeerIndex peer) const { return std::ranges::binary_search(peers_, peer); }
+  void ask_for_invitation(PeerIndex inviter);
+  void signal(PeerIndex peer, const Cue::What& what);
+  std::optional<std::string> invitation_for(PeerIndex newcomer, Waiting& waiting);
+  void sample(PeerIndex peer);
+
+  Record& record_;
+  std::vector<PeerIndex> peers_;
+  const TrueClock& clock_;
+  Switch& network_;
+  Fleet& fleet_;
+  std::vector<std::string> node_flags_;
+  Users users_;
+
+  std::map<PeerIndex, Waiting> waiting_;
+  std::set<PeerIndex> awake_;
+  std::set<PeerIndex> ever_ran_;
+  std::optional<std::string> first_invitation_;
+  std::map<PeerIndex, fact::Invitation> invitations_;  // the latest from each inviter
+  Duration collected_at_{};
+};
+
+}  // namespace tidemesh::lab
