@@ -16,3 +16,21 @@ add_custom_command(
   VERBATIM)
 add_library(tm_page_files STATIC ${out}/page_files.cpp)
 target_include_directories(tm_page_files PRIVATE ${CMAKE_SOURCE_DIR}/src)
+
+if(NOT TIDEMESH_TESTS)
+  return()
+endif()
+
+function(page_test name)
+  add_test(NAME page.${name} COMMAND ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(page.${name} PROPERTIES
+    LABELS optimised-only FIXTURES_REQUIRED npm ENVIRONMENT TIDEMESH_BUILD=${CMAKE_BINARY_DIR})
+endfunction()
+
+page_test(tools npm ci --no-audit --no-fund)
+set_tests_properties(page.tools PROPERTIES FIXTURES_REQUIRED "" FIXTURES_SETUP npm)
+page_test(types npm run check)
+foreach(name units access call large_meeting picture recovery)
+  page_test(${name} ./run test/${name}.test.ts)
+endforeach()
+set_tests_properties(page.call page.large_meeting page.picture page.recovery PROPERTIES PROCESSORS 2)

@@ -25,8 +25,8 @@ constexpr std::array<Step, 4> kPattern{{
     {1, 2, kOnlyLast | kSparesBase},
     {2, 1, VP8_EFLAG_NO_REF_ARF | VP8_EFLAG_NO_UPD_ARF | kSparesBase | VP8_EFLAG_NO_UPD_GF},
 }};
-constexpr int kFastest = -16;
-constexpr unsigned kMaxKeyFramePercent = 600;  // of an average frame
+constexpr int kSpeed = -8;  // a fixed speed, halfway to the fastest
+constexpr unsigned kMaxKeyFramePercent = 450;  // of an average frame
 
 }  // namespace
 
@@ -38,12 +38,12 @@ Vp8Encoder::Vp8Encoder(int width_px, int height_px) {
   config_.g_error_resilient = VPX_ERROR_RESILIENT_DEFAULT;
   config_.rc_end_usage = VPX_CBR;
   config_.rc_min_quantizer = 2;
-  config_.rc_max_quantizer = 36;
+  config_.rc_max_quantizer = 28;
   config_.rc_buf_initial_sz = config_.rc_buf_optimal_sz = 300;
   config_.rc_buf_sz = 500;
   config_.kf_mode = VPX_KF_DISABLED;
   TM_CHECK(vpx_codec_enc_init(&codec_, vpx_codec_vp8_cx(), &config_, 0) == VPX_CODEC_OK);
-  vpx_codec_control(&codec_, VP8E_SET_CPUUSED, kFastest);
+  vpx_codec_control(&codec_, VP8E_SET_CPUUSED, kSpeed);
   vpx_codec_control(&codec_, VP8E_SET_STATIC_THRESHOLD, 1);
   vpx_codec_control(&codec_, VP8E_SET_MAX_INTRA_BITRATE_PCT, kMaxKeyFramePercent);
 }

@@ -24,7 +24,11 @@ export class Meeting {
   constructor(readonly node: Connection) {
     this.own = new OwnMedia(node);
     this.players = new Players(node);
-    this.own.changed.listen(() => this.changed.raise());
+    this.own.changed.listen(() => {
+      // After a reload, a browser lets a page play sound once it is capturing.
+      if (this.joined) this.players.loudspeaker.unblock();
+      this.changed.raise();
+    });
     node.closed.listen(() => this.changed.raise());
     node.opened.listen(() => this.sendName());
     node.members.listen((members) => this.setMembers(members));
@@ -80,7 +84,7 @@ export class Meeting {
     const byName = new Intl.Collator(undefined, { numeric: true }).compare;
     this.members = members.sort((a, b) => byName(a.name, b.name) || byName(a.id, b.id));
     if (!members.some(({ id }) => id === this.pinned)) this.pinned = null;
-    if (!this.microphoneChosen && !this.joined && members.length > SMALL_MEETING)
+    if (!this.microphoneChosen && members.length > SMALL_MEETING)
       void this.own.microphone.turn(false);
     this.microphoneChosen = true;
     this.changed.raise();

@@ -55,12 +55,12 @@ export class Connection {
     return performance.now() - this.refused.at < REFUSAL_SHOWN_MS ? this.refused.reason : "";
   }
 
-  setCamera = (range: RateRange | null) => this.send(request.setCamera(range));
-  setMicrophone = (on: boolean) => this.send(request.setMicrophone(on));
+  setCamera = (range: RateRange | null) => this.changeSelf(request.setCamera(range));
+  setMicrophone = (on: boolean) => this.changeSelf(request.setMicrophone(on));
   watch = (cameras: PeerId[]) => this.send(request.watch(cameras));
   requestKeyFrame = (source: PeerId) => this.send(request.requestKeyFrame(source));
   setCap = (kbps: number | null) => this.send(request.setCap(kbps));
-  setName = (name: string) => this.send(request.setName(name));
+  setName = (name: string) => this.changeSelf(request.setName(name));
   requestInvitation = () => this.send(request.getInvitation());
 
   publish(frame: OwnFrame): void {
@@ -69,6 +69,11 @@ export class Connection {
     if (this.socket.bufferedAmount > MAX_UNSENT_BYTES) return this.socket.close();
     const now = performance.now();
     this.send(request.publish(frame, now - frame.capturedAt, this.clock.nodeNow(now)));
+  }
+
+  private changeSelf(message: Uint8Array<ArrayBuffer>): void {
+    this.send(message);
+    this.refreshMembers();
   }
 
   private send(message: Uint8Array<ArrayBuffer>): void {

@@ -5,6 +5,8 @@ const SAME_BREATH_MS = 60;
 // A change of delay in mid-speech is a click, so small errors wait for a pause.
 const GROW_BEYOND_MS = 25;
 const SHRINK_BEYOND_MS = 60;
+// A packet that comes too late for its place buys this much more, so that one seam serves for the next few.
+const HEADROOM_MS = 10;
 // The picture keeps the speech's delay through pauses this long, or it would stutter at every sentence.
 const SPEECH_LEADS_FOR_MS = 8000;
 
@@ -42,7 +44,8 @@ export class Timeline {
 
     let start = seamless ? last.end : capturedAt + needed;
     if (start < capturedAt + needed - GROW_BEYOND_MS) start = capturedAt + needed;
-    start = Math.max(start, earliest, last.end);
+    if (start < earliest) start = earliest + HEADROOM_MS;
+    start = Math.max(start, last.end);
     if (start === last.end && start > capturedAt + needed + SHRINK_BEYOND_MS) {
       this.speech = { ...last, number };
       return null;

@@ -2,7 +2,7 @@ import type { Member, PeerId } from "../node/model";
 
 export const MAX_CAMERAS = 40;
 // People without a camera get a tile only while the grid is this small.
-const ROOMY_GRID = 12;
+const ROOMY_GRID = 6;
 const GAP_PX = 6;
 // Smaller tiles show no face, so the grid scrolls instead.
 const MIN_TILE_PX = 140;
@@ -36,7 +36,7 @@ export function byImportance(members: Member[], { pinned, lastSpokeAt }: Standin
   return [...members].sort((a, b) => Number(weight(b) > weight(a)) - Number(weight(a) > weight(b)));
 }
 
-/** Who gets a tile. They keep the order of `members`, so that nobody jumps about by speaking. */
+/** Who gets a tile: cameras first, and otherwise in the order of `members`, so nobody jumps by speaking. */
 export function chooseTiles(members: Member[], standing: Standing): Member[] {
   const ranked = byImportance(members, standing);
   const others = ranked.filter(({ id }) => id !== standing.self);
@@ -45,7 +45,7 @@ export function chooseTiles(members: Member[], standing: Standing): Member[] {
   const chosen = new Set([...cameras, ...rest].map(({ id }) => id));
   const ownTile = (member: Member) =>
     member.id === standing.self && (member.camera || chosen.size < ROOMY_GRID);
-  return members.filter(
-    (member) => chosen.has(member.id) || member.id === standing.pinned || ownTile(member),
-  );
+  return members
+    .filter((member) => chosen.has(member.id) || member.id === standing.pinned || ownTile(member))
+    .sort((a, b) => Number(b.camera) - Number(a.camera));
 }

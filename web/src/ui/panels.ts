@@ -5,6 +5,8 @@ import { People } from "./people";
 
 export type PanelName = "people" | "health";
 
+const FIRST_STOP = { people: "#search", health: "#health button" };
+
 /** The side panel, which shows one view at most. */
 export class Panels {
   open: PanelName | null = null;
@@ -21,7 +23,7 @@ export class Panels {
     this.open = this.open === name ? null : name;
     setHidden(byId("people"), this.open !== "people");
     setHidden(byId("health"), this.open !== "health");
-    const focus = this.open ? `#${name} :is(#search, div.scrolls)` : `[data-action="${name}"]`;
+    const focus = this.open ? FIRST_STOP[name] : `[data-action="${name}"]`;
     document.querySelector<HTMLElement>(focus)?.focus();
     this.meeting.changed.raise();
   }

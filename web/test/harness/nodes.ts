@@ -1,0 +1,75 @@
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+import type { Owner } from "./patience";
+
+export const execute = promisify(execFile);
+const program = (name: string) => join(process.env.TIDEMESH_BUILD!, name);
+
+export function scratchFolder(): string {
+  const folder = mkdtempSync(join(tmpdir(), "tidemesh-page-"));
+  process.on("exit", () => rmSync(folder, { recursive: true, force: true }));
+  return folder;
+}
+
+export async function stop(child: ChildProcess, signal: NodeJS.Signals = "SIGTERM"): Promise<void> {
+  if (child.kill(signal)) await once(child, "exit");
+}
+
+/** Starts a program, and waits for it to print a line that matches. */
+async function start(owner: Owner, name: string, flags: string[], awaited: RegExp) {
+  const env = { ...process.env, XDG_CONFIG_HOME: scratchFolder() };
+  const child = spawn(program(name), flags, { env, stdio: ["ignore", "pipe", "inherit"] });
+  owner.after(() => stop(child));
+  const printed = await new Promise<string>((found, failed) => {
+    createInterface(child.stdout).on("line", (line) => awaited.test(line) && found(line.trim()));
+    child.on("error", failed).on("exit", () => failed(new Error(`${name} ended too soon`)));
+  });
+  return { child, printed };
+}
+
+/** One node on loopback, with nothing emulated. */
+export async function startNode(owner: Owner, state: string, ...command: string[]) {
+  const flags = ["--state", state, "--listen", "127.0.0.1:0", "--no-port-mapping", "--log-level", "warn"];
+  const { child, printed } = await start(owner, "tidemesh", [...command, ...flags], /http:\/\//);
+  return { child, page: printed };
+}
+
+export interface DemoNode {
+  pid: number;
+  socket: string;
+}
+
+export interface Demo {
+  pages: [string, ...string[]];
+  offices: DemoNode[];
+  guests: DemoNode[];
+}
+
+/** Real nodes behind the lab's network, which loses 2% of datagrams unless told otherwise. */
+export async function startDemo(owner: Owner, flags: string): Promise<Demo> {
+  const all = ["--json", "--seconds", "3600", ...flags.split(" ")];
+  return JSON.parse((await start(owner, "tidemesh-demo", all, /^\{/)).printed);
+}
+
+interface NodeStatus {
+  streams: { track: string; frames_played: number }[];
+  counters: Record<string, number>;
+}
+
+export async function statusOf({ socket }: DemoNode): Promise<NodeStatus> {
+  return JSON.parse((await execute(program("tidemesh"), ["status", "--json", "--socket", socket])).stdout);
+}
+
+/** Two nodes on loopback in one meeting, with a deadline that a loaded machine can keep. */
+export async function startPair(owner: Owner) {
+  const [hostState, guestState] = [scratchFolder(), scratchFolder()];
+  const host = await startNode(owner, hostState, "host", "--deadline-ms", "2000");
+  const { stdout } = await execute(program("tidemesh"), ["invite", "--state", hostState]);
+  const guest = await startNode(owner, guestState, "join", stdout.match(/tidemesh1\S+/)![0]);
+  return { host, guest, guestState };
+}

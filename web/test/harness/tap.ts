@@ -1,0 +1,53 @@
+import type { Page, WebSocketRoute } from "playwright-core";
+import { Reader } from "../../src/node/bytes";
+import { type Notice, readNotices } from "../../src/node/messages";
+
+/** Stands between a page and its node, to see and to spoil what passes. Messages here begin at their type. */
+export class Tap {
+  readonly requests: Buffer[] = [];
+  /** Each may alter the message, or give another or none. */
+  toNode = (message: Buffer): Buffer | null => message;
+  toPage = (message: Buffer, _notice: Notice | undefined): Buffer | null => message;
+  private page: WebSocketRoute | undefined;
+
+  static async on(page: Page): Promise<Tap> {
+    const tap = new Tap();
+    await page.routeWebSocket(/\/api$/, (route) => tap.connect(route));
+    return tap;
+  }
+
+  /** As if the node had said it. */
+  tell(message: Buffer): void {
+    this.page?.send(framed(message));
+  }
+
+  requestsOfType(type: number): Buffer[] {
+    return this.requests.filter((message) => message[0] === type);
+  }
+
+  private connect(page: WebSocketRoute): void {
+    const node = (this.page = page).connectToServer();
+    page.onMessage((bytes) => {
+      const message = (bytes as Buffer).subarray(4);
+      this.requests.push(message);
+      const passed = this.toNode(message);
+      if (passed) node.send(framed(passed));
+    });
+    node.onMessage((bytes) => {
+      for (const all = new Reader(bytes as Buffer); !all.empty; ) {
+        const message = Buffer.from(all.bytes(all.u32()));
+        const passed = this.toPage(message, [...readNotices(framed(message))][0]);
+        if (passed) this.tell(passed);
+      }
+    });
+  }
+}
+
+function framed(message: Buffer): Buffer {
+  const length = Buffer.alloc(4);
+  length.writeUInt32LE(message.length);
+  return Buffer.concat([length, message]);
+}
+
+export const jsonMessage = (type: number, value: unknown): Buffer =>
+  Buffer.concat([Buffer.of(type), Buffer.from(JSON.stringify(value))]);

@@ -1,0 +1,116 @@
+// The page in a meeting of 600. Its node is real; what that says of the others is put in its mouth.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ADA, button, joinAs, launch, openTab, tileOf } from "./harness/browser";
+import { scratchFolder, startNode } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+import { jsonMessage, Tap } from "./harness/tap";
+
+const [SET_CAMERA, PUBLISH, WATCH, MEMBERS, STATUS] = [2, 4, 5, 9, 10];
+
+const OTHERS = Array.from({ length: 599 }, (_, i) => ({
+  id: (i + 1).toString(16).padStart(64, "0"),
+  name: i === 500 ? "José <b>Núñez</b>" : `Person ${i}`,
+  camera: i < 40,
+  microphone: i < 3,
+}));
+const STREAMS = ["playing", "too_far", "shed"].map((state, i) => ({
+  source: OTHERS[i]!.id,
+  track: "video",
+  state,
+  delay_ms: state === "too_far" ? 212 : 64,
+  frames_played: 997,
+  frames_missed: 3,
+}));
+
+test("in a meeting of 600", async (t) => {
+  const node = await startNode(t, scratchFolder(), "host", "--cap-kbps", "20000");
+  const silence = "--use-file-for-fake-audio-capture=/dev/null";
+  const page = await openTab(await launch(t, [silence, "--use-fake-ui-for-media-stream"]), [
+    "camera",
+    "microphone",
+    "clipboard-read",
+    "clipboard-write",
+  ]);
+  const tap = await Tap.on(page);
+  tap.toPage = (message, notice) => {
+    if (notice?.type === "members") return jsonMessage(MEMBERS, [...notice.members, ...OTHERS]);
+    if (notice?.type === "status") return jsonMessage(STATUS, { ...notice.status, streams: STREAMS });
+    return message;
+  };
+  await joinAs(page, node.page, ADA.name);
+  const watched = (): string[] =>
+    tap.requestsOfType(WATCH).at(-1)?.subarray(2).toString("hex").match(/.{64}/g) ?? [];
+  const sent = (track: number) =>
+    tap.requestsOfType(PUBLISH).filter((message) => message[1] === track).length;
+
+  await t.test("only the tiles that can be seen are watched", async () => {
+    await eventually("all forty are watched", () => watched().length === 40);
+    await page.setViewportSize({ width: 390, height: 700 });
+    await eventually("only the first are", () => watched().length < 16 && watched().includes(OTHERS[0]!.id));
+    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+    await tileOf(page, "Person 39").scrollIntoViewIfNeeded();
+    await eventually(
+      "only the last are",
+      () => watched().includes(OTHERS[39]!.id) && !watched().includes(OTHERS[0]!.id),
+    );
+    await page.setViewportSize({ width: 1280, height: 720 });
+  });
+
+  await t.test("a tile is reached and pinned by keyboard, and then comes first", async () => {
+    await button(page, "Unmute").focus();
+    for (const key of ["Shift+Tab", "End", "ArrowLeft", "Enter"]) await page.keyboard.press(key);
+    await page.locator("#pinned").getByText("Person 38").waitFor();
+    await eventually("the pinned camera comes first", () => watched()[0] === OTHERS[38]!.id);
+    await page.keyboard.press("Enter");
+    await page.locator("#grid").getByText("Person 38").waitFor();
+  });
+
+  await t.test("anybody can be found, and a name is only ever text", async () => {
+    await page.keyboard.press("p");
+    await page.locator("#people-list li").nth(599).waitFor({ state: "attached" });
+    await page.keyboard.type("jose");
+    await page.getByText("1 of 600 people").waitFor();
+    assert.equal(await page.locator("#people-list .name").textContent(), OTHERS[500]!.name);
+    await page.keyboard.press("Escape");
+  });
+
+  await t.test("health says why a tile is off, and changes the cap", async () => {
+    await tileOf(page, "Too far away for the deadline").getByText("Person 1").waitFor();
+    await page.keyboard.press("h");
+    await page.getByText("their video takes 212 ms and the deadline is 150 ms").waitFor();
+    await page.getByText("64 ms · missed 3 of 1,000 frames").first().waitFor();
+    await page.getByText("of your 20 Mbit/s cap").waitFor();
+    await page.getByLabel("Upload cap").fill("2.5");
+    await page.keyboard.press("Enter");
+    await page.getByText("of your 2.5 Mbit/s cap").waitFor();
+    await page.keyboard.press("Escape");
+  });
+
+  await t.test("the invitation is copied as the line to run", async () => {
+    await page.keyboard.press("i");
+    await page.getByText("Copied.").waitFor();
+    assert.match(await page.evaluate(() => navigator.clipboard.readText()), /^tidemesh join \S{40,}$/);
+    await page.keyboard.press("Enter");
+  });
+
+  await t.test("a silent microphone sends nothing", async () => {
+    await button(page, "Unmute").click();
+    await button(page, "Mute").waitFor();
+    const video = sent(0);
+    await eventually("time has passed", () => sent(0) > video + 40);
+    assert.equal(sent(1), 0);
+  });
+
+  await t.test("the camera is turned off, and a screen is shared in its place", async () => {
+    const cameraOn = () => tap.requestsOfType(SET_CAMERA).at(-1)?.[1] === 1;
+    await page.keyboard.press("v");
+    await eventually("the camera is off", () => !cameraOn());
+    const video = sent(0);
+    await button(page, "Share screen").click();
+    await eventually("the screen is sent", () => cameraOn() && sent(0) > video + 5);
+    await button(page, "Stop sharing").click();
+    await eventually("sharing has stopped", () => !cameraOn());
+  });
+});

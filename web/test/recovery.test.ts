@@ -1,0 +1,66 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ADA, BEN, browserOf, button, joinAs, tileOf } from "./harness/browser";
+import { scratchFolder, startNode, startPair, stop } from "./harness/nodes";
+import { hears, sees } from "./harness/senses";
+
+test("a call recovers by itself", async (t) => {
+  const { host, guest, guestState } = await startPair(t);
+  const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN, [])]);
+  await Promise.all([joinAs(ada, host.page, ADA.name), joinAs(ben, guest.page, BEN.name)]);
+  const converse = () => Promise.all([sees(ada, BEN), hears(ada, BEN), sees(ben, ADA), hears(ben, ADA)]);
+
+  await t.test("from a refused camera, which is explained, and does not stop its user watching", async () => {
+    await ben.getByText("The browser is blocking your camera").waitFor();
+    await sees(ben, ADA);
+    await ben.context().grantPermissions(["camera", "microphone"]);
+    await converse();
+    assert.equal(await ben.getByText("The browser is blocking").count(), 0);
+  });
+
+  await t.test("from a reload", async () => {
+    await ben.reload();
+    await converse();
+  });
+
+  await t.test("from a frozen node", async () => {
+    guest.child.kill("SIGSTOP");
+    await ben
+      .getByText("is not answering")
+      .waitFor()
+      .finally(() => guest.child.kill("SIGCONT"));
+    await ben.getByText("is not answering").waitFor({ state: "detached" });
+    await converse();
+  });
+
+  await t.test("from a node that was killed and started again", async (again) => {
+    await stop(guest.child, "SIGKILL");
+    await ben.getByText("Tidemesh is not running").waitFor();
+    await tileOf(ben, ADA.name).getByText("Picture held").waitFor();
+    assert.equal((await startNode(again, guestState, "join")).page, guest.page);
+    await converse();
+    assert.equal(await ben.getByText("Tidemesh is not running").count(), 0);
+  });
+
+  await t.test("but not from a stranger on its port, and says so", async (other) => {
+    await startNode(other, scratchFolder(), "host", "--page-port", new URL(guest.page).port);
+    await ben.getByText("This address no longer opens the meeting").waitFor();
+  });
+
+  await t.test("and a second tab is told that the first has the camera, until that leaves", async () => {
+    const second = await ada.context().newPage();
+    await joinAs(second, host.page, ADA.name);
+    await second.getByText("another application is using").waitFor();
+    await button(ada, "Leave").click();
+    await second.keyboard.press("h");
+    await second.getByText("Your video goes out at").waitFor();
+  });
+});
+
+test("a browser without WebCodecs is told so", async (t) => {
+  const node = await startNode(t, scratchFolder(), "host");
+  const page = await browserOf(t, ADA);
+  await page.addInitScript("delete window.VideoDecoder");
+  await page.goto(node.page);
+  await page.getByText("This browser cannot play the meeting").waitFor();
+});

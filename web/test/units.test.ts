@@ -1,0 +1,153 @@
+// The page's arithmetic, without a browser.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Layers } from "../src/capture/layers";
+import { CaptureClock } from "../src/capture/read_track";
+import { Overspend } from "../src/capture/video_plan";
+import { VoiceGate } from "../src/capture/voice_gate";
+import { NodeClock } from "../src/node/clock";
+import { codecName } from "../src/play/codec_name";
+import { References } from "../src/play/references";
+import { Timeline } from "../src/play/timeline";
+import { arrange, chooseTiles } from "../src/ui/layout";
+
+const range = (count: number) => Array.from({ length: count }, (_, i) => i);
+/** Between 0 and 1, and the same in every run. */
+const noise = (i: number) => (Math.imul(i + 1, 0x9e3779b1) >>> 0) / 2 ** 32;
+const at = (page: number) => ({ page, wall: 1e12 + page });
+
+test("no deadline is stretched, however long the clock's answers wait and whichever way it drifts", () => {
+  for (const drift of [-400e-6, 0, 400e-6]) {
+    const clock = new NodeClock();
+    const node = (page: number) => 7e6 + page * (1 + drift);
+    for (const i of range(500)) {
+      const [asked, there, back] = [i * 500, 200 * noise(i) ** 4, 200 * noise(i * 31 + 7) ** 4];
+      clock.learn(at(asked), node(asked + there), asked + there + back);
+      const now = asked + 499;
+      const mapped = clock.toPage(node(now), at(now));
+      assert.ok(mapped <= now && clock.nodeNow(now) <= node(now));
+      if (i > 10) assert.ok(mapped > now - 6, "and little is given away");
+    }
+  }
+});
+
+test("after the machine has slept, every frame counts as late until the clock is read again", () => {
+  const clock = new NodeClock();
+  clock.learn(at(0), 5000, 1);
+  const woken = { page: 100, wall: at(60_100).wall };
+  assert.equal(clock.toPage(5150, woken), -Infinity);
+  clock.learn(woken, 65_100, 101);
+  assert.ok(Math.abs(clock.toPage(65_200, woken) - 200) < 2);
+});
+
+function layered(count: number, keyEvery = Infinity) {
+  const layers = new Layers();
+  return range(count).map((number) => {
+    const [key, layer] = [number % keyEvery === 0, [0, 2, 1, 2][number % 4]!];
+    return { stream: 2, number, key, layer, refersBack: layers.refersBack(key, layer) };
+  });
+}
+
+function shownWithout(lost: number): number[] {
+  const references = new References();
+  const arriving = layered(14, 12).filter(({ number }) => number !== lost);
+  return arriving.filter((frame) => references.admit(frame)).map(({ number }) => number);
+}
+
+test("a lost frame costs the frames that depend on it, and no others", () => {
+  assert.deepEqual(shownWithout(5), [0, 1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13]);
+  assert.deepEqual(shownWithout(6), [0, 1, 2, 3, 4, 5, 8, 9, 10, 11, 12, 13]);
+  assert.deepEqual(shownWithout(4), [0, 1, 2, 3, 12, 13]);
+  assert.deepEqual(shownWithout(0), [12, 13]);
+});
+
+test("a restarted source's frames are never decoded against those of its last run", () => {
+  const references = new References();
+  const [key, second] = layered(2);
+  references.admit(key!);
+  assert.equal(references.admit({ ...second!, stream: 4 }), false);
+  assert.ok(references.broken);
+});
+
+test("a frame that names no reference and is no key frame is not decoded", () => {
+  const references = new References();
+  const [key, second] = layered(2);
+  references.admit(key!);
+  assert.equal(references.admit({ ...second!, refersBack: 0 }), false);
+});
+
+/** Plays packets that take `delayOf(number)` to arrive, and says when each was captured and heard. */
+function speak(timeline: Timeline, count: number, delayOf: (number: number) => number) {
+  let now = 0;
+  return range(count).flatMap((number) => {
+    const capturedAt = number * 20;
+    now = Math.max(now, capturedAt + delayOf(number));
+    const start = timeline.placeSpeech({ number, capturedAt, durationMs: 20 }, now + 30, now);
+    return start === null ? [] : [{ capturedAt, start, pictureDelay: timeline.pictureDelay(now) }];
+  });
+}
+
+test("the picture keeps the speech's delay through jitter and a change of route", () => {
+  const heard = speak(new Timeline(), 1000, (i) => (i > 300 && i < 500 ? 130 : 40) + 15 * noise(i));
+  for (const { capturedAt, start, pictureDelay } of heard) assert.equal(pictureDelay, start - capturedAt);
+  const gaps = heard.slice(1).map(({ start }, i) => start - heard[i]!.start - 20);
+  assert.ok(
+    gaps.every((gap) => gap > -1e-6),
+    "speech never overlaps itself",
+  );
+  assert.ok(gaps.filter((gap) => gap > 1e-6).length <= 10, "and seldom has a seam");
+  assert.ok(heard.at(-1)!.pictureDelay < 150, "the delay comes down again");
+});
+
+test("speech waits for a picture that takes longer", () => {
+  const timeline = new Timeline();
+  timeline.notePicture(-140, 0);
+  assert.equal(speak(timeline, 1, () => 20)[0]!.start, 140);
+});
+
+test("a humming room sends nothing, and a voice in it is carried through the gaps between words", () => {
+  const gate = new VoiceGate();
+  const open = range(1500).map((i) => {
+    gate.hear(i >= 1000 && i < 1200 && i % 40 < 20 ? -25 : -48, i * 10);
+    return gate.isOpen(i * 10);
+  });
+  assert.ok(!open.slice(500, 1000).includes(true) && !open.slice(1250).includes(true));
+  assert.ok(!open.slice(1000, 1200).includes(false));
+});
+
+test("capture times stay evenly spaced when the page is busy", () => {
+  const clock = new CaptureClock();
+  const times = range(600).map((i) => clock.capturedAt(9e6 + i * 33, 100 + i * 33 + (i % 10) * 4));
+  assert.deepEqual(
+    times,
+    range(600).map((i) => 100 + i * 33),
+  );
+});
+
+test("an encoder that makes double its target is held to it", () => {
+  const overspend = new Overspend();
+  const sent = range(250).filter(
+    (i) => !overspend.tooMuch(i * 40) && (overspend.spend(2000, 200, i * 40), true),
+  );
+  assert.ok(Math.abs((sent.length * 2000 * 8) / 10_000 - 200) < 15);
+});
+
+test("H.264 is named by its own parameter set", () => {
+  const data = Uint8Array.of(0, 0, 0, 1, 9, 16, 0, 0, 1, 0x67, 0x42, 0xc0, 0x1e, 0);
+  assert.equal(codecName({ codec: "h264", data }), "avc1.42c01e");
+  assert.equal(codecName({ codec: "opaque", data }), null);
+});
+
+test("forty tiles fit a laptop's screen, and scroll in two columns on a narrow one", () => {
+  const { columns, tileWidth } = arrange(40, 1342, 644);
+  assert.ok(columns * tileWidth <= 1342 && (Math.ceil(40 / columns) * tileWidth * 9) / 16 <= 644);
+  assert.equal(arrange(40, 374, 644).columns, 2);
+});
+
+test("of sixty cameras, the pinned one and the latest speaker are among the forty shown", () => {
+  const members = range(600).map((i) => ({ id: `${i}`, name: `${i}`, camera: i < 60, microphone: true }));
+  const lastSpokeAt = (id: string) => (id === "59" ? 1 : -Infinity);
+  const shown = chooseTiles(members, { self: "599", pinned: "58", lastSpokeAt }).map(({ id }) => Number(id));
+  assert.deepEqual(shown, [...range(38), 58, 59]);
+});
