@@ -13,3 +13,9 @@ export async function owning<Value>(work: (owner: Owner) => Promise<Value>): Pro
 export function quantile(values: number[], share: number): number {
   return Float64Array.from(values).sort()[Math.round(share * (values.length - 1))] ?? NaN;
 }
+
+/** One line of results: `label  key=value ...`. */
+export function report(label: string, figures: Record<string, number>): void {
+  const pairs = Object.entries(figures).map(([key, value]) => `${key}=${Number(value.toFixed(value < 10 ? 2 : 1))}`);
+  console.log(label.padEnd(24), pairs.join(" "));
+}
