@@ -1,5 +1,8 @@
 #include "demo/demo.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "demo/score.h"
@@ -21,7 +24,11 @@ Result<std::vector<std::jthread>> start_speakers(Stage& stage, const Conversatio
     if (!client) return tl::unexpected{client.error()};
     auto speaker =
         std::make_unique<Speaker>(std::move(*client), threads.size(), height_px, conversation, start);
-    threads.emplace_back([speaker = std::move(speaker)](std::stop_token stop) { speaker->run(stop); });
+    threads.emplace_back([speaker = std::move(speaker)](std::stop_token stop) {
+      // The emulated network runs ahead of other programs. Encoders that did so too would starve the browser.
+      setpriority(PRIO_PROCESS, gettid(), 0);
+      speaker->run(stop);
+    });
   }
   return threads;
 }

@@ -25,7 +25,7 @@ constexpr std::array<Step, 4> kPattern{{
     {1, 2, kOnlyLast | kSparesBase},
     {2, 1, VP8_EFLAG_NO_REF_ARF | VP8_EFLAG_NO_UPD_ARF | kSparesBase | VP8_EFLAG_NO_UPD_GF},
 }};
-constexpr int kSpeed = -8;  // a fixed speed, halfway to the fastest
+constexpr int kSpeed = -8;                     // a fixed speed, halfway to the fastest
 constexpr unsigned kMaxKeyFramePercent = 450;  // of an average frame
 
 }  // namespace

@@ -35,5 +35,9 @@ await owning(async (owner) => {
   report("picture, while silent", scorePictures([silent], SECONDS));
   report("picture, while talking", scorePictures([pictures], SECONDS));
   report("speech", { delay_p50_ms: quantile(beeps.map(delayOf), 0.5), beeps: beeps.length });
-  report("sound ahead of picture", { least_ms: Math.min(...leads), median_ms: quantile(leads, 0.5), most_ms: Math.max(...leads) });
+  report("sound ahead of picture", {
+    least_ms: Math.min(...leads),
+    median_ms: quantile(leads, 0.5),
+    most_ms: Math.max(...leads),
+  });
 });

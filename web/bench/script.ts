@@ -16,6 +16,8 @@ export function quantile(values: number[], share: number): number {
 
 /** One line of results: `label  key=value ...`. */
 export function report(label: string, figures: Record<string, number>): void {
-  const pairs = Object.entries(figures).map(([key, value]) => `${key}=${Number(value.toFixed(value < 10 ? 2 : 1))}`);
+  const pairs = Object.entries(figures).map(
+    ([key, value]) => `${key}=${Number(value.toFixed(value < 10 ? 2 : 1))}`,
+  );
   console.log(label.padEnd(24), pairs.join(" "));
 }

@@ -43,10 +43,12 @@ export function installStudio(talks: boolean): void {
       }
       // Sixteen bits of the tick, and under them their opposites as a check.
       for (let cell = 0; cell < 32; cell++) {
-        pen.fillStyle = ((tick % 65536) >> cell % 16) % 2 === cell >> 4 ? "#000" : "#fff";
+        pen.fillStyle = (tick % 65536 >> cell % 16) % 2 === cell >> 4 ? "#000" : "#fff";
         pen.fillRect((cell % 16) * 40, (cell >> 4) * 20, 40, 20);
       }
-      void writer.write(new VideoFrame(pen.canvas, { timestamp: (tick * 1000 / 30 - performance.timeOrigin) * 1000 }));
+      void writer.write(
+        new VideoFrame(pen.canvas, { timestamp: ((tick * 1000) / 30 - performance.timeOrigin) * 1000 }),
+      );
     });
     return track;
   }
@@ -58,7 +60,16 @@ export function installStudio(talks: boolean): void {
       const volume = !talks ? 0 : (tick - 1) % 100 < 10 ? 0.8 : 0.06;
       const data = Float32Array.from({ length: 480 }, (_, i) => volume * Math.sin((2 * Math.PI * i) / 48));
       const timestamp = ((tick - 1) * 10 - performance.timeOrigin) * 1000;
-      void writer.write(new AudioData({ format: "f32", sampleRate: 48_000, numberOfFrames: 480, numberOfChannels: 1, timestamp, data }));
+      void writer.write(
+        new AudioData({
+          format: "f32",
+          sampleRate: 48_000,
+          numberOfFrames: 480,
+          numberOfChannels: 1,
+          timestamp,
+          data,
+        }),
+      );
     });
     return track;
   }
@@ -78,7 +89,9 @@ export function watchPictures(selector: string): void {
     const { data } = pen.getImageData(0, 0, 64, 4);
     const bit = (cell: number, row: number) => Number(data[4 * (row * 64 + cell * 4 + 2) + 1]! > 128);
     const cells = Array.from({ length: 16 }, (_, cell) => cell);
-    return cells.every((cell) => bit(cell, 0) !== bit(cell, 3)) ? cells.reduce((sum, cell) => sum + (bit(cell, 0) << cell), 0) : null;
+    return cells.every((cell) => bit(cell, 0) !== bit(cell, 3))
+      ? cells.reduce((sum, cell) => sum + (bit(cell, 0) << cell), 0)
+      : null;
   }
 
   function read(): void {
@@ -109,7 +122,9 @@ export async function listenForBeeps(): Promise<void> {
       return true;
     }
   })`;
-  await context.audioWorklet.addModule(URL.createObjectURL(new Blob([detector], { type: "text/javascript" })));
+  await context.audioWorklet.addModule(
+    URL.createObjectURL(new Blob([detector], { type: "text/javascript" })),
+  );
   const node = new AudioWorkletNode(context, "beeps", { numberOfOutputs: 0 });
   window.ear!.connect(node);
   window.beeps = [];

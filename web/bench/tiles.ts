@@ -51,11 +51,20 @@ await owning(async (owner) => {
   const before = await cpuSeconds(browser);
   await page.waitForTimeout(SECONDS * 1000);
   const cores = ((await cpuSeconds(browser)) - before) / SECONDS;
-  const { tiles, joinedAt, now } = await page.evaluate(() => ({ tiles: [...window.painted.values()], joinedAt: window.joinedAt, now: performance.now() }));
+  const { tiles, joinedAt, now } = await page.evaluate(() => ({
+    tiles: [...window.painted.values()],
+    joinedAt: window.joinedAt,
+    now: performance.now(),
+  }));
   if (SCREENSHOT) await page.screenshot({ path: SCREENSHOT });
 
   const fps = tiles.map((times) => times.filter((at) => at > now - SECONDS * 1000).length / SECONDS);
   const waits = tiles.map(([first]) => first! - joinedAt);
-  report("grid", { tiles: tiles.length, fps_lowest: Math.min(...fps), fps_median: quantile(fps, 0.5), browser_cores: cores });
+  report("grid", {
+    tiles: tiles.length,
+    fps_lowest: Math.min(...fps),
+    fps_median: quantile(fps, 0.5),
+    browser_cores: cores,
+  });
   report("first picture", { median_ms: quantile(waits, 0.5), last_ms: Math.max(...waits) });
 });

@@ -84,8 +84,7 @@ export class Meeting {
     const byName = new Intl.Collator(undefined, { numeric: true }).compare;
     this.members = members.sort((a, b) => byName(a.name, b.name) || byName(a.id, b.id));
     if (!members.some(({ id }) => id === this.pinned)) this.pinned = null;
-    if (!this.microphoneChosen && members.length > SMALL_MEETING)
-      void this.own.microphone.turn(false);
+    if (!this.microphoneChosen && members.length > SMALL_MEETING) void this.own.microphone.turn(false);
     this.microphoneChosen = true;
     this.changed.raise();
   }

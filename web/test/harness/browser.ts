@@ -33,10 +33,7 @@ async function recordDevices({ rgb, hertz }: Person): Promise<string[]> {
 export async function launch(owner: Owner, flags: string[] = []): Promise<Browser> {
   const onPath = process.env.PATH!.split(delimiter).map((folder) => join(folder, "chromium"));
   const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
-  const args = [
-    "--use-fake-device-for-media-stream",
-    ...flags,
-  ];
+  const args = ["--use-fake-device-for-media-stream", ...flags];
   const browser = await chromium.launch({ executablePath, args, timeout: PATIENCE_MS });
   owner.after(() => browser.close());
   return browser;
