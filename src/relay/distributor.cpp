@@ -175,7 +175,7 @@ void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSl
   for (size_t at = 0; at < assembly.layout().generations; ++at) {
     const Generation& generation = assembly.generation(at);
     if (generation.rank() <= ask.rank_of(at)) continue;
-    const size_t count = generation.rank() - ask.rank_of(at) + (ask.spare && generation.complete());
+    const size_t count = generation.rank() - ask.rank_of(at);
     for (size_t sent = 0; sent < count && slot.repairs_sent < most; ++sent, ++slot.repairs_sent) {
       context_.uplink.send(
           now, {to, Parcel::Purpose::repair, by, due - path, assembly.fresh_symbol(at, true, random_)});

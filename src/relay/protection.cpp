@@ -16,7 +16,7 @@ constexpr double kKeyFrameFactor = 4;  // the whole picture hangs on it
 constexpr double kSpeechFactor = 2;
 constexpr double kTopLayerFactor = 0.5;
 
-// From when a frame is due at a subscriber until it asks for what is missing.
+// A subscriber asks for the rest of a large frame only after a pause in its symbols.
 constexpr Duration kNotice = 14ms;
 constexpr Duration kRelayHop = 12ms;
 constexpr Duration kRoundMargin = 5ms;
@@ -64,13 +64,14 @@ size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, floa
 }
 
 double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, float busy) const {
-  const Duration played_at =
-      frame.age + subscriber.hop + (subscriber.direct ? Duration{} : kRelayHop) + subscriber.terms.onward;
+  const Duration arrival = frame.age + subscriber.hop + (subscriber.direct ? Duration{} : kRelayHop);
+  const Duration noticed =
+      std::max(subscriber.terms.overdue, arrival + (frame.symbols > 3 ? notice_ : Duration{}));
   const Duration round = 2 * subscriber.hop + kRoundMargin;
-  const Duration repaired_at = played_at + notice_ + round;
+  const Duration repaired_at = noticed + round + subscriber.terms.onward;
   const Duration usable = deadline_ - kAsymmetryMargin;
 
-  // A round fails if the request or its answer is lost, and the last is asked of two peers.
+  // A round fails if the request or its answer is lost, and the last is asked twice.
   double unrepaired = 1;
   if (repaired_at <= usable) {
     const int64_t rounds = 1 + std::min<int64_t>((usable - repaired_at) / round, 3);

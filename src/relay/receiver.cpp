@@ -8,6 +8,7 @@ constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 constexpr Duration kFutureTolerance = 100ms;
 constexpr Duration kLongestInterval = 250ms;
 constexpr int kIntervalMemory = 8;
+constexpr size_t kTypicalSymbols = 3;
 // A gateway passes symbols on before it can check them, so those below it see honest relays carry bad ones.
 // It shuns the culprit at the first proof, and they wait for more.
 constexpr int kStrikesToShun = 4;
@@ -29,8 +30,10 @@ bool Receiver::absorb(Instant now, Instant arrived, Peer from, StreamRoute& rout
   if (now - sent_at > context_.deadline || sent_at - now > kFutureTolerance) return false;
 
   FrameSlot* slot = slot_for(from, route, frames, symbol, sent_at);
-  if (!symbol.asked_for && symbol.frame.sealed_bytes <= 3 * kMaxSymbolBytes)
-    frames.arrival.add(arrived - sent_at);
+  // Parity comes in its own time, and large frames have a rule of their own.
+  const bool typical = !symbol.asked_for && symbol.seed < kTypicalSymbols &&
+                       symbol.frame.sealed_bytes <= kTypicalSymbols * kMaxSymbolBytes;
+  if (typical) frames.arrival.add(arrived - sent_at);
   if (!slot || !slot->assembly->absorb(from, symbol)) return false;
   slot->symbol_at = now;
 
@@ -93,6 +96,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
 
   frames.bytes_seen += header.sealed_bytes;
   route.age = frames.arrival.mean() + frames.arrival.deviation() / 2;
+  route.overdue = repair_.overdue_age(frames);
   if (frame->since_previous < kLongestInterval) {
     route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;
   }

@@ -6,7 +6,7 @@ namespace tidemesh {
 namespace {
 
 // The high bits of the first byte tell the kind, and the low ones are its flags.
-constexpr uint8_t kAsk = kFirstRelayRecord, kLast = 1, kSpare = 2;
+constexpr uint8_t kAsk = kFirstRelayRecord, kLast = 1;
 constexpr uint8_t kForward = 0x50, kParity = 1;
 constexpr uint8_t kSymbol = 0x80, kLayerMask = 3, kKey = 4, kAskedFor = 8, kSeeded = 16;
 
@@ -63,7 +63,7 @@ std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
 }
 
 std::optional<MediaRecord> read_ask(uint8_t first, Reader& in) {
-  Ask ask{StreamId{in.u32()}, read_number(in), (first & kLast) != 0, (first & kSpare) != 0};
+  Ask ask{StreamId{in.u32()}, read_number(in), (first & kLast) != 0};
   const ByteView ranks = in.bytes(in.u8());
   if (!in.ok() || ranks.size() > kMaxGenerations) return std::nullopt;
   ask.ranks.assign(ranks.begin(), ranks.end());
@@ -98,7 +98,7 @@ void write_forward_header(Writer& out, const Forward& forward) {
 }
 
 void write_ask(Writer& out, const Ask& ask) {
-  out.u8(kAsk | flag(ask.last, kLast) | flag(ask.spare, kSpare));
+  out.u8(kAsk | flag(ask.last, kLast));
   out.u32(static_cast<uint32_t>(ask.stream));
   out.varint(ask.number);
   out.u8(static_cast<uint8_t>(ask.ranks.size()));
@@ -109,7 +109,7 @@ std::optional<MediaRecord> read_media_record(Reader& in) {
   const uint8_t first = in.u8();
   if (first & kSymbol) return read_symbol(first, in);
   if ((first & ~kParity) == kForward) return read_forward(first, in);
-  if ((first & ~(kLast | kSpare)) == kAsk) return read_ask(first, in);
+  if ((first & ~kLast) == kAsk) return read_ask(first, in);
   return std::nullopt;
 }
 

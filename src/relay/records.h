@@ -74,8 +74,8 @@ struct Forward {
 struct Ask {
   StreamId stream{};
   FrameNumber number = 0;
-  bool last = false;                                                // there will be no time to ask again
-  bool spare = false;                                               // send one more than is lacking
+  bool last = false;  // there will be no time to ask again
+
   boost::container::static_vector<uint8_t, kMaxGenerations> ranks;  // none: nothing of the frame has come
 
   size_t rank_of(size_t generation) const { return generation < ranks.size() ? ranks[generation] : 0; }

@@ -25,13 +25,16 @@ Repair::Repair(const DeliveryContext& context)
       patient_share_(context.tuning.get("patient_share", kPatientShare)),
       asks_(context.tuning.get("repair", 1) != 0) {}
 
+Duration Repair::overdue_age(const StreamFrames& frames) const {
+  return frames.arrival.mean() + from_ms(deviations_ * to_ms(frames.arrival.deviation())) + kOverdueMargin;
+}
+
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
   const Upstream* upstream = route.upstream ? &*route.upstream : nullptr;
   if (!upstream || !asks_ || (slot.asks > 0 && slot.assembly && slot.ask_at != kNever)) return;
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;
   const Spread& arrival = frames.arrival;
-  const Duration overdue =
-      arrival.mean() + from_ms(deviations_ * to_ms(arrival.deviation())) + kOverdueMargin;
+  const Duration overdue = overdue_age(frames);
   const Duration patient = from_ms(patient_share_ * to_ms(context_.deadline)) - rtt;
   const bool alone = route.subscribers.empty();
   Instant at = slot.sent_at + (alone ? std::clamp(patient, overdue, overdue + kMostPatience) : overdue);
@@ -89,7 +92,7 @@ void Repair::handle_timeout(Instant now, const StreamRoute& route, StreamFrames&
 }
 
 // Tries go to the upstream and its standby in turn, since losses may come in runs on one path. The last
-// goes to both.
+// goes to both, and so does any that a whole region waits for.
 void Repair::ask(Instant now, const StreamRoute& route, FrameNumber number, FrameSlot& slot) {
   slot.ask_at = kNever;
   const Upstream* upstream = route.feeding();
@@ -101,14 +104,14 @@ void Repair::ask(Instant now, const StreamRoute& route, FrameNumber number, Fram
   const Instant retry_at = now + rtt + rtt / 8 + kAnswerMargin;
   const std::optional<Peer> other = second_opinion(route);
   Ask request{route.id, number, retry_at > last + kAnswerMargin || slot.asks + 1 >= kMostAsks};
-  request.spare = (request.last || !route.subscribers.empty()) && !other;
+
   for (size_t at = 0; slot.assembly && at < slot.assembly->layout().generations; ++at) {
     request.ranks.push_back(static_cast<uint8_t>(slot.assembly->generation(at).rank()));
   }
 
-  const bool others_turn = other && slot.asks % 2 == 1;
-  if (request.last || !others_turn) send(now, upstream->peer, request);
-  if (other && (request.last || others_turn)) send(now, *other, request);
+  const std::array asked{upstream->peer, other.value_or(upstream->peer)};
+  send(now, asked[slot.asks % 2], request);
+  if (request.last || route.on_trunk()) send(now, asked[(slot.asks + 1) % 2], request);
   ++slot.asks;
   if (!request.last) slot.ask_at = retry_at;
 }
@@ -119,10 +122,12 @@ std::optional<Peer> Repair::second_opinion(const StreamRoute& route) const {
 }
 
 void Repair::send(Instant now, Peer to, const Ask& ask) {
-  record_.clear();
-  Writer out{record_};
+  Bytes record;
+  Writer out{record};
   write_ask(out, ask);
-  context_.uplink.send_control(now, to, record_);
+  // As a parcel, ahead of all others, so that two to one peer travel apart.
+  context_.uplink.send(
+      now, {to, Parcel::Purpose::request, kLongAgo, now + context_.deadline, share(std::move(record))});
   ++context_.counters.repair_requests;
 }
 

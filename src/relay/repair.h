@@ -12,6 +12,9 @@ class Repair {
  public:
   explicit Repair(const DeliveryContext& context);
 
+  // The age past which a symbol is more likely lost than slow.
+  Duration overdue_age(const StreamFrames& frames) const;
+
   // Call when a frame is first heard of, and when a symbol has raised its rank.
   void schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const;
   // A frame is done, which shows that those before it exist, and when the next is likely.
@@ -31,7 +34,6 @@ class Repair {
   const double deviations_;
   const double patient_share_;
   const bool asks_;
-  Bytes record_;
 };
 
 }  // namespace tidemesh

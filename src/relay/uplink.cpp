@@ -143,6 +143,9 @@ void Uplink::count(Parcel::Purpose purpose, size_t bytes) {
     case Parcel::Purpose::parity:
       counters_.sent_parity_bytes += bytes;
       break;
+    case Parcel::Purpose::request:
+      counters_.sent_routing_bytes += bytes;
+      break;
     case Parcel::Purpose::repair:
       counters_.sent_repair_bytes += bytes;
       break;

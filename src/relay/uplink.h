@@ -17,7 +17,7 @@ inline SharedBytes share(Bytes bytes) { return boost::make_local_shared<Bytes>(s
 
 // A media record on its way to one peer.
 struct Parcel {
-  enum class Purpose : uint8_t { needed, parity, repair };
+  enum class Purpose : uint8_t { needed, parity, repair, request };
 
   Peer to;
   Purpose purpose;

@@ -96,7 +96,9 @@ concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
 
 void each(auto& code, auto&... values) { (code(values), ...); }
 
-void fields(auto& code, Is<Subscribe> auto& m) { each(code, m.stream, m.trunk, m.dependents, m.onward); }
+void fields(auto& code, Is<Subscribe> auto& m) {
+  each(code, m.stream, m.trunk, m.dependents, m.onward, m.overdue);
+}
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) { each(code, m.capacity, m.utilisation, m.queue); }
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }

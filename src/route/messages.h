@@ -21,6 +21,7 @@ struct Subscribe {
   bool trunk = false;       // I am a gateway, and you are the source or stand in for it
   uint16_t dependents = 0;  // how many play what I get, myself included
   Duration onward{};        // how long a frame still needs from me to the furthest of them
+  Duration overdue{};       // the age at which I can tell that a frame has lost a symbol
 };
 
 struct Cancel {

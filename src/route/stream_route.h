@@ -65,8 +65,9 @@ struct StreamRoute {
   // Kept up to date by the relay layer.
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
   Duration frame_interval = 33ms;
-  Duration age{};  // of a typical frame when it is complete here
-  Rate rate;       // of the stream, headers included
+  Duration age{};      // of a typical frame when it is complete here
+  Duration overdue{};  // the age past which a symbol is more likely lost than slow
+  Rate rate;           // of the stream, headers included
 
   bool own() const { return !source; }
   bool on_trunk() const { return upstream && upstream->trunk; }

@@ -126,7 +126,8 @@ void Subscriptions::renew(Instant now, StreamRoute& stream) {
 void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& upstream) {
   context_.mesh.want_link(now, upstream.peer);
   upstream.asked_at = now;
-  context_.send(upstream.peer, Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream)});
+  context_.send(upstream.peer,
+                Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream), stream.overdue});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {
