@@ -74,8 +74,10 @@ Result<int> run_sim(const SimFlags& flags) {
   if (!flags.status_at_s.empty()) status_file.open(flags.status_file);
   if (!status_file) return fail("cannot write {}: choose another --status-file", flags.status_file.string());
 
+  const Design& design = kDesigns.at(flags.design);
+  if (design.prepare) design.prepare(*record);
   SimOptions options{.threads = flags.threads,
-                     .design = kDesigns.at(flags.design),
+                     .design = design.delivery,
                      .tuning = *tuning,
                      .wake_gap = from_ms(flags.wake_ms),
                      .on_second = progress_of(record->scenario)};
