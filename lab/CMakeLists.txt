@@ -38,6 +38,9 @@ file(GLOB node_sources CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/src/node/*.cpp)
 if(node_sources)
   find_package(CLI11 REQUIRED)
   tidemesh_module(sim tm_director tm_node Threads::Threads)
+  # See sim/signature_memo.cpp.
+  target_link_options(tm_sim INTERFACE
+    LINKER:--wrap=crypto_sign_verify_detached LINKER:--undefined=__wrap_crypto_sign_verify_detached)
   tidemesh_module(chaos tm_sim tm_judge)
   tidemesh_module(rivals tm_sim tm_judge)
   tidemesh_module(command tm_run tm_chaos tm_rivals tm_report tm_client CLI11::CLI11)

@@ -13,8 +13,9 @@ Address NatBox::leave(Duration now, PeerIndex to_peer, const Address& to) {
   if (kind_ == Nat::none) return outside_;
   Mapping* mapping = find(now, to_peer, to);
   if (!mapping) {
-    std::vector<Mapping>& known = mappings_[to_peer];
-    std::erase_if(known, [&](const Mapping& old) { return now - old.used_at >= kForgetsAfter; });
+    Mappings& known = mappings_[to_peer];
+    const auto forgotten = [&](const Mapping& old) { return now - old.used_at >= kForgetsAfter; };
+    known.erase(std::remove_if(known.begin(), known.end(), forgotten), known.end());
     mapping = &known.emplace_back(Mapping{now, to.v4_ip(), to.port, next_port()});
   }
   mapping->used_at = std::max(mapping->used_at, now);
@@ -34,7 +35,7 @@ bool NatBox::admits(Duration now, const Address& from, const Address& to) {
 
 void NatBox::move(Place place) {
   outside_ = plan_.outside(peer_, place);
-  for (std::vector<Mapping>& known : mappings_) known.clear();
+  for (Mappings& known : mappings_) known.clear();
 }
 
 NatBox::Mapping* NatBox::find(Duration now, PeerIndex far_peer, const Address& far) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
 #include "network/addresses.h"
@@ -30,6 +31,9 @@ class NatBox {
     uint16_t own_port = 0;
   };
 
+  // A far peer seldom has more than one address.
+  using Mappings = boost::container::small_vector<Mapping, 1>;
+
   Mapping* find(Duration now, PeerIndex far_peer, const Address& far);
   uint16_t next_port();
 
@@ -38,7 +42,7 @@ class NatBox {
   AddressPlan plan_;
   Address outside_;
   uint32_t ports_taken_ = 0;
-  std::vector<std::vector<Mapping>> mappings_;  // by the far peer, which seldom has more than one address
+  std::vector<Mappings> mappings_;  // by the far peer
 };
 
 }  // namespace tidemesh::lab

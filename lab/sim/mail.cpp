@@ -10,6 +10,11 @@ constexpr size_t kMaxSparePackets = 4096;
 
 thread_local std::vector<std::unique_ptr<Packet>> spare_packets;
 
+// A packet was written by another core, and is about to be opened in place.
+void prefetch(const Packet& packet, size_t size) {
+  for (size_t at = 0; at < size; at += alignof(Packet)) __builtin_prefetch(&packet.datagram.bytes[at], 1);
+}
+
 }  // namespace
 
 void RecyclePacket::operator()(Packet* packet) const {
@@ -34,7 +39,8 @@ void Inbox::post(PacketPtr packet) {
 
 void Inbox::collect() {
   for (Packet* packet = posted_.exchange(nullptr, std::memory_order_acquire); packet; packet = packet->next) {
-    collected_.push_back({packet->envelope.due, packet->serial, PacketPtr{packet}});
+    __builtin_prefetch(packet->next);
+    collected_.push_back({packet->envelope.due, packet->serial, PacketPtr{packet}, packet->datagram.size});
     std::ranges::push_heap(collected_, std::greater<>{});
   }
 }
@@ -43,6 +49,7 @@ PacketPtr Inbox::take_next() {
   std::ranges::pop_heap(collected_, std::greater<>{});
   PacketPtr packet = std::move(collected_.back().packet);
   collected_.pop_back();
+  if (!collected_.empty()) prefetch(*collected_.front().packet, collected_.front().size);
   return packet;
 }
 

@@ -10,7 +10,7 @@
 namespace tidemesh::lab {
 
 // A datagram on its way. The sending node writes it and the receiving one reads it in place, with no copy.
-struct Packet {
+struct alignas(64) Packet {
   Packet* next = nullptr;  // while it lies in an Inbox
   uint64_t serial = 0;     // unique in the run and the same in every replay, so it can break ties
   Envelope envelope;
@@ -46,6 +46,7 @@ class Inbox {
     Duration due;
     uint64_t serial;
     PacketPtr packet;
+    size_t size;  // kept here, so that its bytes can be fetched without first waiting for their size
 
     bool operator>(const Entry& other) const {
       return due != other.due ? due > other.due : serial > other.serial;
