@@ -13,8 +13,7 @@ bool supersedes(const Announcement& a, const Announcement& b) {
   return std::pair{a.version, a.member.run} > std::pair{b.version, b.member.run};
 }
 
-template <typename Key>
-std::optional<Peer> look_up(const std::map<Key, Peer>& map, const Key& key) {
+std::optional<Peer> look_up(const auto& map, const auto& key) {
   const auto found = map.find(key);
   return found == map.end() ? std::nullopt : std::optional{found->second};
 }

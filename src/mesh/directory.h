@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
 #include <map>
 
@@ -29,6 +30,9 @@ class Directory {
     Rumour rumour() const { return {announcement.member.run, announcement.version, suspected_at != kNever}; }
   };
 
+  // Flat, since it is searched for most datagrams.
+  using ByRun = boost::container::flat_map<RunTag, Peer>;
+
   // Takes in an announcement if it is newer than what is held, and says whether it was.
   bool learn(Instant now, Announcement announcement);
   // For a run that has just shown itself to be alive, which ends any other run of its identity.
@@ -45,7 +49,7 @@ class Directory {
   const Entry& entry(Peer peer) const { return entries_[index(peer)]; }
   const Member& member(Peer peer) const { return entry(peer).announcement.member; }
   std::span<const Peer> members() const { return members_; }
-  const std::map<RunTag, Peer>& by_run() const { return by_run_; }
+  const ByRun& by_run() const { return by_run_; }
   const std::map<RunTag, Entry>& departed() const { return departed_; }
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
@@ -64,7 +68,7 @@ class Directory {
   std::vector<bool> event_waiting_;
   std::vector<Peer> members_;
   std::deque<Peer> free_;
-  std::map<RunTag, Peer> by_run_;
+  ByRun by_run_;
   std::map<PeerId, Peer> by_id_;
   std::map<RunTag, Entry> departed_;  // suspected_at is when each went
   std::deque<MeshEvent> changes_;

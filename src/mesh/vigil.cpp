@@ -31,7 +31,7 @@ void Vigil::handle_timeout(Instant now) {
 }
 
 void Vigil::watch_successors(Instant now) {
-  const std::map<RunTag, Peer>& ring = directory_.by_run();
+  const Directory::ByRun& ring = directory_.by_run();
   auto next = ring.upper_bound(own_run_);
   size_t watched = 0;
   for (size_t step = 0; step < ring.size() && watched < kMaxSuccessors; ++step, ++next) {

@@ -20,7 +20,9 @@ void Playout::offer(Instant now, PlayFrame frame, Duration since_previous) {
   if (!sequencer) return;
   const Instant wake_before = sequencer->next_wake();
   sequencer->offer(now, std::move(frame), since_previous);
-  if (sequencer->next_wake() != wake_before) update_wake();
+  if (sequencer->next_wake() == wake_before) return;
+  if (wake_before == kNever) holding_.push_back(sequencer);
+  update_wake();
 }
 
 void Playout::skip(Instant now, StreamId stream, FrameNumber number) {
@@ -41,7 +43,7 @@ void Playout::stop(StreamId stream) {
 
 void Playout::handle_timeout(Instant now) {
   if (now < wake_) return;
-  for (auto& [stream, run] : runs_) run.sequencer.release(now);
+  for (Sequencer* sequencer : holding_) sequencer->release(now);
   update_wake();
 }
 
@@ -64,7 +66,7 @@ Sequencer* Playout::sequencer_for(Instant now, const PlayFrame& frame) {
     // Runs never overlap, so one frame sent after one of the other's arrived proves this the later run.
     if (sent_after <= other_run->second.first_offered_at) return nullptr;
     other_run->second.sequencer.flush(now);
-    runs_.erase(other_run);
+    forget(other_run);
   } else if (runs_.size() == kMaxStreams) {
     forget_stalest();
   }
@@ -76,12 +78,18 @@ void Playout::forget_stalest() {
   const auto offered_at = [](const auto& entry) { return entry.second.sequencer.tally().offered_at; };
   const auto stalest = std::ranges::min_element(runs_, {}, offered_at);
   remembers_from_ = std::max(remembers_from_, offered_at(*stalest) + 1us);
-  runs_.erase(stalest);
+  forget(stalest);
+}
+
+void Playout::forget(Runs::iterator run) {
+  std::erase(holding_, &run->second.sequencer);
+  runs_.erase(run);
 }
 
 void Playout::update_wake() {
   wake_ = kNever;
-  for (const auto& [stream, run] : runs_) wake_ = std::min(wake_, run.sequencer.next_wake());
+  std::erase_if(holding_, [](const Sequencer* sequencer) { return sequencer->next_wake() == kNever; });
+  for (const Sequencer* sequencer : holding_) wake_ = std::min(wake_, sequencer->next_wake());
 }
 
 }  // namespace tidemesh

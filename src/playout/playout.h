@@ -37,15 +37,19 @@ class Playout {
     Instant first_offered_at;  // every frame of an earlier run was sent before this
   };
 
+  using Runs = std::map<StreamId, Run>;
+
   Sequencer* sequencer_for(Instant now, const PlayFrame& frame);
   void forget_stalest();
+  void forget(Runs::iterator run);
   void update_wake();
 
   std::deque<Event>& events_;
   Duration deadline_;
   Instant remembers_from_;  // a frame sent earlier may have been played without this object knowing
   Instant wake_ = kNever;
-  std::map<StreamId, Run> runs_;  // the latest run of each source and track
+  Runs runs_;                        // the latest run of each source and track
+  std::vector<Sequencer*> holding_;  // the few that hold a frame
 };
 
 }  // namespace tidemesh
