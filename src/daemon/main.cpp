@@ -1,3 +1,9 @@
 #include "daemon/command_line.h"
+#include "wire/gcm.h"
+
+std::unique_ptr<tidemesh::Gcm> tidemesh::make_gcm(const Gcm::Key& key) {
+  std::unique_ptr<Gcm> quickest = make_ipsec_gcm(key);
+  return quickest ? std::move(quickest) : make_openssl_gcm(key);
+}
 
 int main(int argc, char** argv) { return tidemesh::run_command_line(argc, argv); }
