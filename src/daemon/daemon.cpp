@@ -44,10 +44,12 @@ class Daemon {
     // Last of all that can fail, so that a node which does not start leaves the stored meeting alone.
     keeper_.emplace(folder_, meeting);
     spdlog::info("listening on UDP {}", bound_.to_string());
+    // Closing the terminal leaves the meeting, except under nohup.
+    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) signals_.add(SIGHUP);
     await_signal();
     map_port();
     do_chores();
-    io_.run();
+    loop_.run();
     spdlog::info("left the meeting");
     return {};
   }
@@ -110,11 +112,9 @@ class Daemon {
   }
 
   void await_signal() {
-    // Closing the terminal leaves the meeting, except under nohup.
-    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) signals_.add(SIGHUP);
     signals_.async_wait([this](ErrorCode, int) {
       loop_.leave();
-      signals_.async_wait([this](ErrorCode, int) { io_.stop(); });  // a second one means now
+      await_signal();
     });
   }
 

@@ -11,7 +11,7 @@ constexpr int kWakesPerBatch = 2;
 // A flood must not keep timers and clients waiting.
 constexpr size_t kMaxDatagramsPerTurn = 512;
 constexpr Duration kLeavePatience = 2s;
-// The timer does not count time asleep, so this bounds how long a node overlooks that its lid was closed.
+// A wait does not count time asleep, so this bounds how long a node overlooks that its lid was closed.
 constexpr Duration kLongestWait = 250ms;
 
 }  // namespace
@@ -23,25 +23,21 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
       hub_(node_, {.now = host_now, .on_request = [this] { turn_soon(); }, .leave = [this] { leave(); }}),
       batch_(batch),
       readable_(io),
-      timer_(io),
-      load_since_(host_now()) {
-  turn_soon();
-}
+      load_since_(host_now()) {}
 
 NodeLoop::~NodeLoop() { watch_socket(false); }
 
-void NodeLoop::turn_soon() {
-  if (std::exchange(turn_posted_, true)) return;
-  asio::post(io_, [this] {
-    turn_posted_ = false;
-    turn();
-  });
+void NodeLoop::run() {
+  for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
+    watch_socket(!batching_);
+    wait(batching_ ? batch_ : std::min(node_.next_wake() - host_now(), kLongestWait));
+  }
 }
 
 void NodeLoop::leave() {
-  if (give_up_at_ != kNever) return;
-  give_up_at_ = host_now() + kLeavePatience;
-  node_.leave(host_now());
+  const Instant now = host_now();
+  give_up_at_ = give_up_at_ == kNever ? now + kLeavePatience : now;
+  node_.leave(now);
   turn_soon();
 }
 
@@ -54,11 +50,8 @@ void NodeLoop::turn() {
   while (const std::optional<Event> event = node_.poll_event()) hub_.deliver(*event);
   hub_.flush();
 
-  if (node_.has_left() || now >= give_up_at_) return io_.stop();
-  if (datagrams >= kMaxDatagramsPerTurn) turn_soon();
+  turn_wanted_ = datagrams >= kMaxDatagramsPerTurn;
   weigh_load(now, datagrams);
-  watch_socket(!batching_);
-  wake_at(batching_ ? now + batch_ : std::min(node_.next_wake(), now + kLongestWait));
 }
 
 size_t NodeLoop::receive() {
@@ -101,21 +94,19 @@ void NodeLoop::watch_socket(bool wanted) {
   readable_.async_wait(readable_.wait_read, [this](ErrorCode cancelled) {
     if (cancelled) return;
     awaiting_socket_ = false;
-    turn();
+    turn_soon();
   });
 }
 
-// A timer that is due sooner is left alone: a spare turn costs less than setting it again at every turn.
-void NodeLoop::wake_at(Instant when) {
-  if (when >= timer_due_) return;
-  timer_due_ = when;
-  const Instant now = host_now();
-  timer_.expires_after(std::max(when, now) - now);
-  timer_.async_wait([this](ErrorCode cancelled) {
-    if (cancelled) return;
-    timer_due_ = kNever;
-    turn();
-  });
+// This is epoll's own timeout, in whole milliseconds. A timer would cost two more system calls in every turn.
+void NodeLoop::wait(Duration longest) {
+  if (turn_wanted_ || longest <= 0s) {
+    io_.poll();  // clients and signals get their go even from a node that is never idle
+    return;
+  }
+  const auto until = std::chrono::steady_clock::now() + longest;
+  while (!turn_wanted_ && io_.run_one_until(until) > 0) {
+  }
 }
 
 }  // namespace tidemesh

@@ -2,6 +2,7 @@
 
 #include "daemon/asio.h"
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "daemon/hub.h"
@@ -17,15 +18,17 @@ namespace tidemesh {
 // keep that wait out of what the node measures. A client's request always starts a turn at once.
 class NodeLoop {
  public:
-  // Stops `io` once the node has left.
   NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Duration batch);
   ~NodeLoop();
 
   Node& node() { return node_; }
   Hub& hub() { return hub_; }
 
+  // Takes turns, and runs `io` between them, until the node has left.
+  void run();
   // For after a call to the node from outside a turn.
-  void turn_soon();
+  void turn_soon() { turn_wanted_ = true; }
+  // Asked a second time, it does not wait for the hand-over.
   void leave();
 
  private:
@@ -34,9 +37,10 @@ class NodeLoop {
   void transmit();
   void weigh_load(Instant now, size_t datagrams);
   void watch_socket(bool wanted);
-  void wake_at(Instant when);
+  void wait(Duration longest);
 
   asio::io_context& io_;
+  asio::executor_work_guard<asio::io_context::executor_type> never_out_of_work_{io_.get_executor()};
   UdpSocket socket_;
   Node node_;
   Hub hub_;
@@ -44,10 +48,8 @@ class NodeLoop {
   std::vector<Datagram> outbox_{UdpSocket::kBatch};
 
   asio::posix::stream_descriptor readable_;  // holds the socket only while it is watched
-  asio::steady_timer timer_;
-  Instant timer_due_ = kNever;
   bool awaiting_socket_ = false;
-  bool turn_posted_ = false;
+  bool turn_wanted_ = false;
   Instant give_up_at_ = kNever;  // set while leaving
 
   Instant load_since_;
