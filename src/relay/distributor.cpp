@@ -5,6 +5,9 @@ namespace {
 
 // Speech goes before video with up to this much less slack, which is all video but the hopeless.
 constexpr Duration kSpeechLead = 100ms;
+// What many wait for goes before what one does. Otherwise a late push brings a request from each of them,
+// and the answers make the next push later still.
+constexpr Duration kGroupLead = 90ms;
 // Whoever asks is already behind.
 constexpr Duration kRepairLead = 20ms;
 // A request that left this soon after the symbols did may simply have crossed them.
@@ -26,6 +29,8 @@ Distributor::Distributor(const DeliveryContext& context, Router& router)
 
 void Distributor::measure() {
   relays_busy_ = router_.pool().utilisation();
+  // A distributor runs fuller than its relays by choice, and can stop at once.
+  self_busy_ = std::max(relays_busy_, context_.uplink.state().utilisation - 0.1f);
   float loss = 0, weight = 0;
   for (const Relay& relay : router_.pool().relays()) {
     loss += relay.weight * context_.mesh.link(relay.peer).loss_out;
@@ -74,7 +79,7 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   const Protection::Frame frame{size, header.key, header.layer, track_of(route.id), now - slot.sent_at};
   spares_.clear();
   for (const Subscriber& s : route.subscribers)
-    spares_.push_back(protection_.spares(frame, s, relay_loss_, relays_busy_));
+    spares_.push_back(protection_.spares(frame, s, relay_loss_, s.direct ? self_busy_ : relays_busy_));
 
   for (size_t spare = 0;; ++spare) {
     addressees_.clear();
@@ -98,8 +103,9 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
                        Parcel::Purpose purpose) {
   const Instant due = slot.sent_at + context_.deadline;
   const size_t packet_bytes = record->size() + kHeadersBytes;
+  const Duration backlog = context_.uplink.backlog();
   const Spreader::Job job{route.id, packet_bytes * slot.assembly->layout().symbols, packet_bytes,
-                          now - slot.sent_at - route.age};
+                          now - slot.sent_at - route.age, backlog};
   for (const Spreader::Send& send : router_.spreader().plan(now, job, addressees_, slot.spread)) {
     const Duration onward = send.neediest->terms.onward;
     Parcel parcel{send.to, purpose, leave_by(due, send.path, onward, track_of(route.id)), due, record};
@@ -114,8 +120,8 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
           {due - now, onward, purpose == Parcel::Purpose::parity, {send.seats.data(), send.seats.size()}});
       out.bytes(*record);
       parcel.record = share(std::move(order));
-      parcel.leave_by -= kRepairLead;  // a whole group waits for it
     }
+    if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
     context_.uplink.send(now, std::move(parcel));
   }
 }

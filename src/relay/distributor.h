@@ -41,6 +41,7 @@ class Distributor {
 
   float relay_loss_ = 0;
   float relays_busy_ = 0;
+  float self_busy_ = 0;
   std::vector<const Subscriber*> addressees_;
   std::vector<size_t> spares_;
 };

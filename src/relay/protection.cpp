@@ -20,10 +20,13 @@ constexpr double kTopLayerFactor = 0.5;
 constexpr Duration kNotice = 14ms;
 constexpr Duration kRelayHop = 12ms;
 constexpr Duration kRoundMargin = 5ms;
-// Parity that fills the uplinks makes frames late, which calls for more parity. So it is rationed.
+// Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
+// rationed.
 constexpr float kRationFrom = 0.7f;
 constexpr float kRationTo = 0.95f;
-constexpr double kLeastRation = 0.05;
+constexpr Duration kStrainFrom = 12ms;
+constexpr Duration kStrainTo = 26ms;
+constexpr double kLeastRation = 0.03;
 constexpr double kMostLoss = 0.35;
 
 }  // namespace
@@ -82,7 +85,10 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
                             : frame.key                  ? kKeyFrameFactor
                             : frame.layer > 0            ? kTopLayerFactor
                                                          : 1;
-  const double ration = std::clamp<double>((kRationTo - busy) / (kRationTo - kRationFrom), kLeastRation, 1);
+  const double upload_left = (kRationTo - busy) / (kRationTo - kRationFrom);
+  const double download_left = to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom);
+  const double ration =
+      std::max(std::pow(std::clamp(std::min(upload_left, download_left), 0.0, 1.0), 2), kLeastRation);
   const double each = miss_harm_ * importance * unrepaired + (slow ? slow_harm_ : 0) + wait_harm_;
   return each * subscriber.terms.dependents * ration;
 }

@@ -47,6 +47,8 @@ class Uplink {
   void measure(Instant now);
   Offer state() const;
   Rate upload() const { return upload_; }
+  // How long the parcels now waiting will take to leave.
+  Duration backlog() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
 
  private:
   struct Queued {

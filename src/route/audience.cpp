@@ -74,6 +74,8 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   const LinkView& link = context_.mesh.link(subscriber.peer);
   subscriber.hop = link.rtt / 2;
   subscriber.loss = link.loss_out;
+  const Duration queued = link.rtt - link.base_rtt;
+  subscriber.strain += (queued - subscriber.strain) / (queued > subscriber.strain ? 2 : 12);
   subscriber.slack = context_.deadline - stream.age - subscriber.hop - subscriber.terms.onward - link.rtt;
 }
 

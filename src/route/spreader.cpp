@@ -7,6 +7,7 @@ namespace {
 
 // Direct copies of a frame may hold the uplink this long. Beyond it a relay is quicker, hop and all.
 constexpr Duration kDirectBurst = 9ms;
+constexpr Duration kUsualBacklog = 6ms;
 // Above this, losses come in runs, and parity helps only if it takes another path than its frame.
 constexpr float kBurstyAbove = 0.25f;
 constexpr Duration kTightBelow = 25ms;
@@ -50,9 +51,8 @@ std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
   return sends_;
 }
 
-size_t Spreader::affordable_copies(const Job& job) const {
-  const double copies =
-      context_.uplink.capacity.bytes_in(kDirectBurst) / static_cast<double>(job.frame_bytes);
+size_t Spreader::copies_in(Duration time, const Job& job) const {
+  const double copies = context_.uplink.capacity.bytes_in(time) / static_cast<double>(job.frame_bytes);
   return static_cast<size_t>(std::max(copies, 1.0));
 }
 
@@ -60,7 +60,8 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
                      const FrameSoFar& frame) {
   direct_.clear();
   relayed_.clear();
-  const size_t copies = affordable_copies(job);
+  // A backlog stops direct copies at once, which is what leaves room for a rush of repairs.
+  const size_t copies = copies_in(kDirectBurst - std::max(job.backlog - kUsualBacklog, Duration{}), job);
   const size_t groups =
       subscribers.size() <= copies ? 0 : divide_up(subscribers.size() - copies, group_size_);
   const size_t most_direct = copies - std::min(copies, groups);
@@ -80,8 +81,9 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
 void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
   groups_.clear();
   if (relayed_.empty()) return;
-  const size_t count = std::max(std::min(divide_up(relayed_.size(), group_size_), 2 * affordable_copies(job)),
-                                divide_up(relayed_.size(), kMaxGroupSize));
+  const size_t count =
+      std::max(std::min(divide_up(relayed_.size(), group_size_), copies_in(2 * kDirectBurst, job)),
+               divide_up(relayed_.size(), kMaxGroupSize));
   const size_t quota = divide_up(relayed_.size(), count);
   const auto add_group = [&](const Subscriber& lead) {
     Relay* relay = draw_relay(now, job, lead, quota, frame);

@@ -28,11 +28,12 @@ class Spreader {
     size_t frame_bytes;
     size_t packet_bytes;
     Duration lateness;  // how much older than usual the frame is
+    Duration backlog;   // of this node's uplink
   };
   struct Send {
     Peer to;
-    const Subscriber* neediest;                                    // of those that this send serves
-    Duration path;                                                 // to that one
+    const Subscriber* neediest;                                     // of those that this send serves
+    Duration path;                                                  // to that one
     boost::container::static_vector<uint8_t, kMaxGroupSize> seats;  // none: it is for `to` alone
   };
 
@@ -46,7 +47,7 @@ class Spreader {
     Send send;
   };
 
-  size_t affordable_copies(const Job& job) const;
+  size_t copies_in(Duration time, const Job& job) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
   Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
