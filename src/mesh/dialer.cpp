@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint32_t kEagerRounds = 5;
 constexpr Duration kEagerKnockEvery = 100ms;
-constexpr Duration kPatientKnockEvery = 250ms;
+constexpr Duration kPatientKnockEvery = 200ms;
 // With many links cut at once the rounds are spread out: the first link to return hurries all the others.
 constexpr Duration kPatientKnockSpacing = 15ms;
 constexpr Duration kOutage = 1s;
@@ -19,8 +19,8 @@ constexpr Duration kWakeSpacing = 10ms;
 void Dialer::want(Instant now, Peer peer, std::optional<Peer> via) {
   links_.want(now, peer);
   if (links_.view(peer).up || !directory_.is_listed(peer)) return;
-  if (via) dial(now, peer).via = via;
-  dial(now, peer);
+  Dial& waiting = dial(now, peer);
+  if (via) waiting.via = via;
 }
 
 void Dialer::want_partner(Instant now, Peer peer) {
@@ -55,11 +55,16 @@ void Dialer::hurry(Instant now, Dial& waiting) {
 
 void Dialer::handle(Instant now, Peer peer, const Address& from, const Answer& answer) {
   const auto found = dials_.find(peer);
-  if (found == dials_.end() || now < found->second.hello_again_at || !links_.is_wanted(now, peer)) return;
+  if (found == dials_.end() || !links_.is_wanted(now, peer)) return;
+  Dial& waiting = found->second;
+  // Once a hello has failed, every address that answers is tried: the quickest may be a stranger with a copy.
+  if (now < waiting.hello_again_at && (waiting.hellos < 2 || from == waiting.hello_to)) return;
   const Duration rtt = now - answer.knocked_at;
-  found->second.hello_again_at = now + rtt + kHelloGrace;
-  found->second.knock_at = now + rtt / 2 + kHelloGrace;
-  next_wake_ = std::min(next_wake_, found->second.knock_at);
+  ++waiting.hellos;
+  waiting.hello_to = from;
+  waiting.hello_again_at = now + rtt + kHelloGrace;
+  waiting.knock_at = now + rtt / 2 + kHelloGrace;
+  next_wake_ = std::min(next_wake_, waiting.knock_at);
   handshakes_.start(from, answer);
 }
 

@@ -35,8 +35,10 @@ class Dialer {
     Instant since;
     Instant knock_at;
     Instant hello_again_at = kLongAgo;
+    Address hello_to;
     std::optional<Peer> via;
     uint32_t rounds = 0;
+    uint32_t hellos = 0;
   };
 
   Dial& dial(Instant now, Peer peer);

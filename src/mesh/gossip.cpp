@@ -36,10 +36,10 @@ Digest digest_of(std::span<const Rumour> rumours) {
   return digest;
 }
 
-PartDigests part_digests_of(std::span<const Rumour> rumours) {
-  PartDigests parts;
+PartDigests part_digests_of(std::span<const Rumour> rumours, uint16_t salt) {
+  PartDigests parts{.salt = salt};
   for (const Rumour& rumour : rumours)
-    parts.hashes[part_of(rumour)] ^= static_cast<uint16_t>(hash_of(rumour));
+    parts.hashes[part_of(rumour)] ^= static_cast<uint16_t>(scramble(hash_of(rumour) + salt));
   return parts;
 }
 
@@ -113,12 +113,13 @@ void Gossip::handle(Peer from, const Want& want) {
 
 void Gossip::handle(Peer from, const Digest& digest) {
   const std::vector<Rumour> rumours = living();
-  if (digest_of(rumours).hash != digest.hash) links_.send(from, part_digests_of(rumours));
+  if (digest_of(rumours).hash != digest.hash)
+    links_.send(from, part_digests_of(rumours, static_cast<uint16_t>(random_())));
 }
 
 void Gossip::handle(Peer from, const PartDigests& parts) {
   std::vector<Rumour> rumours = living();
-  PartDigests own = part_digests_of(rumours);
+  PartDigests own = part_digests_of(rumours, parts.salt);
   own.is_reply = true;
   if (!parts.is_reply) links_.send(from, own);
   std::erase_if(rumours, [&](const Rumour& rumour) {
@@ -128,6 +129,7 @@ void Gossip::handle(Peer from, const PartDigests& parts) {
 }
 
 void Gossip::introduce(Peer newcomer, const AskIntroductions& ask, std::span<const Peer> others) {
+  tell_of_earlier_runs(newcomer);
   std::vector<Peer> chosen;
   std::ranges::copy_if(directory_.members(), std::back_inserter(chosen),
                        [&](Peer peer) { return is_source(directory_.member(peer)); });
@@ -145,6 +147,19 @@ void Gossip::introduce(Peer newcomer, const AskIntroductions& ask, std::span<con
   // The rumours show up what was lost on the way, and even none of them tell that the answer is complete.
   tell(newcomer, rumours);
   if (rumours.empty()) links_.gossip(newcomer, encode(Have{}));
+}
+
+void Gossip::tell_of_earlier_runs(Peer newcomer) {
+  const Member& member = directory_.member(newcomer);
+  const std::optional<Address> address = links_.address(newcomer);
+  const auto tell_if_earlier = [&](const Announcement& other) {
+    if (other.stage == Stage::arriving || other.member.run == member.run) return;
+    if (other.member.id == member.id || (!other.addresses.empty() && other.addresses.front() == address)) {
+      links_.gossip(newcomer, encode(other));
+    }
+  };
+  for (const Peer peer : directory_.members()) tell_if_earlier(directory_.entry(peer).announcement);
+  for (const auto& [run, entry] : directory_.departed()) tell_if_earlier(entry.announcement);
 }
 
 std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {

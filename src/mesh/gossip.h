@@ -41,6 +41,9 @@ class Gossip {
   void spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer> from);
   // Returns what this node knows better, if anything.
   std::optional<Rumour> weigh(Instant now, Peer from, const Rumour& rumour);
+  // An earlier run of a newcomer, or at its address, is one that it must outbid, or whose NAT it has
+  // inherited.
+  void tell_of_earlier_runs(Peer newcomer);
   void flush(Instant now);
   void compare_with(Peer peer);
   void tell(Peer peer, std::span<const Rumour> rumours);

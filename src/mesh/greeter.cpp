@@ -11,7 +11,7 @@ constexpr size_t kMaxWaiting = 256;
 constexpr uint32_t kCookieLastsMs = 3000;
 // A stranger who wins the race with a copy must not be able to spoil every greeting, so a few repeats from
 // other addresses get through.
-constexpr Duration kCopySpacing = 50ms;
+constexpr Duration kCopySpacing = 100ms;
 
 uint32_t wrapping_ms(Instant at) { return static_cast<uint32_t>(at.time_since_epoch() / 1ms); }
 
@@ -39,15 +39,18 @@ Greeter::Greeter(const Seed& meeting_secret, RunTag run, const Key& cookie_key, 
 
 std::optional<Greeting> Greeter::open(Instant now, const Address& from, ByteView datagram) {
   std::optional<GreetingSeal::Opened> opened = seal_.open(datagram);
-  if (opened) {
-    const bool is_new = seen_.insert(opened->fingerprint);
-    if ((is_new || now >= copy_allowed_at_) && seen_.insert(opened->fingerprint ^ hash_of(from))) {
-      if (!is_new) copy_allowed_at_ = now + kCopySpacing;
-      return std::move(opened->greeting);
-    }
-  }
+  if (opened && is_acceptable(now, from, *opened)) return std::move(opened->greeting);
   ++counters_.bad_datagrams;
   return std::nullopt;
+}
+
+bool Greeter::is_acceptable(Instant now, const Address& from, const GreetingSeal::Opened& opened) {
+  if (const auto* hello = std::get_if<Hello>(&opened.greeting))
+    return is_fresh(now, from, *hello) && seen_.insert(opened.fingerprint);
+  const bool is_copy = !seen_.insert(opened.fingerprint);
+  if ((is_copy && !copies_.has(now)) || !seen_.insert(opened.fingerprint ^ hash_of(from))) return false;
+  if (is_copy) copies_.spend(now, kCopySpacing);
+  return true;
 }
 
 void Greeter::seal(const Greeting& greeting, const Address& to, Datagram& out) {

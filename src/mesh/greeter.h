@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/status.h"
+#include "mesh/allowance.h"
 #include "wire/greeting.h"
 
 namespace tidemesh {
@@ -13,10 +14,9 @@ class Greeter {
  public:
   Greeter(const Seed& meeting_secret, RunTag run, const Key& cookie_key, Counters& counters);
 
-  // Nothing for a forgery, or for a copy of a greeting that has been here before.
+  // Nothing for a forgery, a copy of a greeting that has been here before, or a hello without a good cookie.
   std::optional<Greeting> open(Instant now, const Address& from, ByteView datagram);
   void seal(const Greeting& greeting, const Address& to, Datagram& out);
-  bool is_fresh(Instant now, const Address& from, const Hello& hello) const;
 
   void knock(RunTag run, const Address& address);
   void answer(Instant now, const Knock& knock, const Address& seen, bool passed_on);
@@ -38,6 +38,8 @@ class Greeter {
     Address to;
   };
 
+  bool is_acceptable(Instant now, const Address& from, const GreetingSeal::Opened& opened);
+  bool is_fresh(Instant now, const Address& from, const Hello& hello) const;
   Cookie cookie_for(uint32_t issued_ms, RunTag run, const Address& address) const;
   void enqueue(Waiting waiting);
 
@@ -47,7 +49,7 @@ class Greeter {
   Counters& counters_;
   uint16_t salt_ = 0;
   Seen seen_;
-  Instant copy_allowed_at_ = kLongAgo;
+  Allowance copies_;
   std::deque<Waiting> waiting_;
 };
 

@@ -8,6 +8,10 @@ namespace {
 constexpr size_t kMaxUnderWay = 512;  // in each role
 constexpr Duration kHandshakeLasts = 3s;
 
+Timing read_departure(Reader& in) {
+  return {.sent_at = read_instant(in), .wanted = true, .queues = Duration{in.u32()}};
+}
+
 }  // namespace
 
 Handshakes::Handshakes(const Seed& meeting_secret, const Key& entropy, const OwnAnnouncement& self,
@@ -39,6 +43,11 @@ bool Handshakes::is_genuine(const Announcement& announcement, RunTag run, const 
          announcement.is_authentic(self_.meeting());
 }
 
+void Handshakes::write_departure(Writer& out, Instant now) const {
+  write_instant(out, now);
+  out.u32(static_cast<uint32_t>(links_.last_mile().queues(now).count()));
+}
+
 void Handshakes::start(const Address& to, const Answer& answer) {
   if (to_start_.size() + started_.size() < kMaxUnderWay) to_start_.push_back({to, answer});
 }
@@ -46,7 +55,7 @@ void Handshakes::start(const Address& to, const Answer& answer) {
 void Handshakes::write_hello(Instant now, const Start& start, Datagram& out) {
   Bytes payload;
   Writer writer{payload};
-  write_instant(writer, now);
+  write_departure(writer, now);
   self_.announced().write(writer);
 
   Hello hello{self_.run(), links_.reserve_slot(), start.answer.cookie};
@@ -56,14 +65,13 @@ void Handshakes::write_hello(Instant now, const Start& start, Datagram& out) {
   greeter_.seal(hello, start.to, out);
 }
 
-bool Handshakes::handle(Instant now, Instant arrived, const Address& from, const Hello& hello) {
-  if (!greeter_.is_fresh(now, from, hello) || to_welcome_.size() + welcomed_.size() >= kMaxUnderWay)
-    return false;
+bool Handshakes::handle(Instant arrived, const Address& from, const Hello& hello) {
+  if (to_welcome_.size() + welcomed_.size() >= kMaxUnderWay) return false;
   Noise noise = begin_noise(hello);
   const std::optional<Bytes> payload = noise.read_hello(hello.noise);
   if (!payload) return false;
   Reader in{*payload};
-  const Timing timing{.sent_at = read_instant(in), .wanted = true};
+  const Timing timing = read_departure(in);
   Announcement peer = Announcement::read(in);
   if (!in.ok() || !is_genuine(peer, hello.from, noise)) return false;
   to_welcome_.push_back(
@@ -80,7 +88,7 @@ bool Handshakes::write_welcome(Instant now, Greeted greeted, Datagram& out) {
   Writer writer{payload};
   writer.u16(static_cast<uint16_t>(session.slot));
   write_instant(writer, session.arrived);
-  write_instant(writer, now);
+  write_departure(writer, now);
   self_.announced().write(writer);
 
   std::optional<Bytes> message = greeted.noise.write_welcome(secrets_.next(), payload);
@@ -104,11 +112,11 @@ std::optional<Handshakes::Finished> Handshakes::handle(Instant arrived, const We
   Reader in{*payload};
   const Slot remote_slot{in.u16()};
   const Instant hello_arrived = read_instant(in);
-  const Instant sent_at = read_instant(in);
+  Timing timing = read_departure(in);
   Announcement peer = Announcement::read(in);
   if (!in.ok() || !is_genuine(peer, started.run, started.noise)) return std::nullopt;
   started_.erase(found);
-  const Timing timing{.sent_at = sent_at, .echo = Timing::Echo{started.at, sent_at - hello_arrived}};
+  timing.echo = Timing::Echo{started.at, timing.sent_at - hello_arrived};
   return Finished{std::move(peer),
                   {welcome.slot, remote_slot, started.noise.keys(), started.address, arrived, timing}};
 }

@@ -20,8 +20,8 @@ class Handshakes {
              const Directory& directory, Greeter& greeter, Links& links);
 
   void start(const Address& to, const Answer& answer);
-  // False if it is stale or makes no sense.
-  bool handle(Instant now, Instant arrived, const Address& from, const Hello& hello);
+  // False if it makes no sense, or too many are under way.
+  bool handle(Instant arrived, const Address& from, const Hello& hello);
   std::optional<Finished> handle(Instant arrived, const Welcome& welcome);
   // A handshake that this node answered is finished by the first datagram sealed with its keys.
   std::optional<Finished> confirm(Slot slot, ByteView datagram);
@@ -48,6 +48,7 @@ class Handshakes {
 
   Noise begin_noise(const Hello& hello) const;
   bool is_genuine(const Announcement& announcement, RunTag run, const Noise& noise) const;
+  void write_departure(Writer& out, Instant now) const;
   void write_hello(Instant now, const Start& start, Datagram& out);
   bool write_welcome(Instant now, Greeted greeted, Datagram& out);
 

@@ -5,12 +5,11 @@
 namespace tidemesh {
 namespace {
 
-// Knocks for other members are not stopped by having been seen here, so replays of them are bounded by a
-// budget.
+// A stranger can replay one knock to every anchor, so passing them on has a budget.
 constexpr double kUploadShareForPassing = 0.02;
 constexpr double kPassedKnockBytes = 80;
 constexpr Rate kLeastAssumedUpload = Rate::from_kbps(2000);
-constexpr Duration kPassingBurst = 1s;
+constexpr uint8_t kMaxHops = 8;
 
 }  // namespace
 
@@ -54,29 +53,51 @@ std::optional<Peer> Knocker::linked(RunTag run) const {
   return peer && links_.view(*peer).up ? peer : std::nullopt;
 }
 
-bool Knocker::may_pass(Instant now) {
-  if (passes_spent_until_ > now) return false;
-  const Rate budget = std::max(self_.member().strength, kLeastAssumedUpload) * kUploadShareForPassing;
-  passes_spent_until_ =
-      std::max(passes_spent_until_, now - kPassingBurst) + budget.time_for(kPassedKnockBytes);
-  return true;
-}
-
 void Knocker::handle(Instant now, const Address& from, const Knock& knock) {
   if (knock.to == self_.run() || knock.to == kAnyRun) return greeter_.answer(now, knock, from, false);
-  std::optional<Peer> next = linked(knock.to);
-  if (const std::optional<Peer> target = directory_.find(knock.to)) {
-    for (const RunTag anchor : directory_.member(*target).anchors) {
-      if (!next && anchor != knock.from) next = linked(anchor);
-    }
-  }
-  if (next && may_pass(now)) links_.send(*next, PassedKnock{knock, from});
+  handle(now, PassedKnock{knock, from});
 }
 
 void Knocker::handle(Instant now, const PassedKnock& passed) {
-  if (!may_pass(now)) return;
-  if (passed.knock.to == self_.run()) return greeter_.answer(now, passed.knock, passed.seen, true);
-  if (const std::optional<Peer> target = linked(passed.knock.to)) links_.send(*target, passed);
+  if (!passing_.has(now)) return;
+  if (passed.knock.to == self_.run()) {
+    greeter_.answer(now, passed.knock, passed.seen, true);
+  } else if (const std::optional<Peer> next = next_hop(now, passed)) {
+    links_.send(*next, PassedKnock{passed.knock, passed.seen, static_cast<uint8_t>(passed.hops + 1)});
+  } else {
+    return;
+  }
+  const Rate budget = std::max(self_.member().strength, kLeastAssumedUpload) * kUploadShareForPassing;
+  passing_.spend(now, budget.time_for(kPassedKnockBytes));
+}
+
+std::optional<Peer> Knocker::next_hop(Instant now, const PassedKnock& passed) {
+  const std::optional<Peer> target = directory_.find(passed.knock.to);
+  if (!target || links_.view(*target).up) return target;
+  const std::vector<RunTag>& anchors = directory_.member(*target).anchors;
+  if (passed.hops >= kMaxHops || std::ranges::count(anchors, self_.run()) > 0) return std::nullopt;
+  bool has_open_anchor = false;
+  for (const RunTag run : anchors) {
+    const std::optional<Peer> anchor = directory_.find(run);
+    if (anchor && links_.view(*anchor).up) return anchor;
+    has_open_anchor |= anchor && directory_.member(*anchor).reach == Reach::open;
+  }
+  return has_open_anchor ? std::nullopt : wander_towards(now, anchors);
+}
+
+// Where nobody is open, a knock has to find its own way: to a member with one of the same anchors if there is
+// a link to any, and else at random along the gossip links, of which many lead far.
+std::optional<Peer> Knocker::wander_towards(Instant now, const std::vector<RunTag>& anchors) {
+  std::vector<Peer> near_it;
+  std::vector<Peer> partners;
+  for (const Peer peer : links_.up()) {
+    if (std::ranges::find_first_of(anchors, directory_.member(peer).anchors) != anchors.end())
+      near_it.push_back(peer);
+    if (links_.is_partner(now, peer)) partners.push_back(peer);
+  }
+  const std::vector<Peer>& choices = near_it.empty() ? partners : near_it;
+  if (choices.empty()) return std::nullopt;
+  return choices[random_.below(choices.size())];
 }
 
 }  // namespace tidemesh

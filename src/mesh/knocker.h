@@ -28,14 +28,15 @@ class Knocker {
 
  private:
   std::optional<Peer> linked(RunTag run) const;
-  bool may_pass(Instant now);
+  std::optional<Peer> next_hop(Instant now, const PassedKnock& passed);
+  std::optional<Peer> wander_towards(Instant now, const std::vector<RunTag>& anchors);
 
   const OwnAnnouncement& self_;
   const Directory& directory_;
   Greeter& greeter_;
   Links& links_;
   Random random_;
-  Instant passes_spent_until_ = kLongAgo;
+  Allowance passing_;
 };
 
 }  // namespace tidemesh

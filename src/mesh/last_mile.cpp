@@ -6,10 +6,11 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kMaxSamples = 1024;
-constexpr Duration kQueuePeriod = 100ms;
+constexpr Duration kShortestPeriod = 100ms;
+constexpr Duration kLongestPeriod = 1s;
+constexpr Duration kQueueRemembered = 3s;
 constexpr int kSamplesPerPeriod = 4;
-// Links cannot tell a queue this short from jitter.
-constexpr Duration kJitter = 1500us;
+
 constexpr float kLossMemory = 8000;
 constexpr float kWeightOfMean = 200;
 // Assumed until something has been measured: unprotected frames cost more than needless parity.
@@ -24,15 +25,23 @@ void LossTally::add(const LossTally& more, float memory) {
   runs = runs * kept + more.runs;
 }
 
-void LastMile::add_delay(Instant now, const DelaySample& sample, Duration unseen) {
+void LastMile::add_sample(const DelaySample& sample) {
   if (samples_.size() == kMaxSamples) samples_.pop_front();
   samples_.push_back(sample);
+}
 
-  Queue& queue = ways_[static_cast<size_t>(sample.direction)];
-  queue.least = std::min(queue.least, std::max(sample.queued + unseen - kJitter, Duration{}));
-  if (++queue.count >= kSamplesPerPeriod && now >= queue.since + kQueuePeriod) {
+void LastMile::add_queue(Instant now, DelaySample::Direction direction, Duration queued) {
+  Queue& queue = ways_[static_cast<size_t>(direction)];
+  queue.least = std::min(queue.least, std::max(queued, Duration{}));
+  if (now >= queue.since + (++queue.count >= kSamplesPerPeriod ? kShortestPeriod : kLongestPeriod)) {
     queue = {.latest = queue.least, .since = now};
   }
+}
+
+Duration LastMile::queues(Instant now) const {
+  Duration total{};
+  for (const Queue& queue : ways_) total += now < queue.since + kQueueRemembered ? queue.latest : Duration{};
+  return total;
 }
 
 std::optional<DelaySample> LastMile::poll_delay_sample() {

@@ -18,12 +18,12 @@ struct LossTally {
 // What all of this node's links have in common: its own last mile.
 class LastMile {
  public:
-  // `unseen` is how much more the datagram may have queued than its link can tell.
-  void add_delay(Instant now, const DelaySample& sample, Duration unseen);
+  void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();
-  // At most this much is waiting in the uplink and the downlink together: the least that any link has just
-  // seen.
-  Duration queues() const { return ways_[0].latest + ways_[1].latest; }
+
+  void add_queue(Instant now, DelaySample::Direction direction, Duration queued);
+  // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
+  Duration queues(Instant now) const;
 
   void add_loss(DelaySample::Direction direction, const LossTally& tally);
   // A link's loss, leaning on the mean of all links while its own tally is small.

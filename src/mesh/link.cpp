@@ -18,14 +18,14 @@ constexpr Duration kAskEvery = 80ms;
 constexpr Duration kAskEveryWhileDown = 250ms;
 
 // A new link asks this often at once, to find the floor under the jitter.
-constexpr uint32_t kFirstRoundTrips = 5;
-constexpr Duration kFirstAskEvery = 30ms;
+constexpr uint32_t kFirstRoundTrips = 6;
+constexpr Duration kFirstAskEvery = 20ms;
 
 }  // namespace
 
 Instant Link::question_due(const LinkView& view) const {
   if (meter.round_trips() < kFirstRoundTrips && asked_at < keyed_at + kWorryAfter) {
-    return asked_at + std::max(kFirstAskEvery, view.rtt / 2);
+    return asked_at + std::max(kFirstAskEvery, view.rtt / 4);
   }
   if (!view.up) return asked_at + kAskEveryWhileDown;
   return std::max(view.confirmed_at + view.rtt + kWorryAfter, asked_at + kAskEvery);

@@ -7,17 +7,28 @@ namespace tidemesh {
 namespace {
 
 constexpr double kRoundingMs = 0.2;
-// The first timings have not yet found the floor under the jitter. This, over their number, allows for it.
-constexpr double kFirstJitterMs = 3;
+// One or two timings may both have been held up, by a stalled sender say, and so prove only their bounds.
+constexpr uint32_t kTimingsToTrust = 3;
+// A few more have still not found the floor under the jitter. This many times it, over their number, allows
+// for that.
+constexpr double kJitterAllowance = 3;
+constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;
 constexpr double kLeastDriftError = 15e-6;
 constexpr double kDriftWanderPerMs = 2e-9;
+constexpr double kDriftMargin = 1.25;
+constexpr Duration kShortestDriftSpan = 2s;
 constexpr Duration kMarkLife = 120s;
 // News of a queue lags it by up to a keep-alive and the queue itself.
 constexpr Duration kYouth = 2s;
+// What is known of a queue is the least of several timings, so it errs low.
+constexpr double kQueueMargin = 1.2;
 constexpr Duration kFallSettles = 1500ms;
 constexpr Duration kReviewEvery = 1200ms;
+// While neither end has a queue, the base forgets a low that the link no longer reaches, by this share a
+// review.
+constexpr double kBaseCreep = 0.05;
 constexpr int kTimingsPerReview = 3;
 constexpr int kLopsidedReviewsToRestart = 8;
 
@@ -34,28 +45,40 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   }
 
   const double queued_ms = apparent_ms - bound.least_ms;
+  if (bound.count > 1) {
+    const double changes = std::clamp(1.0 * ways_[0].count + ways_[1].count - 2, 1.0, kJitterMemory);
+    jitter_ms_ += (std::abs(apparent_ms - bound.latest_ms) - jitter_ms_) / changes;
+  }
+  bound.latest_ms = apparent_ms;
   bound.period = {std::min(bound.period.least_ms, queued_ms), bound.period.sum_ms + queued_ms,
                   bound.period.count + 1};
   if (ready()) {
-    update_base(now, to_ms(queues));
+    update_base(now, kQueueMargin * to_ms(queues));
     update_drift(now);
     review(now, to_ms(queues));
   }
   return from_ms(queued_ms);
 }
 
-ClockOffset LinkClock::offset(Instant now, Instant until) const {
-  const double fall = now < fall_until_ ? fall_ms_ / 2 : 0;
-  const double ageing = drift_error_ * to_ms(until - aged_to_) + std::abs(drift_) * to_ms(until - now);
+Duration LinkClock::holds_for() const {
+  return std::clamp<Duration>(from_ms(kRoundingMs / (std::abs(drift_) + drift_error_)), 100ms, 400ms);
+}
+
+ClockOffset LinkClock::offset(Instant now) const {
+  const Instant until = now + holds_for();
+  const double fall = now < fall_until_ ? (fall_ms_ + kStepMs) / 2 : 0;
+  const double ageing = drift_error_ * to_ms(until - aged_to_) + std::abs(drift_) * to_ms(until - now) / 2;
   // However little is known, the truth lies between the bounds.
   const double error =
       std::min(error_ms(gap_ms()) + fall, std::max(gap_ms(), 0.0) / 2 + kRoundingMs) + ageing;
-  return {from_ms(middle_ms() + drift_ * to_ms(now - aged_to_)), from_ms(error)};
+  return {from_ms(middle_ms() + drift_ * to_ms(now + (until - now) / 2 - aged_to_)), from_ms(error)};
 }
 
 double LinkClock::error_ms(double gap) const {
-  const double timings = std::min(ways_[0].count, ways_[1].count);
-  return (std::max(gap - base_ms_, 0.0) + hidden_ms_) / 2 + kRoundingMs + kFirstJitterMs / timings;
+  const uint32_t timings = std::min(ways_[0].count, ways_[1].count);
+  if (timings < kTimingsToTrust) return std::max(gap, 0.0) / 2 + kRoundingMs;
+  return (std::max(gap - base_ms_, 0.0) + hidden_ms_) / 2 + kRoundingMs +
+         kJitterAllowance * jitter_ms_ / timings;
 }
 
 double LinkClock::loosening(Way way) const { return drift_error_ + (way == Way::in ? drift_ : -drift_); }
@@ -96,6 +119,9 @@ void LinkClock::update_base(Instant now, double queues_ms) {
       fall_ms_ = std::max(now < fall_until_ ? fall_ms_ : 0, unexplained);
       fall_until_ = now + kFallSettles;
     }
+    // The drift was measured from readings that have now proved worse than they claimed. Without this, a
+    // wrong drift would go on squeezing the bounds together, and look ever better.
+    drift_error_ = std::min(drift_error_ + fall / drift_span_ms_, kFirstDriftError + std::abs(drift_));
     hidden_ms_ = std::max(-unexplained, 0.0);
     base_ms_ = gap;
   }
@@ -109,12 +135,14 @@ void LinkClock::update_base(Instant now, double queues_ms) {
 
 void LinkClock::update_drift(Instant now) {
   const double error = error_ms(gap_ms());
-  if (mark_.at != kLongAgo && now > mark_.at && now >= fall_until_) {
+  if (mark_.at != kLongAgo && now > mark_.at + kShortestDriftSpan && now >= fall_until_) {
     const double span_ms = to_ms(now - mark_.at);
-    const double drift_error = std::max((error + error_ms(mark_.gap_ms)) / span_ms, kLeastDriftError);
+    const double drift_error =
+        std::max(kDriftMargin * (error + error_ms(mark_.gap_ms)) / span_ms, kLeastDriftError);
     if (drift_error < drift_error_) {
       drift_ = (middle_ms() - mark_.middle_ms) / span_ms;
       drift_error_ = drift_error;
+      drift_span_ms_ = span_ms;
     }
   }
   if (error_ms(mark_.gap_ms) > 2 * error + kStepMs || now > mark_.at + kMarkLife)
@@ -131,6 +159,7 @@ void LinkClock::review(Instant now, double queues_ms) {
   for (Bound& bound : ways_) bound.period = {};
 
   const double absorbed = (gap_ms() - base_ms_) / 2;
+  if (queues_ms == 0) base_ms_ += kBaseCreep * std::min(gap_ms() - base_ms_, 4 * kStepMs);
   const double rise = std::min(in.least_ms, out.least_ms);
   const double difference = std::abs(in.least_ms - out.least_ms);
   const double noise = kStepMs + std::max(in.spread_ms(), out.spread_ms());
@@ -146,7 +175,7 @@ void LinkClock::review(Instant now, double queues_ms) {
   ways_[1].least_ms += out.least_ms;
   base_ms_ = gap_ms();
   mark_ = {};
-  drift_error_ = LinkClock{}.drift_error_ + std::abs(drift_);
+  drift_error_ = kFirstDriftError + std::abs(drift_);
   lopsided_reviews_ = 0;
 }
 

@@ -22,14 +22,18 @@ class LinkClock {
 
   // There is a timing for each way; all below is then valid.
   bool ready() const { return ways_[0].count > 0 && ways_[1].count > 0; }
-  // Holds from `now` until `until`.
-  ClockOffset offset(Instant now, Instant until) const;
+  // Holds until `now` + holds_for().
+  ClockOffset offset(Instant now) const;
+  Duration holds_for() const;
+  Duration jitter() const { return from_ms(jitter_ms_); }
   Duration base_rtt() const { return from_ms(base_ms_); }
   // How much of base_rtt() may be a queue that has stood since before the link opened.
   Duration hidden_queue() const { return from_ms(hidden_ms_); }
 
  private:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
+
+  static constexpr double kFirstDriftError = 2100e-6;  // two clocks, each up to 1,000 ppm out
 
   // The queueing seen one way during the present review period.
   struct Period {
@@ -40,6 +44,7 @@ class LinkClock {
   };
   struct Bound {
     double least_ms = kUnknown;  // the least apparent delay, as of `aged_to_`
+    double latest_ms = 0;
     uint32_t count = 0;
     Period period;
   };
@@ -66,13 +71,15 @@ class LinkClock {
   Instant ready_at_ = kNever;
   double base_ms_ = kUnknown;
   double hidden_ms_ = 0;
+  double jitter_ms_ = 0;  // the mean change from one timing to the next
   double raised_ms_ = 0;  // added to each way because the path seemed to have grown longer
 
   double fall_ms_ = 0;  // by how much the round trip has just shortened, perhaps one way only so far
   Instant fall_until_ = kLongAgo;
 
   double drift_ = 0;
-  double drift_error_ = 2100e-6;  // two clocks, each up to 1,000 ppm out
+  double drift_error_ = kFirstDriftError;
+  double drift_span_ms_ = kUnknown;  // over which it was measured
   Mark mark_;
 
   Instant review_at_ = kNever;

@@ -8,9 +8,10 @@ namespace {
 constexpr auto kIn = DelaySample::Direction::in;
 constexpr auto kOut = DelaySample::Direction::out;
 
-// The view's clock is refreshed at least this often.
-constexpr Duration kClockHolds = 300ms;
 constexpr Duration kReorderingEnds = 80ms;
+// Links cannot tell a queue shorter than this from jitter.
+constexpr Duration kLeastQueue = 1500us;
+constexpr Duration kMostJitter = 10ms;
 constexpr float kLossMemory = 1000;
 // A longer run of losses is an outage, against which parity is no help.
 constexpr uint64_t kLongestLossRun = 24;
@@ -101,9 +102,14 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
 void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
                             LastMile& last_mile) {
   const auto way = sample.direction == kIn ? LinkClock::Way::in : LinkClock::Way::out;
-  sample.queued = clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues());
-  if (round_trips_ >= kRoundTripsBeforeSamples && clock_.ready())
-    last_mile.add_delay(now, sample, clock_.hidden_queue());
+  sample.queued = clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now));
+  if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready()) return;
+  last_mile.add_sample(sample);
+  // A link that opened behind a queue cannot see it, and must not vouch for its absence.
+  if (clock_.hidden_queue() < kLeastQueue) {
+    last_mile.add_queue(now, sample.direction,
+                        sample.queued - std::clamp(clock_.jitter(), kLeastQueue, kMostJitter));
+  }
 }
 
 void LinkMeter::count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view) {
@@ -122,7 +128,7 @@ void LinkMeter::restart_counting_gaps(const ReplayWindow& window) {
 
 bool LinkMeter::read_clock(Instant now, LinkView& view) const {
   if (!clock_.ready()) return false;
-  view.clock = clock_.offset(now, now + kClockHolds);
+  view.clock = clock_.offset(now);
   view.base_rtt = clock_.base_rtt();
   return true;
 }

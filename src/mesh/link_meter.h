@@ -29,6 +29,8 @@ class LinkMeter {
   // Brings the view's clock up to date. False while that is unknown.
   bool read_clock(Instant now, LinkView& view) const;
 
+  Duration clock_holds_for() const { return clock_.holds_for(); }
+
   // The measured parts of a timing that leaves now.
   Timing report(Instant now) const;
   Instant timing_arrived_at() const { return newest_arrived_; }

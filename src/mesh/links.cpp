@@ -12,7 +12,7 @@ constexpr Duration kWantLasts = 4s;
 constexpr Duration kShunLasts = 60s;
 // Keys outlast a short cut or pause, after which the link is back in one round trip.
 constexpr Duration kKeysOutlastSilence = 8s;
-constexpr Duration kTendAtLeastEvery = 300ms;
+
 // Links that fall due within this of each other share a wake-up.
 constexpr Duration kWakeSpacing = 20ms;
 
@@ -184,7 +184,7 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
     timing.answer_now = std::exchange(link.must_ask, false);
     timing.wanted = now < std::max(own.wanted_until, link.used_at + kWantLasts);
     timing.partner = now < own.partner_until;
-    timing.queues = last_mile_.queues();
+    timing.queues = last_mile_.queues(now);
     packed = timing.pack();
     contents.timing = packed;
     link.timed_at = now;
@@ -222,6 +222,14 @@ void Links::check_path(Instant now, Peer peer, const Address& candidate) {
   if (const std::optional<PathCheck> check = link->path.check(now, candidate, random_)) {
     outbox_.push_pressing({peer, encode(*check), candidate});
   }
+}
+
+void Links::handle(Peer from, const Address& address, const PathCheck& check) {
+  // Both ends may have new addresses, as when one's move gives the other's symmetric NAT a new port.
+  const Link* link = find(from);
+  if (link && address != link->path.address())
+    outbox_.push_pressing({from, encode(PathReply{check.token}), address});
+  send(from, PathReply{check.token});
 }
 
 void Links::handle(Peer from, const Address& address, const PathReply& reply) {
@@ -263,6 +271,7 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
   Link& link = *own.link;
   if (now > std::max(own.view.confirmed_at, link.keyed_at) + kKeysOutlastSilence) return std::nullopt;
   refresh(now, peer);
+  if (const std::optional<Address> candidate = link.path.unconfirmed(now)) check_path(now, peer, *candidate);
   if (!link.peer_wants &&
       now > std::max({own.wanted_until, link.used_at + kWantLasts, link.keyed_at + kWantLasts / 2})) {
     outbox_.push_pressing({.to = peer, .body = encode(Close{}), .is_last = true});
@@ -273,7 +282,7 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
     queue_timing(peer);
   }
   const Instant keep_alive = link.must_time ? kNever : link.keep_alive_due();
-  return std::min({link.question_due(own.view), keep_alive, now + kTendAtLeastEvery});
+  return std::min({link.question_due(own.view), keep_alive, now + link.meter.clock_holds_for()});
 }
 
 std::optional<Peer> Links::poll_change() {

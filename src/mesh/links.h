@@ -48,6 +48,7 @@ class Links {
   void gossip(Peer to, const Bytes& message);
   void probe(Peer peer);
   void check_path(Instant now, Peer peer, const Address& candidate);
+  void handle(Peer from, const Address& address, const PathCheck& check);
   void handle(Peer from, const Address& address, const PathReply& reply);
   void drop(Peer peer);
 

@@ -36,7 +36,8 @@ struct Mesh::Parts {
         greeter(invitation.secret, self.run(), secrets.next(), counters),
         handshakes(invitation.secret, secrets.next(), self, directory, greeter, links),
         knocker(self, directory, greeter, links, secrets.next_u64()),
-        reachability(std::move(config.local_addresses), directory, links, knocker, secrets.next_u64(), now),
+        reachability(self.run(), std::move(config.local_addresses), directory, links, knocker,
+                     secrets.next_u64(), now),
         dialer(directory, links, knocker, handshakes, reachability),
         seeker(invitation.doors, self.run(), directory, links, greeter, handshakes, secrets.next_u64(), now),
         gossip(self, directory, links, counters, secrets.next_u64(), now),
@@ -86,7 +87,7 @@ void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& f
   };
   const bool made_sense = std::visit(
       Overloaded{on_knock, [&](const Answer& answer) { return handle_answer(now, arrived, from, answer); },
-                 [&](const Hello& hello) { return handshakes.handle(now, arrived, from, hello); },
+                 [&](const Hello& hello) { return handshakes.handle(arrived, from, hello); },
                  [&](const Welcome& welcome) { return finish(now, handshakes.handle(arrived, welcome)); }},
       *greeting);
   counters.bad_datagrams += !made_sense;
@@ -135,13 +136,16 @@ void Mesh::Parts::handle_message(Instant now, Peer peer, const Address& from, Me
   std::visit(Overloaded{
                  [&](Close&) { links.drop(peer); },
                  [&](PathCheck& check) {
-                   links.send(peer, PathReply{check.token});
+                   links.handle(peer, from, check);
                    reachability.observe(now, directory.member(peer).run, check.sent_to);
                  },
                  [&](PathReply& reply) { links.handle(peer, from, reply); },
                  [&](PassedKnock& passed) { knocker.handle(now, passed); },
                  [&](AskIntroductions& ask) { gossip.introduce(peer, ask, neighbourhood.introductions()); },
-                 [&](Announcement& announcement) { gossip.handle(now, peer, std::move(announcement)); },
+                 [&](Announcement& announcement) {
+                   reachability.note_announcement(now, announcement);
+                   gossip.handle(now, peer, std::move(announcement));
+                 },
                  [&](Have& have) {
                    gossip.handle(now, peer, have);
                    neighbourhood.note_introduced(now);
@@ -170,7 +174,6 @@ void Mesh::Parts::propagate(Instant now) {
 
 void Mesh::Parts::member_changed(Instant now, Peer peer) {
   const Announcement& announcement = directory.entry(peer).announcement;
-  reachability.note_announcement(now, announcement);
   survey.member_changed(peer);
   dialer.member_changed(now, peer);
   // If it has moved, this opens this node's NAT to its new address.

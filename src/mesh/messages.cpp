@@ -27,8 +27,9 @@ void read(Reader& in, PathReply& reply) { reply.token = in.u64(); }
 void write(Writer& out, const PassedKnock& passed) {
   write_knock(out, passed.knock);
   write_address(out, passed.seen);
+  out.u8(passed.hops);
 }
-void read(Reader& in, PassedKnock& passed) { passed = {read_knock(in), read_address(in)}; }
+void read(Reader& in, PassedKnock& passed) { passed = {read_knock(in), read_address(in), in.u8()}; }
 
 void write(Writer& out, const AskIntroductions& ask) { out.u8(ask.whole); }
 void read(Reader& in, AskIntroductions& ask) { ask.whole = in.u8() != 0; }
@@ -66,10 +67,12 @@ void write(Writer& out, const Digest& digest) { out.u64(digest.hash); }
 void read(Reader& in, Digest& digest) { digest.hash = in.u64(); }
 
 void write(Writer& out, const PartDigests& parts) {
+  out.u16(parts.salt);
   for (const uint16_t hash : parts.hashes) out.u16(hash);
   out.u8(parts.is_reply);
 }
 void read(Reader& in, PartDigests& parts) {
+  parts.salt = in.u16();
   for (uint16_t& hash : parts.hashes) hash = in.u16();
   parts.is_reply = in.u8() != 0;
 }

@@ -20,10 +20,11 @@ struct PathReply {
   uint64_t token = 0;
 };
 
-// A knock that came to the sender from `seen`, for the receiver or for one whom the receiver anchors.
+// A knock on its way to a member behind a NAT. The first member that it came to saw it come from `seen`.
 struct PassedKnock {
   Knock knock;
   Address seen;
+  uint8_t hops = 0;
 };
 
 // A newcomer asks for the sources, and for members who may be near it.
@@ -46,6 +47,7 @@ struct Digest {
 };
 struct PartDigests {
   using Hashes = std::array<uint16_t, 64>;
+  uint16_t salt = 0;  // fresh each time, or a collision of such short hashes would hide a part for good
   Hashes hashes{};
   bool is_reply = false;
 };

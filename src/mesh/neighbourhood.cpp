@@ -28,8 +28,9 @@ constexpr size_t kOtherIntroductions = 6;
 constexpr size_t kGossipAnchors = 2;
 // A change of anchors costs every member a signature check, so a working one is replaced only by a far better
 // one.
-constexpr float kAnchorLoyaltyMs = 12;
-constexpr Duration kAnchorsStayFor = 3s;
+constexpr float kAnchorLoyaltyMs = 10;
+constexpr size_t kAnchorsEnough = 2;
+constexpr Duration kAnchorsStayFor = 4s;
 constexpr size_t kFarLinks = 2;
 constexpr int kDrawsForFarLink = 32;
 
@@ -146,35 +147,44 @@ void Neighbourhood::list_neighbours() {
 }
 
 void Neighbourhood::choose_anchors(Instant now, Candidates candidates) {
-  const bool may_improve = now >= anchors_changed_at_ + kAnchorsStayFor;
-  for (Survey::Candidate& candidate : candidates) {
-    candidate.cost_ms += anchor_handicap_ms(candidate.reach);
-    if (self_.announced().stage == Announcement::Stage::present && links_.view(candidate.peer).up &&
-        contains(anchors_, candidate.peer)) {
-      candidate.cost_ms -= may_improve ? kAnchorLoyaltyMs : anchor_handicap_ms(Reach::symmetric) * 2;
-    }
-  }
+  for (Survey::Candidate& candidate : candidates) candidate.cost_ms += anchor_handicap_ms(candidate.reach);
   Candidates best = candidates;
   keep_cheapest(best, kMaxAnchors);
   for (const Survey::Candidate& candidate : best) want(now, candidate.peer);
 
   std::erase_if(candidates, [&](const auto& each) { return !links_.view(each.peer).up; });
-  keep_cheapest(candidates, kMaxAnchors);
-  std::vector<Peer> anchors;
-  for (const Survey::Candidate& candidate : candidates) anchors.push_back(candidate.peer);
+  keep_cheapest(candidates, candidates.size());
   // A node that has lost every link is probably the one cut off, and its anchors are then still good.
-  if (!anchors.empty() && !std::ranges::is_permutation(anchors, anchors_)) {
-    std::ranges::sort(anchors, {}, [&](Peer peer) { return std::pair{links_.view(peer).base_rtt, peer}; });
-    anchors_ = std::move(anchors);
-    anchors_changed_at_ = now;
+  if (!candidates.empty() && anchors_need_changing(now, candidates)) {
+    candidates.resize(std::min(candidates.size(), kMaxAnchors));
+    anchors_.clear();
     std::vector<RunTag> runs;
-    for (const Peer anchor : anchors_) runs.push_back(directory_.member(anchor).run);
+    for (const Survey::Candidate& candidate : candidates) {
+      anchors_.push_back(candidate.peer);
+      runs.push_back(directory_.member(candidate.peer).run);
+    }
     self_.set_anchors(std::move(runs));
+    anchors_changed_at_ = now;
   }
-  for (size_t i = 0; i < anchors_.size(); ++i) {
-    dialer_.want(now, anchors_[i]);
-    if (settled_ && i < kGossipAnchors) links_.want_partner(now, anchors_[i]);
+  size_t partners = 0;
+  for (const Peer anchor : anchors_) {
+    dialer_.want(now, anchor);
+    if (settled_ && links_.view(anchor).up && partners++ < kGossipAnchors) links_.want_partner(now, anchor);
   }
+}
+
+bool Neighbourhood::anchors_need_changing(Instant now, const Candidates& linked) const {
+  if (self_.announced().stage != Announcement::Stage::present) return true;
+  const auto is_anchor = [&](const Survey::Candidate& each) { return contains(anchors_, each.peer); };
+  const auto working = static_cast<size_t>(std::ranges::count_if(linked, is_anchor));
+  if (working < std::min(linked.size(), is_source(self_.member()) ? kMaxAnchors : kAnchorsEnough))
+    return true;
+  if (now < anchors_changed_at_ + kAnchorsStayFor) return false;
+  const auto is_open = [](const Survey::Candidate& each) { return each.reach == Reach::open; };
+  const auto open_anchors =
+      std::ranges::count_if(linked, [&](const auto& each) { return is_anchor(each) && is_open(each); });
+  return open_anchors < std::min<ptrdiff_t>(std::ranges::count_if(linked, is_open), kAnchorsEnough) ||
+         std::ranges::find_if(linked, is_anchor)->cost_ms > linked.front().cost_ms + kAnchorLoyaltyMs;
 }
 
 void Neighbourhood::choose_far(Instant now) {
@@ -184,16 +194,19 @@ void Neighbourhood::choose_far(Instant now) {
     far_.clear();
     members_at_far_draw_ = members.size();
   }
+  const bool has_open_anchor = std::ranges::any_of(
+      anchors_, [&](Peer anchor) { return directory_.member(anchor).reach == Reach::open; });
   for (int draw = 0; draw < kDrawsForFarLink && far_.size() < kFarLinks && !members.empty(); ++draw) {
     const Peer peer = members[random_.below(members.size())];
     const Directory::Entry& entry = directory_.entry(peer);
-    if (entry.announcement.member.reach == Reach::open && !entry.rumour().suspected &&
-        !contains(chosen_, peer) && !contains(far_, peer)) {
+    const bool suits =
+        entry.announcement.member.reach == Reach::open || (!has_open_anchor && dialer_.could_link(peer));
+    if (suits && !entry.rumour().suspected && !contains(chosen_, peer) && !contains(far_, peer)) {
       far_.push_back(peer);
     }
   }
   for (const Peer peer : std::vector{far_}) {
-    if (self_.member().reach == Reach::open) links_.want_partner(now, peer);
+    if (self_.member().reach == Reach::open || !has_open_anchor) links_.want_partner(now, peer);
     want(now, peer);
   }
 }

@@ -33,6 +33,8 @@ class Neighbourhood {
   // Returns what a member must cost less than to be chosen.
   float choose_neighbours(Instant now, Candidates& candidates);
   void choose_anchors(Instant now, Candidates candidates);
+  // `linked` is in order of cost.
+  bool anchors_need_changing(Instant now, const Candidates& linked) const;
   void choose_far(Instant now);
   void want(Instant now, Peer peer);
   void list_neighbours();

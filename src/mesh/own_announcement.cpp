@@ -60,9 +60,7 @@ void OwnAnnouncement::set_reach(Reach reach, std::vector<Address> addresses) {
 }
 
 void OwnAnnouncement::set_anchors(std::vector<RunTag> anchors) {
-  const bool keeps_one = std::ranges::find_first_of(anchors, announced_.member.anchors) != anchors.end();
-  change(draft_.member.anchors, std::move(anchors),
-         keeps_one && !is_source(member()) ? Haste::leisurely : Haste::prompt);
+  change(draft_.member.anchors, std::move(anchors), Haste::prompt);
 }
 
 void OwnAnnouncement::arrive() { change(draft_.stage, Announcement::Stage::present, Haste::at_once); }

@@ -4,6 +4,7 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kCheckEvery = 100ms;
+constexpr Duration kCheckFor = 2s;
 
 }  // namespace
 
@@ -16,6 +17,11 @@ std::optional<PathCheck> Path::check(Instant now, const Address& candidate, Rand
     first_checked_at_ = now;
   }
   return check_;
+}
+
+std::optional<Address> Path::unconfirmed(Instant now) const {
+  if (heard_at_home_ >= first_checked_at_ || now > first_checked_at_ + kCheckFor) return std::nullopt;
+  return check_.sent_to;
 }
 
 void Path::handle_reply(const Address& from, const PathReply& reply) {

@@ -15,6 +15,8 @@ class Path {
   void heard_at_home(Instant now) { heard_at_home_ = now; }
   // The check to send to `candidate`, unless one went lately.
   std::optional<PathCheck> check(Instant now, const Address& candidate, Random& random);
+  // The address last checked, while the reply is awaited and the old address is silent.
+  std::optional<Address> unconfirmed(Instant now) const;
   void handle_reply(const Address& from, const PathReply& reply);
 
  private:

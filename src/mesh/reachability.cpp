@@ -15,16 +15,19 @@ constexpr size_t kMaxContacted = 16384;
 constexpr Duration kNatMemory = 35s;
 constexpr size_t kWitnesses = 3;
 constexpr int kTestRounds = 3;
-constexpr Duration kTestRoundEvery = 120ms;
+constexpr Duration kTestRoundEvery = 70ms;
+constexpr Duration kLastRoundLasts =
+    140ms;  // a greeting that comes later still counts, but costs an announcement
 constexpr Duration kLookForWitnessesEvery = 20ms;
 constexpr Duration kLongestTestPause = 60s;
 constexpr int kDrawsForWitnesses = 24;
 
 }  // namespace
 
-Reachability::Reachability(std::vector<Address> local, const Directory& directory, const Links& links,
-                           Knocker& knocker, uint64_t seed, Instant now)
-    : directory_(directory),
+Reachability::Reachability(RunTag own_run, std::vector<Address> local, const Directory& directory,
+                           const Links& links, Knocker& knocker, uint64_t seed, Instant now)
+    : own_run_(own_run),
+      directory_(directory),
       links_(links),
       knocker_(knocker),
       random_(seed),
@@ -93,8 +96,8 @@ void Reachability::note_greeted(Instant now, const Address& from) {
 }
 
 void Reachability::note_announcement(Instant now, const Announcement& other) {
-  if (now > started_at_ + kNatMemory || other.member.reach != Reach::cone || other.addresses.empty() ||
-      other.addresses.front() != seen_at_) {
+  if (now > started_at_ + kNatMemory || other.member.run == own_run_ || other.member.reach != Reach::cone ||
+      other.addresses.empty() || other.addresses.front() != seen_at_) {
     return;
   }
   follows_run_behind_nat_ = true;
@@ -160,7 +163,7 @@ void Reachability::test_filter(Instant now) {
   }
   for (const Peer witness : witnesses_) knocker_.knock_by_anchor(directory_.member(witness), test_rounds_);
   ++test_rounds_;
-  test_at_ = now + kTestRoundEvery;
+  test_at_ = now + (test_rounds_ == kTestRounds ? kLastRoundLasts : kTestRoundEvery);
 }
 
 }  // namespace tidemesh

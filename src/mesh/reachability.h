@@ -12,8 +12,8 @@ namespace tidemesh {
 // a cone if members that it has asked for one, by way of others, do not get through.
 class Reachability {
  public:
-  Reachability(std::vector<Address> local, const Directory& directory, const Links& links, Knocker& knocker,
-               uint64_t seed, Instant now);
+  Reachability(RunTag own_run, std::vector<Address> local, const Directory& directory, const Links& links,
+               Knocker& knocker, uint64_t seed, Instant now);
 
   void set_local_addresses(Instant now, std::vector<Address> local);
   void observe(Instant now, RunTag observer, const Address& seen);
@@ -50,6 +50,7 @@ class Reachability {
   void choose_witnesses();
   void test_filter(Instant now);
 
+  RunTag own_run_;
   const Directory& directory_;
   const Links& links_;
   Knocker& knocker_;

@@ -5,8 +5,8 @@
 namespace tidemesh {
 namespace {
 
-constexpr size_t kDoorsAtOnce = 6;
-constexpr Duration kDoorsWhileAlone = 150ms;
+constexpr size_t kDoorsAtOnce = 16;
+constexpr Duration kDoorsWhileAlone = 100ms;
 // Doors that start together may each gather a meeting of their own, so all are tried until their owners are
 // known.
 constexpr Duration kDoorsWhileYoung = 1s;

@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "wire/greeting.h"
+#include "wire/noise.h"
+
+namespace tidemesh {
+namespace {
+
+const Bytes kPrologue{7};
+const Bytes kWords{'h', 'i'};
+
+struct Handshake : testing::Test {
+  Identity ann{Seed{1}};
+  Identity bob{Seed{2}};
+  Noise initiator{Key{9}, kPrologue, ann.exchange_keys()};
+  Noise responder{Key{9}, kPrologue, bob.exchange_keys()};
+  Bytes hello = initiator.write_hello(Key{0, 3}, kWords);
+};
+
+TEST_F(Handshake, GivesBothEndsMatchingKeysAndEachOthersIdentity) {
+  EXPECT_EQ(responder.read_hello(hello), kWords);
+  EXPECT_EQ(initiator.read_welcome(*responder.write_welcome(Key{0, 4}, kWords)), kWords);
+  EXPECT_EQ(initiator.keys().sending, responder.keys().receiving);
+  EXPECT_EQ(initiator.keys().receiving, responder.keys().sending);
+  EXPECT_NE(initiator.keys().sending, initiator.keys().receiving);
+  EXPECT_TRUE(is_exchange_key_of(ann.id(), responder.remote_static()));
+  EXPECT_TRUE(is_exchange_key_of(bob.id(), initiator.remote_static()));
+  EXPECT_FALSE(is_exchange_key_of(ann.id(), initiator.remote_static()));
+}
+
+TEST_F(Handshake, FailsWithoutTheMeetingsSecret) {
+  EXPECT_FALSE(Noise(Key{8}, kPrologue, bob.exchange_keys()).read_hello(hello));
+}
+
+TEST_F(Handshake, AMemberCannotPassForAnother) {
+  const ExchangeKeys borrowed{.secret = Key{0, 5}, .shown = ann.exchange_keys().shown};
+  Noise impostor{Key{9}, kPrologue, borrowed};
+  ASSERT_TRUE(responder.read_hello(impostor.write_hello(Key{0, 3}, kWords)));
+  EXPECT_FALSE(impostor.read_welcome(*responder.write_welcome(Key{0, 4}, kWords)));
+}
+
+TEST_F(Handshake, NoByteOfEitherMessageCanBeChanged) {
+  for (size_t i = 0; i < hello.size(); ++i) {
+    Bytes altered = hello;
+    altered[i] ^= 1;
+    EXPECT_FALSE(Noise{responder}.read_hello(altered)) << i;
+  }
+  responder.read_hello(hello);
+  const Bytes welcome = *responder.write_welcome(Key{0, 4}, kWords);
+  for (size_t i = 0; i < welcome.size(); ++i) {
+    Bytes altered = welcome;
+    altered[i] ^= 1;
+    EXPECT_FALSE(Noise{initiator}.read_welcome(altered)) << i;
+  }
+}
+
+TEST(Greeting, AnAnswerIsNeverLongerThanItsKnock) {
+  const GreetingSeal seal{Seed{1}};
+  Datagram knock;
+  Datagram answer;
+  seal.seal(Knock{}, 0, knock);
+  seal.seal(Answer{.seen = *Address::parse("[2001:db8::1]:9")}, 0, answer);
+  EXPECT_LE(answer.size, knock.size);
+}
+
+TEST(Greeting, OpensOnlyInItsOwnMeeting) {
+  Datagram knock;
+  GreetingSeal{Seed{1}}.seal(Knock{RunTag{5}, RunTag{6}, Instant{-7s}}, 0, knock);
+  EXPECT_FALSE(GreetingSeal{Seed{2}}.open(knock.view()));
+  EXPECT_EQ(std::get<Knock>(GreetingSeal{Seed{1}}.open(knock.view())->greeting).sent_at, Instant{-7s});
+}
+
+}  // namespace
+}  // namespace tidemesh

@@ -1,0 +1,41 @@
+#include "wire/invitation.h"
+
+#include <gmock/gmock.h>
+
+namespace tidemesh {
+namespace {
+
+Invitation example() {
+  return {{1, 2, 3}, 220ms, {*Address::parse("192.0.2.1:7400"), *Address::parse("[2001:db8::1]:9")}};
+}
+
+TEST(Invitation, SurvivesBeingPastedWithSpaceAroundIt) {
+  const Result<Invitation> parsed = Invitation::parse("  " + example().to_string() + "\r\n");
+  ASSERT_TRUE(parsed);
+  EXPECT_EQ(parsed->secret, example().secret);
+  EXPECT_EQ(parsed->deadline, example().deadline);
+  EXPECT_EQ(parsed->doors, example().doors);
+}
+
+TEST(Invitation, NeedsNoQuotingInAShell) {
+  EXPECT_THAT(example().to_string(), testing::MatchesRegex("[a-z][-_A-Za-z0-9]*"));
+}
+
+TEST(Invitation, AnyOneMistypedOrMissingCharacterIsNoticed) {
+  const std::string text = example().to_string();
+  for (size_t i = 0; i < text.size(); ++i) {
+    std::string mistyped = text;
+    mistyped[i] = text[i] == 'A' ? 'B' : 'A';
+    EXPECT_FALSE(Invitation::parse(mistyped)) << i;
+    EXPECT_FALSE(Invitation::parse(text.substr(0, i))) << i;
+  }
+}
+
+TEST(Invitation, AComplaintNeverRepeatsTheSecret) {
+  const std::string text = example().to_string();
+  EXPECT_THAT(Invitation::parse(text + "x").error().message,
+              testing::Not(testing::HasSubstr(text.substr(10, 8))));
+}
+
+}  // namespace
+}  // namespace tidemesh
