@@ -1,5 +1,7 @@
 #include "route/audience.h"
 
+#include <ranges>
+
 #include "route/spreader.h"
 
 namespace tidemesh {
@@ -48,7 +50,19 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
     feed.path = upstream.feed.path;
     feed.path.push_back(context_.mesh.member(upstream.peer).run);
   }
+  if (stream.own() || stream.standby == to) feed.siblings = siblings_of(stream, to);
   context_.send(to, std::move(feed));
+}
+
+std::vector<Sibling> Audience::siblings_of(const StreamRoute& stream, Peer gateway) const {
+  if (!stream.own()) return stream.siblings;
+  std::vector<Sibling> siblings;
+  // From the end: those with the most slack have the most to pass on.
+  for (const Subscriber& s : stream.subscribers | std::views::reverse) {
+    if (!s.terms.trunk || s.peer == gateway || siblings.size() == kMaxSiblings) continue;
+    siblings.push_back({context_.mesh.member(s.peer).run, context_.distance(s.peer) / 2});
+  }
+  return siblings;
 }
 
 void Audience::tell_all(Instant now, StreamRoute& stream) {

@@ -24,6 +24,7 @@ class Audience {
 
  private:
   bool live(Instant now, const StreamRoute& stream) const;
+  std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;
   void measure(const StreamRoute& stream, Subscriber& subscriber) const;
   void share_out_own_upload();
 

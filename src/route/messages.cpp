@@ -36,6 +36,7 @@ class Encoder {
     (*this)(entry.stream);
     (*this)(entry.dependents);
   }
+  void operator()(const Sibling& sibling) { (*this)(sibling.run), (*this)(sibling.hop); }
   template <typename T>
   void list(const std::vector<T>& items, size_t most) {
     const size_t count = std::min(items.size(), most);
@@ -74,6 +75,7 @@ class Decoder {
     (*this)(entry.stream);
     (*this)(entry.dependents);
   }
+  void operator()(Sibling& sibling) { (*this)(sibling.run), (*this)(sibling.hop); }
   template <typename T>
   void list(std::vector<T>& items, size_t most) {
     items.resize(bounded(most));
@@ -106,6 +108,7 @@ void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Feed> auto& m) {
   each(code, m.stream, m.live, m.handover, m.standby, m.clock, m.age);
   code.list(m.path, kMaxPathLength);
+  code.list(m.siblings, kMaxSiblings);
 }
 
 void fields(auto& code, Is<Advert> auto& m) {

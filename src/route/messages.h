@@ -13,6 +13,7 @@ namespace tidemesh {
 
 inline constexpr size_t kMaxPathLength = 5;
 inline constexpr size_t kMaxAdvertised = 128;
+inline constexpr size_t kMaxSiblings = 16;
 inline constexpr size_t kMaxSeats = 160;
 
 // Subscriber to upstream: send me this stream.
@@ -34,15 +35,22 @@ enum class Handover : uint8_t {
   required,   // move, to my standby if you can
 };
 
+// A gateway that takes a stream straight from its source.
+struct Sibling {
+  RunTag run{};
+  Duration hop{};  // one way, from the source
+};
+
 // Upstream to subscriber, in answer to each Subscribe.
 struct Feed {
   StreamId stream{};
   bool live = false;  // an unbroken chain of subscriptions leads from me to the source
   Handover handover = Handover::none;
-  RunTag standby{};          // who takes over from me, and answers second requests for repair
-  ClockOffset clock;         // from the source's clock to mine; only if live
-  Duration age{};            // how old frames typically are when I have them
-  std::vector<RunTag> path;  // those between the source and me
+  RunTag standby{};               // who takes over from me, and answers second requests for repair
+  ClockOffset clock;              // from the source's clock to mine; only if live
+  Duration age{};                 // how old frames typically are when I have them
+  std::vector<RunTag> path;       // those between the source and me
+  std::vector<Sibling> siblings;  // from a source to its gateways, and from a gateway to its standby
 };
 
 // Gateway to those near it: the streams that I bring into these parts.

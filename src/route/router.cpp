@@ -92,6 +92,7 @@ void Router::handle_gone(Peer peer) {
   std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });
   watchdog_.forget(peer);
   gateways_.forget(peer);
+  subscriptions_.forget(peer);
   pool_.forget(peer);
   duty_.forget(peer);
 }

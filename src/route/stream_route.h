@@ -54,6 +54,9 @@ struct StreamRoute {
   std::vector<Avoided> avoided;  // they answer, but could not get the stream
   Instant sought_at = kLongAgo;  // since when this node has been trying for a link to the source
   Instant seeking_until = kLongAgo;
+  Instant source_lost_at = kLongAgo;  // unless it answers at present, or never has
+  bool source_answered = false;
+  std::vector<Sibling> siblings;
   SourceClock clock;
 
   std::vector<Subscriber> subscribers;  // least slack first

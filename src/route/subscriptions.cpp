@@ -1,5 +1,7 @@
 #include "route/subscriptions.h"
 
+#include <utility>
+
 namespace tidemesh {
 namespace {
 
@@ -49,6 +51,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   } else {
     upstream->live_since = kNever;
   }
+  if (!feed.siblings.empty()) stream->siblings = std::exchange(feed.siblings, {});
   upstream->answered_at = now;
   upstream->feed = std::move(feed);
   if (!upstream->trunk) prepare_for_failure(now, *stream, from, upstream->feed.standby);

@@ -23,6 +23,7 @@ class Subscriptions {
 
   void request_key_frame(Instant now, StreamRoute& stream);
   void cancel(StreamRoute& stream);
+  void forget(Peer peer) { choice_.forget(peer); }
 
  private:
   void subscribe(Instant now, const StreamRoute& stream, Upstream& upstream);

@@ -1,5 +1,7 @@
 #include "route/upstream_choice.h"
 
+#include <utility>
+
 namespace tidemesh {
 namespace {
 
@@ -18,7 +20,6 @@ constexpr Duration kStallPatience = 400ms;
 constexpr Duration kPredecessorFades = 2500ms;
 constexpr Duration kLeastStay = 1s;
 constexpr Duration kSeekingLapses = 2s;
-constexpr Duration kOtherRegionBeyondNearest = 14ms;
 
 bool stalled(Instant now, const Upstream& upstream) {
   return !upstream.live() && now - std::max(upstream.since, upstream.live_at) > kStallPatience;
@@ -92,19 +93,29 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::from_source(Instant now, S
   const bool hidden = member.reach == Reach::symmetric && !member.anchors.empty() &&
                       member.anchors.front() != context_.mesh.self().run;
   seek_source(now, stream);
-  const bool reachable = watchdog_.responsive(source);
-  if (reachable && !hidden) return Choice{source, true};
+  if (hidden || !stream.source_answered) return around_source(now, stream, hidden);
+  return Choice{detours_.shortcut(now, stream).value_or(source), true};
+}
 
+std::optional<UpstreamChoice::Choice> UpstreamChoice::around_source(Instant now, StreamRoute& stream,
+                                                                    bool hidden) {
+  const bool linkable = !hidden && context_.mesh.could_link(*stream.source);
   const Duration sought_for = now - stream.sought_at;
-  if (!hidden && context_.mesh.could_link(source) && sought_for < kLinkPatience) return std::nullopt;
+  if (linkable && sought_for < kLinkPatience) return std::nullopt;
 
-  if (stream.on_trunk() && stream.upstream->peer != source && usable(stream, stream.upstream->peer)) {
+  if (stream.on_trunk() && stream.upstream->peer != stream.source && usable(stream, stream.upstream->peer)) {
     if (!stalled(now - kLinkPatience, *stream.upstream)) return std::nullopt;
     stream.avoided.push_back({stream.upstream->peer, now + 5s});
   }
+  if (linkable && !stream.siblings.empty()) {
+    if (const auto sibling = detours_.through_sibling(now, stream)) return Choice{*sibling, true};
+    if (now - stream.source_lost_at < kAnchorPatience) return std::nullopt;
+  }
   if (const auto anchor = from_anchor(now, stream)) return anchor;
   if (sought_for < kLinkPatience + kAnchorPatience) return std::nullopt;
-  return reachable ? Choice{source, true} : from_detour(stream);
+  const std::optional<Peer> last_resort =
+      stream.source_answered ? stream.source : detours_.through_anyone(stream);
+  return last_resort ? std::optional{Choice{*last_resort, true}} : std::nullopt;
 }
 
 std::optional<UpstreamChoice::Choice> UpstreamChoice::from_anchor(Instant now, const StreamRoute& stream) {
@@ -113,30 +124,10 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::from_anchor(Instant now, c
     const std::optional<Peer> anchor = context_.mesh.find(run);
     if (!anchor) continue;
     context_.mesh.want_link(now, *anchor);
-    if (usable(stream, *anchor) && !stream.subscriber(*anchor)) return Choice{*anchor, true};
+    if (detours_.is_open(stream, *anchor) && !stream.subscriber(*anchor)) return Choice{*anchor, true};
     if (patient) break;  // all gateways should settle on the first
   }
   return std::nullopt;
-}
-
-// Whatever parts this node from the source probably parts its region too, so it looks next door first.
-std::optional<UpstreamChoice::Choice> UpstreamChoice::from_detour(const StreamRoute& stream) const {
-  const Mesh& mesh = context_.mesh;
-  const Duration next_door = context_.nearest() + kOtherRegionBeyondNearest;
-  const auto rank = [&](Peer peer) {
-    const Duration distance = context_.distance(peer);
-    const bool weak = mesh.member(peer).strength < mesh.self().strength * 0.5;
-    return std::tuple{weak, distance < next_door, distance};
-  };
-  std::optional<Peer> best;
-  for (const Peer peer : mesh.linked()) {
-    if (peer == stream.source || !usable(stream, peer)) continue;
-    const Subscriber* subscriber = stream.subscriber(peer);
-    if (subscriber && subscriber->terms.trunk) continue;
-    if (!best || rank(peer) < rank(*best)) best = peer;
-  }
-  if (!best) return std::nullopt;
-  return Choice{*best, true};
 }
 
 bool UpstreamChoice::usable(const StreamRoute& stream, Peer peer) const {
@@ -160,6 +151,10 @@ void UpstreamChoice::seek_source(Instant now, StreamRoute& stream) {
   if (now > stream.seeking_until) stream.sought_at = now;
   stream.seeking_until = now + kSeekingLapses;
   if (context_.mesh.could_link(*stream.source)) context_.mesh.want_link(now, *stream.source);
+
+  const bool answers = watchdog_.responsive(*stream.source);
+  if (std::exchange(stream.source_answered, answers) != answers)
+    stream.source_lost_at = answers ? kLongAgo : now;
 }
 
 }  // namespace tidemesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "route/context.h"
+#include "route/detours.h"
 #include "route/gateways.h"
 #include "route/watchdog.h"
 
@@ -10,7 +11,7 @@ namespace tidemesh {
 class UpstreamChoice {
  public:
   UpstreamChoice(RouteContext& context, const Watchdog& watchdog, const Gateways& gateways)
-      : context_(context), watchdog_(watchdog), gateways_(gateways) {}
+      : context_(context), watchdog_(watchdog), gateways_(gateways), detours_(context, watchdog) {}
 
   struct Choice {
     Peer peer;
@@ -18,13 +19,14 @@ class UpstreamChoice {
   };
   // None: stay as things are, for now.
   std::optional<Choice> choose(Instant now, StreamRoute& stream);
+  void forget(Peer peer) { detours_.forget(peer); }
 
  private:
   std::optional<Choice> as_gateway(Instant now, StreamRoute& stream);
   std::optional<Choice> as_receiver(Instant now, StreamRoute& stream);
   std::optional<Choice> from_source(Instant now, StreamRoute& stream);
   std::optional<Choice> from_anchor(Instant now, const StreamRoute& stream);
-  std::optional<Choice> from_detour(const StreamRoute& stream) const;
+  std::optional<Choice> around_source(Instant now, StreamRoute& stream, bool hidden);
 
   bool usable(const StreamRoute& stream, Peer peer) const;
   bool named_successor(const StreamRoute& stream) const;
@@ -34,6 +36,7 @@ class UpstreamChoice {
   RouteContext& context_;
   const Watchdog& watchdog_;
   const Gateways& gateways_;
+  Detours detours_;
 };
 
 }  // namespace tidemesh

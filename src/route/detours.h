@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "route/context.h"
+#include "route/watchdog.h"
+
+namespace tidemesh {
+
+// Ways to a source other than the direct link, for when that is cut or is slower than going round. The best
+// are its other gateways, which have the stream already. The source names them to each of its gateways.
+class Detours {
+ public:
+  Detours(RouteContext& context, const Watchdog& watchdog);
+
+  // Another gateway through which frames would come clearly sooner than from the source.
+  std::optional<Peer> shortcut(Instant now, const StreamRoute& stream);
+  // The quickest other gateway that has answered since the source was lost.
+  std::optional<Peer> through_sibling(Instant now, const StreamRoute& stream);
+  // Anybody at all who has answered since then.
+  std::optional<Peer> through_anyone(const StreamRoute& stream) const;
+  // Whether a peer could serve, and is not cut off together with the source.
+  bool is_open(const StreamRoute& stream, Peer peer) const;
+
+  void forget(Peer peer) { measured_at_.erase(peer); }
+
+ private:
+  std::optional<Peer> quickest_sibling(const StreamRoute& stream, Duration to_beat) const;
+
+  RouteContext& context_;
+  const Watchdog& watchdog_;
+  const bool takes_shortcuts_;
+  std::map<Peer, Instant> measured_at_;
+};
+
+}  // namespace tidemesh
