@@ -5,7 +5,7 @@ import { joinAs } from "../test/harness/browser";
 import { startDemo } from "../test/harness/nodes";
 import { owning, quantile, report } from "./script";
 import { listenForBeeps, type Sighting, watchPictures } from "./studio";
-import { delayOf, scorePictures, studioTab } from "./viewing";
+import { delayOf, OTHERS_TILES, scorePictures, studioTab } from "./viewing";
 
 const SECONDS = Number(process.argv[2] ?? 60);
 const WARM_UP_MS = 8000;
@@ -24,7 +24,7 @@ await owning(async (owner) => {
   await Promise.all([joinAs(talker, demo.pages[0], "Talker"), joinAs(listener, demo.pages[1]!, "Listener")]);
   await listener.waitForTimeout(WARM_UP_MS);
   await listener.evaluate(listenForBeeps);
-  await Promise.all([talker, listener].map((page) => page.evaluate(watchPictures, "canvas:not([hidden])")));
+  await Promise.all([talker, listener].map((page) => page.evaluate(watchPictures, OTHERS_TILES)));
   await listener.waitForTimeout(SECONDS * 1000);
 
   const [{ pictures, beeps }, silent] = await Promise.all([

@@ -13,10 +13,6 @@ declare global {
     pictures: Sighting[][];
     beeps: Sighting[];
   }
-  class MediaStreamTrackGenerator<Piece> extends MediaStreamTrack {
-    constructor(init: { kind: string });
-    readonly writable: WritableStream<Piece>;
-  }
 }
 
 /** Stands in for getUserMedia: a busy scene under a bar code of the time, and a hum with a beep each second. */
@@ -97,7 +93,7 @@ export function watchPictures(selector: string): void {
   function read(): void {
     const now = Date.now();
     const tickNow = Math.floor((now * 30) / 1000);
-    document.querySelectorAll<HTMLCanvasElement>(selector).forEach((picture, place) => {
+    document.querySelectorAll<HTMLVideoElement>(selector).forEach((picture, place) => {
       const tick = readTick(picture);
       if (tick === null) return;
       const made = ((tickNow - ((tickNow - tick) % 65536)) * 1000) / 30;

@@ -1,7 +1,7 @@
 // The frame rate and CPU of a full grid, and a newcomer's wait for it: web/run bench/tiles.ts [SECONDS] [PNG]
 // Headless Chromium has no graphics card, so colour conversion, scaling and compositing all count as CPU.
 
-import type { Browser } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import { joinAs, launch, openTab } from "../test/harness/browser";
 import { startDemo } from "../test/harness/nodes";
 import { owning, quantile, report } from "./script";
@@ -10,26 +10,28 @@ const [SECONDS, SCREENSHOT] = [Number(process.argv[2] ?? 20), process.argv[3]];
 const TILES = 40;
 const SETTLE_MS = 10_000;
 
-declare global {
-  interface Window {
-    /** For each tile, when each of its pictures was painted. */
-    painted: Map<unknown, number[]>;
-    joinedAt: number;
-  }
+/** Runs in the page. Notes how long after "Join" each tile had a picture. */
+function timeFirstPictures(): void {
+  let joinedAt = 0;
+  addEventListener("submit", () => (joinedAt = performance.now()));
+  document.addEventListener(
+    "loadeddata",
+    ({ target }) => ((target as HTMLElement).dataset.waited ??= String(performance.now() - joinedAt)),
+    true,
+  );
 }
 
-/** Runs in the page. */
-function countPictures(): void {
-  window.painted = new Map();
-  addEventListener("submit", () => (window.joinedAt = performance.now()));
-  const { prototype } = CanvasRenderingContext2D;
-  prototype.drawImage = new Proxy(prototype.drawImage, {
-    apply(draw, pen, parts) {
-      if (!window.painted.has(pen)) window.painted.set(pen, []);
-      window.painted.get(pen)!.push(performance.now());
-      Reflect.apply(draw, pen, parts);
-    },
-  });
+/** What each tile has really put on the screen. */
+function readTiles(page: Page): Promise<{ shown: number; waitedMs: number }[]> {
+  return page.$$eval(".tile video", (videos: HTMLVideoElement[]) =>
+    videos.map((video) => {
+      const { totalVideoFrames, droppedVideoFrames } = video.getVideoPlaybackQuality();
+      return {
+        shown: totalVideoFrames - droppedVideoFrames,
+        waitedMs: Number(video.dataset.waited ?? Infinity),
+      };
+    }),
+  );
 }
 
 async function cpuSeconds(browser: Browser): Promise<number> {
@@ -42,24 +44,20 @@ await owning(async (owner) => {
   const browser = await launch(owner);
   const page = await openTab(browser);
   await page.setViewportSize({ width: 1440, height: 810 });
-  await page.addInitScript(countPictures);
+  await page.addInitScript(timeFirstPictures);
   await page.addInitScript("sessionStorage.camera = sessionStorage.microphone = false");
   await page.waitForTimeout(SETTLE_MS);
   await joinAs(page, demo.pages[0], "Guest");
   await page.waitForTimeout(SETTLE_MS / 2);
 
-  const before = await cpuSeconds(browser);
+  const [cpuBefore, before, start] = [await cpuSeconds(browser), await readTiles(page), performance.now()];
   await page.waitForTimeout(SECONDS * 1000);
-  const cores = ((await cpuSeconds(browser)) - before) / SECONDS;
-  const { tiles, joinedAt, now } = await page.evaluate(() => ({
-    tiles: [...window.painted.values()],
-    joinedAt: window.joinedAt,
-    now: performance.now(),
-  }));
+  const [tiles, seconds] = [await readTiles(page), (performance.now() - start) / 1000];
+  const cores = ((await cpuSeconds(browser)) - cpuBefore) / seconds;
   if (SCREENSHOT) await page.screenshot({ path: SCREENSHOT });
 
-  const fps = tiles.map((times) => times.filter((at) => at > now - SECONDS * 1000).length / SECONDS);
-  const waits = tiles.map(([first]) => first! - joinedAt);
+  const fps = tiles.map(({ shown }, i) => (shown - before[i]!.shown) / seconds);
+  const waits = tiles.map(({ waitedMs }) => waitedMs);
   report("grid", {
     tiles: tiles.length,
     fps_lowest: Math.min(...fps),

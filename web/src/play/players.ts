@@ -1,5 +1,6 @@
 import type { Connection } from "../node/connection";
 import type { Frame, PeerId } from "../node/model";
+import { Signal } from "../signal";
 import { Loudspeaker } from "./loudspeaker";
 import { SpeechPlayer } from "./speech_player";
 import { Timeline } from "./timeline";
@@ -17,6 +18,8 @@ export interface SourcePlayer {
 /** Plays all speech, and the video of the cameras that are watched. */
 export class Players {
   readonly loudspeaker = new Loudspeaker();
+  /** Its one listener takes the picture over. */
+  readonly pictureDue = new Signal<{ source: PeerId; picture: VideoFrame }>();
   private readonly sources = new Map<PeerId, SourcePlayer>();
   private watched: PeerId[] = [];
   private listening = false;
@@ -53,8 +56,16 @@ export class Players {
     if (!this.listening || frame.playBy === -Infinity) return;
     const source = this.sources.get(frame.source) ?? this.add(frame.source);
     if (frame.track === "video" && !source.video && this.watched.includes(frame.source))
-      source.video = new VideoPlayer(source.timeline, () => this.node.requestKeyFrame(frame.source));
+      source.video = this.openVideo(frame.source, source.timeline);
     if (source[frame.track]?.take(frame) === false) source.dropped++;
+  }
+
+  private openVideo(source: PeerId, timeline: Timeline): VideoPlayer {
+    return new VideoPlayer(
+      timeline,
+      (picture) => this.pictureDue.raise({ source, picture }),
+      () => this.node.requestKeyFrame(source),
+    );
   }
 
   private add(id: PeerId): SourcePlayer {

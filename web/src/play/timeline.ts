@@ -26,8 +26,9 @@ export class Timeline {
   private readonly packets = new Lateness(0.99);
   private speech = { number: NaN, delay: 0, end: -Infinity };
 
-  notePicture(capturedAt: number, now: number): void {
-    this.pictures.note(now - capturedAt, now);
+  /** `earliest` is the soonest that it can be seen. */
+  notePicture(capturedAt: number, earliest: number): void {
+    this.pictures.note(earliest - capturedAt, earliest);
   }
 
   pictureDelay(now: number): number {

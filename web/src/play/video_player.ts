@@ -6,6 +6,8 @@ import type { Timeline } from "./timeline";
 // A computer that falls behind leaves out the upper layers, which is exact. Only then does it break the chain.
 const MAX_DECODE_QUEUE = { upper: 4, base: 12 };
 const MAX_WAITING = 30;
+// A picture waits half a refresh of the display to be taken up, and a whole one to appear.
+const DISPLAY_MS = 25;
 const ASK_AGAIN_MS = 500;
 const STALLED_AFTER_MS = 1500;
 
@@ -18,11 +20,13 @@ export class VideoPlayer {
   private codec: string | null = null;
   private unplayable = false;
   private waiting: VideoFrame[] = [];
+  private timer = 0;
   private lastDecodedAt: number | null = null;
   private lastAskedAt = -Infinity;
 
   constructor(
     private readonly timeline: Timeline,
+    private readonly show: (picture: VideoFrame) => void,
     private readonly askForKeyFrame: () => void,
   ) {}
 
@@ -52,19 +56,9 @@ export class VideoPlayer {
     return true;
   }
 
-  /** The newest picture that is due by `time`, if there is a new one. The caller closes it. */
-  pictureDue(time: number): VideoFrame | undefined {
-    const capturedBy = time - this.timeline.pictureDelay(time);
-    let due: VideoFrame | undefined;
-    while (this.waiting[0] && this.waiting[0].timestamp / 1000 <= capturedBy) {
-      due?.close();
-      due = this.waiting.shift();
-    }
-    return due;
-  }
-
   close(): void {
     this.closeDecoder();
+    clearTimeout(this.timer);
     for (const picture of this.waiting.splice(0)) picture.close();
   }
 
@@ -86,8 +80,19 @@ export class VideoPlayer {
 
   private keep(picture: VideoFrame): void {
     this.lastDecodedAt = performance.now();
-    this.timeline.notePicture(picture.timestamp / 1000, this.lastDecodedAt);
+    this.timeline.notePicture(picture.timestamp / 1000, this.lastDecodedAt + DISPLAY_MS);
     if (this.waiting.push(picture) > MAX_WAITING) this.waiting.shift()?.close();
+    this.showWhatIsDue();
+  }
+
+  private showWhatIsDue(): void {
+    clearTimeout(this.timer);
+    const now = performance.now();
+    const waitFor = ({ timestamp }: VideoFrame) =>
+      timestamp / 1000 + this.timeline.pictureDelay(now) - DISPLAY_MS - now;
+    while (this.waiting[1] && waitFor(this.waiting[1]) < 1) this.waiting.shift()?.close();
+    if (this.waiting[0] && waitFor(this.waiting[0]) < 1) this.show(this.waiting.shift()!);
+    if (this.waiting[0]) this.timer = window.setTimeout(() => this.showWhatIsDue(), waitFor(this.waiting[0]));
   }
 
   private fail(error: DOMException): void {

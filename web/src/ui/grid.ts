@@ -4,9 +4,6 @@ import { byId, setChildren, Views } from "./dom";
 import { arrange, byImportance, chooseTiles, type Standing } from "./layout";
 import { Tile } from "./tile";
 
-// What is painted now is seen at the display's next refresh, and stays for at least one more.
-const PAINT_AHEAD_MS = 16;
-
 /** The tiles. It watches the cameras of those that can be seen, and no others. */
 export class Grid {
   private readonly grid = byId("grid");
@@ -21,7 +18,11 @@ export class Grid {
   constructor(private readonly meeting: Meeting) {
     new ResizeObserver(() => this.fit()).observe(this.grid);
     this.grid.addEventListener("keydown", (event) => this.moveFocus(event));
-    this.paint();
+    meeting.players.pictureDue.listen(({ source, picture }) => {
+      const tile = this.tiles.all.get(source);
+      if (tile) tile.show(picture);
+      else picture.close();
+    });
   }
 
   update(now: number): void {
@@ -54,7 +55,11 @@ export class Grid {
     focused?.button.focus({ preventScroll: true });
 
     const observed = new Map(tiles.map((tile) => [tile.root as Element, tile]));
-    for (const root of this.observed.keys()) if (!observed.has(root)) this.sight.unobserve(root);
+    for (const [root, tile] of this.observed) {
+      if (observed.has(root)) continue;
+      this.sight.unobserve(root);
+      tile.close();
+    }
     for (const root of observed.keys()) this.sight.observe(root);
     this.observed = observed;
   }
@@ -79,12 +84,6 @@ export class Grid {
       if (tile) tile.visible = isIntersecting;
     }
     this.meeting.changed.raise();
-  }
-
-  private paint(): void {
-    requestAnimationFrame(() => this.paint());
-    const time = performance.now() + PAINT_AHEAD_MS;
-    for (const tile of this.tiles.all.values()) tile.paint(time);
   }
 
   private moveFocus(event: KeyboardEvent): void {

@@ -1,6 +1,7 @@
 import type { Meeting } from "../meeting";
 import type { Member, PeerId } from "../node/model";
 import { element, icon, setAttribute, setAvatar, setHidden, setText, showTrack } from "./dom";
+import { makeSurface, mutedVideo, type Surface } from "./surface";
 import { tileNote } from "./words";
 
 /** One member's place in the grid. */
@@ -14,17 +15,20 @@ export class Tile {
   private readonly name = element("span");
   private readonly muted = icon("mic-off");
   private readonly note = element("p", "tile-note");
-  private readonly surface: HTMLCanvasElement | HTMLVideoElement;
+  /** Null in the user's own tile, which shows the camera itself. */
+  private readonly surface: Surface | null;
+  private readonly picture: HTMLElement;
   private painted = false;
 
   constructor(
     private readonly meeting: Meeting,
     readonly id: PeerId,
   ) {
-    this.surface = meeting.isSelf(id) ? Object.assign(element("video"), { muted: true }) : element("canvas");
+    this.surface = meeting.isSelf(id) ? null : makeSurface();
+    this.picture = this.surface?.element ?? mutedVideo();
     this.root.append(
       this.avatar,
-      this.surface,
+      this.picture,
       this.note,
       element("p", "tile-name", this.muted, this.name),
       this.button,
@@ -33,11 +37,12 @@ export class Tile {
   }
 
   update(member: Member, now: number): void {
-    const { meeting, id, surface } = this;
-    const hasPicture =
-      surface instanceof HTMLVideoElement ? this.updateOwn(surface) : this.updateOther(member, now);
+    const { meeting, id } = this;
+    const hasPicture = this.surface
+      ? this.updateOther(member, now)
+      : this.updateOwn(this.picture as HTMLVideoElement);
     const name = meeting.isSelf(id) ? `${member.name} (you)` : member.name;
-    setHidden(surface, !hasPicture);
+    setHidden(this.picture, !hasPicture);
     setHidden(this.avatar, hasPicture);
     setAvatar(this.avatar, member);
     setText(this.name, name);
@@ -47,19 +52,17 @@ export class Tile {
     this.root.classList.toggle("speaking", meeting.isSpeaking(id, now));
   }
 
-  /** Paints the picture that is due. If there is none, the last good one stays. */
-  paint(time: number): void {
-    const canvas = this.surface;
-    if (!(canvas instanceof HTMLCanvasElement)) return;
-    const picture = this.meeting.players.of(this.id)?.video?.pictureDue(time);
-    if (!picture) return;
-    if (canvas.width !== picture.displayWidth) canvas.width = picture.displayWidth;
-    if (canvas.height !== picture.displayHeight) canvas.height = picture.displayHeight;
-    canvas.getContext("2d", { alpha: false })?.drawImage(picture, 0, 0);
-    picture.close();
+  /** Takes the picture over. It stays until the next, so a tile always holds its last good one. */
+  show(picture: VideoFrame): void {
+    if (!this.surface) return picture.close();
+    this.surface.show(picture);
     if (this.painted) return;
     this.painted = true;
     this.meeting.changed.raise();
+  }
+
+  close(): void {
+    this.surface?.close();
   }
 
   private updateOwn(video: HTMLVideoElement): boolean {

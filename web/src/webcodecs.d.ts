@@ -5,6 +5,11 @@ declare class MediaStreamTrackProcessor<Piece extends VideoFrame | AudioData> {
   readonly readable: ReadableStream<Piece>;
 }
 
+declare class MediaStreamTrackGenerator<Piece extends VideoFrame | AudioData> extends MediaStreamTrack {
+  constructor(init: { kind: "video" | "audio" });
+  readonly writable: WritableStream<Piece>;
+}
+
 interface EncodedVideoChunkMetadata {
   svc?: { temporalLayerId?: number };
 }
