@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "node/key_frames.h"
 #include "node/own_tracks.h"
 #include "node/watch_list.h"
 #include "playout/playout.h"
@@ -68,7 +69,10 @@ struct Node::Parts {
       members_changed = true;
     }
     if (const auto dropped = watch_list.refresh()) {
-      for (const StreamId stream : *dropped) playout.stop(stream);
+      for (const StreamId stream : *dropped) {
+        playout.stop(stream);
+        key_frame_allowance.forget(stream);
+      }
       delivery->set_watched(now, watch_list.streams());
     }
   }
@@ -95,6 +99,7 @@ struct Node::Parts {
   WatchList watch_list{mesh};
   std::array<OwnTrack, 2> tracks;
   KeyFrameLimiter key_frames;
+  KeyFrameAllowance key_frame_allowance;
   Rate target;
 
   bool members_changed = false;
@@ -162,7 +167,9 @@ void Node::watch(Instant now, Watch watch) {
 void Node::request_key_frame(Instant now, const PeerId& source) {
   Parts& p = *parts_;
   const std::optional<Peer> peer = p.mesh.find(source);
-  if (peer) p.delivery->request_key_frame(now, stream_of(p.mesh.member(*peer).run, Track::video));
+  if (!peer) return;
+  const StreamId stream = stream_of(p.mesh.member(*peer).run, Track::video);
+  if (p.key_frame_allowance.may_ask(now, stream)) p.delivery->request_key_frame(now, stream);
 }
 
 void Node::set_cap(Instant now, std::optional<Rate> cap) {

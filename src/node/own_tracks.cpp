@@ -3,15 +3,6 @@
 #include <algorithm>
 
 namespace tidemesh {
-namespace {
-
-// Leaves a new viewer a picture within 2 s.
-constexpr Duration kKeyFrameGap = 1s;
-// Beyond a burst of three, requests get no more than an encoder's own habit of one every 2 to 4 s.
-constexpr Duration kKeyFrameCost = 4s;
-constexpr Duration kKeyFrameCredit = 2 * kKeyFrameCost;
-
-}  // namespace
 
 Result<OwnTrack::Numbered> OwnTrack::accept(Instant handed_at, const FrameInfo& info, ByteView data) {
   if (!on) return fail("that track is off; turn the camera or the microphone on first");
@@ -24,18 +15,6 @@ Result<OwnTrack::Numbered> OwnTrack::accept(Instant handed_at, const FrameInfo& 
   const Duration since_previous = std::max(handed_at - previous_at_, Duration{});
   previous_at_ = handed_at;
   return Numbered{next_number_++, {info, handed_at, since_previous, {data.begin(), data.end()}}};
-}
-
-void KeyFrameLimiter::key_frame_sent(Instant now) {
-  wanted_ = false;
-  quiet_until_ = now + kKeyFrameGap;
-}
-
-bool KeyFrameLimiter::poll(Instant now) {
-  if (!wanted_ || now < quiet_until_ || paid_until_ > now + kKeyFrameCredit) return false;
-  paid_until_ = std::max(paid_until_, now) + kKeyFrameCost;
-  key_frame_sent(now);
-  return true;
 }
 
 }  // namespace tidemesh

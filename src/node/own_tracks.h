@@ -24,19 +24,4 @@ class OwnTrack {
   Instant previous_at_ = kLongAgo;
 };
 
-// Merges viewers' requests for a key frame, and limits them, so that one bad link cannot force key frames
-// on everybody.
-class KeyFrameLimiter {
- public:
-  void request() { wanted_ = true; }
-  void key_frame_sent(Instant now);
-  // Whether to ask the encoder now.
-  bool poll(Instant now);
-
- private:
-  bool wanted_ = false;
-  Instant quiet_until_ = kLongAgo;
-  Instant paid_until_ = kLongAgo;
-};
-
 }  // namespace tidemesh

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+// A key frame costs every viewer, so requests for one are limited at both ends. The source's limit is loose
+// enough for a newcomer. The viewer's is tight, so that one bad link cannot keep the source at its limit.
+namespace tidemesh {
+
+// At a source: merges all viewers' requests into one a second at most.
+class KeyFrameLimiter {
+ public:
+  void request() { wanted_ = true; }
+  void key_frame_sent(Instant now);
+  // Whether to ask the encoder now.
+  bool poll(Instant now);
+
+ private:
+  bool wanted_ = false;
+  Instant quiet_until_ = kLongAgo;
+};
+
+// At a viewer: for each camera, three pleas at once, and after those one every six seconds.
+class KeyFrameAllowance {
+ public:
+  bool may_ask(Instant now, StreamId stream);
+  // It is no longer watched. Whoever watches it again is a newcomer.
+  void forget(StreamId stream) { accounts_.erase(stream); }
+
+ private:
+  struct Account {
+    Instant plea_ends = kLongAgo;
+    Instant paid_until = kLongAgo;
+  };
+  std::map<StreamId, Account> accounts_;  // only those that still owe
+};
+
+}  // namespace tidemesh
