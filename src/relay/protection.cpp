@@ -16,7 +16,7 @@ constexpr double kKeyFrameFactor = 4;  // the whole picture hangs on it
 constexpr double kSpeechFactor = 2;
 constexpr double kTopLayerFactor = 0.5;
 
-// A subscriber asks for the rest of a large frame only after a pause in its symbols.
+// From when a frame is due until its subscriber can tell that a symbol is lost and not just slow.
 constexpr Duration kNotice = 14ms;
 constexpr Duration kRelayHop = 12ms;
 constexpr Duration kRoundMargin = 5ms;
@@ -68,8 +68,11 @@ size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, floa
 
 double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, float busy) const {
   const Duration arrival = frame.age + subscriber.hop + (subscriber.direct ? Duration{} : kRelayHop);
-  const Duration noticed =
-      std::max(subscriber.terms.overdue, arrival + (frame.symbols > 3 ? notice_ : Duration{}));
+  // What a subscriber says of itself counts only on a direct path. Through relays it mostly reflects their
+  // queues, which parity would lengthen.
+  const Duration noticed = subscriber.direct ? std::max(subscriber.terms.overdue,
+                                                        arrival + (frame.symbols > 3 ? notice_ : Duration{}))
+                                             : arrival + notice_;
   const Duration round = 2 * subscriber.hop + kRoundMargin;
   const Duration repaired_at = noticed + round + subscriber.terms.onward;
   const Duration usable = deadline_ - kAsymmetryMargin;

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "route/spreader.h"
-
 namespace tidemesh {
 namespace {
 
@@ -11,13 +9,20 @@ constexpr Duration kSubscriptionLifetime = 1600ms;  // three renewals, each of t
 constexpr size_t kMaxSubscribers = 1024;
 // The share of its uplink that a distributor spends on its own streams before it turns to relays.
 constexpr double kOwnShare = 0.4;
+// A relay's queue grows with how long each group holds its uplink.
+constexpr Duration kGroupBurst = 2ms;
+constexpr double kTypicalPacketBytes = 950;
+constexpr double kSmallGroup = 3;
+constexpr double kLargeGroup = 16;
 constexpr double kRepairCopiesPerSubscriber = 0.05;
 constexpr double kTrunkCopies = 1.7;  // a trunk's parity
 
 }  // namespace
 
 Audience::Audience(RouteContext& context)
-    : context_(context), own_share_(context.tuning.get("own_share", kOwnShare)) {}
+    : context_(context),
+      own_share_(context.tuning.get("own_share", kOwnShare)),
+      group_burst_(from_ms(context.tuning.get("group_burst_ms", to_ms(kGroupBurst)))) {}
 
 bool Audience::admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms) {
   auto known = std::ranges::find(stream.subscribers, from, &Subscriber::peer);
@@ -74,14 +79,14 @@ void Audience::tell_if_changed(Instant now, StreamRoute& stream) {
   if (stream.announced_live != live(now, stream)) tell_all(now, stream);
 }
 
-void Audience::review(Instant now) {
+void Audience::review(Instant now, Rate typical_relay) {
   for (StreamRoute& stream : context_.streams) {
     std::erase_if(stream.subscribers,
                   [&](const Subscriber& s) { return now - s.renewed_at > kSubscriptionLifetime; });
     for (Subscriber& subscriber : stream.subscribers) measure(stream, subscriber);
     std::ranges::sort(stream.subscribers, {}, [](const Subscriber& s) { return std::pair{s.slack, s.peer}; });
   }
-  share_out_own_upload();
+  share_out_own_upload(typical_relay);
 }
 
 void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const {
@@ -93,21 +98,28 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   subscriber.slack = context_.deadline - stream.age - subscriber.hop - subscriber.terms.onward - link.rtt;
 }
 
-// A direct copy saves a hop and halves the loss. Across all streams, those go to trunks first, and then
-// to whoever has the least slack.
-void Audience::share_out_own_upload() {
+// First come repair and one copy for each group, the groups as small as can be afforded. What is left goes
+// on direct copies, which save a hop and halve the loss: to trunks, then to whoever has the least slack.
+void Audience::share_out_own_upload(Rate typical_relay) {
   struct Claim {
     Subscriber* subscriber;
     Rate cost;
   };
   std::vector<Claim> claims;
-  Rate budget = context_.uplink.capacity * own_share_;
+  Rate demand;
   for (StreamRoute& stream : context_.streams) {
     for (Subscriber& subscriber : stream.subscribers) {
-      budget = budget - stream.rate * (1.0 / kGroupSize + kRepairCopiesPerSubscriber);
+      demand = demand + stream.rate;
       claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
     }
   }
+  Rate budget = context_.uplink.capacity * own_share_ - demand * kRepairCopiesPerSubscriber;
+  const double quick = typical_relay.bytes_in(group_burst_) / kTypicalPacketBytes;
+  const double affordable = budget > Rate{} ? demand / budget : kLargeGroup;
+  context_.group_size =
+      static_cast<size_t>(std::clamp(std::max(quick, affordable), kSmallGroup, kLargeGroup) + 0.5);
+  budget = budget - demand * (1.0 / static_cast<double>(context_.group_size));
+
   std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
     return std::pair{!claim.subscriber->terms.trunk, claim.subscriber->slack};
   });

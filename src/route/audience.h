@@ -20,16 +20,17 @@ class Audience {
   void tell_if_changed(Instant now, StreamRoute& stream);
 
   // Call ten times a second.
-  void review(Instant now);
+  void review(Instant now, Rate typical_relay);
 
  private:
   bool live(Instant now, const StreamRoute& stream) const;
   std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;
   void measure(const StreamRoute& stream, Subscriber& subscriber) const;
-  void share_out_own_upload();
+  void share_out_own_upload(Rate typical_relay);
 
   RouteContext& context_;
   const double own_share_;
+  const Duration group_burst_;
 };
 
 }  // namespace tidemesh

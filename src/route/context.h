@@ -24,7 +24,8 @@ struct RouteContext {
   Random random;
 
   FlatMap<StreamId, StreamRoute> streams;
-  Offer uplink;  // this node's own, as last measured
+  Offer uplink;            // this node's own, as last measured
+  size_t group_size = 12;  // how many subscribers one relay should serve with one symbol
   bool leaving = false;
   std::vector<Letter> outbox;
 

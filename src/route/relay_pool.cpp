@@ -185,6 +185,17 @@ void RelayPool::review(Instant now) {
   }
 }
 
+Rate RelayPool::typical_capacity() const {
+  std::vector<Rate> capacities;
+  for (const Relay& relay : relays_) {
+    if (relay.weight > 0) capacities.push_back(relay.offer.capacity);
+  }
+  if (capacities.empty()) return {};
+  const auto middle = capacities.begin() + capacities.size() / 2;
+  std::ranges::nth_element(capacities, middle);
+  return *middle;
+}
+
 float RelayPool::utilisation() const {
   double used = 0, capacity = 0;
   for (const Relay& relay : relays_) {

@@ -62,6 +62,8 @@ class RelayPool {
   const FlatMap<Peer, Relay>& relays() const { return relays_; }
   // Of the relays in use, weighted by their capacity.
   float utilisation() const;
+  // The median capacity of the relays in use.
+  Rate typical_capacity() const;
 
  private:
   std::vector<Peer> local_relays(Instant now, const std::vector<Peer>& receivers);

@@ -28,7 +28,7 @@ Spreader::Spreader(RouteContext& context, const RelayPool& pool)
       pool_(pool),
       delay_aware_(context.tuning.get("delay_aware", 1) != 0),
       striped_(context.tuning.get("striped", 1) != 0),
-      group_size_(static_cast<size_t>(context.tuning.get("group_size", kGroupSize))),
+
       patience_share_(context.tuning.get("patience_share", kPatienceShare)) {}
 
 std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
@@ -63,7 +63,7 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
   // A backlog stops direct copies at once, which is what leaves room for a rush of repairs.
   const size_t copies = copies_in(kDirectBurst - std::max(job.backlog - kUsualBacklog, Duration{}), job);
   const size_t groups =
-      subscribers.size() <= copies ? 0 : divide_up(subscribers.size() - copies, group_size_);
+      subscribers.size() <= copies ? 0 : divide_up(subscribers.size() - copies, context_.group_size);
   const size_t most_direct = copies - std::min(copies, groups);
   const bool vary_paths = frame.symbols_sent > 0 && context_.mesh.loss_persistence() > kBurstyAbove;
   for (const Subscriber* subscriber : subscribers) {
@@ -82,7 +82,7 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
   groups_.clear();
   if (relayed_.empty()) return;
   const size_t count =
-      std::max(std::min(divide_up(relayed_.size(), group_size_), copies_in(2 * kDirectBurst, job)),
+      std::max(std::min(divide_up(relayed_.size(), context_.group_size), copies_in(2 * kDirectBurst, job)),
                divide_up(relayed_.size(), kMaxGroupSize));
   const size_t quota = divide_up(relayed_.size(), count);
   const auto add_group = [&](const Subscriber& lead) {

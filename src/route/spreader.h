@@ -7,9 +7,8 @@
 
 namespace tidemesh {
 
-// How many subscribers one relay usually serves with one symbol.
-inline constexpr size_t kGroupSize = 12;
-inline constexpr size_t kMaxGroupSize = 44;  // their seats must fit beside the largest symbol
+// The most subscribers that one relay serves with one symbol: their seats must fit beside the largest.
+inline constexpr size_t kMaxGroupSize = 44;
 
 // Plans how one symbol gets to its subscribers: some directly, and the rest in groups, each through a relay
 // drawn afresh. Every symbol thus has a two-level tree of its own, so a frame is striped over many uplinks,
@@ -21,7 +20,7 @@ class Spreader {
   // What a frame's symbols have in common. A relay is not used twice for one frame if that can be helped.
   struct FrameSoFar {
     size_t symbols_sent = 0;
-    boost::container::static_vector<Peer, 14> relays_used;
+    boost::container::static_vector<Peer, 24> relays_used;
   };
   struct Job {
     StreamId stream;
@@ -58,7 +57,7 @@ class Spreader {
   const RelayPool& pool_;
   const bool delay_aware_;
   const bool striped_;
-  const size_t group_size_;
+
   const double patience_share_;
 
   std::vector<const Subscriber*> direct_;
