@@ -1,0 +1,181 @@
+#include "rate/uplink_gauge.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+constexpr Rate kModestStart = Rate::from_kbps(3000);
+constexpr Rate kLeastCap = Rate::from_kbps(16);
+constexpr Rate kLeast = Rate::from_kbps(100);
+constexpr Rate kMostWithoutCap = Rate::from_kbps(100'000);
+
+constexpr double kUsableShare = 0.96;
+// A queue's first few samples may overstate its service rate by a tenth. Trains, which cannot, make up the
+// rest.
+constexpr double kTrustedShare = 0.91;
+// With no cap, the user has not offered the whole link.
+constexpr double kSpareShare = 0.7;
+// A train understates, so one that proves this much of the cap restores it.
+constexpr double kNearCap = 0.85;
+
+// Longer than a train, so that the gauge is not alarmed by its own probing.
+constexpr Duration kQueueLimit = 14ms;
+// Whatever joins a long queue arrives too late anyway, so the quickest drain wastes least.
+constexpr double kDrainShare = 0.25;
+constexpr Duration kDrainMargin = 20ms;
+constexpr Duration kLongestQueue = 600ms;
+constexpr Duration kFollowUpPatience = 1500ms;
+// One can look fruitless by chance, and to take a real queue for the path's own length is the worse mistake.
+constexpr int kFruitlessCuts = 2;
+
+// Two samples closer than this say more about jitter than about the link.
+constexpr Duration kShortestBaseline = 25ms;
+constexpr size_t kMostPairs = 64;
+
+bool alike(double a, double b, double tolerance) { return std::abs(a - b) <= tolerance * std::max(a, b); }
+
+}  // namespace
+
+UplinkGauge::UplinkGauge(std::optional<Rate> cap, uint64_t seed) : prober_(seed) { set_cap(cap); }
+
+void UplinkGauge::set_cap(std::optional<Rate> cap) {
+  if (cap) cap = std::max(*cap, kLeastCap);
+  if (!cap && !measured_) measured_ = std::min(cap_.value_or(kModestStart), kModestStart);
+  // A new cap is news about the link, and is believed like the first.
+  if (cap && cap != cap_) {
+    measured_.reset();
+    episode_.reset();
+  }
+  cap_ = cap;
+}
+
+void UplinkGauge::on_sent(Instant now, size_t bytes) { sent_.add(now, bytes); }
+
+void UplinkGauge::on_sample(const DelaySample& sample) {
+  if (sample.direction == DelaySample::Direction::in) return inward_.add(sample);
+  outward_.add(sample);
+  prober_.on_sample(sample);
+}
+
+Rate UplinkGauge::believed() const { return measured_ ? *measured_ : *cap_; }
+
+Rate UplinkGauge::capacity() const {
+  if (!cap_) return *measured_ * kSpareShare;
+  return measured_ ? std::min(*cap_, *measured_ * kUsableShare) : *cap_;
+}
+
+Rate UplinkGauge::pace(Instant now) const {
+  return episode_ && now < episode_->drained_at ? believed() * kDrainShare : capacity();
+}
+
+size_t UplinkGauge::poll_train(Instant now) {
+  const bool room_above = measured_ && *measured_ < cap_.value_or(kMostWithoutCap);
+  // A datagram that left at this same instant, ahead of the train, would be taken for its tail.
+  const bool first = sent_.last_at() < now - UplinkProber::kStampError;
+  return room_above && first && !episode_ ? prober_.poll_train(now, *measured_) : 0;
+}
+
+void UplinkGauge::update(Instant now) {
+  if (episode_) return follow_up(now);
+  const bool busy = sent_.rate(now - 1s, now) > capacity() * 0.4;
+  if (const auto proof = prober_.poll_proof(now, believed(), busy)) raise(*proof);
+  watch(now);
+}
+
+bool UplinkGauge::congested(const QueueReading& reading) const {
+  return reading.queued > kQueueLimit + 2 * jitter_ || reading.loss > 0;
+}
+
+void UplinkGauge::watch(Instant now) {
+  const auto reading = outward_.read(std::max(calm_since_, now - ByteLog::kMemory));
+  if (!reading) return;
+  if (!congested(*reading)) {
+    // It falls quickly and rises slowly, so that a queue that creeps up is not taken for jitter.
+    jitter_ += (reading->queued - jitter_) / (reading->queued < jitter_ ? 20 : 500);
+  } else if (!path_grew_longer(*reading)) {
+    episode_ = Episode{.measured_before = measured_};
+    cut(now, *reading);
+  }
+}
+
+// A slower last mile delays both directions alike, by an amount that does not grow.
+bool UplinkGauge::path_grew_longer(const QueueReading& reading) {
+  const auto inward = inward_.read(reading.from);
+  if (reading.loss > 0 || !inward || !alike(to_ms(inward->queued), to_ms(reading.queued), 0.25)) return false;
+  const auto served = service_rate(reading.from, reading.to);
+  if (served && *served < sent_.rate(reading.from, reading.to) * 0.75) return false;
+  outward_.accept(reading);
+  inward_.accept(*inward);
+  return true;
+}
+
+void UplinkGauge::cut(Instant now, const QueueReading& reading) {
+  const Rate served = service_rate(reading.from, reading.to).value_or(sent_.rate(reading.from, reading.to));
+  // Behind a full buffer the delay is flat, and says only that the link carries less than was sent.
+  const Rate at_most = believed() * (episode_->fruitless_cuts > 0 ? 0.3 : 0.95);
+  measured_ = std::max(kLeast, std::min(served * (kTrustedShare * (1 - reading.loss)), at_most));
+  overrun_at_ = *measured_;
+  // A full buffer looks just like a longer path until its losses show.
+  if (reading.loss > 0) outward_.doubt_accepted_delay();
+
+  // The reading is old by now, and what was sent since has joined the queue, unless that was already full.
+  const Duration growth = measured_->time_for(sent_.between(reading.to, now)) - (now - reading.to);
+  const Duration queued = reading.queued + (reading.loss > 0 ? Duration{} : growth);
+  episode_->symptom = reading;
+  episode_->drained_at = now + from_ms(to_ms(std::clamp(queued + kDrainMargin, kDrainMargin, kLongestQueue)) /
+                                       (1 - kDrainShare));
+  prober_.on_congestion(now, episode_->drained_at);
+}
+
+// Sending less cures congestion. What it leaves unchanged was something else.
+void UplinkGauge::follow_up(Instant now) {
+  const auto reading = outward_.read(episode_->drained_at);
+  // It takes many more datagrams to show that loss has gone than that a queue has.
+  const bool only_loss = episode_->symptom.queued <= kQueueLimit;
+  const bool clear = reading && (congested(*reading) || !only_loss);
+  if (!clear && now < episode_->drained_at + kFollowUpPatience) return;
+  calm_since_ = episode_->drained_at;
+  if (reading && congested(*reading)) {
+    const QueueReading& before = episode_->symptom;
+    const bool same_delay = std::chrono::abs(reading->queued - before.queued) < before.queued / 8 + 3ms;
+    const bool same_loss = alike(reading->loss, before.loss, 0.4);
+    const bool full_buffer = reading->loss > 0 && reading->queued > kQueueLimit;
+    episode_->fruitless_cuts = same_delay && same_loss && !full_buffer ? episode_->fruitless_cuts + 1 : 0;
+    if (episode_->fruitless_cuts < (only_loss ? 1 : kFruitlessCuts)) return cut(now, *reading);
+    outward_.accept(*reading);
+    measured_ = episode_->measured_before;
+    overrun_at_ = {};
+  }
+  episode_.reset();
+}
+
+void UplinkGauge::raise(Rate proven) {
+  if (!measured_ || proven <= *measured_) return;
+  measured_ = std::min(proven, cap_.value_or(kMostWithoutCap));
+  if (cap_ && proven > *cap_ * kNearCap && proven * kNearCap > overrun_at_) measured_.reset();
+}
+
+// While a queue stands, the bytes between two datagrams leave it in the time between their departures.
+// The median over many pairs sets aside those that met a second queue further on.
+std::optional<Rate> UplinkGauge::service_rate(Instant from, Instant to) const {
+  std::vector<DelaySample> queued;
+  std::ranges::copy_if(outward_.samples(), std::back_inserter(queued), [&](const DelaySample& sample) {
+    return sample.at >= from && sample.at <= to && sample.queued > kQueueLimit / 2;
+  });
+  std::vector<Rate> rates;
+  const size_t half = (queued.size() + 1) / 2;
+  for (size_t i = 0; i + half < queued.size() && rates.size() < kMostPairs; ++i) {
+    const DelaySample& first = queued[i];
+    const DelaySample& second = queued[i + half];
+    const Duration apart = (second.at + second.queued) - (first.at + first.queued);
+    if (apart >= kShortestBaseline) rates.push_back(Rate::of(sent_.between(first.at, second.at), apart));
+  }
+  if (rates.empty()) return std::nullopt;
+  const auto middle = rates.begin() + static_cast<ptrdiff_t>(rates.size() / 2);
+  std::ranges::nth_element(rates, middle);
+  return *middle;
+}
+
+}  // namespace tidemesh

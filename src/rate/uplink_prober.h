@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/random.h"
+#include "mesh/mesh.h"
+
+namespace tidemesh {
+
+// Proves that an uplink carries more than it is believed to, by timing the tail of a short train of padding.
+// If B bytes enter a link from time t and the last has left it by t + d, the link carries at least B / d.
+// Jitter and other queues only lengthen d, so the proof errs on the low side.
+class UplinkProber {
+ public:
+  // By how much the time in a sample may have been rounded down.
+  static constexpr Duration kStampError = 32us;
+
+  explicit UplinkProber(uint64_t seed) : random_(seed) {}
+
+  // How many full datagrams of padding to send now, back to back; mostly none.
+  size_t poll_train(Instant now, Rate capacity);
+  // Takes every outward sample.
+  void on_sample(const DelaySample& sample);
+  // What the last train proved, once and when its samples are in. `busy`: more capacity would be used.
+  std::optional<Rate> poll_proof(Instant now, Rate capacity, bool busy);
+  // The link was overrun: forgets any train under way, and checks the new belief once the queue has gone.
+  void on_congestion(Instant now, Instant drained_at);
+
+ private:
+  Random random_;
+  Instant next_at_ = kLongAgo;
+  Duration pause_{};
+  std::optional<Instant> train_at_;
+  double train_bytes_ = 0;
+  std::vector<Duration> tails_;  // how long each datagram behind the train was queued
+  Instant first_tail_at_ = kNever;
+  Instant raised_at_ = kLongAgo;
+  Duration distrust_{};  // the least pause, while trains keep proving what the link does not sustain
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,114 @@
+#include <gtest/gtest.h>
+
+#include "rate/uplink_model.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Rate mbps(double rate) { return Rate::from_kbps(rate * 1000); }
+
+struct Shrink {
+  size_t peers;
+  double cap_mbps;
+  double demand_mbps;
+  double shrunk_mbps;
+  Duration buffer;
+  Duration drained_within = 1500ms;
+};
+
+void PrintTo(const Shrink& shrink, std::ostream* out) {
+  *out << shrink.peers << " peers, " << shrink.cap_mbps << " to " << shrink.shrunk_mbps << " Mbit/s, "
+       << to_ms(shrink.buffer) << " ms";
+}
+
+class UntoldShrink : public testing::TestWithParam<Shrink> {};
+
+TEST_P(UntoldShrink, IsFoundDrainedRespectedAndUndone) {
+  const Shrink shrink = GetParam();
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    UplinkModel model(mbps(shrink.cap_mbps), shrink.peers, seed);
+    model.link = mbps(shrink.cap_mbps);
+    model.demand = mbps(shrink.demand_mbps);
+    model.buffer = shrink.buffer;
+    model.run(3s);
+
+    model.link = mbps(shrink.shrunk_mbps);
+    EXPECT_LT(to_ms(model.run(6s).queue_last_seen), to_ms(shrink.drained_within));
+    const auto shrunk = model.run(20s);
+    EXPECT_LE(shrunk.busiest_second / model.link, 1);
+    EXPECT_GT(shrunk.least_capacity / model.link, 0.7);
+
+    model.link = mbps(shrink.cap_mbps);
+    model.run(4s);
+    EXPECT_GT(model.gauge().capacity() / model.link, 0.7);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(UplinkGauge, UntoldShrink,
+                         testing::Values(Shrink{100, 75, 40, 25, 250ms}, Shrink{100, 75, 26, 25, 500ms},
+                                         Shrink{100, 25, 14, 2, 100ms, 3s}, Shrink{100, 25, 14, 8, 500ms},
+                                         Shrink{100, 25, 14, 8, 30ms}, Shrink{1, 10, 2.5, 1, 500ms, 3s}));
+
+TEST(UplinkGauge, RandomLossAndJitterAreNotCongestion) {
+  for (const size_t peers : {1, 100}) {
+    UplinkModel model(mbps(75), peers);
+    model.loss = 0.05;
+    model.jitter = 10ms;
+    EXPECT_EQ(model.run(60s).least_capacity, mbps(75));
+  }
+}
+
+TEST(UplinkGauge, HeavyLossThatSendingLessDoesNotCureCostsOnlyAMoment) {
+  UplinkModel model(mbps(75), 100);
+  model.run(3s);
+  model.loss = 0.25;
+  model.run(4s);
+  EXPECT_EQ(model.run(10s).least_capacity.kbps(), 75'000);
+}
+
+TEST(UplinkGauge, ASlowerLastMileIsNotCongestion) {
+  UplinkModel model(mbps(75), 100);
+  model.run(3s);
+  model.longer_out = model.longer_in = 48ms;
+  EXPECT_EQ(model.run(10s).least_capacity.kbps(), 75'000);
+
+  model.link = mbps(25);
+  model.run(3s);
+  EXPECT_LE(model.run(5s).busiest_second, model.link) << "a real queue still shows on top of it";
+}
+
+TEST(UplinkGauge, ALongerWayOutCostsOnlyAMoment) {
+  UplinkModel model(mbps(75), 100);
+  model.run(3s);
+  model.longer_out = 48ms;
+  model.run(2s);
+  EXPECT_EQ(model.run(10s).least_capacity.kbps(), 75'000);
+}
+
+TEST(UplinkGauge, OnePeersFullDownlinkIsNotThisUplink) {
+  for (const size_t peers : {2, 100}) {
+    UplinkModel model(mbps(75), peers);
+    model.first_peer_queue = 300ms;
+    EXPECT_EQ(model.run(10s).least_capacity.kbps(), 75'000);
+  }
+}
+
+TEST(UplinkGauge, WithNoCapItStartsModestlyAndLeavesRoomForOtherTraffic) {
+  UplinkModel model(std::nullopt, 100);
+  model.link = mbps(20);
+  EXPECT_LT(model.gauge().capacity(), mbps(3));
+  EXPECT_LT(model.run(3s).longest_queue, 30ms);
+  EXPECT_GT(model.gauge().capacity(), mbps(11));
+  EXPECT_LT(model.run(20s).busiest_second, mbps(15));
+}
+
+TEST(UplinkGauge, ALowerCapHoldsAtOnce) {
+  UplinkModel model(mbps(75), 100);
+  model.run(2s);
+  model.gauge().set_cap(mbps(10));
+  EXPECT_EQ(model.gauge().capacity(), mbps(10));
+}
+
+}  // namespace
+}  // namespace tidemesh
