@@ -1,0 +1,48 @@
+#include "rate/camera_rate.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+constexpr double kWorthTelling = 0.01;
+constexpr double kResumeAt = 1.5;  // times the floor
+constexpr Duration kSuspensionDelay = 2s;
+
+}  // namespace
+
+CameraRate::CameraRate(RateRange range, Instant now) : range_(range), target_(range, now) {
+  meter_.update(now, range.max);
+}
+
+void CameraRate::set_range(RateRange range) {
+  range_ = range;
+  target_.set_range(range);
+  told_.reset();
+}
+
+bool CameraRate::admit(Instant now, size_t bytes) {
+  if (!policer_.admit(now, bytes, std::max(meter_.highest_recent_target(), wanted()))) return false;
+  meter_.on_frame(now, bytes);
+  return true;
+}
+
+void CameraRate::update(Instant now, std::optional<Rate> price, Rate spare) {
+  target_.update(now, price);
+
+  const bool no_room = spare < range_.min * (suspended_ ? kResumeAt : 1);
+  in_doubt_since_ = no_room != suspended_ ? std::min(in_doubt_since_, now) : kNever;
+  if (now - in_doubt_since_ >= kSuspensionDelay) suspended_ = no_room;
+  meter_.update(now, wanted());
+}
+
+std::optional<Rate> CameraRate::poll_target() {
+  const Rate rate = wanted();
+  if (told_ == rate) return std::nullopt;
+  const bool at_an_end = rate == range_.max || rate <= range_.min;
+  if (told_ && !at_an_end && std::abs(*told_ / rate - 1) < kWorthTelling) return std::nullopt;
+  return told_ = rate;
+}
+
+}  // namespace tidemesh

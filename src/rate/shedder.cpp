@@ -1,0 +1,89 @@
+#include "rate/shedder.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tidemesh {
+namespace {
+
+// Headers, parity and repair, on top of a camera's own rate.
+constexpr double kOverhead = 1.3;
+constexpr Rate kControl = Rate::from_kbps(250);
+constexpr Rate kSpeech =
+    Rate::from_kbps(120);  // for those who talk at one time, however many microphones are on
+constexpr double kBytesRemembered = 400'000;
+
+// What was shed comes back only with this to spare and after this long, so that it does not flap.
+constexpr double kReturnMargin = 0.95;
+constexpr Duration kReturnDelay = 2s;
+
+}  // namespace
+
+Rate Shedder::Camera::cost(uint8_t layer) const {
+  return rate * (kOverhead * bytes[layer] / std::reduce(bytes.begin(), bytes.end()));
+}
+
+void Shedder::set_rate(StreamId camera, Rate rate) {
+  if (const auto found = cameras_.find(camera); found != cameras_.end()) found->second.rate = rate;
+}
+
+void Shedder::on_frame(StreamId stream, uint8_t layer, size_t bytes) {
+  const auto found = cameras_.find(stream);
+  if (found == cameras_.end() || found->second.layers < kAllLayers || layer >= kAllLayers) return;
+  std::array<double, kAllLayers>& seen = found->second.bytes;
+  for (double& each : seen) each /= 1 + static_cast<double>(bytes) / kBytesRemembered;
+  seen[layer] += static_cast<double>(bytes);
+}
+
+uint8_t Shedder::layers(StreamId stream) const {
+  const auto found = cameras_.find(stream);
+  return found == cameras_.end() ? kAllLayers : found->second.layers;
+}
+
+void Shedder::keep_only(std::span<const StreamId> streams) {
+  std::erase_if(cameras_,
+                [&](const auto& each) { return std::ranges::find(streams, each.first) == streams.end(); });
+}
+
+bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<Rate> allowance,
+                  double ration) {
+  std::vector<Camera*> cameras;
+  Rate wanted;
+  for (const StreamId stream : streams) {
+    if (track_of(stream) != Track::video) continue;
+    cameras.push_back(&cameras_[stream]);
+    wanted = wanted + cameras.back()->rate * kOverhead;
+  }
+  if (cameras_.size() > cameras.size()) keep_only(streams);
+
+  Rate room = ration < 1 ? wanted * ration : wanted * 2;
+  if (allowance) room = std::min(room, *allowance - kControl - kSpeech);
+  const std::vector<uint8_t> at_most = plan(cameras, wanted - room);
+  const std::vector<uint8_t> at_least = plan(cameras, wanted - room * kReturnMargin);
+
+  const bool may_return = now - shed_at_ >= kReturnDelay;
+  bool changed = false;
+  for (size_t at = 0; at < cameras.size(); ++at) {
+    const uint8_t before = cameras[at]->layers;
+    const uint8_t after = std::min(at_most[at], may_return ? std::max(before, at_least[at]) : before);
+    if (after < before) shed_at_ = now;
+    changed = changed || after != before;
+    cameras[at]->layers = after;
+  }
+  return changed;
+}
+
+std::vector<uint8_t> Shedder::plan(std::span<Camera* const> cameras, Rate excess) {
+  std::vector<uint8_t> layers(cameras.size(), kAllLayers);
+  for (uint8_t layer = kAllLayers; layer-- > 0;) {
+    for (size_t at = cameras.size(); at-- > 0;) {
+      if (excess <= Rate{}) return layers;
+      if (layer > 0 && cameras[at]->bytes[layer] == 0) continue;
+      excess = excess - cameras[at]->cost(layer);
+      layers[at] = layer;
+    }
+  }
+  return layers;
+}
+
+}  // namespace tidemesh

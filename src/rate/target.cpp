@@ -1,0 +1,55 @@
+#include "rate/target.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "rate/smoothing.h"
+
+namespace tidemesh {
+namespace {
+
+// Prices count up to this far outside the range, so that noise around the ceiling does not pull the target
+// off it.
+constexpr double kOverhang = 1.15;
+constexpr Duration kRecentMemory = 200ms;
+
+// A price has moved when it stays this far from the settled one for this long.
+constexpr double kLeastMove = 0.07;
+constexpr double kNoiseMultiple = 4;
+constexpr Duration kConfirmation = 400ms;
+constexpr Duration kNoiseMemory = 5s;
+
+// After a move, the average's memory grows with the time since.
+constexpr Duration kShortestMemory = 250ms;
+constexpr Duration kLongestMemory = 8s;
+constexpr Duration kPursuit = 700ms;
+constexpr double kMemoryGrowth = 0.35;
+
+}  // namespace
+
+Target::Target(RateRange range, Instant now)
+    : range_(range), updated_at_(now), recent_(std::log(range.max.kbps() * kOverhang)), settled_(recent_) {}
+
+void Target::update(Instant now, std::optional<Rate> price) {
+  const Duration elapsed = now - std::exchange(updated_at_, now);
+  const Rate highest = range_.max * kOverhang;
+  const Rate bounded = std::clamp(price.value_or(highest), range_.min * (1 / kOverhang), highest);
+  recent_ += (std::log(bounded.kbps()) - recent_) * weight_of(elapsed, kRecentMemory);
+
+  if (price_has_moved(now, elapsed)) moved_at_ = now;
+  const Duration rest = from_ms(to_ms(std::max(now - moved_at_ - kPursuit, Duration{})) * kMemoryGrowth);
+  settled_ += (recent_ - settled_) * weight_of(elapsed, std::min(kShortestMemory + rest, kLongestMemory));
+}
+
+bool Target::price_has_moved(Instant now, Duration elapsed) {
+  const double distance = std::abs(recent_ - settled_);
+  const double limit = std::clamp(kNoiseMultiple * noise_, kLeastMove, 2 * kLeastMove);
+  if (distance < limit) noise_ += (distance - noise_) * weight_of(elapsed, kNoiseMemory);
+  apart_since_ = distance > limit ? std::min(apart_since_, now) : kNever;
+  return now - apart_since_ >= kConfirmation;
+}
+
+Rate Target::rate() const { return std::clamp(Rate::from_kbps(std::exp(settled_)), range_.min, range_.max); }
+
+}  // namespace tidemesh
