@@ -4,6 +4,7 @@
 
 #include "node/key_frames.h"
 #include "node/own_tracks.h"
+#include "node/rate_keeper.h"
 #include "node/watch_list.h"
 #include "playout/playout.h"
 #include "relay/overlay.h"
@@ -11,13 +12,10 @@
 namespace tidemesh {
 namespace {
 
-constexpr Rate kUncappedRate = Rate::from_kbps(10'000);
-constexpr Rate kLeastCap = Rate::from_kbps(16);
+constexpr size_t kIpUdpBytes = 28;
 constexpr Duration kLongestHandover = 600ms;
 constexpr Duration kFarewell = 100ms;
 constexpr Duration kPlayingWithin = 1s;
-
-Rate limit_for(std::optional<Rate> cap) { return std::max(cap.value_or(kUncappedRate), kLeastCap); }
 
 }  // namespace
 
@@ -27,13 +25,14 @@ struct Node::Parts {
         mesh({config.identity, config.entropy, config.invitation, config.name, config.local_addresses,
               config.tuning},
              counters, now),
-        uplink(mesh, counters, limit_for(config.cap), now),
+        uplink(mesh, counters, config.cap, now),
         playout(events, config.invitation.deadline, now) {
     const uint64_t seed = scramble(static_cast<uint32_t>(mesh.self().run));
     const DeliveryContext context{
         mesh, uplink, counters, config.tuning, delivered, config.invitation.secret, deadline(), seed};
     delivery = config.delivery ? config.delivery(context, now) : std::make_unique<Overlay>(context, now);
-    mesh.set_strength(now, limit_for(config.cap));
+    rates.emplace(context, *delivery, events, now);
+    mesh.set_strength(now, uplink.gauge().capacity());
   }
 
   Duration deadline() const { return config.invitation.deadline; }
@@ -43,12 +42,12 @@ struct Node::Parts {
   void settle(Instant now) {
     play_delivered(now);
     follow_members(now);
-    while (mesh.poll_delay_sample()) {
-    }
+    rates->take_delay_samples();
   }
 
   void play_delivered(Instant now) {
     for (DeliveredFrame& each : delivered) {
+      rates->on_delivered(each);
       const Instant sent_at = each.frame.sent_at + each.clock.offset;
       const Instant play_by = sent_at + deadline() - each.clock.uncertainty - kAsymmetryMargin;
       playout.offer(now,
@@ -73,8 +72,15 @@ struct Node::Parts {
         playout.stop(stream);
         key_frame_allowance.forget(stream);
       }
-      delivery->set_watched(now, watch_list.streams());
+      rates->set_wanted(now, watch_list.streams());
     }
+  }
+
+  StreamState state_of(Instant now, StreamId stream) const {
+    const uint8_t layers = rates->layers(stream);
+    if (layers == 0) return StreamState::shed;
+    if (now - playout.tally(stream).played_at >= kPlayingWithin) return delivery->diagnose(now, stream);
+    return layers < kAllLayers ? StreamState::thinned : StreamState::playing;
   }
 
   void announce_tracks(Instant now) { mesh.set_tracks(now, track(Track::video).on, track(Track::speech).on); }
@@ -100,7 +106,7 @@ struct Node::Parts {
   std::array<OwnTrack, 2> tracks;
   KeyFrameLimiter key_frames;
   KeyFrameAllowance key_frame_allowance;
-  Rate target;
+  std::optional<RateKeeper> rates;  // always there, but made after the delivery
 
   bool members_changed = false;
   Instant leave_by = kNever;
@@ -114,10 +120,11 @@ Node::~Node() = default;
 void Node::handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes) {
   Parts& p = *parts_;
   ++p.counters.datagrams_received;
+  p.rates->on_received(arrived, bytes.size() + kIpUdpBytes);
   const std::optional<Mesh::Received> received = p.mesh.handle_datagram(now, arrived, from, bytes);
   p.follow_members(now);
   // What lay in the socket through a pause is stale.
-  if (received && now - arrived < p.deadline())
+  if (received && now - arrived < p.deadline() && !is_padding(received->payload))
     p.delivery->handle_payload(now, arrived, received->from, received->payload);
   p.settle(now);
 }
@@ -127,6 +134,8 @@ void Node::handle_timeout(Instant now) {
   if (now >= p.mesh.next_wake()) p.mesh.handle_timeout(now);
   p.follow_members(now);
   p.delivery->handle_timeout(now);
+  p.rates->handle_timeout(now);
+  for (const StreamId stream : p.rates->take_newly_shed()) p.playout.stop(stream);
   p.settle(now);
   if (now >= p.playout.next_wake()) p.playout.handle_timeout(now);
   if (p.delivery->poll_key_request()) p.key_frames.request();
@@ -138,8 +147,7 @@ void Node::set_camera(Instant now, std::optional<RateRange> range) {
   Parts& p = *parts_;
   p.track(Track::video).on = range.has_value();
   p.announce_tracks(now);
-  p.target = range ? range->max : Rate{};
-  if (range) p.events.emplace_back(TargetRate{p.target});
+  p.rates->set_camera(now, range);
   p.members_changed = true;
 }
 
@@ -154,6 +162,9 @@ Result<FrameNumber> Node::publish(Instant now, Instant handed_at, Track track, c
   Parts& p = *parts_;
   const Result<OwnTrack::Numbered> accepted = p.track(track).accept(std::min(handed_at, now), info, data);
   if (!accepted) return tl::unexpected{accepted.error()};
+  // A refused frame keeps its number, so that those after it still name their references rightly.
+  if (!p.rates->admit(now, track, data.size()))
+    return fail("frames are coming much faster than the target allows");
   if (track == Track::video && info.key) p.key_frames.key_frame_sent(now);
   p.delivery->publish(now, own_stream(track), accepted->number, accepted->frame);
   return accepted->number;
@@ -175,8 +186,8 @@ void Node::request_key_frame(Instant now, const PeerId& source) {
 void Node::set_cap(Instant now, std::optional<Rate> cap) {
   Parts& p = *parts_;
   p.config.cap = cap;
-  p.uplink.set_limit(limit_for(cap), limit_for(cap));
-  p.mesh.set_strength(now, limit_for(cap));
+  p.uplink.set_cap(now, cap);
+  p.mesh.set_strength(now, p.uplink.gauge().capacity());
 }
 
 void Node::set_name(Instant now, std::string name) {
@@ -230,17 +241,15 @@ Status Node::status(Instant now) const {
                 .cap = p.config.cap,
                 .capacity = p.uplink.state().capacity,
                 .upload = p.uplink.upload(),
-                .target = p.target,
+                .target = p.rates->target(),
                 .streams_relayed = p.delivery->streams_relayed(),
                 .counters = p.counters};
   for (const StreamId stream : p.watch_list.streams()) {
     const std::optional<Peer> source = p.mesh.find(run_of(stream));
     if (!source) continue;
     const Playout::Tally tally = p.playout.tally(stream);
-    const bool playing = now - tally.played_at < kPlayingWithin;
-    status.streams.push_back({p.mesh.member(*source).id, track_of(stream),
-                              playing ? StreamState::playing : p.delivery->diagnose(now, stream), tally.delay,
-                              tally.played, tally.missed});
+    status.streams.push_back({p.mesh.member(*source).id, track_of(stream), p.state_of(now, stream),
+                              tally.delay, tally.played, tally.missed});
   }
   return status;
 }

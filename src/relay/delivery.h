@@ -50,6 +50,15 @@ class Delivery {
   // Whether anybody has asked for a key frame of this node's camera since the last call.
   virtual bool poll_key_request() { return false; }
 
+  // Rates. A delivery that has no prices leaves every camera at its ceiling.
+  virtual void set_camera_rate(Rate /*following*/, Rate /*floor*/) {}
+  virtual std::optional<Rate> price() const { return std::nullopt; }            // for this node's camera
+  virtual std::optional<Rate> rate_of(StreamId) const { return std::nullopt; }  // a watched camera's
+  virtual void set_layers(StreamId, uint8_t) {}
+  // The share of the cameras that this node wants that there is room for, and the share that it takes.
+  virtual std::optional<double> room() const { return std::nullopt; }
+  virtual void set_ration(double) {}
+
   virtual void leave(Instant) {}
   virtual bool handed_over() const { return true; }
 

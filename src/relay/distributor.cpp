@@ -50,7 +50,7 @@ void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& 
   write_symbol_header(out, onward);
   out.bytes(symbol.payload);
 
-  address_all(route);
+  address_all(route, symbol.frame.layer);
   push(now, route, slot, share(std::move(record)), Parcel::Purpose::needed);
   ++slot.pushed[symbol.generation];
 }
@@ -60,7 +60,7 @@ void Distributor::finish_frame(Instant now, const StreamRoute& route, FrameSlot&
   for (size_t generation = 0; generation < assembly.layout().generations && !route.subscribers.empty();
        ++generation) {
     const bool untouched = slot.pushed[generation] == 0;
-    address_all(route);
+    address_all(route, assembly.header().layer);
     for (uint8_t& place = slot.pushed[generation]; place < assembly.generation(generation).size(); ++place) {
       const SharedBytes record = untouched ? assembly.plain_symbol(generation, place)
                                            : assembly.fresh_symbol(generation, false, random_);
@@ -78,8 +78,11 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   const size_t size = assembly.generation(generation).size();
   const Protection::Frame frame{size, header.key, header.layer, track_of(route.id), now - slot.sent_at};
   spares_.clear();
-  for (const Subscriber& s : route.subscribers)
-    spares_.push_back(protection_.spares(frame, s, relay_loss_, s.direct ? self_busy_ : relays_busy_));
+  for (const Subscriber& s : route.subscribers) {
+    spares_.push_back(header.layer < s.terms.layers
+                          ? protection_.spares(frame, s, relay_loss_, s.direct ? self_busy_ : relays_busy_)
+                          : 0);
+  }
 
   for (size_t spare = 0;; ++spare) {
     addressees_.clear();
@@ -94,9 +97,11 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   }
 }
 
-void Distributor::address_all(const StreamRoute& route) {
+void Distributor::address_all(const StreamRoute& route, uint8_t layer) {
   addressees_.clear();
-  for (const Subscriber& subscriber : route.subscribers) addressees_.push_back(&subscriber);
+  for (const Subscriber& subscriber : route.subscribers) {
+    if (layer < subscriber.terms.layers) addressees_.push_back(&subscriber);
+  }
 }
 
 void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, const SharedBytes& record,
@@ -115,13 +120,17 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
       Bytes order;
       order.reserve(kHeadersBytes + record->size());
       Writer out{order};
-      write_forward_header(
-          out,
-          {due - now, onward, purpose == Parcel::Purpose::parity, {send.seats.data(), send.seats.size()}});
+      write_forward_header(out, {due - now,
+                                 onward,
+                                 purpose == Parcel::Purpose::parity,
+                                 {send.seats.data(), send.seats.size()},
+                                 route.following});
       out.bytes(*record);
       parcel.record = share(std::move(order));
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
+    router_.count_upload(route.id, packet_bytes);
+    context_.uplink.carry(route.following, packet_bytes);
     context_.uplink.send(now, std::move(parcel));
   }
 }
@@ -134,6 +143,7 @@ void Distributor::forward(Instant now, Instant arrived, Peer distributor, const 
   const SharedBytes record = share({order.symbol_record.begin(), order.symbol_record.end()});
   const Parcel::Purpose purpose = order.parity ? Parcel::Purpose::parity : Parcel::Purpose::needed;
   const Track track = track_of(order.symbol.frame.stream);
+  context_.uplink.carry(order.following, record->size() * order.seats.size());
   for (const uint8_t seat : order.seats) {
     if (seat >= seats.size() || !seats[seat]) continue;
     const Duration path = mesh.link(*seats[seat]).base_rtt / 2;

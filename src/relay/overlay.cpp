@@ -111,6 +111,7 @@ void Overlay::handle_gone(Peer peer) {
 void Overlay::handle_timeout(Instant now) {
   if (now >= router_.next_wake()) {
     context_.uplink.measure(now);
+    router_.set_spare(context_.uplink.spare());
     router_.handle_timeout(now, context_.uplink.state());
     if (tidying_.due(now)) tidy(now);
     post_letters(now);
@@ -162,6 +163,20 @@ void Overlay::request_key_frame(Instant now, StreamId stream) {
 void Overlay::leave(Instant now) {
   router_.leave(now);
   post_letters(now);
+}
+
+void Overlay::set_camera_rate(Rate following, Rate floor) {
+  own_camera().following = following;
+  own_camera().floor = floor;
+}
+
+std::optional<Rate> Overlay::rate_of(StreamId stream) const {
+  const StreamRoute* route = router_.route(stream);
+  return route && route->following > Rate{} ? std::optional{route->following} : std::nullopt;
+}
+
+void Overlay::set_layers(StreamId stream, uint8_t layers) {
+  if (StreamRoute* route = router_.route(stream)) route->layers = layers;
 }
 
 StreamState Overlay::diagnose(Instant now, StreamId stream) const {

@@ -28,6 +28,13 @@ class Overlay final : public Delivery {
   void leave(Instant now) override;
   bool handed_over() const override { return router_.handed_over(); }
 
+  void set_camera_rate(Rate following, Rate floor) override;
+  std::optional<Rate> price() const override { return own_camera().price; }
+  std::optional<Rate> rate_of(StreamId stream) const override;
+  void set_layers(StreamId stream, uint8_t layers) override;
+  std::optional<double> room() const override { return router_.prices().room(); }
+  void set_ration(double share) override { router_.set_ration(share); }
+
   StreamState diagnose(Instant now, StreamId stream) const override;
   size_t streams_relayed() const override;
 
@@ -36,6 +43,9 @@ class Overlay final : public Delivery {
   void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);
   void handle_ask(Instant now, Peer from, const Ask& ask);
   StreamFrames& frames_of(const StreamRoute& route);
+  StreamRoute& own_camera() const {
+    return *router_.route(stream_of(context_.mesh.self().run, Track::video));
+  }
   void ask_for_repairs(Instant now);
   void tidy(Instant now);
   void post_letters(Instant now);

@@ -11,11 +11,12 @@ namespace tidemesh {
 class Pacer {
  public:
   // `limit` is above zero.
-  void set_limit(Rate limit) {
+  static Rate pace_for(Rate limit) {
     // A second can hold the pace, a full burst, and one datagram that began within it.
     const Rate one_datagram = Rate::of(kMaxDatagramBytes + 48, 1s);
-    pace_ = std::max(limit * kShareOfLimit - one_datagram, limit * 0.1);
+    return std::max(limit * kShareOfLimit - one_datagram, limit * 0.1);
   }
+  void set_limit(Rate limit) { pace_ = pace_for(limit); }
 
   Rate pace() const { return pace_; }
   bool ready(Instant now) const { return now >= free_at_; }

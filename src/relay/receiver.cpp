@@ -100,7 +100,10 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
   if (frame->since_previous < kLongestInterval) {
     route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;
   }
-  repair_.expect_around(route, frames, header.number, slot.sent_at, frame->since_previous);
+  // With layers left out, a gap in the numbers is no sign of a loss.
+  if (route.layers_needed() == kAllLayers) {
+    repair_.expect_around(route, frames, header.number, slot.sent_at, frame->since_previous);
+  }
   if (route.watched)
     context_.delivered.push_back({*route.source, route.id, header.number, std::move(*frame), clock});
 }

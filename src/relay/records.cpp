@@ -53,6 +53,7 @@ std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
 
 std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
   Forward forward{.time_left = read_ms(in), .onward = read_ms(in), .parity = (first & kParity) != 0};
+  forward.following = Rate::from_kbps(in.u16());
   forward.seats = in.bytes(in.u8());
   const ByteView from_symbol = in.rest();
   const std::optional<Symbol> symbol = read_symbol(in.u8(), in);
@@ -93,6 +94,7 @@ void write_forward_header(Writer& out, const Forward& forward) {
   out.u8(kForward | flag(forward.parity, kParity));
   write_ms(out, forward.time_left);
   write_ms(out, forward.onward);
+  out.u16(static_cast<uint16_t>(std::min<double>(forward.following.kbps(), UINT16_MAX)));
   out.u8(static_cast<uint8_t>(forward.seats.size()));
   out.bytes(forward.seats);
 }

@@ -66,6 +66,7 @@ struct Forward {
   Duration onward{};     // what the neediest of those still needs once it has it
   bool parity = false;
   ByteView seats;
+  Rate following;  // by its camera; zero for speech
   Symbol symbol;
   ByteView symbol_record;  // the same, as it is to be passed on
 };

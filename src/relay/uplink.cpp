@@ -1,29 +1,38 @@
 #include "relay/uplink.h"
 
-#include <cmath>
+#include "rate/smoothing.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr size_t kMaxParcels = 16'384;
 constexpr Duration kLongestQueue = 2s;
+constexpr Rate kLeastOffer = Rate::from_kbps(100);
 constexpr size_t kMaxFullMailboxes = 256;
 // Slow enough that relays' weights, which follow it, do not swing.
 constexpr Duration kDemandMemory = 800ms;
+// Together with the 400 ms that cameras' rates take to get here, the same age as the demand.
+constexpr Duration kCarriedMemory = 400ms;
 constexpr Duration kWaitMemory = 200ms;
-
-double blend(Duration elapsed, Duration memory) { return 1 - std::exp(-to_ms(elapsed) / to_ms(memory)); }
 
 }  // namespace
 
-Uplink::Uplink(Mesh& mesh, Counters& counters, Rate limit, Instant now)
-    : mesh_(mesh), counters_(counters), measured_at_(now) {
-  set_limit(limit, limit);
+Uplink::Uplink(Mesh& mesh, Counters& counters, std::optional<Rate> cap, Instant now)
+    : mesh_(mesh),
+      counters_(counters),
+      gauge_(cap, static_cast<uint32_t>(mesh.self().run)),
+      measured_at_(now) {
+  follow_gauge(now);
 }
 
-void Uplink::set_limit(Rate limit, Rate capacity) {
-  pacer_.set_limit(limit);
-  capacity_ = std::min(capacity, pacer_.pace());
+void Uplink::set_cap(Instant now, std::optional<Rate> cap) {
+  gauge_.set_cap(cap);
+  follow_gauge(now);
+}
+
+void Uplink::follow_gauge(Instant now) {
+  pacer_.set_limit(gauge_.pace(now));
+  capacity_ = Pacer::pace_for(gauge_.capacity());
 }
 
 void Uplink::send(Instant now, Parcel parcel) {
@@ -35,6 +44,7 @@ void Uplink::send(Instant now, Parcel parcel) {
     ++counters_.expired_symbols;
     dropped_bytes_ += bytes;
   } else {
+    if (mesh_.member(parcel.to).reach == Reach::symmetric) walled_bytes_ += bytes;
     queued_bytes_ += bytes;
     parcels_.push({std::move(parcel), now});
   }
@@ -60,14 +70,27 @@ void Uplink::forget(Peer peer) {
 }
 
 bool Uplink::poll_transmit(Instant now, Datagram& out) {
-  if (!pacer_.ready(now)) return false;
-  const bool sending = (mesh_.has_transmit() && mesh_.poll_transmit(now, out)) || poll_control(now, out) ||
-                       poll_parcel(now, out);
+  // A train goes back to back, and the pacer makes up for it afterwards.
+  if (!pacer_.ready(now) && !train_.under_way()) return false;
+  const bool sending = poll_train(now, out) || (mesh_.has_transmit() && mesh_.poll_transmit(now, out)) ||
+                       poll_control(now, out) || poll_parcel(now, out);
   drop_spent_reminders();
   if (!sending) return false;
   pacer_.spend(now, out.packet_bytes());
+  gauge_.on_sent(now, out.packet_bytes());
   sent_bytes_ += out.packet_bytes();
   ++counters_.datagrams_sent;
+  return true;
+}
+
+bool Uplink::poll_train(Instant now, Datagram& out) {
+  if (!train_.under_way()) {
+    const size_t datagrams = gauge_.poll_train(now);
+    if (datagrams == 0) return false;
+    train_.start(datagrams);
+  }
+  if (!train_.poll_transmit(now, out)) return false;
+  counters_.sent_mesh_bytes += out.packet_bytes();
   return true;
 }
 
@@ -160,19 +183,32 @@ Instant Uplink::next_wake() const {
 void Uplink::measure(Instant now) {
   const Duration elapsed = now - measured_at_;
   if (elapsed <= Duration{}) return;
-  const double slowly = blend(elapsed, kDemandMemory);
-  upload_ = upload_ + (Rate::of(static_cast<double>(sent_bytes_), elapsed) - upload_) * slowly;
-  demand_ =
-      demand_ + (Rate::of(static_cast<double>(sent_bytes_ + dropped_bytes_), elapsed) - demand_) * slowly;
+  gauge_.update(now);
+  follow_gauge(now);
+  carried_.fade(weight_of(elapsed, kCarriedMemory));
+  const double slowly = weight_of(elapsed, kDemandMemory);
+  const auto follow = [&](Rate& average, uint64_t bytes) {
+    average = average + (Rate::of(static_cast<double>(bytes), elapsed) - average) * slowly;
+  };
+  const uint64_t control_bytes = counters_.sent_mesh_bytes + counters_.sent_routing_bytes;
+  follow(upload_, sent_bytes_);
+  follow(demand_, sent_bytes_ + dropped_bytes_);
+  follow(walled_, walled_bytes_);
+  follow(control_, control_bytes - control_bytes_);
   const Duration wait = parcels_sent_ > 0 ? waited_ / parcels_sent_ : Duration{};
-  wait_ += from_ms(to_ms(wait - wait_) * blend(elapsed, kWaitMemory));
+  wait_ += from_ms(to_ms(wait - wait_) * weight_of(elapsed, kWaitMemory));
 
   measured_at_ = now;
-  sent_bytes_ = dropped_bytes_ = 0;
+  control_bytes_ = control_bytes;
+  sent_bytes_ = dropped_bytes_ = walled_bytes_ = 0;
   waited_ = {};
   parcels_sent_ = 0;
 }
 
-Offer Uplink::state() const { return {capacity_, static_cast<float>(demand_ / capacity_), wait_}; }
+Offer Uplink::state() const {
+  const Rate offered = std::min(capacity_, std::max(kLeastOffer, most_offered_.value_or(capacity_)));
+  return {offered, static_cast<float>(demand_ / capacity_), wait_, static_cast<float>(walled_ / capacity_),
+          carried_.rate()};
+}
 
 }  // namespace tidemesh

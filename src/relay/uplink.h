@@ -5,7 +5,10 @@
 #include <queue>
 
 #include "mesh/mesh.h"
+#include "rate/price.h"
+#include "rate/uplink_gauge.h"
 #include "relay/pacer.h"
+#include "relay/padding_train.h"
 #include "route/messages.h"
 
 namespace tidemesh {
@@ -30,10 +33,15 @@ struct Parcel {
 // records, then parcels, least slack first. That is the min-max rule at the level of packets.
 class Uplink {
  public:
-  Uplink(Mesh& mesh, Counters& counters, Rate limit, Instant now);
+  Uplink(Mesh& mesh, Counters& counters, std::optional<Rate> cap, Instant now);
 
-  // No second carries more than `limit`. `capacity` is what the load is measured against.
-  void set_limit(Rate limit, Rate capacity);
+  // No second carries more than the cap, nor than the gauge finds that the link can.
+  void set_cap(Instant now, std::optional<Rate> cap);
+  UplinkGauge& gauge() { return gauge_; }
+  // Offers others no more than this, however much there is.
+  void limit_offer(std::optional<Rate> most) { most_offered_ = most; }
+  // Says what camera some of the load is for.
+  void carry(Rate camera, size_t bytes) { carried_.add(camera, bytes); }
 
   void send(Instant now, Parcel parcel);
   // Small records for one peer share a datagram, with a parcel if one leaves within `may_wait`.
@@ -46,6 +54,8 @@ class Uplink {
   // Brings the measurements up to date. Call every few tens of milliseconds.
   void measure(Instant now);
   Offer state() const;
+  // What is left for media after control traffic.
+  Rate spare() const { return std::max(capacity_ - control_, Rate{}); }
   Rate upload() const { return upload_; }
   // How long the parcels now waiting will take to leave.
   Duration backlog() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
@@ -62,6 +72,8 @@ class Uplink {
   };
   using Reminder = std::pair<Instant, Peer>;
 
+  void follow_gauge(Instant now);
+  bool poll_train(Instant now, Datagram& out);
   bool poll_control(Instant now, Datagram& out);
   bool poll_parcel(Instant now, Datagram& out);
   ByteView with_waiting_control(Peer to, const Bytes& record);
@@ -70,8 +82,11 @@ class Uplink {
 
   Mesh& mesh_;
   Counters& counters_;
+  UplinkGauge gauge_;
+  PaddingTrain train_{mesh_};
   Pacer pacer_;
   Rate capacity_;
+  std::optional<Rate> most_offered_;
 
   std::priority_queue<Queued> parcels_;
   size_t queued_bytes_ = 0;
@@ -81,12 +96,17 @@ class Uplink {
   Bytes payload_;
 
   Instant measured_at_;
-  size_t sent_bytes_ = 0;     // since then
-  size_t dropped_bytes_ = 0;  // likewise
-  Duration waited_{};         // by the parcels sent since then, in all
+  size_t sent_bytes_ = 0;       // since then
+  size_t dropped_bytes_ = 0;    // likewise
+  size_t walled_bytes_ = 0;     // likewise: queued for peers behind symmetric NATs
+  uint64_t control_bytes_ = 0;  // until then
+  Duration waited_{};           // by the parcels sent since then, in all
   int parcels_sent_ = 0;
   Rate upload_;
   Rate demand_;
+  Rate walled_;
+  Rate control_;
+  CarriedRate carried_;
   Duration wait_{};
 };
 

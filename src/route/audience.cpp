@@ -29,7 +29,7 @@ bool Audience::admit(Instant now, StreamRoute& stream, Peer from, const Subscrib
   const bool is_new = known == stream.subscribers.end();
   if (is_new) {
     if (stream.subscribers.size() >= kMaxSubscribers) return false;
-    known = stream.subscribers.insert(known, Subscriber{.peer = from});
+    known = stream.subscribers.insert(known, Subscriber{.peer = from, .since = now});
   }
   known->terms = terms;
   known->renewed_at = now;
@@ -48,6 +48,9 @@ bool Audience::live(Instant now, const StreamRoute& stream) const {
 
 void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   Feed feed{.stream = stream.id, .live = live(now, stream), .handover = stream.handover, .age = stream.age};
+  feed.following = stream.following;
+  feed.floor = stream.floor;
+  feed.room = stream.room;
   if (stream.standby) feed.standby = context_.mesh.member(*stream.standby).run;
   if (feed.live && !stream.own()) {
     const Upstream& upstream = *stream.feeding();

@@ -26,6 +26,8 @@ struct RouteContext {
   FlatMap<StreamId, StreamRoute> streams;
   Offer uplink;            // this node's own, as last measured
   size_t group_size = 12;  // how many subscribers one relay should serve with one symbol
+  Rate spare;              // what that has left after control traffic
+  double ration = 1;       // the share of its cameras that this node takes
   bool leaving = false;
   std::vector<Letter> outbox;
 

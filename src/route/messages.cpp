@@ -99,14 +99,16 @@ concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
 void each(auto& code, auto&... values) { (code(values), ...); }
 
 void fields(auto& code, Is<Subscribe> auto& m) {
-  each(code, m.stream, m.trunk, m.dependents, m.onward, m.overdue);
+  each(code, m.stream, m.trunk, m.dependents, m.onward, m.overdue, m.price, m.layers);
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
-void fields(auto& code, Is<Offer> auto& m) { each(code, m.capacity, m.utilisation, m.queue); }
+void fields(auto& code, Is<Offer> auto& m) {
+  each(code, m.capacity, m.utilisation, m.queue, m.walled, m.carried);
+}
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {
-  each(code, m.stream, m.live, m.handover, m.standby, m.clock, m.age);
+  each(code, m.stream, m.live, m.handover, m.standby, m.clock, m.age, m.following, m.floor, m.room);
   code.list(m.path, kMaxPathLength);
   code.list(m.siblings, kMaxSiblings);
 }

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "mesh/peer.h"
+#include "rate/shedder.h"
 
 // The routing records, as docs/protocol.md lays them out. Each states all of its subject and is repeated,
 // so a lost one costs only time.
@@ -19,10 +20,12 @@ inline constexpr size_t kMaxSeats = 160;
 // Subscriber to upstream: send me this stream.
 struct Subscribe {
   StreamId stream{};
-  bool trunk = false;       // I am a gateway, and you are the source or stand in for it
-  uint16_t dependents = 0;  // how many play what I get, myself included
-  Duration onward{};        // how long a frame still needs from me to the furthest of them
-  Duration overdue{};       // the age at which I can tell that a frame has lost a symbol
+  bool trunk = false;           // I am a gateway, and you are the source or stand in for it
+  uint16_t dependents = 0;      // how many play what I get, myself included
+  Duration onward{};            // how long a frame still needs from me to the furthest of them
+  Duration overdue{};           // the age at which I can tell that a frame has lost a symbol
+  Rate price;                   // the most that they can bear; zero for no limit
+  uint8_t layers = kAllLayers;  // how many to send, from the base up
 };
 
 struct Cancel {
@@ -51,6 +54,9 @@ struct Feed {
   Duration age{};                 // how old frames typically are when I have them
   std::vector<RunTag> path;       // those between the source and me
   std::vector<Sibling> siblings;  // from a source to its gateways, and from a gateway to its standby
+  Rate following;                 // the target that the source's encoder is following
+  Rate floor;                     // the least that it can
+  float room = 0;  // the share of the cameras wanted in these parts that my relays have room for
 };
 
 // Gateway to those near it: the streams that I bring into these parts.
@@ -82,6 +88,8 @@ struct Offer {
   Rate capacity;
   float utilisation = 0;  // smoothed; above 1 while more is asked of it than it carries
   Duration queue{};       // how long symbols have lately waited
+  float walled = 0;       // the part of that utilisation that goes to peers behind symmetric NATs
+  Rate carried;           // the typical rate of the cameras that make up that load
 };
 
 // Subscriber to upstream, and so on to the source.

@@ -109,6 +109,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   const bool half = half_.due(now);
   if (tenth_.due(now)) {
     audience_.review(now, pool_.typical_capacity());
+    prices_.review(now);
     close_unneeded_routes();
     duty_.review(now);
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);

@@ -6,6 +6,7 @@
 #include "route/audience.h"
 #include "route/context.h"
 #include "route/gateways.h"
+#include "route/prices.h"
 #include "route/relay_duty.h"
 #include "route/relay_pool.h"
 #include "route/spreader.h"
@@ -21,6 +22,9 @@ class Router {
   Router(Mesh& mesh, Counters& counters, const Tuning& tuning, Duration deadline, uint64_t seed, Instant now);
 
   void set_watched(std::span<const StreamId> streams);
+  void set_spare(Rate spare) { context_.spare = spare; }
+  void count_upload(StreamId stream, size_t bytes) { route(stream)->bytes_pushed += bytes; }
+  void set_ration(double share) { context_.ration = share; }
   void handle_message(Instant now, Peer from, Message message);
   void handle_gone(Peer peer);
   void handle_timeout(Instant now, const Offer& uplink);
@@ -37,6 +41,7 @@ class Router {
   const FlatMap<StreamId, StreamRoute>& routes() const { return context_.streams; }
   Spreader& spreader() { return spreader_; }
   const RelayPool& pool() const { return pool_; }
+  const Prices& prices() const { return prices_; }
   const RelayDuty& duty() const { return duty_; }
   std::vector<Letter>& outbox() { return context_.outbox; }
 
@@ -58,6 +63,7 @@ class Router {
   RelayPool pool_{context_};
   RelayDuty duty_{context_};
   Spreader spreader_{context_, pool_};
+  Prices prices_{context_, pool_};
 
   Periodic quick_;
   Periodic tenth_;

@@ -8,7 +8,7 @@
 namespace tidemesh {
 
 // The most subscribers that one relay serves with one symbol: their seats must fit beside the largest.
-inline constexpr size_t kMaxGroupSize = 44;
+inline constexpr size_t kMaxGroupSize = 42;
 
 // Plans how one symbol gets to its subscribers: some directly, and the rest in groups, each through a relay
 // drawn afresh. Every symbol thus has a two-level tree of its own, so a frame is striped over many uplinks,

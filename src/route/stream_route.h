@@ -13,14 +13,16 @@ namespace tidemesh {
 struct Subscriber {
   Peer peer{};
   Subscribe terms;
+  Instant since;
   Instant renewed_at;
 
   // Worked out from the above and the link, ten times a second.
-  Duration hop{};       // one way, by the direct link
-  Duration slack{};     // what a typical frame has to spare after reaching its dependents with one repair
-  Duration strain{};    // the queue on the way to it: quick to rise, slow to fall
-  float loss = 0;       // on the direct link
-  bool direct = false;  // worth this node's own upload, rather than a relay's
+  Duration hop{};         // one way, by the direct link
+  Duration slack{};       // what a typical frame has to spare after reaching its dependents with one repair
+  Duration strain{};      // the queue on the way to it: quick to rise, slow to fall
+  float loss = 0;         // on the direct link
+  bool direct = false;    // worth this node's own upload, rather than a relay's
+  bool hopeless = false;  // no rate would satisfy it
 };
 
 // Somebody from whom this node takes a stream.
@@ -44,6 +46,7 @@ struct StreamRoute {
   const StreamId id;
   const std::optional<Peer> source;  // none for this node's own streams
   bool watched = false;
+  uint8_t layers = kAllLayers;  // that this node watches
 
   std::optional<Upstream> upstream;
   std::optional<Upstream> previous;  // kept until the new upstream delivers, so that no frame is lost between
@@ -66,6 +69,12 @@ struct StreamRoute {
   bool announced_live = false;
   Instant key_requested_at = kLongAgo;
 
+  Rate following;  // this and the floor are as the source announces them
+  Rate floor;
+  std::optional<Rate> price;
+  float room = 1;
+  size_t bytes_pushed = 0;  // from this node, every copy counted, since prices were last reviewed
+
   // Kept up to date by the relay layer.
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
   Duration frame_interval = 33ms;
@@ -73,6 +82,8 @@ struct StreamRoute {
   Duration overdue{};  // the age past which a symbol is more likely lost than slow
   Rate rate;           // of the stream, headers included
 
+  // Those that others depend on take every layer.
+  uint8_t layers_needed() const { return subscribers.empty() ? layers : kAllLayers; }
   bool own() const { return !source; }
   bool on_trunk() const { return upstream && upstream->trunk; }
 

@@ -44,6 +44,8 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   if (feed.live && !loops && link.up) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
+    stream->following = feed.following;
+    stream->floor = feed.floor;
     stream->clock.learn(
         now, {feed.clock.offset + link.clock.offset, feed.clock.uncertainty + link.clock.uncertainty});
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
@@ -130,7 +132,8 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
   context_.mesh.want_link(now, upstream.peer);
   upstream.asked_at = now;
   context_.send(upstream.peer,
-                Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream), stream.overdue});
+                Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream), stream.overdue,
+                          stream.price.value_or(Rate{}), stream.layers_needed()});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {

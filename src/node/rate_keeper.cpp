@@ -1,0 +1,90 @@
+#include "node/rate_keeper.h"
+
+namespace tidemesh {
+namespace {
+
+// Twice what Opus needs for music.
+constexpr Rate kSpeechRate = Rate::from_kbps(256);
+// A node whose downlink is short makes a poor relay or gateway, whatever its uplink.
+constexpr double kOfferPerAllowance = 0.25;
+// The whole meeting hears of a change of strength, so it must be a large one that lasts.
+constexpr double kStrengthChange = 1.5;
+constexpr Duration kStrengthDelay = 2s;
+
+}  // namespace
+
+RateKeeper::RateKeeper(const DeliveryContext& context, Delivery& delivery, std::deque<Event>& events,
+                       Instant now)
+    : context_(context), delivery_(delivery), events_(events), tick_(100ms, now) {}
+
+void RateKeeper::set_camera(Instant now, std::optional<RateRange> range) {
+  if (!range) return camera_.reset();
+  camera_ ? camera_->set_range(*range) : void(camera_.emplace(*range, now));
+  steer_camera(now);
+}
+
+bool RateKeeper::admit(Instant now, Track track, size_t bytes) {
+  const bool admitted =
+      track == Track::speech ? speech_.admit(now, bytes, kSpeechRate) : camera_->admit(now, bytes);
+  context_.counters.policed_frames += !admitted;
+  return admitted;
+}
+
+void RateKeeper::on_delivered(const DeliveredFrame& frame) {
+  shedder_.on_frame(frame.stream, frame.frame.info.layer, frame.frame.data.size());
+}
+
+void RateKeeper::take_delay_samples() {
+  while (const std::optional<DelaySample> sample = context_.mesh.poll_delay_sample()) {
+    context_.uplink.gauge().on_sample(*sample);
+    downlink_.on_sample(*sample);
+  }
+}
+
+void RateKeeper::set_wanted(Instant now, std::span<const StreamId> streams) {
+  wanted_.assign(streams.begin(), streams.end());
+  fit_wanted(now, true);
+}
+
+void RateKeeper::handle_timeout(Instant now) {
+  if (!tick_.due(now)) return;
+  downlink_.update(now);
+  const std::optional<Rate> allowance = downlink_.allowance();
+  context_.uplink.limit_offer(allowance ? std::optional{*allowance * kOfferPerAllowance} : std::nullopt);
+  announce_strength(now);
+
+  ration_.update(now, delivery_.room());
+  delivery_.set_ration(ration_.share());
+  fit_wanted(now, false);
+  if (camera_) steer_camera(now);
+}
+
+void RateKeeper::announce_strength(Instant now) {
+  const Rate offered = context_.uplink.state().capacity;
+  const Rate announced = context_.mesh.self().strength;
+  const bool wrong = offered > announced * kStrengthChange || announced > offered * kStrengthChange;
+  strength_in_doubt_since_ = wrong ? std::min(strength_in_doubt_since_, now) : kNever;
+  if (now - strength_in_doubt_since_ >= kStrengthDelay) context_.mesh.set_strength(now, offered);
+}
+
+void RateKeeper::steer_camera(Instant now) {
+  camera_->update(now, delivery_.price(), context_.uplink.spare());
+  delivery_.set_camera_rate(camera_->following(), camera_->range().min);
+  if (const std::optional<Rate> target = camera_->poll_target()) events_.emplace_back(TargetRate{*target});
+}
+
+void RateKeeper::fit_wanted(Instant now, bool changed) {
+  for (const StreamId stream : taken_) {
+    if (const std::optional<Rate> rate = delivery_.rate_of(stream)) shedder_.set_rate(stream, *rate);
+  }
+  if (!shedder_.fit(now, wanted_, downlink_.allowance(), ration_.share()) && !changed) return;
+
+  const auto is_shed = [&](StreamId stream) { return shedder_.layers(stream) == 0; };
+  std::ranges::copy_if(taken_, std::back_inserter(newly_shed_), is_shed);
+  taken_ = wanted_;
+  std::erase_if(taken_, is_shed);
+  delivery_.set_watched(now, taken_);
+  for (const StreamId stream : taken_) delivery_.set_layers(stream, shedder_.layers(stream));
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+
+#include "base/periodic.h"
+#include "rate/camera_rate.h"
+#include "rate/downlink_gauge.h"
+#include "rate/ration.h"
+#include "rate/shedder.h"
+#include "relay/delivery.h"
+
+namespace tidemesh {
+
+// Connects the rules in src/rate to the rest of a node: how fast its camera sends, and how much it takes.
+class RateKeeper {
+ public:
+  RateKeeper(const DeliveryContext& context, Delivery& delivery, std::deque<Event>& events, Instant now);
+
+  void set_camera(Instant now, std::optional<RateRange> range);
+  // Whether one of this node's own frames may be sent.
+  bool admit(Instant now, Track track, size_t bytes);
+  Rate target() const { return camera_ ? camera_->target() : Rate{}; }
+
+  void on_received(Instant arrived, size_t packet_bytes) { downlink_.on_received(arrived, packet_bytes); }
+  void on_delivered(const DeliveredFrame& frame);
+  void take_delay_samples();
+
+  // All that the user wants, most important first. The delivery is told to fetch as much of it as fits.
+  void set_wanted(Instant now, std::span<const StreamId> streams);
+  // Streams that have been shed since the last call.
+  std::vector<StreamId> take_newly_shed() { return std::exchange(newly_shed_, {}); }
+  uint8_t layers(StreamId stream) const { return shedder_.layers(stream); }
+
+  // Call at least ten times a second.
+  void handle_timeout(Instant now);
+
+ private:
+  void announce_strength(Instant now);
+  void steer_camera(Instant now);
+  void fit_wanted(Instant now, bool changed);
+
+  const DeliveryContext context_;
+  Delivery& delivery_;
+  std::deque<Event>& events_;
+  Periodic tick_;
+
+  std::optional<CameraRate> camera_;
+  Policer speech_;
+  DownlinkGauge downlink_;
+  Ration ration_;
+  Shedder shedder_;
+  std::vector<StreamId> wanted_;
+  std::vector<StreamId> taken_;
+  std::vector<StreamId> newly_shed_;
+  Instant strength_in_doubt_since_ = kNever;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,154 @@
+#include "route/prices.h"
+
+#include <cmath>
+#include <utility>
+
+#include "rate/smoothing.h"
+
+namespace tidemesh {
+namespace {
+
+// How busy a region's relays may be.
+constexpr double kGoal = 0.88;
+// How much of the open relays' upload may go to those that nobody else can reach.
+constexpr double kWalledGoal = 0.7;
+// How much of its uplink a source, or one that stands in for it, may fill with streams that it cannot hand
+// over.
+constexpr double kTrunkGoal = 0.75;
+// Longer than a relay's, since one camera's key frames do not average out.
+constexpr Duration kTrunkMemory = 2s;
+constexpr double kMostHeadroom = 4;
+// A relay further off is used less, so its spare upload counts for less: by e for each of these.
+constexpr float kReachMs = 16;
+constexpr size_t kSampleSize = 6;
+// A new subscriber's relays are still opening their links, and the few that are ready take all the load.
+constexpr Duration kSettling = 1500ms;
+
+std::optional<Rate> lower(std::optional<Rate> a, std::optional<Rate> b) {
+  return a && b ? std::min(a, b) : a ? a : b;
+}
+
+bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.has_subscribers(true); }
+
+}  // namespace
+
+Prices::Prices(RouteContext& context, const RelayPool& pool)
+    : context_(context), pool_(pool), goal_(context.tuning.get("goal", kGoal)) {}
+
+void Prices::review(Instant now) {
+  local_ = conditions_at_relays(Crossing::local);
+  walled_ = conditions_at_relays(Crossing::walled);
+  trunk_ = measure_own_uplink(now);
+  const std::optional<Conditions>& near = local_ ? local_ : walled_;
+  for (StreamRoute& stream : context_.streams) {
+    stream.room = static_cast<float>(context_.ration * (near ? near->headroom : kMostHeadroom));
+    if (track_of(stream.id) == Track::video) stream.price = price_of(now, stream);
+  }
+}
+
+Prices::Crossing Prices::crossing_of(const Subscriber& subscriber) const {
+  if (subscriber.terms.trunk) return Crossing::trunk;
+  return context_.mesh.member(subscriber.peer).reach == Reach::symmetric ? Crossing::walled : Crossing::local;
+}
+
+std::vector<Peer> Prices::sample_of(Crossing crossing) const {
+  std::vector<Peer> sample;
+  for (const StreamRoute& stream : context_.streams) {
+    for (const Subscriber& subscriber : stream.subscribers) {
+      if (crossing_of(subscriber) != crossing || std::ranges::find(sample, subscriber.peer) != sample.end())
+        continue;
+      sample.push_back(subscriber.peer);
+      if (sample.size() == kSampleSize) return sample;
+    }
+  }
+  return sample;
+}
+
+// All the load over all the capacity. Load that merely moves between these relays leaves that unchanged, so
+// one hot relay among idle ones raises no price.
+std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing) const {
+  const std::vector<Peer> sample = sample_of(crossing);
+  if (sample.empty()) return std::nullopt;
+
+  // Whatever else open relays carry could go elsewhere.
+  const bool walled = crossing == Crossing::walled;
+  double capacity = 0;
+  double load = 0;
+  CarriedRate carried;
+  const auto add = [&](const Offer& offer, double share) {
+    const double load_here = share * offer.capacity.kbps() * (walled ? offer.walled : offer.utilisation);
+    capacity += share * offer.capacity.kbps();
+    load += load_here;
+    carried.add(offer.carried, static_cast<size_t>(load_here));
+  };
+  add(context_.uplink, 1);
+  const auto nearest_ms = static_cast<float>(to_ms(context_.nearest() / 2));
+  for (const Relay& relay : pool_.relays()) {
+    const bool serves =
+        std::ranges::any_of(sample, [&](Peer peer) { return relay.path_ms(peer).has_value(); });
+    if (relay.weight > 0 && serves)
+      add(relay.offer, std::exp(std::min(nearest_ms - relay.hop_ms, 0.f) / kReachMs));
+  }
+  if (load <= 0) return std::nullopt;
+  return Conditions{std::min((walled ? kWalledGoal : goal_) * capacity / load, kMostHeadroom),
+                    carried.rate()};
+}
+
+std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
+  const Duration elapsed = now - std::exchange(measured_at_, now);
+  const double weight = weight_of(elapsed, kTrunkMemory);
+  trunk_carried_.fade(weight);
+  size_t bytes = 0;
+  for (StreamRoute& stream : context_.streams) {
+    const size_t pushed = std::exchange(stream.bytes_pushed, 0);
+    if (!sets_out_here(stream)) continue;
+    bytes += pushed;
+    trunk_carried_.add(stream.following, pushed);
+  }
+  trunk_upload_ = trunk_upload_ + (Rate::of(static_cast<double>(bytes), elapsed) - trunk_upload_) * weight;
+  if (trunk_carried_.rate() == Rate{}) return std::nullopt;
+  return Conditions{std::min(context_.spare * kTrunkGoal / trunk_upload_, kMostHeadroom),
+                    trunk_carried_.rate()};
+}
+
+std::optional<Rate> Prices::price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const {
+  if (!met) return std::nullopt;
+  return fair_rate(stream.following, met->carried, met->headroom);
+}
+
+std::optional<Rate> Prices::price_of(Instant now, StreamRoute& stream) const {
+  if (stream.following == Rate{}) return std::nullopt;
+  const std::optional<Rate> local = price_at(local_, stream);
+  const std::optional<Rate> walled = price_at(walled_, stream);
+
+  std::vector<Quote> quotes;
+  for (Subscriber& subscriber : stream.subscribers) {
+    const Crossing crossing = crossing_of(subscriber);
+    std::optional<Rate> price = crossing == Crossing::local    ? local
+                                : crossing == Crossing::walled ? walled
+                                                               : std::nullopt;
+    // What has been shed for lack of room is wanted all the same.
+    if (price) price = *price * context_.ration;
+    if (subscriber.terms.price > Rate{}) price = lower(price, subscriber.terms.price);
+    if (!price || now - subscriber.since < kSettling) continue;
+    subscriber.hopeless = is_hopeless(*price, stream.floor, subscriber.hopeless);
+    quotes.push_back({*price, subscriber.terms.dependents, subscriber.hopeless});
+  }
+  const std::optional<Rate> heeded = heeded_price(std::move(quotes), stream.dependents());
+  return sets_out_here(stream) ? lower(heeded, price_at(trunk_, stream)) : heeded;
+}
+
+// The median, so that one troubled gateway sheds nothing.
+std::optional<double> Prices::room() const {
+  std::vector<float> rooms;
+  for (const StreamRoute& stream : context_.streams) {
+    if (!stream.feeding()) continue;
+    rooms.push_back(stream.on_trunk() ? stream.room : stream.feeding()->feed.room);
+  }
+  if (rooms.empty()) return std::nullopt;
+  const auto middle = rooms.begin() + std::ssize(rooms) / 2;
+  std::ranges::nth_element(rooms, middle);
+  return *middle;
+}
+
+}  // namespace tidemesh

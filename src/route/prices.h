@@ -1,0 +1,52 @@
+#pragma once
+
+#include "rate/price.h"
+#include "route/context.h"
+#include "route/relay_pool.h"
+
+namespace tidemesh {
+
+// Works out what rate the relays that this node distributes through could bear, and merges that with what
+// its subscribers ask. The result goes up with each subscription, so a source hears once from each gateway
+// however large its audience. docs/rates.md tells the whole story.
+class Prices {
+ public:
+  Prices(RouteContext& context, const RelayPool& pool);
+
+  // Call ten times a second. Sets each stream's price and room.
+  void review(Instant now);
+  // The share of the cameras it wants that this node's upstreams have room for, if any has said.
+  std::optional<double> room() const;
+
+ private:
+  // Subscribers that cannot use the same relays may meet different bottlenecks.
+  enum class Crossing : uint8_t {
+    local,   // the relays of one region
+    walled,  // only the open ones, for those behind symmetric NATs
+    trunk,   // this node's own uplink, by which a stream sets out for all regions
+  };
+  struct Conditions {
+    double headroom;  // how many times its load the crossing could take
+    Rate carried;
+  };
+
+  Crossing crossing_of(const Subscriber& subscriber) const;
+  std::vector<Peer> sample_of(Crossing crossing) const;
+  std::optional<Conditions> conditions_at_relays(Crossing crossing) const;
+  std::optional<Conditions> measure_own_uplink(Instant now);
+  std::optional<Rate> price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const;
+  std::optional<Rate> price_of(Instant now, StreamRoute& stream) const;
+
+  RouteContext& context_;
+  const RelayPool& pool_;
+  const double goal_;
+  std::optional<Conditions> local_;
+  std::optional<Conditions> walled_;
+  std::optional<Conditions> trunk_;
+
+  Instant measured_at_ = kLongAgo;
+  Rate trunk_upload_;
+  CarriedRate trunk_carried_;
+};
+
+}  // namespace tidemesh
