@@ -173,7 +173,8 @@ void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, F
   }
   const bool crossed =
       subscriber && !ask.last && slot.pushed_at != kNever &&
-      now - slot.pushed_at < 2 * subscriber->hop + (subscriber->direct ? 0ms : kCrossingMargin);
+      now - slot.pushed_at <
+          2 * subscriber->hop + (subscriber->direct ? 0ms : kCrossingMargin + router_.pool().queue());
   if (slot.assembly && !crossed) repair(now, from, route, slot, ask);
 }
 

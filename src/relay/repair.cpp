@@ -23,6 +23,7 @@ Repair::Repair(const DeliveryContext& context)
     : context_(context),
       deviations_(context.tuning.get("overdue_deviations", kOverdueDeviations)),
       patient_share_(context.tuning.get("patient_share", kPatientShare)),
+      early_(context.tuning.get("early", 1.5)),
       asks_(context.tuning.get("repair", 1) != 0) {}
 
 Duration Repair::overdue_age(const StreamFrames& frames) const {
@@ -43,7 +44,8 @@ void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot&
   }
   // Rather early than never, but not so early that most frames would be asked for.
   const Instant last = last_moment(slot, rtt);
-  if (at > last && last >= slot.sent_at + arrival.mean() + arrival.deviation() * 3 / 2) at = last;
+  if (at > last && last >= slot.sent_at + arrival.mean() + from_ms(early_ * to_ms(arrival.deviation())))
+    at = last;
   slot.ask_at = at;
   frames.next_ask = std::min(frames.next_ask, at);
 }

@@ -33,6 +33,7 @@ class Repair {
   const DeliveryContext& context_;
   const double deviations_;
   const double patient_share_;
+  const double early_;
   const bool asks_;
 };
 

@@ -45,8 +45,10 @@ void Uplink::send(Instant now, Parcel parcel) {
     dropped_bytes_ += bytes;
   } else {
     if (mesh_.member(parcel.to).reach == Reach::symmetric) walled_bytes_ += bytes;
-    queued_bytes_ += bytes;
-    parcels_.push({std::move(parcel), now});
+    backlog_seen_ += backlog();
+ ++parcels_seen_;
+ queued_bytes_ += bytes;
+    parcels_.push(std::move(parcel));
   }
 }
 
@@ -118,9 +120,8 @@ bool Uplink::poll_control(Instant now, Datagram& out) {
 
 bool Uplink::poll_parcel(Instant now, Datagram& out) {
   while (!parcels_.empty()) {
-    const Queued next = parcels_.top();
+    const Parcel parcel = parcels_.top();
     parcels_.pop();
-    const Parcel& parcel = next.parcel;
     const size_t bytes = parcel.record->size();
     queued_bytes_ -= bytes;
     if (parcel.expires < now) {
@@ -133,8 +134,7 @@ bool Uplink::poll_parcel(Instant now, Datagram& out) {
     count(parcel.purpose, bytes);
     counters_.sent_routing_bytes += payload.size() - bytes;
     counters_.sent_header_bytes += out.packet_bytes() - payload.size();
-    waited_ += now - next.since;
-    ++parcels_sent_;
+
     return true;
   }
   return false;
@@ -195,14 +195,15 @@ void Uplink::measure(Instant now) {
   follow(demand_, sent_bytes_ + dropped_bytes_);
   follow(walled_, walled_bytes_);
   follow(control_, control_bytes - control_bytes_);
-  const Duration wait = parcels_sent_ > 0 ? waited_ / parcels_sent_ : Duration{};
+  // The backlog, not the wait of those that were sent: that would hide the parcels that never get a turn.
+  const Duration wait = parcels_seen_ > 0 ? backlog_seen_ / parcels_seen_ : Duration{};
   wait_ += from_ms(to_ms(wait - wait_) * weight_of(elapsed, kWaitMemory));
 
   measured_at_ = now;
   control_bytes_ = control_bytes;
   sent_bytes_ = dropped_bytes_ = walled_bytes_ = 0;
-  waited_ = {};
-  parcels_sent_ = 0;
+  backlog_seen_ = {};
+ parcels_seen_ = 0;
 }
 
 Offer Uplink::state() const {

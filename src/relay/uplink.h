@@ -61,10 +61,8 @@ class Uplink {
   Duration backlog() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
 
  private:
-  struct Queued {
-    Parcel parcel;
-    Instant since;
-    bool operator<(const Queued& other) const { return parcel.leave_by > other.parcel.leave_by; }
+  struct LeavesLater {
+    bool operator()(const Parcel& a, const Parcel& b) const { return a.leave_by > b.leave_by; }
   };
   struct Mailbox {
     Bytes records;
@@ -88,7 +86,7 @@ class Uplink {
   Rate capacity_;
   std::optional<Rate> most_offered_;
 
-  std::priority_queue<Queued> parcels_;
+  std::priority_queue<Parcel, std::vector<Parcel>, LeavesLater> parcels_;
   size_t queued_bytes_ = 0;
   std::vector<Mailbox> mailboxes_;  // by peer
   std::priority_queue<Reminder, std::vector<Reminder>, std::greater<>> reminders_;
@@ -100,8 +98,8 @@ class Uplink {
   size_t dropped_bytes_ = 0;    // likewise
   size_t walled_bytes_ = 0;     // likewise: queued for peers behind symmetric NATs
   uint64_t control_bytes_ = 0;  // until then
-  Duration waited_{};           // by the parcels sent since then, in all
-  int parcels_sent_ = 0;
+  Duration backlog_seen_{}; // by the parcels queued since then, in all
+ int parcels_seen_ = 0;
   Rate upload_;
   Rate demand_;
   Rate walled_;

@@ -87,7 +87,7 @@ struct SeatDelays {
 struct Offer {
   Rate capacity;
   float utilisation = 0;  // smoothed; above 1 while more is asked of it than it carries
-  Duration queue{};       // how long symbols have lately waited
+  Duration queue{};       // the backlog that symbols have lately met
   float walled = 0;       // the part of that utilisation that goes to peers behind symmetric NATs
   Rate carried;           // the typical rate of the cameras that make up that load
 };

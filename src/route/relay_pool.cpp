@@ -172,6 +172,7 @@ std::vector<Peer> RelayPool::local_relays(Instant now, const std::vector<Peer>& 
 }
 
 void RelayPool::review(Instant now) {
+  double queue_ms = 0, capacity = 0;
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
     const bool alive = link.up && now - link.heard_at < kSilentAfter &&
@@ -180,9 +181,14 @@ void RelayPool::review(Instant now) {
     const float idle = std::max(1 - relay.offer.utilisation, kLeastIdleShare);
     relay.weight = alive ? static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, reluctance_)) : 0;
     relay.hop_ms = static_cast<float>(to_ms(link.rtt / 2));
+    if (alive) {
+      queue_ms += relay.offer.capacity.kbps() * to_ms(relay.offer.queue);
+      capacity += relay.offer.capacity.kbps();
+    }
     if (!link.up) continue;
     if (auto roster = relay.poll_roster(now, context_.mesh)) context_.send(relay.peer, std::move(*roster));
   }
+  queue_ = from_ms(capacity > 0 ? queue_ms / capacity : 0);
 }
 
 Rate RelayPool::typical_capacity() const {

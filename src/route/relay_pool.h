@@ -62,6 +62,7 @@ class RelayPool {
   const FlatMap<Peer, Relay>& relays() const { return relays_; }
   // Of the relays in use, weighted by their capacity.
   float utilisation() const;
+  Duration queue() const { return queue_; }
   // The median capacity of the relays in use.
   Rate typical_capacity() const;
 
@@ -73,6 +74,7 @@ class RelayPool {
   RouteContext& context_;
   const double reluctance_;
   FlatMap<Peer, Relay> relays_;
+  Duration queue_{};
   Instant borrowing_until_ = kLongAgo;
 };
 

@@ -29,6 +29,7 @@ Spreader::Spreader(RouteContext& context, const RelayPool& pool)
       delay_aware_(context.tuning.get("delay_aware", 1) != 0),
       striped_(context.tuning.get("striped", 1) != 0),
 
+      herd_(context.tuning.get("herd", 1)),
       patience_share_(context.tuning.get("patience_share", kPatienceShare)) {}
 
 std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
@@ -49,6 +50,14 @@ std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
   for (const Subscriber* subscriber : direct_)
     sends_.push_back({subscriber->peer, subscriber, subscriber->hop});
   return sends_;
+}
+
+// Reports of queues are a tenth of a second old. Chasing differences smaller than the queues themselves
+// would only herd every distributor onto the same relay.
+double Spreader::patience_ms_of(const Subscriber& subscriber, const Job& job) const {
+  const double by_slack =
+      std::clamp(to_ms(subscriber.slack - job.lateness) * patience_share_, kLeastPatienceMs, kMostPatienceMs);
+  return by_slack + herd_ * to_ms(pool_.queue());
 }
 
 size_t Spreader::copies_in(Duration time, const Job& job) const {
@@ -120,8 +129,7 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
 
 Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
                             const FrameSoFar& frame) {
-  const double patience_ms =
-      std::clamp(to_ms(lead.slack - job.lateness) * patience_share_, kLeastPatienceMs, kMostPatienceMs);
+  const double patience_ms = patience_ms_of(lead, job);
   const auto half_group_bytes = static_cast<double>(job.packet_bytes * group_size) / 2;
   Relay* drawn = nullptr;
   double total = 0;
@@ -150,8 +158,7 @@ Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead,
 }
 
 bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t quota) {
-  const double patience_ms =
-      std::clamp(to_ms(subscriber.slack - job.lateness) * patience_share_, kLeastPatienceMs, kMostPatienceMs);
+  const double patience_ms = patience_ms_of(subscriber, job);
   Group* best = nullptr;
   float best_ms = 0;
   for (Group& group : groups_) {

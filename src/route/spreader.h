@@ -46,6 +46,7 @@ class Spreader {
     Send send;
   };
 
+  double patience_ms_of(const Subscriber& subscriber, const Job& job) const;
   size_t copies_in(Duration time, const Job& job) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
@@ -58,6 +59,7 @@ class Spreader {
   const bool delay_aware_;
   const bool striped_;
 
+  const double herd_;
   const double patience_share_;
 
   std::vector<const Subscriber*> direct_;
