@@ -61,6 +61,7 @@ FrameSlot* Receiver::slot_for(Peer from, const StreamRoute& route, StreamFrames&
     entry = frames.slots.try_emplace(header.number, FrameSlot{.sent_at = sent_at}).first;
   }
   FrameSlot& slot = entry->second;
+  if (!symbol.asked_for) repair_.came_unasked(slot);
   if (slot.done) return nullptr;
 
   // Once there is reason for doubt, only the upstream itself is believed.
@@ -95,7 +96,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
   }
 
   frames.bytes_seen += header.sealed_bytes;
-  route.age = frames.arrival.mean() + frames.arrival.deviation() / 2;
+  route.age = frames.arrival.beyond(0.5);
   route.overdue = repair_.overdue_age(frames);
   if (frame->since_previous < kLongestInterval) {
     route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;

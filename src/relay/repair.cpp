@@ -1,14 +1,29 @@
 #include "relay/repair.h"
 
+#include <cmath>
+#include <utility>
+
 namespace tidemesh {
 namespace {
 
+// A setting for when requests are all needed, and for when too many prove needless.
+struct ByCaution {
+  double bold, cautious;
+  double at(double caution) const { return std::lerp(bold, cautious, caution); }
+};
 // A frame is overdue this many mean deviations past its stream's usual age.
-constexpr double kOverdueDeviations = 3;
-constexpr Duration kOverdueMargin = 2ms;
+constexpr ByCaution kOverdueDeviations{3, 5};
 // If repair can still end within this share of the deadline, it waits, up to the limit below.
-constexpr double kPatientShare = 0.65;
-constexpr Duration kMostPatience = 25ms;
+constexpr ByCaution kPatientShare{0.65, 0.9};
+constexpr ByCaution kMostPatienceMs{25, 100};
+// With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
+constexpr ByCaution kEarliestDeviations{1.5, 3.5};
+constexpr double kAskTwiceBelowCaution = 0.7;
+// Caution holds still when one request in five is needless.
+constexpr double kCautionPerNeedless = 0.02;
+constexpr double kCautionPerAsk = -0.004;
+
+constexpr Duration kOverdueMargin = 2ms;
 // A large frame's symbols keep coming for a while. Only a pause in them means a loss.
 constexpr size_t kLargeFrameSymbols = 4;
 constexpr Duration kLargeFramePause = 14ms;
@@ -21,31 +36,36 @@ constexpr FrameNumber kMostExpectedBehind = 16;
 
 Repair::Repair(const DeliveryContext& context)
     : context_(context),
-      deviations_(context.tuning.get("overdue_deviations", kOverdueDeviations)),
-      patient_share_(context.tuning.get("patient_share", kPatientShare)),
-      early_(context.tuning.get("early", 1.5)),
-      asks_(context.tuning.get("repair", 1) != 0) {}
+      asks_(context.tuning.get("repair", 1) != 0),
+      adapts_(context.tuning.get("caution", 1) != 0) {}
 
 Duration Repair::overdue_age(const StreamFrames& frames) const {
-  return frames.arrival.mean() + from_ms(deviations_ * to_ms(frames.arrival.deviation())) + kOverdueMargin;
+  return frames.arrival.beyond(kOverdueDeviations.at(caution_)) + kOverdueMargin;
+}
+
+void Repair::came_unasked(FrameSlot& slot) {
+  if (slot.asks > 0 && !std::exchange(slot.asked_needlessly, true) && adapts_) {
+    caution_ = std::min(caution_ + kCautionPerNeedless, 1.0);
+  }
 }
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
   const Upstream* upstream = route.upstream ? &*route.upstream : nullptr;
   if (!upstream || !asks_ || (slot.asks > 0 && slot.assembly && slot.ask_at != kNever)) return;
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;
-  const Spread& arrival = frames.arrival;
+
   const Duration overdue = overdue_age(frames);
-  const Duration patient = from_ms(patient_share_ * to_ms(context_.deadline)) - rtt;
+  const Duration patient = from_ms(kPatientShare.at(caution_) * to_ms(context_.deadline)) - rtt;
   const bool alone = route.subscribers.empty();
-  Instant at = slot.sent_at + (alone ? std::clamp(patient, overdue, overdue + kMostPatience) : overdue);
+  Instant at =
+      slot.sent_at +
+      (alone ? std::clamp(patient, overdue, overdue + from_ms(kMostPatienceMs.at(caution_))) : overdue);
   if (slot.assembly && slot.assembly->layout().symbols >= kLargeFrameSymbols) {
     at = std::max(at, slot.symbol_at + kLargeFramePause);
   }
   // Rather early than never, but not so early that most frames would be asked for.
   const Instant last = last_moment(slot, rtt);
-  if (at > last && last >= slot.sent_at + arrival.mean() + from_ms(early_ * to_ms(arrival.deviation())))
-    at = last;
+  if (at > last && last >= slot.sent_at + frames.arrival.beyond(kEarliestDeviations.at(caution_))) at = last;
   slot.ask_at = at;
   frames.next_ask = std::min(frames.next_ask, at);
 }
@@ -113,7 +133,10 @@ void Repair::ask(Instant now, const StreamRoute& route, FrameNumber number, Fram
 
   const std::array asked{upstream->peer, other.value_or(upstream->peer)};
   send(now, asked[slot.asks % 2], request);
-  if (request.last || route.on_trunk()) send(now, asked[(slot.asks + 1) % 2], request);
+  if (route.on_trunk() || (request.last && caution_ < kAskTwiceBelowCaution)) {
+    send(now, asked[(slot.asks + 1) % 2], request);
+  }
+  if (slot.asks == 0) caution_ = std::max(caution_ + kCautionPerAsk, 0.0);
   ++slot.asks;
   if (!request.last) slot.ask_at = retry_at;
 }

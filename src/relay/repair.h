@@ -15,6 +15,8 @@ class Repair {
   // The age past which a symbol is more likely lost than slow.
   Duration overdue_age(const StreamFrames& frames) const;
 
+  // Call when a symbol of the frame comes that was not asked for.
+  void came_unasked(FrameSlot& slot);
   // Call when a frame is first heard of, and when a symbol has raised its rank.
   void schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const;
   // A frame is done, which shows that those before it exist, and when the next is likely.
@@ -31,10 +33,9 @@ class Repair {
   Instant last_moment(const FrameSlot& slot, Duration rtt) const;
 
   const DeliveryContext& context_;
-  const double deviations_;
-  const double patient_share_;
-  const double early_;
   const bool asks_;
+  const bool adapts_;
+  double caution_ = 0;  // 0 to 1: rises while requests prove needless, as they do when relays queue
 };
 
 }  // namespace tidemesh

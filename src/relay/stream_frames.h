@@ -18,6 +18,7 @@ struct FrameSlot {
   Instant symbol_at = kLongAgo;
   Instant ask_at = kNever;
   int asks = 0;
+  bool asked_needlessly = false;
 
   // As a distributor.
   std::array<uint8_t, kMaxGenerations> pushed{};
@@ -38,6 +39,7 @@ class Spread {
   }
   Duration mean() const { return mean_; }
   Duration deviation() const { return deviation_; }
+  Duration beyond(double deviations) const { return mean_ + from_ms(deviations * to_ms(deviation_)); }
 
  private:
   static constexpr int kMemory = 32;
