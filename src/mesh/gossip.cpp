@@ -9,6 +9,9 @@ using Stage = Announcement::Stage;
 
 constexpr Duration kFlushEvery = 15ms;
 constexpr Duration kCompareEvery = 1s;
+// When news has lately come, other news may have been lost.
+constexpr Duration kCompareAfterNews = 500ms;
+constexpr Duration kNewsIsLateFor = 3s;
 // A member weaker than this passes on only rumours, which its partners will mostly have had already.
 constexpr Rate kLeastStrengthToPush = Rate::from_kbps(4000);
 
@@ -27,20 +30,14 @@ uint64_t hash_of(const Rumour& rumour) {
 }
 
 size_t part_of(const Rumour& rumour) {
-  return static_cast<size_t>(rumour.run) % std::tuple_size_v<PartDigests::Hashes>;
+  return static_cast<size_t>(rumour.run) % std::tuple_size_v<Digest::Hashes>;
 }
 
-Digest digest_of(std::span<const Rumour> rumours) {
-  Digest digest;
-  for (const Rumour& rumour : rumours) digest.hash ^= hash_of(rumour);
-  return digest;
-}
-
-PartDigests part_digests_of(std::span<const Rumour> rumours, uint16_t salt) {
-  PartDigests parts{.salt = salt};
+Digest digest_of(std::span<const Rumour> rumours, uint16_t salt) {
+  Digest digest{.salt = salt};
   for (const Rumour& rumour : rumours)
-    parts.hashes[part_of(rumour)] ^= static_cast<uint16_t>(scramble(hash_of(rumour) + salt));
-  return parts;
+    digest.hashes[part_of(rumour)] ^= static_cast<uint16_t>(scramble(hash_of(rumour) + salt));
+  return digest;
 }
 
 }  // namespace
@@ -68,8 +65,11 @@ void Gossip::handle(Instant now, Peer from, Announcement announcement) {
     self_.outbid(announcement.version, true);
     return directory_.bury(now, {std::move(announcement)});
   }
-  const bool pressing = is_pressing(before, announcement) && self_.member().strength >= kLeastStrengthToPush;
+  const bool restarted = !before && directory_.find(announcement.member.id);
+  const bool pressing =
+      (restarted || is_pressing(before, announcement)) && self_.member().strength >= kLeastStrengthToPush;
   if (!directory_.learn(now, announcement)) return;
+  news_at_ = now;
   if (directory_.find(run) || announcement.stage == Stage::left) spread(now, announcement, pressing, from);
 }
 
@@ -112,18 +112,13 @@ void Gossip::handle(Peer from, const Want& want) {
 }
 
 void Gossip::handle(Peer from, const Digest& digest) {
-  const std::vector<Rumour> rumours = living();
-  if (digest_of(rumours).hash != digest.hash)
-    links_.send(from, part_digests_of(rumours, static_cast<uint16_t>(random_())));
-}
-
-void Gossip::handle(Peer from, const PartDigests& parts) {
   std::vector<Rumour> rumours = living();
-  PartDigests own = part_digests_of(rumours, parts.salt);
+  Digest own = digest_of(rumours, digest.salt);
+  if (own.hashes == digest.hashes) return;
   own.is_reply = true;
-  if (!parts.is_reply) links_.send(from, own);
+  if (!digest.is_reply) links_.send(from, own);
   std::erase_if(rumours, [&](const Rumour& rumour) {
-    return own.hashes[part_of(rumour)] == parts.hashes[part_of(rumour)];
+    return own.hashes[part_of(rumour)] == digest.hashes[part_of(rumour)];
   });
   tell(from, rumours);
 }
@@ -191,7 +186,7 @@ void Gossip::handle_timeout(Instant now) {
   if (now >= self_.next_wake()) publish(now);
   if (now >= flush_at_) flush(now);
   if (now < compare_at_) return;
-  compare_at_ = now + kCompareEvery;
+  compare_at_ = now + (now < news_at_ + kNewsIsLateFor ? kCompareAfterNews : kCompareEvery);
   if (const std::vector<Peer> peers = partners(now); !peers.empty())
     compare_with(peers[random_.below(peers.size())]);
 }
@@ -234,7 +229,9 @@ void Gossip::flush(Instant now) {
   flush_at_ = wishes_.empty() ? kNever : now + kFlushEvery;
 }
 
-void Gossip::compare_with(Peer peer) { links_.send(peer, digest_of(living())); }
+void Gossip::compare_with(Peer peer) {
+  links_.send(peer, digest_of(living(), static_cast<uint16_t>(random_())));
+}
 
 void Gossip::tell(Peer peer, std::span<const Rumour> rumours) {
   while (!rumours.empty()) {

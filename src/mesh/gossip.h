@@ -17,7 +17,6 @@ class Gossip {
   void handle(Instant now, Peer from, const Have& have);
   void handle(Peer from, const Want& want);
   void handle(Peer from, const Digest& digest);
-  void handle(Peer from, const PartDigests& parts);
 
   // Tells a newcomer of the sources, and then of `others`.
   void introduce(Peer newcomer, const AskIntroductions& ask, std::span<const Peer> others);
@@ -60,6 +59,7 @@ class Gossip {
   std::vector<News> news_;
   Instant flush_at_ = kNever;
   Instant compare_at_;
+  Instant news_at_ = kLongAgo;
 };
 
 }  // namespace tidemesh

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kTurnAfter = 350ms;
 constexpr Duration kSoonestKeepAlive = 500ms;
 constexpr Duration kLatestKeepAlive = 750ms;
+constexpr Duration kKeepAliveWhileRelearning = 250ms;
 
 // The time between these two holds six questions, so 10% loss each way takes a link down once in 20,000
 // worries.
@@ -28,13 +29,16 @@ Instant Link::question_due(const LinkView& view) const {
     return asked_at + std::max(kFirstAskEvery, view.rtt / 4);
   }
   if (!view.up) return asked_at + kAskEveryWhileDown;
-  return std::max(view.confirmed_at + view.rtt + kWorryAfter, asked_at + kAskEvery);
+  return std::max(worry_at(view), asked_at + kAskEvery);
 }
 
 Instant Link::keep_alive_due() const {
+  if (meter.clock().is_relearning(timed_at)) return timed_at + kKeepAliveWhileRelearning;
   return std::clamp(meter.timing_arrived_at() + kTurnAfter, timed_at + kSoonestKeepAlive,
                     timed_at + kLatestKeepAlive);
 }
+
+Instant worry_at(const LinkView& view) { return view.confirmed_at + view.rtt + kWorryAfter; }
 
 Instant up_until(const LinkView& view) { return view.confirmed_at + view.rtt + kDownAfter; }
 

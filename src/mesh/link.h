@@ -40,7 +40,8 @@ struct Link {
   Instant keyed_at = kLongAgo;
 };
 
-// A link is up until then, unless more of what was sent on it is confirmed.
+// Unless more of what was sent on it is confirmed, a link starts to ask for answers, and then goes down.
+Instant worry_at(const LinkView& view);
 Instant up_until(const LinkView& view);
 
 }  // namespace tidemesh

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tidemesh {
 namespace {
@@ -11,7 +12,7 @@ constexpr double kRoundingMs = 0.2;
 constexpr uint32_t kTimingsToTrust = 3;
 // A few more have still not found the floor under the jitter. This many times it, over their number, allows
 // for that.
-constexpr double kJitterAllowance = 3;
+constexpr double kJitterAllowance = 9;
 constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;
@@ -19,12 +20,13 @@ constexpr double kLeastDriftError = 15e-6;
 constexpr double kDriftWanderPerMs = 2e-9;
 constexpr double kDriftMargin = 1.25;
 constexpr Duration kShortestDriftSpan = 2s;
-constexpr Duration kMarkLife = 120s;
+constexpr Duration kLongestMarkSpacing = 30s;
 // News of a queue lags it by up to a keep-alive and the queue itself.
 constexpr Duration kYouth = 2s;
 // What is known of a queue is the least of several timings, so it errs low.
 constexpr double kQueueMargin = 1.2;
 constexpr Duration kFallSettles = 1500ms;
+constexpr Duration kRelearning = 5s;
 constexpr Duration kReviewEvery = 1200ms;
 // While neither end has a queue, the base forgets a low that the link no longer reaches, by this share a
 // review.
@@ -45,17 +47,13 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   }
 
   const double queued_ms = apparent_ms - bound.least_ms;
-  if (bound.count > 1) {
-    const double changes = std::clamp(1.0 * ways_[0].count + ways_[1].count - 2, 1.0, kJitterMemory);
-    jitter_ms_ += (std::abs(apparent_ms - bound.latest_ms) - jitter_ms_) / changes;
-  }
-  bound.latest_ms = apparent_ms;
+  update_jitter(bound, apparent_ms);
   bound.period = {std::min(bound.period.least_ms, queued_ms), bound.period.sum_ms + queued_ms,
                   bound.period.count + 1};
   if (ready()) {
     update_base(now, kQueueMargin * to_ms(queues));
     update_drift(now);
-    review(now, to_ms(queues));
+    review(now, kQueueMargin * to_ms(queues));
   }
   return from_ms(queued_ms);
 }
@@ -94,16 +92,31 @@ void LinkClock::age(Instant now) {
 void LinkClock::tighten(Bound& bound, double apparent_ms) {
   // What was taken for a longer path is over, or was two queues. Either way the offset has not moved.
   const double fall_ms = bound.least_ms - apparent_ms;
-  if (raised_ms_ > 0 && fall_ms > kStepMs) shift_both(-std::min(fall_ms, raised_ms_));
+  if (raised_ms_ > 0 && fall_ms > kStepMs) {
+    shift_both(-std::min(fall_ms, raised_ms_));
+    // The fall is known only to within the jitter. The base takes the safe side of that, which is the lower.
+    const double doubt_ms = std::min(kStepMs + jitter_ms_, raised_ms_);
+    raised_ms_ -= doubt_ms;
+    base_ms_ = std::max(base_ms_ - 2 * doubt_ms, 0.0);
+  }
   bound.least_ms = std::min(bound.least_ms, apparent_ms);
   bound.count += bound.count < UINT32_MAX;
+}
+
+void LinkClock::update_jitter(Bound& bound, double apparent_ms) {
+  const double change_ms = std::abs(apparent_ms - std::exchange(bound.latest_ms, apparent_ms));
+  if (bound.count == 1) return;
+  const double changes = std::max(1.0 * ways_[0].count + ways_[1].count - 2, 1.0);
+  // Once the jitter is known, a change far beyond it is a queue.
+  const double most_ms = changes < kJitterMemory / 2 ? kUnknown : 3 * jitter_ms_ + kStepMs;
+  jitter_ms_ += (std::min(change_ms, most_ms) - jitter_ms_) / std::min(changes, kJitterMemory);
 }
 
 void LinkClock::shift_both(double ms) {
   for (Bound& bound : ways_) bound.least_ms += ms;
   raised_ms_ += ms;
   base_ms_ = std::max(base_ms_ + 2 * ms, 0.0);
-  mark_.gap_ms += 2 * ms;
+  for (Mark& mark : marks_) mark.gap_ms += 2 * ms;
 }
 
 void LinkClock::update_base(Instant now, double queues_ms) {
@@ -115,13 +128,16 @@ void LinkClock::update_base(Instant now, double queues_ms) {
   }
   if (const double fall = base_ms_ - gap; fall > 0) {
     const double unexplained = fall - hidden_ms_;
-    if (unexplained > 2 * kStepMs) {
+    const double step_ms = 2 * kStepMs + jitter_ms_;
+    if (fall > step_ms) relearn_until_ = now + kRelearning;
+    if (unexplained > step_ms) {
       fall_ms_ = std::max(now < fall_until_ ? fall_ms_ : 0, unexplained);
       fall_until_ = now + kFallSettles;
     }
     // The drift was measured from readings that have now proved worse than they claimed. Without this, a
     // wrong drift would go on squeezing the bounds together, and look ever better.
-    drift_error_ = std::min(drift_error_ + fall / drift_span_ms_, kFirstDriftError + std::abs(drift_));
+    drift_error_ = std::min(drift_error_ + std::min(fall, 2 * kStepMs) / drift_span_ms_,
+                            kFirstDriftError + std::abs(drift_));
     hidden_ms_ = std::max(-unexplained, 0.0);
     base_ms_ = gap;
   }
@@ -130,23 +146,30 @@ void LinkClock::update_base(Instant now, double queues_ms) {
                        std::min(ways_[1].period.least_ms, base_ms_) * (ways_[1].period.count > 0) + gap -
                        base_ms_;
   if (now < ready_at_ + kYouth) hidden_ms_ = std::max(hidden_ms_, queues_ms - shown);
-  hidden_ms_ = std::min({hidden_ms_, queues_ms + gap - base_ms_, base_ms_});
+  hidden_ms_ = std::min(hidden_ms_, base_ms_);
 }
 
 void LinkClock::update_drift(Instant now) {
+  if (now < fall_until_) return;
   const double error = error_ms(gap_ms());
-  if (mark_.at != kLongAgo && now > mark_.at + kShortestDriftSpan && now >= fall_until_) {
-    const double span_ms = to_ms(now - mark_.at);
+  for (const Mark& mark : marks_) {
+    if (mark.gap_ms == kUnknown || now < mark.at + kShortestDriftSpan) continue;
+    const double span_ms = to_ms(now - mark.at);
     const double drift_error =
-        std::max(kDriftMargin * (error + error_ms(mark_.gap_ms)) / span_ms, kLeastDriftError);
-    if (drift_error < drift_error_) {
-      drift_ = (middle_ms() - mark_.middle_ms) / span_ms;
-      drift_error_ = drift_error;
-      drift_span_ms_ = span_ms;
-    }
+        std::max(kDriftMargin * (error + error_ms(mark.gap_ms)) / span_ms, kLeastDriftError);
+    if (drift_error >= drift_error_) continue;
+    drift_ = (middle_ms() - mark.middle_ms) / span_ms;
+    drift_error_ = drift_error;
+    drift_span_ms_ = span_ms;
   }
-  if (error_ms(mark_.gap_ms) > 2 * error + kStepMs || now > mark_.at + kMarkLife)
-    mark_ = {now, middle_ms(), gap_ms()};
+
+  // Each mark is the best reading of its stretch of time, and the stretches lengthen as the link ages.
+  if (now >= next_mark_at_) {
+    std::shift_right(marks_.begin(), marks_.end(), 1);
+    marks_.front() = {};
+    next_mark_at_ = now + std::clamp<Duration>(now - ready_at_, 1s, kLongestMarkSpacing);
+  }
+  if (gap_ms() < marks_.front().gap_ms) marks_.front() = {now, middle_ms(), gap_ms()};
 }
 
 // Delay that has risen alike both ways, and stays, is a longer path. Delay that has risen one way is a queue,
@@ -159,22 +182,27 @@ void LinkClock::review(Instant now, double queues_ms) {
   for (Bound& bound : ways_) bound.period = {};
 
   const double absorbed = (gap_ms() - base_ms_) / 2;
-  if (queues_ms == 0) base_ms_ += kBaseCreep * std::min(gap_ms() - base_ms_, 4 * kStepMs);
+  // A queue that has just drained may not have shown on this link yet, so the last review's word counts too.
+  const double lately_ms = std::max(queues_ms, std::exchange(reviewed_queues_ms_, queues_ms));
+  hidden_ms_ = std::min(hidden_ms_, lately_ms);
+  if (lately_ms == 0) base_ms_ += kBaseCreep * std::min(2 * absorbed, kStepMs);
+  if (absorbed > kStepMs && lately_ms < jitter_ms_) relearn_until_ = now + kRelearning;
   const double rise = std::min(in.least_ms, out.least_ms);
   const double difference = std::abs(in.least_ms - out.least_ms);
-  const double noise = kStepMs + std::max(in.spread_ms(), out.spread_ms());
+  const double spread = std::max(in.spread_ms(), out.spread_ms());
+  const double noise = kStepMs + std::max(spread, jitter_ms_);
   if (rise > noise && difference < noise + rise / 10) {
-    shift_both(rise);
+    shift_both(rise - spread / 2);
     lopsided_reviews_ = 0;
     return;
   }
-  const double unexplained = std::max(in.least_ms, out.least_ms) + absorbed - 2 * queues_ms;
+  const double unexplained = std::max(in.least_ms, out.least_ms) + absorbed - 1.5 * queues_ms;
   lopsided_reviews_ = unexplained > 2 * noise ? lopsided_reviews_ + 1 : 0;
   if (lopsided_reviews_ < kLopsidedReviewsToRestart) return;
   ways_[0].least_ms += in.least_ms;
   ways_[1].least_ms += out.least_ms;
   base_ms_ = gap_ms();
-  mark_ = {};
+  marks_ = {};
   drift_error_ = kFirstDriftError + std::abs(drift_);
   lopsided_reviews_ = 0;
 }

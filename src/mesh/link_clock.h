@@ -25,6 +25,8 @@ class LinkClock {
   // Holds until `now` + holds_for().
   ClockOffset offset(Instant now) const;
   Duration holds_for() const;
+  // The path has lately changed, or the jitter is heavy, so that more timings would help.
+  bool is_relearning(Instant now) const { return now < relearn_until_; }
   Duration jitter() const { return from_ms(jitter_ms_); }
   Duration base_rtt() const { return from_ms(base_ms_); }
   // How much of base_rtt() may be a queue that has stood since before the link opened.
@@ -61,6 +63,7 @@ class LinkClock {
   double loosening(Way way) const;
   void age(Instant now);
   void tighten(Bound& bound, double apparent_ms);
+  void update_jitter(Bound& bound, double apparent_ms);
   void shift_both(double ms);
   void update_base(Instant now, double queues_ms);
   void update_drift(Instant now);
@@ -76,13 +79,16 @@ class LinkClock {
 
   double fall_ms_ = 0;  // by how much the round trip has just shortened, perhaps one way only so far
   Instant fall_until_ = kLongAgo;
+  Instant relearn_until_ = kLongAgo;
 
   double drift_ = 0;
   double drift_error_ = kFirstDriftError;
   double drift_span_ms_ = kUnknown;  // over which it was measured
-  Mark mark_;
+  std::array<Mark, 5> marks_;        // newest first
+  Instant next_mark_at_ = kLongAgo;
 
   Instant review_at_ = kNever;
+  double reviewed_queues_ms_ = kUnknown;
   int lopsided_reviews_ = 0;
 };
 

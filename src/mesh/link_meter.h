@@ -29,7 +29,7 @@ class LinkMeter {
   // Brings the view's clock up to date. False while that is unknown.
   bool read_clock(Instant now, LinkView& view) const;
 
-  Duration clock_holds_for() const { return clock_.holds_for(); }
+  const LinkClock& clock() const { return clock_; }
 
   // The measured parts of a timing that leaves now.
   Timing report(Instant now) const;

@@ -282,7 +282,7 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
     queue_timing(peer);
   }
   const Instant keep_alive = link.must_time ? kNever : link.keep_alive_due();
-  return std::min({link.question_due(own.view), keep_alive, now + link.meter.clock_holds_for()});
+  return std::min({link.question_due(own.view), keep_alive, now + link.meter.clock().holds_for()});
 }
 
 std::optional<Peer> Links::poll_change() {

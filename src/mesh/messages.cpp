@@ -63,18 +63,15 @@ void read(Reader& in, Want& want) {
   for (RunTag& run : want.runs) run = RunTag{in.u32()};
 }
 
-void write(Writer& out, const Digest& digest) { out.u64(digest.hash); }
-void read(Reader& in, Digest& digest) { digest.hash = in.u64(); }
-
-void write(Writer& out, const PartDigests& parts) {
-  out.u16(parts.salt);
-  for (const uint16_t hash : parts.hashes) out.u16(hash);
-  out.u8(parts.is_reply);
+void write(Writer& out, const Digest& digest) {
+  out.u16(digest.salt);
+  for (const uint16_t hash : digest.hashes) out.u16(hash);
+  out.u8(digest.is_reply);
 }
-void read(Reader& in, PartDigests& parts) {
-  parts.salt = in.u16();
-  for (uint16_t& hash : parts.hashes) hash = in.u16();
-  parts.is_reply = in.u8() != 0;
+void read(Reader& in, Digest& digest) {
+  digest.salt = in.u16();
+  for (uint16_t& hash : digest.hashes) hash = in.u16();
+  digest.is_reply = in.u8() != 0;
 }
 
 template <size_t kKind = 0>

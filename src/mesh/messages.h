@@ -41,11 +41,8 @@ struct Want {
   std::vector<RunTag> runs;  // up to kMaxListed
 };
 
-// Hashes of the sender's directory: first of all of it, and then, if that differs, of each part.
+// A hash of each part of the sender's directory.
 struct Digest {
-  uint64_t hash = 0;
-};
-struct PartDigests {
   using Hashes = std::array<uint16_t, 64>;
   uint16_t salt = 0;  // fresh each time, or a collision of such short hashes would hide a part for good
   Hashes hashes{};
@@ -53,7 +50,7 @@ struct PartDigests {
 };
 
 using Message = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement, Have,
-                             Want, Digest, PartDigests>;
+                             Want, Digest>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

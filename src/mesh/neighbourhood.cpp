@@ -153,9 +153,13 @@ void Neighbourhood::choose_anchors(Instant now, Candidates candidates) {
   for (const Survey::Candidate& candidate : best) want(now, candidate.peer);
 
   std::erase_if(candidates, [&](const auto& each) { return !links_.view(each.peer).up; });
+
   keep_cheapest(candidates, candidates.size());
   // A node that has lost every link is probably the one cut off, and its anchors are then still good.
   if (!candidates.empty() && anchors_need_changing(now, candidates)) {
+    // Members often fail together, and one whose link is about to go down is no replacement.
+    std::ranges::stable_partition(candidates,
+                                  [&](const auto& each) { return now < worry_at(links_.view(each.peer)); });
     candidates.resize(std::min(candidates.size(), kMaxAnchors));
     anchors_.clear();
     std::vector<RunTag> runs;

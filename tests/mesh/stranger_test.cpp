@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include "mesh/network.h"
+
+namespace tidemesh::test {
+namespace {
+
+// A stranger has seen everything that was ever sent to host 0, whom host 3 keeps talking to.
+struct Stranger : testing::Test {
+  void SetUp() override {
+    network.tap = [&](const Network::Packet& packet) {
+      if (packet.to.ip == kLair.ip) bytes_to_lair += packet.bytes.size();
+      if (packet.to != network[0].address) return;
+      overheard.push_back(packet);
+      if (races) network.inject({kLair, packet.to, packet.bytes});
+    };
+    network.loss = 0;  // or the copy of a lost datagram would rightly be taken in
+    gather(network, 12, 2, 1s);
+    network[3].wants = {0};
+    network[3].talks = true;
+    network[0].wants = {3};
+    network[0].talks = true;
+    network.run_for(3s);
+
+    network[0].payloads_from.clear();
+    network[3].payloads_from.clear();
+  }
+
+  void flood_for_a_second(const std::function<Network::Packet()>& make) {
+    for (int i = 0; i < 5000; ++i) network.inject(make(), i * 200us);
+    network.run_for(1s);
+  }
+  Network::Packet any_overheard() { return overheard[random.below(overheard.size())]; }
+  void expect_undisturbed(Duration since) {
+    EXPECT_NEAR(network[0].payloads_from[3], since / 20ms, 1);
+    EXPECT_NEAR(network[3].payloads_from[0], since / 20ms, 1);
+    EXPECT_TRUE(network.everyone_knows_everyone());
+    EXPECT_EQ(network[0].mesh->seen_at(), network[0].address);
+  }
+
+  const Address kLair = Address::v4(0xcb007101, 666);
+  Network network;
+  Random random{1};
+  std::vector<Network::Packet> overheard;
+  size_t bytes_to_lair = 0;
+  bool races = false;
+};
+
+TEST_F(Stranger, GetsNoReplyToRubbish) {
+  flood_for_a_second([&] {
+    Network::Packet packet = any_overheard();
+    packet.from = kLair;
+    packet.bytes[random.below(packet.bytes.size())] ^= 1 + random.below(255);
+    packet.bytes.resize(random.chance(0.5) ? packet.bytes.size() : random.below(1500));
+    return packet;
+  });
+  EXPECT_EQ(bytes_to_lair, 0u);
+  EXPECT_GE(network[0].counters.bad_datagrams, 4990u);
+  expect_undisturbed(1s);
+}
+
+TEST_F(Stranger, GetsATrickleForAFloodOfReplays) {
+  flood_for_a_second([&] {
+    Network::Packet packet = any_overheard();
+    packet.from = {kLair.ip, static_cast<uint16_t>(random())};
+    return packet;
+  });
+  EXPECT_LT(bytes_to_lair, 2000u);
+  expect_undisturbed(1s);
+}
+
+TEST_F(Stranger, ChangesNothingByReplayingFromTheTrueAddresses) {
+  flood_for_a_second([&] { return any_overheard(); });
+  EXPECT_GE(network[0].counters.bad_datagrams, 4950u);
+  expect_undisturbed(1s);
+}
+
+TEST_F(Stranger, CannotStealALinkByRacingItsDatagrams) {
+  races = true;
+  network.run_for(5s);
+  expect_undisturbed(5s);
+}
+
+TEST_F(Stranger, CannotKeepANewcomerOutByRacingItsGreetings) {
+  races = true;
+  network.invitation.doors.resize(1);
+  const size_t host = network.add({.nat = Reach::cone});
+  EXPECT_LT(network.run_until([&] { return network[host].mesh->settled(); }, 10s), 3s);
+}
+
+TEST_F(Stranger, CannotJoinWithAnotherSecret) {
+  network.invitation.secret = {43};
+  const size_t host = network.add({});
+  network.run_for(3s);
+  EXPECT_FALSE(network[host].mesh->joined());
+  EXPECT_EQ(network[0].mesh->members().size(), 11u);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
