@@ -20,6 +20,16 @@ TEST(Protection, ALosslessPathGetsNone) { EXPECT_EQ(spares(110ms, 50, 0), 0u); }
 TEST(Protection, MoreLossBringsMore) { EXPECT_GT(spares(110ms, 1, 0.1f), spares(110ms, 1)); }
 TEST(Protection, FullUplinksBringLess) { EXPECT_LT(spares(110ms, 1, 0.1f, 1), spares(110ms, 1, 0.1f)); }
 
+TEST(Pacer, AHostThatWakesLateLosesNoUpload) {
+  Pacer pacer;
+  pacer.set_limit(Rate::from_kbps(25'000));
+  double bytes = 0;
+  for (Instant now{}; now < Instant{1s}; now += 8ms) {
+    for (; pacer.ready(now); pacer.spend(now, 1420)) bytes += 1420;
+  }
+  EXPECT_GT(Rate::of(bytes, 1s).kbps(), 24'000);
+}
+
 TEST(Pacer, NoSecondHoldsMoreThanTheLimitHoweverTheHostWakes) {
   Random random{3};
   for (const double kbps : {16.0, 300.0, 25'000.0, 1'000'000.0}) {
