@@ -19,6 +19,7 @@ struct SimFlags {
   std::string design = "tidemesh";
   std::vector<std::string> tunes;
   double wake_ms = to_ms(SimOptions{}.wake_gap);
+  double stall_ms = 0;
   std::vector<double> status_at_s;
   std::filesystem::path status_file = "status.jsonl";
 };
@@ -80,6 +81,7 @@ Result<int> run_sim(const SimFlags& flags) {
                      .design = design.delivery,
                      .tuning = *tuning,
                      .wake_gap = from_ms(flags.wake_ms),
+                     .stall = from_ms(flags.stall_ms),
                      .on_second = progress_of(record->scenario)};
   for (const double at_s : flags.status_at_s) options.status_at.insert(from_seconds(at_s));
   options.on_status = [&](Duration now, PeerIndex peer, const Status& status) {
@@ -106,6 +108,8 @@ Command add_sim_command(CLI::App& app) {
   parser->add_option("--wake-ms", flags->wake_ms, "The least time between two wake-ups of one daemon")
       ->check(CLI::Range(0.01, 100.0))
       ->capture_default_str();
+  parser->add_option("--stall-ms", flags->stall_ms, "A daemon's mean wait for a core, on top of --wake-ms")
+      ->check(CLI::Range(0.0, 100.0));
   parser->add_option("--status-at", flags->status_at_s, "Write each node's status at this second; repeatable")
       ->allow_extra_args(false);
   parser->add_option("--status-file", flags->status_file, "Where to, as JSON lines")->capture_default_str();

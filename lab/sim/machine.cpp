@@ -1,6 +1,7 @@
 #include "sim/machine.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tidemesh::lab {
 namespace {
@@ -67,6 +68,7 @@ void Machine::wake(Duration now) {
   }
 
   awake_from_ = now + options_.wake_gap;
+  if (options_.stall > 0s) awake_from_ += from_ms(-std::log(random_.unit()) * to_ms(options_.stall));
   process_->timer = clock_.when(node.next_wake());
   if (process_->leaving && node.has_left()) kill(now);
 }

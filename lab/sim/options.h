@@ -14,6 +14,8 @@ struct SimOptions {
   Tuning tuning;
   // A daemon under load batches its work: after waking, it does not wake again for this long. Above zero.
   Duration wake_gap = 1ms;
+  // On a busy machine it then waits for a core as well: this long on average, exponentially distributed.
+  Duration stall{};
 
   // The callbacks are optional, and are called one at a time.
   std::function<void(Duration now)> on_second;
