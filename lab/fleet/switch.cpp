@@ -9,9 +9,9 @@ namespace tidemesh::lab {
 namespace {
 
 // A datagram is late by half of this on average.
-constexpr Duration kTick = 250us;
-// In the daily call that is 60,000 datagrams a second: about a third of what one thread can move.
-constexpr size_t kPeersPerShard = 25;
+constexpr Duration kTick = 500us;
+// In the daily call that is 35,000 datagrams a second, which took 0.4 of a core on the slowest hosts tried.
+constexpr size_t kPeersPerShard = 13;
 
 }  // namespace
 

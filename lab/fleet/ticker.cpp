@@ -16,6 +16,8 @@ constexpr Duration kShortestRest = 20us;
 Ticker::Ticker(const std::string& name, Duration period, std::function<void()> job)
     : thread_([this, name, period, job = std::move(job)](const std::stop_token& stop) {
         prctl(PR_SET_NAME, name.c_str());
+        const sched_param lowest_real_time{1};
+        sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);  // if it has the right
         while (!stop.stop_requested()) {
           const Instant next = host_now() + period;
           {

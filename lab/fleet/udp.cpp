@@ -64,6 +64,8 @@ Result<Fd> open_udp(uint16_t port, bool shared) {
   set_option(fd, SOL_SOCKET, SO_REUSEPORT, shared);
   set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd, IPPROTO_IP, IP_PKTINFO, 1);
+  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER,
+             IP_PMTUDISC_PROBE);  // or the kernel draws a fragment id for each
   // Without the right to force them, the buffers are as large as the system allows.
   if (!set_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes))
     set_option(fd, SOL_SOCKET, SO_RCVBUF, kBufferBytes);

@@ -72,7 +72,9 @@ Result<> Streams::pump(const Deliver& deliver) {
         ::send(far.out.get(), far.unsent.data(), far.unsent.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
     if (sent > 0) far.unsent.erase(far.unsent.begin(), far.unsent.begin() + sent);
   }
-  if (missing()) answer();
+  // Once all are here, a call can only be from the next run, which must find nobody and try again.
+  if (!missing()) listener_ = Fd{};
+  if (listener_) answer();
   for (Caller& caller : callers_) {
     if (const Result<> understood = read(caller, deliver); !understood) return understood;
   }
