@@ -13,6 +13,7 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kIpUdpBytes = 28;
+constexpr FrameNumber kLongestLayerCycle = 1 << (kAllLayers - 1);
 constexpr Duration kLongestHandover = 600ms;
 constexpr Duration kFarewell = 100ms;
 constexpr Duration kPlayingWithin = 1s;
@@ -48,6 +49,7 @@ struct Node::Parts {
   void play_delivered(Instant now) {
     for (DeliveredFrame& each : delivered) {
       rates->on_delivered(each);
+      if (rates->layers(each.stream) < kAllLayers) skip_top_layers(now, each);
       const Instant sent_at = each.frame.sent_at + each.clock.offset;
       const Instant play_by = sent_at + deadline() - each.clock.uncertainty - kAsymmetryMargin;
       playout.offer(now,
@@ -56,6 +58,15 @@ struct Node::Parts {
                     each.frame.since_previous);
     }
     delivered.clear();
+  }
+
+  // What lies between a frame and its reference is of a higher layer, and so is not worth waiting for.
+  void skip_top_layers(Instant now, const DeliveredFrame& frame) {
+    const FrameInfo& info = frame.frame.info;
+    const FrameNumber gap = std::min<FrameNumber>(
+        info.refers_back > 0 ? info.refers_back : kLongestLayerCycle, kLongestLayerCycle);
+    for (FrameNumber back = 1; back < gap && back <= frame.number; ++back)
+      playout.skip(now, frame.stream, frame.number - back);
   }
 
   void follow_members(Instant now) {
@@ -124,8 +135,10 @@ void Node::handle_datagram(Instant now, Instant arrived, const Address& from, Mu
   const std::optional<Mesh::Received> received = p.mesh.handle_datagram(now, arrived, from, bytes);
   p.follow_members(now);
   // What lay in the socket through a pause is stale.
-  if (received && now - arrived < p.deadline() && !is_padding(received->payload))
+  if (received && now - arrived < p.deadline() &&
+      !p.uplink.padding().handle_payload(now, received->from, received->payload)) {
     p.delivery->handle_payload(now, arrived, received->from, received->payload);
+  }
   p.settle(now);
 }
 

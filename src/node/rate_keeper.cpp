@@ -49,8 +49,10 @@ void RateKeeper::set_wanted(Instant now, std::span<const StreamId> streams) {
 void RateKeeper::handle_timeout(Instant now) {
   if (!tick_.due(now)) return;
   downlink_.update(now);
-  const std::optional<Rate> allowance = downlink_.allowance();
-  context_.uplink.limit_offer(allowance ? std::optional{*allowance * kOfferPerAllowance} : std::nullopt);
+  const std::optional<ShortDownlink> shortage = downlink_.shortage();
+  context_.uplink.limit_offer(shortage ? std::optional{shortage->allowance * kOfferPerAllowance}
+                                       : std::nullopt);
+  context_.uplink.padding().ask_for(downlink_.poll_train(now));
   announce_strength(now);
 
   ration_.update(now, delivery_.room());
@@ -77,7 +79,7 @@ void RateKeeper::fit_wanted(Instant now, bool changed) {
   for (const StreamId stream : taken_) {
     if (const std::optional<Rate> rate = delivery_.rate_of(stream)) shedder_.set_rate(stream, *rate);
   }
-  if (!shedder_.fit(now, wanted_, downlink_.allowance(), ration_.share()) && !changed) return;
+  if (!shedder_.fit(now, wanted_, downlink_.shortage(), ration_.share()) && !changed) return;
 
   const auto is_shed = [&](StreamId stream) { return shedder_.layers(stream) == 0; };
   std::ranges::copy_if(taken_, std::back_inserter(newly_shed_), is_shed);

@@ -1,6 +1,7 @@
 #include "rate/downlink_gauge.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tidemesh {
@@ -17,17 +18,20 @@ constexpr double kLeastShare = 0.3;
 // For subscriptions to end, and for the queue to show it.
 constexpr Duration kEffect = 700ms;
 
-// Over a shorter time, jitter alone could crowd this much together.
-constexpr Duration kSurgeWindow = 40ms;
+// A train alone would fill the believed capacity for one window. Over a shorter one, jitter could fake a
+// surge.
+constexpr Duration kSurgeWindow = 24ms;
 constexpr double kSurge = 1.25;
-constexpr int kSurgesForProof = 3;
+constexpr Duration kSurgesWithin = 1500ms;
+constexpr Duration kProbation = 3s;
+constexpr Duration kTrainInterval = 900ms;
+constexpr Duration kSecondTrainAfter = 200ms;
+constexpr double kFewestTrainDatagrams = 3;
 
 constexpr Duration kFirstPatience = 15s;
 constexpr Duration kLongestPatience = 240s;
-constexpr double kTrialGrowthPerSecond = 0.2;
-// A capacity that the traffic has left this far behind no longer limits anything.
-constexpr double kForgetAbove = 4;
-constexpr Rate kLeastForgotten = Rate::from_kbps(10'000);
+constexpr double kTrialGrowthPerSecond = 0.1;
+constexpr double kForgetAbove = 3;  // times what the link carried when it was last overrun
 
 bool congested(const QueueReading& reading) { return reading.queued > kQueueLimit || reading.loss > 0; }
 
@@ -43,9 +47,9 @@ void DownlinkGauge::on_sample(const DelaySample& sample) {
   (sample.direction == DelaySample::Direction::in ? inward_ : outward_).add(sample);
 }
 
-std::optional<Rate> DownlinkGauge::allowance() const {
+std::optional<ShortDownlink> DownlinkGauge::shortage() const {
   if (!capacity_) return std::nullopt;
-  return *capacity_ * share_;
+  return ShortDownlink{*capacity_, *capacity_ * share_};
 }
 
 void DownlinkGauge::update(Instant now) {
@@ -68,8 +72,11 @@ void DownlinkGauge::watch(Instant now, const QueueReading& reading) {
     outward_.accept(*outward);
     return;
   }
-  const bool trial_failed = capacity_ && now >= try_at_;
-  patience_ = trial_failed ? std::min(2 * patience_, kLongestPatience) : kFirstPatience;
+  // Back where it was, so soon: whatever suggested that there was more was wrong, and is trusted less.
+  const bool no_better = received_.rate(now - kConfirmation, now) < overrun_at_ * kSurge;
+  const bool fooled = no_better && (capacity_ ? now >= try_at_ : now - surged_at_ < kProbation);
+  patience_ = fooled ? std::min(2 * patience_, kLongestPatience) : kFirstPatience;
+  trust_surges_at_ = fooled && !capacity_ ? now + patience_ : now;
   episode_ = Episode{.capacity_before = capacity_};
   share_ = kUsualShare;
   cut(now, reading);
@@ -80,7 +87,7 @@ void DownlinkGauge::cut(Instant now, const QueueReading& reading) {
   episode_->symptom = reading;
   episode_->cut_at = now;
   try_at_ = now + patience_;
-  surges_ = 0;
+  overrun_at_ = *capacity_;
 }
 
 void DownlinkGauge::follow_up(Instant now, const QueueReading& reading) {
@@ -101,25 +108,31 @@ void DownlinkGauge::follow_up(Instant now, const QueueReading& reading) {
   cut(now, reading);
 }
 
-// Traffic comes in bursts, and a burst cannot arrive faster than the link carries it. So a few such
-// surges show that the link has grown, at no risk. Without that sign, the gauge tries for more ever more
-// rarely.
+size_t DownlinkGauge::poll_train(Instant now) {
+  if (!capacity_ || episode_ || now < train_at_) return 0;
+  // A train on a very slow link holds it for longer, and so comes less often.
+  const double datagrams = capacity_->bytes_in(kSurgeWindow) / kMaxDatagramBytes;
+  const double stretch = std::clamp(kFewestTrainDatagrams / datagrams, 1.0, 2.0);
+  train_at_ = now + from_ms(to_ms(kTrainInterval) * stretch);
+  return static_cast<size_t>(std::ceil(std::max(datagrams, kFewestTrainDatagrams)));
+}
+
+// Nothing can arrive faster than the link carries it. So two surges beyond the believed capacity show that
+// the link has changed, and it is taken for ample again. Short of that, the gauge tries a little more from
+// time to time, ever more rarely.
 void DownlinkGauge::look_for_room(Instant now) {
-  Rate peak;
-  for (Instant end = now; end > std::max(updated_at_, now - kFreshness); end -= kSurgeWindow / 4) {
-    peak = std::max(peak,
-                    Rate::of(std::max(0.0, received_.between(end - kSurgeWindow, end) - 1500), kSurgeWindow));
+  double peak_bytes = 0;
+  for (Instant end = now; end > std::max(updated_at_, now - kFreshness); end -= kSurgeWindow / 8) {
+    peak_bytes = std::max(peak_bytes, received_.between(end - kSurgeWindow, end) - kMaxDatagramBytes);
   }
-  if (peak > *capacity_ * kSurge && ++surges_ == kSurgesForProof) {
-    capacity_ = *capacity_ * kSurge;
-    try_at_ = now;
-    surges_ = 0;
+  if (now >= trust_surges_at_ && Rate::of(peak_bytes, kSurgeWindow) > *capacity_ * kSurge) {
+    if (now - std::exchange(surged_at_, now) < kSurgesWithin) return capacity_.reset();
+    train_at_ = now + kSecondTrainAfter;
   } else if (now >= try_at_) {
     capacity_ =
         *capacity_ * (1 + kTrialGrowthPerSecond * to_seconds(std::min(now - updated_at_, kFreshness)));
+    if (*capacity_ > overrun_at_ * kForgetAbove) capacity_.reset();
   }
-  if (*capacity_ > std::max(kLeastForgotten, received_.rate(now - kFreshness, now) * kForgetAbove))
-    capacity_.reset();
 }
 
 }  // namespace tidemesh

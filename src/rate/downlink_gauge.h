@@ -4,6 +4,7 @@
 
 #include "rate/byte_log.h"
 #include "rate/queue_sensor.h"
+#include "rate/shedder.h"
 
 namespace tidemesh {
 
@@ -18,8 +19,10 @@ class DownlinkGauge {
   // Call about ten times a second.
   void update(Instant now);
 
-  // How much this node should have sent to it, headers and all. Nothing while the link is ample.
-  std::optional<Rate> allowance() const;
+  // Nothing while the link is ample.
+  std::optional<ShortDownlink> shortage() const;
+  // How many full datagrams of padding to ask others for now, to see whether the link has grown; mostly none.
+  size_t poll_train(Instant now);
 
  private:
   // From shedding until its effect is known.
@@ -44,7 +47,10 @@ class DownlinkGauge {
   Instant updated_at_ = kLongAgo;
   Instant try_at_ = kNever;
   Duration patience_{};  // before trying for more without any sign that there is more
-  int surges_ = 0;       // lately, that the believed capacity could not have carried
+  Rate overrun_at_;
+  Instant train_at_ = kLongAgo;
+  Instant surged_at_ = kLongAgo;
+  Instant trust_surges_at_ = kLongAgo;
 };
 
 }  // namespace tidemesh

@@ -8,6 +8,9 @@ namespace {
 
 // Headers, parity and repair, on top of a camera's own rate.
 constexpr double kOverhead = 1.3;
+// A downlink with half as much again as the cameras' rates is promised all of them. It is measured a little
+// low.
+constexpr double kAmple = 1.45;
 constexpr Rate kControl = Rate::from_kbps(250);
 constexpr Rate kSpeech =
     Rate::from_kbps(120);  // for those who talk at one time, however many microphones are on
@@ -45,7 +48,7 @@ void Shedder::keep_only(std::span<const StreamId> streams) {
                 [&](const auto& each) { return std::ranges::find(streams, each.first) == streams.end(); });
 }
 
-bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<Rate> allowance,
+bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
                   double ration) {
   std::vector<Camera*> cameras;
   Rate wanted;
@@ -57,7 +60,9 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
   if (cameras_.size() > cameras.size()) keep_only(streams);
 
   Rate room = ration < 1 ? wanted * ration : wanted * 2;
-  if (allowance) room = std::min(room, *allowance - kControl - kSpeech);
+  if (downlink && downlink->capacity < wanted * (kAmple / kOverhead)) {
+    room = std::min(room, downlink->allowance - kControl - kSpeech);
+  }
   const std::vector<uint8_t> at_most = plan(cameras, wanted - room);
   const std::vector<uint8_t> at_least = plan(cameras, wanted - room * kReturnMargin);
 

@@ -13,6 +13,11 @@ namespace tidemesh {
 
 inline constexpr uint8_t kAllLayers = 4;
 
+struct ShortDownlink {
+  Rate capacity;
+  Rate allowance;  // how much of that to fill, headers and all
+};
+
 // Chooses what a receiver does without when not all that its user wants will fit. Speech is always kept.
 // Every camera loses its top layers before any is shed whole, each time from the end of the user's list.
 class Shedder {
@@ -21,9 +26,10 @@ class Shedder {
   void set_rate(StreamId camera, Rate rate);
   void on_frame(StreamId stream, uint8_t layer, size_t bytes);
 
-  // `streams` are all that the user wants, most important first. `allowance` is the downlink's, and `ration`
+  // `streams` are all that the user wants, most important first.  `ration`
   // the share that the relays have room for. Returns whether any stream's layers have changed.
-  bool fit(Instant now, std::span<const StreamId> streams, std::optional<Rate> allowance, double ration);
+  bool fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
+           double ration);
 
   // How many layers to take, from the base up. None: it is shed.
   uint8_t layers(StreamId stream) const;

@@ -46,8 +46,8 @@ void Uplink::send(Instant now, Parcel parcel) {
   } else {
     if (mesh_.member(parcel.to).reach == Reach::symmetric) walled_bytes_ += bytes;
     backlog_seen_ += backlog();
- ++parcels_seen_;
- queued_bytes_ += bytes;
+    ++parcels_seen_;
+    queued_bytes_ += bytes;
     parcels_.push(std::move(parcel));
   }
 }
@@ -73,8 +73,8 @@ void Uplink::forget(Peer peer) {
 
 bool Uplink::poll_transmit(Instant now, Datagram& out) {
   // A train goes back to back, and the pacer makes up for it afterwards.
-  if (!pacer_.ready(now) && !train_.under_way()) return false;
-  const bool sending = poll_train(now, out) || (mesh_.has_transmit() && mesh_.poll_transmit(now, out)) ||
+  if (!pacer_.ready(now) && !padding_.train_under_way()) return false;
+  const bool sending = poll_padding(now, out) || (mesh_.has_transmit() && mesh_.poll_transmit(now, out)) ||
                        poll_control(now, out) || poll_parcel(now, out);
   drop_spent_reminders();
   if (!sending) return false;
@@ -85,13 +85,10 @@ bool Uplink::poll_transmit(Instant now, Datagram& out) {
   return true;
 }
 
-bool Uplink::poll_train(Instant now, Datagram& out) {
-  if (!train_.under_way()) {
-    const size_t datagrams = gauge_.poll_train(now);
-    if (datagrams == 0) return false;
-    train_.start(datagrams);
-  }
-  if (!train_.poll_transmit(now, out)) return false;
+bool Uplink::poll_padding(Instant now, Datagram& out) {
+  if (const size_t datagrams = gauge_.poll_train(now)) padding_.start_train(datagrams);
+  if (!(padding_.train_under_way() ? padding_.poll_train(now, out) : padding_.poll_transmit(now, out)))
+    return false;
   counters_.sent_mesh_bytes += out.packet_bytes();
   return true;
 }
@@ -176,7 +173,8 @@ void Uplink::count(Parcel::Purpose purpose, size_t bytes) {
 }
 
 Instant Uplink::next_wake() const {
-  if (!parcels_.empty() || !full_mailboxes_.empty() || mesh_.has_transmit()) return pacer_.ready_at();
+  if (!parcels_.empty() || !full_mailboxes_.empty() || mesh_.has_transmit() || padding_.has_transmit())
+    return pacer_.ready_at();
   return reminders_.empty() ? kNever : std::max(reminders_.top().first, pacer_.ready_at());
 }
 
@@ -203,7 +201,7 @@ void Uplink::measure(Instant now) {
   control_bytes_ = control_bytes;
   sent_bytes_ = dropped_bytes_ = walled_bytes_ = 0;
   backlog_seen_ = {};
- parcels_seen_ = 0;
+  parcels_seen_ = 0;
 }
 
 Offer Uplink::state() const {

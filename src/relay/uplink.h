@@ -8,7 +8,7 @@
 #include "rate/price.h"
 #include "rate/uplink_gauge.h"
 #include "relay/pacer.h"
-#include "relay/padding_train.h"
+#include "relay/padding.h"
 #include "route/messages.h"
 
 namespace tidemesh {
@@ -38,6 +38,7 @@ class Uplink {
   // No second carries more than the cap, nor than the gauge finds that the link can.
   void set_cap(Instant now, std::optional<Rate> cap);
   UplinkGauge& gauge() { return gauge_; }
+  Padding& padding() { return padding_; }
   // Offers others no more than this, however much there is.
   void limit_offer(std::optional<Rate> most) { most_offered_ = most; }
   // Says what camera some of the load is for.
@@ -71,7 +72,7 @@ class Uplink {
   using Reminder = std::pair<Instant, Peer>;
 
   void follow_gauge(Instant now);
-  bool poll_train(Instant now, Datagram& out);
+  bool poll_padding(Instant now, Datagram& out);
   bool poll_control(Instant now, Datagram& out);
   bool poll_parcel(Instant now, Datagram& out);
   ByteView with_waiting_control(Peer to, const Bytes& record);
@@ -81,7 +82,7 @@ class Uplink {
   Mesh& mesh_;
   Counters& counters_;
   UplinkGauge gauge_;
-  PaddingTrain train_{mesh_};
+  Padding padding_{mesh_};
   Pacer pacer_;
   Rate capacity_;
   std::optional<Rate> most_offered_;
@@ -98,8 +99,8 @@ class Uplink {
   size_t dropped_bytes_ = 0;    // likewise
   size_t walled_bytes_ = 0;     // likewise: queued for peers behind symmetric NATs
   uint64_t control_bytes_ = 0;  // until then
-  Duration backlog_seen_{}; // by the parcels queued since then, in all
- int parcels_seen_ = 0;
+  Duration backlog_seen_{};     // by the parcels queued since then, in all
+  int parcels_seen_ = 0;
   Rate upload_;
   Rate demand_;
   Rate walled_;

@@ -51,7 +51,10 @@ class Receiver {
     }
     if (now_.time_since_epoch() % 100ms == 0ms) {
       gauge_.update(now_);
-      taken_ = std::min(wanted, static_cast<size_t>(gauge_.allowance().value_or(kbps(1e6)) / kCamera));
+      const std::optional<ShortDownlink> shortage = gauge_.shortage();
+      taken_ = shortage ? std::min(wanted, static_cast<size_t>(shortage->allowance / kCamera)) : wanted;
+      for (size_t bytes = gauge_.poll_train(now_) * kMaxDatagramBytes; bytes >= kBytes; bytes -= kBytes)
+        receive();
     }
     for (size_t camera = 0; camera < taken_; ++camera) {
       if (!random_.chance(0.030)) continue;
@@ -106,7 +109,7 @@ TEST(Downlink, AShortLinkKeepsWhatFitsAndTakesTheRestBackWhenItRecovers) {
     EXPECT_LE(receiver.run(100s).sheddings, 4);
 
     receiver.link = kbps(50'000);
-    EXPECT_EQ(receiver.run(15s).last, 40u);
+    EXPECT_EQ(receiver.run(3s).last, 40u);
   }
 }
 
@@ -115,7 +118,7 @@ TEST(Downlink, CamerasReturnEvenAfterAllWereShed) {
   receiver.link = kbps(500);
   EXPECT_EQ(receiver.run(5s).last, 0u);
   receiver.link = kbps(50'000);
-  EXPECT_EQ(receiver.run(45s).last, 40u);
+  EXPECT_EQ(receiver.run(4s).last, 40u);
 }
 
 }  // namespace

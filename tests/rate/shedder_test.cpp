@@ -15,6 +15,8 @@ constexpr StreamId kSecond = stream_of(RunTag{1}, Track::video);
 constexpr StreamId kThird = stream_of(RunTag{2}, Track::video);
 constexpr std::array kWanted{kSpeech, kFirst, kSecond, kThird};
 
+ShortDownlink link_allowing(double kbps) { return {Rate::from_kbps(kbps * 0.9), Rate::from_kbps(kbps)}; }
+
 // Three cameras of 400 kbit/s, of which the first and the third have three layers.
 class Shedding : public testing::Test {
  protected:
@@ -29,8 +31,8 @@ class Shedding : public testing::Test {
 
   std::vector<int> fit(std::optional<double> allowance_kbps, double ration = 1, Duration after = 5s) {
     now_ += after;
-    shedder_.fit(now_, kWanted,
-                 allowance_kbps ? std::optional{Rate::from_kbps(*allowance_kbps)} : std::nullopt, ration);
+    shedder_.fit(now_, kWanted, allowance_kbps ? std::optional{link_allowing(*allowance_kbps)} : std::nullopt,
+                 ration);
     EXPECT_EQ(shedder_.layers(kSpeech), kAllLayers);
     return {shedder_.layers(kFirst), shedder_.layers(kSecond), shedder_.layers(kThird)};
   }
