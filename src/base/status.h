@@ -25,7 +25,7 @@ struct Counters {
   uint64_t sent_header_bytes = 0;   // IP, UDP and sealing around symbols and routing
 
   uint64_t media_bytes_received = 0;    // every symbol, of any kind
-  uint64_t useless_bytes_received = 0;  // those that raised no rank and were not forwarded
+  uint64_t useless_bytes_received = 0;  // those that raised no rank here
   uint64_t datagrams_sent = 0;
   uint64_t datagrams_received = 0;
   uint64_t bad_datagrams = 0;    // failed to open, or were replayed

@@ -71,12 +71,13 @@ bool Overlay::handle_record(Instant now, Instant arrived, Peer from, Reader& in)
 
 void Overlay::handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded) {
   StreamRoute* route = router_.route(symbol.frame.stream);
-  bool useful = forwarded;
+  // Passing a symbol on is a use for it only at a relay that will not get the frame anyway.
+  bool useful = forwarded && !(route && route->upstream);
   // What passes through on its way to other regions is left alone: the upstream will send its own copy.
   const bool meant_for_here = route && route->upstream && (!forwarded || route->takes_from(from));
   if (meant_for_here) {
     StreamFrames& frames = frames_of(*route);
-    useful |= receiver_.absorb(now, arrived, from, *route, frames, symbol);
+    useful = receiver_.absorb(now, arrived, from, *route, frames, symbol);
     next_ask_ = std::min(next_ask_, frames.next_ask);
   }
   context_.counters.media_bytes_received += symbol.payload.size();

@@ -9,9 +9,9 @@ namespace {
 
 // What it is worth, in symbols, to spare one viewer:
 constexpr double kMissHarm = 200;  // a missed frame
-constexpr double kSlowHarm = 8;    // a frame that is repaired in the last sixth of its deadline
-constexpr double kWaitHarm = 1;    // any wait for repair
-constexpr double kSlowShare = 5.0 / 6;
+
+constexpr double kWaitHarm = 1;  // any wait for repair
+
 constexpr double kKeyFrameFactor = 4;  // the whole picture hangs on it
 constexpr double kSpeechFactor = 2;
 constexpr double kTopLayerFactor = 0.5;
@@ -28,6 +28,17 @@ constexpr Duration kStrainFrom = 12ms;
 constexpr Duration kStrainTo = 26ms;
 constexpr double kLeastRation = 0.03;
 constexpr double kMostLoss = 0.35;
+
+// The tail begins at this share of the deadline, and each receiver keeps its frames there under 1%.
+constexpr double kTailShare = 0.85;
+constexpr double kTailAllowance = 0.007;
+constexpr double kMostTailPrice = 60;
+// The price weighs more on frames deeper in the tail, so that parity sets in by degrees.
+constexpr Duration kTailRamp = 6ms;
+
+Duration tail_age(const Tuning& tuning, Duration deadline) {
+  return from_ms(tuning.get("tail_share", kTailShare) * to_ms(deadline));
+}
 
 }  // namespace
 
@@ -51,10 +62,17 @@ size_t cheapest_spares(size_t symbols, double loss, double harm) {
   return best;
 }
 
+TailPrice::TailPrice(const Tuning& tuning, Duration deadline) : tail_age_(tail_age(tuning, deadline)) {}
+
+void TailPrice::add(Duration age) {
+  price_ = std::clamp(price_ + (age > tail_age_ ? 1 : 0) - kTailAllowance, 0.0, kMostTailPrice);
+}
+
 Protection::Protection(const Tuning& tuning, Duration deadline)
     : deadline_(deadline),
+      tail_age_(tail_age(tuning, deadline)),
       miss_harm_(tuning.get("miss_harm", kMissHarm)),
-      slow_harm_(tuning.get("slow_harm", kSlowHarm)),
+
       wait_harm_(tuning.get("wait_harm", kWaitHarm)),
       notice_(from_ms(tuning.get("notice_ms", to_ms(kNotice)))),
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
@@ -83,7 +101,8 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
     const int64_t rounds = 1 + std::min<int64_t>((usable - repaired_at) / round, 3);
     for (int64_t tries = 0; tries <= rounds; ++tries) unrepaired *= std::min(2.0 * subscriber.loss, 1.0);
   }
-  const bool slow = to_ms(repaired_at) > kSlowShare * to_ms(deadline_);
+  const double depth = to_ms(repaired_at - tail_age_) / to_ms(kTailRamp);
+  const double tail_harm = subscriber.terms.tail_price * std::clamp(0.5 + depth / 2, 0.0, 1.0);
   const double importance = frame.track == Track::speech ? kSpeechFactor
                             : frame.key                  ? kKeyFrameFactor
                             : frame.layer > 0            ? kTopLayerFactor
@@ -92,8 +111,8 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
   const double download_left = to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom);
   const double ration =
       std::max(std::pow(std::clamp(std::min(upload_left, download_left), 0.0, 1.0), 2), kLeastRation);
-  const double each = miss_harm_ * importance * unrepaired + (slow ? slow_harm_ : 0) + wait_harm_;
-  return each * subscriber.terms.dependents * ration;
+  const double each = miss_harm_ * importance * unrepaired + wait_harm_;
+  return (each * subscriber.terms.dependents + tail_harm) * ration;
 }
 
 }  // namespace tidemesh

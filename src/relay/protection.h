@@ -25,11 +25,27 @@ class Protection {
   double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, float busy) const;
 
   const Duration deadline_;
+  const Duration tail_age_;
   const double miss_harm_;
-  const double slow_harm_;
+
   const double wait_harm_;
   const Duration notice_;
   const int fixed_spares_;
+};
+
+// What a receiver bids, in symbols, for a frame not to come close to its deadline. It rises until few do,
+// so parity goes to the receivers with the worst delay, and only as much as they need.
+class TailPrice {
+ public:
+  TailPrice(const Tuning& tuning, Duration deadline);
+
+  // A frame was complete at this age.
+  void add(Duration age);
+  uint8_t symbols() const { return static_cast<uint8_t>(price_); }
+
+ private:
+  const Duration tail_age_;
+  double price_ = 0;
 };
 
 // The number of spares that makes `spares + harm * P(fewer than symbols arrive)` least.

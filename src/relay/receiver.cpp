@@ -105,8 +105,10 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
   if (route.layers_needed() == kAllLayers) {
     repair_.expect_around(route, frames, header.number, slot.sent_at, frame->since_previous);
   }
-  if (route.watched)
-    context_.delivered.push_back({*route.source, route.id, header.number, std::move(*frame), clock});
+  if (!route.watched) return;
+  tail_price_.add(now - slot.sent_at);
+  route.tail_price = tail_price_.symbols();
+  context_.delivered.push_back({*route.source, route.id, header.number, std::move(*frame), clock});
 }
 
 void Receiver::spoil(StreamFrames& frames, FrameSlot& slot) {

@@ -39,6 +39,7 @@ class Receiver {
   Distributor& distributor_;
   Repair& repair_;
   std::map<Peer, Strikes> strikes_;
+  TailPrice tail_price_{context_.tuning, context_.deadline};
   Bytes scratch_;
 };
 

@@ -15,7 +15,7 @@ struct ByCaution {
 constexpr ByCaution kOverdueDeviations{3, 5};
 // If repair can still end within this share of the deadline, it waits, up to the limit below.
 constexpr ByCaution kPatientShare{0.65, 0.9};
-constexpr ByCaution kMostPatienceMs{25, 100};
+constexpr ByCaution kMostPatienceDeviations{7, 12};
 // With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
 constexpr ByCaution kEarliestDeviations{1.5, 3.5};
 constexpr double kAskTwiceBelowCaution = 0.7;
@@ -56,10 +56,9 @@ void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot&
 
   const Duration overdue = overdue_age(frames);
   const Duration patient = from_ms(kPatientShare.at(caution_) * to_ms(context_.deadline)) - rtt;
+  const Duration longest = frames.arrival.beyond(kMostPatienceDeviations.at(caution_)) + kOverdueMargin;
   const bool alone = route.subscribers.empty();
-  Instant at =
-      slot.sent_at +
-      (alone ? std::clamp(patient, overdue, overdue + from_ms(kMostPatienceMs.at(caution_))) : overdue);
+  Instant at = slot.sent_at + (alone ? std::clamp(patient, overdue, longest) : overdue);
   if (slot.assembly && slot.assembly->layout().symbols >= kLargeFrameSymbols) {
     at = std::max(at, slot.symbol_at + kLargeFramePause);
   }

@@ -24,6 +24,7 @@ struct Subscribe {
   uint16_t dependents = 0;      // how many play what I get, myself included
   Duration onward{};            // how long a frame still needs from me to the furthest of them
   Duration overdue{};           // the age at which I can tell that a frame has lost a symbol
+  uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
   Rate price;                   // the most that they can bear; zero for no limit
   uint8_t layers = kAllLayers;  // how many to send, from the base up
 };

@@ -78,7 +78,8 @@ struct StreamRoute {
   // Kept up to date by the relay layer.
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
   Duration frame_interval = 33ms;
-  Duration age{};      // of a typical frame when it is complete here
+  Duration age{};  // of a typical frame when it is complete here
+  uint8_t tail_price = 0;
   Duration overdue{};  // the age past which a symbol is more likely lost than slow
   Rate rate;           // of the stream, headers included
 

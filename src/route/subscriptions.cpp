@@ -15,6 +15,13 @@ constexpr Duration kAvoidFor = 5s;
 constexpr Duration kKeyRequestInterval = 400ms;
 constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
 
+// A wait for repair here is a wait for every subscriber too.
+uint8_t tail_price(const StreamRoute& stream) {
+  int sum = stream.tail_price;
+  for (const Subscriber& s : stream.subscribers) sum += s.terms.tail_price;
+  return static_cast<uint8_t>(std::min(sum, UINT8_MAX));
+}
+
 Duration onward(const StreamRoute& stream) {
   Duration longest{};
   for (const Subscriber& s : stream.subscribers) {
@@ -133,7 +140,7 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
   upstream.asked_at = now;
   context_.send(upstream.peer,
                 Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream), stream.overdue,
-                          stream.price.value_or(Rate{}), stream.layers_needed()});
+                          tail_price(stream), stream.price.value_or(Rate{}), stream.layers_needed()});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {
