@@ -34,6 +34,8 @@ class FlatMap {
   }
 
   size_t size() const { return keys_.size(); }
+  // The value with the `place`th lowest key: for a walk during which higher keys may be added.
+  Value& at(size_t place) const { return *values_[place]; }
 
   // Iterates over the values, in the order of their keys.
   struct Iterator {

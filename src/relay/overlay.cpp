@@ -30,8 +30,7 @@ void Overlay::publish(Instant now, StreamId stream, FrameNumber number, const Pl
   frames.bytes_seen += sealed.size();
   if (route.subscribers.empty()) return;
 
-  FrameSlot& slot = frames.slots[number];
-  slot.sent_at = frame.sent_at;
+  FrameSlot& slot = frames.slots.obtain(number, number, frame.sent_at);
   slot.done = true;
   slot.assembly.emplace(FrameHeader{stream, number, static_cast<uint32_t>(sealed.size()),
                                     Stamp::of(frame.sent_at), frame.info.key, frame.info.layer},
@@ -88,8 +87,8 @@ void Overlay::handle_ask(Instant now, Peer from, const Ask& ask) {
   const StreamRoute* route = router_.route(ask.stream);
   StreamFrames* frames = frames_.find(ask.stream);
   if (!route || !frames) return;
-  const auto slot = frames->slots.find(ask.number);
-  if (slot != frames->slots.end()) distributor_.handle_ask(now, from, *route, slot->second, ask);
+  if (FrameSlot* slot = frames->slots.find(ask.number))
+    distributor_.handle_ask(now, from, *route, *slot, ask);
 }
 
 StreamFrames& Overlay::frames_of(const StreamRoute& route) {
@@ -102,7 +101,7 @@ void Overlay::handle_gone(Peer peer) {
   router_.handle_gone(peer);
   receiver_.forget(peer);
   for (StreamFrames& frames : frames_) {
-    for (auto& [number, slot] : frames.slots) {
+    for (FrameSlot& slot : frames.slots) {
       std::erase_if(slot.held_asks, [&](const auto& held) { return held.first == peer; });
       slot.spoilt.reset();
     }

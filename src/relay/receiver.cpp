@@ -55,12 +55,8 @@ bool Receiver::absorb(Instant now, Instant arrived, Peer from, StreamRoute& rout
 FrameSlot* Receiver::slot_for(Peer from, const StreamRoute& route, StreamFrames& frames, const Symbol& symbol,
                               Instant sent_at) {
   const FrameHeader& header = symbol.frame;
-  auto entry = frames.slots.find(header.number);
-  if (entry == frames.slots.end()) {
-    if (frames.slots.size() >= kMaxSlots) return nullptr;
-    entry = frames.slots.try_emplace(header.number, FrameSlot{.sent_at = sent_at}).first;
-  }
-  FrameSlot& slot = entry->second;
+  if (frames.slots.size() >= kMaxSlots && !frames.slots.find(header.number)) return nullptr;
+  FrameSlot& slot = frames.slots.obtain(header.number, header.number, sent_at);
   if (!symbol.asked_for) repair_.came_unasked(slot);
   if (slot.done) return nullptr;
 
@@ -132,14 +128,11 @@ bool Receiver::may_be_asked(const StreamRoute& route) const {
 }
 
 void Receiver::expire(Instant now, StreamFrames& frames) const {
-  for (auto entry = frames.slots.begin(); entry != frames.slots.end();) {
-    if (now - entry->second.sent_at <= context_.deadline + kAsymmetryMargin) {
-      ++entry;
-      continue;
-    }
-    release(frames, entry->second);
-    entry = frames.slots.erase(entry);
-  }
+  frames.slots.erase_if([&](FrameSlot& slot) {
+    const bool expired = now - slot.sent_at > context_.deadline + kAsymmetryMargin;
+    if (expired) release(frames, slot);
+    return expired;
+  });
 }
 
 }  // namespace tidemesh

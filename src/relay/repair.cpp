@@ -89,10 +89,8 @@ void Repair::expect_around(const StreamRoute& route, StreamFrames& frames, Frame
 
 void Repair::expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
                     Instant sent_at) const {
-  const auto [entry, is_new] = frames.slots.try_emplace(number);
-  FrameSlot& slot = entry->second;
-  if (slot.done || slot.assembly || (!is_new && std::chrono::abs(slot.sent_at - sent_at) < kAnswerMargin))
-    return;
+  FrameSlot& slot = frames.slots.obtain(number, number, kLongAgo);
+  if (slot.done || slot.assembly || std::chrono::abs(slot.sent_at - sent_at) < kAnswerMargin) return;
   slot.sent_at = sent_at;
   slot.asks = 0;
   schedule(route, frames, slot);
@@ -100,7 +98,9 @@ void Repair::expect(const StreamRoute& route, StreamFrames& frames, FrameNumber 
 
 void Repair::handle_timeout(Instant now, const StreamRoute& route, StreamFrames& frames) {
   frames.next_ask = kNever;
-  for (auto& [number, slot] : frames.slots) {
+  for (size_t place = 0; place < frames.slots.size(); ++place) {
+    FrameSlot& slot = frames.slots.at(place);
+    const FrameNumber number = slot.number;
     if (slot.ask_at <= now) {
       ask(now, route, number, slot);
       // This frame would have foretold the next.

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <map>
-
+#include "base/flat_map.h"
 #include "relay/assembly.h"
 #include "route/spreader.h"
 
@@ -9,8 +8,10 @@ namespace tidemesh {
 
 // What a node holds of one frame, from when it first expects it until its deadline.
 struct FrameSlot {
-  Instant sent_at;  // on this host's clock; a guess until a symbol has come
-  std::optional<Assembly> assembly;
+  FrameSlot(FrameNumber frame, Instant sent) : number(frame), sent_at(sent) {}
+
+  const FrameNumber number;
+  Instant sent_at;    // on this host's clock; a guess until a symbol has come
   bool done = false;  // it passed its seal. The assembly is kept only if others may ask for it.
   std::unique_ptr<Assembly> spoilt;  // an earlier try that did not, kept to find out whose fault that was
 
@@ -19,6 +20,8 @@ struct FrameSlot {
   Instant ask_at = kNever;
   int asks = 0;
   bool asked_needlessly = false;
+
+  std::optional<Assembly> assembly;  // after the small fields, so that those share one cache line
 
   // As a distributor.
   std::array<uint8_t, kMaxGenerations> pushed{};
@@ -55,7 +58,7 @@ struct StreamFrames {
 
   const StreamId id;
   FrameSeal seal;
-  std::map<FrameNumber, FrameSlot> slots;
+  FlatMap<FrameNumber, FrameSlot> slots;
   size_t held_bytes = 0;
   std::optional<FrameNumber> newest_done;
   Spread arrival;  // the age of symbols that come unasked
