@@ -28,12 +28,14 @@ struct RouteContext {
   size_t group_size = 12;  // how many subscribers one relay should serve with one symbol
   Rate spare;              // what that has left after control traffic
   double ration = 1;       // the share of its cameras that this node takes
-  bool leaving = false;
+  Room room = Room::free;
   std::vector<Letter> outbox;
 
   void send(Peer to, Message message, Duration may_wait = {}) {
     outbox.push_back({to, std::move(message), may_wait});
   }
+
+  bool leaving() const { return room == Room::leaving; }
 
   Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
 

@@ -15,8 +15,8 @@ constexpr Duration kOtherRegionBeyondNearest = 14ms;
 
 }  // namespace
 
-Detours::Detours(RouteContext& context, const Watchdog& watchdog)
-    : context_(context), watchdog_(watchdog), takes_shortcuts_(context.tuning.get("shortcuts", 1) != 0) {}
+Detours::Detours(RouteContext& context, const Gateways& gateways)
+    : context_(context), gateways_(gateways), takes_shortcuts_(context.tuning.get("shortcuts", 1) != 0) {}
 
 std::optional<Peer> Detours::shortcut(Instant now, const StreamRoute& stream) {
   const Duration direct = context_.distance(*stream.source) / 2;
@@ -77,7 +77,7 @@ std::optional<Peer> Detours::through_anyone(const StreamRoute& stream) const {
 
 bool Detours::is_open(const StreamRoute& stream, Peer peer) const {
   const Subscriber* subscriber = stream.subscriber(peer);
-  return watchdog_.responsive(peer) && !stream.avoids(peer) && !(subscriber && subscriber->terms.trunk) &&
+  return gateways_.usable(stream, peer) && !(subscriber && subscriber->terms.trunk) &&
          context_.mesh.link(peer).confirmed_at >= stream.source_lost_at;
 }
 

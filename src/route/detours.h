@@ -3,7 +3,7 @@
 #include <map>
 
 #include "route/context.h"
-#include "route/watchdog.h"
+#include "route/gateways.h"
 
 namespace tidemesh {
 
@@ -11,7 +11,7 @@ namespace tidemesh {
 // are its other gateways, which have the stream already. The source names them to each of its gateways.
 class Detours {
  public:
-  Detours(RouteContext& context, const Watchdog& watchdog);
+  Detours(RouteContext& context, const Gateways& gateways);
 
   // Another gateway through which frames would come clearly sooner than from the source.
   std::optional<Peer> shortcut(Instant now, const StreamRoute& stream);
@@ -28,7 +28,7 @@ class Detours {
   std::optional<Peer> quickest_sibling(const StreamRoute& stream, Duration to_beat) const;
 
   RouteContext& context_;
-  const Watchdog& watchdog_;
+  const Gateways& gateways_;
   const bool takes_shortcuts_;
   std::map<Peer, Instant> measured_at_;
 };

@@ -11,6 +11,8 @@ constexpr Duration kAdvertLifetime = 1300ms;  // outlasts one lost advert
 constexpr double kEqualWithinMs = 6;
 constexpr double kMsPerUnfitness = 1.5;
 constexpr double kMsPerLogStrength = 4;
+// Enough to lose to a home line in the same town, or to a strong peer in the next.
+constexpr double kMsWhenCrowded = 30;
 constexpr double kMsPerDoublingOfDependents = 0.7;
 // A node has no round trip to itself. It ranks itself as a typical one of its nearest neighbours.
 constexpr Duration kSelfBeyondNearest = 4ms;
@@ -21,8 +23,9 @@ constexpr double kNone = std::numeric_limits<double>::infinity();
 
 double log_strength(const Member& member) { return std::log(std::max(member.strength.kbps(), 1.0)); }
 
-double remoteness_ms(const Member& member, Duration distance) {
-  return to_ms(distance) - kMsPerLogStrength * log_strength(member);
+double weigh_remoteness_ms(const Member& member, Duration distance, Room room) {
+  return to_ms(distance) - kMsPerLogStrength * log_strength(member) +
+         (room == Room::free ? 0 : kMsWhenCrowded);
 }
 
 // Gumbel noise that everybody draws alike: the highest of these plus log-weights is a weighted choice.
@@ -52,7 +55,16 @@ float Gateways::load_of(Peer peer) const {
 }
 
 bool Gateways::usable(const StreamRoute& stream, Peer peer) const {
-  return watchdog_.responsive(peer) && !stream.avoids(peer);
+  return watchdog_.responsive(peer) && !stream.avoids(peer) && room_of(peer) != Room::leaving;
+}
+
+Room Gateways::room_of(Peer peer) const {
+  const auto heard = adverts_.find(peer);
+  return heard == adverts_.end() ? Room::free : heard->second.advert.room;
+}
+
+double Gateways::remoteness_ms(Peer peer) const {
+  return weigh_remoteness_ms(context_.mesh.member(peer), context_.distance(peer), room_of(peer));
 }
 
 std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream) const {
@@ -75,28 +87,29 @@ double Gateways::best_remoteness_ms(const StreamRoute& stream) const {
   double best = kNone;
   for (const Peer peer : context_.mesh.neighbours()) {
     if (!usable(stream, peer)) continue;
-    best = std::min(best, remoteness_ms(context_.mesh.member(peer), context_.distance(peer)));
+    best = std::min(best, remoteness_ms(peer));
   }
   return best;
 }
 
-double Gateways::unfitness(const StreamRoute& stream, const Member& member, Duration distance,
+double Gateways::unfitness(const StreamRoute& stream, const Member& member, double remoteness,
                            double best_ms) const {
-  const double excess_ms = std::max(0.0, remoteness_ms(member, distance) - best_ms - kEqualWithinMs);
+  const double excess_ms = std::max(0.0, remoteness - best_ms - kEqualWithinMs);
   return (delay_aware_ ? excess_ms / kMsPerUnfitness : 0) - log_strength(member) -
          shared_luck(stream.id, member.run);
 }
 
 std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   const Mesh& mesh = context_.mesh;
-  const Duration own_distance = context_.nearest() + kSelfBeyondNearest;
-  const double best_ms = std::min(best_remoteness_ms(stream), remoteness_ms(mesh.self(), own_distance));
+  const double own_ms =
+      weigh_remoteness_ms(mesh.self(), context_.nearest() + kSelfBeyondNearest, context_.room);
+  const double best_ms = std::min(best_remoteness_ms(stream), own_ms);
 
   std::optional<Peer> best;
   double least = kNone;
   for (const Peer peer : mesh.neighbours()) {
     if (!usable(stream, peer) || peer == stream.source) continue;
-    const double score = unfitness(stream, mesh.member(peer), context_.distance(peer), best_ms);
+    const double score = unfitness(stream, mesh.member(peer), remoteness_ms(peer), best_ms);
     if (score < least) {
       least = score;
       best = peer;
@@ -104,7 +117,7 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   }
   // A much weaker node would be alone in choosing itself, because it cannot see its own last mile.
   const bool in_the_running = best && mesh.self().strength >= mesh.member(*best).strength * 0.6;
-  if (in_the_running && unfitness(stream, mesh.self(), own_distance, best_ms) < least) return std::nullopt;
+  if (in_the_running && unfitness(stream, mesh.self(), own_ms, best_ms) < least) return std::nullopt;
   return best;
 }
 
@@ -114,7 +127,7 @@ std::optional<Peer> Gateways::standby_for(const StreamRoute& stream) const {
   double least = kNone;
   for (const Peer peer : context_.mesh.neighbours()) {
     if (!usable(stream, peer) || peer == stream.source) continue;
-    const double score = unfitness(stream, context_.mesh.member(peer), context_.distance(peer), best_ms) +
+    const double score = unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
                          kUnfitnessPerLoad * load_of(peer) +
                          (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
                          (stream.standby == peer ? 0 : kUnfitnessOfChange);

@@ -31,6 +31,8 @@ class Gateways {
   // The neighbour best fitted to take the stream over from this node, given who is already busy.
   std::optional<Peer> standby_for(const StreamRoute& stream) const;
 
+  // It answers, is not leaving, and has not lately failed to get the stream.
+  bool usable(const StreamRoute& stream, Peer peer) const;
   float load_of(Peer peer) const;
 
  private:
@@ -39,9 +41,10 @@ class Gateways {
     Instant at;
   };
 
-  bool usable(const StreamRoute& stream, Peer peer) const;
+  Room room_of(Peer peer) const;
+  double remoteness_ms(Peer peer) const;
   double best_remoteness_ms(const StreamRoute& stream) const;
-  double unfitness(const StreamRoute& stream, const Member& member, Duration distance, double best_ms) const;
+  double unfitness(const StreamRoute& stream, const Member& member, double remoteness, double best_ms) const;
 
   RouteContext& context_;
   const Watchdog& watchdog_;

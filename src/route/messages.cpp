@@ -23,6 +23,7 @@ class Encoder {
   void operator()(uint8_t value) { out_.u8(value); }
   void operator()(uint16_t value) { out_.varint(value); }
   void operator()(Handover value) { out_.u8(static_cast<uint8_t>(value)); }
+  void operator()(Room value) { out_.u8(static_cast<uint8_t>(value)); }
   void operator()(StreamId value) { out_.u32(static_cast<uint32_t>(value)); }
   void operator()(RunTag value) { out_.u32(static_cast<uint32_t>(value)); }
   void operator()(float share) { bounded(std::round(share / kShareUnit), kMaxShareUnits); }
@@ -60,6 +61,7 @@ class Decoder {
   void operator()(uint8_t& value) { value = in_.u8(); }
   void operator()(uint16_t& value) { value = static_cast<uint16_t>(bounded(UINT16_MAX)); }
   void operator()(Handover& value) { value = static_cast<Handover>(bounded(2)); }
+  void operator()(Room& value) { value = static_cast<Room>(bounded(2)); }
   void operator()(StreamId& value) { value = StreamId{in_.u32()}; }
   void operator()(RunTag& value) { value = RunTag{in_.u32()}; }
   void operator()(float& share) { share = static_cast<float>(bounded(kMaxShareUnits)) * kShareUnit; }
@@ -114,7 +116,7 @@ void fields(auto& code, Is<Feed> auto& m) {
 }
 
 void fields(auto& code, Is<Advert> auto& m) {
-  code(m.load);
+  each(code, m.load, m.room);
   code.list(m.streams, kMaxAdvertised);
 }
 

@@ -60,6 +60,12 @@ struct Feed {
   float room = 0;  // the share of the cameras wanted in these parts that my relays have room for
 };
 
+enum class Room : uint8_t {
+  free,
+  crowded,  // my uplink is full: choose others as gateways, even if they are further away
+  leaving,
+};
+
 // Gateway to those near it: the streams that I bring into these parts.
 struct Advert {
   struct Entry {
@@ -67,6 +73,7 @@ struct Advert {
     uint16_t dependents = 0;
   };
   float load = 0;  // what serving all my subscribers myself would take, as a share of my upload
+  Room room = Room::free;
   std::vector<Entry> streams;
 };
 

@@ -77,6 +77,6 @@ void RelayDuty::report(Instant now, Duty& duty) {
   context_.send(duty.distributor, std::move(report));
 }
 
-Offer RelayDuty::offer() const { return context_.leaving ? Offer{} : context_.uplink; }
+Offer RelayDuty::offer() const { return context_.leaving() ? Offer{} : context_.uplink; }
 
 }  // namespace tidemesh

@@ -39,7 +39,7 @@ StreamRoute* Router::open_route(StreamId stream) {
 void Router::set_watched(std::span<const StreamId> streams) {
   for (StreamRoute& stream : context_.streams) stream.watched = false;
   for (const StreamId id : streams) {
-    if (StreamRoute* stream = open_route(id)) stream->watched = true;
+    if (StreamRoute* stream = open_route(id)) stream->watched = !context_.leaving();
   }
   close_unneeded_routes();
 }
@@ -107,7 +107,8 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   follow_up(now);
 
   const bool half = half_.due(now);
-  if (tenth_.due(now)) {
+  const bool tenth = tenth_.due(now);
+  if (tenth) {
     audience_.review(now, pool_.typical_capacity());
     prices_.review(now);
     close_unneeded_routes();
@@ -115,7 +116,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
   if (quarter_.due(now)) renew(now, half);
-  if (half) succession_.review(now);
+  if (half || (tenth && context_.leaving())) succession_.review(now, pool_.utilisation());
   pool_.review(now);
 }
 
@@ -160,14 +161,15 @@ void Router::request_key_frame(Instant now, StreamId id) {
 }
 
 void Router::leave(Instant now) {
-  context_.leaving = true;
-  succession_.review(now);
+  context_.room = Room::leaving;
+  set_watched({});
+  succession_.review(now, pool_.utilisation());
   duty_.review(now);
 }
 
 bool Router::handed_over() const {
   for (const StreamRoute& stream : context_.streams) {
-    if (!stream.own() && stream.has_subscribers(false)) return false;
+    if (!stream.own() && !stream.subscribers.empty()) return false;
   }
   return true;
 }

@@ -84,7 +84,7 @@ void Subscriptions::reconsider(Instant now, StreamRoute& stream) {
   }
 
   if (stream.upstream) ++context_.counters.route_changes;
-  if (!context_.leaving) stream.handover = Handover::none;  // that advice was for the old place
+  if (!context_.leaving()) stream.handover = Handover::none;  // that advice was for the old place
   if (stream.previous && stream.previous->peer == choice->peer) {
     std::swap(stream.upstream, stream.previous);
     stream.upstream->trunk = choice->trunk;

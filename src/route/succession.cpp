@@ -14,6 +14,12 @@ constexpr float kLoadWorthEvening = 0.7f;
 constexpr float kOverload = 2;
 constexpr Duration kEqualBeyondNearest = 5ms;
 constexpr float kLoadGainWorthMoving = 0.25f;
+// Busier than its relays by this much, a gateway's trouble is its own, and not a shortage all round.
+constexpr float kOverloadedAbove = 0.88f;
+constexpr float kOverloadedBeyondRelays = 0.15f;
+// Receivers come back as soon as it has room again, so it must first have had plenty for a long time.
+constexpr float kRoomyBelow = 0.5f;
+constexpr Duration kRoomyFor = 10s;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
 
@@ -24,7 +30,8 @@ Rate demand(const StreamRoute& stream) {
 
 }  // namespace
 
-void Succession::review(Instant now) {
+void Succession::review(Instant now, float relays_busy) {
+  judge_room(now, relays_busy);
   const float load = own_load();
   for (StreamRoute& stream : context_.streams) {
     const Plan plan = plan_for(now, stream, load);
@@ -41,9 +48,19 @@ void Succession::review(Instant now) {
   advertise(load);
 }
 
+void Succession::judge_room(Instant now, float relays_busy) {
+  const float utilisation = context_.uplink.utilisation;
+  overloaded_ =
+      yields_when_full_ && utilisation > std::max(kOverloadedAbove, relays_busy + kOverloadedBeyondRelays);
+  if (utilisation > kRoomyBelow) busy_at_ = now;
+  if (context_.leaving()) return;
+  if (overloaded_) context_.room = Room::crowded;
+  if (now - busy_at_ > kRoomyFor) context_.room = Room::free;
+}
+
 Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, float load) {
   if (stream.own() || !stream.upstream || !stream.has_subscribers(false)) return {};
-  const Handover asked = context_.leaving ? Handover::required : Handover::suggested;
+  const Handover asked = context_.leaving() ? Handover::required : Handover::suggested;
   if (!stream.on_trunk()) {
     // Unless it is about to take over, whoever can reach this node's own gateway is better off there.
     if (now < stream.seeking_until) return {};
@@ -54,10 +71,11 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, fl
   if (under_way && stream.standby) return {stream.standby, asked};
 
   const std::optional<Peer> standby = gateways_.standby_for(stream);
-  if (context_.leaving) return {standby, asked};
-  if (standby && stream.feeding() && now - shed_at_ > kShedInterval && lighter_at(*standby, stream, load)) {
+  if (context_.leaving()) return {standby, asked};
+  const bool due = now - shed_at_ > (overloaded_ ? Duration{} : kShedInterval);
+  if (standby && stream.feeding() && due && lighter_at(*standby, stream, load)) {
     shed_at_ = now;
-    if (context_.random.chance(kShedChance)) return {standby, asked};
+    if (overloaded_ || context_.random.chance(kShedChance)) return {standby, asked};
   }
   return {standby, Handover::none};
 }
@@ -79,7 +97,8 @@ bool Succession::lighter_at(Peer standby, const StreamRoute& stream, float load)
   const Rate strength = context_.mesh.member(standby).strength;
   if (load < kLoadWorthEvening || strength <= Rate{} || track_of(stream.id) != Track::video) return false;
   const Duration radius = load > kOverload ? kTwinBeyondNearest : kEqualBeyondNearest;
-  if (context_.distance(standby) > context_.nearest() + radius) return false;
+  const bool near = context_.distance(standby) <= context_.nearest() + radius;
+  if (!(near || overloaded_) || stream.subscribers.size() < 2) return false;
   return gateways_.load_of(standby) + demand(stream) / strength < load - kLoadGainWorthMoving;
 }
 
@@ -90,12 +109,12 @@ float Succession::own_load() const {
 }
 
 void Succession::advertise(float load) {
-  Advert advert{.load = load};
+  Advert advert{.load = load, .room = context_.room};
   for (const StreamRoute& stream : context_.streams) {
-    const bool open_to_more = stream.on_trunk() && stream.handover == Handover::none && !context_.leaving;
+    const bool open_to_more = stream.on_trunk() && stream.handover == Handover::none && !context_.leaving();
     if (open_to_more) advert.streams.push_back({stream.id, stream.dependents()});
   }
-  if (advert.streams.empty() && load == 0) return;
+  if (advert.streams.empty() && load == 0 && advert.room == Room::free) return;
 
   std::vector<Peer> hearers;
   const Duration radius = context_.nearest() + kAdvertRadiusBeyondNearest;
@@ -105,12 +124,13 @@ void Succession::advertise(float load) {
   // Its subscribers may be far only by their own last mile.
   for (const StreamRoute& stream : context_.streams) {
     for (const Subscriber& subscriber : stream.subscribers) {
-      if (!subscriber.terms.trunk) hearers.push_back(subscriber.peer);
+      if (!subscriber.terms.trunk || (context_.leaving() && !stream.own()))
+        hearers.push_back(subscriber.peer);
     }
   }
   std::ranges::sort(hearers);
   hearers.erase(std::unique(hearers.begin(), hearers.end()), hearers.end());
-  for (const Peer peer : hearers) context_.send(peer, advert, kAdvertMayWait);
+  for (const Peer peer : hearers) context_.send(peer, advert, context_.leaving() ? 0ms : kAdvertMayWait);
 }
 
 }  // namespace tidemesh

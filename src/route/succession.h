@@ -11,10 +11,13 @@ namespace tidemesh {
 class Succession {
  public:
   Succession(RouteContext& context, const Gateways& gateways, Audience& audience)
-      : context_(context), gateways_(gateways), audience_(audience) {}
+      : context_(context),
+        gateways_(gateways),
+        audience_(audience),
+        yields_when_full_(context.tuning.get("yield_when_full", 1) != 0) {}
 
-  // Call twice a second, and on leaving.
-  void review(Instant now);
+  // Call twice a second, and on leaving. `relays_busy` is the utilisation of this node's relays.
+  void review(Instant now, float relays_busy);
 
  private:
   struct Plan {
@@ -22,6 +25,7 @@ class Succession {
     Handover handover = Handover::none;
   };
 
+  void judge_room(Instant now, float relays_busy);
   Plan plan_for(Instant now, const StreamRoute& stream, float load);
   std::optional<Peer> senior_twin(const StreamRoute& stream) const;
   bool lighter_at(Peer standby, const StreamRoute& stream, float load) const;
@@ -31,7 +35,10 @@ class Succession {
   RouteContext& context_;
   const Gateways& gateways_;
   Audience& audience_;
+  const bool yields_when_full_;
   Instant shed_at_ = kLongAgo;
+  Instant busy_at_ = kLongAgo;
+  bool overloaded_ = false;
 };
 
 }  // namespace tidemesh

@@ -48,7 +48,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, St
   const uint16_t dependents = stream.dependents();
   const std::optional<Upstream>& current = stream.upstream;
   const bool let_down =
-      current && !current->trunk && (stalled(now, *current) || !usable(stream, current->peer));
+      current && !current->trunk && (stalled(now, *current) || !gateways_.usable(stream, current->peer));
   if (dependents > kMostDependentsOffTrunk || let_down) return from_source(now, stream);
 
   const auto senior = gateways_.incumbent(stream);
@@ -69,7 +69,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_receiver(Instant now, S
   };
 
   const std::optional<Upstream>& current = stream.upstream;
-  if (current && !current->trunk && usable(stream, current->peer)) {
+  if (current && !current->trunk && gateways_.usable(stream, current->peer)) {
     const Handover handover = current->feed.handover;
     const bool free_to_move = now - current->since > kLeastStay;
     if (handover == Handover::suggested && free_to_move && standby && near_enough(*standby, kFollowWithin)) {
@@ -103,7 +103,8 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::around_source(Instant now,
   const Duration sought_for = now - stream.sought_at;
   if (linkable && sought_for < kLinkPatience) return std::nullopt;
 
-  if (stream.on_trunk() && stream.upstream->peer != stream.source && usable(stream, stream.upstream->peer)) {
+  if (stream.on_trunk() && stream.upstream->peer != stream.source &&
+      gateways_.usable(stream, stream.upstream->peer)) {
     if (!stalled(now - kLinkPatience, *stream.upstream)) return std::nullopt;
     stream.avoided.push_back({stream.upstream->peer, now + 5s});
   }
@@ -130,21 +131,18 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::from_anchor(Instant now, c
   return std::nullopt;
 }
 
-bool UpstreamChoice::usable(const StreamRoute& stream, Peer peer) const {
-  return watchdog_.responsive(peer) && !stream.avoids(peer);
-}
-
 // The upstream has failed or is handing over, and its standby is this node.
 bool UpstreamChoice::named_successor(const StreamRoute& stream) const {
   const std::optional<Upstream>& upstream = stream.upstream;
-  return upstream && !upstream->trunk && upstream->feed.standby == context_.mesh.self().run &&
+  return !context_.leaving() && upstream && !upstream->trunk &&
+         upstream->feed.standby == context_.mesh.self().run &&
          (upstream->feed.handover != Handover::none || !watchdog_.responsive(upstream->peer));
 }
 
 std::optional<Peer> UpstreamChoice::standby_of_upstream(const StreamRoute& stream) const {
   if (!stream.upstream || stream.upstream->trunk) return std::nullopt;
   const std::optional<Peer> standby = context_.mesh.find(stream.upstream->feed.standby);
-  return standby && usable(stream, *standby) ? standby : std::nullopt;
+  return standby && gateways_.usable(stream, *standby) ? standby : std::nullopt;
 }
 
 void UpstreamChoice::seek_source(Instant now, StreamRoute& stream) {

@@ -11,7 +11,7 @@ namespace tidemesh {
 class UpstreamChoice {
  public:
   UpstreamChoice(RouteContext& context, const Watchdog& watchdog, const Gateways& gateways)
-      : context_(context), watchdog_(watchdog), gateways_(gateways), detours_(context, watchdog) {}
+      : context_(context), watchdog_(watchdog), gateways_(gateways), detours_(context, gateways) {}
 
   struct Choice {
     Peer peer;
@@ -28,7 +28,6 @@ class UpstreamChoice {
   std::optional<Choice> from_anchor(Instant now, const StreamRoute& stream);
   std::optional<Choice> around_source(Instant now, StreamRoute& stream, bool hidden);
 
-  bool usable(const StreamRoute& stream, Peer peer) const;
   bool named_successor(const StreamRoute& stream) const;
   std::optional<Peer> standby_of_upstream(const StreamRoute& stream) const;
   void seek_source(Instant now, StreamRoute& stream);
