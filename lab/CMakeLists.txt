@@ -34,25 +34,27 @@ add_dependencies(tm_fleet shim)
 tidemesh_module(hosts tm_fleet)
 tidemesh_module(run tm_hosts)
 
-file(GLOB node_sources CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/src/node/*.cpp)
-if(node_sources)
-  find_package(CLI11 REQUIRED)
-  tidemesh_module(sim tm_director tm_node Threads::Threads)
-  # See sim/signature_memo.cpp.
-  target_link_options(tm_sim INTERFACE
-    LINKER:--wrap=crypto_sign_verify_detached LINKER:--undefined=__wrap_crypto_sign_verify_detached)
-  tidemesh_module(chaos tm_sim tm_judge)
-  tidemesh_module(rivals tm_sim tm_judge)
-  tidemesh_module(command tm_run tm_chaos tm_rivals tm_report tm_client CLI11::CLI11)
+find_package(CLI11 REQUIRED)
+tidemesh_module(sim tm_director tm_node Threads::Threads)
+# See sim/signature_memo.cpp.
+target_link_options(tm_sim INTERFACE
+  LINKER:--wrap=crypto_sign_verify_detached LINKER:--undefined=__wrap_crypto_sign_verify_detached)
+tidemesh_module(chaos tm_sim tm_judge)
+tidemesh_module(rivals tm_sim tm_judge)
+tidemesh_module(command tm_run tm_chaos tm_rivals tm_report tm_client CLI11::CLI11)
 
-  add_executable(tidemesh-lab main.cpp)
-  target_link_libraries(tidemesh-lab PRIVATE tm_command)
-  add_dependencies(tidemesh-lab tidemesh)
-
-  # A program of its own, so that the lab needs no codecs.
-  pkg_check_modules(media REQUIRED IMPORTED_TARGET cairo espeak-ng opus vpx)
-  tidemesh_module(demo tm_fleet PkgConfig::media)
-  add_executable(tidemesh-demo demo/main.cpp)
-  target_link_libraries(tidemesh-demo PRIVATE tm_demo CLI11::CLI11)
-  add_dependencies(tidemesh-demo tidemesh)
+add_executable(tidemesh-lab main.cpp)
+target_link_libraries(tidemesh-lab PRIVATE tm_command)
+if(NOT TIDEMESH_SANITIZE)
+  find_package(mimalloc REQUIRED)
+  target_sources(tidemesh-lab PRIVATE allocator.cpp)
+  target_link_libraries(tidemesh-lab PRIVATE mimalloc)
 endif()
+add_dependencies(tidemesh-lab tidemesh)
+
+# A program of its own, so that the lab needs no codecs.
+pkg_check_modules(media REQUIRED IMPORTED_TARGET cairo espeak-ng opus vpx)
+tidemesh_module(demo tm_fleet PkgConfig::media)
+add_executable(tidemesh-demo demo/main.cpp)
+target_link_libraries(tidemesh-demo PRIVATE tm_demo CLI11::CLI11)
+add_dependencies(tidemesh-demo tidemesh)
