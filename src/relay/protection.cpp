@@ -30,7 +30,7 @@ constexpr double kLeastRation = 0.03;
 constexpr double kMostLoss = 0.35;
 
 // The tail begins at this share of the deadline, and each receiver keeps its frames there under 1%.
-constexpr double kTailShare = 0.85;
+constexpr double kTailShare = 0.9;
 constexpr double kTailAllowance = 0.007;
 constexpr double kMostTailPrice = 60;
 // The price weighs more on frames deeper in the tail, so that parity sets in by degrees.
