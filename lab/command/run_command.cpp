@@ -14,6 +14,7 @@ struct RunFlags {
   OutputFlags output;
   std::filesystem::path program = Fleet::program_beside_this_one();
   std::vector<std::string> node_flags;
+  std::optional<std::filesystem::path> logs;
   std::vector<std::string> hosts;
   HostIndex host_index = kFirstHost;
 };
@@ -42,6 +43,7 @@ Result<int> run_for_real(const RunFlags& flags) {
   if (!record) return tl::unexpected{record.error()};
   RunOptions options{.program = flags.program,
                      .node_flags = flags.node_flags,
+                     .logs = flags.logs,
                      .on_second = std::bind_front(show_progress, std::cref(*record))};
   if (!flags.hosts.empty()) {
     const Result<HostList> hosts = resolve_hosts(flags.hosts, flags.host_index);
@@ -66,6 +68,8 @@ Command add_run_command(CLI::App& app) {
       ->add_option("--node-flag", flags->node_flags,
                    "For every node, as in --node-flag=--batch-ms=1; repeatable")
       ->allow_extra_args(false);
+  parser->add_option("--logs", flags->logs,
+                     "Keep what each node printed, and its last status, in this folder");
   auto* hosts =
       parser
           ->add_option("--hosts", flags->hosts, "A,B,C: share the run between these, each NAME or NAME:PORT")

@@ -11,7 +11,7 @@ namespace tidemesh::lab {
 static auto fields(Fault& f) { return std::tie(f.kind, f.span, f.who, f.from, f.one_way); }
 static auto fields(WatchChange& w) { return std::tie(w.at, w.all, w.cameras); }
 static auto fields(TrunkTally& t) {
-  return std::tie(t.sent, t.received, t.silences, t.clock_uncertainty, t.delay);
+  return std::tie(t.sent, t.received, t.late, t.silences, t.clock_uncertainty, t.delay);
 }
 static auto fields(HostAccount& a) {
   return std::tie(a.complete_until, a.final, a.usage, a.trunk, a.lag.bins, a.faults, a.deaths);

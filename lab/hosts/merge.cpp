@@ -110,7 +110,8 @@ size_t drop_uncheckable_frames(Duration first_loss, const std::vector<HostIndex>
 
 HostLinks links_of(HostIndex host, std::span<const HostAccount> accounts) {
   const TrunkTally& own = accounts[host].trunk;
-  HostLinks links{own.clock_uncertainty, own.delay, std::reduce(own.received.begin(), own.received.end())};
+  HostLinks links{own.clock_uncertainty, own.delay, std::reduce(own.received.begin(), own.received.end()),
+                  own.late};
   // Counts that were not taken at the end cannot be compared.
   for (HostIndex sender = 0; sender < accounts.size() && accounts[host].final; ++sender) {
     if (!accounts[sender].final) continue;

@@ -9,6 +9,7 @@ constexpr Duration kTick = 500us;
 constexpr Duration kBeatEvery = 20ms;
 // Fifty beats. A machine that is merely overloaded gets one through, and so is not excused as cut off.
 constexpr Duration kSilentAfter = 1s;
+constexpr Duration kLateAfter = 10ms;
 constexpr size_t kMaxSilences = 1000;
 constexpr size_t kSamplesToTrust = 20;
 // 500 ppm, which outruns any real drift and never shows as a step.
@@ -68,7 +69,10 @@ void Trunk::take_in(const Received& packet) {
   const HostIndex host = in.u8();
   if (!in.ok() || host >= far_.size() || packet.from != hosts_.all[host].address) return;
   if (kind == kParcels) {
-    for_each_parcel(in.rest(), [&](const Envelope&, ByteView) { ++far_[host].received; });
+    for_each_parcel(in.rest(), [&](const Envelope& envelope, ByteView) {
+      ++far_[host].received;
+      late_ += clock_.at(packet.at) > envelope.due + kLateAfter;
+    });
     return accept_(in.rest());
   }
   Beat beat;
@@ -136,7 +140,7 @@ bool Trunk::is_in_touch(HostIndex host) { return quiet_for(host) < kSilentAfter;
 
 TrunkTally Trunk::tally() {
   const auto held = ticker_->hold();
-  TrunkTally tally{.silences = silences_, .clock_uncertainty = uncertainty_};
+  TrunkTally tally{.late = late_, .silences = silences_, .clock_uncertainty = uncertainty_};
   for (HostIndex host = 0; host < far_.size(); ++host) {
     const Far& far = far_[host];
     tally.sent.push_back(far.sent);

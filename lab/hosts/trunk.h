@@ -21,6 +21,7 @@ struct Silence {
 struct TrunkTally {
   std::vector<uint64_t> sent;  // parcels, by host
   std::vector<uint64_t> received;
+  uint64_t late = 0;  // of those received
   std::vector<Silence> silences;
   Duration clock_uncertainty{};
   Duration delay{};
@@ -77,6 +78,7 @@ class Trunk {
   UdpReader reader_;
   std::vector<Far> far_;
   std::vector<Silence> silences_;
+  uint64_t late_ = 0;
   Instant beat_at_ = kLongAgo;
   bool keeps_time_ = false;
   Duration uncertainty_{};

@@ -24,6 +24,7 @@ struct HostLinks {
   Duration clock_uncertainty{};  // the most that its true time may have been off the first host's
   Duration delay{};              // one way to the farthest host, at best
   uint64_t received = 0;         // datagrams of the call that came from other hosts
+  uint64_t late = 0;             // those that came over 10 ms after they were due
   uint64_t lost = 0;             // those that were sent to it and never came
 };
 

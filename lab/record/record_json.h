@@ -103,7 +103,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessSample, at, cpu, peak_rss_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OfferedBytes, slots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostUsage, peers, cores, busy_cores, lab_cores, memory_bytes, delivered,
                                    dropped, lag)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLinks, clock_uncertainty, delay, received, lost)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLinks, clock_uncertainty, delay, received, late, lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLog, name, usage, links)
 // Played frames are too many for JSON, and have a file of their own.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerLog, runs, cameras, watches, links, targets, sent, missed, offered,

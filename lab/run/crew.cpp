@@ -1,6 +1,9 @@
 #include "run/crew.h"
 
 #include <csignal>
+#include <fstream>
+
+#include "client/json.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -141,6 +144,18 @@ void Crew::close() {
   for (const PeerIndex peer : peers_) users_.with(peer, [](User& user) { user.hang_up(); });
   network_.stop();
   collect();
+}
+
+Result<> Crew::keep_logs(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  std::filesystem::create_directories(folder, ignored);
+  for (const PeerIndex peer : peers_) {
+    std::ofstream out{folder / fmt::format("peer-{:05}.log", peer)};
+    for (std::ifstream in{fleet_.log(peer)}; in.peek() != EOF;) out << in.rdbuf();
+    users_.with(peer, [&](User& user) { out << api::status_to_json(user.last_status()) << std::endl; });
+    if (!out) return fail("cannot write in {}: choose another folder for --logs", folder.string());
+  }
+  return {};
 }
 
 }  // namespace tidemesh::lab

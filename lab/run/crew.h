@@ -29,6 +29,8 @@ class Crew {
   std::vector<uint64_t> bytes_sent(Span span);
   // Takes the last samples, and ends every node.
   void close();
+  // What each node printed, and the last status that it gave.
+  Result<> keep_logs(const std::filesystem::path& folder);
 
   const std::vector<PeerIndex>& peers() const { return peers_; }
   LagHistogram users_lag() { return users_.lag(); }

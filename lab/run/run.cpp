@@ -160,6 +160,9 @@ class Production {
   Result<> wind_up() {
     collect(record_.scenario.duration);
     crew_->close();
+    // The run is worth more than its logs, so it is reported all the same.
+    if (const Result<> kept = options_.logs ? crew_->keep_logs(*options_.logs) : Result<>{}; !kept)
+      record_.remarks.push_back(kept.error().message);
     if (hosts_) return hosts_->part(usage_, Interrupts::check);
     record_.hosts = {{"this machine", usage_}};
     return {};

@@ -9,9 +9,10 @@
 namespace tidemesh::lab {
 
 struct RunOptions {
-  std::filesystem::path program;        // `tidemesh`
-  std::vector<std::string> node_flags;  // for every node, after the lab's own
-  std::optional<HostList> hosts;        // for a run on several
+  std::filesystem::path program;              // `tidemesh`
+  std::vector<std::string> node_flags;        // for every node, after the lab's own
+  std::optional<HostList> hosts;              // for a run on several
+  std::optional<std::filesystem::path> logs;  // a folder for what the nodes said
   std::function<void(Duration now, const HostUsage&)> on_second = [](Duration, const HostUsage&) {};
 };
 

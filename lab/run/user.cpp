@@ -152,6 +152,7 @@ void User::note(const api::Notice& notice, Duration since) {
     performer_->set_target(target->rate);
   } else if (const auto* status = get_if<Status>(&notice)) {
     notes_.counters.push_back({now, status->counters});
+    last_status_ = *status;
   } else if (const auto* invitation = get_if<api::InvitationText>(&notice)) {
     desk_.news.push_back(fact::Invitation{peer_, now, invitation->text});
   } else if (const auto* welcome = get_if<api::Welcome>(&notice)) {

@@ -47,6 +47,7 @@ class User {
 
   // Moves its notes to the end of `log`.
   void hand_in(PeerLog& log);
+  const Status& last_status() const { return last_status_; }
 
  private:
   void send(const api::Request& request);
@@ -77,6 +78,7 @@ class User {
   std::map<StreamId, FrameNumber> next_numbers_;
 
   PeerLog notes_;
+  Status last_status_;
   Duration latest_{};
 };
 
