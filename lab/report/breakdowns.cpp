@@ -1,6 +1,6 @@
 #include "report/breakdowns.h"
 
-#include <numeric>
+#include <map>
 
 #include "record/counters.h"
 
@@ -75,6 +75,30 @@ Table frame_kinds(const Detail& detail) {
               {{"frames"}, {"scored"}, {"played", 5}, {"eligible_on_time", 5}}};
   for (const auto& [name, fate] : {std::pair{"key", detail.key_frames}, {"other", detail.other_frames}}) {
     table.rows.push_back({name, number(fate.scored.all), fate.scored.share(), fate.eligible.share()});
+  }
+  return table;
+}
+
+Table floors(const Record& record, const Detail& detail) {
+  struct Band {
+    Tally served;
+    Tally frames;
+    std::vector<Duration> excess;
+  };
+  const Duration width = record.scenario.deadline / 15;
+  std::map<Duration, Band> bands;
+  for (const PairScore& pair : detail.pairs) {
+    Band& band = bands[std::min(pair.floor / width * width, record.scenario.deadline)];
+    band.served.add(pair.served);
+    band.frames += pair.frames;
+    band.excess.push_back(from_ms(pair.p50_ms) - pair.shortest);
+  }
+  Table table{"by_floor",
+              "Video by the pair's floor, and how much longer than its shortest path a typical pair takes",
+              {{"floor_from_ms"}, {"pairs"}, {"served", 4}, {"played", 5}, {"excess_ms", 1}}};
+  for (const auto& [from, band] : bands) {
+    table.rows.push_back({to_ms(from), number(band.served.all), band.served.share(), band.frames.share(),
+                          to_ms(percentile(band.excess, 50))});
   }
   return table;
 }
@@ -233,6 +257,7 @@ std::vector<Table> make_breakdowns(const Record& record, const Detail& detail) {
           slices(record, "source", detail.by_source, groups),
           slices(record, "receiver", detail.by_receiver, regions),
           slices(record, "source", detail.by_source, regions),
+          floors(record, detail),
           frame_kinds(detail),
           worst_pairs(record, detail),
           worst_peers(record, "receiver", detail.by_receiver),
