@@ -9,7 +9,8 @@ const MAX_WAITING = 30;
 // A picture waits half a refresh of the display to be taken up, and a whole one to appear.
 const DISPLAY_MS = 25;
 const ASK_AGAIN_MS = 500;
-const STALLED_AFTER_MS = 1500;
+// A screen full of text can take its sender two seconds to pay for.
+const STALLED_AFTER_MS = 3000;
 
 export type PictureState = "waiting" | "live" | "held" | "stalled" | "unplayable";
 

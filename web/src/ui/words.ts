@@ -87,5 +87,5 @@ export function summarise(status: Status | null, connected: boolean): { tone: To
     .filter(({ state, delayMs }) => state !== "connecting" && delayMs > 0)
     .map(({ delayMs }) => delayMs);
   if (delays.length === 0) return { tone: "good", text: "Connected" };
-  return { tone: "good", text: `Everyone within ${Math.ceil(Math.max(...delays))} ms` };
+  return { tone: "good", text: `Live · delay ${Math.ceil(Math.max(...delays))} ms` };
 }

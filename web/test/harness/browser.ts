@@ -15,18 +15,20 @@ export interface Person {
 export const ADA: Person = { name: "Ada", rgb: [200, 60, 40], hertz: 500 };
 export const BEN: Person = { name: "Ben", rgb: [40, 90, 200], hertz: 1200 };
 
-async function recordDevices({ rgb, hertz }: Person): Promise<string[]> {
+/** What that person's camera sees, as an ffmpeg filter graph. It repeats every four seconds. */
+export function sceneOf({ rgb }: Person): string {
+  const wall = `color=0x${Buffer.from(rgb).toString("hex")}:s=320x180:r=30[wall]`;
+  return `${wall};color=white:s=40x40[square];[wall][square]overlay='mod(t,4)*70':70,format=yuv420p`;
+}
+
+async function recordDevices(person: Person): Promise<string[]> {
   const folder = scratchFolder();
   const [video, audio] = [join(folder, "camera.y4m"), join(folder, "microphone.wav")];
-  const wall = `color=0x${Buffer.from(rgb).toString("hex")}:s=320x180:r=30:d=4`;
   const make = (source: string, file: string) =>
-    execute("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", source, file]);
-  await make(
-    `${wall}[wall];color=white:s=40x40[square];[wall][square]overlay=t*70:70:shortest=1,format=yuv420p`,
-    video,
-  );
+    execute("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", source, "-t", "4", file]);
+  await make(sceneOf(person), video);
   // Pulses, because the browser removes a steady note as noise.
-  await make(`aevalsrc='0.5*sin(2*PI*${hertz}*t)*lt(mod(t,0.5),0.25)':s=48000:d=4`, audio);
+  await make(`aevalsrc='0.5*sin(2*PI*${person.hertz}*t)*lt(mod(t,0.5),0.25)':s=48000`, audio);
   return [`--use-file-for-fake-video-capture=${video}`, `--use-file-for-fake-audio-capture=${audio}`];
 }
 

@@ -8,7 +8,7 @@ import { promisify } from "node:util";
 import type { Owner } from "./patience";
 
 export const execute = promisify(execFile);
-const program = (name: string) => join(process.env.TIDEMESH_BUILD!, name);
+export const program = (name: string) => join(process.env.TIDEMESH_BUILD!, name);
 
 export function scratchFolder(): string {
   const folder = mkdtempSync(join(tmpdir(), "tidemesh-page-"));
@@ -66,10 +66,17 @@ export async function statusOf({ socket }: DemoNode): Promise<NodeStatus> {
 }
 
 /** Two nodes on loopback in one meeting, with a deadline that a loaded machine can keep. */
-export async function startPair(owner: Owner) {
+export async function startPair(owner: Owner, guestName = "Guest") {
   const [hostState, guestState] = [scratchFolder(), scratchFolder()];
   const host = await startNode(owner, hostState, "host", "--deadline-ms", "2000");
   const { stdout } = await execute(program("tidemesh"), ["invite", "--state", hostState]);
-  const guest = await startNode(owner, guestState, "join", stdout.match(/tidemesh1\S+/)![0]);
+  const guest = await startNode(
+    owner,
+    guestState,
+    "join",
+    stdout.match(/tidemesh1\S+/)![0],
+    "--name",
+    guestName,
+  );
   return { host, guest, guestState };
 }
