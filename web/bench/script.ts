@@ -10,6 +10,8 @@ export async function owning<Value>(work: (owner: Owner) => Promise<Value>): Pro
   }
 }
 
+export const sum = (values: number[]): number => values.reduce((a, b) => a + b, 0);
+
 export function quantile(values: number[], share: number): number {
   return Float64Array.from(values).sort()[Math.round(share * (values.length - 1))] ?? NaN;
 }

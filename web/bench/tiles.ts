@@ -3,8 +3,8 @@
 
 import type { Browser, Page } from "playwright-core";
 import { joinAs, launch, openTab } from "../test/harness/browser";
-import { startDemo } from "../test/harness/nodes";
-import { owning, quantile, report } from "./script";
+import { startDemo, statusOf } from "../test/harness/nodes";
+import { owning, quantile, report, sum } from "./script";
 
 const [SECONDS, SCREENSHOT] = [Number(process.argv[2] ?? 20), process.argv[3]];
 const TILES = 40;
@@ -64,5 +64,7 @@ await owning(async (owner) => {
     fps_median: quantile(fps, 0.5),
     browser_cores: cores,
   });
+  const { streams } = await statusOf(demo.guests[0]!);
+  report("at the node", { played: sum(streams.map((s) => s.frames_played)), missed: sum(streams.map((s) => s.frames_missed)) });
   report("first picture", { median_ms: quantile(waits, 0.5), last_ms: Math.max(...waits) });
 });

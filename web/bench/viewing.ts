@@ -2,7 +2,7 @@ import type { Page } from "playwright-core";
 import { launch } from "../test/harness/browser";
 import type { Owner } from "../test/harness/patience";
 import { installEar } from "../test/harness/senses";
-import { quantile } from "./script";
+import { quantile, sum } from "./script";
 import { installStudio, type Sighting } from "./studio";
 
 // As WebRTC's statistics count a freeze: a frame's interval and 150 ms more.
@@ -26,13 +26,13 @@ export function scorePictures(streams: Sighting[][], seconds: number) {
   const delays = streams.flat().map(delayOf);
   const frozenMs = streams.map((seen) => {
     const gaps = seen.slice(1).map(({ shown }, i) => shown - seen[i]!.shown);
-    const unseenMs = seconds * 1000 - gaps.reduce((sum, gap) => sum + gap, 0);
-    return [...gaps, unseenMs].filter((gap) => gap > FREEZE_MS).reduce((sum, gap) => sum + gap, 0);
+    const unseenMs = seconds * 1000 - sum(gaps);
+    return sum([...gaps, unseenMs].filter((gap) => gap > FREEZE_MS));
   });
   return {
     delay_p50_ms: quantile(delays, 0.5),
     delay_p99_ms: quantile(delays, 0.99),
     fps: delays.length / streams.length / seconds,
-    frozen_percent: frozenMs.reduce((sum, ms) => sum + ms, 0) / streams.length / seconds / 10,
+    frozen_percent: sum(frozenMs) / streams.length / seconds / 10,
   };
 }

@@ -6,7 +6,7 @@ import type { Page } from "playwright-core";
 import { joinAs } from "../../test/harness/browser";
 import { startDemo, statusOf } from "../../test/harness/nodes";
 import type { Owner } from "../../test/harness/patience";
-import { owning, report } from "../script";
+import { owning, report, sum } from "../script";
 import { watchPictures } from "../studio";
 import { OTHERS_TILES, scorePictures, studioTab } from "../viewing";
 import { publish, subscribe } from "./client";
@@ -24,7 +24,6 @@ interface Call {
   offeredBytes(): Promise<number[]>;
 }
 
-const sum = (values: number[]) => values.reduce((a, b) => a + b, 0);
 
 async function janus(owner: Owner, pages: Page[], loss: number): Promise<Call> {
   await startJanus(owner);

@@ -57,7 +57,7 @@ export async function startDemo(owner: Owner, flags: string): Promise<Demo> {
 }
 
 interface NodeStatus {
-  streams: { track: string; frames_played: number }[];
+  streams: { track: string; frames_played: number; frames_missed: number }[];
   counters: Record<string, number>;
 }
 
