@@ -16,17 +16,17 @@ constexpr Duration kPollGap = 100ms;
 
 // A speaker whose node dies falls silent. The fleet reports the death.
 Result<std::vector<std::jthread>> start_speakers(Stage& stage, const Conversation& conversation,
-                                                 int height_px) {
+                                                 const Showing& showing) {
   std::vector<std::jthread> threads;
   const Instant start = host_now();
   for (const PeerIndex peer : stage.playing(Part::speaker)) {
     Result<Client> client = stage.connect(peer);
     if (!client) return tl::unexpected{client.error()};
     auto speaker =
-        std::make_unique<Speaker>(std::move(*client), threads.size(), height_px, conversation, start);
-    threads.emplace_back([speaker = std::move(speaker)](std::stop_token stop) {
+        std::make_unique<Speaker>(std::move(*client), threads.size(), showing.height_px, conversation, start);
+    threads.emplace_back([speaker = std::move(speaker), niceness = showing.niceness](std::stop_token stop) {
       // The emulated network runs ahead of other programs. Encoders that did so too would starve the browser.
-      setpriority(PRIO_PROCESS, gettid(), 0);
+      setpriority(PRIO_PROCESS, gettid(), niceness);
       speaker->run(stop);
     });
   }
@@ -113,7 +113,7 @@ Result<> run_demo(const DemoOptions& options, const Showing& showing) {
   const Result<std::unique_ptr<Stage>> built = Stage::build(options);
   if (!built) return tl::unexpected{built.error()};
   Stage& stage = **built;
-  const auto speakers = start_speakers(stage, *conversation, showing.height_px);
+  const auto speakers = start_speakers(stage, *conversation, showing);
   if (!speakers) return tl::unexpected{speakers.error()};
   return page_addresses(stage).and_then([&](const std::vector<std::string>& pages) {
     showing.json ? tell_program(stage, pages) : tell_person(options, showing, pages);

@@ -10,6 +10,7 @@ struct Showing {
   Duration length{};
   int height_px = 360;  // of the speakers' video
   bool json = false;    // say where everything is in one line of JSON, for a program
+  int niceness = 0;     // of the speakers: what the program was started with
   std::function<bool()> interrupted;
 };
 

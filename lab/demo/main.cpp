@@ -1,3 +1,4 @@
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -44,6 +45,7 @@ int main(int argc, char** argv) {
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, [](int) { interrupted = 1; });
+  showing.niceness = getpriority(PRIO_PROCESS, 0);
   claim_resources();
   const Result<> held = run_demo(options, showing);
   if (!held) fmt::print(stderr, "tidemesh-demo: {}\n", held.error().message);

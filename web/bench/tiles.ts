@@ -65,6 +65,9 @@ await owning(async (owner) => {
     browser_cores: cores,
   });
   const { streams } = await statusOf(demo.guests[0]!);
-  report("at the node", { played: sum(streams.map((s) => s.frames_played)), missed: sum(streams.map((s) => s.frames_missed)) });
+  report("at the node", {
+    played: sum(streams.map((s) => s.frames_played)),
+    missed: sum(streams.map((s) => s.frames_missed)),
+  });
   report("first picture", { median_ms: quantile(waits, 0.5), last_ms: Math.max(...waits) });
 });

@@ -24,7 +24,6 @@ interface Call {
   offeredBytes(): Promise<number[]>;
 }
 
-
 async function janus(owner: Owner, pages: Page[], loss: number): Promise<Call> {
   await startJanus(owner);
   const paths = ONE_WAY_MS.map((ms) => new Path(owner, ms, loss));
