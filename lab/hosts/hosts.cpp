@@ -17,7 +17,7 @@ namespace {
 
 constexpr Duration kMeetingPatience = 120s;
 // Enough for the others to gather their samples of the first host's clock.
-constexpr Duration kCountdown = 2s;
+constexpr Duration kCountdown = 3s;
 constexpr Duration kLastParcels = 500ms;
 // After a cut TCP may wait as long as the cut lasted before it tries again.
 constexpr Duration kPartingPatience = 120s;
@@ -67,7 +67,6 @@ Hosts::Hosts(const HostList& list, Record& record, TrueClock& clock, Streams str
 }
 
 Result<> Hosts::meet(Trunk::Accept accept, const Check& check) {
-  trunk_.start(std::move(accept));
   const auto all_here = [&] {
     streams_.dial();
     return !streams_.missing();
@@ -78,6 +77,8 @@ Result<> Hosts::meet(Trunk::Accept accept, const Check& check) {
                 *host);
   }
 
+  // Only now, or it might take the time from a first host that is still ending the run before.
+  trunk_.start(std::move(accept));
   if (list_.own == kFirstHost) trunk_.set_zero(host_now() + kCountdown);
   const auto at_zero = [&] { return trunk_.keeps_time() && clock_.now() >= 0s; };
   if (const Result<> waited = wait_until(at_zero, 5 * kCountdown, check); !waited || at_zero()) return waited;

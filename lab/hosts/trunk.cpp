@@ -96,7 +96,8 @@ void Trunk::follow_first_host() {
   if (first.beat.zero == kNever || first.gauge.samples() < kSamplesToTrust) return;
   const OffsetGauge::Estimate estimate = first.gauge.best();
   const Instant zero = first.beat.zero - estimate.offset;
-  if (!std::exchange(keeps_time_, true)) clock_.set_zero(zero);
+  // Until the run begins it may jump, since the first readings can all have queued behind one stall.
+  if (!std::exchange(keeps_time_, true) || clock_.now() < 0s) return clock_.set_zero(zero);
   const Duration error = zero - clock_.zero();
   clock_.set_zero(clock_.zero() + std::clamp(error, -kMostNudge, kMostNudge));
   uncertainty_ = std::max(uncertainty_, estimate.one_way + std::chrono::abs(error));

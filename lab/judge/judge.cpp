@@ -30,6 +30,12 @@ Scorer score_everyone(const Evidence& evidence, const std::vector<Span>& windows
   return std::move(scorers.front());
 }
 
+bool lab_kept_time(const Record& record) {
+  Duration worst = record.lag.near_worst().value_or(0s);
+  for (const HostLog& host : record.hosts) worst = std::max(worst, host.links.clock_uncertainty);
+  return worst <= rules::kMostLabLag;
+}
+
 void list_broken_promises(const Record& record, const Breaches& breaches, Verdict& verdict) {
   // No node can tell a lopsided path from a wrong clock, so the deadline is promised only up to a bound.
   const bool lopsided = std::ranges::any_of(
@@ -67,8 +73,7 @@ Verdict judge(const Record& record, unsigned threads) {
     figures.push_back(make_figures(evidence, windows[i], totals.windows[i], scorer.recovery(),
                                    totals.breaches, i == 0 ? Span{} : windows[i]));
   }
-  Verdict verdict{.figures = figures.front(),
-                  .valid = record.lag.near_worst().value_or(0s) <= rules::kMostLabLag};
+  Verdict verdict{.figures = figures.front(), .valid = lab_kept_time(record)};
   for (const Expectation& expectation : record.scenario.expectations) {
     const auto window = std::ranges::find(windows, window_of(expectation, evidence.scored_run()));
     verdict.windows.push_back({{expectation.from, expectation.to}, figures[window - windows.begin()]});
