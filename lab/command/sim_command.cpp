@@ -20,6 +20,7 @@ struct SimFlags {
   std::vector<std::string> tunes;
   double wake_ms = to_ms(SimOptions{}.wake_gap);
   double stall_ms = 0;
+  double hiccup_ms = 0;
   std::vector<double> status_at_s;
   std::filesystem::path status_file = "status.jsonl";
 };
@@ -82,6 +83,7 @@ Result<int> run_sim(const SimFlags& flags) {
                      .tuning = *tuning,
                      .wake_gap = from_ms(flags.wake_ms),
                      .stall = from_ms(flags.stall_ms),
+                     .hiccup = from_ms(flags.hiccup_ms),
                      .on_second = progress_of(record->scenario)};
   for (const double at_s : flags.status_at_s) options.status_at.insert(from_seconds(at_s));
   options.on_status = [&](Duration now, PeerIndex peer, const Status& status) {
@@ -110,6 +112,10 @@ Command add_sim_command(CLI::App& app) {
       ->capture_default_str();
   parser->add_option("--stall-ms", flags->stall_ms, "A daemon's mean wait for a core, on top of --wake-ms")
       ->check(CLI::Range(0.0, 100.0));
+  parser
+      ->add_option("--hiccup-ms", flags->hiccup_ms,
+                   "Once a second, hold a daemon up to this long as it sends")
+      ->check(CLI::Range(0.0, 1000.0));
   parser->add_option("--status-at", flags->status_at_s, "Write each node's status at this second; repeatable")
       ->allow_extra_args(false);
   parser->add_option("--status-file", flags->status_file, "Where to, as JSON lines")->capture_default_str();

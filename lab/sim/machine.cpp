@@ -60,25 +60,32 @@ void Machine::wake(Duration now) {
   }
   application_.hand_over(now, node);
   if (node.next_wake() <= reading) node.handle_timeout(reading);
-  transmit(now, node);
+  const Duration resumed = now + draw_hiccup(now);
+  transmit(now, resumed, node);
   if (process_->leaving) {
     while (node.poll_event()) continue;
   } else {
-    application_.take_events(now, node);
+    application_.take_events(resumed, node);
   }
 
-  awake_from_ = now + options_.wake_gap;
+  awake_from_ = std::max(now + options_.wake_gap, resumed);
   if (options_.stall > 0s) awake_from_ += from_ms(-std::log(random_.unit()) * to_ms(options_.stall));
   process_->timer = clock_.when(node.next_wake());
   if (process_->leaving && node.has_left()) kill(now);
 }
 
-void Machine::transmit(Duration now, Node& node) {
+Duration Machine::draw_hiccup(Duration now) {
+  if (options_.hiccup == 0s || now < next_hiccup_) return {};
+  next_hiccup_ = now + from_seconds(random_.between(0, 2));
+  return from_ms(random_.unit() * to_ms(options_.hiccup));
+}
+
+void Machine::transmit(Duration now, Duration sent_at, Node& node) {
   const Instant reading = clock_.reading(now);
   for (PacketPtr packet = make_packet(); node.poll_transmit(reading, packet->datagram);
        packet = make_packet()) {
-    log_.offered.add(now, packet->datagram.packet_bytes());
-    line_.send(now, std::move(packet));
+    log_.offered.add(sent_at, packet->datagram.packet_bytes());
+    line_.send(sent_at, std::move(packet));
   }
 }
 

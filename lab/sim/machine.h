@@ -52,7 +52,8 @@ class Machine {
 
   Duration next_wake() const;
   void wake(Duration now);
-  void transmit(Duration now, Node& node);
+  Duration draw_hiccup(Duration now);
+  void transmit(Duration now, Duration sent_at, Node& node);
   void sample_counters(Duration now);
   void save(Duration now);
 
@@ -66,6 +67,7 @@ class Machine {
   Application application_;
   std::optional<Process> process_;
   Duration awake_from_{};  // the daemon is asleep, stopped or not yet started until then
+  Duration next_hiccup_{};
   StateFolder disk_;
   std::optional<StateFolder> old_disk_;
 };

@@ -16,6 +16,9 @@ struct SimOptions {
   Duration wake_gap = 1ms;
   // On a busy machine it then waits for a core as well: this long on average, exponentially distributed.
   Duration stall{};
+  // And about once a second it loses its core for up to this long, between sealing datagrams and sending
+  // them.
+  Duration hiccup{};
 
   // The callbacks are optional, and are called one at a time.
   std::function<void(Duration now)> on_second;
