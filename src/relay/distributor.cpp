@@ -106,7 +106,7 @@ void Distributor::address_all(const StreamRoute& route, uint8_t layer) {
 
 void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, const SharedBytes& record,
                        Parcel::Purpose purpose) {
-  const Instant due = slot.sent_at + context_.deadline;
+  const Instant due = last_playable(slot);
   const size_t packet_bytes = record->size() + kHeadersBytes;
   const Duration backlog = context_.uplink.backlog();
   const Spreader::Job job{route.id, packet_bytes * slot.assembly->layout().symbols, packet_bytes,
@@ -152,6 +152,11 @@ void Distributor::forward(Instant now, Instant arrived, Peer distributor, const 
   }
 }
 
+// No receiver plays a frame in the margin before its deadline.
+Instant Distributor::last_playable(const FrameSlot& slot) const {
+  return slot.sent_at + context_.deadline - kAsymmetryMargin;
+}
+
 // Early enough to cross the path, be repaired once over it, and still go on from there.
 Instant Distributor::leave_by(Instant due, Duration path, Duration onward, Track track) const {
   if (!least_slack_first_) return due;
@@ -183,7 +188,7 @@ void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSl
   Assembly& assembly = *slot.assembly;
   const Subscriber* subscriber = route.subscriber(to);
   const Duration path = context_.mesh.link(to).base_rtt / 2;
-  const Instant due = slot.sent_at + context_.deadline;
+  const Instant due = last_playable(slot);
   const Instant by =
       leave_by(due, path, subscriber ? subscriber->terms.onward : Duration{}, track_of(route.id)) -
       kRepairLead;

@@ -30,6 +30,7 @@ class Distributor {
   void push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation);
   void address_all(const StreamRoute& route, uint8_t layer);
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
+  Instant last_playable(const FrameSlot& slot) const;
   Instant leave_by(Instant due, Duration path, Duration onward, Track track) const;
 
   const DeliveryContext& context_;

@@ -15,6 +15,8 @@ constexpr double kTypicalPacketBytes = 950;
 constexpr double kSmallGroup = 3;
 constexpr double kLargeGroup = 16;
 constexpr double kRepairCopiesPerSubscriber = 0.05;
+// With less time to spare even direct copies come too late, and would be taken from those that they can save.
+constexpr Duration kLeastRoom = 8ms;
 constexpr double kTrunkCopies = 1.7;  // a trunk's parity
 
 }  // namespace
@@ -112,6 +114,8 @@ void Audience::share_out_own_upload(Rate typical_relay) {
   Rate demand;
   for (StreamRoute& stream : context_.streams) {
     for (Subscriber& subscriber : stream.subscribers) {
+      subscriber.direct = false;
+      if (stream.age + subscriber.hop + kLeastRoom > context_.deadline && !subscriber.terms.trunk) continue;
       demand = demand + stream.rate;
       claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
     }
