@@ -18,6 +18,8 @@ constexpr double kMostPatienceMs = 16;
 constexpr double kDetourInPatiences = 3;
 constexpr double kReuseInPatiences = 4;
 constexpr float kFarDetourMs = 60;
+constexpr float kWalledShare = 0.05f;
+constexpr float kBusierBy = 0.05f;
 
 size_t divide_up(size_t a, size_t b) { return (a + b - 1) / b; }
 
@@ -157,13 +159,21 @@ Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead,
   return drawn;
 }
 
+// An open relay is drawn for those behind symmetric NATs however busy it is, having few rivals. Others must
+// not fill up its group: at 72% utilisation that cost the walled 8.5% of their frames, against 0.7%.
+bool Spreader::kept_for_the_walled(const Relay& relay) const {
+  return relay.offer.walled > kWalledShare && relay.offer.utilisation > pool_.utilisation() + kBusierBy;
+}
+
 bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t quota) {
   const double patience_ms = patience_ms_of(subscriber, job);
+  const bool walled = context_.mesh.member(subscriber.peer).reach == Reach::symmetric;
   Group* best = nullptr;
   float best_ms = 0;
   for (Group& group : groups_) {
     const std::optional<float> path_ms = group.relay->path_ms(subscriber.peer);
     if (!path_ms || group.send.seats.size() >= quota || (best && *path_ms >= best_ms)) continue;
+    if (kept_for_the_walled(*group.relay) && !walled) continue;
     best = &group;
     best_ms = *path_ms;
   }

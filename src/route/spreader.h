@@ -52,6 +52,7 @@ class Spreader {
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
   Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
                     const FrameSoFar& frame);
+  bool kept_for_the_walled(const Relay& relay) const;
   bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);
 
   RouteContext& context_;
