@@ -71,7 +71,7 @@ void RateKeeper::announce_strength(Instant now) {
 
 void RateKeeper::steer_camera(Instant now) {
   camera_->update(now, delivery_.price(), context_.uplink.spare());
-  delivery_.set_camera_rate(camera_->following(), camera_->range().min);
+  delivery_.set_camera_rate(camera_->following(), camera_->range());
   if (const std::optional<Rate> target = camera_->poll_target()) events_.emplace_back(TargetRate{*target});
 }
 

@@ -33,6 +33,8 @@ Rate fair_rate(Rate own, Rate carried, double headroom) {
   return std::max((present + kFixedCost) * headroom - kFixedCost, kLeastPrice);
 }
 
+double load_ratio(Rate at, Rate against) { return (at + kFixedCost) / (against + kFixedCost); }
+
 bool is_hopeless(Rate price, Rate floor, bool was_hopeless) {
   return price < floor * (was_hopeless ? kHopeReturnsAt : 1);
 }

@@ -51,7 +51,7 @@ class Delivery {
   virtual bool poll_key_request() { return false; }
 
   // Rates. A delivery that has no prices leaves every camera at its ceiling.
-  virtual void set_camera_rate(Rate /*following*/, Rate /*floor*/) {}
+  virtual void set_camera_rate(Rate /*following*/, RateRange) {}
   virtual std::optional<Rate> price() const { return std::nullopt; }            // for this node's camera
   virtual std::optional<Rate> rate_of(StreamId) const { return std::nullopt; }  // a watched camera's
   virtual void set_layers(StreamId, uint8_t) {}

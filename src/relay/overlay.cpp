@@ -165,9 +165,9 @@ void Overlay::leave(Instant now) {
   post_letters(now);
 }
 
-void Overlay::set_camera_rate(Rate following, Rate floor) {
+void Overlay::set_camera_rate(Rate following, RateRange range) {
   own_camera().following = following;
-  own_camera().floor = floor;
+  own_camera().range = range;
 }
 
 std::optional<Rate> Overlay::rate_of(StreamId stream) const {

@@ -28,7 +28,7 @@ class Overlay final : public Delivery {
   void leave(Instant now) override;
   bool handed_over() const override { return router_.handed_over(); }
 
-  void set_camera_rate(Rate following, Rate floor) override;
+  void set_camera_rate(Rate following, RateRange range) override;
   std::optional<Rate> price() const override { return own_camera().price; }
   std::optional<Rate> rate_of(StreamId stream) const override;
   void set_layers(StreamId stream, uint8_t layers) override;

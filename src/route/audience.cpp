@@ -51,7 +51,7 @@ bool Audience::live(Instant now, const StreamRoute& stream) const {
 void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   Feed feed{.stream = stream.id, .live = live(now, stream), .handover = stream.handover, .age = stream.age};
   feed.following = stream.following;
-  feed.floor = stream.floor;
+  feed.range = stream.range;
   feed.room = stream.room;
   if (stream.standby) feed.standby = context_.mesh.member(*stream.standby).run;
   if (feed.live && !stream.own()) {

@@ -56,7 +56,7 @@ struct Feed {
   std::vector<RunTag> path;       // those between the source and me
   std::vector<Sibling> siblings;  // from a source to its gateways, and from a gateway to its standby
   Rate following;                 // the target that the source's encoder is following
-  Rate floor;                     // the least that it can
+  RateRange range;                // within which that moves
   float room = 0;  // the share of the cameras wanted in these parts that my relays have room for
 };
 

@@ -3,13 +3,12 @@
 #include <cmath>
 #include <utility>
 
+#include "rate/goal.h"
 #include "rate/smoothing.h"
 
 namespace tidemesh {
 namespace {
 
-// How busy a region's relays may be.
-constexpr double kGoal = 0.88;
 // How much of the open relays' upload may go to those that nobody else can reach.
 constexpr double kWalledGoal = 0.7;
 // How much of its uplink a source, or one that stands in for it, may fill with streams that it cannot hand
@@ -33,7 +32,7 @@ bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.ha
 }  // namespace
 
 Prices::Prices(RouteContext& context, const RelayPool& pool)
-    : context_(context), pool_(pool), goal_(context.tuning.get("goal", kGoal)) {}
+    : context_(context), pool_(pool), fixed_goal_(context.tuning.get("goal", 0)) {}
 
 void Prices::review(Instant now) {
   local_ = conditions_at_relays(Crossing::local);
@@ -74,11 +73,13 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing
   const bool walled = crossing == Crossing::walled;
   double capacity = 0;
   double load = 0;
+  double queued = 0;
   CarriedRate carried;
   const auto add = [&](const Offer& offer, double share) {
     const double load_here = share * offer.capacity.kbps() * (walled ? offer.walled : offer.utilisation);
     capacity += share * offer.capacity.kbps();
     load += load_here;
+    queued += load_here * to_ms(offer.queue);
     carried.add(offer.carried, static_cast<size_t>(load_here));
   };
   add(context_.uplink, 1);
@@ -90,8 +91,23 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing
       add(relay.offer, std::exp(std::min(nearest_ms - relay.hop_ms, 0.f) / kReachMs));
   }
   if (load <= 0) return std::nullopt;
-  return Conditions{std::min((walled ? kWalledGoal : goal_) * capacity / load, kMostHeadroom),
-                    carried.rate()};
+  const double utilisation = load / capacity;
+  const double goal = walled ? kWalledGoal : local_goal(utilisation, from_ms(queued / load), carried.rate());
+  return Conditions{std::min(goal / utilisation, kMostHeadroom), carried.rate()};
+}
+
+double Prices::local_goal(double utilisation, Duration queue, Rate carried) const {
+  if (fixed_goal_ > 0) return fixed_goal_;
+  Strain strain{.utilisation = utilisation, .queue = queue, .least_slack = context_.deadline};
+  CarriedRate at_ceilings;
+  for (const StreamRoute& stream : context_.streams) {
+    at_ceilings.add(stream.range.max, static_cast<size_t>(stream.range.max.bytes_in(1s)));
+    for (const Subscriber& subscriber : stream.subscribers) {
+      if (!subscriber.terms.trunk) strain.least_slack = std::min(strain.least_slack, subscriber.slack);
+    }
+  }
+  if (carried > Rate{}) strain.of_full_load = load_ratio(carried, at_ceilings.rate());
+  return utilisation_goal(strain);
 }
 
 std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
@@ -131,7 +147,7 @@ std::optional<Rate> Prices::price_of(Instant now, StreamRoute& stream) const {
     if (price) price = *price * context_.ration;
     if (subscriber.terms.price > Rate{}) price = lower(price, subscriber.terms.price);
     if (!price || now - subscriber.since < kSettling) continue;
-    subscriber.hopeless = is_hopeless(*price, stream.floor, subscriber.hopeless);
+    subscriber.hopeless = is_hopeless(*price, stream.range.min, subscriber.hopeless);
     quotes.push_back({*price, subscriber.terms.dependents, subscriber.hopeless});
   }
   const std::optional<Rate> heeded = heeded_price(std::move(quotes), stream.dependents());

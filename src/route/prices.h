@@ -33,13 +33,14 @@ class Prices {
   Crossing crossing_of(const Subscriber& subscriber) const;
   std::vector<Peer> sample_of(Crossing crossing) const;
   std::optional<Conditions> conditions_at_relays(Crossing crossing) const;
+  double local_goal(double utilisation, Duration queue, Rate carried) const;
   std::optional<Conditions> measure_own_uplink(Instant now);
   std::optional<Rate> price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const;
   std::optional<Rate> price_of(Instant now, StreamRoute& stream) const;
 
   RouteContext& context_;
   const RelayPool& pool_;
-  const double goal_;
+  const double fixed_goal_;  // zero, except in experiments
   std::optional<Conditions> local_;
   std::optional<Conditions> walled_;
   std::optional<Conditions> trunk_;

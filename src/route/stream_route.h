@@ -69,8 +69,8 @@ struct StreamRoute {
   bool announced_live = false;
   Instant key_requested_at = kLongAgo;
 
-  Rate following;  // this and the floor are as the source announces them
-  Rate floor;
+  Rate following;  // this and the range are as the source announces them
+  RateRange range;
   std::optional<Rate> price;
   float room = 1;
   size_t bytes_pushed = 0;  // from this node, every copy counted, since prices were last reviewed

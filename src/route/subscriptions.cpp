@@ -52,7 +52,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
     stream->following = feed.following;
-    stream->floor = feed.floor;
+    stream->range = feed.range;
     stream->clock.learn(
         now, {feed.clock.offset + link.clock.offset, feed.clock.uncertainty + link.clock.uncertainty});
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.

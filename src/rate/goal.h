@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace tidemesh {
+
+// What a distributor knows of its relays taken together, and of those that it serves through them.
+struct Strain {
+  double utilisation = 0;
+  double of_full_load =
+      1;                   // the present load as a share of what it would be with every camera at its ceiling
+  Duration queue{};        // that symbols meet at the relays
+  Duration least_slack{};  // what the worst receiver's frames have to spare, after one repair
+};
+
+// How busy those relays should be. Full rate is worth running them hard, for as long as the worst receiver
+// can afford their queues. Once full rate is lost anyway, a little less picture buys many more frames on
+// time.
+double utilisation_goal(const Strain& strain);
+
+}  // namespace tidemesh
