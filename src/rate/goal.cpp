@@ -10,7 +10,7 @@ namespace {
 constexpr double kAlwaysBearable = 0.78;
 constexpr double kBold = 0.88;
 // The goal while rates are cut: where the worst receiver has no slack, and where it has plenty.
-constexpr double kCareful = 0.64;
+constexpr double kCareful = 0.68;
 constexpr double kCarefulWithSlack = 0.76;
 constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;
@@ -35,7 +35,8 @@ double utilisation_goal(const Strain& strain) {
 
   // Both come from the cameras' announced rates, so a gateway that has only just taken over agrees with the
   // rest.
-  const double cut_already = ramp(strain.of_full_load, 0.97, 0.88);
+  const double cut_already =
+      std::max(ramp(strain.of_full_load, 0.98, 0.92), ramp(strain.utilisation / bold, 1, 1.04));
   const double cut_needed =
       ramp(strain.utilisation / strain.of_full_load, kAlwaysBearable - 0.04, kAlwaysBearable);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));

@@ -16,6 +16,7 @@ constexpr Duration kRecentMemory = 200ms;
 
 // A price has moved when it stays this far from the settled one for this long.
 constexpr double kLeastMove = 0.07;
+constexpr double kLargeMove = 0.14;
 constexpr double kNoiseMultiple = 4;
 constexpr Duration kConfirmation = 400ms;
 constexpr Duration kNoiseMemory = 5s;
@@ -25,6 +26,9 @@ constexpr Duration kShortestMemory = 250ms;
 constexpr Duration kLongestMemory = 8s;
 constexpr Duration kPursuit = 700ms;
 constexpr double kMemoryGrowth = 0.35;
+// After an overload, parity and repair take ten seconds to die down, and the price creeps up by a tenth.
+// A target that followed it would never be steady, and a little less rate harms nobody.
+constexpr double kRiseCaution = 6;
 
 }  // namespace
 
@@ -38,13 +42,16 @@ void Target::update(Instant now, std::optional<Rate> price) {
   recent_ += (std::log(bounded.kbps()) - recent_) * weight_of(elapsed, kRecentMemory);
 
   if (price_has_moved(now, elapsed)) moved_at_ = now;
-  const Duration rest = from_ms(to_ms(std::max(now - moved_at_ - kPursuit, Duration{})) * kMemoryGrowth);
-  settled_ += (recent_ - settled_) * weight_of(elapsed, std::min(kShortestMemory + rest, kLongestMemory));
+  const Duration at_rest = std::max(now - moved_at_ - kPursuit, Duration{});
+  const double caution = recent_ > settled_ ? kRiseCaution : 1;
+  const double slowing_ms = std::min(to_ms(at_rest) * kMemoryGrowth, to_ms(kLongestMemory)) * caution;
+  settled_ += (recent_ - settled_) * weight_of(elapsed, kShortestMemory + from_ms(slowing_ms));
 }
 
 bool Target::price_has_moved(Instant now, Duration elapsed) {
   const double distance = std::abs(recent_ - settled_);
-  const double limit = std::clamp(kNoiseMultiple * noise_, kLeastMove, 2 * kLeastMove);
+  const double limit =
+      recent_ > settled_ ? kLargeMove : std::clamp(kNoiseMultiple * noise_, kLeastMove, kLargeMove);
   if (distance < limit) noise_ += (distance - noise_) * weight_of(elapsed, kNoiseMemory);
   apart_since_ = distance > limit ? std::min(apart_since_, now) : kNever;
   return now - apart_since_ >= kConfirmation;

@@ -19,9 +19,11 @@ constexpr Duration kTrunkMemory = 2s;
 constexpr double kMostHeadroom = 4;
 // A relay further off is used less, so its spare upload counts for less: by e for each of these.
 constexpr float kReachMs = 16;
+constexpr double kMostLeaning = 1.1;
 constexpr size_t kSampleSize = 6;
-// A new subscriber's relays are still opening their links, and the few that are ready take all the load.
-constexpr Duration kSettling = 1500ms;
+// A new gateway's relays are still opening their links, and the few that are ready take all the load.
+constexpr Duration kSettling = 1s;
+constexpr Duration kQuoteDueWithin = 2500ms;
 
 std::optional<Rate> lower(std::optional<Rate> a, std::optional<Rate> b) {
   return a && b ? std::min(a, b) : a ? a : b;
@@ -37,12 +39,25 @@ Prices::Prices(RouteContext& context, const RelayPool& pool)
 void Prices::review(Instant now) {
   local_ = conditions_at_relays(Crossing::local);
   walled_ = conditions_at_relays(Crossing::walled);
+  distributing_since_ = local_ || walled_ ? std::min(distributing_since_, now) : kNever;
+  if (now - distributing_since_ < kSettling) local_ = walled_ = std::nullopt;
   trunk_ = measure_own_uplink(now);
   const std::optional<Conditions>& near = local_ ? local_ : walled_;
   for (StreamRoute& stream : context_.streams) {
     stream.room = static_cast<float>(context_.ration * (near ? near->headroom : kMostHeadroom));
+  }
+  if (local_) lean_on_neighbours(*local_);
+  for (StreamRoute& stream : context_.streams) {
     if (track_of(stream.id) == Track::video) stream.price = price_of(now, stream);
   }
+}
+
+// Each gateway sees its region's relays a little differently, and each serves other sources. So that those
+// get equal rates all the same, it goes by what most gateways near it say, within limits.
+void Prices::lean_on_neighbours(Conditions& local) const {
+  const double agreed = room().value_or(0) / context_.ration;
+  if (agreed > 0)
+    local.headroom = std::clamp(agreed, local.headroom / kMostLeaning, local.headroom * kMostLeaning);
 }
 
 Prices::Crossing Prices::crossing_of(const Subscriber& subscriber) const {
@@ -146,7 +161,12 @@ std::optional<Rate> Prices::price_of(Instant now, StreamRoute& stream) const {
     // What has been shed for lack of room is wanted all the same.
     if (price) price = *price * context_.ration;
     if (subscriber.terms.price > Rate{}) price = lower(price, subscriber.terms.price);
-    if (!price || now - subscriber.since < kSettling) continue;
+    if (!price) {
+      // A gateway that has just taken over is in the same straits as its predecessor, until it says
+      // otherwise.
+      if (crossing != Crossing::trunk || now - subscriber.since > kQuoteDueWithin || !stream.price) continue;
+      price = stream.price;
+    }
     subscriber.hopeless = is_hopeless(*price, stream.range.min, subscriber.hopeless);
     quotes.push_back({*price, subscriber.terms.dependents, subscriber.hopeless});
   }

@@ -33,6 +33,7 @@ class Prices {
   Crossing crossing_of(const Subscriber& subscriber) const;
   std::vector<Peer> sample_of(Crossing crossing) const;
   std::optional<Conditions> conditions_at_relays(Crossing crossing) const;
+  void lean_on_neighbours(Conditions& local) const;
   double local_goal(double utilisation, Duration queue, Rate carried) const;
   std::optional<Conditions> measure_own_uplink(Instant now);
   std::optional<Rate> price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const;
@@ -45,6 +46,7 @@ class Prices {
   std::optional<Conditions> walled_;
   std::optional<Conditions> trunk_;
 
+  Instant distributing_since_ = kNever;
   Instant measured_at_ = kLongAgo;
   Rate trunk_upload_;
   CarriedRate trunk_carried_;
