@@ -18,6 +18,11 @@ if(TIDEMESH_SANITIZE)
   add_link_options(-fsanitize=address,undefined)
 endif()
 
+if(TIDEMESH_FUZZ)
+  # Clang 19 warns of what libstdc++ 12 uses inside std::stable_sort.
+  add_compile_options(-fsanitize=fuzzer-no-link -Wno-deprecated-declarations)
+endif()
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${CMAKE_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})

@@ -195,7 +195,7 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
   out.to = link.path.address();
 }
 
-void Links::send(Peer to, const Message& message) {
+void Links::send(Peer to, const MeshMessage& message) {
   if (find(to)) outbox_.push_pressing({to, encode(message)});
 }
 

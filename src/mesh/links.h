@@ -44,7 +44,7 @@ class Links {
   bool seal(Instant now, Peer to, ByteView payload, Datagram& out);
 
   // These do nothing without keys.
-  void send(Peer to, const Message& message);
+  void send(Peer to, const MeshMessage& message);
   void gossip(Peer to, const Bytes& message);
   void probe(Peer peer);
   void check_path(Instant now, Peer peer, const Address& candidate);

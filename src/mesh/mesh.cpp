@@ -52,7 +52,7 @@ struct Mesh::Parts {
   bool handle_answer(Instant now, Instant arrived, const Address& from, const Answer& answer);
   bool finish(Instant now, std::optional<Handshakes::Finished> finished);
   void handle_messages(Instant now, Peer peer, const Address& from, ByteView body);
-  void handle_message(Instant now, Peer peer, const Address& from, Message& message);
+  void handle_message(Instant now, Peer peer, const Address& from, MeshMessage& message);
   void propagate(Instant now);
   void member_changed(Instant now, Peer peer);
   void member_gone(Instant now, Peer peer);
@@ -123,7 +123,7 @@ bool Mesh::Parts::finish(Instant now, std::optional<Handshakes::Finished> finish
 
 void Mesh::Parts::handle_messages(Instant now, Peer peer, const Address& from, ByteView body) {
   for (Reader in{body}; !in.empty() && directory.is_listed(peer);) {
-    std::optional<Message> message = decode(in);
+    std::optional<MeshMessage> message = decode(in);
     if (!message) {
       ++counters.bad_messages;
       return;
@@ -132,7 +132,7 @@ void Mesh::Parts::handle_messages(Instant now, Peer peer, const Address& from, B
   }
 }
 
-void Mesh::Parts::handle_message(Instant now, Peer peer, const Address& from, Message& message) {
+void Mesh::Parts::handle_message(Instant now, Peer peer, const Address& from, MeshMessage& message) {
   std::visit(Overloaded{
                  [&](Close&) { links.drop(peer); },
                  [&](PathCheck& check) {

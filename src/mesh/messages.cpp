@@ -75,17 +75,17 @@ void read(Reader& in, Digest& digest) {
 }
 
 template <size_t kKind = 0>
-std::optional<Message> blank_message(size_t kind) {
-  if constexpr (kKind == std::variant_size_v<Message>) {
+std::optional<MeshMessage> blank_message(size_t kind) {
+  if constexpr (kKind == std::variant_size_v<MeshMessage>) {
     return std::nullopt;
   } else {
-    return kind == kKind ? Message{std::in_place_index<kKind>} : blank_message<kKind + 1>(kind);
+    return kind == kKind ? MeshMessage{std::in_place_index<kKind>} : blank_message<kKind + 1>(kind);
   }
 }
 
 }  // namespace
 
-Bytes encode(const Message& message) {
+Bytes encode(const MeshMessage& message) {
   Bytes bytes;
   Writer out{bytes};
   out.u8(static_cast<uint8_t>(message.index()));
@@ -93,8 +93,8 @@ Bytes encode(const Message& message) {
   return bytes;
 }
 
-std::optional<Message> decode(Reader& in) {
-  std::optional<Message> message = blank_message(in.u8());
+std::optional<MeshMessage> decode(Reader& in) {
+  std::optional<MeshMessage> message = blank_message(in.u8());
   if (message) std::visit([&](auto& each) { read(in, each); }, *message);
   return in.ok() ? std::move(message) : std::nullopt;
 }

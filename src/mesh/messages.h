@@ -5,7 +5,7 @@
 #include "mesh/directory.h"
 #include "wire/greeting.h"
 
-// What the mesh says on a link. A datagram holds any number of these, each led by its place in Message.
+// What the mesh says on a link. A datagram holds any number of these, each led by its place in MeshMessage.
 namespace tidemesh {
 
 // Neither end wants the link any more.
@@ -49,10 +49,10 @@ struct Digest {
   bool is_reply = false;
 };
 
-using Message = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement, Have,
+using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement, Have,
                              Want, Digest>;
 
-Bytes encode(const Message& message);
-std::optional<Message> decode(Reader& in);
+Bytes encode(const MeshMessage& message);
+std::optional<MeshMessage> decode(Reader& in);
 
 }  // namespace tidemesh

@@ -11,7 +11,7 @@ namespace tidemesh {
 
 // Tidemesh's own delivery. It joins the router, which says who sends what to whom, to the parts that move
 // the symbols.
-class Overlay final : public Delivery {
+class Overlay : public Delivery {
  public:
   Overlay(const DeliveryContext& context, Instant now);
 

@@ -32,18 +32,6 @@ uint64_t zigzag(int64_t value) {
 }
 int64_t unzigzag(uint64_t value) { return static_cast<int64_t>(value >> 1 ^ -(value & 1)); }
 
-Aead::Key stream_key(const Seed& meeting_secret, const PeerId& source, StreamId stream) {
-  constexpr std::string_view kLabel = "tidemesh frame key 1";
-  Bytes name{kLabel.begin(), kLabel.end()};
-  Writer writer{name};
-  writer.bytes(source.key);
-  writer.u32(static_cast<uint32_t>(stream));
-  Aead::Key key;
-  TM_CHECK(crypto_generichash(key.data(), key.size(), name.data(), name.size(), meeting_secret.data(),
-                              meeting_secret.size()) == 0);
-  return key;
-}
-
 void write_header(Writer& writer, const PlainFrame& frame) {
   const FrameInfo& info = frame.info;
   const unsigned layer = std::min<unsigned>(info.layer, kMaxLayer);
@@ -82,8 +70,20 @@ void read_header(Reader& reader, PlainFrame& frame) {
 
 }  // namespace
 
+Aead::Key frame_key(const Seed& meeting_secret, const PeerId& source, StreamId stream) {
+  constexpr std::string_view kLabel = "tidemesh frame key 1";
+  Bytes name{kLabel.begin(), kLabel.end()};
+  Writer writer{name};
+  writer.bytes(source.key);
+  writer.u32(static_cast<uint32_t>(stream));
+  Aead::Key key;
+  TM_CHECK(crypto_generichash(key.data(), key.size(), name.data(), name.size(), meeting_secret.data(),
+                              meeting_secret.size()) == 0);
+  return key;
+}
+
 FrameSeal::FrameSeal(const Seed& meeting_secret, const PeerId& source, StreamId stream)
-    : aead_(stream_key(meeting_secret, source, stream)) {}
+    : aead_(frame_key(meeting_secret, source, stream)) {}
 
 Bytes FrameSeal::seal(FrameNumber number, const PlainFrame& frame) {
   TM_CHECK(frame.data.size() <= kMaxFrameBytes);

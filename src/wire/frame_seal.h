@@ -18,6 +18,9 @@ struct PlainFrame {
 
 inline constexpr size_t kMaxSealedFrameBytes = kMaxFrameBytes + 48;
 
+// Every member can work this out: see docs/security.md.
+Aead::Key frame_key(const Seed& meeting_secret, const PeerId& source, StreamId stream);
+
 // Seals one stream's frames end to end, before they are coded, so that a wrong decode is caught.
 // The key comes from the meeting's secret and the source's identity, run and track; the nonce is the number.
 class FrameSeal {

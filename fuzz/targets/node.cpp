@@ -1,0 +1,152 @@
+// A malicious member in a call of whole nodes. It has a camera and the best uplink, and behaves well enough to be
+// subscribed to and relayed through. The input is its script: any payloads, altered copies of real ones, frames
+// that claim anything, and waits. Nobody may crash, and nobody may play a frame that the honest source did not send.
+
+#include "node/node.h"
+
+#include <deque>
+
+#include "relay/overlay.h"
+#include "target.h"
+
+namespace tidemesh::fuzz {
+namespace {
+
+constexpr size_t kSource = 0;
+constexpr size_t kAttacker = 1;
+constexpr size_t kNodes = 5;
+constexpr Duration kStep = 5ms;
+constexpr size_t kMostOverheard = 256;
+constexpr Duration kLongestCall = 6s;
+
+// Every node's delivery, so that the attacker hears all that is said and can speak through its own mesh.
+class Tapped : public Overlay {
+ public:
+  Tapped(const DeliveryContext& context, Instant now) : Overlay(context, now), mesh(context.mesh) { newest = this; }
+
+  static std::unique_ptr<Delivery> make(const DeliveryContext& context, Instant now) {
+    return std::make_unique<Tapped>(context, now);
+  }
+  void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) override {
+    // Kept apart by their first record, or media would crowd out all else.
+    std::deque<Bytes>& alike = overheard[payload[0] % overheard.size()];
+    alike.emplace_front(payload.begin(), payload.end());
+    if (alike.size() > kMostOverheard) alike.pop_back();
+    Overlay::handle_payload(now, arrived, from, payload);
+  }
+
+  Mesh& mesh;
+  static inline Tapped* newest = nullptr;
+  static inline std::array<std::deque<Bytes>, 13> overheard;
+};
+
+Bytes honest_frame(FrameNumber number) { return Bytes(number % 8 == 0 ? 4000 : 900, static_cast<uint8_t>(number)); }
+
+class Call {
+ public:
+  Call() {
+    Tapped::overheard = {};
+    for (uint8_t host = 0; host < kNodes; ++host) {
+      const Rate cap = Rate::from_kbps(host == kAttacker ? 20'000 : host == kSource ? 1200 : 3000);
+      Node& node = nodes_[host].emplace(NodeConfig{.identity = {host, 1}, .entropy = {host, 2},
+          .invitation = {{1}, 150ms, {Address::v4(kSource, 1)}}, .cap = cap, .delivery = Tapped::make}, now_);
+      if (host == kAttacker) attacker_ = Tapped::newest;
+      if (host <= kAttacker) node.set_camera(now_, RateRange{Rate::from_kbps(100), Rate::from_kbps(400)});
+      node.watch(now_, {.all_others = true});
+    }
+    while (played_ < 20) step();
+  }
+
+  void act(Reader& in) {
+    const uint8_t action = in.u8();
+    if (action % 8 < 2) {
+      for (int steps = 1 + action / 32; steps > 0; --steps) step();
+    } else if (action % 8 == 2) {
+      publish_anything(in);
+    } else if (action % 8 == 3) {
+      send(action / 8, read_piece(in));
+    } else {
+      send(action / 8, altered_copy(in));
+    }
+  }
+
+  void step() {
+    now_ += kStep;
+    if (now_.time_since_epoch() % 40ms == 0ms) {
+      for (const size_t host : {kSource, kAttacker}) {
+        (void)nodes_[host]->publish(now_, now_, Track::video, {.key = true}, honest_frame(frames_));
+      }
+      ++frames_;
+    }
+    for (size_t host = 0; host < kNodes; ++host) {
+      Node& node = *nodes_[host];
+      if (node.next_wake() <= now_) node.handle_timeout(now_);
+      for (Datagram out; node.poll_transmit(now_, out);) deliver(host, out);
+      while (const std::optional<Event> event = node.poll_event()) {
+        const auto* frame = std::get_if<PlayFrame>(&*event);
+        if (!frame || frame->source != nodes_[kSource]->id()) continue;
+        TM_CHECK(frame->data == honest_frame(frame->number));
+        ++played_;
+      }
+    }
+  }
+
+  bool is_over() const { return now_ > kStart + kLongestCall; }
+
+ private:
+  static Bytes altered_copy(Reader& in) {
+    const std::deque<Bytes>& alike = Tapped::overheard[in.u8() % Tapped::overheard.size()];
+    const size_t age = in.u8();
+    if (alike.empty()) return {};
+    Bytes payload = alike[age % alike.size()];
+    for (int edits = in.u8() % 4; edits > 0; --edits) {
+      const size_t at = in.u8() % payload.size();
+      const uint8_t how = in.u8();
+      if (how == 0) {  // a huge number in place of a small one
+        payload.insert(payload.begin() + static_cast<ptrdiff_t>(at), in.u8() % 10, 0xff);
+      } else {
+        payload[at] ^= how;
+      }
+    }
+    payload.resize(std::min(payload.size(), kMaxPayloadBytes));
+    return payload;
+  }
+
+  void publish_anything(Reader& in) {
+    const FrameNumber number = frames_ + (static_cast<FrameNumber>(static_cast<int8_t>(in.u8())) << in.u8() % 32);
+    const Duration lie{static_cast<int8_t>(in.u8()) * (int64_t{1} << in.u8() % 52)};
+    const PlainFrame frame{{.key = in.u8() % 2 == 0, .layer = static_cast<uint8_t>(in.u8() % 4), .refers_back = in.u8()},
+                           now_ + lie, in.u8() * 10ms, Bytes(1 + in.u8() * in.u8())};
+    attacker_->publish(now_, nodes_[kAttacker]->own_stream(Track::video), number, frame);
+  }
+
+  void send(size_t choice, ByteView payload) {
+    const std::span<const Peer> linked = attacker_->mesh.linked();
+    Datagram out;
+    if (!linked.empty() && attacker_->mesh.seal(now_, linked[choice % linked.size()], payload, out)) deliver(kAttacker, out);
+  }
+
+  void deliver(size_t from, Datagram& datagram) {
+    if (datagram.to.v4_ip() >= kNodes) return;
+    nodes_[datagram.to.v4_ip()]->handle_datagram(now_, now_, Address::v4(static_cast<uint32_t>(from), 1), {datagram.bytes.data(), datagram.size});
+  }
+
+  static constexpr Instant kStart{1000s};
+  Instant now_ = kStart;
+  std::array<std::optional<Node>, kNodes> nodes_;
+  Tapped* attacker_ = nullptr;
+  FrameNumber frames_ = 0;
+  size_t played_ = 0;
+};
+
+}  // namespace
+
+void run(ByteView input) {
+  Call call;
+  for (Reader in{input}; !in.empty() && !call.is_over();) call.act(in);
+  for (int steps = 0; steps < 40; ++steps) call.step();
+}
+
+std::vector<Bytes> seeds() { return noise(8, 3000); }
+
+}  // namespace tidemesh::fuzz

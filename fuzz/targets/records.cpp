@@ -1,0 +1,50 @@
+// The parsers of what a link carries: the mesh's messages, routing records and media records.
+
+#include "relay/records.h"
+
+#include "mesh/messages.h"
+#include "route/messages.h"
+#include "target.h"
+
+namespace tidemesh::fuzz {
+namespace {
+
+Bytes written(const Message& message) {
+  Bytes bytes;
+  Writer out{bytes};
+  write_message(out, message);
+  return bytes;
+}
+
+}  // namespace
+
+// Whatever is read must be readable again once it is written, or a node would pass on what others refuse.
+void run(ByteView input) {
+  if (Reader in{input}; const std::optional<MeshMessage> message = decode(in)) {
+    const Bytes bytes = encode(*message);
+    Reader again{bytes};
+    TM_CHECK(encode(decode(again).value()) == bytes);
+  }
+  if (Reader in{input}; const std::optional<Message> message = read_message(in)) {
+    const Bytes bytes = written(*message);
+    Reader again{bytes};
+    TM_CHECK(read_message(again) && again.empty());
+  }
+  if (input.empty() || input[0] < kFirstRelayRecord) return;
+  if (Reader in{input}; const std::optional<MediaRecord> record = read_media_record(in)) {
+    const auto* forward = std::get_if<Forward>(&*record);
+    if (!forward) return;
+    Reader again{forward->symbol_record};
+    TM_CHECK(read_media_record(again) && again.empty());
+  }
+}
+
+std::vector<Bytes> seeds() {
+  std::vector<Bytes> inputs = noise(256, 100);
+  for (size_t first = 0; first < inputs.size(); ++first) inputs[first][0] = static_cast<uint8_t>(first);
+  inputs.push_back(encode(Announcement{.member = {.run = RunTag{1}, .name = "a"}, .addresses = {Address{}}}));
+  inputs.push_back(written(Feed{.live = true, .path = {RunTag{1}}}));
+  return inputs;
+}
+
+}  // namespace tidemesh::fuzz
