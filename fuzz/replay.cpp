@@ -1,5 +1,5 @@
-// The brief form that the tests run, with any compiler and the same every time: the seeds, each input that once
-// found a fault (the files named as arguments), and blind mutations of them all.
+// The brief form that the tests run, with any compiler and the same every time: the seeds, each input that
+// once found a fault (the files named as arguments), and blind mutations of them all.
 
 #include <fstream>
 #include <iterator>

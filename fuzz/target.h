@@ -14,7 +14,9 @@ void run(ByteView input);
 // Inputs that make sense, to start from.
 std::vector<Bytes> seeds();
 
-inline std::string_view as_text(ByteView bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
+inline std::string_view as_text(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
 inline Bytes as_bytes(std::string_view text) { return {text.begin(), text.end()}; }
 
 // Up to 255 bytes, led by their count.

@@ -1,4 +1,5 @@
-// The local API in both directions: any stream of bytes into a session on a real node, and any notice into a client.
+// The local API in both directions: any stream of bytes into a session on a real node, and any notice into a
+// client.
 
 #include "daemon/hub.h"
 #include "daemon/session.h"
@@ -45,13 +46,16 @@ std::vector<Bytes> seeds() {
   Bytes requests;
   for (const Request& request : std::initializer_list<Request>{
            api::Hello{}, SetCamera{RateRange{rate, rate}}, SetMicrophone{true},
-           Publish{Track::video, {.key = true}, Instant{1000s}, picture}, Watch{{PeerId{}}, true}, RequestKeyFrame{},
-           SetCap{rate}, SetName{"name"}, GetMembers{}, GetStatus{}, GetInvitation{}, GetClock{}, Leave{}}) {
+           Publish{Track::video, {.key = true}, Instant{1000s}, picture}, Watch{{PeerId{}}, true},
+           RequestKeyFrame{}, SetCap{rate}, SetName{"name"}, GetMembers{}, GetStatus{}, GetInvitation{},
+           GetClock{}, Leave{}}) {
     encode(request, requests);
   }
   std::vector<Bytes> inputs{requests};
-  for (const Notice& notice : std::initializer_list<Notice>{api::Welcome{}, Refused{}, Published{}, Frame{{.data = picture}}, MissedFrames{},
-           TargetRate{}, Members{{MemberStatus{}}}, Status{.seen_at = Address{}, .streams = {{}}}, InvitationText{}, ClockReading{}}) {
+  for (const Notice& notice : std::initializer_list<Notice>{
+           api::Welcome{}, Refused{}, Published{}, Frame{{.data = picture}}, MissedFrames{}, TargetRate{},
+           Members{{MemberStatus{}}}, Status{.seen_at = Address{}, .streams = {{}}}, InvitationText{},
+           ClockReading{}}) {
     encode(notice, inputs.emplace_back());
   }
   return inputs;

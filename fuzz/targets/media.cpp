@@ -1,5 +1,5 @@
-// What `tidemesh publish` reads (IVF, and RTP with VP8, H.264 or Opus), and the frames, which any member may have
-// written, that `tidemesh watch` turns back into those.
+// What `tidemesh publish` reads (IVF, and RTP with VP8, H.264 or Opus), and the frames, which any member may
+// have written, that `tidemesh watch` turns back into those.
 
 #include "media/ivf.h"
 #include "media/references.h"
@@ -39,7 +39,8 @@ void as_rtp(const Format& format, ByteView input) {
 void as_frame(const Format& format, ByteView frame) {
   if (frame.empty()) return;
   (void)format.inspect(frame);
-  for (const Bytes& payload : format.pack(frame)) TM_CHECK(payload.size() <= kMaxRtpPayloadBytes || &format == &kOpus);
+  for (const Bytes& payload : format.pack(frame))
+    TM_CHECK(payload.size() <= kMaxRtpPayloadBytes || &format == &kOpus);
   (void)IvfWriter{}.write(format, frame, Instant{});
 }
 
@@ -54,7 +55,8 @@ void run(ByteView input) {
 }
 
 std::vector<Bytes> seeds() {
-  std::vector<Bytes> inputs{{0x10, 0x02, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17},
+  std::vector<Bytes> inputs{{0x10, 0x02, 0, 0x9d, 0x01, 0x2a, 16, 0,  16, 0,  1,  2,  3, 4,
+                             5,    6,    7, 8,    9,    10,   11, 12, 13, 14, 15, 16, 17},
                             {0, 0, 0, 1, 0x67, 0x42, 0, 0x1e, 0, 0, 1, 0x68, 0xce, 0, 0, 1, 0x65, 0x88, 0x84},
                             {0x78, 1, 2, 3}};
   for (size_t i = 0; i < kFormats.size(); ++i) {

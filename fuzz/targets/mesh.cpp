@@ -31,7 +31,8 @@ struct Attacker {
     }
   }
   bool poll_transmit(Instant now, Datagram& out) {
-    return greeter.poll_transmit(now, out) || handshakes.poll_transmit(now, out) || links.poll_transmit(now, out);
+    return greeter.poll_transmit(now, out) || handshakes.poll_transmit(now, out) ||
+           links.poll_transmit(now, out);
   }
 
   Counters counters;
@@ -46,7 +47,8 @@ class Meeting {
  public:
   Meeting() {
     for (uint8_t host = 0; host < kVictims; ++host) {
-      victims_[host].emplace(MeshConfig{{host, 1}, {host, 2}, {kSecret, 150ms, {address_of(0)}}}, counters_, now_);
+      victims_[host].emplace(MeshConfig{{host, 1}, {host, 2}, {kSecret, 150ms, {address_of(0)}}}, counters_,
+                             now_);
       attacker_.greeter.knock(kAnyRun, address_of(host));
     }
     for (int i = 0; i < 6; ++i) wait(120ms);
@@ -66,7 +68,8 @@ class Meeting {
       case 4:
         return say(victim, encode(Have{{{any_run(in), in.u8(), (action & 16) != 0}}}));
       case 5:
-        return say(victim, encode(PassedKnock{{any_run(in), any_run(in), now_}, address_of(in.u8() % 4), in.u8()}));
+        return say(victim,
+                   encode(PassedKnock{{any_run(in), any_run(in), now_}, address_of(in.u8() % 4), in.u8()}));
       default:
         const ByteView piece = read_piece(in);
         if (!piece.empty()) say(victim, {piece.begin(), piece.end()});
@@ -112,7 +115,8 @@ class Meeting {
     bool busy = false;
     for (size_t host = 0; host <= kVictims; ++host) {
       Datagram out;
-      while (host < kVictims ? victims_[host]->poll_transmit(now_, out) : attacker_.poll_transmit(now_, out)) {
+      while (host < kVictims ? victims_[host]->poll_transmit(now_, out)
+                             : attacker_.poll_transmit(now_, out)) {
         busy = true;
         const MutableBytes bytes{out.bytes.data(), out.size};
         if (out.to == address_of(kVictims)) attacker_.handle(now_, address_of(host), bytes);

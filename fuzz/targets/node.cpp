@@ -1,6 +1,7 @@
-// A malicious member in a call of whole nodes. It has a camera and the best uplink, and behaves well enough to be
-// subscribed to and relayed through. The input is its script: any payloads, altered copies of real ones, frames
-// that claim anything, and waits. Nobody may crash, and nobody may play a frame that the honest source did not send.
+// A malicious member in a call of whole nodes. It has a camera and the best uplink, and behaves well enough
+// to be subscribed to and relayed through. The input is its script: any payloads, altered copies of real
+// ones, frames that claim anything, and waits. Nobody may crash, and nobody may play a frame that the honest
+// source did not send.
 
 #include "node/node.h"
 
@@ -22,7 +23,9 @@ constexpr Duration kLongestCall = 6s;
 // Every node's delivery, so that the attacker hears all that is said and can speak through its own mesh.
 class Tapped : public Overlay {
  public:
-  Tapped(const DeliveryContext& context, Instant now) : Overlay(context, now), mesh(context.mesh) { newest = this; }
+  Tapped(const DeliveryContext& context, Instant now) : Overlay(context, now), mesh(context.mesh) {
+    newest = this;
+  }
 
   static std::unique_ptr<Delivery> make(const DeliveryContext& context, Instant now) {
     return std::make_unique<Tapped>(context, now);
@@ -40,7 +43,9 @@ class Tapped : public Overlay {
   static inline std::array<std::deque<Bytes>, 13> overheard;
 };
 
-Bytes honest_frame(FrameNumber number) { return Bytes(number % 8 == 0 ? 4000 : 900, static_cast<uint8_t>(number)); }
+Bytes honest_frame(FrameNumber number) {
+  return Bytes(number % 8 == 0 ? 4000 : 900, static_cast<uint8_t>(number));
+}
 
 class Call {
  public:
@@ -48,8 +53,12 @@ class Call {
     Tapped::overheard = {};
     for (uint8_t host = 0; host < kNodes; ++host) {
       const Rate cap = Rate::from_kbps(host == kAttacker ? 20'000 : host == kSource ? 1200 : 3000);
-      Node& node = nodes_[host].emplace(NodeConfig{.identity = {host, 1}, .entropy = {host, 2},
-          .invitation = {{1}, 150ms, {Address::v4(kSource, 1)}}, .cap = cap, .delivery = Tapped::make}, now_);
+      Node& node = nodes_[host].emplace(NodeConfig{.identity = {host, 1},
+                                                   .entropy = {host, 2},
+                                                   .invitation = {{1}, 150ms, {Address::v4(kSource, 1)}},
+                                                   .cap = cap,
+                                                   .delivery = Tapped::make},
+                                        now_);
       if (host == kAttacker) attacker_ = Tapped::newest;
       if (host <= kAttacker) node.set_camera(now_, RateRange{Rate::from_kbps(100), Rate::from_kbps(400)});
       node.watch(now_, {.all_others = true});
@@ -113,22 +122,28 @@ class Call {
   }
 
   void publish_anything(Reader& in) {
-    const FrameNumber number = frames_ + (static_cast<FrameNumber>(static_cast<int8_t>(in.u8())) << in.u8() % 32);
+    const FrameNumber number =
+        frames_ + (static_cast<FrameNumber>(static_cast<int8_t>(in.u8())) << in.u8() % 32);
     const Duration lie{static_cast<int8_t>(in.u8()) * (int64_t{1} << in.u8() % 52)};
-    const PlainFrame frame{{.key = in.u8() % 2 == 0, .layer = static_cast<uint8_t>(in.u8() % 4), .refers_back = in.u8()},
-                           now_ + lie, in.u8() * 10ms, Bytes(1 + in.u8() * in.u8())};
+    const PlainFrame frame{
+        {.key = in.u8() % 2 == 0, .layer = static_cast<uint8_t>(in.u8() % 4), .refers_back = in.u8()},
+        now_ + lie,
+        in.u8() * 10ms,
+        Bytes(1 + in.u8() * in.u8())};
     attacker_->publish(now_, nodes_[kAttacker]->own_stream(Track::video), number, frame);
   }
 
   void send(size_t choice, ByteView payload) {
     const std::span<const Peer> linked = attacker_->mesh.linked();
     Datagram out;
-    if (!linked.empty() && attacker_->mesh.seal(now_, linked[choice % linked.size()], payload, out)) deliver(kAttacker, out);
+    if (!linked.empty() && attacker_->mesh.seal(now_, linked[choice % linked.size()], payload, out))
+      deliver(kAttacker, out);
   }
 
   void deliver(size_t from, Datagram& datagram) {
     if (datagram.to.v4_ip() >= kNodes) return;
-    nodes_[datagram.to.v4_ip()]->handle_datagram(now_, now_, Address::v4(static_cast<uint32_t>(from), 1), {datagram.bytes.data(), datagram.size});
+    nodes_[datagram.to.v4_ip()]->handle_datagram(now_, now_, Address::v4(static_cast<uint32_t>(from), 1),
+                                                 {datagram.bytes.data(), datagram.size});
   }
 
   static constexpr Instant kStart{1000s};

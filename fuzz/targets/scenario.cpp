@@ -10,7 +10,7 @@ namespace tidemesh::fuzz {
 
 void run(ByteView input) {
   for (const lab::CsvRow& row : lab::split_csv(as_text(input))) {
-    for (const auto& cell : row.cells) lab::to_number(cell);
+    for (const auto& cell : row) lab::to_number(cell);
   }
   const Result<lab::Scenario> scenario = lab::parse_scenario(as_text(input));
   if (scenario) (void)lab::draw_cast(*scenario);

@@ -76,15 +76,19 @@ void frame(ByteView input) {
 }  // namespace
 
 void run(ByteView input) {
-  constexpr std::array<void (*)(ByteView), kParsers> kParse{invitation, greeting, noise_messages, session, frame};
+  constexpr std::array<void (*)(ByteView), kParsers> kParse{invitation, greeting, noise_messages, session,
+                                                            frame};
   if (!input.empty()) kParse[input[0] % kParsers](input.subspan(1));
 }
 
 std::vector<Bytes> seeds() {
   std::vector<Bytes> inputs;
-  const auto add = [&](Parser parser, ByteView bytes) { inputs.push_back(followed_by(Bytes{parser}, bytes)); };
+  const auto add = [&](Parser parser, ByteView bytes) {
+    inputs.push_back(followed_by(Bytes{parser}, bytes));
+  };
   const Address door = *Address::parse("[2001:db8::1]:7400");
-  for (const std::string& text : {Invitation{kSecret, 150ms, {door, Address::v4(1, 2)}}.to_string(), door.to_string(), PeerId{}.to_string()}) {
+  for (const std::string& text : {Invitation{kSecret, 150ms, {door, Address::v4(1, 2)}}.to_string(),
+                                  door.to_string(), PeerId{}.to_string()}) {
     add(kInvitation, as_bytes(text));
   }
   for (const Greeting& each : {Greeting{Knock{}}, {Answer{.seen = door}}, {Hello{}}, {Welcome{}}}) {

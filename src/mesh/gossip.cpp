@@ -204,7 +204,9 @@ void Gossip::publish(Instant now) {
 }
 
 void Gossip::spread(Instant now, const Announcement& announcement, bool pressing, std::optional<Peer> from) {
-  if (!pressing) return spread_rumour(now, {announcement.member.run, announcement.version}, from);
+  // The rumour follows pressing news too, in case that is lost.
+  spread_rumour(now, {announcement.member.run, announcement.version}, from);
+  if (!pressing) return;
   const Bytes message = encode(announcement);
   for (const Peer partner : partners(now)) {
     if (partner != from) links_.gossip(partner, message);

@@ -34,6 +34,11 @@ constexpr double kBaseCreep = 0.05;
 constexpr int kTimingsPerReview = 3;
 constexpr int kLopsidedReviewsToRestart = 8;
 
+bool are_alike_rises(double a_ms, double b_ms, double noise_ms) {
+  const double rise_ms = std::min(a_ms, b_ms);
+  return rise_ms > noise_ms && std::abs(a_ms - b_ms) < noise_ms + rise_ms / 10;
+}
+
 }  // namespace
 
 Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Duration queues) {
@@ -43,6 +48,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   tighten(bound, apparent_ms);
   if (ready() && gap_ms() < -kStepMs) {  // impossible, unless a clock has jumped: a host was suspended
     *this = {};
+    relearn_until_ = now + kRelearning;
     return add(now, way, at, apparent, queues);
   }
 
@@ -53,6 +59,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   if (ready()) {
     update_base(now, kQueueMargin * to_ms(queues));
     update_drift(now);
+    notice_step(now);
     review(now, kQueueMargin * to_ms(queues));
   }
   return from_ms(queued_ms);
@@ -172,6 +179,18 @@ void LinkClock::update_drift(Instant now) {
   if (gap_ms() < marks_.front().gap_ms) marks_.front() = {now, middle_ms(), gap_ms()};
 }
 
+// A period that began before a step would hide it, so a new one begins.
+void LinkClock::notice_step(Instant now) {
+  const auto latest_rise = [](const Bound& bound) { return bound.latest_ms - bound.least_ms; };
+  if (!are_alike_rises(latest_rise(ways_[0]), latest_rise(ways_[1]), 2 * kStepMs + 3 * jitter_ms_) ||
+      std::min(ways_[0].period.least_ms, ways_[1].period.least_ms) > kStepMs + jitter_ms_) {
+    return;
+  }
+  for (Bound& bound : ways_) bound.period = {};
+  review_at_ = now + kReviewEvery;
+  relearn_until_ = std::max(relearn_until_, review_at_);
+}
+
 // Delay that has risen alike both ways, and stays, is a longer path. Delay that has risen one way is a queue,
 // unless it lasts although neither end has one: then the route has changed, and all is learnt afresh.
 void LinkClock::review(Instant now, double queues_ms) {
@@ -181,18 +200,17 @@ void LinkClock::review(Instant now, double queues_ms) {
   review_at_ = now + kReviewEvery;
   for (Bound& bound : ways_) bound.period = {};
 
-  const double absorbed = (gap_ms() - base_ms_) / 2;
+  const double absorbed = std::max(gap_ms() - base_ms_, 0.0) / 2;
   // A queue that has just drained may not have shown on this link yet, so the last review's word counts too.
   const double lately_ms = std::max(queues_ms, std::exchange(reviewed_queues_ms_, queues_ms));
   hidden_ms_ = std::min(hidden_ms_, lately_ms);
   if (lately_ms == 0) base_ms_ += kBaseCreep * std::min(2 * absorbed, kStepMs);
   if (absorbed > kStepMs && lately_ms < jitter_ms_) relearn_until_ = now + kRelearning;
-  const double rise = std::min(in.least_ms, out.least_ms);
-  const double difference = std::abs(in.least_ms - out.least_ms);
+
   const double spread = std::max(in.spread_ms(), out.spread_ms());
   const double noise = kStepMs + std::max(spread, jitter_ms_);
-  if (rise > noise && difference < noise + rise / 10) {
-    shift_both(rise - spread / 2);
+  if (are_alike_rises(in.least_ms, out.least_ms, noise)) {
+    shift_both(std::min(in.least_ms, out.least_ms) - spread / 2);
     lopsided_reviews_ = 0;
     return;
   }
@@ -201,7 +219,7 @@ void LinkClock::review(Instant now, double queues_ms) {
   if (lopsided_reviews_ < kLopsidedReviewsToRestart) return;
   ways_[0].least_ms += in.least_ms;
   ways_[1].least_ms += out.least_ms;
-  base_ms_ = gap_ms();
+  base_ms_ = std::max(gap_ms(), 0.0);
   marks_ = {};
   drift_error_ = kFirstDriftError + std::abs(drift_);
   lopsided_reviews_ = 0;

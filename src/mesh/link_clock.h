@@ -67,6 +67,7 @@ class LinkClock {
   void shift_both(double ms);
   void update_base(Instant now, double queues_ms);
   void update_drift(Instant now);
+  void notice_step(Instant now);
   void review(Instant now, double queues_ms);
 
   std::array<Bound, 2> ways_;

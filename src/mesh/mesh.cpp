@@ -12,6 +12,8 @@ namespace {
 
 // An answer later than this is of no use for timing, and its cookie is about to go stale.
 constexpr Duration kAnswerLasts = 2s;
+// Most of what the mesh sends, and never the first thing to go to an address.
+constexpr size_t kKeepAliveBytes = Session::kOverheadBytes + Session::kTimingBytes;
 
 template <typename... Handlers>
 struct Overloaded : Handlers... {
@@ -250,11 +252,11 @@ bool Mesh::has_transmit() const {
 
 bool Mesh::poll_transmit(Instant now, Datagram& out) {
   Parts& parts = *parts_;
-  if (parts.greeter.poll_transmit(now, out) || parts.handshakes.poll_transmit(now, out)) {
-    parts.reachability.note_sent(out.to);
-  } else if (!parts.links.poll_transmit(now, out)) {
+  if (!parts.greeter.poll_transmit(now, out) && !parts.handshakes.poll_transmit(now, out) &&
+      !parts.links.poll_transmit(now, out)) {
     return false;
   }
+  if (out.size > kKeepAliveBytes) parts.reachability.note_sent(out.to);
   if (parts.links.has_change()) parts.propagate(now);
   parts.counters.sent_mesh_bytes += out.packet_bytes();
   return true;

@@ -49,8 +49,8 @@ struct Digest {
   bool is_reply = false;
 };
 
-using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement, Have,
-                             Want, Digest>;
+using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement,
+                                 Have, Want, Digest>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

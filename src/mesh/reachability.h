@@ -17,7 +17,7 @@ class Reachability {
 
   void set_local_addresses(Instant now, std::vector<Address> local);
   void observe(Instant now, RunTag observer, const Address& seen);
-  // Every address that is sent a greeting, and every one that a greeting for this run comes from.
+  // Every address that is sent anything, and every one that a greeting for this run comes from.
   void note_sent(const Address& to);
   void note_greeted(Instant now, const Address& from);
   // An earlier run at this address may have left its NAT open to all that it knew.

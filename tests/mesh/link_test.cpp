@@ -56,7 +56,8 @@ TEST_P(ThroughNats, ALinkOpensInUnderThreeRoundTripsIfItCanAtAll) {
     EXPECT_LT(until_payloads_pass(), 1100ms) << "after a move of host " << mover;
     network.run_for(2s);
     EXPECT_EQ(network[mover].mesh->seen_at()->ip, network[mover].address.ip);
-    EXPECT_EQ(network[mover].mesh->self().reach, network[mover].spec.nat);
+    for (size_t host = 0; host < network.size(); ++host)
+      EXPECT_EQ(network[host].mesh->self().reach, network[host].spec.nat);
   }
 }
 

@@ -124,6 +124,13 @@ TEST_F(Meeting, ANewIdentityBehindTheSameNatIsNotTakenForOpen) {
   }
 }
 
+TEST_F(Meeting, NobodyMistakesItsNatWhenItsNeighboursMove) {
+  for (size_t host = 3; host < network.size(); host += 7) network.move(host);
+  network.run_for(3s);
+  for (size_t host = 0; host < network.size(); ++host)
+    EXPECT_EQ(network[host].mesh->self().reach, network[host].spec.nat) << host;
+}
+
 TEST_F(Meeting, AMemberGivenUpForDeadComesBack) {
   const size_t host = first_behind(Reach::cone);
   network[host].paused = true;
