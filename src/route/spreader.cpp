@@ -8,6 +8,7 @@ namespace {
 // Direct copies of a frame may hold the uplink this long. Beyond it a relay is quicker, hop and all.
 constexpr Duration kDirectBurst = 9ms;
 constexpr Duration kUsualBacklog = 6ms;
+constexpr size_t kTooFewToRelay = 4;
 // Above this, losses come in runs, and parity helps only if it takes another path than its frame.
 constexpr float kBurstyAbove = 0.25f;
 constexpr Duration kTightBelow = 25ms;
@@ -82,9 +83,9 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
     const bool direct = subscriber->direct && direct_.size() < most_direct && !(vary_paths && has_parity);
     (direct ? direct_ : relayed_).push_back(subscriber);
   }
-  // A relay for one saves nothing.
-  if (relayed_.size() == 1 && !vary_paths) {
-    direct_.push_back(relayed_.front());
+  // A relay for so few saves this node little, and its own copy may well be wasted.
+  if (relayed_.size() <= std::clamp<size_t>(copies / 4, 1, kTooFewToRelay) && !vary_paths) {
+    direct_.insert(direct_.end(), relayed_.begin(), relayed_.end());
     relayed_.clear();
   }
 }
