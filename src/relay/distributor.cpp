@@ -19,24 +19,25 @@ constexpr size_t kHeadersBytes = 50;
 
 }  // namespace
 
-Distributor::Distributor(const DeliveryContext& context, Router& router)
+Distributor::Distributor(const DeliveryContext& context, Router& router, Mixer& mixer)
     : context_(context),
       router_(router),
+      mixer_(mixer),
       protection_(context.tuning, context.deadline),
       recodes_(context.tuning.get("recode", 1) != 0),
       least_slack_first_(context.tuning.get("least_slack_first", 1) != 0),
       random_(context.seed + 1) {}
 
 void Distributor::measure() {
-  relays_busy_ = router_.pool().utilisation();
+  conditions_.relays_busy = router_.pool().utilisation();
   // A distributor runs fuller than its relays by choice, and can stop at once.
-  self_busy_ = std::max(relays_busy_, context_.uplink.state().utilisation - 0.1f);
+  conditions_.self_busy = std::max(conditions_.relays_busy, context_.uplink.state().utilisation - 0.1f);
   float loss = 0, weight = 0;
   for (const Relay& relay : router_.pool().relays()) {
     loss += relay.weight * context_.mesh.link(relay.peer).loss_out;
     weight += relay.weight;
   }
-  relay_loss_ = weight > 0 ? loss / weight : 0;
+  conditions_.relay_loss = weight > 0 ? loss / weight : 0;
 }
 
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol) {
@@ -76,12 +77,19 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   Assembly& assembly = *slot.assembly;
   const FrameHeader& header = assembly.header();
   const size_t size = assembly.generation(generation).size();
-  const Protection::Frame frame{size, header.key, header.layer, track_of(route.id), now - slot.sent_at};
+  const Protection::Frame frame{
+      size, assembly.layout().symbol_bytes, header.key, header.layer, track_of(route.id), now - slot.sent_at};
+  SharedBytes to_mix;
   spares_.clear();
-  for (const Subscriber& s : route.subscribers) {
-    spares_.push_back(header.layer < s.terms.layers
-                          ? protection_.spares(frame, s, relay_loss_, s.direct ? self_busy_ : relays_busy_)
-                          : 0);
+  for (const Subscriber& subscriber : route.subscribers) {
+    const bool gets_it = header.layer < subscriber.terms.layers;
+    const Protection::Cover cover =
+        gets_it ? protection_.cover(frame, subscriber, conditions_) : Protection::Cover{};
+    spares_.push_back(cover.spares);
+    if (!cover.mix_within) continue;
+    if (!to_mix) to_mix = assembly.fresh_symbol(generation, false, random_);
+    mixer_.add(now, subscriber.peer,
+               {*to_mix, cover.risk, now + *cover.mix_within, last_playable(slot) - subscriber.hop});
   }
 
   for (size_t spare = 0;; ++spare) {

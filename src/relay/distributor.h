@@ -1,6 +1,7 @@
 #pragma once
 
 #include "relay/delivery.h"
+#include "relay/mixes.h"
 #include "relay/protection.h"
 #include "relay/stream_frames.h"
 #include "route/router.h"
@@ -11,7 +12,7 @@ namespace tidemesh {
 // answers requests for repair, and passes on what other distributors hand it.
 class Distributor {
  public:
-  Distributor(const DeliveryContext& context, Router& router);
+  Distributor(const DeliveryContext& context, Router& router, Mixer& mixer);
 
   // A symbol has raised the rank of a frame that is still arriving: it goes on at once, without waiting.
   void push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol);
@@ -35,14 +36,13 @@ class Distributor {
 
   const DeliveryContext& context_;
   Router& router_;
+  Mixer& mixer_;
   const Protection protection_;
   const bool recodes_;
   const bool least_slack_first_;
   Random random_;
 
-  float relay_loss_ = 0;
-  float relays_busy_ = 0;
-  float self_busy_ = 0;
+  Protection::Conditions conditions_;
   std::vector<const Subscriber*> addressees_;
   std::vector<size_t> spares_;
 };

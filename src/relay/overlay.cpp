@@ -63,8 +63,10 @@ bool Overlay::handle_record(Instant now, Instant arrived, Peer from, Reader& in)
                    handle_symbol(now, arrived, from, order.symbol, true);
                  },
                  [&](const Ask& ask) { handle_ask(now, from, ask); },
+                 [&](const Mix& mix) { handle_mix(now, from, mix); },
              },
              *record);
+  while (const auto found = unmixer_.poll()) handle_symbol(now, arrived, found->from, found->symbol, false);
   return true;
 }
 
@@ -81,6 +83,13 @@ void Overlay::handle_symbol(Instant now, Instant arrived, Peer from, const Symbo
   }
   context_.counters.media_bytes_received += symbol.payload.size();
   if (!useful) context_.counters.useless_bytes_received += symbol.payload.size();
+}
+
+void Overlay::handle_mix(Instant now, Peer from, const Mix& mix) {
+  for (const Symbol& part : mix.parts) {
+    if (StreamFrames* frames = frames_.find(part.frame.stream)) frames->mixed_at = now;
+  }
+  unmixer_.add(now, from, mix);
 }
 
 void Overlay::handle_ask(Instant now, Peer from, const Ask& ask) {
@@ -100,6 +109,8 @@ StreamFrames& Overlay::frames_of(const StreamRoute& route) {
 void Overlay::handle_gone(Peer peer) {
   router_.handle_gone(peer);
   receiver_.forget(peer);
+  mixer_.forget(peer);
+  unmixer_.drop_if([&](Peer from, Instant) { return from == peer; });
   for (StreamFrames& frames : frames_) {
     for (FrameSlot& slot : frames.slots) {
       std::erase_if(slot.held_asks, [&](const auto& held) { return held.first == peer; });
@@ -116,6 +127,7 @@ void Overlay::handle_timeout(Instant now) {
     if (tidying_.due(now)) tidy(now);
     post_letters(now);
   }
+  if (now >= mixer_.next_wake()) mixer_.handle_timeout(now);
   if (now >= next_ask_) ask_for_repairs(now);
 }
 
@@ -132,6 +144,7 @@ void Overlay::ask_for_repairs(Instant now) {
 
 void Overlay::tidy(Instant now) {
   distributor_.measure();
+  unmixer_.drop_if([&](Peer, Instant since) { return now - since > context_.deadline / 2; });
   frames_.erase_if([&](const StreamFrames& frames) { return !router_.route(frames.id); });
   for (StreamFrames& frames : frames_) {
     receiver_.expire(now, frames);

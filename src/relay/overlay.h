@@ -21,7 +21,9 @@ class Overlay : public Delivery {
   void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) override;
   void handle_gone(Peer peer) override;
   void handle_timeout(Instant now) override;
-  Instant next_wake() const override { return std::min(router_.next_wake(), next_ask_); }
+  Instant next_wake() const override {
+    return std::min({router_.next_wake(), mixer_.next_wake(), next_ask_});
+  }
 
   void request_key_frame(Instant now, StreamId stream) override;
   bool poll_key_request() override { return router_.poll_key_request(); }
@@ -41,6 +43,7 @@ class Overlay : public Delivery {
  private:
   bool handle_record(Instant now, Instant arrived, Peer from, Reader& in);
   void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);
+  void handle_mix(Instant now, Peer from, const Mix& mix);
   void handle_ask(Instant now, Peer from, const Ask& ask);
   StreamFrames& frames_of(const StreamRoute& route);
   StreamRoute& own_camera() const {
@@ -52,11 +55,13 @@ class Overlay : public Delivery {
 
   const DeliveryContext context_;
   Router router_;
-  Distributor distributor_{context_, router_};
+  Mixer mixer_{context_};
+  Distributor distributor_{context_, router_, mixer_};
   Repair repair_{context_};
   Receiver receiver_{context_, distributor_, repair_};
 
   FlatMap<StreamId, StreamFrames> frames_;
+  Unmixer unmixer_{context_.counters, frames_};
   Instant next_ask_ = kNever;
   Periodic tidying_;
   Bytes record_;

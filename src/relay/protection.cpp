@@ -13,13 +13,16 @@ constexpr double kMissHarm = 200;  // a missed frame
 constexpr double kWaitHarm = 1;  // any wait for repair
 
 constexpr double kKeyFrameFactor = 4;  // the whole picture hangs on it
-constexpr double kSpeechFactor = 2;
+
 constexpr double kTopLayerFactor = 0.5;
+// A small symbol, as of speech, is cheap in proportion.
+constexpr double kHeaderBytes = 62;
+constexpr double kTypicalSymbolBytes = 950;
 
 // From when a frame is due until its subscriber can tell that a symbol is lost and not just slow.
 constexpr Duration kNotice = 14ms;
 constexpr Duration kRelayHop = 12ms;
-constexpr Duration kRoundMargin = 5ms;
+constexpr Duration kRoundMargin = 4ms;
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
 // rationed.
 constexpr float kRationFrom = 0.7f;
@@ -29,12 +32,28 @@ constexpr Duration kStrainTo = 26ms;
 constexpr double kLeastRation = 0.03;
 constexpr double kMostLoss = 0.35;
 
+// A spare in a mix costs about this share of one on its own.
+constexpr double kShareOfMix = 0.5;
+constexpr float kMostRiskInMix = 0.1f;
+constexpr Duration kLeastMixTime = 6ms;
+constexpr Duration kMostMixTime = 36ms;  // long enough for the same camera's next frame
+
 // The tail begins at this share of the deadline, and each receiver keeps its frames there under 1%.
 constexpr double kTailShare = 0.9;
 constexpr double kTailAllowance = 0.007;
 constexpr double kMostTailPrice = 60;
 // The price weighs more on frames deeper in the tail, so that parity sets in by degrees.
 constexpr Duration kTailRamp = 6ms;
+
+Duration round_of(const Subscriber& subscriber) { return 2 * subscriber.hop + kRoundMargin; }
+
+double ration_of(const Subscriber& subscriber, const Protection::Conditions& conditions) {
+  const float busy = subscriber.direct ? conditions.self_busy : conditions.relays_busy;
+  const double upload_left = (kRationTo - busy) / (kRationTo - kRationFrom);
+  const double download_left = to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom);
+  const double left = std::clamp(std::min(upload_left, download_left), 0.0, 1.0);
+  return std::max(left * left, kLeastRation);
+}
 
 Duration tail_age(const Tuning& tuning, Duration deadline) {
   return from_ms(tuning.get("tail_share", kTailShare) * to_ms(deadline));
@@ -69,50 +88,72 @@ void TailPrice::add(Duration age) {
 }
 
 Protection::Protection(const Tuning& tuning, Duration deadline)
-    : deadline_(deadline),
+    : usable_(deadline - kAsymmetryMargin),
       tail_age_(tail_age(tuning, deadline)),
       miss_harm_(tuning.get("miss_harm", kMissHarm)),
-
-      wait_harm_(tuning.get("wait_harm", kWaitHarm)),
-      notice_(from_ms(tuning.get("notice_ms", to_ms(kNotice)))),
+      mixes_(tuning.get("mixes", 1) != 0),
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
 
-size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, float relay_loss,
-                          float busy) const {
-  if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return static_cast<size_t>(fixed_spares_);
-  const double loss = std::min<double>(subscriber.loss + (subscriber.direct ? 0 : relay_loss), kMostLoss);
-  return cheapest_spares(frame.symbols, loss, harm_of_shortfall(frame, subscriber, busy));
+Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscriber,
+                                    const Conditions& conditions) const {
+  if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return {static_cast<size_t>(fixed_spares_)};
+  const double loss =
+      std::min<double>(subscriber.loss + (subscriber.direct ? 0 : conditions.relay_loss), kMostLoss);
+  const Duration repaired = repaired_at(frame, subscriber);
+  const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
+  const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
+  const double harm = harm_of_shortfall(frame, subscriber, repaired) * ration / cost;
+
+  Cover cover{cheapest_spares(frame.symbols, loss, harm),
+              {},
+              static_cast<float>(loss * static_cast<double>(frame.symbols))};
+  if (!mixes_ || cover.risk > kMostRiskInMix || (cover.spares == 0 && harm * cover.risk < kShareOfMix))
+    return cover;
+  // Mixes leave from this node's own uplink.
+  if (subscriber.direct || conditions.self_busy < kRationFrom)
+    cover.mix_within = time_to_mix(frame, subscriber, repaired);
+  if (cover.mix_within && cover.spares > 0) --cover.spares;
+  return cover;
 }
 
-double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, float busy) const {
-  const Duration arrival = frame.age + subscriber.hop + (subscriber.direct ? Duration{} : kRelayHop);
+// The age at which the subscriber's dependents would have the frame, had it to ask once.
+Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscriber) const {
+  const Duration arrival = frame.age + subscriber.hop;
   // What a subscriber says of itself counts only on a direct path. Through relays it mostly reflects their
   // queues, which parity would lengthen.
-  const Duration noticed = subscriber.direct ? std::max(subscriber.terms.overdue,
-                                                        arrival + (frame.symbols > 3 ? notice_ : Duration{}))
-                                             : arrival + notice_;
-  const Duration round = 2 * subscriber.hop + kRoundMargin;
-  const Duration repaired_at = noticed + round + subscriber.terms.onward;
-  const Duration usable = deadline_ - kAsymmetryMargin;
+  const Duration pause = frame.symbols > 3 ? kNotice : Duration{};
+  const Duration noticed =
+      subscriber.direct ? std::max(subscriber.terms.overdue, arrival + pause) : arrival + kRelayHop + kNotice;
+  // `onward` is for the furthest of a gateway's dependents. Most need about half as long.
+  const Duration onward = subscriber.terms.onward / (subscriber.terms.trunk ? 2 : 1);
+  return noticed + round_of(subscriber) + onward;
+}
 
+double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber,
+                                     Duration repaired_at) const {
   // A round fails if the request or its answer is lost, and the last is asked twice.
   double unrepaired = 1;
-  if (repaired_at <= usable) {
-    const int64_t rounds = 1 + std::min<int64_t>((usable - repaired_at) / round, 3);
+  if (repaired_at <= usable_) {
+    const int64_t rounds = 1 + std::min<int64_t>((usable_ - repaired_at) / round_of(subscriber), 3);
     for (int64_t tries = 0; tries <= rounds; ++tries) unrepaired *= std::min(2.0 * subscriber.loss, 1.0);
   }
+  const double importance = frame.key ? kKeyFrameFactor : frame.layer > 0 ? kTopLayerFactor : 1;
+  const double each = miss_harm_ * importance * unrepaired + kWaitHarm;
   const double depth = to_ms(repaired_at - tail_age_) / to_ms(kTailRamp);
-  const double tail_harm = subscriber.terms.tail_price * std::clamp(0.5 + depth / 2, 0.0, 1.0);
-  const double importance = frame.track == Track::speech ? kSpeechFactor
-                            : frame.key                  ? kKeyFrameFactor
-                            : frame.layer > 0            ? kTopLayerFactor
-                                                         : 1;
-  const double upload_left = (kRationTo - busy) / (kRationTo - kRationFrom);
-  const double download_left = to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom);
-  const double ration =
-      std::max(std::pow(std::clamp(std::min(upload_left, download_left), 0.0, 1.0), 2), kLeastRation);
-  const double each = miss_harm_ * importance * unrepaired + wait_harm_;
-  return (each * subscriber.terms.dependents + tail_harm) * ration;
+  return each * subscriber.terms.dependents +
+         subscriber.terms.tail_price * std::clamp(0.5 + depth / 2, 0.0, 1.0);
+}
+
+// None if the spare cannot wait long enough to have company, or many would wait with it.
+std::optional<Duration> Protection::time_to_mix(const Frame& frame, const Subscriber& subscriber,
+                                                Duration repaired_at) const {
+  if (subscriber.terms.dependents > 1 || frame.track == Track::speech || frame.key) return std::nullopt;
+  const Duration arrival = frame.age + subscriber.hop + kRoundMargin;
+  const bool for_the_tail =
+      repaired_at <= usable_ || (subscriber.terms.tail_price > 0 && tail_age_ - arrival >= kLeastMixTime);
+  const Duration time = (for_the_tail ? std::min(tail_age_, repaired_at) : usable_ - kRoundMargin) - arrival;
+  if (time < kLeastMixTime) return std::nullopt;
+  return std::min(time, kMostMixTime);
 }
 
 }  // namespace tidemesh

@@ -13,23 +13,34 @@ class Protection {
 
   struct Frame {
     size_t symbols;  // in the generation
+    size_t symbol_bytes;
     bool key;
     uint8_t layer;
     Track track;
     Duration age;  // now, as it leaves
   };
-  // `relay_loss` is that of the hop to a relay, and `busy` the utilisation of the relays.
-  size_t spares(const Frame& frame, const Subscriber& subscriber, float relay_loss, float busy) const;
+  struct Conditions {
+    float relay_loss = 0;   // on the hop to a relay
+    float relays_busy = 0;  // their utilisation
+    float self_busy = 0;
+  };
+  struct Cover {
+    size_t spares = 0;
+    std::optional<Duration> mix_within;  // one more goes into a mix, which must leave within this time
+    float risk = 0;                      // that the frame loses a symbol
+  };
+  Cover cover(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
 
  private:
-  double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, float busy) const;
+  Duration repaired_at(const Frame& frame, const Subscriber& subscriber) const;
+  double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at) const;
+  std::optional<Duration> time_to_mix(const Frame& frame, const Subscriber& subscriber,
+                                      Duration repaired_at) const;
 
-  const Duration deadline_;
+  const Duration usable_;  // the deadline, less what receivers take off for their clocks
   const Duration tail_age_;
   const double miss_harm_;
-
-  const double wait_harm_;
-  const Duration notice_;
+  const bool mixes_;
   const int fixed_spares_;
 };
 

@@ -7,6 +7,7 @@ constexpr size_t kMaxSlots = 256;
 constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 constexpr Duration kFutureTolerance = 100ms;
 constexpr Duration kLongestInterval = 250ms;
+constexpr Duration kKeepForMixes = 30s;
 constexpr int kIntervalMemory = 8;
 constexpr size_t kTypicalSymbols = 3;
 // A gateway passes symbols on before it can check them, so those below it see honest relays carry bad ones.
@@ -47,7 +48,7 @@ bool Receiver::absorb(Instant now, Instant arrived, Peer from, StreamRoute& rout
     return true;
   }
   distributor_.finish_frame(now, route, *slot);
-  if (!may_be_asked(route)) release(frames, *slot);
+  if (!may_be_asked(route) && now - frames.mixed_at > kKeepForMixes) release(frames, *slot);
   return true;
 }
 
@@ -93,7 +94,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
 
   frames.bytes_seen += header.sealed_bytes;
   route.age = frames.arrival.beyond(0.5);
-  route.overdue = repair_.overdue_age(frames);
+  route.overdue = repair_.earliest_age(frames);
   if (frame->since_previous < kLongestInterval) {
     route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;
   }

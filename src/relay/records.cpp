@@ -8,6 +8,7 @@ namespace {
 // The high bits of the first byte tell the kind, and the low ones are its flags.
 constexpr uint8_t kAsk = kFirstRelayRecord, kLast = 1;
 constexpr uint8_t kForward = 0x50, kParity = 1;
+constexpr uint8_t kMix = 0x60, kPartsMask = 7;
 constexpr uint8_t kSymbol = 0x80, kLayerMask = 3, kKey = 4, kAskedFor = 8, kSeeded = 16;
 
 constexpr uint64_t kMaxWireMs = 16'000;
@@ -23,7 +24,7 @@ FrameNumber read_number(Reader& in) {
   return static_cast<FrameNumber>(number);
 }
 
-std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
+std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in) {
   Symbol symbol;
   FrameHeader& frame = symbol.frame;
   frame.layer = first & kLayerMask;
@@ -46,9 +47,28 @@ std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
   } else {
     in.fill({symbol.coefficients.data(), size});
   }
-  symbol.payload = in.bytes(layout.symbol_bytes);
-  if (!in.ok()) return std::nullopt;
   return symbol;
+}
+
+std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
+  std::optional<Symbol> symbol = read_symbol_header(first, in);
+  if (symbol) symbol->payload = in.bytes(Layout{symbol->frame.sealed_bytes}.symbol_bytes);
+  return in.ok() ? symbol : std::nullopt;
+}
+
+std::optional<MediaRecord> read_mix(size_t parts, Reader& in) {
+  if (parts == 0 || parts > kMaxMixParts) return std::nullopt;
+  Mix mix;
+  size_t longest = 0;
+  while (mix.parts.size() < parts) {
+    const std::optional<Symbol> part = read_symbol_header(in.u8(), in);
+    if (!part) return std::nullopt;
+    longest = std::max(longest, Layout{part->frame.sealed_bytes}.symbol_bytes);
+    mix.parts.push_back(*part);
+  }
+  mix.sum = in.bytes(longest);
+  if (!in.ok()) return std::nullopt;
+  return mix;
 }
 
 std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
@@ -107,10 +127,17 @@ void write_ask(Writer& out, const Ask& ask) {
   out.bytes({ask.ranks.data(), ask.ranks.size()});
 }
 
+void write_mix(Writer& out, uint8_t parts, ByteView symbol_headers, ByteView sum) {
+  out.u8(kMix | parts);
+  out.bytes(symbol_headers);
+  out.bytes(sum);
+}
+
 std::optional<MediaRecord> read_media_record(Reader& in) {
   const uint8_t first = in.u8();
   if (first & kSymbol) return read_symbol(first, in);
   if ((first & ~kParity) == kForward) return read_forward(first, in);
+  if ((first & ~kPartsMask) == kMix) return read_mix(first & kPartsMask, in);
   if ((first & ~kLast) == kAsk) return read_ask(first, in);
   return std::nullopt;
 }

@@ -82,13 +82,22 @@ struct Ask {
   size_t rank_of(size_t generation) const { return generation < ranks.size() ? ranks[generation] : 0; }
 };
 
-using MediaRecord = std::variant<Symbol, Forward, Ask>;
+inline constexpr size_t kMaxMixParts = 4;  // their headers must fit beside the largest symbol
+
+// The sum of one symbol each of several frames, the shorter ones padded with zeros.
+struct Mix {
+  boost::container::static_vector<Symbol, kMaxMixParts> parts;  // without their payloads
+  ByteView sum;
+};
+
+using MediaRecord = std::variant<Symbol, Forward, Ask, Mix>;
 
 // Writes all but the payload, which the caller appends.
 void write_symbol_header(Writer& out, const Symbol& symbol);
 // Writes all but the symbol, whose record the caller appends.
 void write_forward_header(Writer& out, const Forward& forward);
 void write_ask(Writer& out, const Ask& ask);
+void write_mix(Writer& out, uint8_t parts, ByteView symbol_headers, ByteView sum);
 
 // For a record whose first byte is kFirstRelayRecord or more. The result points into the reader's bytes.
 std::optional<MediaRecord> read_media_record(Reader& in);

@@ -39,8 +39,8 @@ Repair::Repair(const DeliveryContext& context)
       asks_(context.tuning.get("repair", 1) != 0),
       adapts_(context.tuning.get("caution", 1) != 0) {}
 
-Duration Repair::overdue_age(const StreamFrames& frames) const {
-  return frames.arrival.beyond(kOverdueDeviations.at(caution_)) + kOverdueMargin;
+Duration Repair::earliest_age(const StreamFrames& frames) const {
+  return frames.arrival.beyond(kEarliestDeviations.at(caution_));
 }
 
 void Repair::came_unasked(FrameSlot& slot) {
@@ -54,7 +54,7 @@ void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot&
   if (!upstream || !asks_ || (slot.asks > 0 && slot.assembly && slot.ask_at != kNever)) return;
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;
 
-  const Duration overdue = overdue_age(frames);
+  const Duration overdue = frames.arrival.beyond(kOverdueDeviations.at(caution_)) + kOverdueMargin;
   const Duration patient = from_ms(kPatientShare.at(caution_) * to_ms(context_.deadline)) - rtt;
   const Duration longest = frames.arrival.beyond(kMostPatienceDeviations.at(caution_)) + kOverdueMargin;
   const bool alone = route.subscribers.empty();
@@ -64,7 +64,7 @@ void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot&
   }
   // Rather early than never, but not so early that most frames would be asked for.
   const Instant last = last_moment(slot, rtt);
-  if (at > last && last >= slot.sent_at + frames.arrival.beyond(kEarliestDeviations.at(caution_))) at = last;
+  if (at > last && last >= slot.sent_at + earliest_age(frames)) at = last;
   slot.ask_at = at;
   frames.next_ask = std::min(frames.next_ask, at);
 }

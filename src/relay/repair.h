@@ -12,8 +12,8 @@ class Repair {
  public:
   explicit Repair(const DeliveryContext& context);
 
-  // The age past which a symbol is more likely lost than slow.
-  Duration overdue_age(const StreamFrames& frames) const;
+  // The least age at which it will ask, when there is no time to be surer.
+  Duration earliest_age(const StreamFrames& frames) const;
 
   // Call when a symbol of the frame comes that was not asked for.
   void came_unasked(FrameSlot& slot);

@@ -11,8 +11,8 @@ struct FrameSlot {
   FrameSlot(FrameNumber frame, Instant sent) : number(frame), sent_at(sent) {}
 
   const FrameNumber number;
-  Instant sent_at;    // on this host's clock; a guess until a symbol has come
-  bool done = false;  // it passed its seal. The assembly is kept only if others may ask for it.
+  Instant sent_at;                   // on this host's clock; a guess until a symbol has come
+  bool done = false;                 // it passed its seal. The assembly is kept only if it may be needed.
   std::unique_ptr<Assembly> spoilt;  // an earlier try that did not, kept to find out whose fault that was
 
   // As a subscriber.
@@ -63,6 +63,7 @@ struct StreamFrames {
   std::optional<FrameNumber> newest_done;
   Spread arrival;  // the age of symbols that come unasked
   Instant next_ask = kNever;
+  Instant mixed_at = kLongAgo;  // when one of them was last part of a mix
 
   size_t bytes_seen = 0;  // since the rate was last measured
 };

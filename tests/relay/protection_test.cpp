@@ -10,7 +10,9 @@ namespace {
 
 size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, float busy = 0.5f) {
   const Subscriber subscriber{.terms = {.dependents = dependents}, .hop = 11ms, .loss = loss};
-  return Protection{Tuning{}, 150ms}.spares({2, false, 0, Track::video, age}, subscriber, loss, busy);
+  const auto cover = Protection{Tuning{}, 150ms}.cover({2, 850, false, 0, Track::video, age}, subscriber,
+                                                       {loss, busy, busy});
+  return cover.spares + cover.mix_within.has_value();
 }
 
 TEST(Protection, AViewerWithTimeToAskGetsNoParity) { EXPECT_EQ(spares(30ms, 1), 0u); }

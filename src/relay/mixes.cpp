@@ -1,0 +1,109 @@
+#include "relay/mixes.h"
+
+namespace tidemesh {
+namespace {
+
+// A mix fails if two of its frames have lost something. At 2% loss this allows three typical frames.
+constexpr double kMostRisk = 0.125;
+constexpr size_t kMaxHeldMixes = 32;
+
+void add_into(Bytes& sum, ByteView part) {
+  if (sum.size() < part.size()) sum.resize(part.size());
+  std::transform(part.begin(), part.end(), sum.begin(), sum.begin(), std::bit_xor<uint8_t>{});
+}
+
+}  // namespace
+
+Mixer::Mixer(const DeliveryContext& context)
+    : context_(context), most_risk_(static_cast<float>(context.tuning.get("mix_risk", kMostRisk))) {}
+
+void Mixer::add(Instant now, Peer to, const Spare& spare) {
+  OpenMix& mix = open_[to];
+  if (mix.parts > 0 && mix.risk + spare.risk > most_risk_) send(now, to, mix);
+
+  Reader in{spare.record};
+  const ByteView payload = std::get<Symbol>(*read_media_record(in)).payload;
+  Writer{mix.headers}.bytes(spare.record.first(spare.record.size() - payload.size()));
+  add_into(mix.sum, payload);
+  mix.risk += spare.risk;
+  mix.leave_by = std::min(mix.leave_by, spare.leave_by);
+  mix.expires = std::max(mix.expires, spare.expires);
+  if (++mix.parts == kMaxMixParts) send(now, to, mix);
+  next_wake_ = std::min(next_wake_, mix.leave_by);
+}
+
+void Mixer::handle_timeout(Instant now) {
+  next_wake_ = kNever;
+  for (auto& [to, mix] : open_) {
+    if (mix.leave_by <= now) send(now, to, mix);
+    next_wake_ = std::min(next_wake_, mix.leave_by);
+  }
+}
+
+void Mixer::send(Instant now, Peer to, OpenMix& mix) {
+  Bytes record;
+  record.reserve(1 + mix.headers.size() + mix.sum.size());
+  Writer out{record};
+  write_mix(out, mix.parts, mix.headers, mix.sum);
+  // It has used up its slack in waiting, so it goes with the most pressing.
+  context_.uplink.send(
+      now, {to, Parcel::Purpose::parity, now - context_.deadline / 4, mix.expires, share(std::move(record))});
+  mix = {};
+}
+
+void Unmixer::add(Instant now, Peer from, const Mix& mix) {
+  Held held{from, now, mix.parts, {mix.sum.begin(), mix.sum.end()}};
+  if (mixes_.size() >= kMaxHeldMixes) return waste(held);
+  mixes_.push_back(std::move(held));
+}
+
+std::optional<Unmixer::Found> Unmixer::poll() {
+  for (auto mix = mixes_.begin(); mix != mixes_.end();) {
+    take_out_known_parts(*mix);
+    if (mix->parts.size() > 1) {
+      ++mix;
+      continue;
+    }
+    Held last = std::move(*mix);
+    mix = mixes_.erase(mix);
+    if (last.parts.empty()) {
+      waste(last);
+      continue;
+    }
+    scratch_ = std::move(last.sum);
+    Symbol symbol = last.parts.front();
+    symbol.payload = ByteView{scratch_}.first(Layout{symbol.frame.sealed_bytes}.symbol_bytes);
+    symbol.asked_for = true;  // it was held back, and says nothing of how long pushed symbols take
+    return Found{last.from, symbol};
+  }
+  return std::nullopt;
+}
+
+void Unmixer::take_out_known_parts(Held& mix) {
+  const auto known = [&](const Symbol& part) -> const Assembly* {
+    const StreamFrames* frames = streams_.find(part.frame.stream);
+    const FrameSlot* slot = frames ? frames->slots.find(part.frame.number) : nullptr;
+    return slot && slot->done && slot->assembly && slot->assembly->header() == part.frame ? &*slot->assembly
+                                                                                          : nullptr;
+  };
+  // Most mixes are not needed, and then there is no sum to work out.
+  if (std::ranges::all_of(mix.parts, known)) return mix.parts.clear();
+  for (auto part = mix.parts.begin(); part != mix.parts.end();) {
+    const Assembly* assembly = known(*part);
+    if (!assembly) {
+      ++part;
+      continue;
+    }
+    scratch_.resize(assembly->layout().symbol_bytes);
+    assembly->generation(part->generation).encode(part->coefficients, scratch_);
+    add_into(mix.sum, scratch_);
+    part = mix.parts.erase(part);
+  }
+}
+
+void Unmixer::waste(const Held& mix) {
+  counters_.media_bytes_received += mix.sum.size();
+  counters_.useless_bytes_received += mix.sum.size();
+}
+
+}  // namespace tidemesh
