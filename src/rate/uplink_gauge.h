@@ -37,6 +37,7 @@ class UplinkGauge {
     std::optional<Rate> measured_before;
     QueueReading symptom;
     Instant drained_at;
+    int cuts = 0;
     int fruitless_cuts = 0;
   };
 

@@ -21,6 +21,18 @@ void PrintTo(const Shrink& shrink, std::ostream* out) {
        << to_ms(shrink.buffer) << " ms";
 }
 
+TEST(UplinkGauge, AStallOnAnIdleLinkDoesNotStarveIt) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(mbps(25), 100, seed);
+    model.demand = mbps(1);
+    model.run(2s);
+    model.longer_out = 80ms;
+    const Rate during = model.run(100ms).least_capacity;
+    model.longer_out = {};
+    EXPECT_GT(std::min(during, model.run(3s).least_capacity), mbps(4)) << seed;
+  }
+}
+
 class UntoldShrink : public testing::TestWithParam<Shrink> {};
 
 TEST_P(UntoldShrink, IsFoundDrainedRespectedAndUndone) {
