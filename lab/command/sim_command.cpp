@@ -21,6 +21,8 @@ struct SimFlags {
   double wake_ms = to_ms(SimOptions{}.wake_gap);
   double stall_ms = 0;
   double hiccup_ms = 0;
+  double encoder_lag_ms = 0;
+  double encoder_overshoot = 1;
   std::vector<double> status_at_s;
   std::filesystem::path status_file = "status.jsonl";
 };
@@ -84,6 +86,7 @@ Result<int> run_sim(const SimFlags& flags) {
                      .wake_gap = from_ms(flags.wake_ms),
                      .stall = from_ms(flags.stall_ms),
                      .hiccup = from_ms(flags.hiccup_ms),
+                     .encoder = {from_ms(flags.encoder_lag_ms), flags.encoder_overshoot},
                      .on_second = progress_of(record->scenario)};
   for (const double at_s : flags.status_at_s) options.status_at.insert(from_seconds(at_s));
   options.on_status = [&](Duration now, PeerIndex peer, const Status& status) {
@@ -116,6 +119,12 @@ Command add_sim_command(CLI::App& app) {
       ->add_option("--hiccup-ms", flags->hiccup_ms,
                    "Once a second, hold a daemon up to this long as it sends")
       ->check(CLI::Range(0.0, 1000.0));
+  parser->add_option("--encoder-lag-ms", flags->encoder_lag_ms, "How late encoders take up a new target")
+      ->check(CLI::Range(0.0, 60'000.0));
+  parser
+      ->add_option("--encoder-overshoot", flags->encoder_overshoot,
+                   "What encoders produce, over their target")
+      ->check(CLI::Range(0.1, 10.0));
   parser->add_option("--status-at", flags->status_at_s, "Write each node's status at this second; repeatable")
       ->allow_extra_args(false);
   parser->add_option("--status-file", flags->status_file, "Where to, as JSON lines")->capture_default_str();

@@ -10,8 +10,9 @@ constexpr uint64_t kPerformerDraws = 0x63616d;
 
 }  // namespace
 
-Performer::Performer(const Camera& camera, uint64_t seed)
+Performer::Performer(const Camera& camera, uint64_t seed, double overshoot)
     : camera_(camera),
+      overshoot_(overshoot),
       random_(scramble(seed ^ kPerformerDraws) + camera.peer),
       position_(camera.trace_start) {}
 
@@ -43,7 +44,7 @@ std::optional<CapturedFrame> Performer::capture() {
   }
   ++video_ticks_;
   if (target_ == Rate{}) return std::nullopt;
-  const TraceFrame frame = camera_.trace->at(position_++, target_);
+  const TraceFrame frame = camera_.trace->at(position_++, target_ * overshoot_);
   const bool refers = std::exchange(has_reference_, true) && !frame.key;
   return CapturedFrame{at, Track::video, {.key = frame.key, .refers_back = refers}, noise(frame.bytes)};
 }

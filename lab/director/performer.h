@@ -14,12 +14,18 @@ struct CapturedFrame {
   Bytes data;
 };
 
+// How an encoder falls short of the ideal one that scenarios assume.
+struct EncoderHabits {
+  Duration lag{};        // before it takes up a new target
+  double overshoot = 1;  // what it then produces, over that target
+};
+
 // The person at one camera: an encoder that follows a trace and the node's target, and a voice if they talk.
 // Keep one for the whole scenario, so that no two frames have the same bytes, across restarts too.
 class Performer {
  public:
   // The camera must outlive it.
-  Performer(const Camera& camera, uint64_t seed);
+  Performer(const Camera& camera, uint64_t seed, double overshoot = 1);
 
   // The target is the camera's floor until the node gives another.
   void start(Duration now);
@@ -39,6 +45,7 @@ class Performer {
   Bytes noise(size_t size);
 
   const Camera& camera_;
+  const double overshoot_;
   Random random_;
   Rate target_;
   size_t position_;  // in the trace

@@ -15,7 +15,8 @@ namespace tidemesh::lab {
 // wakes.
 class Application {
  public:
-  Application(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerLog& log);
+  Application(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerLog& log,
+              EncoderHabits encoder);
 
   void watch(Duration now, Watch watch);
   void set_cap(Duration now, Rate cap);
@@ -48,6 +49,8 @@ class Application {
   PeerLog& log_;
   std::optional<Performer> performer_;
   std::deque<Request> requests_;
+  const Duration encoder_lag_;
+  std::deque<std::pair<Duration, Rate>> coming_targets_;  // and when the encoder takes them up
 };
 
 }  // namespace tidemesh::lab

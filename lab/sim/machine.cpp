@@ -28,7 +28,7 @@ Machine::Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, con
       clock_(spec_.clock),
       random_(scramble(scenario.seed ^ kMachineDraws) + peer),
       line_(scenario, cast, peer, inboxes),
-      application_(scenario, cast, peer, log) {}
+      application_(scenario, cast, peer, log, options.encoder) {}
 
 void Machine::run_until(Duration end) {
   line_.collect();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 
+#include "director/performer.h"
 #include "node/node.h"
 #include "scenario/scenario.h"
 
@@ -19,6 +20,7 @@ struct SimOptions {
   // And about once a second it loses its core for up to this long, between sealing datagrams and sending
   // them.
   Duration hiccup{};
+  EncoderHabits encoder;
 
   // The callbacks are optional, and are called one at a time.
   std::function<void(Duration now)> on_second;
