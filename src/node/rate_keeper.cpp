@@ -48,7 +48,9 @@ void RateKeeper::set_wanted(Instant now, std::span<const StreamId> streams) {
 
 void RateKeeper::handle_timeout(Instant now) {
   if (!tick_.due(now)) return;
-  downlink_.update(now);
+  // With only two in the meeting, the other's gauge takes this downlink for its own uplink, and slows down to
+  // fit.
+  if (context_.mesh.members().size() > 1 || downlink_.shortage()) downlink_.update(now);
   const std::optional<ShortDownlink> shortage = downlink_.shortage();
   context_.uplink.limit_offer(shortage ? std::optional{shortage->allowance * kOfferPerAllowance}
                                        : std::nullopt);
@@ -70,7 +72,10 @@ void RateKeeper::announce_strength(Instant now) {
 }
 
 void RateKeeper::steer_camera(Instant now) {
-  camera_->update(now, delivery_.price(), context_.uplink.spare());
+  std::optional<Rate> price = delivery_.price();
+  // A camera that everybody has shed has no price. That is no sign of room for it.
+  if (!price && ration_.share() < 1 && camera_->target() > Rate{}) price = camera_->target();
+  camera_->update(now, price, context_.uplink.spare());
   delivery_.set_camera_rate(camera_->following(), camera_->range());
   if (const std::optional<Rate> target = camera_->poll_target()) events_.emplace_back(TargetRate{*target});
 }

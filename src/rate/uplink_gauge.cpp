@@ -88,7 +88,9 @@ void UplinkGauge::update(Instant now) {
 }
 
 bool UplinkGauge::congested(const QueueReading& reading) const {
-  return reading.queued > kQueueLimit + 2 * jitter_ || reading.loss > 0;
+  // On a slow link, a single datagram is a long queue.
+  const Duration unavoidable = believed().time_for(kMaxDatagramBytes);
+  return reading.queued > kQueueLimit + unavoidable + 2 * jitter_ || reading.loss > 0;
 }
 
 void UplinkGauge::watch(Instant now) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/datagram.h"
 
@@ -14,6 +15,7 @@ constexpr double kMostDatagrams = 80;
 // For the error in a link's least delay.
 constexpr Duration kMargin = 500us;
 
+constexpr int kLoneTrains = 5;
 constexpr size_t kMostTails = 16;
 constexpr Duration kPatience = 700ms;
 constexpr Duration kStragglers = 40ms;
@@ -51,14 +53,21 @@ std::optional<Rate> UplinkProber::poll_proof(Instant now, Rate capacity, bool bu
   std::ranges::sort(tails_);
   const Rate proof =
       tails_.empty() ? Rate{} : Rate::of(train_bytes_, tails_[tails_.size() > 1 ? 1 : 0] + kMargin);
-  if (proof > capacity * kWorthwhileRise) {
+  const bool risen = proof > capacity * kWorthwhileRise;
+  // A lone tail may have overtaken its train on the way to a narrow downlink, so it must do as well again.
+  lone_proof_ = lone_trains_ > 0 ? std::min(lone_proof_, proof) : proof;
+  lone_trains_ = risen && tails_.size() == 1 ? lone_trains_ + 1 : 0;
+  if (lone_trains_ > 0 && lone_trains_ < kLoneTrains) return std::nullopt;
+  const Rate proven = std::exchange(lone_trains_, 0) > 0 ? lone_proof_ : proof;
+
+  if (risen) {
     raised_at_ = now;
     pause_ = {};
   } else {
     pause_ = busy ? kBusyPause : std::clamp(pause_ * 5 / 4, kBusyPause, kLongestPause);
   }
   next_at_ = now + from_ms(to_ms(std::max(pause_, distrust_)) * random_.between(0.75, 1.25));
-  return proof;
+  return proven;
 }
 
 void UplinkProber::on_congestion(Instant now, Instant drained_at) {
@@ -69,6 +78,7 @@ void UplinkProber::on_congestion(Instant now, Instant drained_at) {
   }
   raised_at_ = kLongAgo;
   train_at_.reset();
+  lone_trains_ = 0;
   pause_ = {};
   next_at_ = drained_at + distrust_;
 }

@@ -35,6 +35,8 @@ class UplinkProber {
   double train_bytes_ = 0;
   std::vector<Duration> tails_;  // how long each datagram behind the train was queued
   Instant first_tail_at_ = kNever;
+  int lone_trains_ = 0;  // in a row, that had one tail and showed a rise
+  Rate lone_proof_;      // the least of theirs
   Instant raised_at_ = kLongAgo;
   Duration distrust_{};  // the least pause, while trains keep proving what the link does not sustain
 };
