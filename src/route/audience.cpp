@@ -57,6 +57,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   if (feed.live && !stream.own()) {
     const Upstream& upstream = *stream.feeding();
     feed.clock = *stream.clock.at(now);
+    feed.length = context_.length_through(upstream);
     feed.path = upstream.feed.path;
     feed.path.push_back(context_.mesh.member(upstream.peer).run);
   }

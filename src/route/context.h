@@ -46,6 +46,11 @@ struct RouteContext {
     return std::max(link.base_rtt, link.rtt - 25ms);
   }
 
+  // Of the way from the source to this node, on idle links.
+  Duration length_through(const Upstream& upstream) const {
+    return upstream.feed.length + mesh.link(upstream.peer).base_rtt / 2;
+  }
+
   // The distance of the nearest neighbour: mostly this node's own last mile, and the yardstick for "near".
   Duration nearest() const {
     const auto neighbours = mesh.neighbours();

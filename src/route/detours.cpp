@@ -12,6 +12,13 @@ constexpr Duration kMeasureEvery = 60s;
 // After this the links' own keep-alives show who is there.
 constexpr Duration kProbeFor = 400ms;
 constexpr Duration kOtherRegionBeyondNearest = 14ms;
+// A gateway on a home line adds up to 16 ms. That must not send its whole region to the source.
+constexpr Duration kLeastBypassSaving = 18ms;
+constexpr double kTightShare = 0.55;
+constexpr double kHopelessShare = 0.9;
+constexpr Duration kUsualHopToAnchor = 20ms;
+// Gateways are still changing hands at first.
+constexpr Duration kBypassAfter = 1s;
 
 }  // namespace
 
@@ -30,6 +37,37 @@ std::optional<Peer> Detours::shortcut(Instant now, const StreamRoute& stream) {
     context_.mesh.want_link(now, *peer);
   }
   return quickest_sibling(stream, direct - kLeastSaving);
+}
+
+std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
+  const std::optional<Upstream>& upstream = stream.upstream;
+  if (!takes_shortcuts_ || !upstream || upstream->peer == stream.source ||
+      now - upstream->live_since < kBypassAfter)
+    return std::nullopt;
+  const Duration length = context_.length_through(*upstream);
+  if (length < context_.deadline * kTightShare) return std::nullopt;
+
+  const std::optional<Peer> entry = entry_to(stream);
+  if (!entry) return std::nullopt;
+  context_.mesh.want_link(now, *entry);
+  if (!is_open(stream, *entry) || stream.takes_from(*entry) || stream.subscriber(*entry)) return std::nullopt;
+  const Duration bypassed =
+      context_.distance(*entry) / 2 + (entry == stream.source ? 0ms : kUsualHopToAnchor);
+  const bool worth_it =
+      bypassed < length - kLeastBypassSaving && bypassed < context_.deadline * kHopelessShare;
+  return worth_it ? entry : std::nullopt;
+}
+
+// The nearest to the source that this node can link to. One behind a symmetric NAT is spared if it can be.
+std::optional<Peer> Detours::entry_to(const StreamRoute& stream) const {
+  const Mesh& mesh = context_.mesh;
+  const Member& source = mesh.member(*stream.source);
+  if (source.reach != Reach::symmetric && mesh.could_link(*stream.source)) return stream.source;
+  for (const RunTag run : source.anchors) {
+    if (run == mesh.self().run) return stream.source;
+    if (const std::optional<Peer> anchor = mesh.find(run); anchor && mesh.could_link(*anchor)) return anchor;
+  }
+  return std::nullopt;
 }
 
 std::optional<Peer> Detours::through_sibling(Instant now, const StreamRoute& stream) {

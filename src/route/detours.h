@@ -15,6 +15,8 @@ class Detours {
 
   // Another gateway through which frames would come clearly sooner than from the source.
   std::optional<Peer> shortcut(Instant now, const StreamRoute& stream);
+  // The source, or its anchor, if the present way is long and goes far out of the way.
+  std::optional<Peer> bypass(Instant now, const StreamRoute& stream);
   // The quickest other gateway that has answered since the source was lost.
   std::optional<Peer> through_sibling(Instant now, const StreamRoute& stream);
   // Anybody at all who has answered since then.
@@ -25,6 +27,7 @@ class Detours {
   void forget(Peer peer) { measured_at_.erase(peer); }
 
  private:
+  std::optional<Peer> entry_to(const StreamRoute& stream) const;
   std::optional<Peer> quickest_sibling(const StreamRoute& stream, Duration to_beat) const;
 
   RouteContext& context_;

@@ -18,6 +18,7 @@ constexpr double kLeastPatienceMs = 3;
 constexpr double kMostPatienceMs = 16;
 constexpr double kDetourInPatiences = 3;
 constexpr double kReuseInPatiences = 4;
+constexpr Duration kNearRelayCost = 20ms;
 constexpr float kFarDetourMs = 60;
 constexpr float kWalledShare = 0.05f;
 constexpr float kBusierBy = 0.05f;
@@ -166,6 +167,15 @@ bool Spreader::kept_for_the_walled(const Relay& relay) const {
   return relay.offer.walled > kWalledShare && relay.offer.utilisation > pool_.utilisation() + kBusierBy;
 }
 
+// Going through a relay costs at least the round trip to it, and only the rest is a detour. But where the
+// nearest relay is far off and there is upload for direct copies, even that much is not worth paying.
+double Spreader::fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const {
+  if (!subscriber.direct) return 2 * relay.hop_ms;
+  const Duration all_direct =
+      context_.uplink.capacity.time_for(static_cast<double>(job.frame_bytes * relayed_.size()));
+  return std::min<double>(2 * relay.hop_ms, to_ms(std::max(job.backlog + all_direct, kNearRelayCost)));
+}
+
 bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t quota) {
   const double patience_ms = patience_ms_of(subscriber, job);
   const bool walled = context_.mesh.member(subscriber.peer).reach == Reach::symmetric;
@@ -179,8 +189,7 @@ bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t q
     best_ms = *path_ms;
   }
   if (!best) return false;
-  // Going through a relay costs at least the round trip to it. What counts as a detour is the rest.
-  const double detour_ms = best_ms - to_ms(subscriber.hop) - 2 * best->relay->hop_ms;
+  const double detour_ms = best_ms - to_ms(subscriber.hop) - fair_cost_ms(job, subscriber, *best->relay);
   if (delay_aware_ && detour_ms > std::min<double>(kDetourInPatiences * patience_ms, kFarDetourMs))
     return false;
 

@@ -53,6 +53,7 @@ class Spreader {
   Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
                     const FrameSoFar& frame);
   bool kept_for_the_walled(const Relay& relay) const;
+  double fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);
 
   RouteContext& context_;

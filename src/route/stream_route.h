@@ -60,6 +60,7 @@ struct StreamRoute {
   Instant source_lost_at = kLongAgo;  // unless it answers at present, or never has
   bool source_answered = false;
   std::vector<Sibling> siblings;
+  bool bypassing = false;  // its upstream was chosen for being quicker than any gateway
   SourceClock clock;
 
   std::vector<Subscriber> subscribers;  // least slack first

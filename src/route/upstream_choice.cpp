@@ -39,6 +39,13 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::choose(Instant now, Stream
     seek_source(now, stream);
     if (watchdog_.responsive(*stream.source)) return Choice{*stream.source, true};
   }
+  if (const std::optional<Peer> quicker = detours_.bypass(now, stream)) {
+    stream.bypassing = true;
+    return Choice{*quicker, true};
+  }
+  stream.bypassing = stream.bypassing && stream.on_trunk() &&
+                     gateways_.usable(stream, stream.upstream->peer) && !stalled(now, *stream.upstream);
+  if (stream.bypassing) return std::nullopt;
   if (stream.has_subscribers(false)) return as_gateway(now, stream);
   if (stream.watched) return as_receiver(now, stream);
   return std::nullopt;
