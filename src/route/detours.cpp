@@ -12,8 +12,9 @@ constexpr Duration kMeasureEvery = 60s;
 // After this the links' own keep-alives show who is there.
 constexpr Duration kProbeFor = 400ms;
 constexpr Duration kOtherRegionBeyondNearest = 14ms;
-// A gateway on a home line adds up to 16 ms. That must not send its whole region to the source.
-constexpr Duration kLeastBypassSaving = 18ms;
+// A gateway on a home line adds up to 20 ms. That must not send its whole region to the source.
+constexpr Duration kLeastBypassSaving = 26ms;
+// A way shorter than this share of the deadline is left alone, and one longer than that is not worth taking.
 constexpr double kTightShare = 0.55;
 constexpr double kHopelessShare = 0.9;
 constexpr Duration kUsualHopToAnchor = 20ms;

@@ -11,7 +11,11 @@ namespace tidemesh {
 class UpstreamChoice {
  public:
   UpstreamChoice(RouteContext& context, const Watchdog& watchdog, const Gateways& gateways)
-      : context_(context), watchdog_(watchdog), gateways_(gateways), detours_(context, gateways) {}
+      : context_(context),
+        watchdog_(watchdog),
+        gateways_(gateways),
+        detours_(context, gateways),
+        direct_share_(context.tuning.get("direct_share", kDirectShare)) {}
 
   struct Choice {
     Peer peer;
@@ -22,6 +26,10 @@ class UpstreamChoice {
   void forget(Peer peer) { detours_.forget(peer); }
 
  private:
+  // Of its upload, for which a source serves a whole meeting itself.
+  static constexpr double kDirectShare = 0.25;
+
+  bool source_serves_all(const StreamRoute& stream) const;
   std::optional<Choice> as_gateway(Instant now, StreamRoute& stream);
   std::optional<Choice> as_receiver(Instant now, StreamRoute& stream);
   std::optional<Choice> from_source(Instant now, StreamRoute& stream);
@@ -36,6 +44,7 @@ class UpstreamChoice {
   const Watchdog& watchdog_;
   const Gateways& gateways_;
   Detours detours_;
+  const double direct_share_;
 };
 
 }  // namespace tidemesh
