@@ -15,8 +15,8 @@ Bytes written(const Message& message) {
   return bytes;
 }
 
-const Feed kFeed{StreamId{77},  true, Handover::suggested,   RunTag{5},
-                 {-3h, 1200us}, 41ms, {RunTag{8}, RunTag{9}}};
+const Feed kFeed{StreamId{77}, true, Handover::suggested,   RunTag{5}, {-3h, 1200us},
+                 41ms,         25ms, {RunTag{8}, RunTag{9}}};
 
 TEST(Messages, AFeedArrivesAsItWasSent) {
   const Bytes bytes = written(kFeed);
