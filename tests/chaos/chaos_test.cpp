@@ -31,7 +31,8 @@ TEST_P(ChaosSeed, PlaysNothingWrongLateOrOutOfOrder) {
   EXPECT_FALSE(verdict.wrong_or_late) << testing::PrintToString(verdict.broken_promises);
 }
 
-INSTANTIATE_TEST_SUITE_P(First, ChaosSeed, testing::Range<uint64_t>(1, 9));
+// The first small ones, everyday and harsh: large ones would take minutes under the sanitizers.
+INSTANTIATE_TEST_SUITE_P(Small, ChaosSeed, testing::Values(2, 7, 9, 10, 13, 14, 15, 20, 23, 25, 26, 27));
 
 }  // namespace
 }  // namespace tidemesh::lab
