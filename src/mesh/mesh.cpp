@@ -50,6 +50,7 @@ struct Mesh::Parts {
     propagate(now);
   }
 
+  bool poll_in_turn(Instant now, Datagram& out);
   void handle_greeting(Instant now, Instant arrived, const Address& from, ByteView bytes);
   bool handle_answer(Instant now, Instant arrived, const Address& from, const Answer& answer);
   bool finish(Instant now, std::optional<Handshakes::Finished> finished);
@@ -76,6 +77,7 @@ struct Mesh::Parts {
   Vigil vigil;
   Survey survey;
   Neighbourhood neighbourhood;
+  int turn = 0;  // of the three that send
 };
 
 void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& from, ByteView bytes) {
@@ -250,12 +252,22 @@ bool Mesh::has_transmit() const {
   return parts_->links.has_transmit() || parts_->greeter.has_transmit() || parts_->handshakes.has_transmit();
 }
 
+// If knocks went first they could fill a slow uplink. Every link would then lapse for want of keep-alives,
+// and call for more knocks, for ever.
+bool Mesh::Parts::poll_in_turn(Instant now, Datagram& out) {
+  constexpr int kSenders = 3;
+  for (int tries = 0; tries < kSenders; ++tries) {
+    turn = (turn + 1) % kSenders;
+    if (turn == 0 && links.poll_transmit(now, out)) return true;
+    if (turn == 1 && greeter.poll_transmit(now, out)) return true;
+    if (turn == 2 && handshakes.poll_transmit(now, out)) return true;
+  }
+  return false;
+}
+
 bool Mesh::poll_transmit(Instant now, Datagram& out) {
   Parts& parts = *parts_;
-  if (!parts.greeter.poll_transmit(now, out) && !parts.handshakes.poll_transmit(now, out) &&
-      !parts.links.poll_transmit(now, out)) {
-    return false;
-  }
+  if (!parts.poll_in_turn(now, out)) return false;
   if (out.size > kKeepAliveBytes) parts.reachability.note_sent(out.to);
   if (parts.links.has_change()) parts.propagate(now);
   parts.counters.sent_mesh_bytes += out.packet_bytes();
