@@ -25,6 +25,8 @@ constexpr double kLeastUnusualLoss = 0.06;
 constexpr double kLossDeviations = 8;
 constexpr double kUsualLossDatagrams = 20'000;
 constexpr Duration kNoQueue = 10ms;
+// After a silence the first word may come in a new session, and the gap in the old one show a little later.
+constexpr Duration kLossesShowWithin = 500ms;
 
 struct LeastDelay {
   Peer peer;
@@ -50,7 +52,10 @@ void QueueSensor::add(const DelaySample& sample) {
   Sample kept{sample, link.sampled_at};
   kept.queued -= link.accepted;
   // What was lost during a silence speaks of a cut or a pause, unless there is a queue to explain it.
-  if (sample.at - link.sampled_at > kMemory && kept.queued < kNoQueue) kept.arrived = kept.lost = 0;
+  if (sample.at - link.sampled_at > kMemory) link.resumed_at = sample.at;
+  const bool of_silence =
+      sample.at == link.resumed_at || (sample.at < link.resumed_at + kLossesShowWithin && kept.arrived == 0);
+  if (of_silence && kept.queued < kNoQueue) kept.arrived = kept.lost = 0;
   link.sampled_at = sample.at;
   if (const int all = kept.arrived + kept.lost; all > kMostDatagramsPerSample) {
     kept.lost = static_cast<uint16_t>((kept.lost * kMostDatagramsPerSample + all / 2) / all);

@@ -39,6 +39,7 @@ class QueueSensor {
 
   struct Link {
     Instant sampled_at = kLongAgo;
+    Instant resumed_at = kLongAgo;
     Duration accepted{};
   };
 
