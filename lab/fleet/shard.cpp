@@ -95,7 +95,6 @@ void Shard::empty_mailbox() {
     std::swap(mailbox_, batch_);
   }
   for_each_parcel(batch_, [&](const Envelope& envelope, ByteView datagram) {
-    lines_[envelope.receiver]->stranger.overhear(envelope, datagram);
     hold(envelope.due, std::make_unique<Held>(envelope, Bytes{datagram.begin(), datagram.end()}));
   });
   batch_.clear();
@@ -105,7 +104,7 @@ void Shard::flood(Duration now) {
   for (const PeerIndex victim : flooded_) {
     Line& line = *lines_[victim];
     for (Duration due; (due = line.stranger.next_due()) <= now;) {
-      auto held = std::make_unique<Held>();
+      auto held = std::make_unique<Held>(Held{.forged = true});
       held->envelope = line.stranger.forge(line.port.outside(), held->datagram);
       hold(due, std::move(held));
     }
@@ -141,7 +140,10 @@ void Shard::release(Duration now) {
 }
 
 void Shard::cross_last_mile(std::unique_ptr<Held> held) {
-  const auto arrival = lines_[held->envelope.receiver]->port.receive(held->envelope, held->datagram);
+  Line& line = *lines_[held->envelope.receiver];
+  // Not when it is posted, or its replay would cross an ocean in no time.
+  if (!held->forged) line.stranger.overhear(held->envelope, held->datagram);
+  const auto arrival = line.port.receive(held->envelope, held->datagram);
   held->past_last_mile = true;
   if (arrival) hold(*arrival, std::move(held));
 }

@@ -52,6 +52,7 @@ class Shard {
   struct Held {
     Envelope envelope;
     Bytes datagram;
+    bool forged = false;
     bool past_last_mile = false;
   };
   struct Waiting {

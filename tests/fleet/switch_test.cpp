@@ -87,6 +87,15 @@ TEST_F(SwitchTest, AFloodComesFromTheStranger) {
   EXPECT_EQ(victim.receive().first, plan.stranger());
 }
 
+TEST_F(SwitchTest, AReplayNeverOvertakesItsOriginal) {
+  Endpoint victim{*network, kOpen}, sender{*network, 1};
+  network->apply({kOpen, cue::Flooding{5000}});
+  const Duration sent_at = clock.now();
+  sender.send(plan.outside(kOpen), 7);
+  for (int read = 0; read < 10'000 && victim.receive().first != plan.outside(1);) ++read;
+  EXPECT_GE(clock.now() - sent_at, 20ms);
+}
+
 TEST_F(SwitchTest, TwoRunsOnOneMachineTakeDifferentPorts) {
   EXPECT_NE(Switch::start(scenario, cast, clock).value()->plan().port, plan.port);
 }
