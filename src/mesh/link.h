@@ -10,6 +10,8 @@ struct Channel {
   Peer peer;
   Slot slot;
   Session session;
+  Instant heard_at = kLongAgo;
+  Instant back_at = kLongAgo;  // from its last outage
 };
 
 // One link that has keys: its sessions, its address, its measurements, and when it next has to speak.

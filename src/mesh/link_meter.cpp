@@ -15,6 +15,8 @@ constexpr Duration kMostJitter = 10ms;
 constexpr float kLossMemory = 1000;
 // A longer run of losses is an outage, against which parity is no help.
 constexpr uint64_t kLongestLossRun = 24;
+// A node that wakes from a pause sends this many at once, and they arrive in any order.
+constexpr int kMostOvertaken = 100;
 // Clocks and counts settle over the first few round trips, and would mislead until then.
 constexpr uint32_t kRoundTripsBeforeSamples = 3;
 
@@ -47,7 +49,7 @@ uint16_t take_count(uint32_t& count) {
 uint16_t LinkMeter::Flow::newly_lost(uint8_t missing, bool up) {
   // The count falls again when a datagram that was only overtaken comes in.
   const int rise = static_cast<uint8_t>(missing - most_missing);
-  if (up && rise > 255 - static_cast<int>(kLongestLossRun)) return 0;
+  if (up && rise > 255 - kMostOvertaken) return 0;
   most_missing = missing;
   return static_cast<uint16_t>(up ? rise : 0);
 }

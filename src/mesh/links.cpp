@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kWantLasts = 4s;
 constexpr Duration kShunLasts = 60s;
+constexpr Duration kOutage = 1600ms;    // longer than one lost keep-alive explains
+constexpr Duration kFirstBurst = 30ms;  // after it, which comes in any order
 // Keys outlast a short cut or pause, after which the link is back in one round trip.
 constexpr Duration kKeysOutlastSilence = 8s;
 
@@ -131,7 +133,11 @@ std::optional<Links::Arrival> Links::open(Instant now, Instant arrived, const Ad
   }
 
   own.view.heard_at = std::max(own.view.heard_at, arrived);
-  link.meter.count_arrived(static_cast<int64_t>(window.end() - end_before) - 1);
+  // What an outage swallowed says nothing of congestion. A new session may have the link up again before
+  // the old one's gap shows.
+  if (arrived - std::exchange(channel.heard_at, arrived) > kOutage) channel.back_at = arrived;
+  const bool after_outage = arrived - channel.back_at < kFirstBurst;
+  link.meter.count_arrived(after_outage ? 0 : static_cast<int64_t>(window.end() - end_before) - 1);
   if (!at_home && opened->order == Session::Order::newest) check_path(now, channel.peer, from);
   if (!opened->contents.timing.empty()) {
     if (std::exchange(link.heard_on, &channel) != &channel || !own.view.up)

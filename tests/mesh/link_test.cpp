@@ -99,6 +99,22 @@ TEST_F(FarApart, BothEndsLearnTheLossOfABusyLink) {
   EXPECT_NEAR(network[far].mesh->loss_persistence(), 0.08, 0.06);
 }
 
+TEST_F(FarApart, WhatACutSwallowedIsNotReportedAsLossOnceItHeals) {
+  start(Reach::open, Reach::cone);
+  network.loss = 0;
+  talk();
+  network[near].keeps_samples = network[far].keeps_samples = true;
+  for (Duration cut = 2s; cut < 7s; cut += 130ms) {
+    network.run_for(2s);
+    network[far].side = 1;
+    network.run_for(cut);
+    network[far].side = 0;
+  }
+  for (const size_t host : {near, far}) {
+    for (const DelaySample& sample : network[host].samples) ASSERT_LT(sample.lost, 5);
+  }
+}
+
 TEST_F(FarApart, AProbeIsAnsweredInOneRoundTripAndSilenceShowsInTwoSeconds) {
   start(Reach::cone, Reach::cone);
   network.loss = 0;
