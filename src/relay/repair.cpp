@@ -27,7 +27,10 @@ constexpr Duration kOverdueMargin = 2ms;
 // A large frame's symbols keep coming for a while. Only a pause in them means a loss.
 constexpr size_t kLargeFrameSymbols = 4;
 constexpr Duration kLargeFramePause = 14ms;
+// For jitter, the two ends' wake-ups and the uncertainty of the clocks.
 constexpr Duration kAnswerMargin = 5ms;
+constexpr Duration kRetryMargin = 4ms;
+constexpr Duration kWakeMargin = 2ms;
 constexpr int kMostAsks = 5;
 constexpr FrameNumber kMostExpectedAhead = 3;
 constexpr FrameNumber kMostExpectedBehind = 16;
@@ -59,11 +62,16 @@ void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot&
   const Duration longest = frames.arrival.beyond(kMostPatienceDeviations.at(caution_)) + kOverdueMargin;
   const bool alone = route.subscribers.empty();
   Instant at = slot.sent_at + (alone ? std::clamp(patient, overdue, longest) : overdue);
+
+  const Instant last = last_moment(slot, rtt);
+  // One request with time for another is far cheaper than a last one, which is sent twice.
+  const Instant last_but_one = last - rtt - kRetryMargin - kWakeMargin;
+  const Instant sure_enough = slot.sent_at + (overdue + earliest_age(frames)) / 2;
+  if (at > last_but_one && last_but_one >= sure_enough && caution_ < kAskTwiceBelowCaution) at = last_but_one;
   if (slot.assembly && slot.assembly->layout().symbols >= kLargeFrameSymbols) {
     at = std::max(at, slot.symbol_at + kLargeFramePause);
   }
   // Rather early than never, but not so early that most frames would be asked for.
-  const Instant last = last_moment(slot, rtt);
   if (at > last && last >= slot.sent_at + earliest_age(frames)) at = last;
   slot.ask_at = at;
   frames.next_ask = std::min(frames.next_ask, at);
@@ -122,9 +130,9 @@ void Repair::ask(Instant now, const StreamRoute& route, FrameNumber number, Fram
   const Instant last = last_moment(slot, rtt);
   if (now > last + kAnswerMargin) return;
 
-  const Instant retry_at = now + rtt + rtt / 8 + kAnswerMargin;
+  const Instant retry_at = now + rtt + kRetryMargin;
   const std::optional<Peer> other = second_opinion(route);
-  Ask request{route.id, number, retry_at > last + kAnswerMargin || slot.asks + 1 >= kMostAsks};
+  Ask request{route.id, number, retry_at > last || slot.asks + 1 >= kMostAsks};
 
   for (size_t at = 0; slot.assembly && at < slot.assembly->layout().generations; ++at) {
     request.ranks.push_back(static_cast<uint8_t>(slot.assembly->generation(at).rank()));
