@@ -43,12 +43,11 @@ void Distributor::measure() {
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol) {
   // With its coefficients spelt out it would leave no room for seats. finish_frame() makes up for it.
   if (route.subscribers.empty() || !symbol.seed) return;
-  Symbol onward = symbol;
-  onward.asked_for = false;
+
   Bytes record;
   record.reserve(kHeadersBytes + symbol.payload.size());
   Writer out{record};
-  write_symbol_header(out, onward);
+  write_symbol_header(out, symbol);
   out.bytes(symbol.payload);
 
   address_all(route, symbol.frame.layer);

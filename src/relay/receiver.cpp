@@ -58,7 +58,7 @@ FrameSlot* Receiver::slot_for(Peer from, const StreamRoute& route, StreamFrames&
   const FrameHeader& header = symbol.frame;
   if (frames.slots.size() >= kMaxSlots && !frames.slots.find(header.number)) return nullptr;
   FrameSlot& slot = frames.slots.obtain(header.number, header.number, sent_at);
-  if (!symbol.asked_for) repair_.came_unasked(slot);
+  if (!symbol.asked_for && symbol.seed < kMaxGenerationSymbols) repair_.came_unasked(slot);
   if (slot.done) return nullptr;
 
   // Once there is reason for doubt, only the upstream itself is believed.

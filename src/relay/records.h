@@ -54,7 +54,7 @@ struct FrameHeader {
 struct Symbol {
   FrameHeader frame;
   uint8_t generation = 0;
-  bool asked_for = false;
+  bool asked_for = false;       // here or upstream, so that its lateness says nothing about the path
   std::optional<uint8_t> seed;  // if it names the coefficients
   Coefficients coefficients{};
   ByteView payload;
