@@ -9,6 +9,7 @@ constexpr Duration kChildLapse = 2500ms;
 constexpr Duration kAnswerMayWait = 20ms;  // for a symbol to share a datagram with
 constexpr Duration kOnwardHop =
     40ms;  // a child that relays is served as if its deadline were this much nearer
+constexpr Duration kAskingDelay = 10ms;  // for a loss to be noticed
 constexpr size_t kDatagramHeaderBytes = 52;
 constexpr double kUsualFrameSymbols = 1.86;  // of video: journal/generation-size.md
 
@@ -20,8 +21,8 @@ void Children::handle_adopt(Instant now, Peer from, Stream& stream, const Adopt&
 
   const auto known = std::ranges::count_if(
       stream.children, [&](const Child& child) { return child.peer == from && child.slot == adopt.slot; });
-  const double budget = stream.source ? rules_.budget : rules_.source_budget;
-  const bool fits = known || promised + cost_per_child(stream) <= context_.uplink.state().capacity * budget;
+  const bool fits =
+      known || promised + cost_per_child(stream) <= context_.uplink.state().capacity * rules_.budget;
   const bool agrees = fits && stream.depth < adopt.above_depth && stream.depth <= rules_.deepest_parent;
   handle_release(from, stream, {adopt.stream, adopt.slot});
   if (agrees) stream.children.push_back({from, adopt.slot, adopt.above_depth != kNoDepth, now});
@@ -40,7 +41,7 @@ void Children::drop_silent(Instant now, Stream& stream) const {
 
 Rate Children::cost_per_child(const Stream& stream) const {
   const double symbols = track_of(stream.id) == Track::video ? kUsualFrameSymbols : 1;
-  return stream.rate * ((1 + spares(stream) / symbols) / static_cast<double>(rules_.parents));
+  return stream.rate * ((1 + rules_.spares / symbols) / static_cast<double>(rules_.parents));
 }
 
 void Children::push(Instant now, const Stream& stream, Frame& frame, size_t generation, size_t rank_before,
@@ -50,25 +51,32 @@ void Children::push(Instant now, const Stream& stream, Frame& frame, size_t gene
   const size_t size = assembly.generation(generation).size();
   const size_t rank = assembly.generation(generation).rank();
   const FrameNumber number = assembly.header().number;
-  // A child's parents deal the symbols out in turn, and agree on the fraction of a spare without talking.
-  const size_t total = size + static_cast<size_t>(spares(stream) + to_unit(scramble(number)));
   const Instant expires = frame.sent_at + context_.deadline - kAsymmetryMargin;
   const SharedBytes as_it_came =
       rules_.recodes || record.empty() ? nullptr : share({record.begin(), record.end()});
 
   for (const Child& child : stream.children) {
+    // A child's parents deal the symbols out in turn, and agree on the fraction of a spare without talking.
+    const size_t total = size + static_cast<size_t>(spares_for(stream, child) + to_unit(scramble(number)));
     const size_t turn = (child.slot + number) % rules_.parents;
     const size_t its_share = (total + rules_.parents - 1 - turn) / rules_.parents;
     const Instant last_chance = expires - context_.mesh.link(child.peer).base_rtt / 2;
     for (size_t i = due(its_share, rank_before, size); i < due(its_share, rank, size); ++i) {
       const bool spare = turn + i * rules_.parents >= size;
-      const Parcel parcel{child.peer, spare ? Parcel::Purpose::parity : Parcel::Purpose::needed,
-                          last_chance - (child.relays ? kOnwardHop : 0ms), last_chance,
-                          as_it_came ? as_it_came : assembly.fresh_symbol(generation, false, random_)};
+      const Parcel parcel{
+          child.peer, spare ? Parcel::Purpose::parity : Parcel::Purpose::needed,
+          last_chance - (child.relays ? kOnwardHop : 0ms), last_chance,
+          as_it_came && !spare ? as_it_came : assembly.fresh_symbol(generation, false, random_)};
       const Instant leaves_at = enqueue(now, parcel);
       if (rules_.ask_after) frame.pushes.emplace_back(child.peer, leaves_at);
     }
   }
+}
+
+double Children::spares_for(const Stream& stream, const Child& child) const {
+  const Duration rtt = context_.mesh.link(child.peer).base_rtt;
+  const bool far = stream.age + rtt / 2 + 2 * (rtt + kAskingDelay) > context_.deadline - kAsymmetryMargin;
+  return rules_.spares + (child.relays ? rules_.spares_if_relay : far ? rules_.spares_if_far : 0);
 }
 
 // Returns when it will have left, if the queue is served in turn.

@@ -23,9 +23,7 @@ class Children {
   void handle_ask(Instant now, Peer from, Frame& frame, const Ask& ask);
 
  private:
-  double spares(const Stream& stream) const {
-    return stream.source ? rules_.relay_spares : rules_.source_spares;
-  }
+  double spares_for(const Stream& stream, const Child& child) const;
   Instant enqueue(Instant now, Parcel parcel);
   size_t due(size_t share, size_t rank, size_t size) const;
 

@@ -20,6 +20,7 @@ void Parents::tend(Instant now, Stream& stream) {
 
 void Parents::tend_slot(Instant now, Stream& stream, uint8_t slot) {
   Parent& parent = stream.parents[slot];
+  if (now < parent.vacant_until) return;
   if (parent.peer && now - parent.heard_at > kPatience) release(now, stream, slot);
   if (!parent.peer) parent = {.peer = rules_.choose_parent(stream, random_), .heard_at = now};
   if (!parent.peer) return;
@@ -36,7 +37,7 @@ void Parents::handle_answer(Instant now, Peer from, Stream& stream, const Answer
   if (answer.slot >= stream.parents.size() || stream.parents[answer.slot].peer != from) return;
   Parent& parent = stream.parents[answer.slot];
   if (answer.depth == kNoDepth) {
-    parent = {};
+    parent = {.vacant_until = now + rules_.rest_after_refusal};
     stream.tried_source |= from == stream.source;
     return;
   }

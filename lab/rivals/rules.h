@@ -8,15 +8,16 @@ namespace tidemesh::lab {
 
 // All that tells one rival from another. Each pushes symbols from parents to children: see PushDelivery.
 struct Rules {
-  // Whom to ask next. It may be asked again at once if that one refuses.
+  // Whom to ask next.
   std::function<std::optional<Peer>(Stream&, Random&)> choose_parent;
-  size_t parents = 1;          // each sends an equal share of every frame
-  size_t deepest_parent = 1;   // in hops from the source
-  bool replaces_slow = false;  // a receiver that misses frames changes its slowest parent
-  double budget = 1;           // the share of its upload that a parent promises to children
-  double source_budget = 1;    // the same, for children of its own streams
-  double source_spares = 0;    // symbols for each generation, on average, beyond those needed
-  double relay_spares = 0;
+  Duration rest_after_refusal{};
+  size_t parents = 1;           // each sends an equal share of every frame
+  size_t deepest_parent = 1;    // in hops from the source
+  bool replaces_slow = false;   // a receiver that misses frames changes its slowest parent
+  double budget = 1;            // the share of its upload that a parent promises to children
+  double spares = 0;            // symbols for each generation, on average, beyond those needed
+  double spares_if_relay = 0;   // further ones, for a child that has children
+  double spares_if_far = 0;     // and for one that has no time to ask twice
   bool recodes = false;         // or passes symbols on as they came
   bool waits_for_rank = false;  // spreads its share over the rise to full rank, or sends it at the start
   std::optional<Duration> ask_after;  // how overdue a frame is before repair is asked for; never if none

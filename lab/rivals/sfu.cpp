@@ -1,6 +1,7 @@
 // The usual way to hold a meeting: every source sends to a server, which forwards each packet the moment that
-// it comes, and sends again what a receiver lacks. This one is ideal: it costs no CPU time, its sources add
-// spares, and it turns viewers away before its link overflows.
+// it comes, and sends again what a receiver lacks. This one is ideal. It costs no CPU time, its sources add
+// spares, and it turns viewers away before its link overflows. In a data centre, where upload is free, it
+// also sends spares to those too far away to ask. journal/servers.md has the figures.
 
 #include <algorithm>
 
@@ -40,11 +41,13 @@ class StrongestMembers {
   size_t count_;
 };
 
-std::unique_ptr<Delivery> make_with_servers(size_t servers, const DeliveryContext& context, Instant now) {
+std::unique_ptr<Delivery> make_with_servers(size_t servers, double far_spares, const DeliveryContext& context,
+                                            Instant now) {
   Rules rules{.choose_parent = StrongestMembers{context.mesh, servers},
-              .budget = context.tuning.get("sfu.budget", 0.7),
-              .source_spares = context.tuning.get("sfu.source_spares", 2),
-              .relay_spares = context.tuning.get("sfu.server_spares", 0),
+              .rest_after_refusal = 10s,
+              .budget = context.tuning.get("sfu.budget", 0.45),
+              .spares_if_relay = context.tuning.get("sfu.source_spares", 2),
+              .spares_if_far = context.tuning.get("sfu.far_spares", far_spares),
               .ask_after = from_ms(context.tuning.get("sfu.ask_after_ms", 5))};
   return std::make_unique<PushDelivery>(context, std::move(rules), now);
 }
@@ -62,11 +65,11 @@ RegionIndex best_region(const Scenario& scenario, const Cast& cast) {
 }  // namespace
 
 std::unique_ptr<Delivery> make_sfu(const DeliveryContext& context, Instant now) {
-  return make_with_servers(1, context, now);
+  return make_with_servers(1, 0, context, now);
 }
 
 std::unique_ptr<Delivery> make_sfu_rack(const DeliveryContext& context, Instant now) {
-  return make_with_servers(kRackServers, context, now);
+  return make_with_servers(kRackServers, 1, context, now);
 }
 
 void add_rack(Record& record) {

@@ -48,16 +48,13 @@ class RandomParents {
 
 std::unique_ptr<Delivery> make_textbook(const DeliveryContext& context, Instant now) {
   const Tuning& tuning = context.tuning;
-  const double spares = tuning.get("textbook.spares", 1);
   const double ask_after_ms = tuning.get("textbook.ask_after_ms", 0);
   Rules rules{.choose_parent = RandomParents{context.mesh, tuning},
               .parents = static_cast<size_t>(tuning.get("textbook.parents", 3)),
               .deepest_parent = static_cast<size_t>(tuning.get("textbook.deepest_parent", 2)),
               .replaces_slow = tuning.get("textbook.replaces_slow", 1) > 0,
               .budget = tuning.get("textbook.budget", 0.85),
-              .source_budget = tuning.get("textbook.source_budget", 0.85),
-              .source_spares = spares,
-              .relay_spares = spares,
+              .spares = tuning.get("textbook.spares", 1),
               .recodes = true,
               .waits_for_rank = tuning.get("textbook.waits_for_rank", 0) > 0};
   if (ask_after_ms > 0) rules.ask_after = from_ms(ask_after_ms);
