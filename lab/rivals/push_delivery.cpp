@@ -105,15 +105,20 @@ bool PushDelivery::absorb(Instant now, Peer from, const Symbol& symbol, ByteView
   const std::optional<ClockOffset> clock = stream ? stream->clock.at(now) : std::nullopt;
   if (!clock) return false;
   const Instant sent_at = symbol.frame.stamp.near(now - clock->offset) + clock->offset;
-  for (Parent& parent : stream->parents) {
-    if (parent.peer == from && !symbol.asked_for) follow(parent.age, now - sent_at);
-  }
+  const auto note_age = [&](Duration age) {
+    const auto parent = std::ranges::find(stream->parents, from, &Parent::peer);
+    if (parent != stream->parents.end() && !symbol.asked_for) follow(parent->age, age);
+  };
+  note_age(now - sent_at);
   if (now - sent_at > context_.deadline) return false;
 
   Frame& frame = stream->frames[symbol.frame.number];
   if (!frame.assembly) frame = {sent_at, Assembly{symbol.frame}};
   const size_t rank_before = frame.assembly->generation(symbol.generation).rank();
-  if (!frame.assembly->absorb(from, symbol)) return false;
+  if (!frame.assembly->absorb(from, symbol)) {
+    if (!frame.complete()) note_age(2 * context_.deadline);  // a repeat of what is known is worse than late
+    return false;
+  }
   children_.push(now, *stream, frame, symbol.generation, rank_before, record);
   if (!frame.complete()) {
     asking_.expect_rest(now, *stream, symbol.frame.number, frame);

@@ -1,6 +1,8 @@
 // Network coding as the textbooks have it: every receiver draws a few parents at random, and they push it
 // random combinations without knowing what it holds. journal/baseline.md gives the runs behind each setting.
 
+#include <algorithm>
+
 #include "rivals/push_delivery.h"
 #include "rivals/rivals.h"
 
@@ -24,6 +26,8 @@ class RandomParents {
     for (const Peer peer : mesh_.members()) {
       const Member& member = mesh_.member(peer);
       if ((peer != stream.source && !relays(member, stream.id)) || !mesh_.could_link(peer)) continue;
+      // Two shares from one relay would both be made of the same early symbol.
+      if (peer != stream.source && std::ranges::count(stream.parents, peer, &Parent::peer) > 0) continue;
       total_kbps += member.strength.kbps();
       if (random.chance(member.strength.kbps() / total_kbps)) chosen = peer;
     }
