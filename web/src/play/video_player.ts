@@ -6,8 +6,8 @@ import type { Timeline } from "./timeline";
 // A computer that falls behind leaves out the upper layers, which is exact. Only then does it break the chain.
 const MAX_DECODE_QUEUE = { upper: 4, base: 12 };
 const MAX_WAITING = 30;
-// A picture waits half a refresh of the display to be taken up, and a whole one to appear.
-const DISPLAY_MS = 25;
+// From here to the glass. With 25, bench/delay.ts found the sound 15 ms ahead on average.
+const DISPLAY_MS = 38;
 const ASK_AGAIN_MS = 500;
 // A screen full of text can take its sender two seconds to pay for.
 const STALLED_AFTER_MS = 3000;
