@@ -20,8 +20,8 @@ export class References {
     if (frame.key || frame.stream !== this.stream) this.reset();
     this.stream = frame.stream;
     if (!frame.key && !this.decoded.includes(frame.number - frame.refersBack)) {
-      // The next base frame does not need a lost upper one.
-      if (frame.layer === 0) this.reset();
+      // Layers 0 and 1 refer to the base, which only a key frame mends. A higher one may lack less than that.
+      if (frame.layer <= 1) this.reset();
       return false;
     }
     this.broken = false;
