@@ -86,7 +86,8 @@ void Dialer::knock(Instant now, Peer peer, Dial& waiting) {
   if (!could_link(peer)) return;
 
   const Announcement& target = directory_.entry(peer).announcement;
-  if (target.member.reach != Reach::symmetric) knocker_.knock_straight(target, reachability_.seen_at());
+  if (target.member.reach != Reach::symmetric)
+    knocker_.knock_straight(target, reachability_.address().seen_at());
   if (target.member.reach == Reach::open && round < 2) return;
   if (waiting.via && links_.view(*waiting.via).up && round % 2 == 0) {
     knocker_.knock_by(*waiting.via, target.member.run);

@@ -27,6 +27,9 @@ class Directory {
   struct Entry {
     Announcement announcement;
     Instant suspected_at = kNever;
+    bool is_living() const {
+      return announcement.stage == Announcement::Stage::present && suspected_at == kNever;
+    }
     Rumour rumour() const { return {announcement.member.run, announcement.version, suspected_at != kNever}; }
   };
 

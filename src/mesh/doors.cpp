@@ -22,13 +22,14 @@ std::vector<Address> choose_doors(size_t count, const Directory& directory, cons
   };
 
   for (const Reach reach : {Reach::open, Reach::unknown}) {
-    if (reachability.reach() == reach && reachability.seen_at()) add(*reachability.seen_at());
+    if (reachability.reach() == reach && reachability.address().seen_at())
+      add(*reachability.address().seen_at());
     add_members(links.up(), reach);
     add_members(directory.members(), reach);
   }
   std::ranges::for_each(given, add);
   // A founder has been seen by nobody yet, and can offer only what its host has told it.
-  if (doors.empty()) std::ranges::for_each(reachability.local_addresses(), add);
+  if (doors.empty()) std::ranges::for_each(reachability.address().local(), add);
   return doors;
 }
 

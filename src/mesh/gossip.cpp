@@ -42,6 +42,14 @@ Digest digest_of(std::span<const Rumour> rumours, uint16_t salt) {
 
 }  // namespace
 
+void tell(Links& links, Peer peer, std::span<const Rumour> rumours) {
+  while (!rumours.empty()) {
+    const auto some = rumours.first(std::min(rumours.size(), kMaxListed));
+    links.gossip(peer, encode(Have{{some.begin(), some.end()}}));
+    rumours = rumours.subspan(some.size());
+  }
+}
+
 Gossip::Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Counters& counters, uint64_t seed,
                Instant now)
     : self_(self),
@@ -78,7 +86,7 @@ void Gossip::handle(Instant now, Peer from, const Have& have) {
   for (const Rumour& rumour : have.rumours) {
     if (const std::optional<Rumour> better = weigh(now, from, rumour)) corrections.push_back(*better);
   }
-  tell(from, corrections);
+  tell(links_, from, corrections);
   wishes_.ask(now);
   if (!wishes_.empty()) flush_at_ = std::min(flush_at_, now + kFlushEvery);
 }
@@ -120,41 +128,7 @@ void Gossip::handle(Peer from, const Digest& digest) {
   std::erase_if(rumours, [&](const Rumour& rumour) {
     return own.hashes[part_of(rumour)] == digest.hashes[part_of(rumour)];
   });
-  tell(from, rumours);
-}
-
-void Gossip::introduce(Peer newcomer, const AskIntroductions& ask, std::span<const Peer> others) {
-  tell_of_earlier_runs(newcomer);
-  std::vector<Peer> chosen;
-  std::ranges::copy_if(directory_.members(), std::back_inserter(chosen),
-                       [&](Peer peer) { return is_source(directory_.member(peer)); });
-  chosen.resize(std::min(chosen.size(), kMaxListed));
-  for (const Peer peer : others) {
-    if (std::ranges::count(chosen, peer) == 0) chosen.push_back(peer);
-  }
-  std::vector<Rumour> rumours;
-  for (const Peer peer : chosen) {
-    const Directory::Entry& entry = directory_.entry(peer);
-    if (entry.announcement.stage != Stage::present || entry.rumour().suspected) continue;
-    if (ask.whole) links_.gossip(newcomer, encode(entry.announcement));
-    rumours.push_back(entry.rumour());
-  }
-  // The rumours show up what was lost on the way, and even none of them tell that the answer is complete.
-  tell(newcomer, rumours);
-  if (rumours.empty()) links_.gossip(newcomer, encode(Have{}));
-}
-
-void Gossip::tell_of_earlier_runs(Peer newcomer) {
-  const Member& member = directory_.member(newcomer);
-  const std::optional<Address> address = links_.address(newcomer);
-  const auto tell_if_earlier = [&](const Announcement& other) {
-    if (other.stage == Stage::arriving || other.member.run == member.run) return;
-    if (other.member.id == member.id || (!other.addresses.empty() && other.addresses.front() == address)) {
-      links_.gossip(newcomer, encode(other));
-    }
-  };
-  for (const Peer peer : directory_.members()) tell_if_earlier(directory_.entry(peer).announcement);
-  for (const auto& [run, entry] : directory_.departed()) tell_if_earlier(entry.announcement);
+  tell(links_, from, rumours);
 }
 
 std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
@@ -168,11 +142,11 @@ std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
 
 void Gossip::link_came_up(Instant now, Peer peer) {
   const Rumour rumour = directory_.entry(peer).rumour();
-  if (rumour.suspected) tell(peer, {&rumour, 1});
-  if (self_.announced().stage != Stage::present) return;
+  if (rumour.suspected) tell(links_, peer, {&rumour, 1});
+  if (!self_.is_present()) return;
   // This node may have announced itself again while the handshake was under way.
   const Rumour own{self_.run(), self_.announced().version};
-  if (self_.published_lately(now)) tell(peer, {&own, 1});
+  if (self_.published_lately(now)) tell(links_, peer, {&own, 1});
   if (rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
 }
 
@@ -224,7 +198,7 @@ void Gossip::flush(Instant now) {
     for (const News& news : news_) {
       if (news.from != partner) rumours.push_back(news.rumour);
     }
-    tell(partner, rumours);
+    tell(links_, partner, rumours);
   }
   news_.clear();
   wishes_.ask(now);
@@ -233,14 +207,6 @@ void Gossip::flush(Instant now) {
 
 void Gossip::compare_with(Peer peer) {
   links_.send(peer, digest_of(living(), static_cast<uint16_t>(random_())));
-}
-
-void Gossip::tell(Peer peer, std::span<const Rumour> rumours) {
-  while (!rumours.empty()) {
-    const auto some = rumours.first(std::min(rumours.size(), kMaxListed));
-    links_.gossip(peer, encode(Have{{some.begin(), some.end()}}));
-    rumours = rumours.subspan(some.size());
-  }
 }
 
 std::vector<Peer> Gossip::partners(Instant now) const {
@@ -253,11 +219,10 @@ std::vector<Peer> Gossip::partners(Instant now) const {
 std::vector<Rumour> Gossip::living() const {
   std::vector<Rumour> rumours;
   rumours.reserve(directory_.members().size() + 1);
-  if (self_.announced().stage == Stage::present) rumours.push_back({self_.run(), self_.announced().version});
+  if (self_.is_present()) rumours.push_back({self_.run(), self_.announced().version});
   for (const Peer peer : directory_.members()) {
     const Directory::Entry& entry = directory_.entry(peer);
-    if (entry.announcement.stage == Stage::present && !entry.rumour().suspected)
-      rumours.push_back(entry.rumour());
+    if (entry.is_living()) rumours.push_back(entry.rumour());
   }
   return rumours;
 }

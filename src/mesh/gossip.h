@@ -5,6 +5,9 @@
 
 namespace tidemesh {
 
+// Sends rumours, in as many messages as they need.
+void tell(Links& links, Peer peer, std::span<const Rumour> rumours);
+
 // Keeps the directory the same everywhere. Pressing news is pushed whole to every partner. Other news goes as
 // a rumour of six bytes, and is fetched once. Digests, compared with a partner each second, catch what was
 // lost.
@@ -18,8 +21,6 @@ class Gossip {
   void handle(Peer from, const Want& want);
   void handle(Peer from, const Digest& digest);
 
-  // Tells a newcomer of the sources, and then of `others`.
-  void introduce(Peer newcomer, const AskIntroductions& ask, std::span<const Peer> others);
   // For a peer that has shown itself in a handshake. Returns its handle, unless it is refused.
   std::optional<Peer> admit(Instant now, Announcement announcement);
   void link_came_up(Instant now, Peer peer);
@@ -40,12 +41,8 @@ class Gossip {
   void spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer> from);
   // Returns what this node knows better, if anything.
   std::optional<Rumour> weigh(Instant now, Peer from, const Rumour& rumour);
-  // An earlier run of a newcomer, or at its address, is one that it must outbid, or whose NAT it has
-  // inherited.
-  void tell_of_earlier_runs(Peer newcomer);
   void flush(Instant now);
   void compare_with(Peer peer);
-  void tell(Peer peer, std::span<const Rumour> rumours);
   std::vector<Peer> partners(Instant now) const;
   // One for each member that is present and not suspected, this node among them.
   std::vector<Rumour> living() const;

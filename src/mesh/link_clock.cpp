@@ -99,7 +99,7 @@ void LinkClock::age(Instant now) {
 void LinkClock::tighten(Bound& bound, double apparent_ms) {
   // What was taken for a longer path is over, or was two queues. Either way the offset has not moved.
   const double fall_ms = bound.least_ms - apparent_ms;
-  if (raised_ms_ > 0 && fall_ms > kStepMs) {
+  if (raised_ms_ > 0 && fall_ms > 2 * kStepMs + jitter_ms_) {
     shift_both(-std::min(fall_ms, raised_ms_));
     // The fall is known only to within the jitter. The base takes the safe side of that, which is the lower.
     const double doubt_ms = std::min(kStepMs + jitter_ms_, raised_ms_);
@@ -136,22 +136,23 @@ void LinkClock::update_base(Instant now, double queues_ms) {
   if (const double fall = base_ms_ - gap; fall > 0) {
     const double unexplained = fall - hidden_ms_;
     const double step_ms = 2 * kStepMs + jitter_ms_;
-    if (fall > step_ms) relearn_until_ = now + kRelearning;
     if (unexplained > step_ms) {
       fall_ms_ = std::max(now < fall_until_ ? fall_ms_ : 0, unexplained);
       fall_until_ = now + kFallSettles;
     }
-    // The drift was measured from readings that have now proved worse than they claimed. Without this, a
-    // wrong drift would go on squeezing the bounds together, and look ever better.
-    drift_error_ = std::min(drift_error_ + std::min(fall, 2 * kStepMs) / drift_span_ms_,
-                            kFirstDriftError + std::abs(drift_));
+    if (fall > step_ms) {
+      relearn_until_ = now + kRelearning;
+    } else {
+      // The drift was measured from readings that have now proved worse than they claimed. Without this, a
+      // wrong drift would go on squeezing the bounds together, and look ever better.
+      drift_error_ = std::min(drift_error_ + fall / drift_span_ms_, kFirstDriftError + std::abs(drift_));
+    }
     hidden_ms_ = std::max(-unexplained, 0.0);
     base_ms_ = gap;
   }
   // Queueing that the two ends know of, and that this link does not show, is part of its base.
-  const double shown = std::min(ways_[0].period.least_ms, base_ms_) * (ways_[0].period.count > 0) +
-                       std::min(ways_[1].period.least_ms, base_ms_) * (ways_[1].period.count > 0) + gap -
-                       base_ms_;
+  const double shown =
+      gap - base_ms_ + ways_[0].period.least_or_zero_ms() + ways_[1].period.least_or_zero_ms();
   if (now < ready_at_ + kYouth) hidden_ms_ = std::max(hidden_ms_, queues_ms - shown);
   hidden_ms_ = std::min(hidden_ms_, base_ms_);
 }

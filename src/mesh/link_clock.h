@@ -42,6 +42,7 @@ class LinkClock {
     double least_ms = kUnknown;
     double sum_ms = 0;
     int count = 0;
+    double least_or_zero_ms() const { return count > 0 ? least_ms : 0; }
     double spread_ms() const { return sum_ms / count - least_ms; }
   };
   struct Bound {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mesh/survey.h"
+#include "mesh/anchors.h"
 
 namespace tidemesh {
 
@@ -23,20 +23,12 @@ class Neighbourhood {
 
   bool settled() const { return settled_; }
   std::span<const Peer> neighbours() const { return neighbours_; }
-  // Whom a newcomer should hear of: open members from everywhere, this node's neighbours, and a few others.
-  std::vector<Peer> introductions();
 
  private:
-  using Candidates = std::vector<Survey::Candidate>;
-
   void search(Instant now, const Candidates& ranked, bool busy);
   // Returns what a member must cost less than to be chosen.
   float choose_neighbours(Instant now, Candidates& candidates);
-  void choose_anchors(Instant now, Candidates candidates);
-  // `linked` is in order of cost.
-  bool anchors_need_changing(Instant now, const Candidates& linked) const;
   void choose_far(Instant now);
-  void want(Instant now, Peer peer);
   void list_neighbours();
 
   OwnAnnouncement& self_;
@@ -44,6 +36,7 @@ class Neighbourhood {
   Links& links_;
   Dialer& dialer_;
   Survey& survey_;
+  Anchors anchors_;
   Random random_;
   Instant next_wake_;
 
@@ -56,9 +49,6 @@ class Neighbourhood {
 
   std::vector<Peer> chosen_;
   std::vector<Peer> neighbours_;
-  std::map<Peer, Instant> down_since_;  // of those that are wanted
-  std::vector<Peer> anchors_;
-  Instant anchors_changed_at_ = kLongAgo;
   std::vector<Peer> far_;
   size_t members_at_far_draw_ = 0;
 };

@@ -15,6 +15,7 @@ class OwnAnnouncement {
   // As it is now, which the meeting may not have been told yet.
   const Member& member() const { return draft_.member; }
   const Announcement& announced() const { return announced_; }
+  bool is_present() const { return draft_.stage == Announcement::Stage::present; }
   bool has_left() const { return draft_.stage == Announcement::Stage::left; }
   bool published_lately(Instant now) const { return now < published_at_ + 1s; }
 

@@ -4,12 +4,13 @@
 #include <utility>
 
 #include "mesh/knocker.h"
+#include "mesh/own_address.h"
 
 namespace tidemesh {
 
-// Works out where others see this node, and what lies between. If each sees another port, it is a symmetric
-// NAT. Otherwise the node is open if a greeting arrives from somewhere that it has never sent to, and behind
-// a cone if members that it has asked for one, by way of others, do not get through.
+// Works out what lies between this node and the others. Unless its NAT is symmetric, it is open if a greeting
+// arrives from somewhere that it has never sent to, and behind a cone if members that it has asked for one,
+// by way of others, do not get through.
 class Reachability {
  public:
   Reachability(RunTag own_run, std::vector<Address> local, const Directory& directory, const Links& links,
@@ -26,27 +27,16 @@ class Reachability {
   void handle_timeout(Instant now);
   Instant next_wake() const { return std::min(test_at_, ask_at_); }
 
-  // True once after reach() or addresses() may have changed.
+  // True once after reach() or address() may have changed.
   bool take_change() { return std::exchange(changed_, false); }
-  const std::vector<Address>& local_addresses() const { return local_; }
-  Reach reach() const;
-  const std::optional<Address>& seen_at() const { return seen_at_; }
-  std::vector<Address> addresses() const;
+  Reach reach() const { return address_.is_symmetric() ? Reach::symmetric : filter_; }
+  const OwnAddress& address() const { return address_; }
   // It has been asked for a greeting, which would prove nothing if this node sent to it first.
   bool is_witness(Peer peer) const;
 
  private:
-  struct Observation {
-    RunTag observer;
-    Address seen;
-    Instant at;
-  };
-
-  bool is_local(const Address& address) const;
-  void move_to(Instant now, const Address& seen);
-  void set_filter(Reach filter);
-  void judge_mapping();
   void ask_where(Instant now);
+  void set_filter(Reach filter);
   void choose_witnesses();
   void test_filter(Instant now);
 
@@ -57,11 +47,8 @@ class Reachability {
   Random random_;
   Instant started_at_;
   bool changed_ = false;
-  std::vector<Address> local_;
 
-  std::optional<Address> seen_at_;
-  std::deque<Observation> observations_;  // the newest few, each by another observer
-  bool symmetric_ = false;
+  OwnAddress address_;
   Instant ask_at_;
 
   std::set<Address> contacted_;
@@ -70,7 +57,7 @@ class Reachability {
   bool follows_run_behind_nat_ = false;
   std::vector<Peer> witnesses_;
   int test_rounds_ = 0;
-  Duration test_pause_ = 1s;
+  Duration test_pause_;
   Instant test_at_;
 };
 

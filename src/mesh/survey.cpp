@@ -12,11 +12,20 @@ constexpr float kBonusPerDoublingMs = 2.5f;
 constexpr Duration kFirstRetry = 150ms;
 constexpr uint8_t kMostBackOff = 9;
 constexpr Duration kTimingLasts = 60s;
+constexpr Duration kGiveUpAfter = 1500ms;
 constexpr Duration kDisregardFor = 5s;
 // Knocks a round at members that hold no promise, so that a search which began badly still ends well.
 constexpr size_t kLongShots = 1;
 
 }  // namespace
+
+void keep_cheapest(Candidates& candidates, size_t count) {
+  const auto end = candidates.begin() + static_cast<ptrdiff_t>(std::min(count, candidates.size()));
+  std::ranges::partial_sort(candidates, end, {}, [](const auto& each) {
+    return std::pair{each.cost_ms, each.peer};
+  });
+  candidates.erase(end, candidates.end());
+}
 
 void Survey::member_changed(Peer peer) {
   if (index(peer) >= records_.size()) records_.resize(index(peer) + 1);
@@ -42,11 +51,26 @@ void Survey::find_anchor(Peer peer) {
 
 void Survey::forget(Peer peer) {
   if (index(peer) < records_.size()) records_[index(peer)] = {};
+  pursued_since_.erase(peer);
 }
 
-void Survey::disregard(Instant now, Peer peer) {
-  records_[index(peer)].rtt_ms = kUnknown;
-  records_[index(peer)].knock_again_at = now + kDisregardFor;
+bool Survey::pursue(Instant now, Peer peer) {
+  dialer_.want(now, peer);
+  if (links_.view(peer).up || now < pursued_since_.try_emplace(peer, now).first->second + kGiveUpAfter)
+    return true;
+  pursued_since_.erase(peer);
+  Record& record = records_[index(peer)];
+  record.rtt_ms = kUnknown;
+  record.knock_again_at = now + kDisregardFor;
+  return false;
+}
+
+void Survey::forgive_silence() {
+  for (Record& record : records_) {
+    if (record.rtt_ms != kUnknown) continue;
+    record.knock_again_at = kLongAgo;
+    record.unanswered = std::min<uint8_t>(record.unanswered, 1);
+  }
 }
 
 void Survey::handle(Instant now, Instant arrived, Peer peer, const Address& from, const Answer& answer) {
@@ -97,19 +121,22 @@ void Survey::knock(Instant now, Peer peer) {
   if (record.unanswered > 1) record.rtt_ms = kUnknown;
   record.knock_again_at = now + kFirstRetry * (1 << record.unanswered);
   const Announcement& target = directory_.entry(peer).announcement;
-  if (record.reach != Reach::symmetric) knocker_.knock_straight(target, reachability_.seen_at());
+  if (record.reach != Reach::symmetric) knocker_.knock_straight(target, reachability_.address().seen_at());
   if (record.reach != Reach::open) knocker_.knock_by_anchor(target.member, record.unanswered);
   record.unanswered += record.unanswered < kMostBackOff;
 }
 
-std::vector<Survey::Candidate> Survey::candidates(Instant now) {
+Candidates Survey::candidates(Instant now) {
+  std::erase_if(pursued_since_, [&](const auto& each) {
+    return links_.view(each.first).up || !links_.is_wanted(now, each.first);
+  });
   for (const Peer peer : links_.up()) {
     Record& record = records_[index(peer)];
     record.rtt_ms = static_cast<float>(to_ms(links_.view(peer).base_rtt));
     record.knock_again_at = now + kTimingLasts;
   }
   const Reach own_reach = reachability_.reach();
-  std::vector<Candidate> timed;
+  Candidates timed;
   for (size_t i = 0; i < records_.size(); ++i) {
     const Record& record = records_[i];
     if (record.present && record.rtt_ms != kUnknown && reaches_allow_link(own_reach, record.reach)) {

@@ -4,37 +4,44 @@
 
 namespace tidemesh {
 
+// A member whose round trip is known. A lower cost is better: it is the round trip, less a bonus for
+// strength.
+struct Candidate {
+  Peer peer;
+  float cost_ms;
+  Reach reach;
+};
+using Candidates = std::vector<Candidate>;
+
+// Leaves the cheapest first.
+void keep_cheapest(Candidates& candidates, size_t count);
+
 // Finds out who is near, by timing knocks, which cost neither end any state or public-key work. Open members
 // are timed first. The others name the open members nearest to them, as anchors, and so need be timed only if
 // those are near: the search descends without a question being asked.
 class Survey {
  public:
-  // A member whose round trip is known. A lower cost is better: it is the round trip, less a bonus for
-  // strength.
-  struct Candidate {
-    Peer peer;
-    float cost_ms;
-    Reach reach;
-  };
-
-  Survey(RunTag own_run, const Directory& directory, const Links& links, Knocker& knocker,
+  Survey(RunTag own_run, const Directory& directory, const Links& links, Knocker& knocker, Dialer& dialer,
          const Reachability& reachability)
       : own_run_(own_run),
         directory_(directory),
         links_(links),
         knocker_(knocker),
+        dialer_(dialer),
         reachability_(reachability) {}
 
   void member_changed(Peer peer);
   void forget(Peer peer);
-  // For one that seemed near but cannot be linked to: it is no candidate until it has answered again, later.
-  void disregard(Instant now, Peer peer);
   void handle(Instant now, Instant arrived, Peer peer, const Address& from, const Answer& answer);
 
   // Knocks at up to `most` members, those first that are likeliest to cost less than `cost_to_beat_ms`.
   // Returns at how many of those.
   size_t explore(Instant now, float cost_to_beat_ms, size_t most);
-  std::vector<Candidate> candidates(Instant now);
+  Candidates candidates(Instant now);
+  // Wants a link to a member. False once that has failed for so long that it is no candidate for a while.
+  bool pursue(Instant now, Peer peer);
+  // This node may have been cut off, so whoever has not answered is worth trying again at once.
+  void forgive_silence();
 
  private:
   static constexpr float kUnknown = std::numeric_limits<float>::infinity();
@@ -59,8 +66,10 @@ class Survey {
   const Directory& directory_;
   const Links& links_;
   Knocker& knocker_;
+  Dialer& dialer_;
   const Reachability& reachability_;
   std::vector<Record> records_;  // by handle
+  std::map<Peer, Instant> pursued_since_;
 };
 
 }  // namespace tidemesh

@@ -38,7 +38,7 @@ void Vigil::watch_successors(Instant now) {
     if (next == ring.end()) next = ring.begin();
     const Peer peer = next->second;
     const Directory::Entry& entry = directory_.entry(peer);
-    if (entry.rumour().suspected || entry.announcement.stage != Announcement::Stage::present) continue;
+    if (!entry.is_living()) continue;
     ++watched;
     if (!dialer_.could_link(peer) || links_.is_shunned(now, peer)) {
       watch(now, peer, has_living_anchor(entry.announcement.member));

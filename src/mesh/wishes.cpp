@@ -20,6 +20,7 @@ void Wishes::add(const Rumour& rumour, Peer holder) {
   if (is_new || rumour.version > wish.version || (rumour.version == wish.version && better)) {
     wish.version = rumour.version;
     wish.holder = holder;
+    wish.tries = std::min(wish.tries, 1);
   }
 }
 

@@ -157,6 +157,36 @@ TEST_P(AfterAPartition, ASourceIsHeardAndEveryoneKnownWithinTwoSeconds) {
 INSTANTIATE_TEST_SUITE_P(Lasting, AfterAPartition, testing::Values(6s, 20s, 60s, 180s),
                          [](const auto& apart) { return std::to_string(apart.param / 1s) + "Seconds"; });
 
+TEST(Links, StayOnTheLanBetweenMembersBehindOneNat) {
+  Network network;
+  gather(network, 20, 2, 1s);
+  const size_t first = network.add({.nat = Reach::cone});
+  for (int more = 0; more < 4; ++more) {
+    network.run_for(1s);
+    network.add({.nat = Reach::cone, .lan_of = first});
+  }
+  network.run_for(90s);
+  for (size_t host = first; host < network.size(); ++host) {
+    EXPECT_EQ(network[host].mesh->self().reach, Reach::cone) << host;
+    EXPECT_EQ(network[host].mesh->seen_at(), network[host].address) << host;
+    if (host == first) continue;
+    EXPECT_TRUE(network.link(host, first).up) << host;
+    EXPECT_LT(network.link(host, first).base_rtt, 1ms) << host;
+  }
+}
+
+TEST(Links, OpenThroughIpv6Firewalls) {
+  Network network;
+  for (int i = 0; i < 12; ++i) {
+    network.add({.nat = i < 3 ? Reach::open : Reach::cone, .ipv6 = true});
+    network.run_for(200ms);
+  }
+  network.run_for(2s);
+  EXPECT_TRUE(network.everyone_knows_everyone());
+  EXPECT_TRUE(network.link(10, 11).up);
+  EXPECT_EQ(network[11].mesh->self().reach, Reach::cone);
+}
+
 TEST(Links, OpenThroughCommonNeighboursWhenNoOpenMemberIsLeft) {
   Network network;
   for (int i = 0; i < 63; ++i) network.add({.region = i % 2 * 4, .nat = i < 3 ? Reach::open : Reach::cone});

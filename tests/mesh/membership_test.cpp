@@ -143,6 +143,14 @@ TEST_F(Meeting, AMemberGivenUpForDeadComesBack) {
   EXPECT_TRUE(network.peer(host, newcomer));
 }
 
+TEST_F(Meeting, AMemberThatWasCutOffAloneSoonHasItsNeighboursBack) {
+  const size_t host = first_behind(Reach::cone);
+  network[host].side = 1;
+  network.run_for(22s);
+  network[host].side = 0;
+  EXPECT_LT(network.run_until([&] { return network[host].mesh->neighbours().size() >= 20; }, 30s), 2s);
+}
+
 TEST_F(Meeting, DeadAnchorsAreReplaced) {
   const size_t host = first_behind(Reach::symmetric);
   const std::vector<RunTag> anchors = network[host].mesh->self().anchors;

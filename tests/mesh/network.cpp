@@ -16,6 +16,15 @@ Seed draw_seed(Random& random) {
   return seed;
 }
 
+bool passes_nat(Host& receiver, const Network::Packet& packet, Instant now) {
+  if (packet.to != receiver.address && packet.to == receiver.local) return true;
+  if (receiver.spec.nat == Reach::open) return packet.to == receiver.address;
+  const auto hole = receiver.holes.find(packet.from);
+  return hole != receiver.holes.end() && now <= hole->second + kNatMemory &&
+         packet.to.port ==
+             (receiver.spec.nat == Reach::symmetric ? receiver.ports[packet.from] : receiver.address.port);
+}
+
 }  // namespace
 
 size_t Network::add(const HostSpec& spec) {
@@ -32,11 +41,8 @@ size_t Network::add(const HostSpec& spec) {
 void Network::start(size_t host, bool new_identity) {
   if (new_identity) identities_[host] = draw_seed(random_);
   Host& machine = hosts_[host];
-  MeshConfig config{identities_[host],
-                    draw_seed(random_),
-                    invitation,
-                    "host " + std::to_string(host),
-                    {Address::v4(0x0a000002, kPort)}};
+  MeshConfig config{
+      identities_[host], draw_seed(random_), invitation, "host " + std::to_string(host), {machine.local}};
   machine.mesh = std::make_unique<Mesh>(std::move(config), machine.counters, clock(host));
   machine.mesh->set_strength(clock(host), machine.spec.upload);
   drain(host);
@@ -46,9 +52,24 @@ void Network::move(size_t host) {
   Host& machine = hosts_[host];
   by_ip_.erase(machine.address.ip);
   machine.address = Address::v4(next_ip_++, kPort);
+  if (machine.spec.ipv6) machine.address.ip[0] = 0x20;
+  machine.local =
+      machine.spec.ipv6 ? machine.address : Address::v4(0x0a000000 + static_cast<uint32_t>(host), kPort);
+  by_address_[machine.local] = host;
+  if (machine.spec.lan_of) {
+    machine.address = {hosts_[*machine.spec.lan_of].address.ip, static_cast<uint16_t>(kPort + host)};
+    by_address_[machine.address] = host;
+    return;
+  }
   machine.holes.clear();
   machine.ports.clear();
   by_ip_[machine.address.ip] = host;
+}
+
+std::optional<size_t> Network::host_at(const Address& address) const {
+  if (const auto found = by_address_.find(address); found != by_address_.end()) return found->second;
+  const auto found = by_ip_.find(address.ip);
+  return found == by_ip_.end() ? std::nullopt : std::optional{found->second};
 }
 
 void Network::resume(size_t host) {
@@ -93,8 +114,10 @@ void Network::tick(size_t host) {
     machine.mesh->want_link(clock(host), *wanted);
     Bytes payload;
     Writer{payload}.u64(host);
-    if (Datagram out; machine.talks && machine.mesh->seal(clock(host), *wanted, payload, out))
+    if (Datagram out; machine.talks && machine.mesh->seal(clock(host), *wanted, payload, out)) {
       send(host, out);
+      ++machine.payloads_sent;
+    }
   }
   drain(host);
 }
@@ -125,9 +148,12 @@ void Network::send(size_t host, const Datagram& datagram) {
     packet.from.port = sender.ports.try_emplace(packet.to, 10'000 + sender.ports.size()).first->second;
   }
   if (tap) tap(packet);
-  const auto found = by_ip_.find(packet.to.ip);
-  if (found == by_ip_.end() || random_.chance(loss)) return;
-  const Host& receiver = hosts_[found->second];
+  const std::optional<size_t> found = host_at(packet.to);
+  if (!found || random_.chance(loss)) return;
+  const Host& receiver = hosts_[*found];
+  const bool same_lan = *found != host && receiver.address.ip == sender.address.ip;
+  if (same_lan != (packet.to != receiver.address && packet.to == receiver.local)) return;
+  if (same_lan) return inject({sender.local, packet.to, std::move(packet.bytes)}, 300us);
   if (receiver.side != sender.side) return;
   const Duration delay = sender.up_queue + sender.spec.access + 2ms +
                          10ms * std::abs(sender.spec.region - receiver.spec.region) + receiver.spec.access +
@@ -137,20 +163,13 @@ void Network::send(size_t host, const Datagram& datagram) {
 
 void Network::inject(Packet packet, Duration after) {
   schedule(now_ + after, [this, packet = std::move(packet)]() mutable {
-    if (const auto found = by_ip_.find(packet.to.ip); found != by_ip_.end())
-      arrive(found->second, std::move(packet));
+    if (const std::optional<size_t> found = host_at(packet.to)) arrive(*found, std::move(packet));
   });
 }
 
 void Network::arrive(size_t host, Packet packet) {
   Host& receiver = hosts_[host];
-  if (receiver.spec.nat != Reach::open) {
-    const auto hole = receiver.holes.find(packet.from);
-    if (hole == receiver.holes.end() || now_ > hole->second + kNatMemory) return;
-  }
-  if (packet.to.port != (receiver.spec.nat == Reach::symmetric ? receiver.ports[packet.from] : kPort) ||
-      !receiver.mesh)
-    return;
+  if (!receiver.mesh || !passes_nat(receiver, packet, now_)) return;
   if (receiver.paused) {
     if (sockets_[host].size() < 200) sockets_[host].emplace_back(clock(host), std::move(packet));
     return;

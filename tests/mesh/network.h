@@ -16,18 +16,22 @@ struct HostSpec {
   Rate upload = Rate::from_kbps(20'000);
   Duration clock_offset{};
   double drift = 0;
+  bool ipv6 = false;
+  std::optional<size_t> lan_of;  // shares that host's LAN and its cone NAT, which does not hairpin
 };
 
 // A machine on the test network. Tests change its fields as they please.
 struct Host {
   HostSpec spec;
   Address address;
+  Address local;
   Duration up_queue{};
   Duration down_queue{};
   bool paused = false;
   int side = 0;            // nothing passes between different sides
   std::set<size_t> wants;  // hosts that it keeps asking for a link to
   bool talks = false;      // sends each of them a payload every 20 ms
+  int payloads_sent = 0;
   std::map<size_t, int> payloads_from;
   std::vector<DelaySample> samples;
   bool keeps_samples = false;
@@ -86,6 +90,7 @@ class Network {
   };
 
   void schedule(Instant at, std::function<void()> action);
+  std::optional<size_t> host_at(const Address& address) const;
   void tick(size_t host);
   void send(size_t host, const Datagram& datagram);
   void arrive(size_t host, Packet packet);
@@ -99,6 +104,7 @@ class Network {
   std::deque<Host> hosts_;
   std::vector<Seed> identities_;
   std::map<std::array<uint8_t, 16>, size_t> by_ip_;
+  std::map<Address, size_t> by_address_;  // for local addresses, and for hosts that share an IP address
   std::map<size_t, std::vector<std::pair<Instant, Packet>>> sockets_;  // of paused hosts
   std::priority_queue<Happening> agenda_;
 };

@@ -17,13 +17,11 @@ struct Stranger : testing::Test {
     network.loss = 0;  // or the copy of a lost datagram would rightly be taken in
     gather(network, 12, 2, 1s);
     network[3].wants = {0};
-    network[3].talks = true;
     network[0].wants = {3};
-    network[0].talks = true;
     network.run_for(3s);
 
-    network[0].payloads_from.clear();
-    network[3].payloads_from.clear();
+    network[0].talks = network[3].talks = true;
+    network.run_for(1s);
   }
 
   void flood_for_a_second(const std::function<Network::Packet()>& make) {
@@ -31,9 +29,12 @@ struct Stranger : testing::Test {
     network.run_for(1s);
   }
   Network::Packet any_overheard() { return overheard[random.below(overheard.size())]; }
-  void expect_undisturbed(Duration since) {
-    EXPECT_NEAR(network[0].payloads_from[3], since / 20ms, 1);
-    EXPECT_NEAR(network[3].payloads_from[0], since / 20ms, 1);
+  void expect_undisturbed() {
+    network[0].talks = network[3].talks = false;
+    network.run_for(100ms);
+    EXPECT_GE(std::min(network[0].payloads_sent, network[3].payloads_sent), 99);
+    EXPECT_EQ(network[0].payloads_from[3], network[3].payloads_sent);
+    EXPECT_EQ(network[3].payloads_from[0], network[0].payloads_sent);
     EXPECT_TRUE(network.everyone_knows_everyone());
     EXPECT_EQ(network[0].mesh->seen_at(), network[0].address);
   }
@@ -56,7 +57,7 @@ TEST_F(Stranger, GetsNoReplyToRubbish) {
   });
   EXPECT_EQ(bytes_to_lair, 0u);
   EXPECT_GE(network[0].counters.bad_datagrams, 4990u);
-  expect_undisturbed(1s);
+  expect_undisturbed();
 }
 
 TEST_F(Stranger, GetsATrickleForAFloodOfReplays) {
@@ -66,19 +67,19 @@ TEST_F(Stranger, GetsATrickleForAFloodOfReplays) {
     return packet;
   });
   EXPECT_LT(bytes_to_lair, 2000u);
-  expect_undisturbed(1s);
+  expect_undisturbed();
 }
 
 TEST_F(Stranger, ChangesNothingByReplayingFromTheTrueAddresses) {
   flood_for_a_second([&] { return any_overheard(); });
   EXPECT_GE(network[0].counters.bad_datagrams, 4950u);
-  expect_undisturbed(1s);
+  expect_undisturbed();
 }
 
 TEST_F(Stranger, CannotStealALinkByRacingItsDatagrams) {
   races = true;
   network.run_for(5s);
-  expect_undisturbed(5s);
+  expect_undisturbed();
 }
 
 TEST_F(Stranger, CannotKeepANewcomerOutByRacingItsGreetings) {

@@ -1,0 +1,72 @@
+#include "mesh/anchors.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kEnough = 2;  // but a source, whom everybody has to reach, keeps all three working
+constexpr size_t kGossipPartners = 2;
+constexpr float kLoyaltyMs = 10;
+constexpr Duration kShortestStay = 4s;
+
+float handicap_ms(Reach reach) { return reach == Reach::open ? 0 : reach == Reach::unknown ? 100 : 1000; }
+
+}  // namespace
+
+bool Anchors::contains(Peer peer) const { return std::ranges::count(anchors_, peer) > 0; }
+
+bool Anchors::has_open() const {
+  return std::ranges::any_of(anchors_,
+                             [&](Peer anchor) { return directory_.member(anchor).reach == Reach::open; });
+}
+
+void Anchors::review(Instant now, Candidates candidates) {
+  for (Candidate& candidate : candidates) candidate.cost_ms += handicap_ms(candidate.reach);
+  Candidates best = candidates;
+  keep_cheapest(best, kMaxAnchors);
+  for (const Candidate& candidate : best) survey_.pursue(now, candidate.peer);
+
+  std::erase_if(candidates, [&](const Candidate& each) { return !links_.view(each.peer).up; });
+  keep_cheapest(candidates, candidates.size());
+  // A node that has lost every link is probably the one cut off, and its anchors are then still good.
+  if (!candidates.empty() && need_changing(now, candidates)) change(now, std::move(candidates));
+
+  size_t partners = 0;
+  for (const Peer anchor : anchors_) {
+    dialer_.want(now, anchor);
+    if (self_.is_present() && links_.view(anchor).up && partners++ < kGossipPartners)
+      links_.want_partner(now, anchor);
+  }
+}
+
+bool Anchors::need_changing(Instant now, const Candidates& linked) const {
+  if (self_.announced().stage == Announcement::Stage::arriving) return true;
+  const auto count = [&](auto is_so) { return static_cast<size_t>(std::ranges::count_if(linked, is_so)); };
+  const auto is_anchor = [&](const Candidate& each) { return contains(each.peer); };
+  if (count(is_anchor) < std::min(linked.size(), is_source(self_.member()) ? kMaxAnchors : kEnough))
+    return true;
+  if (now < changed_at_ + kShortestStay) return false;
+
+  const auto is_open = [](const Candidate& each) { return each.reach == Reach::open; };
+  const size_t open_anchors = count([&](const Candidate& each) { return is_anchor(each) && is_open(each); });
+  return open_anchors < std::min(count(is_open), kEnough) ||
+         std::ranges::find_if(linked, is_anchor)->cost_ms > linked.front().cost_ms + kLoyaltyMs;
+}
+
+void Anchors::change(Instant now, Candidates linked) {
+  // Members often fail together, and one whose link is about to go down is no replacement.
+  std::ranges::stable_partition(
+      linked, [&](const Candidate& each) { return now < worry_at(links_.view(each.peer)); });
+  linked.resize(std::min(linked.size(), kMaxAnchors));
+  anchors_.clear();
+  std::vector<RunTag> runs;
+  for (const Candidate& candidate : linked) {
+    anchors_.push_back(candidate.peer);
+    runs.push_back(directory_.member(candidate.peer).run);
+  }
+  self_.set_anchors(std::move(runs));
+  changed_at_ = now;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,81 @@
+#include "mesh/own_address.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kObservations = 3;
+constexpr Duration kViewLasts = 60s;
+// Sooner than this, yet another address is an answer that was on its way, or a NAT with a pool of addresses.
+constexpr Duration kShortestStay = 1500ms;
+
+// RFC 1918, RFC 4193, and link-local.
+bool is_private(const Address& address) {
+  if (!address.is_v4()) return (address.ip[0] & 0xfe) == 0xfc || address.ip[0] == 0xfe;
+  const uint32_t ip = address.v4_ip();
+  return ip >> 24 == 10 || ip >> 20 == 0xac1 || ip >> 16 == 0xc0a8 || ip >> 16 == 0xa9fe;
+}
+
+}  // namespace
+
+void OwnAddress::set_local(std::vector<Address> local) {
+  local_ = std::move(local);
+  observations_.clear();
+}
+
+bool OwnAddress::is_local(const Address& address) const { return std::ranges::count(local_, address) > 0; }
+
+// Members on the same LAN, or over IPv6, see an address that the host knows of and announces anyway.
+bool OwnAddress::is_side_view(Instant now, const Address& seen) const {
+  if (observations_.empty() || now > observations_.back().at + kViewLasts || seen == seen_at_) return false;
+  if (seen.is_v4() != seen_at_->is_v4()) return !seen.is_v4();
+  return is_local(seen) && (!is_private(*seen_at_) || is_private(seen));
+}
+
+bool OwnAddress::observe(Instant now, RunTag observer, const Address& seen, size_t observers) {
+  if (is_side_view(now, seen)) return false;
+  const auto earlier = std::ranges::find(observations_, observer, &Observation::observer);
+  const bool remapped = earlier != observations_.end() && earlier->seen != seen && !symmetric_;
+  const bool new_ip =
+      std::ranges::none_of(observations_, [&](const Observation& each) { return each.seen.ip == seen.ip; });
+  if (earlier != observations_.end()) observations_.erase(earlier);
+
+  const bool moved = !seen_at_ || (seen != seen_at_ && (new_ip || remapped) &&
+                                   (now >= moved_at_ + kShortestStay || is_local(*seen_at_)));
+  if (moved) {
+    moved_at_ = seen_at_ ? now : kLongAgo;
+    seen_at_ = seen;
+    observations_.clear();
+  }
+  observations_.push_back({observer, seen, now});
+  if (observations_.size() > kObservations) observations_.pop_front();
+
+  if (std::ranges::count(observations_, seen, &Observation::seen) > 1 || (observers < 2 && remapped)) {
+    symmetric_ = false;
+    seen_at_ = seen;
+  } else if (observations_.size() >= std::clamp<size_t>(observers, 2, kObservations)) {
+    symmetric_ |= observations_[0].seen != observations_[1].seen;
+  }
+  return moved;
+}
+
+std::vector<Address> OwnAddress::all() const {
+  if (!seen_at_) return {};
+  std::vector<Address> addresses{*seen_at_};
+  std::ranges::remove_copy(local_, std::back_inserter(addresses), *seen_at_);
+  return addresses;
+}
+
+bool OwnAddress::is_sure(size_t observers) const {
+  return observers > 0 && observations_.size() >= std::min(observers, kObservations) &&
+         (symmetric_ || observations_.back().seen == seen_at_);
+}
+
+bool OwnAddress::is_outside(const Address& from) const {
+  if (!seen_at_) return true;
+  if (from.is_v4() != seen_at_->is_v4() || (is_private(from) && !is_private(*seen_at_))) return false;
+  return from.ip != seen_at_->ip || is_local(*seen_at_);
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "mesh/mesh.h"
+#include "mesh/neighbourhood.h"
+#include "mesh/seeker.h"
+#include "mesh/vigil.h"
+
+namespace tidemesh {
+
+// The switchboard: hands each greeting and message to the part that it is for, and decides nothing itself.
+// Each part uses only those listed before it.
+struct Mesh::Parts {
+  Parts(MeshConfig config, Counters& all_counters, Instant now);
+
+  bool poll_in_turn(Instant now, Datagram& out);
+  void handle_greeting(Instant now, Instant arrived, const Address& from, ByteView bytes);
+  bool handle_answer(Instant now, Instant arrived, const Address& from, const Answer& answer);
+  bool finish(Instant now, std::optional<Handshakes::Finished> finished);
+  void handle_messages(Instant now, Peer peer, const Address& from, ByteView body);
+  void handle_message(Instant now, Peer peer, const Address& from, MeshMessage& message);
+  void propagate(Instant now);
+  void member_changed(Instant now, Peer peer);
+  void member_gone(Instant now, Peer peer);
+
+  Counters& counters;
+  Instant next_wake = kNever;
+  Invitation invitation;
+  SecretSource secrets;
+  OwnAnnouncement self;
+  Random random;
+  Directory directory;
+  Links links;
+  Greeter greeter;
+  Handshakes handshakes;
+  Knocker knocker;
+  Reachability reachability;
+  Dialer dialer;
+  Seeker seeker;
+  Gossip gossip;
+  Vigil vigil;
+  Survey survey;
+  Neighbourhood neighbourhood;
+  int turn = 0;  // of the three that send
+};
+
+}  // namespace tidemesh
