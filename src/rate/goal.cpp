@@ -36,9 +36,9 @@ double utilisation_goal(const Strain& strain) {
   // Both come from the cameras' announced rates, so a gateway that has only just taken over agrees with the
   // rest.
   const double cut_already =
-      std::max(ramp(strain.of_full_load, 0.98, 0.92), ramp(strain.utilisation / bold, 1, 1.04));
+      std::max(ramp(strain.of_full_load, 0.98, 0.92), ramp(strain.present / bold, 1, 1.04));
   const double cut_needed =
-      ramp(strain.utilisation / strain.of_full_load, kAlwaysBearable - 0.04, kAlwaysBearable);
+      ramp(strain.lasting / strain.of_full_load, kAlwaysBearable - 0.04, kAlwaysBearable);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));
 }
 

@@ -1,7 +1,5 @@
 #include "relay/uplink.h"
 
-#include "rate/smoothing.h"
-
 namespace tidemesh {
 namespace {
 
@@ -9,19 +7,11 @@ constexpr size_t kMaxParcels = 16'384;
 constexpr Duration kLongestQueue = 2s;
 constexpr Rate kLeastOffer = Rate::from_kbps(100);
 constexpr size_t kMaxFullMailboxes = 256;
-// Slow enough that relays' weights, which follow it, do not swing.
-constexpr Duration kDemandMemory = 800ms;
-// Together with the 400 ms that cameras' rates take to get here, the same age as the demand.
-constexpr Duration kCarriedMemory = 400ms;
-constexpr Duration kWaitMemory = 200ms;
 
 }  // namespace
 
 Uplink::Uplink(Mesh& mesh, Counters& counters, std::optional<Rate> cap, Instant now)
-    : mesh_(mesh),
-      counters_(counters),
-      gauge_(cap, static_cast<uint32_t>(mesh.self().run)),
-      measured_at_(now) {
+    : mesh_(mesh), counters_(counters), gauge_(cap, static_cast<uint32_t>(mesh.self().run)), load_(now) {
   follow_gauge(now);
 }
 
@@ -42,11 +32,11 @@ void Uplink::send(Instant now, Parcel parcel) {
   } else if (parcels_.size() >= kMaxParcels ||
              static_cast<double>(queued_bytes_) > capacity_.bytes_in(kLongestQueue)) {
     ++counters_.expired_symbols;
-    dropped_bytes_ += bytes;
+    load_.on_dropped(bytes);
   } else {
-    if (mesh_.member(parcel.to).reach == Reach::symmetric) walled_bytes_ += bytes;
-    backlog_seen_ += backlog();
-    ++parcels_seen_;
+    const bool protects =
+        parcel.purpose == Parcel::Purpose::parity || parcel.purpose == Parcel::Purpose::repair;
+    load_.on_queued({bytes, protects, mesh_.member(parcel.to).reach == Reach::symmetric, backlog()});
     queued_bytes_ += bytes;
     parcels_.push(std::move(parcel));
   }
@@ -80,7 +70,7 @@ bool Uplink::poll_transmit(Instant now, Datagram& out) {
   if (!sending) return false;
   pacer_.spend(now, out.packet_bytes());
   gauge_.on_sent(now, out.packet_bytes());
-  sent_bytes_ += out.packet_bytes();
+  load_.on_sent(out.packet_bytes());
   ++counters_.datagrams_sent;
   return true;
 }
@@ -123,7 +113,7 @@ bool Uplink::poll_parcel(Instant now, Datagram& out) {
     queued_bytes_ -= bytes;
     if (parcel.expires < now) {
       ++counters_.expired_symbols;
-      dropped_bytes_ += bytes;
+      load_.on_dropped(bytes);
       continue;
     }
     const ByteView payload = with_waiting_control(parcel.to, *parcel.record);
@@ -179,35 +169,15 @@ Instant Uplink::next_wake() const {
 }
 
 void Uplink::measure(Instant now) {
-  const Duration elapsed = now - measured_at_;
-  if (elapsed <= Duration{}) return;
   gauge_.update(now);
   follow_gauge(now);
-  carried_.fade(weight_of(elapsed, kCarriedMemory));
-  const double slowly = weight_of(elapsed, kDemandMemory);
-  const auto follow = [&](Rate& average, uint64_t bytes) {
-    average = average + (Rate::of(static_cast<double>(bytes), elapsed) - average) * slowly;
-  };
-  const uint64_t control_bytes = counters_.sent_mesh_bytes + counters_.sent_routing_bytes;
-  follow(upload_, sent_bytes_);
-  follow(demand_, sent_bytes_ + dropped_bytes_);
-  follow(walled_, walled_bytes_);
-  follow(control_, control_bytes - control_bytes_);
-  // The backlog, not the wait of those that were sent: that would hide the parcels that never get a turn.
-  const Duration wait = parcels_seen_ > 0 ? backlog_seen_ / parcels_seen_ : Duration{};
-  wait_ += from_ms(to_ms(wait - wait_) * weight_of(elapsed, kWaitMemory));
-
-  measured_at_ = now;
-  control_bytes_ = control_bytes;
-  sent_bytes_ = dropped_bytes_ = walled_bytes_ = 0;
-  backlog_seen_ = {};
-  parcels_seen_ = 0;
+  load_.update(now, counters_);
 }
 
 Offer Uplink::state() const {
-  const Rate offered = std::min(capacity_, std::max(kLeastOffer, most_offered_.value_or(capacity_)));
-  return {offered, static_cast<float>(demand_ / capacity_), wait_, static_cast<float>(walled_ / capacity_),
-          carried_.rate()};
+  Offer offer = load_.offer(capacity_);
+  if (most_offered_) offer.capacity = std::min(capacity_, std::max(kLeastOffer, *most_offered_));
+  return offer;
 }
 
 }  // namespace tidemesh

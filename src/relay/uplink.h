@@ -5,8 +5,8 @@
 #include <queue>
 
 #include "mesh/mesh.h"
-#include "rate/price.h"
 #include "rate/uplink_gauge.h"
+#include "relay/load_meter.h"
 #include "relay/pacer.h"
 #include "relay/padding.h"
 #include "route/messages.h"
@@ -42,7 +42,7 @@ class Uplink {
   // Offers others no more than this, however much there is.
   void limit_offer(std::optional<Rate> most) { most_offered_ = most; }
   // Says what camera some of the load is for.
-  void carry(Rate camera, size_t bytes) { carried_.add(camera, bytes); }
+  void carry(Rate camera, size_t bytes) { load_.on_carried(camera, bytes); }
 
   void send(Instant now, Parcel parcel);
   // Small records for one peer share a datagram, with a parcel if one leaves within `may_wait`.
@@ -56,8 +56,8 @@ class Uplink {
   void measure(Instant now);
   Offer state() const;
   // What is left for media after control traffic.
-  Rate spare() const { return std::max(capacity_ - control_, Rate{}); }
-  Rate upload() const { return upload_; }
+  Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
+  Rate upload() const { return load_.upload(); }
   // How long the parcels now waiting will take to leave.
   Duration backlog() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
 
@@ -94,19 +94,7 @@ class Uplink {
   std::queue<std::pair<Peer, Bytes>> full_mailboxes_;
   Bytes payload_;
 
-  Instant measured_at_;
-  size_t sent_bytes_ = 0;       // since then
-  size_t dropped_bytes_ = 0;    // likewise
-  size_t walled_bytes_ = 0;     // likewise: queued for peers behind symmetric NATs
-  uint64_t control_bytes_ = 0;  // until then
-  Duration backlog_seen_{};     // by the parcels queued since then, in all
-  int parcels_seen_ = 0;
-  Rate upload_;
-  Rate demand_;
-  Rate walled_;
-  Rate control_;
-  CarriedRate carried_;
-  Duration wait_{};
+  LoadMeter load_;
 };
 
 }  // namespace tidemesh

@@ -3,7 +3,6 @@
 #include <cmath>
 #include <utility>
 
-#include "rate/goal.h"
 #include "rate/smoothing.h"
 
 namespace tidemesh {
@@ -88,12 +87,14 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing
   const bool walled = crossing == Crossing::walled;
   double capacity = 0;
   double load = 0;
+  double present = 0;
   double queued = 0;
   CarriedRate carried;
   const auto add = [&](const Offer& offer, double share) {
-    const double load_here = share * offer.capacity.kbps() * (walled ? offer.walled : offer.utilisation);
+    const double load_here = share * offer.capacity.kbps() * (walled ? offer.walled : offer.lasting);
     capacity += share * offer.capacity.kbps();
     load += load_here;
+    present += share * offer.capacity.kbps() * offer.utilisation;
     queued += load_here * to_ms(offer.queue);
     carried.add(offer.carried, static_cast<size_t>(load_here));
   };
@@ -107,13 +108,14 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing
   }
   if (load <= 0) return std::nullopt;
   const double utilisation = load / capacity;
-  const double goal = walled ? kWalledGoal : local_goal(utilisation, from_ms(queued / load), carried.rate());
+  const Strain strain{.lasting = utilisation, .present = present / capacity, .queue = from_ms(queued / load)};
+  const double goal = walled ? kWalledGoal : local_goal(strain, carried.rate());
   return Conditions{std::min(goal / utilisation, kMostHeadroom), carried.rate()};
 }
 
-double Prices::local_goal(double utilisation, Duration queue, Rate carried) const {
+double Prices::local_goal(Strain strain, Rate carried) const {
   if (fixed_goal_ > 0) return fixed_goal_;
-  Strain strain{.utilisation = utilisation, .queue = queue, .least_slack = context_.deadline};
+  strain.least_slack = context_.deadline;
   CarriedRate at_ceilings;
   for (const StreamRoute& stream : context_.streams) {
     at_ceilings.add(stream.range.max, static_cast<size_t>(stream.range.max.bytes_in(1s)));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "rate/goal.h"
 #include "rate/price.h"
 #include "route/context.h"
 #include "route/relay_pool.h"
@@ -34,7 +35,7 @@ class Prices {
   std::vector<Peer> sample_of(Crossing crossing) const;
   std::optional<Conditions> conditions_at_relays(Crossing crossing) const;
   void lean_on_neighbours(Conditions& local) const;
-  double local_goal(double utilisation, Duration queue, Rate carried) const;
+  double local_goal(Strain strain, Rate carried) const;
   std::optional<Conditions> measure_own_uplink(Instant now);
   std::optional<Rate> price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const;
   std::optional<Rate> price_of(Instant now, StreamRoute& stream) const;

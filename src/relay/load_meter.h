@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/status.h"
+#include "rate/price.h"
+#include "route/messages.h"
+
+namespace tidemesh {
+
+// What is asked of this node's uplink and for what, smoothed for those who route and set prices by it.
+class LoadMeter {
+ public:
+  explicit LoadMeter(Instant now) : measured_at_(now) {}
+
+  struct Queued {
+    size_t bytes;
+    bool protects;     // it is parity or repair
+    bool walled;       // it is for a peer behind a symmetric NAT
+    Duration backlog;  // ahead of it
+  };
+  void on_queued(const Queued& parcel);
+  void on_dropped(size_t bytes) { tally_.dropped += bytes; }
+  void on_sent(size_t packet_bytes) { tally_.sent += packet_bytes; }
+  void on_carried(Rate camera, size_t bytes) { carried_.add(camera, bytes); }
+
+  // Call every few tens of milliseconds.
+  void update(Instant now, const Counters& counters);
+
+  Offer offer(Rate capacity) const;
+  Rate upload() const { return upload_; }
+  Rate control() const { return control_; }
+
+ private:
+  // Since the last update.
+  struct Tally {
+    size_t sent = 0;
+    size_t dropped = 0;
+    size_t protection = 0;
+    size_t walled = 0;
+    int parcels = 0;
+    Duration backlog{};  // that those met, in all
+  };
+
+  Instant measured_at_;
+  Tally tally_;
+  uint64_t control_bytes_ = 0;  // until the last update
+
+  Rate upload_;
+  Rate demand_;
+  Rate protection_;
+  Rate usual_protection_;
+  Rate walled_;
+  Rate control_;
+  CarriedRate carried_;
+  Duration wait_{};
+};
+
+}  // namespace tidemesh
