@@ -34,6 +34,7 @@ struct Upstream {
   Instant answered_at = kLongAgo;
   Instant live_since = kNever;
   Instant live_at = kLongAgo;
+  Instant far_since = kNever;  // while it is much further away than another that would do
   Feed feed;
 
   bool live() const { return live_since != kNever; }

@@ -18,6 +18,9 @@ constexpr Duration kLinkPatience = 500ms;
 constexpr Duration kAnchorPatience = 250ms;
 constexpr Duration kStallPatience = 400ms;
 constexpr Duration kPredecessorFades = 2500ms;
+// Longer than a gauge needs to drain a queue. Without the wait, one untold shrink sent a whole region to one
+// gateway.
+constexpr Duration kLeaveAfter = 450ms;
 constexpr Duration kLeastStay = 1s;
 constexpr Duration kSeekingLapses = 2s;
 // On 86 small chaos meetings, serving directly took the median delay from 42 to 31 ms and misses to a
@@ -99,8 +102,10 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_receiver(Instant now, S
     if (handover == Handover::suggested && free_to_move && standby && near_enough(*standby, kFollowWithin)) {
       return Choice{*standby, false};
     }
-    if (handover != Handover::required && (!free_to_move || near_enough(current->peer, kLeaveBeyond)))
-      return std::nullopt;
+    stream.upstream->far_since =
+        near_enough(current->peer, kLeaveBeyond) ? kNever : std::min(current->far_since, now);
+    const bool too_far = now - current->far_since >= kLeaveAfter;
+    if (handover != Handover::required && !(free_to_move && too_far)) return std::nullopt;
   }
   if (standby && near_enough(*standby, kLeaveBeyond)) return Choice{*standby, false};
   if (incumbent && near_enough(incumbent->peer, kFollowWithin)) return Choice{incumbent->peer, false};

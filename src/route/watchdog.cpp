@@ -10,6 +10,9 @@ constexpr Duration kQuietMargin = 25ms;
 constexpr int kProbesToFail = 4;
 constexpr Duration kAnswerMargin = 10ms;
 constexpr Duration kFailedProbeInterval = 200ms;
+// A peer whose datagrams keep coming has its answers stuck behind them, unless it has gone deaf.
+constexpr Duration kStillHeard = 20ms;
+constexpr Duration kLongestQueue = 500ms;
 constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
 
 }  // namespace
@@ -23,13 +26,17 @@ bool Watchdog::check(Instant now) {
 
   bool found = false;
   for (auto& [peer, doubt] : doubts_) {
+    const LinkView& link = context_.mesh.link(peer);
     const Duration waited = now - doubt.probed_at;
     if (doubt.probes < kProbesToFail || (doubt.failed && waited >= kFailedProbeInterval)) {
       context_.mesh.probe(now, peer);
       doubt.probed_at = now;
       ++doubt.probes;
-    } else if (!doubt.failed && waited >= context_.mesh.link(peer).rtt + kAnswerMargin) {
-      doubt.failed = found = true;
+    } else if (!doubt.failed && waited >= link.rtt + kAnswerMargin) {
+      const bool only_queued =
+          link.heard_at >= doubt.probed_at - kStillHeard && now - doubt.since < kLongestQueue;
+      doubt.failed = !only_queued;
+      found = found || doubt.failed;
     }
   }
   return found;
