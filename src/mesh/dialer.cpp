@@ -72,8 +72,9 @@ void Dialer::handle_timeout(Instant now) {
   if (now < next_wake_) return;
   next_wake_ = kNever;
   std::erase_if(dials_, [&](const auto& each) { return !links_.is_wanted(now, each.first); });
+  const bool backed_up = knocker_.is_backed_up();
   for (auto& [peer, waiting] : dials_) {
-    if (waiting.knock_at <= now) knock(now, peer, waiting);
+    if (waiting.knock_at <= now && !(backed_up && waiting.rounds > 0)) knock(now, peer, waiting);
     next_wake_ = std::min(next_wake_, std::max(waiting.knock_at, now + kWakeSpacing));
   }
 }

@@ -8,6 +8,7 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kMaxWaiting = 256;
+constexpr size_t kBacklog = 16;  // 13 ms at 1 Mbit/s
 constexpr uint32_t kCookieLastsMs = 3000;
 // A stranger who wins the race with a copy must not be able to spoil every greeting, so a few repeats from
 // other addresses get through.
@@ -82,6 +83,8 @@ void Greeter::answer(Instant now, const Knock& knock, const Address& seen, bool 
                   cookie_for(wrapping_ms(now), knock.from, seen)},
            seen});
 }
+
+bool Greeter::is_backed_up() const { return waiting_.size() >= kBacklog; }
 
 void Greeter::enqueue(Waiting waiting) {
   if (waiting_.size() < kMaxWaiting) waiting_.push_back(std::move(waiting));

@@ -21,6 +21,8 @@ class Greeter {
   void knock(RunTag run, const Address& address);
   void answer(Instant now, const Knock& knock, const Address& seen, bool passed_on);
 
+  // The uplink is not keeping up, so knocks that can wait should.
+  bool is_backed_up() const;
   bool has_transmit() const { return !waiting_.empty(); }
   bool poll_transmit(Instant now, Datagram& out);
 

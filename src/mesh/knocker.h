@@ -14,6 +14,7 @@ class Knocker {
           uint64_t seed)
       : self_(self), directory_(directory), greeter_(greeter), links_(links), random_(seed) {}
 
+  bool is_backed_up() const { return greeter_.is_backed_up(); }
   void knock_at(RunTag target, const Address& address) { greeter_.knock(target, address); }
   void knock_straight(const Announcement& target, const std::optional<Address>& own_address);
   // Each `turn` goes by way of another of the target's anchors.

@@ -11,6 +11,10 @@ constexpr Duration kLongestPeriod = 1s;
 constexpr Duration kQueueRemembered = 3s;
 constexpr int kSamplesPerPeriod = 4;
 
+constexpr Duration kLongestQueue = 500ms;
+constexpr Duration kFloodBreak = 500ms;
+constexpr uint32_t kFloodDatagrams = 10;
+constexpr float kOverflowLoss = 0.04f;
 constexpr float kLossMemory = 8000;
 constexpr float kWeightOfMean = 200;
 // Assumed until something has been measured: unprotected frames cost more than needless parity.
@@ -38,7 +42,22 @@ void LastMile::add_queue(Instant now, DelaySample::Direction direction, Duration
   }
 }
 
+void LastMile::add_junk(Instant now) {
+  if (now > std::max(junk_at_, started_at_) + kFloodBreak) return;
+  junk_at_ = now;
+  junk_since_start_ += junk_since_start_ < kFloodDatagrams;
+}
+
+// A flood that is older than the node may have filled its downlink before any link could notice. It is given
+// the benefit of no doubt until enough datagrams have come to show that none are being dropped.
+bool LastMile::may_be_flooded_unseen(Instant now) const {
+  if (junk_since_start_ < kFloodDatagrams || now > junk_at_ + kFloodBreak) return false;
+  const LossTally& in = losses_[static_cast<size_t>(DelaySample::Direction::in)];
+  return in.expected < kWeightOfMean || in.lost > kOverflowLoss * in.expected;
+}
+
 Duration LastMile::queues(Instant now) const {
+  if (may_be_flooded_unseen(now)) return kLongestQueue;
   Duration total{};
   for (const Queue& queue : ways_) total += now < queue.since + kQueueRemembered ? queue.latest : Duration{};
   return total;

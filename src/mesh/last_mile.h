@@ -18,10 +18,14 @@ struct LossTally {
 // What all of this node's links have in common: its own last mile.
 class LastMile {
  public:
+  explicit LastMile(Instant now) : started_at_(now) {}
+
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();
 
   void add_queue(Instant now, DelaySample::Direction direction, Duration queued);
+  // A datagram that no member can have sent.
+  void add_junk(Instant now);
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
   Duration queues(Instant now) const;
 
@@ -38,6 +42,11 @@ class LastMile {
     int count = 0;
   };
 
+  bool may_be_flooded_unseen(Instant now) const;
+
+  Instant started_at_;
+  Instant junk_at_ = kLongAgo;
+  uint32_t junk_since_start_ = 0;  // without a break
   std::array<Queue, 2> ways_;
   std::deque<DelaySample> samples_;
   std::array<LossTally, 2> losses_;

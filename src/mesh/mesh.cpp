@@ -29,6 +29,8 @@ std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived
     parts.propagate(now);
     if (!finished) {
       ++parts.counters.bad_datagrams;
+      // Those who knew an earlier run at this address go on sending for a while, but use low slots.
+      if (static_cast<size_t>(slot) > 2 * kMaxMembers) parts.links.last_mile().add_junk(now);
       return std::nullopt;
     }
   }

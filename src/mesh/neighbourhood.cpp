@@ -6,6 +6,8 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kNeighbours = 24;
+// An idle link costs 1 kbit/s, so a very weak member spends a twentieth of its upload on them.
+constexpr Rate kUploadForANeighbour = Rate::from_kbps(20);
 constexpr float kLoyaltyMs = 1.5f;
 
 constexpr Duration kSearchEvery = 20ms;
@@ -93,10 +95,14 @@ void Neighbourhood::search(Instant now, const Candidates& ranked, bool busy) {
 }
 
 float Neighbourhood::choose_neighbours(Instant now, Candidates& candidates) {
-  keep_cheapest(candidates, 2 * kNeighbours);
+  const Rate strength = self_.member().strength;
+  const size_t count = strength == Rate{} ? kNeighbours
+                                          : std::clamp(static_cast<size_t>(strength / kUploadForANeighbour),
+                                                       kSureNeighbours, kNeighbours);
+  keep_cheapest(candidates, 2 * count);
   for (Candidate& candidate : candidates)
     candidate.cost_ms -= contains(chosen_, candidate.peer) ? kLoyaltyMs : 0;
-  keep_cheapest(candidates, kNeighbours);
+  keep_cheapest(candidates, count);
   chosen_.clear();
   for (const auto& [peer, cost_ms, reach] : candidates) {
     if (!settled_ && chosen_.size() >= kSureNeighbours &&
@@ -106,7 +112,7 @@ float Neighbourhood::choose_neighbours(Instant now, Candidates& candidates) {
     survey_.pursue(now, peer);
   }
   list_neighbours();
-  return candidates.size() < kNeighbours ? std::numeric_limits<float>::infinity() : candidates.back().cost_ms;
+  return candidates.size() < count ? std::numeric_limits<float>::infinity() : candidates.back().cost_ms;
 }
 
 void Neighbourhood::list_neighbours() {

@@ -90,6 +90,7 @@ float Survey::likely_cost_ms(const Record& record) const {
 }
 
 size_t Survey::explore(Instant now, float cost_to_beat_ms, size_t most) {
+  if (knocker_.is_backed_up()) return most;
   const Reach own_reach = reachability_.reach();
   std::vector<std::pair<float, Peer>> promising;
   size_t long_shots = 0;

@@ -35,7 +35,7 @@ class Survey {
   void handle(Instant now, Instant arrived, Peer peer, const Address& from, const Answer& answer);
 
   // Knocks at up to `most` members, those first that are likeliest to cost less than `cost_to_beat_ms`.
-  // Returns at how many of those.
+  // Returns at how many of those, counting any that must wait for the uplink.
   size_t explore(Instant now, float cost_to_beat_ms, size_t most);
   Candidates candidates(Instant now);
   // Wants a link to a member. False once that has failed for so long that it is no candidate for a while.

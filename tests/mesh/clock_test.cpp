@@ -98,6 +98,19 @@ TEST_P(Clocks, AdmitToAQueueThatStoodBeforeTheLinkOpened) {
   EXPECT_LT(run_honestly(3s, newcomer), 2ms);
 }
 
+TEST_P(Clocks, AdmitToAFloodThatFilledTheDownlinkBeforeTheNodeStarted) {
+  start(50e-6);
+  network.run_for(3s);
+  network.loss = 0.1;
+  const size_t newcomer = network.add({.clock_offset = 5s});
+  network[newcomer].down_queue = 100ms;
+  network[newcomer].wants = {0};
+  network[newcomer].talks = GetParam();
+  for (int i = 0; i < 10'000; ++i)
+    network.inject({Address::v4(1, 1), network[newcomer].address, Bytes(99, 0xee)}, i * 1ms);
+  EXPECT_GT(run_honestly(10s, newcomer), 40ms);
+}
+
 TEST_P(Clocks, ALongerLastMileShowsInTheRoundTripAndThenInItsBase) {
   start(50e-6);
   run_honestly(10s);
