@@ -22,6 +22,7 @@ constexpr double kTypicalSymbolBytes = 950;
 // From when a frame is due until its subscriber can tell that a symbol is lost and not just slow.
 constexpr Duration kNotice = 14ms;
 constexpr Duration kRelayHop = 12ms;
+constexpr double kBelievedBelow = 0.4;
 constexpr Duration kRoundMargin = 4ms;
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
 // rationed.
@@ -91,6 +92,7 @@ Protection::Protection(const Tuning& tuning, Duration deadline)
     : usable_(deadline - kAsymmetryMargin),
       tail_age_(tail_age(tuning, deadline)),
       miss_harm_(tuning.get("miss_harm", kMissHarm)),
+      believed_below_(tuning.get("believed_below", kBelievedBelow)),
       mixes_(tuning.get("mixes", 1) != 0),
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
 
@@ -99,7 +101,7 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
   if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return {static_cast<size_t>(fixed_spares_)};
   const double loss =
       std::min<double>(subscriber.loss + (subscriber.direct ? 0 : conditions.relay_loss), kMostLoss);
-  const Duration repaired = repaired_at(frame, subscriber);
+  const Duration repaired = repaired_at(frame, subscriber, conditions);
   const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
   const double harm = harm_of_shortfall(frame, subscriber, repaired) * ration / cost;
@@ -117,13 +119,15 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
 }
 
 // The age at which the subscriber's dependents would have the frame, had it to ask once.
-Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscriber) const {
+Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscriber,
+                                 const Conditions& conditions) const {
   const Duration arrival = frame.age + subscriber.hop;
-  // What a subscriber says of itself counts only on a direct path. Through relays it mostly reflects their
-  // queues, which parity would lengthen.
+  // Behind busy relays, what a subscriber says of itself mostly reflects their queues, which parity would
+  // lengthen. Behind idle ones it shows how far round the way really is.
+  const bool believed = subscriber.direct || conditions.relays_busy < believed_below_;
   const Duration pause = frame.symbols > 3 ? kNotice : Duration{};
-  const Duration noticed =
-      subscriber.direct ? std::max(subscriber.terms.overdue, arrival + pause) : arrival + kRelayHop + kNotice;
+  const Duration modelled = arrival + (subscriber.direct ? pause : kRelayHop + kNotice);
+  const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
   // `onward` is for the furthest of a gateway's dependents. Most need about half as long.
   const Duration onward = subscriber.terms.onward / (subscriber.terms.trunk ? 2 : 1);
   return noticed + round_of(subscriber) + onward;

@@ -32,7 +32,7 @@ class Protection {
   Cover cover(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
 
  private:
-  Duration repaired_at(const Frame& frame, const Subscriber& subscriber) const;
+  Duration repaired_at(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
   double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at) const;
   std::optional<Duration> time_to_mix(const Frame& frame, const Subscriber& subscriber,
                                       Duration repaired_at) const;
@@ -40,6 +40,7 @@ class Protection {
   const Duration usable_;  // the deadline, less what receivers take off for their clocks
   const Duration tail_age_;
   const double miss_harm_;
+  const double believed_below_;
   const bool mixes_;
   const int fixed_spares_;
 };
