@@ -144,7 +144,7 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
   const double importance = frame.key ? kKeyFrameFactor : frame.layer > 0 ? kTopLayerFactor : 1;
   const double each = miss_harm_ * importance * unrepaired + kWaitHarm;
   const double depth = to_ms(repaired_at - tail_age_) / to_ms(kTailRamp);
-  return each * subscriber.terms.dependents +
+  return each * subscriber.terms.dependents + subscriber.terms.miss_price +
          subscriber.terms.tail_price * std::clamp(0.5 + depth / 2, 0.0, 1.0);
 }
 

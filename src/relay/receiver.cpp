@@ -130,9 +130,10 @@ bool Receiver::may_be_asked(const StreamRoute& route) const {
 
 void Receiver::expire(Instant now, StreamFrames& frames) const {
   frames.slots.erase_if([&](FrameSlot& slot) {
-    const bool expired = now - slot.sent_at > context_.deadline + kAsymmetryMargin;
-    if (expired) release(frames, slot);
-    return expired;
+    if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
+    frames.miss_price.add(!slot.done);
+    release(frames, slot);
+    return true;
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/flat_map.h"
 #include "relay/assembly.h"
+#include "relay/miss_price.h"
 #include "route/spreader.h"
 
 namespace tidemesh {
@@ -63,6 +64,7 @@ struct StreamFrames {
   std::optional<FrameNumber> newest_done;
   Spread arrival;  // the age of symbols that come unasked
   Instant next_ask = kNever;
+  MissPrice miss_price;
   Instant mixed_at = kLongAgo;  // when one of them was last part of a mix
 
   size_t bytes_seen = 0;  // since the rate was last measured

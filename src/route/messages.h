@@ -25,6 +25,7 @@ struct Subscribe {
   Duration onward{};            // how long a frame still needs from me to the furthest of them
   Duration overdue{};           // the age at which I can tell that a frame has lost a symbol
   uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
+  uint8_t miss_price = 0;       // and that it needs no repair, since I have been missing some
   Rate price;                   // the most that they can bear; zero for no limit
   uint8_t layers = kAllLayers;  // how many to send, from the base up
 };

@@ -82,6 +82,7 @@ struct StreamRoute {
   Duration frame_interval = 33ms;
   Duration age{};  // of a typical frame when it is complete here
   uint8_t tail_price = 0;
+  uint8_t miss_price = 0;
   Duration overdue{};  // the age past which a symbol is more likely lost than slow
   Rate rate;           // of the stream, headers included
 

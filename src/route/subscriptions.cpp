@@ -16,9 +16,9 @@ constexpr Duration kKeyRequestInterval = 400ms;
 constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
 
 // A wait for repair here is a wait for every subscriber too.
-uint8_t tail_price(const StreamRoute& stream) {
-  int sum = stream.tail_price;
-  for (const Subscriber& s : stream.subscribers) sum += s.terms.tail_price;
+uint8_t with_subscribers(const StreamRoute& stream, uint8_t own, uint8_t Subscribe::*price) {
+  int sum = own;
+  for (const Subscriber& s : stream.subscribers) sum += s.terms.*price;
   return static_cast<uint8_t>(std::min(sum, UINT8_MAX));
 }
 
@@ -140,7 +140,9 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
   upstream.asked_at = now;
   context_.send(upstream.peer,
                 Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream), stream.overdue,
-                          tail_price(stream), stream.price.value_or(Rate{}), stream.layers_needed()});
+                          with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
+                          with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
+                          stream.price.value_or(Rate{}), stream.layers_needed()});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+namespace tidemesh {
+
+// What one stream's viewer bids for parity because frames are in fact going missing. Its distributor reckons
+// from a model of the path whether a repair would come in time. This corrects the model where it is wrong.
+class MissPrice {
+ public:
+  // Each frame in turn, once its deadline has passed.
+  void add(bool missed) {
+    // A run of misses is an outage or a queue, and parity helps with neither.
+    const bool lone_miss = !std::exchange(last_missed_, missed) && missed;
+    price_ = std::clamp(price_ + (lone_miss ? kPerMiss : -kPerMiss * kAllowance), 0.f, kMost);
+  }
+  uint8_t symbols() const { return static_cast<uint8_t>(price_); }
+
+ private:
+  static constexpr float kPerMiss = 8;         // two in a few seconds buy a spare; one does not
+  static constexpr float kAllowance = 0.004f;  // the share of misses at which the price holds still
+  static constexpr float kMost = 48;
+
+  float price_ = 0;
+  bool last_missed_ = true;
+};
+
+}  // namespace tidemesh
