@@ -16,7 +16,6 @@ Overlay::Overlay(const DeliveryContext& context, Instant now)
     : context_(context),
       router_(context.mesh, context.counters, context.tuning, context.deadline - kAsymmetryMargin,
               context.seed, now),
-      bids_for_misses_(context.tuning.get("miss_price", 1) != 0),
       tidying_(kTidyInterval, now) {}
 
 void Overlay::set_watched(Instant now, std::span<const StreamId> streams) {
@@ -150,7 +149,7 @@ void Overlay::tidy(Instant now) {
   for (StreamFrames& frames : frames_) {
     receiver_.expire(now, frames);
     StreamRoute& route = *router_.route(frames.id);
-    route.miss_price = bids_for_misses_ ? frames.miss_price.symbols() : 0;
+    route.miss_price = frames.miss_price.symbols();
     if (frames.bytes_seen == 0) continue;
     const double overhead =
         kOverheadBytesPerFrame * to_ms(kTidyInterval) / to_ms(std::max<Duration>(route.frame_interval, 1ms));

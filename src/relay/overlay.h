@@ -63,7 +63,6 @@ class Overlay : public Delivery {
   FlatMap<StreamId, StreamFrames> frames_;
   Unmixer unmixer_{context_.counters, frames_};
   Instant next_ask_ = kNever;
-  const bool bids_for_misses_;
   Periodic tidying_;
   Bytes record_;
 };

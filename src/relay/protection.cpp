@@ -22,7 +22,11 @@ constexpr double kTypicalSymbolBytes = 950;
 // From when a frame is due until its subscriber can tell that a symbol is lost and not just slow.
 constexpr Duration kNotice = 14ms;
 constexpr Duration kRelayHop = 12ms;
+// Below this utilisation, relays have no queues to speak of.
 constexpr double kBelievedBelow = 0.4;
+// Heeded up to 0.72, bids for missed frames pushed busy meetings into a rate cut: see journal/chaos.md.
+constexpr double kBidsBelow = 0.62;
+constexpr double kBidsRamp = 0.1;
 constexpr Duration kRoundMargin = 4ms;
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
 // rationed.
@@ -92,7 +96,7 @@ Protection::Protection(const Tuning& tuning, Duration deadline)
     : usable_(deadline - kAsymmetryMargin),
       tail_age_(tail_age(tuning, deadline)),
       miss_harm_(tuning.get("miss_harm", kMissHarm)),
-      believed_below_(tuning.get("believed_below", kBelievedBelow)),
+      bids_below_(tuning.get("bids_below", kBidsBelow)),
       mixes_(tuning.get("mixes", 1) != 0),
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
 
@@ -104,7 +108,9 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
   const Duration repaired = repaired_at(frame, subscriber, conditions);
   const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
-  const double harm = harm_of_shortfall(frame, subscriber, repaired) * ration / cost;
+  const double bid =
+      subscriber.terms.miss_price * std::clamp((bids_below_ - conditions.relays_busy) / kBidsRamp, 0.0, 1.0);
+  const double harm = (harm_of_shortfall(frame, subscriber, repaired) + bid) * ration / cost;
 
   Cover cover{cheapest_spares(frame.symbols, loss, harm),
               {},
@@ -124,7 +130,7 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   const Duration arrival = frame.age + subscriber.hop;
   // Behind busy relays, what a subscriber says of itself mostly reflects their queues, which parity would
   // lengthen. Behind idle ones it shows how far round the way really is.
-  const bool believed = subscriber.direct || conditions.relays_busy < believed_below_;
+  const bool believed = subscriber.direct || conditions.relays_busy < kBelievedBelow;
   const Duration pause = frame.symbols > 3 ? kNotice : Duration{};
   const Duration modelled = arrival + (subscriber.direct ? pause : kRelayHop + kNotice);
   const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
@@ -144,7 +150,7 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
   const double importance = frame.key ? kKeyFrameFactor : frame.layer > 0 ? kTopLayerFactor : 1;
   const double each = miss_harm_ * importance * unrepaired + kWaitHarm;
   const double depth = to_ms(repaired_at - tail_age_) / to_ms(kTailRamp);
-  return each * subscriber.terms.dependents + subscriber.terms.miss_price +
+  return each * subscriber.terms.dependents +
          subscriber.terms.tail_price * std::clamp(0.5 + depth / 2, 0.0, 1.0);
 }
 

@@ -40,7 +40,7 @@ class Protection {
   const Duration usable_;  // the deadline, less what receivers take off for their clocks
   const Duration tail_age_;
   const double miss_harm_;
-  const double believed_below_;
+  const double bids_below_;
   const bool mixes_;
   const int fixed_spares_;
 };
