@@ -28,8 +28,8 @@ constexpr Duration kDrainMargin = 20ms;
 constexpr Duration kLongestQueue = 600ms;
 constexpr Duration kFollowUpPatience = 1500ms;
 // A host that stalls as it sends looks like a queue, and on an idle link like one that is served very slowly.
-// Only a queue that outlasts one cut is believed to mean less than this.
-constexpr double kDeepestFirstCut = 0.2;
+// So a link that carries less than this share is cut below it only if the queue outlasts one cut.
+constexpr double kIdleShare = 0.2;
 // One can look fruitless by chance, and to take a real queue for the path's own length is the worse mistake.
 constexpr int kFruitlessCuts = 2;
 
@@ -120,7 +120,9 @@ void UplinkGauge::cut(Instant now, const QueueReading& reading) {
   const Rate served = service_rate(reading.from, reading.to).value_or(sent_.rate(reading.from, reading.to));
   // Behind a full buffer the delay is flat, and says only that the link carries less than was sent.
   const Rate at_most = believed() * (episode_->fruitless_cuts > 0 ? 0.3 : 0.95);
-  const Rate at_least = std::max(kLeast, believed() * (episode_->cuts++ == 0 ? kDeepestFirstCut : 0));
+  const Rate idle = believed() * kIdleShare;
+  const bool may_be_a_stall = episode_->cuts++ == 0 && sent_.rate(now - 1s, now) < idle;
+  const Rate at_least = may_be_a_stall ? std::max(kLeast, idle) : kLeast;
   measured_ = std::max(at_least, std::min(served * (kTrustedShare * (1 - reading.loss)), at_most));
   overrun_at_ = *measured_;
   // A full buffer looks just like a longer path until its losses show.
