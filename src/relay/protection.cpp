@@ -12,7 +12,7 @@ constexpr double kMissHarm = 200;  // a missed frame
 
 constexpr double kWaitHarm = 1;  // any wait for repair
 
-constexpr double kKeyFrameFactor = 4;  // the whole picture hangs on it
+constexpr double kKeyFrameFactor = 3;  // the whole picture hangs on it
 
 constexpr double kTopLayerFactor = 0.5;
 // A small symbol, as of speech, is cheap in proportion.
@@ -39,12 +39,12 @@ constexpr double kMostLoss = 0.35;
 
 // A spare in a mix costs about this share of one on its own.
 constexpr double kShareOfMix = 0.5;
-constexpr float kMostRiskInMix = 0.1f;
+constexpr float kMostRiskInMix = 0.07f;
 constexpr Duration kLeastMixTime = 6ms;
 constexpr Duration kMostMixTime = 36ms;  // long enough for the same camera's next frame
 
 // The tail begins at this share of the deadline, and each receiver keeps its frames there under 1%.
-constexpr double kTailShare = 0.9;
+constexpr double kTailShare = 0.92;
 constexpr double kTailAllowance = 0.007;
 constexpr double kMostTailPrice = 60;
 // The price weighs more on frames deeper in the tail, so that parity sets in by degrees.
@@ -134,9 +134,7 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   const Duration pause = frame.symbols > 3 ? kNotice : Duration{};
   const Duration modelled = arrival + (subscriber.direct ? pause : kRelayHop + kNotice);
   const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
-  // `onward` is for the furthest of a gateway's dependents. Most need about half as long.
-  const Duration onward = subscriber.terms.onward / (subscriber.terms.trunk ? 2 : 1);
-  return noticed + round_of(subscriber) + onward;
+  return noticed + round_of(subscriber) + subscriber.terms.onward;
 }
 
 double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber,
