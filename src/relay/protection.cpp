@@ -104,7 +104,7 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
                                     const Conditions& conditions) const {
   if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return {static_cast<size_t>(fixed_spares_)};
   const double loss =
-      std::min<double>(subscriber.loss + (subscriber.direct ? 0 : conditions.relay_loss), kMostLoss);
+      std::min<double>(subscriber.loss + (subscriber.wholly_direct() ? 0 : conditions.relay_loss), kMostLoss);
   const Duration repaired = repaired_at(frame, subscriber, conditions);
   const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
@@ -132,7 +132,7 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   // lengthen. Behind idle ones it shows how far round the way really is.
   const bool believed = subscriber.direct || conditions.relays_busy < kBelievedBelow;
   const Duration pause = frame.symbols > 3 ? kNotice : Duration{};
-  const Duration modelled = arrival + (subscriber.direct ? pause : kRelayHop + kNotice);
+  const Duration modelled = arrival + (subscriber.wholly_direct() ? pause : kRelayHop + kNotice);
   const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
   return noticed + round_of(subscriber) + subscriber.terms.onward;
 }

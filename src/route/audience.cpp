@@ -6,6 +6,9 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kSubscriptionLifetime = 1600ms;  // three renewals, each of them retried
+// Above this, losses come in runs, and parity helps only if it takes another path than its frame.
+constexpr float kBurstyAbove = 0.25f;
+constexpr Duration kTightBelow = 20ms;
 constexpr size_t kMaxSubscribers = 1024;
 // The share of its uplink that a distributor spends on its own streams before it turns to relays.
 constexpr double kOwnShare = 0.4;
@@ -102,6 +105,8 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   const Duration queued = link.rtt - link.base_rtt;
   subscriber.strain += (queued - subscriber.strain) / (queued > subscriber.strain ? 2 : 12);
   subscriber.slack = context_.deadline - stream.age - subscriber.hop - subscriber.terms.onward - link.rtt;
+  const bool has_parity = subscriber.terms.trunk || subscriber.slack < kTightBelow;
+  subscriber.varied = has_parity && context_.mesh.loss_persistence() > kBurstyAbove;
 }
 
 // First come repair and one copy for each group, the groups as small as can be afforded. What is left goes

@@ -9,9 +9,7 @@ namespace {
 constexpr Duration kDirectBurst = 9ms;
 constexpr Duration kUsualBacklog = 6ms;
 constexpr size_t kTooFewToRelay = 4;
-// Above this, losses come in runs, and parity helps only if it takes another path than its frame.
-constexpr float kBurstyAbove = 0.25f;
-constexpr Duration kTightBelow = 25ms;
+
 // A relay's chance falls by e for each "patience" of delay, which is a share of the subscriber's slack.
 constexpr double kPatienceShare = 0.25;
 constexpr double kLeastPatienceMs = 3;
@@ -78,10 +76,11 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
   const size_t groups =
       subscribers.size() <= copies ? 0 : divide_up(subscribers.size() - copies, context_.group_size);
   const size_t most_direct = copies - std::min(copies, groups);
-  const bool vary_paths = frame.symbols_sent > 0 && context_.mesh.loss_persistence() > kBurstyAbove;
+  bool vary_paths = false;
   for (const Subscriber* subscriber : subscribers) {
-    const bool has_parity = subscriber->terms.trunk || subscriber->slack < kTightBelow;
-    const bool direct = subscriber->direct && direct_.size() < most_direct && !(vary_paths && has_parity);
+    const bool vary = subscriber->varied && frame.symbols_sent > 0;
+    vary_paths = vary_paths || vary;
+    const bool direct = subscriber->direct && direct_.size() < most_direct && !vary;
     (direct ? direct_ : relayed_).push_back(subscriber);
   }
   // A relay for so few saves this node little, and its own copy may well be wasted.

@@ -17,11 +17,15 @@ struct Subscriber {
   Instant renewed_at;
 
   // Worked out from the above and the link, ten times a second.
-  Duration hop{};         // one way, by the direct link
-  Duration slack{};       // what a typical frame has to spare after reaching its dependents with one repair
-  Duration strain{};      // the queue on the way to it: quick to rise, slow to fall
-  float loss = 0;         // on the direct link
-  bool direct = false;    // worth this node's own upload, rather than a relay's
+  Duration hop{};       // one way, by the direct link
+  Duration slack{};     // what a typical frame has to spare after reaching its dependents with one repair
+  Duration strain{};    // the queue on the way to it: quick to rise, slow to fall
+  float loss = 0;       // on the direct link
+  bool direct = false;  // worth this node's own upload, rather than a relay's
+  bool varied =
+      false;  // losses come in runs and it needs parity, so a frame's symbols must take different paths
+
+  bool wholly_direct() const { return direct && !varied; }
   bool hopeless = false;  // no rate would satisfy it
 };
 
