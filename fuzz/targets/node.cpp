@@ -47,6 +47,25 @@ Bytes honest_frame(FrameNumber number) {
   return Bytes(number % 8 == 0 ? 4000 : 900, static_cast<uint8_t>(number));
 }
 
+// Changes a byte, or puts an extreme in place of the varint that starts there. Most fields are near the front.
+void alter(Bytes& payload, Reader& in) {
+  constexpr std::array<uint64_t, 8> kExtremes{0, 1, 255, 16'000, 65'535, 100'000, 100'000'000, UINT32_MAX};
+  const uint8_t where = in.u8();
+  const size_t at = (where < 192 ? where % 32 : where - 160) % payload.size();
+  const uint8_t how = in.u8();
+  if (how % 2 == 1) {
+    payload[at] ^= in.u8();
+    return;
+  }
+  Reader rest{ByteView{payload}.subspan(at)};
+  rest.varint();
+  Bytes altered(payload.begin(), payload.begin() + static_cast<ptrdiff_t>(at));
+  Writer out{altered};
+  out.varint(kExtremes[how / 2 % kExtremes.size()]);
+  out.bytes(rest.rest());
+  payload = std::move(altered);
+}
+
 class Call {
  public:
   Call() {
@@ -108,15 +127,7 @@ class Call {
     const size_t age = in.u8();
     if (alike.empty()) return {};
     Bytes payload = alike[age % alike.size()];
-    for (int edits = in.u8() % 4; edits > 0; --edits) {
-      const size_t at = in.u8() % payload.size();
-      const uint8_t how = in.u8();
-      if (how == 0) {  // a huge number in place of a small one
-        payload.insert(payload.begin() + static_cast<ptrdiff_t>(at), in.u8() % 10, 0xff);
-      } else {
-        payload[at] ^= how;
-      }
-    }
+    for (int edits = in.u8() % 4; edits > 0; --edits) alter(payload, in);
     payload.resize(std::min(payload.size(), kMaxPayloadBytes));
     return payload;
   }

@@ -154,6 +154,7 @@ std::optional<Message> read_message(Reader& in) {
   if (!message) return std::nullopt;
   Decoder decoder{in};
   std::visit([&](auto& record) { fields(decoder, record); }, *message);
+  if (const auto* offer = std::get_if<Offer>(&*message); offer && offer->capacity == Rate{}) in.reject();
   return in.ok() ? message : std::nullopt;
 }
 
