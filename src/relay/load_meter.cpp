@@ -51,7 +51,7 @@ Offer LoadMeter::offer(Rate capacity) const {
   return {.capacity = capacity,
           .utilisation = share(demand_),
           .queue = wait_,
-          .lasting = share(demand_ - protection_ + usual_protection_),
+          .lasting = share(std::max(demand_ - protection_, Rate{}) + usual_protection_),
           .walled = share(walled_),
           .carried = carried_.rate()};
 }
