@@ -47,7 +47,8 @@ Bytes honest_frame(FrameNumber number) {
   return Bytes(number % 8 == 0 ? 4000 : 900, static_cast<uint8_t>(number));
 }
 
-// Changes a byte, or puts an extreme in place of the varint that starts there. Most fields are near the front.
+// Changes a byte, or puts an extreme in place of the varint that starts there. Most fields are near the
+// front.
 void alter(Bytes& payload, Reader& in) {
   constexpr std::array<uint64_t, 8> kExtremes{0, 1, 255, 16'000, 65'535, 100'000, 100'000'000, UINT32_MAX};
   const uint8_t where = in.u8();

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "wire/greeting.h"
@@ -52,6 +53,21 @@ TEST_F(Handshake, NoByteOfEitherMessageCanBeChanged) {
     altered[i] ^= 1;
     EXPECT_FALSE(Noise{initiator}.read_welcome(altered)) << i;
   }
+}
+
+// The expected values are from Dissononce, an independent implementation. A last tag depends on all before
+// it.
+TEST(Noise, AgreesWithAnotherImplementation) {
+  const auto hex = [](ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); };
+  Noise initiator{Key{9}, kPrologue, ExchangeKeys::from_secret(Key{0, 1})};
+  Noise responder{Key{9}, kPrologue, ExchangeKeys::from_secret(Key{0, 2})};
+  const Bytes hello = initiator.write_hello(Key{0, 3}, kWords);
+  responder.read_hello(hello);
+  const Bytes welcome = *responder.write_welcome(Key{0, 4}, kWords);
+  EXPECT_EQ(hex(ByteView{hello}.last(16)), "24cc5a8004cefe3b54e5e8ec215e9e6d");
+  EXPECT_EQ(hex(ByteView{welcome}.last(16)), "364a48bbaaa932c155cd8843ab0d0545");
+  EXPECT_EQ(hex(responder.keys().receiving),
+            "ac40755f7743a771011f74bb1ab7293e5affae9b9c21bb427a9601fbe2fe7f96");
 }
 
 TEST(Greeting, AnAnswerIsNeverLongerThanItsKnock) {
