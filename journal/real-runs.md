@@ -1,0 +1,97 @@
+# Runs on real processes
+
+Every run of 200 peers or more that we made, in order, the bad and the invalid ones too. How the lab works is in [real-lab.md](real-lab.md).
+
+The hosts were virtual machines with 8 cores and 32 GB, at a 1,500-byte MTU, joined by tunnels that use those same cores. Their
+processors differed by up to a factor of two. A few times a minute the tunnel between two hosts stalled, for up to a second. The nodes
+felt that as loss that no scenario asked for. All runs used seed 1. `cores` is the range of the hosts' busy cores, the lab's included.
+No run had a wrong or misordered frame, an unreported miss or a breach of a cap.
+
+## First tries: `call-200.toml`, about 50 peers to a slow host
+| commit | hosts, length | change | lag ms | cores | on time | late frames | cores a node |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a1fcd9d | 4, 35 s | | 76, not valid | 6.1-7.2 | 24.8% | 462 | 0.080 |
+| a1fcd9d | 4, 18 s | under a profiler | 12-115, not valid | 6.3-7.5 | not kept | | |
+| dfcefbe | 4, 20 s | twice the switch threads | 5-110, not valid | 6.7-7.5 | 42.0% | 691 | 0.084 |
+| dfcefbe | 2 of 4, 20 s | two hosts never started: a fault in the lab | 1-3 | 3.4-6.0 | 99.96% | 0 | 0.061 |
+| 2ecb08d | 8, 20 s | regions split, lab in real time | up to 23 or more, not valid | to 6.3 | 92.7% | 0 | 0.089 |
+| 2ecb08d | 8, 20 s | regions split | 2-41, not valid | 3.6-5.2 | 90.6% | 0 | 0.090 |
+| 2ecb08d | 4, 20 s | `--batch-ms 4`, lab in real time | 1-3 | 4.8-6.5 | 41.1% | 0 | 0.066 |
+
+The simulator gave 99.97% for the first of these. The last one was the clue: the lab kept time, there was CPU to spare, and still no
+uplink carried more than two thirds of its cap. **The pacer let a node make up for only 3 ms of lateness**, so one that woke every
+4.5 ms lost a third of its upload. Parity then grew to 58% of the symbols that it protected, and the call never recovered. The simulator
+had always woken nodes on time. With `--wake-ms 4` it collapsed too, to 57.8%.
+
+So the simulator learnt to make daemons wait for a core (`--stall-ms`), and we tried three pacers on `quick/daily-call.toml`, waking every 2 ms:
+
+| a node may catch up on | on time, no waiting | on time, waits that average 2 ms |
+| --- | --- | --- |
+| 3 ms | 99.73% | 78.2% |
+| **10 ms** | **99.87%** | **98.8%** |
+| the time since it last woke, from 3 to 10 ms | 99.50% | 98.1% |
+
+We expected the third to win, since it never bursts without a reason. The plain constant did.
+
+The late frames came while the lab itself held datagrams for up to 110 ms in one direction. A link that opens at such a time takes that
+for a clock offset. Young links have since been trusted less, and no later run without a flood played a frame late, valid or not.
+
+## 600 and 1,000 peers on 12 hosts
+Each real run is followed by the simulator's figures for the same commit, where we have them. *Calibrated* is `--wake-ms 2 --stall-ms 0.5`.
+
+| scenario | commit | lag ms | cores | on time | served | watchable | p50 / p99 ms | upload per useful | useless | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **daily-call**, 25 s | 76f185a | 3.9 | 2.8-4.6 | 99.925% | 99.74% | 97.7% | 67.9 / 123.5 | 1.225 | 7.0% | 3: three speech pairs |
+| simulated | | | | 99.966% | 99.93% | 98.9% | 64.5 / 119.5 | 1.224 | 6.0% | none |
+| with `--wake-ms 2` | | | | 99.949% | 99.89% | 98.5% | 66.6 / 121.8 | 1.226 | 6.2% | |
+| calibrated | | | | 99.930% | 99.73% | 97.9% | 68.0 / 123.4 | 1.232 | 6.6% | 3: four speech pairs |
+| with `--stall-ms 1` | | | | 99.876% | 99.01% | 96.6% | 70.0 / 125.1 | 1.239 | 7.1% | 3 |
+| **storm** | 76f185a | 1.5 | 3.4-4.8 | 99.45% | 93.1% | 93.2% | 68.9 / 135.2 | 1.270 | 8.9% | 2: 346 late frames; 3 |
+| **rate-swing** | 76f185a | 1.7 | 3.6-4.7 | 91.1% | 10.1% | 67.8% | 68.7 / miss | 1.333 | 9.4% | 3, 4; one node never played |
+| **thousand** | 76f185a | 11.6, not valid | 2.7-7.6 | 55.8% | 8.1% | 17.6% | 126 / miss | 1.962 | 26% | 3, 4; one host's clock was 343 ms out |
+| **rate-swing**, 17 s | 59f4ef7 | 4.7 | | 99.48% | 99.28% | 98.6% | 59.6 / 119.1 | 1.197 | 4.9% | three nodes had no links |
+| **thousand** | 59f4ef7 | 11.1, not valid | 6.3-7.6 | 46.7% | 7.4% | 16.5% | miss | 2.208 | 36% | 3, 4 |
+| **storm** | 29cc78e | 4.7 | 3.5-4.7 | 99.49% | 93.7% | 93.7% | 69.3 / 132.2 | 1.289 | 10.9% | 2: 86 late frames; 3 |
+| **storm** | 445ccbd | 3.8 | 3.4-4.9 | 99.57% | 95.6% | 93.2% | 68.9 / 132.4 | 1.243 | 7.6% | 3: 471 pairs |
+| simulated | | | | 99.71% | 97.8% | 95.9% | 65.5 / 127.6 | 1.234 | 6.8% | 3: 33 pairs |
+| calibrated | | | | 99.55% | 94.3% | 92.8% | 68.7 / 132.2 | 1.245 | 7.5% | 3: 692 pairs |
+| **daily-call** | 445ccbd | 4.5 | 3.2-5.2 | 99.853% | 99.90% | 96.5% | 68.1 / 126.4 | 1.214 | 6.1% | 3: 39 pairs |
+| simulated | | | | 99.944% | 99.98% | 98.2% | 64.6 / 121.6 | 1.199 | 4.8% | 3 |
+| calibrated | | | | 99.909% | 99.93% | 97.1% | 67.9 / 124.2 | 1.212 | 5.7% | 3: 15 pairs |
+| **daily-call**, a host cut off and one killed | 445ccbd | 3.7 | 3.2-5.4 | 99.83% | 98.97% | 96.2% | 67.6 / 127.0 | 1.224 | 6.5% | 3: 20 pairs; recovery took 4 s |
+| **thousand**, `--batch-ms 5` | 79b961a | 9.7 | 5.2-7.7 | 78.8% | 27.7% | 42.3% | 92.8 / miss | 1.593 | 22% | 3 |
+| calibrated, at 445ccbd | | | | 99.88% | 99.67% | 96.2% | 69.4 / 127.3 | 1.226 | 6.2% | 3: 126 pairs |
+| **rate-swing** | 79b961a | 5.7 | 2.9-6.1 | 98.60% | 85.5% | 89.3% | 65.9 / miss | 1.363 | 13.7% | 3: 10 pairs |
+
+A node took 0.044 to 0.052 of a core on average in these runs, the busiest 0.10 to 0.13, and none over 21 MB. A host used 0.5 to 0.9 GB in all.
+The first host, which holds the record, used 1.0 to 3.2 GB. No datagram was dropped by a switch, and none was lost between hosts except in
+the cut. The last rate-swing settled within 4.7 s of every change, at 234 and 215 kbit/s in its two dips.
+
+### What differed from the simulator, and why
+- **Four milliseconds and 0.04 points.** A real daemon wakes every 2 ms and then waits for a core. We fitted `--stall-ms` to the first daily
+  call. The fit then predicted the storm and the second daily call to within 0.2 ms at the median and 2.2 ms at the 99th percentile. The
+  rest of the gap in that daily call is four seconds with 1,800 to 6,500 misses in place of 700, which look like the tunnels' stalls.
+- **Nodes that fell silent for ever**, one to three in 600. A host that loses its core between stamping a datagram and sending it looks like
+  a queue. On a nearly idle link the gauge then took what little was being sent for all that the link could carry: 83 kbit/s of 25,000. At that
+  pace knocks crowded out keep-alives, every link lapsed, and without links nothing could measure the uplink again. The simulator learnt
+  `--hiccup-ms`. At 100 it left 17 nodes without links in four runs. Now one reading cannot cut an idle link below a fifth, and the mesh's
+  senders take turns, and it leaves none. That second fault needed no hiccup: with uplinks of 100 to 600 kbit/s in the daily call, 23 and 29
+  of 60 such peers had no link at 16 s, and now all have.
+- **The storms' late frames were the lab's own fault**: see [real-lab.md](real-lab.md#mistakes-that-the-runs-found-in-the-lab-itself).
+- **1,000 peers do not fit on twelve such hosts.** Where a host is over about 85% busy, its nodes wait, frames come late, repair adds load,
+  and the region does not recover. The overlay answers to a full uplink but not to a full processor. So `thousand.toml` is shown to work
+  only in the simulator.
+
+### Cutting off one machine and killing another
+The cut lasted from 22.9 to 29.0 s and took 48 peers. Both sides played on. In the two seconds after it healed the lowest target fell to
+260 kbit/s, and the worst receivers played 95% just after the grace. The kill came at 42.8 s and took 52 peers. It did not show in the
+others' misses, and left no process behind.
+
+## What batching costs
+`call-200.toml` for 30 s at 79b961a, on three sets of 4 hosts side by side. All nine runs were valid, and each broke promise 3 for some pairs.
+
+| `--batch-ms` | cores a node | on time | p50 ms | p99 ms | pairs under 98% |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.066, 0.061, 0.056 | 99.85, 99.97, 99.93% | 60.4-60.5 | 124.6-126.8 | 381, 2, 3 |
+| 2 | 0.052, 0.048, 0.046 | 99.95, 99.95, 99.94% | 62.2-62.5 | 126.7-127.6 | 8, 8, 9 |
+| 4 | 0.043, 0.039, 0.040 | 99.89, 99.91, 99.89% | 65.6-66.1 | 131.6-131.7 | 22, 22, 21 |
