@@ -5,7 +5,7 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr Duration kChildLapse = 2500ms;
+constexpr Duration kChildLapse = 4s;
 constexpr Duration kAnswerMayWait = 20ms;  // for a symbol to share a datagram with
 constexpr Duration kOnwardHop =
     40ms;  // a child that relays is served as if its deadline were this much nearer

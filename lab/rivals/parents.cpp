@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kRenewal = 1s;
 constexpr Duration kRetry = 200ms;      // above any round trip that fits the deadline
-constexpr Duration kPatience = 1800ms;  // a renewal and three retries; also enough to punch a hole
+constexpr Duration kPatience = 1800ms;  // enough to punch a hole, and for the parent to be fed
 constexpr double kSatisfied = 0.98;     // promise 3's share of frames
 
 }  // namespace
@@ -21,7 +21,9 @@ void Parents::tend(Instant now, Stream& stream) {
 void Parents::tend_slot(Instant now, Stream& stream, uint8_t slot) {
   Parent& parent = stream.parents[slot];
   if (now < parent.vacant_until) return;
-  if (parent.peer && now - parent.heard_at > kPatience) release(now, stream, slot);
+  // One whose symbols still come has only had its answers lost.
+  if (parent.peer && now - std::max(parent.heard_at, parent.symbol_at) > kPatience)
+    release(now, stream, slot);
   if (!parent.peer) parent = {.peer = rules_.choose_parent(stream, random_), .heard_at = now};
   if (!parent.peer) return;
 

@@ -106,8 +106,11 @@ bool PushDelivery::absorb(Instant now, Peer from, const Symbol& symbol, ByteView
   if (!clock) return false;
   const Instant sent_at = symbol.frame.stamp.near(now - clock->offset) + clock->offset;
   const auto note_age = [&](Duration age) {
-    const auto parent = std::ranges::find(stream->parents, from, &Parent::peer);
-    if (parent != stream->parents.end() && !symbol.asked_for) follow(parent->age, age);
+    for (Parent& parent : stream->parents) {
+      if (parent.peer != from || symbol.asked_for) continue;
+      parent.symbol_at = now;
+      follow(parent.age, age);
+    }
   };
   note_age(now - sent_at);
   if (now - sent_at > context_.deadline) return false;

@@ -14,6 +14,7 @@ struct Parent {
   uint8_t depth = kNoDepth;     // until it has agreed
   Instant heard_at = kLongAgo;  // or when it was chosen
   Instant asked_at = kLongAgo;
+  Instant symbol_at = kLongAgo;
   Instant vacant_until = kLongAgo;
   Duration age{};  // of its symbols on arrival, of late
 };
