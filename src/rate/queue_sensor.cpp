@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 namespace tidemesh {
 namespace {
@@ -55,7 +56,10 @@ void QueueSensor::add(const DelaySample& sample) {
   if (sample.at - link.sampled_at > kMemory) link.resumed_at = sample.at;
   const bool of_silence =
       sample.at == link.resumed_at || (sample.at < link.resumed_at + kLossesShowWithin && kept.arrived == 0);
-  if (of_silence && kept.queued < kNoQueue) kept.arrived = kept.lost = 0;
+  // A move or a short cut loses much at once, and then nothing. A full buffer goes on losing.
+  const bool out_of_the_blue =
+      !std::exchange(link.was_lossy, 8 * sample.lost > sample.arrived) && 2 * sample.lost >= sample.arrived;
+  if ((of_silence || out_of_the_blue) && kept.queued < kNoQueue) kept.arrived = kept.lost = 0;
   link.sampled_at = sample.at;
   if (const int all = kept.arrived + kept.lost; all > kMostDatagramsPerSample) {
     kept.lost = static_cast<uint16_t>((kept.lost * kMostDatagramsPerSample + all / 2) / all);

@@ -40,6 +40,7 @@ class QueueSensor {
   struct Link {
     Instant sampled_at = kLongAgo;
     Instant resumed_at = kLongAgo;
+    bool was_lossy = false;
     Duration accepted{};
   };
 
