@@ -79,6 +79,9 @@ export function watchPictures(selector: string): void {
   const REFRESH_MS = 1000 / 60;
   const pen = new OffscreenCanvas(64, 36).getContext("2d", { willReadFrequently: true })!;
   window.pictures = [];
+  // With only video moving, Chromium refreshes 30 times a second, and reading at that rate misses frames.
+  const blinker = document.body.appendChild(document.createElement("div"));
+  Object.assign(blinker.style, { position: "fixed", inset: "0 auto auto 0", padding: "2px" });
 
   function readTick(picture: CanvasImageSource): number | null {
     pen.drawImage(picture, 0, 0, 64, 36);
@@ -92,6 +95,7 @@ export function watchPictures(selector: string): void {
 
   function read(): void {
     const now = Date.now();
+    blinker.style.background = `hsl(${now % 360} 50% 50%)`;
     const tickNow = Math.floor((now * 30) / 1000);
     document.querySelectorAll<HTMLVideoElement>(selector).forEach((picture, place) => {
       const tick = readTick(picture);

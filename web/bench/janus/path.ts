@@ -11,6 +11,7 @@ export const withoutCandidates = (sdp: string): string => sdp.replace(CANDIDATE,
 /** The way between one browser and Janus, with the delay, jitter and loss that the lab gives the same two. */
 export class Path {
   readonly offeredBytes = { browser: 0, janus: 0 };
+  private readonly underWay = { browser: [] as (() => void)[], janus: [] as (() => void)[] };
   private closed = false;
 
   constructor(
@@ -47,6 +48,9 @@ export class Path {
   private carry(from: "browser" | "janus", datagram: Buffer, deliver: () => void): void {
     this.offeredBytes[from] += datagram.length + IP_AND_UDP_BYTES;
     if (Math.random() < this.loss) return;
-    setTimeout(() => this.closed || deliver(), Math.round(this.oneWayMs + Math.random() * JITTER_MS));
+    // Each timer sends the oldest, so order is kept. The lab is less kind, but WebRTC takes reordering for loss.
+    const queue = this.underWay[from];
+    queue.push(deliver);
+    setTimeout(() => this.closed || queue.shift()!(), Math.round(this.oneWayMs + Math.random() * JITTER_MS));
   }
 }

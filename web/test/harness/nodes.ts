@@ -10,11 +10,9 @@ import type { Owner } from "./patience";
 export const execute = promisify(execFile);
 export const program = (name: string) => join(process.env.TIDEMESH_BUILD!, name);
 
-export function scratchFolder(): string {
-  const folder = mkdtempSync(join(tmpdir(), "tidemesh-page-"));
-  process.on("exit", () => rmSync(folder, { recursive: true, force: true }));
-  return folder;
-}
+const SCRATCH = mkdtempSync(join(tmpdir(), "tidemesh-page-"));
+process.on("exit", () => rmSync(SCRATCH, { recursive: true, force: true }));
+export const scratchFolder = (): string => mkdtempSync(`${SCRATCH}/`);
 
 export async function stop(child: ChildProcess, signal: NodeJS.Signals = "SIGTERM"): Promise<void> {
   if (child.kill(signal)) await once(child, "exit");
