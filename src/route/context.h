@@ -36,6 +36,7 @@ struct RouteContext {
   }
 
   bool leaving() const { return room == Room::leaving; }
+  bool closed() const { return room >= Room::swamped; }
 
   Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
 

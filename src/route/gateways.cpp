@@ -55,7 +55,7 @@ float Gateways::load_of(Peer peer) const {
 }
 
 bool Gateways::usable(const StreamRoute& stream, Peer peer) const {
-  return watchdog_.responsive(peer) && !stream.avoids(peer) && room_of(peer) != Room::leaving;
+  return watchdog_.responsive(peer) && !stream.avoids(peer) && room_of(peer) < Room::swamped;
 }
 
 Room Gateways::room_of(Peer peer) const {

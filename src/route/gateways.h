@@ -31,7 +31,7 @@ class Gateways {
   // The neighbour best fitted to take the stream over from this node, given who is already busy.
   std::optional<Peer> standby_for(const StreamRoute& stream) const;
 
-  // It answers, is not leaving, and has not lately failed to get the stream.
+  // It answers, is neither swamped nor leaving, and has not lately failed to get the stream.
   bool usable(const StreamRoute& stream, Peer peer) const;
   float load_of(Peer peer) const;
 

@@ -61,7 +61,7 @@ class Decoder {
   void operator()(uint8_t& value) { value = in_.u8(); }
   void operator()(uint16_t& value) { value = static_cast<uint16_t>(bounded(UINT16_MAX)); }
   void operator()(Handover& value) { value = static_cast<Handover>(bounded(2)); }
-  void operator()(Room& value) { value = static_cast<Room>(bounded(2)); }
+  void operator()(Room& value) { value = static_cast<Room>(bounded(3)); }
   void operator()(StreamId& value) { value = StreamId{in_.u32()}; }
   void operator()(RunTag& value) { value = RunTag{in_.u32()}; }
   void operator()(float& share) { share = static_cast<float>(bounded(kMaxShareUnits)) * kShareUnit; }

@@ -65,6 +65,7 @@ struct Feed {
 enum class Room : uint8_t {
   free,
   crowded,  // my uplink is full: choose others as gateways, even if they are further away
+  swamped,  // it is far too small for what it has to carry: go elsewhere if you can
   leaving,
 };
 

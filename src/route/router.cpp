@@ -116,7 +116,8 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
   if (quarter_.due(now)) renew(now, half);
-  if (half || (tenth && context_.leaving())) succession_.review(now, pool_.utilisation());
+  if (half || (tenth && succession_.urgent(pool_.utilisation())))
+    succession_.review(now, pool_.utilisation());
   pool_.review(now);
 }
 

@@ -17,6 +17,10 @@ constexpr float kLoadGainWorthMoving = 0.25f;
 // Busier than its relays by this much, a gateway's trouble is its own, and not a shortage all round.
 constexpr float kOverloadedAbove = 0.88f;
 constexpr float kOverloadedBeyondRelays = 0.15f;
+// Shedding a stream at a time would take seconds. At 2, gateways that all shrank together drove their
+// receivers onto home lines, and missed more (journal/crowded-gateways.md).
+constexpr float kSwampedAbove = 4;
+constexpr float kSwampedBeyondRelays = 0.3f;
 // Receivers come back as soon as it has room again, so it must first have had plenty for a long time.
 constexpr float kRoomyBelow = 0.5f;
 constexpr Duration kRoomyFor = 10s;
@@ -48,19 +52,33 @@ void Succession::review(Instant now, float relays_busy) {
   advertise(load);
 }
 
+bool Succession::urgent(float relays_busy) const {
+  return context_.leaving() || (!context_.closed() && swamped(relays_busy));
+}
+
+bool Succession::swamped(float relays_busy) const {
+  const float above =
+      context_.closed() ? 1 : kSwampedAbove * std::max(relays_busy + kSwampedBeyondRelays, 1.f);
+  return yields_when_full_ && context_.uplink.utilisation > above;
+}
+
 void Succession::judge_room(Instant now, float relays_busy) {
   const float utilisation = context_.uplink.utilisation;
   overloaded_ =
       yields_when_full_ && utilisation > std::max(kOverloadedAbove, relays_busy + kOverloadedBeyondRelays);
   if (utilisation > kRoomyBelow) busy_at_ = now;
   if (context_.leaving()) return;
-  if (overloaded_) context_.room = Room::crowded;
+  if (swamped(relays_busy)) {
+    context_.room = Room::swamped;
+  } else if (overloaded_ || context_.closed()) {
+    context_.room = Room::crowded;
+  }
   if (now - busy_at_ > kRoomyFor) context_.room = Room::free;
 }
 
 Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, float load) {
   if (stream.own() || !stream.upstream || !stream.has_subscribers(false)) return {};
-  const Handover asked = context_.leaving() ? Handover::required : Handover::suggested;
+  const Handover asked = context_.closed() ? Handover::required : Handover::suggested;
   if (!stream.on_trunk()) {
     // Unless it is about to take over, whoever can reach this node's own gateway is better off there.
     if (now < stream.seeking_until) return {};
@@ -71,7 +89,7 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, fl
   if (under_way && stream.standby) return {stream.standby, asked};
 
   const std::optional<Peer> standby = gateways_.standby_for(stream);
-  if (context_.leaving()) return {standby, asked};
+  if (context_.closed()) return {standby, asked};
   const bool due = now - shed_at_ > (overloaded_ ? Duration{} : kShedInterval);
   if (standby && stream.feeding() && due && lighter_at(*standby, stream, load)) {
     shed_at_ = now;
@@ -111,7 +129,7 @@ float Succession::own_load() const {
 void Succession::advertise(float load) {
   Advert advert{.load = load, .room = context_.room};
   for (const StreamRoute& stream : context_.streams) {
-    const bool open_to_more = stream.on_trunk() && stream.handover == Handover::none && !context_.leaving();
+    const bool open_to_more = stream.on_trunk() && stream.handover == Handover::none && !context_.closed();
     if (open_to_more) advert.streams.push_back({stream.id, stream.dependents()});
   }
   if (advert.streams.empty() && load == 0 && advert.room == Room::free) return;
@@ -124,13 +142,12 @@ void Succession::advertise(float load) {
   // Its subscribers may be far only by their own last mile.
   for (const StreamRoute& stream : context_.streams) {
     for (const Subscriber& subscriber : stream.subscribers) {
-      if (!subscriber.terms.trunk || (context_.leaving() && !stream.own()))
-        hearers.push_back(subscriber.peer);
+      if (!subscriber.terms.trunk || (context_.closed() && !stream.own())) hearers.push_back(subscriber.peer);
     }
   }
   std::ranges::sort(hearers);
   hearers.erase(std::unique(hearers.begin(), hearers.end()), hearers.end());
-  for (const Peer peer : hearers) context_.send(peer, advert, context_.leaving() ? 0ms : kAdvertMayWait);
+  for (const Peer peer : hearers) context_.send(peer, advert, context_.closed() ? 0ms : kAdvertMayWait);
 }
 
 }  // namespace tidemesh

@@ -18,6 +18,8 @@ class Succession {
 
   // Call twice a second, and on leaving. `relays_busy` is the utilisation of this node's relays.
   void review(Instant now, float relays_busy);
+  // Whether the next review should not wait for its turn.
+  bool urgent(float relays_busy) const;
 
  private:
   struct Plan {
@@ -25,6 +27,7 @@ class Succession {
     Handover handover = Handover::none;
   };
 
+  bool swamped(float relays_busy) const;
   void judge_room(Instant now, float relays_busy);
   Plan plan_for(Instant now, const StreamRoute& stream, float load);
   std::optional<Peer> senior_twin(const StreamRoute& stream) const;

@@ -163,7 +163,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::from_anchor(Instant now, c
 // The upstream has failed or is handing over, and its standby is this node.
 bool UpstreamChoice::named_successor(const StreamRoute& stream) const {
   const std::optional<Upstream>& upstream = stream.upstream;
-  return !context_.leaving() && upstream && !upstream->trunk &&
+  return !context_.closed() && upstream && !upstream->trunk &&
          upstream->feed.standby == context_.mesh.self().run &&
          (upstream->feed.handover != Handover::none || !watchdog_.responsive(upstream->peer));
 }
