@@ -9,6 +9,9 @@ namespace {
 constexpr double kWorthTelling = 0.01;
 constexpr double kResumeAt = 1.5;  // times the floor
 constexpr Duration kSuspensionDelay = 2s;
+// A target at its ceiling says that nobody is short, so an excess harms nobody yet. This lets through an
+// encoder that budgets for half of the frame rate that it gets.
+constexpr double kLeniencyAtCeiling = 1.6;
 
 }  // namespace
 
@@ -23,7 +26,8 @@ void CameraRate::set_range(RateRange range) {
 }
 
 bool CameraRate::admit(Instant now, size_t bytes) {
-  if (!policer_.admit(now, bytes, std::max(meter_.highest_recent_target(), wanted()))) return false;
+  const Rate target = std::max(meter_.highest_recent_target(), wanted());
+  if (!policer_.admit(now, bytes, target * (target == range_.max ? kLeniencyAtCeiling : 1))) return false;
   meter_.on_frame(now, bytes);
   return true;
 }
