@@ -17,6 +17,7 @@ constexpr Duration kLeastBypassSaving = 26ms;
 // A way shorter than this share of the deadline is left alone, and one longer than that is not worth taking.
 constexpr double kTightShare = 0.55;
 constexpr double kHopelessShare = 0.9;
+constexpr double kCopiesOfAStrongSource = 10;
 constexpr Duration kUsualHopToAnchor = 20ms;
 // Gateways are still changing hands at first.
 constexpr Duration kBypassAfter = 1s;
@@ -59,11 +60,13 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   return worth_it ? entry : std::nullopt;
 }
 
-// The nearest to the source that this node can link to. One behind a symmetric NAT is spared if it can be.
+// The nearest to the source that this node can link to. One that is weak or behind a symmetric NAT is spared.
 std::optional<Peer> Detours::entry_to(const StreamRoute& stream) const {
   const Mesh& mesh = context_.mesh;
   const Member& source = mesh.member(*stream.source);
-  if (source.reach != Reach::symmetric && mesh.could_link(*stream.source)) return stream.source;
+  const bool spared =
+      source.reach == Reach::symmetric || source.strength < stream.rate * kCopiesOfAStrongSource;
+  if (!spared && mesh.could_link(*stream.source)) return stream.source;
   for (const RunTag run : source.anchors) {
     if (run == mesh.self().run) return stream.source;
     if (const std::optional<Peer> anchor = mesh.find(run); anchor && mesh.could_link(*anchor)) return anchor;
