@@ -26,10 +26,23 @@ constexpr Duration kSeekingLapses = 2s;
 // On 86 small chaos meetings, serving directly took the median delay from 42 to 31 ms and misses to a
 // quarter.
 constexpr double kMostServedDirectly = 24;
+constexpr double kClearlyStronger = 2;
+constexpr size_t kFewestToStripeOver = 4;
+constexpr double kShareAmongEquals = 2.4;
 constexpr double kDirectLoyalty = 1.4;
 
 bool stalled(Instant now, const Upstream& upstream) {
   return !upstream.live() && now - std::max(upstream.since, upstream.live_at) > kStallPatience;
+}
+
+// Where nobody has much more upload than the source, a gateway is no better placed than it is. With very few
+// viewers one helps all the same: a large frame then leaves a thin uplink once, and not once for each.
+bool among_equals(const Mesh& mesh, const Member& source) {
+  const auto stronger = [&](const Member& other) {
+    return other.strength > source.strength * kClearlyStronger;
+  };
+  return mesh.members().size() >= kFewestToStripeOver && !stronger(mesh.self()) &&
+         std::ranges::none_of(mesh.members(), [&](Peer peer) { return stronger(mesh.member(peer)); });
 }
 
 }  // namespace
@@ -65,10 +78,10 @@ bool UpstreamChoice::source_serves_all(const StreamRoute& stream) const {
   const Member& source = mesh.member(*stream.source);
   const double loyalty = stream.takes_from(*stream.source) ? kDirectLoyalty : 1;
   const auto viewers = static_cast<double>(mesh.members().size());
-  return viewers <= kMostServedDirectly * loyalty &&
-         stream.rate * viewers <= source.strength * (direct_share_ * loyalty) &&
-         source.reach != Reach::symmetric && mesh.could_link(*stream.source) &&
-         (stream.watched || !stream.subscribers.empty());
+  if (viewers > kMostServedDirectly * loyalty) return false;
+  const double share = direct_share_ * (among_equals(mesh, source) ? kShareAmongEquals : 1);
+  return stream.rate * viewers <= source.strength * (share * loyalty) && source.reach != Reach::symmetric &&
+         mesh.could_link(*stream.source) && (stream.watched || !stream.subscribers.empty());
 }
 
 std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& stream) {
