@@ -1,5 +1,7 @@
 #include "relay/uplink.h"
 
+#include <utility>
+
 namespace tidemesh {
 namespace {
 
@@ -64,8 +66,7 @@ void Uplink::forget(Peer peer) {
 bool Uplink::poll_transmit(Instant now, Datagram& out) {
   // A train goes back to back, and the pacer makes up for it afterwards.
   if (!pacer_.ready(now) && !padding_.train_under_way()) return false;
-  const bool sending = poll_padding(now, out) || (mesh_.has_transmit() && mesh_.poll_transmit(now, out)) ||
-                       poll_control(now, out) || poll_parcel(now, out);
+  const bool sending = poll_padding(now, out) || poll_mesh_or_control(now, out) || poll_parcel(now, out);
   drop_spent_reminders();
   if (!sending) return false;
   pacer_.spend(now, out.packet_bytes());
@@ -73,6 +74,13 @@ bool Uplink::poll_transmit(Instant now, Datagram& out) {
   load_.on_sent(out.packet_bytes());
   ++counters_.datagrams_sent;
   return true;
+}
+
+// In turns, or on the slowest uplinks the mesh would never let a subscription out.
+bool Uplink::poll_mesh_or_control(Instant now, Datagram& out) {
+  if (std::exchange(mesh_went_last_, false) && poll_control(now, out)) return true;
+  mesh_went_last_ = mesh_.has_transmit() && mesh_.poll_transmit(now, out);
+  return mesh_went_last_ || poll_control(now, out);
 }
 
 bool Uplink::poll_padding(Instant now, Datagram& out) {

@@ -29,7 +29,7 @@ struct Parcel {
   SharedBytes record;
 };
 
-// Everything that leaves the node goes through this one paced queue: the mesh's datagrams, then control
+// Everything that leaves the node goes through this one paced queue: the mesh's datagrams and control
 // records, then parcels, least slack first. That is the min-max rule at the level of packets.
 class Uplink {
  public:
@@ -73,6 +73,7 @@ class Uplink {
 
   void follow_gauge(Instant now);
   bool poll_padding(Instant now, Datagram& out);
+  bool poll_mesh_or_control(Instant now, Datagram& out);
   bool poll_control(Instant now, Datagram& out);
   bool poll_parcel(Instant now, Datagram& out);
   ByteView with_waiting_control(Peer to, const Bytes& record);
@@ -93,6 +94,7 @@ class Uplink {
   std::priority_queue<Reminder, std::vector<Reminder>, std::greater<>> reminders_;
   std::queue<std::pair<Peer, Bytes>> full_mailboxes_;
   Bytes payload_;
+  bool mesh_went_last_ = false;
 
   LoadMeter load_;
 };
