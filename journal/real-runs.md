@@ -77,6 +77,11 @@ the cut. The last rate-swing settled within 4.7 s of every change, at 234 and 21
   `--hiccup-ms`. At 100 it left 17 nodes without links in four runs. Now one reading cannot cut an idle link below a fifth, and the mesh's
   senders take turns, and it leaves none. That second fault needed no hiccup: with uplinks of 100 to 600 kbit/s in the daily call, 23 and 29
   of 60 such peers had no link at 16 s, and now all have.
+  Under 100 kbit/s the mesh also kept subscriptions from ever leaving, so those two take turns as well: in a 200-peer call with uplinks of
+  64 to 250 kbit/s, 9 of 20 such peers lacked streams at 8 s, and now none does.
+- **Speech to far, slow peers played 96 to 98%.** Distributors reckoned that a repair would just fit, and sent no spare. A speech frame is one
+  symbol, so its loss is noticed later than a video frame's. With 10 ms allowed for that, the worst pair in the calibrated `call-200.toml`
+  went from 98.8% to 99.8%. Believing the subscriber's own account of its delay instead changed nothing (98.8%).
 - **The storms' late frames were the lab's own fault**: see [real-lab.md](real-lab.md#mistakes-that-the-runs-found-in-the-lab-itself).
 - **1,000 peers do not fit on twelve such hosts.** Where a host is over about 85% busy, its nodes wait, frames come late, repair adds load,
   and the region does not recover. The overlay answers to a full uplink but not to a full processor. So `thousand.toml` is shown to work

@@ -21,6 +21,9 @@ constexpr double kTypicalSymbolBytes = 950;
 
 // From when a frame is due until its subscriber can tell that a symbol is lost and not just slow.
 constexpr Duration kNotice = 14ms;
+// A frame of speech is one symbol, so only its absence shows a loss. This took the worst pair in call-200
+// from 98.8% to 99.8%, for 0.1 points of useless bytes; twice as much gained nothing more.
+constexpr Duration kSpeechDoubt = 10ms;
 constexpr Duration kRelayHop = 12ms;
 // Below this utilisation, relays have no queues to speak of.
 constexpr double kBelievedBelow = 0.4;
@@ -134,7 +137,8 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   const Duration pause = frame.symbols > 3 ? kNotice : Duration{};
   const Duration modelled = arrival + (subscriber.wholly_direct() ? pause : kRelayHop + kNotice);
   const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
-  return noticed + round_of(subscriber) + subscriber.terms.onward;
+  const Duration doubt = frame.track == Track::speech ? kSpeechDoubt : Duration{};
+  return noticed + doubt + round_of(subscriber) + subscriber.terms.onward;
 }
 
 double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber,
