@@ -33,6 +33,7 @@ class Crew {
   Result<> keep_logs(const std::filesystem::path& folder);
 
   const std::vector<PeerIndex>& peers() const { return peers_; }
+  bool has_a_meeting() const { return first_invitation_.has_value(); }
   LagHistogram users_lag() { return users_.lag(); }
 
  private:

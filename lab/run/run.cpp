@@ -1,6 +1,5 @@
 #include "run/run.h"
 
-#include <csignal>
 #include <future>
 #include <numeric>
 
@@ -8,6 +7,7 @@
 #include "hosts/hosts.h"
 #include "run/busiest.h"
 #include "run/crew.h"
+#include "run/interrupts.h"
 #include "run/usage_meter.h"
 
 namespace tidemesh::lab {
@@ -17,36 +17,6 @@ constexpr Duration kTurn = 2ms;
 // A host that is killed takes with it up to this much of its record.
 constexpr Duration kCollectEvery = 100ms;
 constexpr Duration kBusiestLead = 100ms;
-
-// Holds back the signals that end a run, in this thread and those that it starts, for as long as it lives.
-class Interrupts {
- public:
-  Interrupts() {
-    sigemptyset(&held_);
-    for (const int number : kSignals) sigaddset(&held_, number);
-    pthread_sigmask(SIG_BLOCK, &held_, &before_);
-  }
-  ~Interrupts() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
-  // An error if one is waiting, unless it is to be ignored, as under nohup.
-  static Result<> check() {
-    sigset_t waiting;
-    sigpending(&waiting);
-    for (const int number : kSignals) {
-      struct sigaction action;
-      if (sigismember(&waiting, number) && sigaction(number, nullptr, &action) == 0 &&
-          action.sa_handler != SIG_IGN) {
-        return fail("interrupted");
-      }
-    }
-    return {};
-  }
-
- private:
-  static constexpr int kSignals[] = {SIGINT, SIGTERM, SIGHUP};
-  sigset_t held_;
-  sigset_t before_;
-};
 
 // One host's run, from start to end.
 class Production {
@@ -107,6 +77,7 @@ class Production {
     direct(now);
     if (const Result<> launched = crew_->launch_waiting(); !launched) return launched;
     if (now >= collected_at_ + kCollectEvery) collect(now);
+    if (!record_.deaths.empty() && !crew_->has_a_meeting()) return fail("{}", record_.deaths.front());
 
     std::this_thread::sleep_for(
         std::clamp<Duration>(std::min(director_.next_at(), now + kTurn) - clock_.now(), kTurn / 10, kTurn));
@@ -189,12 +160,11 @@ Result<> run_scenario(Record& record, const RunOptions& options) {
   record.real_processes = true;
   const Interrupts interrupts;
   // On a thread of its own, so that its raised priority ends with it.
-  return std::async(std::launch::async,
-                    [&] {
-                      claim_resources();
-                      return Production{record, options}.run();
-                    })
-      .get();
+  std::future<Result<>> outcome = std::async(std::launch::async, [&] {
+    claim_resources();
+    return Production{record, options}.run();
+  });
+  return outcome.get();
 }
 
 }  // namespace tidemesh::lab

@@ -116,6 +116,7 @@ class BadInput(Story):
     def test_each_mistake_gets_one_line(self):
         for flags, complaint in (
             (["--program", "/no/such/node"], "cannot run /no/such/node"),
+            (["--node-flag=--no-such-flag"], "--no-such-flag"),
             (["--hosts", "localhost,localhost:7391"], "--host-index"),
             (["--hosts", "localhost,localhost:7391", "--host-index", "2"], "must be below 2"),
         ):
