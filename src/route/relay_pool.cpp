@@ -12,6 +12,7 @@ constexpr Duration kRosterRenewal = 2s;
 // Offers come every 100 ms and may wait 30 more. Resting a relay by mistake costs nothing.
 constexpr Duration kSilentAfter = 150ms;
 constexpr Duration kDeafAfter = 450ms;
+constexpr Duration kCloggedBeyond = 40ms;
 constexpr Duration kOfferLifetime = 600ms;
 constexpr Duration kKeepUnchosenFor = 2s;
 // A relay's weight falls as this power of its idle share, which evens out a region's utilisation.
@@ -180,6 +181,8 @@ void RelayPool::review(Instant now) {
                        now - link.confirmed_at < kDeafAfter + link.rtt;
     const float idle = std::max(1 - relay.offer.utilisation, kLeastIdleShare);
     relay.weight = alive ? static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, reluctance_)) : 0;
+    // However small its weight, it would still be drawn for those that no other relay can reach.
+    if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;
     relay.hop_ms = static_cast<float>(to_ms(link.rtt / 2));
     if (alive) {
       queue_ms += relay.offer.capacity.kbps() * to_ms(relay.offer.queue);
