@@ -19,9 +19,15 @@ constexpr Duration kSelfBeyondNearest = 4ms;
 constexpr double kUnfitnessPerLoad = 3;
 constexpr double kUnfitnessOfStranger = 2;  // a standby that lacks the stream cannot answer for repair
 constexpr double kUnfitnessOfChange = 1.5;
+constexpr double kWalledWorth = 0.02;
 constexpr double kNone = std::numeric_limits<double>::infinity();
 
-double log_strength(const Member& member) { return std::log(std::max(member.strength.kbps(), 1.0)); }
+// Few can reach a member behind a symmetric NAT, so its upload is worth little to a gateway.
+Rate strength(const Member& member) {
+  return member.strength * (member.reach == Reach::symmetric ? kWalledWorth : 1);
+}
+
+double log_strength(const Member& member) { return std::log(std::max(strength(member).kbps(), 1.0)); }
 
 double weigh_remoteness_ms(const Member& member, Duration distance, Room room) {
   return to_ms(distance) - kMsPerLogStrength * log_strength(member) +
@@ -116,7 +122,7 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
     }
   }
   // A much weaker node would be alone in choosing itself, because it cannot see its own last mile.
-  const bool in_the_running = best && mesh.self().strength >= mesh.member(*best).strength * 0.6;
+  const bool in_the_running = best && strength(mesh.self()) >= strength(mesh.member(*best)) * 0.6;
   if (in_the_running && unfitness(stream, mesh.self(), own_ms, best_ms) < least) return std::nullopt;
   return best;
 }
