@@ -41,15 +41,11 @@ class StrongestMembers {
   size_t count_;
 };
 
-std::unique_ptr<Delivery> make_with_servers(size_t servers, double far_spares, const DeliveryContext& context,
-                                            Instant now) {
-  Rules rules{.choose_parent = StrongestMembers{context.mesh, servers},
-              .rest_after_refusal = 10s,
-              .budget = context.tuning.get("sfu.budget", 0.45),
-              .spares_if_relay = context.tuning.get("sfu.source_spares", 2),
-              .spares_if_far = context.tuning.get("sfu.far_spares", far_spares),
-              .ask_after = from_ms(context.tuning.get("sfu.ask_after_ms", 5))};
-  return std::make_unique<PushDelivery>(context, std::move(rules), now);
+Rules server_rules(size_t servers, const DeliveryContext& context) {
+  return {.choose_parent = StrongestMembers{context.mesh, servers},
+          .budget = context.tuning.get("sfu.budget", 0.45),
+          .spares_if_relay = context.tuning.get("sfu.source_spares", 2),
+          .ask_after = from_ms(context.tuning.get("sfu.ask_after_ms", 5))};
 }
 
 // By the mean square of the round trips to all peers, which weighs the far ones most.
@@ -65,11 +61,15 @@ RegionIndex best_region(const Scenario& scenario, const Cast& cast) {
 }  // namespace
 
 std::unique_ptr<Delivery> make_sfu(const DeliveryContext& context, Instant now) {
-  return make_with_servers(1, 0, context, now);
+  Rules rules = server_rules(1, context);
+  rules.rest_after_refusal = 10s;  // or refusals alone would fill the server's link
+  return std::make_unique<PushDelivery>(context, std::move(rules), now);
 }
 
 std::unique_ptr<Delivery> make_sfu_rack(const DeliveryContext& context, Instant now) {
-  return make_with_servers(kRackServers, 1, context, now);
+  Rules rules = server_rules(kRackServers, context);
+  rules.spares_if_far = context.tuning.get("sfu.far_spares", 1);
+  return std::make_unique<PushDelivery>(context, std::move(rules), now);
 }
 
 void add_rack(Record& record) {
