@@ -53,3 +53,10 @@ for, because by the time a loss could be told from a slow relay there was no tim
 
 Two thirds of `all-cable`'s misses were shared by five or more receivers, so most probably began on the hop to a relay. Having relays acknowledge, and the
 gateway resend through another, would notice those a round trip after sending instead of when the frame is overdue. It would add a datagram for each group, and is untried.
+
+## A clogged relay that was drawn all the same
+
+A relay's weight falls with its load, but only against the others that can reach the same subscriber. For phones behind symmetric NATs, an open peer whose
+uplink had shrunk to 1 Mbit/s was the only candidate, so it went on getting their groups. A relay whose queue is 40 ms longer than twice its pool's now rests.
+With the three busiest relays cut to 1 Mbit/s, on two seeds, `recovery_s` went from 6.1 and 6.2 to 0.1 and 0.2 when they were told, and from 7.0 and 5.1 to 1.4 and 2.1 when
+they were not. When told, one phone still played only 97% just after the grace.
