@@ -6,8 +6,8 @@ namespace tidemesh {
 
 // What a distributor knows of its relays taken together, and of those that it serves through them.
 struct Strain {
-  double lasting = 0;  // utilisation, with only the usual parity and repair
-  double present = 0;  // and with all of it
+  double lasting = 0;  // utilisation, without the parity and repair that will pass or can yield
+  double present = 0;  // and with all of them
   double of_full_load =
       1;                   // the present load as a share of what it would be with every camera at its ceiling
   Duration queue{};        // that symbols meet at the relays

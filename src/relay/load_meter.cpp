@@ -14,6 +14,8 @@ constexpr Duration kCarriedMemory = 400ms;
 constexpr Duration kWaitMemory = 200ms;
 // An overload sets off parity and repair that pass within seconds once rates are cut.
 constexpr Duration kUsualProtectionMemory = 12s;
+// Parity is rationed on busy relays. It should give way before any camera does.
+constexpr double kProtectionKept = 0.6;
 
 }  // namespace
 
@@ -51,7 +53,7 @@ Offer LoadMeter::offer(Rate capacity) const {
   return {.capacity = capacity,
           .utilisation = share(demand_),
           .queue = wait_,
-          .lasting = share(std::max(demand_ - protection_, Rate{}) + usual_protection_),
+          .lasting = share(std::max(demand_ - protection_, Rate{}) + usual_protection_ * kProtectionKept),
           .walled = share(walled_),
           .carried = carried_.rate()};
 }

@@ -99,7 +99,7 @@ struct Offer {
   Rate capacity;
   float utilisation = 0;  // smoothed; above 1 while more is asked of it than it carries
   Duration queue{};       // the backlog that symbols have lately met
-  float lasting = 0;      // the utilisation with only the usual parity and repair
+  float lasting = 0;      // the utilisation without the parity and repair that will pass or can yield
   float walled = 0;       // the part of the utilisation that goes to peers behind symmetric NATs
   Rate carried;           // the typical rate of the cameras that make up the load
 };
