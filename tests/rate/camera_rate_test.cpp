@@ -1,0 +1,41 @@
+#include "rate/camera_rate.h"
+
+#include <gmock/gmock.h>
+
+namespace tidemesh {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Rate kbps(double rate) { return Rate::from_kbps(rate); }
+
+class Camera : public testing::Test {
+ protected:
+  // The targets that the application is told meanwhile.
+  std::vector<double> run(Duration time, std::optional<Rate> price, Rate spare = kbps(5000)) {
+    std::vector<double> told;
+    for (const Instant end = now_ + time; now_ < end; now_ += 100ms) {
+      camera_.update(now_, price, spare);
+      if (const std::optional<Rate> target = camera_.poll_target()) told.push_back(target->kbps());
+    }
+    return told;
+  }
+
+  Instant now_{};
+  CameraRate camera_{{kbps(100), kbps(400)}, now_};
+};
+
+TEST_F(Camera, StartsAtItsCeilingAndIsToldSoOnce) { EXPECT_THAT(run(10s, std::nullopt), ElementsAre(400)); }
+
+TEST_F(Camera, NoPriceTakesItBelowItsFloor) { EXPECT_EQ(run(5s, kbps(10)).back(), 100); }
+
+TEST_F(Camera, StopsWhileItsOwnUplinkCannotCarryTheFloor) {
+  run(5s, kbps(50));
+  EXPECT_THAT(run(1s, kbps(50), kbps(60)), ElementsAre());
+  EXPECT_THAT(run(5s, kbps(50), kbps(60)), ElementsAre(0));
+  EXPECT_THAT(run(5s, kbps(50), kbps(110)), ElementsAre());
+  EXPECT_THAT(run(5s, kbps(50), kbps(300)), ElementsAre(100));
+}
+
+}  // namespace
+}  // namespace tidemesh

@@ -1,0 +1,26 @@
+#include "rate/goal.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemesh {
+namespace {
+
+bool cuts(const Strain& strain) { return utilisation_goal(strain) < strain.lasting; }
+
+TEST(Goal, ARushOfRepairsCutsNothingWhereFullRateFits) {
+  EXPECT_FALSE(cuts({.lasting = 0.7, .present = 1.2, .queue = 30ms, .least_slack = 0ms}));
+}
+
+TEST(Goal, BusyRelaysKeepFullRateOnlyWhileTheWorstReceiverCanAffordTheirQueues) {
+  EXPECT_FALSE(cuts({.lasting = 0.83, .present = 0.85, .queue = 1ms, .least_slack = 10ms}));
+  EXPECT_FALSE(cuts({.lasting = 0.83, .present = 0.85, .queue = 8ms, .least_slack = 300ms}));
+  EXPECT_TRUE(cuts({.lasting = 0.83, .present = 0.85, .queue = 8ms, .least_slack = 10ms}));
+}
+
+TEST(Goal, RatesThatWereCutStayDownUntilFullRateWouldFitWithRoomToSpare) {
+  EXPECT_TRUE(cuts({.lasting = 0.68, .present = 0.7, .of_full_load = 0.8}));
+  EXPECT_GT(utilisation_goal({.lasting = 0.56, .present = 0.6, .of_full_load = 0.8}), 0.56 / 0.8);
+}
+
+}  // namespace
+}  // namespace tidemesh
