@@ -28,7 +28,7 @@ constexpr Duration kPursuit = 700ms;
 constexpr double kMemoryGrowth = 0.35;
 // After an overload, parity and repair take ten seconds to die down, and the price creeps up by a tenth.
 // A target that followed it would never be steady, and a little less rate harms nobody.
-constexpr double kRiseCaution = 6;
+constexpr double kRiseCaution = 10;
 
 }  // namespace
 
