@@ -20,8 +20,6 @@ RateKeeper::RateKeeper(const DeliveryContext& context, Delivery& delivery, std::
 void RateKeeper::set_camera(Instant now, std::optional<RateRange> range) {
   if (!range) return camera_.reset();
   camera_ ? camera_->set_range(*range) : void(camera_.emplace(*range, now));
-  camera_->use_rival(static_cast<RateRule>(context_.tuning.get("rate_rule", 0)),
-                     context_.tuning.get("rate_gain", 1));
   steer_camera(now);
 }
 

@@ -34,9 +34,6 @@ bool CameraRate::admit(Instant now, size_t bytes) {
 
 void CameraRate::update(Instant now, std::optional<Rate> price, Rate spare) {
   target_.update(now, price);
-  if (rule_ == RateRule::aimd) rival_rate_ = aimd_->update(now, price && *price < range_.max * 0.6);
-  if (rule_ == RateRule::dual_price)
-    rival_rate_ = std::clamp(price.value_or(range_.max), range_.min, range_.max);
 
   const bool no_room = spare < range_.min * (suspended_ ? kResumeAt : 1);
   in_doubt_since_ = no_room != suspended_ ? std::min(in_doubt_since_, now) : kNever;

@@ -4,7 +4,6 @@
 
 #include "rate/encoder_meter.h"
 #include "rate/policer.h"
-#include "rate/rival_rules.h"
 #include "rate/target.h"
 
 namespace tidemesh {
@@ -15,10 +14,6 @@ class CameraRate {
   CameraRate(RateRange range, Instant now);
 
   void set_range(RateRange range);
-  void use_rival(RateRule rule, double gain) {
-    rule_ = rule;
-    aimd_.emplace(range_, 20 * gain);
-  }
   RateRange range() const { return range_; }
 
   // Whether the frame may be sent.
@@ -33,13 +28,10 @@ class CameraRate {
   Rate following() const { return meter_.following(); }
 
  private:
-  Rate wanted() const { return suspended_ ? Rate{} : rival_rate_.value_or(target_.rate()); }
+  Rate wanted() const { return suspended_ ? Rate{} : target_.rate(); }
 
   RateRange range_;
   Target target_;
-  RateRule rule_ = RateRule::explicit_rate;
-  std::optional<AimdRule> aimd_;
-  std::optional<Rate> rival_rate_;
   EncoderMeter meter_;
   Policer policer_;
   std::optional<Rate> told_;

@@ -46,7 +46,6 @@ void Prices::review(Instant now) {
     stream.room = static_cast<float>(context_.ration * (near ? near->headroom : kMostHeadroom));
   }
   if (local_) lean_on_neighbours(*local_);
-  if (local_) dual_.update(local_->headroom);
   for (StreamRoute& stream : context_.streams) {
     if (track_of(stream.id) == Track::video) stream.price = price_of(now, stream);
   }
@@ -152,11 +151,7 @@ std::optional<Rate> Prices::price_at(const std::optional<Conditions>& met, const
 
 std::optional<Rate> Prices::price_of(Instant now, StreamRoute& stream) const {
   if (stream.following == Rate{}) return std::nullopt;
-  std::optional<Rate> local = price_at(local_, stream);
-  if (local && rule_ == RateRule::aimd) local = stream.range.max * (local_->headroom < 1 ? 0.5 : 2);
-  if (local && rule_ == RateRule::dual_price) local = dual_.rate(stream.range.max);
-  if (local && rule_ == RateRule::explicit_rate)
-    local = fair_rate(stream.following, local_->carried, std::pow(local_->headroom, gain_));
+  const std::optional<Rate> local = price_at(local_, stream);
   const std::optional<Rate> walled = price_at(walled_, stream);
 
   std::vector<Quote> quotes;

@@ -2,7 +2,6 @@
 
 #include "rate/goal.h"
 #include "rate/price.h"
-#include "rate/rival_rules.h"
 #include "route/context.h"
 #include "route/relay_pool.h"
 
@@ -44,9 +43,6 @@ class Prices {
   RouteContext& context_;
   const RelayPool& pool_;
   const double fixed_goal_;  // zero, except in experiments
-  const RateRule rule_ = static_cast<RateRule>(context_.tuning.get("rate_rule", 0));
-  const double gain_ = context_.tuning.get("rate_gain", 1);
-  DualPriceRule dual_{gain_};
   std::optional<Conditions> local_;
   std::optional<Conditions> walled_;
   std::optional<Conditions> trunk_;
