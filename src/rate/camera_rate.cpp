@@ -12,6 +12,7 @@ constexpr Duration kSuspensionDelay = 2s;
 // A target at its ceiling says that nobody is short, so an excess harms nobody yet. This lets through an
 // encoder that budgets for half of the frame rate that it gets.
 constexpr double kLeniencyAtCeiling = 1.6;
+constexpr Duration kLeniencyReturnsAfter = 5s;  // one that overruns even that forfeits it
 
 }  // namespace
 
@@ -27,7 +28,11 @@ void CameraRate::set_range(RateRange range) {
 
 bool CameraRate::admit(Instant now, size_t bytes) {
   const Rate target = std::max(meter_.highest_recent_target(), wanted());
-  if (!policer_.admit(now, bytes, target * (target == range_.max ? kLeniencyAtCeiling : 1))) return false;
+  const bool lenient = target == range_.max && now - refused_at_ > kLeniencyReturnsAfter;
+  if (!policer_.admit(now, bytes, target * (lenient ? kLeniencyAtCeiling : 1))) {
+    refused_at_ = now;
+    return false;
+  }
   meter_.on_frame(now, bytes);
   return true;
 }

@@ -34,6 +34,7 @@ class CameraRate {
   Target target_;
   EncoderMeter meter_;
   Policer policer_;
+  Instant refused_at_ = kLongAgo;
   std::optional<Rate> told_;
   bool suspended_ = false;
   Instant in_doubt_since_ = kNever;  // whether it should be
