@@ -12,11 +12,12 @@ namespace {
 // Prices count up to this far outside the range, so that noise around the ceiling does not pull the target
 // off it.
 constexpr double kOverhang = 1.15;
+constexpr double kClearOfCeiling = 1.08;
 constexpr Duration kRecentMemory = 200ms;
 
 // A price has moved when it stays this far from the settled one for this long.
-constexpr double kLeastMove = 0.07;
-constexpr double kLargeMove = 0.14;
+constexpr double kLeastFall = 0.07;
+constexpr double kLeastRise = 0.25;
 constexpr double kNoiseMultiple = 4;
 constexpr Duration kConfirmation = 400ms;
 constexpr Duration kNoiseMemory = 5s;
@@ -50,11 +51,16 @@ void Target::update(Instant now, std::optional<Rate> price) {
 
 bool Target::price_has_moved(Instant now, Duration elapsed) {
   const double distance = std::abs(recent_ - settled_);
-  const double limit =
-      recent_ > settled_ ? kLargeMove : std::clamp(kNoiseMultiple * noise_, kLeastMove, kLargeMove);
+  const double limit = least_move();
   if (distance < limit) noise_ += (distance - noise_) * weight_of(elapsed, kNoiseMemory);
   apart_since_ = distance > limit ? std::min(apart_since_, now) : kNever;
   return now - apart_since_ >= kConfirmation;
+}
+
+double Target::least_move() const {
+  if (recent_ < settled_) return std::clamp(kNoiseMultiple * noise_, kLeastFall, 2 * kLeastFall);
+  const bool clear_of_ceiling = recent_ > std::log((range_.max * kClearOfCeiling).kbps());
+  return clear_of_ceiling ? kLeastFall : kLeastRise;
 }
 
 Rate Target::rate() const { return std::clamp(Rate::from_kbps(std::exp(settled_)), range_.min, range_.max); }

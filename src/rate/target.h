@@ -20,6 +20,7 @@ class Target {
 
  private:
   bool price_has_moved(Instant now, Duration elapsed);
+  double least_move() const;
 
   RateRange range_;
   Instant updated_at_;

@@ -15,7 +15,7 @@ constexpr double kMostDatagrams = 80;
 // For the error in a link's least delay.
 constexpr Duration kMargin = 500us;
 
-constexpr int kLoneTrains = 5;
+constexpr int kLoneTrains = 2;
 constexpr size_t kMostTails = 16;
 constexpr Duration kPatience = 700ms;
 constexpr Duration kStragglers = 40ms;
@@ -35,11 +35,12 @@ size_t UplinkProber::poll_train(Instant now, Rate capacity) {
   const auto datagrams = static_cast<size_t>(
       std::clamp(std::ceil(capacity.bytes_in(kTrainTime) / kMaxDatagramBytes), 1.0, kMostDatagrams));
   train_bytes_ = static_cast<double>(datagrams * kMaxDatagramBytes);
+  train_time_ = capacity.time_for(train_bytes_);
   return datagrams;
 }
 
 void UplinkProber::on_sample(const DelaySample& sample) {
-  if (!train_at_ || sample.at < *train_at_ - kStampError || sample.at > *train_at_ + kTrainTime) return;
+  if (!train_at_ || sample.at < *train_at_ - kStampError || sample.at > *train_at_ + train_time_) return;
   if (tails_.size() < kMostTails) tails_.push_back(sample.at - *train_at_ + sample.queued);
 }
 
@@ -54,7 +55,8 @@ std::optional<Rate> UplinkProber::poll_proof(Instant now, Rate capacity, bool bu
   const Rate proof =
       tails_.empty() ? Rate{} : Rate::of(train_bytes_, tails_[tails_.size() > 1 ? 1 : 0] + kMargin);
   const bool risen = proof > capacity * kWorthwhileRise;
-  // A lone tail may have overtaken its train on the way to a narrow downlink, so it must do as well again.
+  // A lone tail may have followed a train that was lost before a narrow downlink, so it must do as well
+  // again.
   lone_proof_ = lone_trains_ > 0 ? std::min(lone_proof_, proof) : proof;
   lone_trains_ = risen && tails_.size() == 1 ? lone_trains_ + 1 : 0;
   if (lone_trains_ > 0 && lone_trains_ < kLoneTrains) return std::nullopt;

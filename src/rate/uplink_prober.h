@@ -33,6 +33,7 @@ class UplinkProber {
   Duration pause_{};
   std::optional<Instant> train_at_;
   double train_bytes_ = 0;
+  Duration train_time_{};        // at the believed capacity
   std::vector<Duration> tails_;  // how long each datagram behind the train was queued
   Instant first_tail_at_ = kNever;
   int lone_trains_ = 0;  // in a row, that had one tail and showed a rise

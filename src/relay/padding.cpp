@@ -11,6 +11,7 @@ constexpr uint8_t kPaddingRecord = 0xff;
 constexpr std::array<uint8_t, kMaxPayloadBytes> kFull{kPaddingRecord};
 
 constexpr size_t kPeers = 5;
+constexpr int kLoneTailDivisor = 3;
 constexpr size_t kUsualRequest = 6;
 constexpr size_t kLargestRequest = 24;
 // With this gap after each datagram owed, obliging others takes at most 1.1 Mbit/s however much they ask.
@@ -32,7 +33,7 @@ std::span<const Peer> Padding::candidates() const {
   return mesh_.neighbours().empty() ? mesh_.linked() : mesh_.neighbours();
 }
 
-void Padding::start_train(size_t datagrams) {
+void Padding::start_train(Instant now, size_t datagrams, Rate capacity) {
   // Each train has other peers, in case one of them is what held up the last.
   const std::span<const Peer> peers = candidates();
   train_peers_.clear();
@@ -40,6 +41,9 @@ void Padding::start_train(size_t datagrams) {
     train_peers_.push_back(peers[turn_++ % peers.size()]);
   full_left_ = peers.empty() ? 0 : datagrams;
   timed_left_ = train_peers_.size();
+  // With one peer the narrow link may be its downlink, and jitter could let the tail reach that first.
+  const Duration train_time = capacity.time_for(static_cast<double>(datagrams * kMaxDatagramBytes));
+  tail_at_ = peers.size() == 1 ? now + train_time / kLoneTailDivisor : now;
 }
 
 bool Padding::poll_train(Instant now, Datagram& out) {

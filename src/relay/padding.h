@@ -14,8 +14,9 @@ class Padding {
 
   // To test the uplink: full datagrams that carry no timing, spread over several neighbours so that no one
   // downlink is the limit, and then a small timed one to each of those. They must leave back to back.
-  void start_train(size_t datagrams);
-  bool train_under_way() const { return full_left_ + timed_left_ > 0; }
+  void start_train(Instant now, size_t datagrams, Rate capacity);
+  // When the rest of the train must leave, whatever the pace.
+  Instant train_due() const { return full_left_ > 0 ? kLongAgo : timed_left_ > 0 ? tail_at_ : kNever; }
   bool poll_train(Instant now, Datagram& out);
 
   // To test the downlink: asks the nearest few for that many full datagrams between them.
@@ -31,6 +32,7 @@ class Padding {
   std::vector<Peer> train_peers_;
   size_t full_left_ = 0;
   size_t timed_left_ = 0;
+  Instant tail_at_;
   size_t turn_ = 0;
 
   std::vector<Peer> to_ask_;

@@ -65,7 +65,7 @@ void Uplink::forget(Peer peer) {
 
 bool Uplink::poll_transmit(Instant now, Datagram& out) {
   // A train goes back to back, and the pacer makes up for it afterwards.
-  if (!pacer_.ready(now) && !padding_.train_under_way()) return false;
+  if (!pacer_.ready(now) && now < padding_.train_due()) return false;
   const bool sending = poll_padding(now, out) || poll_mesh_or_control(now, out) || poll_parcel(now, out);
   drop_spent_reminders();
   if (!sending) return false;
@@ -84,8 +84,8 @@ bool Uplink::poll_mesh_or_control(Instant now, Datagram& out) {
 }
 
 bool Uplink::poll_padding(Instant now, Datagram& out) {
-  if (const size_t datagrams = gauge_.poll_train(now)) padding_.start_train(datagrams);
-  if (!(padding_.train_under_way() ? padding_.poll_train(now, out) : padding_.poll_transmit(now, out)))
+  if (const size_t datagrams = gauge_.poll_train(now)) padding_.start_train(now, datagrams, capacity_);
+  if (!(now >= padding_.train_due() ? padding_.poll_train(now, out) : padding_.poll_transmit(now, out)))
     return false;
   counters_.sent_mesh_bytes += out.packet_bytes();
   return true;
@@ -171,9 +171,10 @@ void Uplink::count(Parcel::Purpose purpose, size_t bytes) {
 }
 
 Instant Uplink::next_wake() const {
-  if (!parcels_.empty() || !full_mailboxes_.empty() || mesh_.has_transmit() || padding_.has_transmit())
-    return pacer_.ready_at();
-  return reminders_.empty() ? kNever : std::max(reminders_.top().first, pacer_.ready_at());
+  const bool waiting =
+      !parcels_.empty() || !full_mailboxes_.empty() || mesh_.has_transmit() || padding_.has_transmit();
+  const Instant wanted = waiting ? kLongAgo : reminders_.empty() ? kNever : reminders_.top().first;
+  return std::min(std::max(wanted, pacer_.ready_at()), padding_.train_due());
 }
 
 void Uplink::measure(Instant now) {
