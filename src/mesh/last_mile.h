@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "mesh/busy_period.h"
 #include "mesh/peer.h"
 
 namespace tidemesh {
@@ -24,6 +25,8 @@ class LastMile {
   std::optional<DelaySample> poll_delay_sample();
 
   void add_queue(Instant now, DelaySample::Direction direction, Duration queued);
+  // Every datagram, whatever it holds.
+  void add_arrival(Instant arrived, size_t bytes) { busy_.add(arrived, bytes); }
   // A datagram that no member can have sent.
   void add_junk(Instant now);
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
@@ -45,6 +48,7 @@ class LastMile {
   bool may_be_flooded_unseen(Instant now) const;
 
   Instant started_at_;
+  BusyPeriod busy_;
   Instant junk_at_ = kLongAgo;
   uint32_t junk_since_start_ = 0;  // without a break
   std::array<Queue, 2> ways_;

@@ -19,6 +19,7 @@ Mesh::~Mesh() = default;
 std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived, const Address& from,
                                                     MutableBytes bytes) {
   Parts& parts = *parts_;
+  parts.links.last_mile().add_arrival(arrived, bytes.size());
   const Slot slot{Reader{bytes}.u16()};
   if (static_cast<uint16_t>(slot) < kFirstSlot) {
     parts.handle_greeting(now, arrived, from, bytes);
