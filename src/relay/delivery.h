@@ -8,8 +8,9 @@
 namespace tidemesh {
 
 // Lopsided last miles put a clock estimate out by half the difference between the source's and the
-// receiver's, and promise 2 allows a difference of 10 ms.
-inline constexpr Duration kAsymmetryMargin = 5ms;
+// receiver's, and promise 2 allows a difference of 10 ms. The rest is for a clock that is a little worse than
+// it claims: with no slack, one chaos seed in 500 played a frame 0.04 ms late.
+inline constexpr Duration kAsymmetryMargin = 5600us;
 
 // A frame that has been decoded and has passed its seal.
 struct DeliveredFrame {
