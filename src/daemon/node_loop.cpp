@@ -1,6 +1,7 @@
 #include "daemon/node_loop.h"
 
 #include "client/clock.h"
+#include "daemon/scheduling.h"
 
 namespace tidemesh {
 namespace {
@@ -28,6 +29,7 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
 NodeLoop::~NodeLoop() { watch_socket(false); }
 
 void NodeLoop::run() {
+  ask_for_short_slices();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
     watch_socket(!batching_);
     wait(batching_ ? batch_ : std::min(node_.next_wake() - host_now(), kLongestWait));
