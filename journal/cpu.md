@@ -1,0 +1,99 @@
+# What a node costs to run
+
+A member's laptop also decodes 40 videos. The goals under the daily call's load: 0.05 of a core on average, and for the busiest
+relay 0.25 of a core and 60 MB.
+
+**Memory and the busiest relay are within their goals. The mean is at its goal on one kind of machine and a third above it on another.**
+
+| real processes, 40 cameras, 2% loss | mean cores | busiest | most memory |
+| --- | --- | --- | --- |
+| 80 peers, a 32-core Xeon VM that was busy with other work, two runs | 0.047, 0.057 | 0.08, 0.10 | 15 MB |
+| 100 peers, a quiet 32-vCPU EPYC VM, three runs | 0.065-0.069 | 0.12-0.13 | 14 MB |
+| 200 peers, the same VM, 26-28 of its vCPUs busy, three runs | 0.086-0.092 | 0.17 | 14 MB |
+
+On loopback the sender also pays for the kernel's receiving side, a sixth of the total, so a node on a real network should cost a little less.
+
+Unless it says otherwise, a figure below is the median of three runs of `tidemesh-lab run` on the quiet VM, variants taken in turn, at commit
+`6c4812d`. The scenario is call-200.toml with half the peers and two regions (Miami and London), scored from 12 to 22 s. Each peer
+still plays 1,400 frames a second, and sends about 3,000 datagrams.
+
+## Wake-ups: the largest saving, and the only one paid for in delay
+
+Under load the loop stops watching its socket and takes a turn every `--batch-ms` (`daemon/node_loop.h`). A publish is still sent at once,
+and a quiet node still wakes for each datagram. Kernel receive stamps keep the wait out of the clock and queue measurements.
+
+| batch | cores a peer | p50 / p99 ms | on time | upload per useful byte |
+| --- | --- | --- | --- | --- |
+| none | 0.136 | 80 / miss | 97.6% | 1.49 |
+| 1 ms | 0.087 (0.085-0.088) | 71.0 / 123.2 | 99.96% | 1.22 |
+| **2 ms** | **0.067** (0.065-0.069) | 72.7 / 124.6 | 99.96% | 1.26 |
+| 4 ms | 0.060 (0.057-0.065) | 76.6 / 128.1 | 99.90% | 1.34 |
+
+From 1 to 2 ms saves 22% for 1.7 ms. From 2 to 4 saves 11% for 3.9 ms, and more than doubles the misses. It saves so little because frames
+with less slack need more parity and repair, which are datagrams too.
+
+I expected no batching to be dear but quickest. It was the slowest, and I took that for a bug in the loop. It was the scheduler: on the busy
+Xeon, 80 unbatched nodes played 96.7% on time, and the same nodes at real-time priority played 99.97%, reading 99.9% of their datagrams within 0.5 ms.
+A hundred processes that each wake thousands of times a second spend their time waiting for each other.
+
+## Savings that cost no delay
+
+| step | cores a peer | p50 / p99 ms | kept |
+| --- | --- | --- | --- |
+| the first daemon: OpenSSL, and an Asio timer | 0.083 (0.077-0.084) | 72.7 / 123.4 | |
+| AES-GCM from Intel's IPsec library | 0.074 (0.072-0.077) | 72.0 / 124.3 | yes |
+| epoll's own timeout instead of the timer | **0.067** (0.065-0.069) | 72.7 / 124.6 | yes |
+| mimalloc | 0.068 (0.065-0.068) | 72.7 / 124.5 | no |
+| ... on huge pages | 0.066 (0.065-0.068) | 72.6 / 124.7 | no |
+| ... and link-time optimisation | 0.067 (0.064-0.072) | 72.6 / 124.0 | no |
+
+**Sealing.** The first profile had 15% in libcrypto, and `strcmp` in its top twenty: OpenSSL 3 looks up parameters by name for every
+message. Sealing 850 bytes under one of 250 keys, on the Xeon, in nanoseconds:
+
+| | OpenSSL 3.0 | Intel IPsec 1.3 | libsodium AES-GCM | Nettle | libsodium ChaCha20 |
+| --- | --- | --- | --- | --- | --- |
+| warm caches | 473 | 99 | 580 | 553 | 1,172 |
+| after walking 6 MB | 670 | 209 | 652 | 841 | 1,192 |
+
+OpenSSL stays for processors without AES instructions, and a test holds the two to the same bytes. It also stays in the simulator. Intel's library
+clears one global error variable in every call, so on 8 threads a seal took 450 ns instead of 125.
+
+**The timer.** `strace` showed Asio setting its timerfd twice a turn, a third of all system calls. The gain was a tenth, more than I expected of two calls;
+part of it is that the wait now begins after a turn's work, so turns are slightly further apart. The loser is the loop before
+"daemon: wait with epoll's own timeout instead of a timer".
+
+**The allocator** was 6% of the profile, and changing it gained nothing, though it does help the simulator.
+
+## What is left is datagrams
+
+At 200 peers `sendmmsg` is 45% of a node, `recvmmsg` 13%, waiting 4% and writing to the client 4%. No function of ours is above about 2%, and
+GF(256) arithmetic is 2%. So I counted, in a call of 80, how many datagrams could be saved. They average 800 bytes. One in five goes to a peer that already has
+one in the same batch, because symbols are spread over many relays on purpose.
+
+- Packing them together would save 5.6% of datagrams, and would put parity in the very datagram that it protects.
+- UDP segmentation offload could carry 14%, and would save only part of the cost of those.
+- Forbidding fragments spares the kernel an IP id for each (1.4% on the Xeon), but would cut off anyone behind a tunnel narrower than 1,420 bytes.
+
+None was built.
+
+## On a busy machine
+
+A node that waits for a core is a slow relay. With 32 spinning processes of the same priority beside the 100 peers (commit `6959b19`), 82-86% of frames were on time.
+Asking the kernel for 0.5 ms time slices (`daemon/scheduling.h`; Linux 6.12 and later) raised that in each of three pairs of runs: 85.6 to 86.7%, 81.6 to 91.1%
+and 83.6 to 94.1%, at the same cost. The lab itself lagged too much for the first pair to count. It is kept, but it is no cure, and it made no difference
+that I could see where the nodes competed only with each other. Here every relay is starved at once, which a real meeting should seldom see.
+
+## How many peers fit on one host
+
+The goal of 300 on one 32-core host was missed. On the EPYC VM, whose user-space network takes 8 cores at 200 peers:
+
+| peers | vCPUs busy | on time | |
+| --- | --- | --- | --- |
+| 100 | 10-11 | 99.95-99.96% | valid |
+| 200, commit `6c4812d` | 26-28 | 99.92-99.95% | valid; p50 64 ms, p99 124 ms |
+| 200, commit `6959b19`, on a VM that often waited for its own host | 29-30 | 57-94% | six runs, five of them valid by the lab's lag |
+| 300, batches of 2 and of 4 ms | 29-30 | 8% and 18% | one run each |
+
+Past about 90% busy it collapses rather than degrades. Late nodes look like lossy ones, parity and repair grow (from 1.29 to 1.4-2.2 bytes per useful byte),
+and that takes more processor still. My first comparison, at 200 peers and an earlier commit, was all in that state and told nothing; hence 100 peers above.
+The lab's lag does not show this, since the lab runs ahead of the nodes: read `busy_cores` beside it.
