@@ -16,12 +16,13 @@ class MissPrice {
     const bool lone_miss = !std::exchange(last_missed_, missed) && missed;
     price_ = std::clamp(price_ + (lone_miss ? kPerMiss : -kPerMiss * kAllowance), 0.f, kMost);
   }
-  uint8_t symbols() const { return static_cast<uint8_t>(price_); }
+  uint8_t symbols() const { return static_cast<uint8_t>(std::max(price_ - kByChance, 0.f)); }
 
  private:
-  static constexpr float kPerMiss = 8;         // two in a few seconds buy a spare; one does not
+  static constexpr float kPerMiss = 8;         
   static constexpr float kAllowance = 0.004f;  // the share of misses at which the price holds still
-  static constexpr float kMost = 48;
+  static constexpr float kByChance = 14; // heeding one or two misses cost 1.2% of all bytes
+ static constexpr float kMost = 62;
 
   float price_ = 0;
   bool last_missed_ = true;

@@ -8,7 +8,7 @@ namespace tidemesh {
 namespace {
 
 // What it is worth, in symbols, to spare one viewer:
-constexpr double kMissHarm = 200;  // a missed frame
+constexpr double kMissHarm = 100;  // a missed frame
 
 constexpr double kWaitHarm = 1;  // any wait for repair
 

@@ -14,7 +14,7 @@ struct ByCaution {
 // A frame is overdue this many mean deviations past its stream's usual age.
 constexpr ByCaution kOverdueDeviations{3, 5};
 // If repair can still end within this share of the deadline, it waits, up to the limit below.
-constexpr ByCaution kPatientShare{0.72, 0.9};
+constexpr ByCaution kPatientShare{0.62, 0.9};
 constexpr ByCaution kMostPatienceDeviations{7, 12};
 // With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
 constexpr ByCaution kEarliestDeviations{1.5, 3.5};
@@ -28,7 +28,7 @@ constexpr Duration kOverdueMargin = 2ms;
 constexpr size_t kLargeFrameSymbols = 4;
 constexpr Duration kLargeFramePause = 14ms;
 // For jitter, the two ends' wake-ups and the uncertainty of the clocks.
-constexpr Duration kAnswerMargin = 7ms;
+constexpr Duration kAnswerMargin = 6ms;
 constexpr Duration kRetryMargin = 4ms;
 constexpr Duration kWakeMargin = 2ms;
 constexpr int kMostAsks = 5;
@@ -72,7 +72,7 @@ void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot&
     at = std::max(at, slot.symbol_at + kLargeFramePause);
   }
   // Rather early than never, but not so early that most frames would be asked for.
-  if (at > last && last >= slot.sent_at + earliest_age(frames)) at = last;
+  if (at > last) at = std::max(last, std::min(at, slot.sent_at + earliest_age(frames)));
   slot.ask_at = at;
   frames.next_ask = std::min(frames.next_ask, at);
 }
