@@ -3,6 +3,9 @@
 namespace tidemesh {
 namespace {
 
+// Slack counts for only part of its length. At full weight a near stream waits behind far ones until it is as
+// late as they are, and its receivers can no longer tell a slow symbol from a lost one.
+constexpr double kSlackWeight = 0.3;
 // Speech goes before video with up to this much less slack, which is all video but the hopeless.
 constexpr Duration kSpeechLead = 100ms;
 // What many wait for goes before what one does. Otherwise a late push brings a request from each of them,
@@ -116,11 +119,15 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
   const Instant due = last_playable(slot);
   const size_t packet_bytes = record->size() + kHeadersBytes;
   const Duration backlog = context_.uplink.backlog();
-  const Spreader::Job job{route.id, packet_bytes * slot.assembly->layout().symbols, packet_bytes,
-                          now - slot.sent_at - route.age, backlog};
+  const Spreader::Job job{route.id,
+                          packet_bytes * slot.assembly->layout().symbols,
+                          packet_bytes,
+                          purpose == Parcel::Purpose::parity,
+                          now - slot.sent_at - route.age,
+                          backlog};
   for (const Spreader::Send& send : router_.spreader().plan(now, job, addressees_, slot.spread)) {
     const Duration onward = send.neediest->terms.onward;
-    Parcel parcel{send.to, purpose, leave_by(due, send.path, onward, track_of(route.id)), due, record};
+    Parcel parcel{send.to, purpose, leave_by(now, due, send.path, onward, track_of(route.id)), due, record};
     if (send.seats.empty()) {
       parcel.expires -= send.path;
     } else {
@@ -155,7 +162,7 @@ void Distributor::forward(Instant now, Instant arrived, Peer distributor, const 
     if (seat >= seats.size() || !seats[seat]) continue;
     const Duration path = mesh.link(*seats[seat]).base_rtt / 2;
     context_.uplink.send(
-        now, {*seats[seat], purpose, leave_by(due, path, order.onward, track), due - path, record});
+        now, {*seats[seat], purpose, leave_by(now, due, path, order.onward, track), due - path, record});
   }
 }
 
@@ -165,9 +172,10 @@ Instant Distributor::last_playable(const FrameSlot& slot) const {
 }
 
 // Early enough to cross the path, be repaired once over it, and still go on from there.
-Instant Distributor::leave_by(Instant due, Duration path, Duration onward, Track track) const {
+Instant Distributor::leave_by(Instant now, Instant due, Duration path, Duration onward, Track track) const {
   if (!least_slack_first_) return due;
-  return due - 3 * path - onward - (track == Track::speech ? kSpeechLead : Duration{});
+  return now + from_ms(kSlackWeight * to_ms(due - now - 3 * path - onward)) -
+         (track == Track::speech ? kSpeechLead : Duration{});
 }
 
 void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, FrameSlot& slot,
@@ -197,7 +205,7 @@ void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSl
   const Duration path = context_.mesh.link(to).base_rtt / 2;
   const Instant due = last_playable(slot);
   const Instant by =
-      leave_by(due, path, subscriber ? subscriber->terms.onward : Duration{}, track_of(route.id)) -
+      leave_by(now, due, path, subscriber ? subscriber->terms.onward : Duration{}, track_of(route.id)) -
       kRepairLead;
   const size_t most = assembly.layout().symbols * (route.subscribers.size() + kExtraRepairCopies);
 

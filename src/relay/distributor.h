@@ -32,7 +32,7 @@ class Distributor {
   void address_all(const StreamRoute& route, uint8_t layer);
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
   Instant last_playable(const FrameSlot& slot) const;
-  Instant leave_by(Instant due, Duration path, Duration onward, Track track) const;
+  Instant leave_by(Instant now, Instant due, Duration path, Duration onward, Track track) const;
 
   const DeliveryContext& context_;
   Router& router_;

@@ -3,8 +3,8 @@
 namespace tidemesh {
 namespace {
 
-// A mix fails if two of its frames have lost something. At 2% loss this allows two typical frames.
-constexpr double kMostRisk = 0.09;
+// A mix fails if two of its frames have lost something. At 2% loss this allows three typical frames.
+constexpr double kMostRisk = 0.125;
 constexpr size_t kMaxHeldMixes = 32;
 
 void add_into(Bytes& sum, ByteView part) {

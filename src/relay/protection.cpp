@@ -30,7 +30,10 @@ constexpr double kBelievedBelow = 0.4;
 // Heeded up to 0.72, bids for missed frames pushed busy meetings into a rate cut: see journal/chaos.md.
 constexpr double kBidsBelow = 0.62;
 constexpr double kBidsRamp = 0.1;
-constexpr Duration kRoundMargin = 4ms;
+// No less than the subscriber allows, or there would be frames with neither parity nor a request.
+constexpr Duration kRoundMargin = 7ms;
+constexpr Duration kMixMargin = 4ms;
+constexpr size_t kLongestLikelyRun = 3;
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
 // rationed.
 constexpr float kRationFrom = 0.7f;
@@ -106,8 +109,9 @@ Protection::Protection(const Tuning& tuning, Duration deadline)
 Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscriber,
                                     const Conditions& conditions) const {
   if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return {static_cast<size_t>(fixed_spares_)};
-  const double loss =
-      std::min<double>(subscriber.loss + (subscriber.wholly_direct() ? 0 : conditions.relay_loss), kMostLoss);
+  const double loss = std::min<double>(
+      subscriber.loss + (subscriber.direct && subscriber.paths == Paths::one ? 0 : conditions.relay_loss),
+      kMostLoss);
   const Duration repaired = repaired_at(frame, subscriber, conditions);
   const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
@@ -118,6 +122,12 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
   Cover cover{cheapest_spares(frame.symbols, loss, harm),
               {},
               static_cast<float>(loss * static_cast<double>(frame.symbols))};
+  if (subscriber.direct && subscriber.paths == Paths::parity_apart) {
+    // One run takes several of the frame's symbols together.
+    if (cover.spares > 0)
+      cover.spares = std::max(cover.spares, std::min(frame.symbols, kLongestLikelyRun) + (cover.spares > 1));
+    return cover;
+  }
   if (!mixes_ || cover.risk > kMostRiskInMix || (cover.spares == 0 && harm * cover.risk < kShareOfMix))
     return cover;
   // Mixes leave from this node's own uplink.
@@ -135,7 +145,8 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   // lengthen. Behind idle ones it shows how far round the way really is.
   const bool believed = subscriber.direct || conditions.relays_busy < kBelievedBelow;
   const Duration pause = frame.symbols > 3 ? kNotice : Duration{};
-  const Duration modelled = arrival + (subscriber.wholly_direct() ? pause : kRelayHop + kNotice);
+  const Duration modelled =
+      arrival + (subscriber.direct && subscriber.paths != Paths::all_apart ? pause : kRelayHop + kNotice);
   const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
   const Duration doubt = frame.track == Track::speech ? kSpeechDoubt : Duration{};
   return noticed + doubt + round_of(subscriber) + subscriber.terms.onward;
@@ -160,10 +171,10 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
 std::optional<Duration> Protection::time_to_mix(const Frame& frame, const Subscriber& subscriber,
                                                 Duration repaired_at) const {
   if (subscriber.terms.dependents > 1 || frame.track == Track::speech || frame.key) return std::nullopt;
-  const Duration arrival = frame.age + subscriber.hop + kRoundMargin;
+  const Duration arrival = frame.age + subscriber.hop + kMixMargin;
   const bool for_the_tail =
       repaired_at <= usable_ || (subscriber.terms.tail_price > 0 && tail_age_ - arrival >= kLeastMixTime);
-  const Duration time = (for_the_tail ? std::min(tail_age_, repaired_at) : usable_ - kRoundMargin) - arrival;
+  const Duration time = (for_the_tail ? std::min(tail_age_, repaired_at) : usable_ - kMixMargin) - arrival;
   if (time < kLeastMixTime) return std::nullopt;
   return std::min(time, kMostMixTime);
 }

@@ -29,6 +29,7 @@ constexpr size_t kLargeFrameSymbols = 4;
 constexpr Duration kLargeFramePause = 14ms;
 // For jitter, the two ends' wake-ups and the uncertainty of the clocks.
 constexpr Duration kAnswerMargin = 6ms;
+constexpr double kRoundTripDoubt = 0.1;
 constexpr Duration kRetryMargin = 4ms;
 constexpr Duration kWakeMargin = 2ms;
 constexpr int kMostAsks = 5;
@@ -72,7 +73,8 @@ void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot&
     at = std::max(at, slot.symbol_at + kLargeFramePause);
   }
   // Rather early than never, but not so early that most frames would be asked for.
-  if (at > last) at = std::max(last, std::min(at, slot.sent_at + earliest_age(frames)));
+  const Instant safely = last - from_ms(kRoundTripDoubt * to_ms(rtt));
+  if (at > safely) at = std::max(safely, std::min(at, slot.sent_at + earliest_age(frames)));
   slot.ask_at = at;
   frames.next_ask = std::min(frames.next_ask, at);
 }

@@ -6,14 +6,15 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kSubscriptionLifetime = 1600ms;  // three renewals, each of them retried
-// Above this, losses come in runs, and parity helps only if it takes another path than its frame.
+// Above this, losses come in runs.
 constexpr float kBurstyAbove = 0.25f;
-constexpr Duration kTightBelow = 20ms;
+constexpr Duration kTightBelow = 12ms;
+constexpr Duration kPressedBelow = 35ms;
 constexpr size_t kMaxSubscribers = 1024;
 // The share of its uplink that a distributor spends on its own streams before it turns to relays.
 constexpr double kOwnShare = 0.4;
 // A relay's queue grows with how long each group holds its uplink.
-constexpr Duration kGroupBurst = 2ms;
+constexpr Duration kGroupBurst = 1500us;
 constexpr double kTypicalPacketBytes = 950;
 constexpr double kSmallGroup = 3;
 constexpr double kLargeGroup = 16;
@@ -106,7 +107,11 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   subscriber.strain += (queued - subscriber.strain) / (queued > subscriber.strain ? 2 : 12);
   subscriber.slack = context_.deadline - stream.age - subscriber.hop - subscriber.terms.onward - link.rtt;
   const bool has_parity = subscriber.terms.trunk || subscriber.slack < kTightBelow;
-  subscriber.varied = has_parity && context_.mesh.loss_persistence() > kBurstyAbove;
+  const bool pressed =
+      subscriber.terms.trunk ? subscriber.slack < Duration{} : subscriber.slack + link.rtt < kPressedBelow;
+  subscriber.paths = !has_parity || context_.mesh.loss_persistence() <= kBurstyAbove ? Paths::one
+                     : pressed                                                       ? Paths::parity_apart
+                                                                                     : Paths::all_apart;
 }
 
 // First come repair and one copy for each group, the groups as small as can be afforded. What is left goes

@@ -78,7 +78,9 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
   const size_t most_direct = copies - std::min(copies, groups);
   bool vary_paths = false;
   for (const Subscriber* subscriber : subscribers) {
-    const bool vary = subscriber->varied && frame.symbols_sent > 0;
+    const bool vary = subscriber->paths == Paths::all_apart
+                          ? frame.symbols_sent > 0
+                          : subscriber->paths == Paths::parity_apart && job.parity;
     vary_paths = vary_paths || vary;
     const bool direct = subscriber->direct && direct_.size() < most_direct && !vary;
     (direct ? direct_ : relayed_).push_back(subscriber);

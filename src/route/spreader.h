@@ -26,6 +26,7 @@ class Spreader {
     StreamId stream;
     size_t frame_bytes;
     size_t packet_bytes;
+    bool parity;
     Duration lateness;  // how much older than usual the frame is
     Duration backlog;   // of this node's uplink
   };

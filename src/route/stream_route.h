@@ -9,6 +9,13 @@
 
 namespace tidemesh {
 
+// Where losses come in runs, parity helps only if it takes another path than the rest of its frame.
+enum class Paths : uint8_t {
+  one,           // losses are independent, or there is time to ask
+  all_apart,     // every symbol takes a path of its own, which needs the least parity
+  parity_apart,  // there is no time for a relay unless something is lost
+};
+
 // Somebody to whom this node distributes a stream.
 struct Subscriber {
   Peer peer{};
@@ -22,10 +29,7 @@ struct Subscriber {
   Duration strain{};    // the queue on the way to it: quick to rise, slow to fall
   float loss = 0;       // on the direct link
   bool direct = false;  // worth this node's own upload, rather than a relay's
-  bool varied =
-      false;  // losses come in runs and it needs parity, so a frame's symbols must take different paths
-
-  bool wholly_direct() const { return direct && !varied; }
+  Paths paths = Paths::one;
   bool hopeless = false;  // no rate would satisfy it
 };
 

@@ -12,6 +12,8 @@ constexpr Duration kLeaveBeyond = 10ms;
 // A few dependents, such as those behind symmetric NATs, are fed through a near gateway: that saves the
 // source a subscriber and its parity. More deserve a trunk of their own.
 constexpr uint16_t kMostDependentsOffTrunk = 8;
+constexpr Duration kSlackOffTrunk = -35ms;
+constexpr Duration kSlackToLeaveTrunk = -12ms;
 constexpr Duration kNearGatewayBeyondNearest = 8ms;
 // Time for a link to open through two NATs across an ocean, before other ways are tried.
 constexpr Duration kLinkPatience = 500ms;
@@ -89,7 +91,10 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, St
   const std::optional<Upstream>& current = stream.upstream;
   const bool let_down =
       current && !current->trunk && (stalled(now, *current) || !gateways_.usable(stream, current->peer));
-  if (dependents > kMostDependentsOffTrunk || let_down) return from_source(now, stream);
+  // The extra hop is too much for subscribers who could not ask for repair as it is.
+  const Duration least_slack = stream.on_trunk() ? kSlackToLeaveTrunk : kSlackOffTrunk;
+  const bool pressed = stream.subscribers.front().slack < least_slack;
+  if (dependents > kMostDependentsOffTrunk || let_down || pressed) return from_source(now, stream);
 
   const auto senior = gateways_.incumbent(stream);
   if (senior && senior->dependents > std::max(dependents, kMostDependentsOffTrunk) &&
