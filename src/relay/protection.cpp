@@ -10,7 +10,7 @@ namespace {
 // What it is worth, in symbols, to spare one viewer:
 constexpr double kMissHarm = 100;  // a missed frame
 
-constexpr double kWaitHarm = 1;  // any wait for repair
+constexpr double kWaitHarm = 2;  // any wait for repair
 
 constexpr double kKeyFrameFactor = 3;  // the whole picture hangs on it
 
@@ -20,18 +20,18 @@ constexpr double kHeaderBytes = 62;
 constexpr double kTypicalSymbolBytes = 950;
 
 // From when a frame is due until its subscriber can tell that a symbol is lost and not just slow.
-constexpr Duration kNotice = 14ms;
+constexpr Duration kNotice = 9ms;
 // A frame of speech is one symbol, so only its absence shows a loss. This took the worst pair in call-200
 // from 98.8% to 99.8%, for 0.1 points of useless bytes; twice as much gained nothing more.
 constexpr Duration kSpeechDoubt = 10ms;
-constexpr Duration kRelayHop = 12ms;
+constexpr Duration kRelayHop = 11ms;
 // Below this utilisation, relays have no queues to speak of.
 constexpr double kBelievedBelow = 0.4;
 // Heeded up to 0.72, bids for missed frames pushed busy meetings into a rate cut: see journal/chaos.md.
 constexpr double kBidsBelow = 0.62;
 constexpr double kBidsRamp = 0.1;
 // No less than the subscriber allows, or there would be frames with neither parity nor a request.
-constexpr Duration kRoundMargin = 7ms;
+constexpr Duration kRoundMargin = 6ms;
 constexpr Duration kMixMargin = 4ms;
 constexpr size_t kLongestLikelyRun = 3;
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
@@ -52,7 +52,7 @@ constexpr Duration kMostMixTime = 36ms;  // long enough for the same camera's ne
 // The tail begins at this share of the deadline, and each receiver keeps its frames there under 1%.
 constexpr double kTailShare = 0.92;
 constexpr double kTailAllowance = 0.007;
-constexpr double kMostTailPrice = 60;
+constexpr double kMostTailPrice = 200;
 // The price weighs more on frames deeper in the tail, so that parity sets in by degrees.
 constexpr Duration kTailRamp = 6ms;
 

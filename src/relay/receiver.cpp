@@ -128,10 +128,13 @@ bool Receiver::may_be_asked(const StreamRoute& route) const {
          (route.upstream && route.upstream->feed.standby == context_.mesh.self().run);
 }
 
-void Receiver::expire(Instant now, StreamFrames& frames) const {
+void Receiver::expire(Instant now, StreamFrames& frames) {
   frames.slots.erase_if([&](FrameSlot& slot) {
     if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
     frames.miss_price.add(!slot.done);
+    // A frame of which nothing came may never have been sent, and one that always comes late is past helping.
+    if (!slot.done && slot.assembly && frames.arrival.beyond(4) < context_.deadline)
+      tail_price_.add(context_.deadline);
     release(frames, slot);
     return true;
   });

@@ -18,7 +18,7 @@ class Receiver {
   bool absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, StreamFrames& frames,
               const Symbol& symbol);
   // Drops what is past its deadline.
-  void expire(Instant now, StreamFrames& frames) const;
+  void expire(Instant now, StreamFrames& frames);
   void forget(Peer peer) { strikes_.erase(peer); }
 
  private:

@@ -12,9 +12,9 @@ constexpr Duration kTightBelow = 12ms;
 constexpr Duration kPressedBelow = 35ms;
 constexpr size_t kMaxSubscribers = 1024;
 // The share of its uplink that a distributor spends on its own streams before it turns to relays.
-constexpr double kOwnShare = 0.4;
+constexpr double kOwnShare = 0.5;
 // A relay's queue grows with how long each group holds its uplink.
-constexpr Duration kGroupBurst = 1500us;
+constexpr Duration kGroupBurst = 1700us;
 constexpr double kTypicalPacketBytes = 950;
 constexpr double kSmallGroup = 3;
 constexpr double kLargeGroup = 16;
