@@ -1,21 +1,22 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/rate.h"
 
 namespace tidemesh {
 
-// For how long datagrams have been arriving back to back, at the quickest rate that the downlink has shown.
-// None of them can have queued for longer than that, and that holds without any clock but this host's.
+// For how long datagrams have been arriving back to back, at the quickest rate that the downlink has lately
+// shown. None of them can have queued for longer than that, and that holds without any clock but this host's.
 class BusyPeriod {
  public:
   void add(Instant arrived, size_t datagram_bytes) {
-    const double bytes = static_cast<double>(datagram_bytes) + kHeaderBytes;
-    const Duration gap = std::max(arrived - last_at_, Duration{1});
-    last_at_ = arrived;
-    quickest_ = std::max(quickest_, Rate::of(bytes, gap));
-    if (Rate::of(bytes, gap) < quickest_ * kBackToBack) {
+    const Duration gap = std::max(arrived - std::exchange(last_at_, arrived), Duration{1});
+    const Rate rate = Rate::of(static_cast<double>(datagram_bytes) + kHeaderBytes, gap);
+    if (++counted_ % kRateMemory == 0) quickest_before_ = std::exchange(quickest_, kSlowestLink);
+    quickest_ = std::max(quickest_, rate);
+    if (rate < std::max(quickest_, quickest_before_) * kBackToBack) {
       since_ = arrived;
       datagrams_ = 0;
     }
@@ -28,11 +29,15 @@ class BusyPeriod {
 
  private:
   static constexpr double kHeaderBytes = 28;
+  static constexpr Rate kSlowestLink = Rate::from_kbps(100);
+  static constexpr uint32_t kRateMemory = 32;  // datagrams: a link can shrink
   static constexpr double kBackToBack = 0.7;
   static constexpr int kFewestDatagrams = 6;
   static constexpr Duration kStaleAfter = 50ms;
 
-  Rate quickest_ = Rate::from_kbps(100);
+  Rate quickest_ = kSlowestLink;
+  Rate quickest_before_;
+  uint32_t counted_ = 0;
   Instant since_ = kLongAgo;
   Instant last_at_ = kLongAgo;
   int datagrams_ = 0;

@@ -60,10 +60,8 @@ Duration LastMile::queues(Instant now) const {
   if (may_be_flooded_unseen(now)) return kLongestQueue;
   Duration total{};
   for (const Queue& queue : ways_) total += now < queue.since + kQueueRemembered ? queue.latest : Duration{};
-  // A node that starts behind a full downlink has no link that is older than the queue.
-  const Queue& inward = ways_[static_cast<size_t>(DelaySample::Direction::in)];
-  const bool unwitnessed = now < started_at_ + kQueueRemembered || now >= inward.since + kQueueRemembered;
-  return unwitnessed ? std::max(total, std::min(busy_.length(now), kLongestQueue)) : total;
+  // Links that opened behind a queue see none, and a node that started behind one has no others.
+  return std::max(total, std::min(busy_.length(now), kLongestQueue));
 }
 
 std::optional<DelaySample> LastMile::poll_delay_sample() {

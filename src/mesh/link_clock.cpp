@@ -65,6 +65,8 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   return from_ms(queued_ms);
 }
 
+bool LinkClock::is_young(Instant now) const { return now < ready_at_ + kYouth; }
+
 Duration LinkClock::holds_for() const {
   return std::clamp<Duration>(from_ms(kRoundingMs / (std::abs(drift_) + drift_error_)), 100ms, 400ms);
 }
@@ -153,7 +155,7 @@ void LinkClock::update_base(Instant now, double queues_ms) {
   // Queueing that the two ends know of, and that this link does not show, is part of its base.
   const double shown =
       gap - base_ms_ + ways_[0].period.least_or_zero_ms() + ways_[1].period.least_or_zero_ms();
-  if (now < ready_at_ + kYouth) hidden_ms_ = std::max(hidden_ms_, queues_ms - shown);
+  if (is_young(now)) hidden_ms_ = std::max(hidden_ms_, queues_ms - shown);
   hidden_ms_ = std::min(hidden_ms_, base_ms_);
 }
 

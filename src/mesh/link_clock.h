@@ -27,6 +27,8 @@ class LinkClock {
   Duration holds_for() const;
   // The path has lately changed, or the jitter is heavy, so that more timings would help.
   bool is_relearning(Instant now) const { return now < relearn_until_; }
+  // It may still learn of a hidden queue.
+  bool is_young(Instant now) const;
   Duration jitter() const { return from_ms(jitter_ms_); }
   Duration base_rtt() const { return from_ms(base_ms_); }
   // How much of base_rtt() may be a queue that has stood since before the link opened.

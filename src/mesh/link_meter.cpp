@@ -108,7 +108,8 @@ void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, 
   if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready()) return;
   last_mile.add_sample(sample);
   // A link that opened behind a queue cannot see it, and must not vouch for its absence.
-  if (clock_.hidden_queue() < kLeastQueue) {
+  // Nor must one that has yet to find out whether it did.
+  if (clock_.hidden_queue() < kLeastQueue && !clock_.is_young(now)) {
     last_mile.add_queue(now, sample.direction,
                         sample.queued - std::clamp(clock_.jitter(), kLeastQueue, kMostJitter));
   }
