@@ -11,7 +11,7 @@ relay 0.25 of a core and 60 MB.
 | 100 peers, a quiet 32-vCPU EPYC VM, three runs | 0.065-0.069 | 0.12-0.13 | 14 MB |
 | 200 peers, the same VM, 26-28 of its vCPUs busy, three runs | 0.086-0.092 | 0.17 | 14 MB |
 
-On loopback the sender also pays for the kernel's receiving side, a sixth of the total, so a node on a real network should cost a little less.
+On loopback the sender also pays for the kernel's receiving side, a seventh of the total, so a node on a real network should cost a little less.
 
 Unless it says otherwise, a figure below is the median of three runs of `tidemesh-lab run` on the quiet VM, variants taken in turn, at commit
 `6c4812d`. The scenario is call-200.toml with half the peers and two regions (Miami and London), scored from 12 to 22 s. Each peer
