@@ -11,48 +11,35 @@ namespace {
 
 constexpr size_t kLengthBytes = sizeof(uint32_t);
 
+template <typename M, typename Message>
+concept Is = std::derived_from<std::remove_const_t<M>, Message>;
+
 // Each message's layout is written once, as a list of fields that an Encoder or a Decoder walks.
-template <typename Coder, typename Message>
-void fields(Coder& code, Message& m) {
-  using M = std::remove_const_t<Message>;
-  if constexpr (std::is_same_v<M, FrameInfo>)
-    code(m.key, m.layer, m.codec, m.refers_back, m.capture_lead);
-  else if constexpr (std::is_same_v<M, RateRange>)
-    code(m.min, m.max);
-  else if constexpr (std::is_same_v<M, Hello>)
-    code(m.version);
-  else if constexpr (std::is_same_v<M, SetCamera>)
-    code(m.range);
-  else if constexpr (std::is_same_v<M, SetMicrophone>)
-    code(m.on);
-  else if constexpr (std::is_same_v<M, Publish>)
-    code(m.track, m.info, m.handed_at, m.data);
-  else if constexpr (std::is_same_v<M, Watch>)
-    code(m.all_others, m.cameras);
-  else if constexpr (std::is_same_v<M, RequestKeyFrame>)
-    code(m.source);
-  else if constexpr (std::is_same_v<M, SetCap>)
-    code(m.cap);
-  else if constexpr (std::is_same_v<M, SetName>)
-    code(m.name);
-  else if constexpr (std::is_same_v<M, Welcome>)
-    code(m.version, m.id, m.deadline, m.video, m.speech);
-  else if constexpr (std::is_same_v<M, Refused>)
-    code(m.request, m.reason);
-  else if constexpr (std::is_same_v<M, Published>)
-    code(m.stream, m.number);
-  else if constexpr (std::is_base_of_v<PlayFrame, M>)
-    code(m.source, m.stream, m.number, m.info, m.sent_at, m.play_by, m.data);
-  else if constexpr (std::is_same_v<M, MissedFrames>)
-    code(m.source, m.stream, m.first, m.last);
-  else if constexpr (std::is_same_v<M, TargetRate>)
-    code(m.rate);
-  else if constexpr (std::is_same_v<M, InvitationText>)
-    code(m.text);
-  else if constexpr (std::is_same_v<M, ClockReading>)
-    code(m.now);
-  else
-    static_assert(std::is_empty_v<M>);
+template <typename Coder, typename M>
+void fields(Coder& code, M& m) {
+  // clang-format off
+  if constexpr (std::is_empty_v<M>)            code();
+  else if constexpr (Is<M, FrameInfo>)         code(m.key, m.layer, m.codec, m.refers_back, m.capture_lead);
+  else if constexpr (Is<M, RateRange>)         code(m.min, m.max);
+  else if constexpr (Is<M, Hello>)             code(m.version);
+  else if constexpr (Is<M, SetCamera>)         code(m.range);
+  else if constexpr (Is<M, SetMicrophone>)     code(m.on);
+  else if constexpr (Is<M, Publish>)           code(m.track, m.info, m.handed_at, m.data);
+  else if constexpr (Is<M, Watch>)             code(m.all_others, m.cameras);
+  else if constexpr (Is<M, RequestKeyFrame>)   code(m.source);
+  else if constexpr (Is<M, SetCap>)            code(m.cap);
+  else if constexpr (Is<M, SetName>)           code(m.name);
+  else if constexpr (Is<M, Welcome>)           code(m.version, m.id, m.deadline, m.video, m.speech);
+  else if constexpr (Is<M, Refused>)           code(m.request, m.reason);
+  else if constexpr (Is<M, Published>)         code(m.stream, m.number);
+  else if constexpr (Is<M, PlayFrame>)         code(m.source, m.stream, m.number, m.info,
+                                                    m.sent_at, m.play_by, m.data);
+  else if constexpr (Is<M, MissedFrames>)      code(m.source, m.stream, m.first, m.last);
+  else if constexpr (Is<M, TargetRate>)        code(m.rate);
+  else if constexpr (Is<M, InvitationText>)    code(m.text);
+  else if constexpr (Is<M, ClockReading>)      code(m.now);
+  else static_assert(sizeof(M) == 0, "list this message's fields");
+  // clang-format on
 }
 
 template <typename T>
