@@ -11,26 +11,15 @@
 #include "daemon/config_file.h"
 #include "daemon/daemon.h"
 #include "daemon/media_flags.h"
+#include "daemon/node_flags.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr const char* kInvitationVariable = "TIDEMESH_INVITATION";
 
-Address to_address(const std::string& flag, const std::string& text) {
-  const std::optional<Address> address = Address::parse(text);
-  if (!address)
-    throw CLI::ValidationError{flag, "write an IP address and a port, such as 0.0.0.0:7400 or [::]:7400"};
-  return *address;
-}
-
-CLI::Validator between(double low, double high) {
-  const auto check = [=](const std::string& text) {
-    double value = 0;
-    const bool fits = CLI::detail::lexical_cast(text, value) && value >= low && value <= high;
-    return fits ? std::string{} : fmt::format("give a number from {} to {}", low, high);
-  };
-  return {check, ""};
+CLI::Option* add_path(CLI::App& command, const char* flag, std::filesystem::path& path, const char* help) {
+  return command.add_option(flag, path, help)->option_text("PATH");
 }
 
 std::string default_name() {
@@ -43,10 +32,9 @@ std::string last_word_of_first_line(std::istream& in) {
   std::array<char, 8192> line{};
   in.getline(line.data(), line.size());
   std::istringstream words{line.data()};
-  std::string word;
-  while (words >> word) {
-  }
-  return word;
+  std::string last;
+  for (std::string word; words >> word;) last = word;
+  return last;
 }
 
 class CommandLine {
@@ -72,7 +60,8 @@ class CommandLine {
                                 [this] { return media::run_watch(options_.socket, watch_); }),
                     watch_);
     add_network_flags(add_command("netcheck", "Say who can reach this machine, and what to do about it",
-                                  [this] { return check_network(options_); }));
+                                  [this] { return check_network(options_); }),
+                      options_);
   }
 
   int run(int argc, char** argv) {
@@ -110,66 +99,16 @@ class CommandLine {
     CLI::App& command = *app_.add_subcommand(name, purpose);
     command.footer("");
     actions_[&command] = std::move(action);
-    command.add_option("--state", options_.state, "The node's folder (default: ~/.local/state/tidemesh)")
-        ->type_name("DIR");
-    command
-        .add_option("--socket", options_.socket, "The node's API socket (default: api.sock in its folder)")
-        ->type_name("PATH");
-    command
-        .add_option("--config", config_, "Defaults for these flags (default: ~/.config/tidemesh/config.toml)")
-        ->type_name("FILE");
+    add_path(command, "--state", options_.state, "The node's folder (default: ~/.local/state/tidemesh)");
+    add_path(command, "--socket", options_.socket, "The node's API socket (default: api.sock in its folder)");
+    add_path(command, "--config", config_, "Defaults for flags (default: ~/.config/tidemesh/config.toml)");
     return command;
   }
 
-  void add_network_flags(CLI::App& command) {
-    command
-        .add_option_function<std::string>(
-            "--listen", [this](const std::string& text) { options_.listen = to_address("--listen", text); },
-            "Where to listen for UDP (default: everywhere, on port 7400 if that is free)")
-        ->type_name("ADDR:PORT");
-    command.add_flag("--port-mapping,!--no-port-mapping", options_.port_mapping,
-                     "Ask the router to open the port, by NAT-PMP or UPnP (default: yes)");
-  }
-
-  void add_node_flags(CLI::App& command) {
-    const auto short_enough = [](const std::string& name) {
-      return name.size() <= api::kMaxNameBytes ? "" : fmt::format("use at most {} bytes", api::kMaxNameBytes);
-    };
-    command.add_option("--name", options_.name, "What others see you as (default: your user name)")
-        ->check(short_enough);
-    command
-        .add_option_function<double>(
-            "--cap-kbps", [this](double kbps) { options_.cap = Rate::from_kbps(kbps); },
-            "Never upload more than this (default: find out what the link can spare)")
-        ->type_name("N")
-        ->check(between(api::kMinCap.kbps(), 1e8));
-    add_network_flags(command);
-    command
-        .add_option_function<std::vector<std::string>>(
-            "--advertise",
-            [this](const std::vector<std::string>& texts) {
-              for (const std::string& text : texts)
-                options_.advertise.push_back(to_address("--advertise", text));
-            },
-            "Where others reach this node, if you forward a port to it; may be repeated")
-        ->type_name("ADDR:PORT")
-        ->allow_extra_args(false);
-    command.add_flag("--page,!--no-page", options_.page,
-                     "Serve the meeting's page to this machine (default: yes)");
-    command.add_option("--page-port", options_.page_port, "The page's port")
-        ->type_name("PORT")
-        ->check(between(0, 65535));
-    command
-        .add_option_function<double>(
-            "--batch-ms", [this](double ms) { options_.batch = from_ms(ms); },
-            fmt::format("Under load, wake this often: more saves CPU, less saves delay (default: {})",
-                        to_ms(options_.batch)))
-        ->type_name("MS")
-        ->check(between(0, 5));
-    command.add_flag("--quiet", options_.quiet,
-                     "Print neither the invitation nor the page's address, as for a service");
-    command.add_option("--log-level", log_level_, "What to log to standard error (default: info)")
-        ->type_name("")
+  void add_running_flags(CLI::App& command) {
+    add_node_flags(command, options_);
+    command.add_option("--log-level", log_level_, "What to log: info (default), warn or off")
+        ->option_text("LEVEL")
         ->check(CLI::IsMember({"info", "warn", "off"}));
   }
 
@@ -179,27 +118,19 @@ class CommandLine {
           options_.found_meeting = true;
           return run_node(options_);
         });
-    host.add_option_function<double>(
-            "--deadline-ms", [this](double ms) { options_.deadline = from_ms(ms); },
-            "Frames later than this are dropped; raise it for a worldwide meeting (default: 150)")
-        ->type_name("MS")
-        ->check(between(20, 2000));
-    add_node_flags(host);
+    add_meeting_flags(host, options_);
+    add_running_flags(host);
   }
 
   void add_join() {
     CLI::App& join = add_command("join", "Join a meeting, or rejoin the last one", [this] {
       return read_invitation().and_then([this] { return run_node(options_); });
     });
-    auto* word = join.add_option("invitation", invitation_,
-                                 fmt::format("From any member; - reads it from standard input (default: ${})",
-                                             kInvitationVariable))
-                     ->type_name("");
-    join.add_option("--invitation-file", invitation_file_,
-                    "Read the invitation from a file, out of other users' sight")
-        ->type_name("FILE")
-        ->excludes(word);
-    add_node_flags(join);
+    const std::string help =
+        fmt::format("From any member; - reads it from standard input (default: ${})", kInvitationVariable);
+    CLI::Option* word = join.add_option("invitation", invitation_, help)->option_text(" ");
+    add_path(join, "--invitation-file", invitation_file_, "Read the invitation from a file")->excludes(word);
+    add_running_flags(join);
   }
 
   void add_status() {

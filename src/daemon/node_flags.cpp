@@ -1,0 +1,82 @@
+#include "daemon/node_flags.h"
+
+#include <CLI/CLI.hpp>
+
+#include "client/messages.h"
+
+namespace tidemesh {
+namespace {
+
+struct Limits {
+  double low;
+  double high;
+};
+
+void add_number(CLI::App& command, const char* flag, Limits limits, const std::string& help,
+                const std::function<void(double)>& take) {
+  const auto check = [limits](const std::string& text) {
+    double value = 0;
+    const bool fits = CLI::detail::lexical_cast(text, value) && value >= limits.low && value <= limits.high;
+    return fits ? std::string{} : fmt::format("give a number from {} to {}", limits.low, limits.high);
+  };
+  command.add_option_function<double>(flag, take, help)->type_name("N")->check(check);
+}
+
+// `take` is called for each address given.
+void add_addresses(CLI::App& command, const char* flag, const char* help, std::function<void(Address)> take) {
+  const auto parse = [=](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      const std::optional<Address> address = Address::parse(text);
+      if (!address)
+        throw CLI::ValidationError{flag, "write an IP address and a port, such as 0.0.0.0:7400 or [::]:7400"};
+      take(*address);
+    }
+  };
+  CLI::Option* option = command.add_option_function<std::vector<std::string>>(flag, parse, help);
+  option->option_text("ADDR:PORT")->allow_extra_args(false);
+}
+
+// A pair, so that either can overrule the config file.
+void add_switch(CLI::App& command, const std::string& name, bool& value, const std::string& help) {
+  command.add_flag(fmt::format("--{0},!--no-{0}", name), value, help + " (default: yes)");
+}
+
+std::string check_name(const std::string& name) {
+  return name.size() <= api::kMaxNameBytes ? "" : fmt::format("use at most {} bytes", api::kMaxNameBytes);
+}
+
+}  // namespace
+
+void add_network_flags(CLI::App& command, NodeOptions& options) {
+  add_addresses(command, "--listen", "Where to listen for UDP (default: everywhere, on port 7400 if free)",
+                [&](Address address) { options.listen = address; });
+  add_switch(command, "port-mapping", options.port_mapping,
+             "Ask the router to open the port, by NAT-PMP or UPnP");
+}
+
+void add_node_flags(CLI::App& command, NodeOptions& options) {
+  command.add_option("--name", options.name, "What others see you as (default: your user name)")
+      ->check(check_name);
+  add_number(command, "--cap-kbps", {api::kMinCap.kbps(), 1e8},
+             "Never upload more than this (default: find out what the link can spare)",
+             [&](double kbps) { options.cap = Rate::from_kbps(kbps); });
+  add_network_flags(command, options);
+  add_addresses(command, "--advertise",
+                "Where others reach this node, if you forward a port; may be repeated",
+                [&](Address address) { options.advertise.push_back(address); });
+  add_switch(command, "page", options.page, "Serve the meeting's page to this machine");
+  add_number(command, "--page-port", {0, UINT16_MAX}, "The page's port",
+             [&](double port) { options.page_port = static_cast<uint16_t>(port); });
+  add_number(command, "--batch-ms", {0, 5},
+             fmt::format("Under load, wake this often; more saves CPU (default: {})", to_ms(options.batch)),
+             [&](double ms) { options.batch = from_ms(ms); });
+  command.add_flag("--quiet", options.quiet, "Print neither the invitation nor the page's address");
+}
+
+void add_meeting_flags(CLI::App& command, NodeOptions& options) {
+  add_number(command, "--deadline-ms", {20, 2000},
+             "Frames later than this are dropped; raise it for a worldwide meeting (default: 150)",
+             [&](double ms) { options.deadline = from_ms(ms); });
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <CLI/App.hpp>
+
+#include "daemon/options.h"
+
+// The flags that fill in NodeOptions. `options` must outlive the parsing.
+namespace tidemesh {
+
+void add_network_flags(CLI::App& command, NodeOptions& options);
+// For any command that runs a node; the network flags are among them.
+void add_node_flags(CLI::App& command, NodeOptions& options);
+void add_meeting_flags(CLI::App& command, NodeOptions& options);
+
+}  // namespace tidemesh
