@@ -1,0 +1,42 @@
+# What a server would do
+
+Meetings are normally carried by a forwarding server. To say honestly what doing without one costs, we simulated the best
+that we could think of, on Tidemesh's own links, uplink, coder and playout (`lab/rivals/sfu.cpp`). It takes no CPU time, passes
+each packet on the moment that it comes, gets two spare symbols with every frame from the source, and answers a request
+with a combination that repairs any loss.
+
+- `--design sfu`: the server is the participant with the best link. That is all that this customer has.
+- `--design sfu-datacentre`: a rack without limits, in the region nearest to everyone (Chicago, in the daily call).
+  It also sends a spare with each frame to viewers who are too far away to ask twice.
+
+## The daily call
+Simulated, seed 1, full length, at commit 356631e. The middle column is `--tune sfu.far_spares=0`, a few commits earlier.
+
+| | best participant's link | data centre, repair only | data centre | physical limit |
+| --- | --- | --- | --- | --- |
+| **`served_pairs`** | **0.49%** | **82.1%** | **100%** | 100% |
+| `on_time` | 0.55% | 99.34% | 99.974% | 100% |
+| `watchable` | 0.49% | 88.4% | 99.2% | 100% |
+| `speech_on_time` | 0.89% | 99.64% | 99.992% | 100% |
+| `delay_p50_ms` | a miss | 52.5 | 51.7 | 32.2 |
+| `delay_p99_ms` | a miss | 131.7 | 97.4 | 76.7 |
+| `upload_per_useful` | 1.84 | 1.17 | 1.53 | 1 |
+| promise 3 | broken | broken | held | |
+
+- **One participant cannot carry the call.** It needs 9.6 Gbit/s and the best link has 0.1, so no server there could serve more
+  than about 1% of pairs at full rate. Ours turns viewers away at 45% of its link, to leave room for key frames and repair.
+  In 22 s runs, 45%, 60% and 75% served 0.51%, 0.20% and 0.13% of pairs.
+- **A data centre wins on delay, and needs none of the members' upload.** Two hops, with no queue and no last mile between them,
+  are hard for laptops to match. It takes about 15 Gbit/s from one place, which is a place that the meeting cannot lose.
+- **Even there, repair alone is not enough.** From London or San Juan there is no time to ask, so they lose what the network
+  loses. Far viewers need spares from a server too.
+
+## What went wrong on the way
+Each of these made the server look worse than a real one would, and was fixed before the figures above.
+
+- **Requests that crossed their symbols.** On a busy link a symbol is often overdue only because it is queued, and answering the
+  request lengthens the queue. In a 15-member call with the server's link half promised, repair was 42% of useful bytes, and 17% of
+  pairs were served. With the server ignoring a request sent before its symbol could have arrived: 6%, and 38%.
+- **Refusals are traffic.** Some 24,000 pairs asking again several times a second crowded the video out, so a refused viewer
+  rests for 10 s. In the data centre that same rest kept two newcomers dark, who had asked the wrong machine before they knew
+  of the whole rack. We first blamed lost renewals, and fixed those to no avail.
