@@ -25,9 +25,10 @@ struct Link {
 
   static constexpr Duration kTimingEvery = 100ms;
 
-  // Both ends may shake hands at once, and each then sends in the session that it finished last.
+  // After an outage both ends may shake hands at once, and twice each, and finish in different orders. Each
+  // sends in the session that it finished last, which the other must still have.
   std::unique_ptr<Channel> current;
-  std::unique_ptr<Channel> previous;
+  std::array<std::unique_ptr<Channel>, 4> earlier;  // newest first
   const Channel* heard_on = nullptr;
   Instant timed_at = kLongAgo;
   Instant used_at = kLongAgo;  // by the layers above

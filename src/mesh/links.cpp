@@ -59,7 +59,7 @@ std::optional<Address> Links::address(Peer peer) const {
 
 Slot Links::reserve_slot() {
   if (free_slots_.empty()) {
-    TM_CHECK(channels_.size() <= UINT16_MAX);  // two for each member, and a bounded number of handshakes
+    TM_CHECK(channels_.size() <= UINT16_MAX);  // five for each member, and a bounded number of handshakes
     channels_.push_back(nullptr);
     return static_cast<Slot>(channels_.size() - 1);
   }
@@ -94,8 +94,9 @@ void Links::attach(Instant now, Peer peer, const NewSession& fresh) {
   }
   Link& link = *own.link;
   if (!own.view.up) link.path = Path{fresh.address};
-  release(link.previous);
-  link.previous = std::move(link.current);
+  release(link.earlier.back());
+  std::shift_right(link.earlier.begin(), link.earlier.end(), 1);
+  link.earlier.front() = std::move(link.current);
   link.current = std::make_unique<Channel>(Channel{peer, fresh.slot, Session{fresh.keys, fresh.remote_slot}});
   channels_[static_cast<size_t>(fresh.slot)] = link.current.get();
   link.heard_on = nullptr;
@@ -110,7 +111,7 @@ void Links::drop(Peer peer) {
   Link* link = find(peer);
   if (!link) return;
   release(link->current);
-  release(link->previous);
+  for (std::unique_ptr<Channel>& channel : link->earlier) release(channel);
   outbox_.forget(peer);
   std::erase_if(alarms_, [&](const Alarm& alarm) { return alarm.peer == peer; });
   set_up(peer, false);

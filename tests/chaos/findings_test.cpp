@@ -1,0 +1,52 @@
+// Faults that chaos found, each cut down to a small meeting. journal/chaos.md tells their stories.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "chaos/trial.h"
+
+namespace tidemesh::lab {
+namespace {
+
+using testing::IsEmpty;
+
+Verdict meeting_of(int people, int seconds, std::string_view events) {
+  return try_scenario(fmt::format(R"(
+duration_s = {}
+warmup_s = 8
+event = [{}]
+group = [{{ name = "cable", count = {}, up_kbps = 20000, down_kbps = 100000, access_ms = 6, nat = "cone" }}]
+camera = [{{ who = {{ count = 2 }}, talking = 1 }}]
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 54], [54, 4]], loss = 0.02, jitter_ms = 2 }}
+)",
+                                  seconds, events, people));
+}
+
+TEST(Findings, TwoPeopleWhoShakeHandsAtOnceAfterEachShortCutHearEachOtherAgain) {
+  const Verdict verdict =
+      meeting_of(2, 200, R"({ at_s = 10, do = "cut", who = { count = 1 }, for_s = 1.7, every_s = 7.013 })");
+  EXPECT_LT(verdict.figures["freeze_ms"], 200);
+}
+
+TEST(Findings, ACameraKeepsItsRateWhenItsCutHeals) {
+  const Verdict verdict =
+      meeting_of(7, 30, R"({ at_s = 12, do = "cut", who = { role = "source", count = 1 }, for_s = 6 })");
+  EXPECT_GT(verdict.figures["rate_kbps"], 395);
+}
+
+TEST(Findings, AViewerWhoMovesDoesNotTakeTheLossesForAShortDownlink) {
+  const Verdict verdict = meeting_of(
+      10, 80, R"({ at_s = 10, do = "move", who = { role = "relay", count = 1 }, for_s = 5, every_s = 10 })");
+  EXPECT_THAT(verdict.broken_promises, IsEmpty());
+  EXPECT_LT(verdict.figures["freeze_ms"], 1000);
+}
+
+TEST(Findings, PeersThatRestartBehindFullDownlinksPlayNothingLate) {
+  const Verdict verdict = meeting_of(16, 40, R"(
+    { at_s = 9, do = "set", who = { role = "relay", count = 8 }, down_kbps = 700 },
+    { at_s = 11, do = "crash", who = { role = "relay", count = 6 }, for_s = 0.1, every_s = 3 })");
+  EXPECT_FALSE(verdict.wrong_or_late);
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
