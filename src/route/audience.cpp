@@ -10,6 +10,8 @@ constexpr Duration kSubscriptionLifetime = 1600ms;  // three renewals, each of t
 constexpr float kBurstyAbove = 0.25f;
 constexpr Duration kTightBelow = 12ms;
 constexpr Duration kPressedBelow = 35ms;
+constexpr double kTimingBytes = 120;  // on the link, with a record or two for company
+constexpr Rate kSlowestUplink = Rate::from_kbps(100);
 constexpr size_t kMaxSubscribers = 1024;
 // The share of its uplink that a distributor spends on its own streams before it turns to relays.
 constexpr double kOwnShare = 0.5;
@@ -58,7 +60,10 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   feed.range = stream.range;
   feed.room = stream.room;
   if (stream.standby) feed.standby = context_.mesh.member(*stream.standby).run;
-  if (feed.live && !stream.own()) {
+  if (stream.own()) {
+    // The time that a timing takes on a slow uplink is a lopsided delay too, on top of the last mile's.
+    feed.clock.uncertainty = std::max(context_.uplink.capacity, kSlowestUplink).time_for(kTimingBytes) / 2;
+  } else if (feed.live) {
     const Upstream& upstream = *stream.feeding();
     feed.clock = *stream.clock.at(now);
     feed.length = context_.length_through(upstream);
