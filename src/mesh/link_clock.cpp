@@ -26,6 +26,7 @@ constexpr Duration kYouth = 2s;
 // What is known of a queue is the least of several timings, so it errs low.
 constexpr double kQueueMargin = 1.2;
 constexpr Duration kFallSettles = 1500ms;
+constexpr Duration kFallLastsIfMetWithin = 1s;
 constexpr Duration kRelearning = 5s;
 constexpr Duration kReviewEvery = 1200ms;
 // While neither end has a queue, the base forgets a low that the link no longer reaches, by this share a
@@ -53,11 +54,13 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   }
 
   const double queued_ms = apparent_ms - bound.least_ms;
+  if (queued_ms < 2 * kStepMs + 2 * jitter_ms_) bound.met_at = now;
   update_jitter(bound, apparent_ms);
   bound.period = {std::min(bound.period.least_ms, queued_ms), bound.period.sum_ms + queued_ms,
                   bound.period.count + 1};
   if (ready()) {
     update_base(now, kQueueMargin * to_ms(queues));
+    settle_fall(now);
     update_drift(now);
     notice_step(now);
     review(now, kQueueMargin * to_ms(queues));
@@ -73,7 +76,7 @@ Duration LinkClock::holds_for() const {
 
 ClockOffset LinkClock::offset(Instant now) const {
   const Instant until = now + holds_for();
-  const double fall = now < fall_until_ ? (fall_ms_ + kStepMs) / 2 : 0;
+  const double fall = fall_ms_ > 0 ? (fall_ms_ + kStepMs) / 2 : 0;
   const double ageing = drift_error_ * to_ms(until - aged_to_) + std::abs(drift_) * to_ms(until - now) / 2;
   // However little is known, the truth lies between the bounds.
   const double error =
@@ -108,6 +111,7 @@ void LinkClock::tighten(Bound& bound, double apparent_ms) {
     raised_ms_ -= doubt_ms;
     base_ms_ = std::max(base_ms_ - 2 * doubt_ms, 0.0);
   }
+  if (bound.count > 0) bound.tightened_ms += std::max(bound.least_ms - apparent_ms, 0.0);
   bound.least_ms = std::min(bound.least_ms, apparent_ms);
   bound.count += bound.count < UINT32_MAX;
 }
@@ -139,7 +143,7 @@ void LinkClock::update_base(Instant now, double queues_ms) {
     const double unexplained = fall - hidden_ms_;
     const double step_ms = 2 * kStepMs + jitter_ms_;
     if (unexplained > step_ms) {
-      fall_ms_ = std::max(now < fall_until_ ? fall_ms_ : 0, unexplained);
+      fall_ms_ = std::max(fall_ms_, unexplained);
       fall_until_ = now + kFallSettles;
     }
     if (fall > step_ms) {
@@ -157,6 +161,20 @@ void LinkClock::update_base(Instant now, double queues_ms) {
       gap - base_ms_ + ways_[0].period.least_or_zero_ms() + ways_[1].period.least_or_zero_ms();
   if (is_young(now)) hidden_ms_ = std::max(hidden_ms_, queues_ms - shown);
   hidden_ms_ = std::min(hidden_ms_, base_ms_);
+}
+
+// A path that was shorter only for a moment may have been caught at its shortest one way and not the other,
+// which would move the offset for good. The bounds from before it are as true as ever, so they come back.
+void LinkClock::settle_fall(Instant now) {
+  if (now < fall_until_) return;
+  const bool passed = std::exchange(fall_ms_, 0) > 0 &&
+                      std::min(ways_[0].met_at, ways_[1].met_at) < fall_until_ - kFallLastsIfMetWithin;
+  for (Bound& bound : ways_) {
+    const double undone_ms = passed * std::exchange(bound.tightened_ms, 0);
+    bound.least_ms += undone_ms;
+    bound.period = passed ? Period{} : bound.period;
+    base_ms_ += undone_ms;
+  }
 }
 
 void LinkClock::update_drift(Instant now) {

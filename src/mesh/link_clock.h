@@ -50,6 +50,8 @@ class LinkClock {
   struct Bound {
     double least_ms = kUnknown;  // the least apparent delay, as of `aged_to_`
     double latest_ms = 0;
+    double tightened_ms = 0;    // during the present fall, or else by the latest timing
+    Instant met_at = kLongAgo;  // when a timing last came near it
     uint32_t count = 0;
     Period period;
   };
@@ -69,6 +71,7 @@ class LinkClock {
   void update_jitter(Bound& bound, double apparent_ms);
   void shift_both(double ms);
   void update_base(Instant now, double queues_ms);
+  void settle_fall(Instant now);
   void update_drift(Instant now);
   void notice_step(Instant now);
   void review(Instant now, double queues_ms);

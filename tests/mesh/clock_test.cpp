@@ -133,6 +133,19 @@ TEST_P(Clocks, StayHonestWhenTheLastMileShortens) {
   EXPECT_LT(run_honestly(3s), 2ms);
 }
 
+TEST_P(Clocks, StayHonestWhenTheLastMileShortensOnlyForAMoment) {
+  start(50e-6);
+  network[1].spec.access += 30ms;
+  run_honestly(10s);
+  for (Duration moment = 20ms; moment < 200ms; moment += 13ms) {
+    network[1].spec.access -= 30ms;
+    run_honestly(moment);
+    network[1].spec.access += 30ms;
+    run_honestly(5s);
+  }
+  EXPECT_LT(run_honestly(1s), 3ms);
+}
+
 TEST_P(Clocks, OutlastAPause) {
   start(1000e-6);
   run_honestly(3s);
