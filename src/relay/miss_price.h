@@ -19,10 +19,12 @@ class MissPrice {
   uint8_t symbols() const { return static_cast<uint8_t>(std::max(price_ - kByChance, 0.f)); }
 
  private:
-  static constexpr float kPerMiss = 8;         
-  static constexpr float kAllowance = 0.004f;  // the share of misses at which the price holds still
-  static constexpr float kByChance = 14; // heeding one or two misses cost 1.2% of all bytes
- static constexpr float kMost = 62;
+  // Two misses in a few seconds may be chance, and heeding those cost 1.2% of all bytes. A third buys a
+  // spare.
+  static constexpr float kPerMiss = 40;
+  static constexpr float kByChance = 75;
+  static constexpr float kAllowance = 0.005f;  // the share of misses at which the price holds still
+  static constexpr float kMost = 250;
 
   float price_ = 0;
   bool last_missed_ = true;

@@ -8,6 +8,7 @@ constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 constexpr Duration kFutureTolerance = 100ms;
 constexpr Duration kLongestInterval = 250ms;
 constexpr Duration kKeepForMixes = 30s;
+constexpr Duration kUsualUncertainty = 1500us;
 constexpr int kIntervalMemory = 8;
 constexpr size_t kTypicalSymbols = 3;
 // A gateway passes symbols on before it can check them, so those below it see honest relays carry bad ones.
@@ -131,7 +132,9 @@ bool Receiver::may_be_asked(const StreamRoute& route) const {
 void Receiver::expire(Instant now, StreamFrames& frames) {
   frames.slots.erase_if([&](FrameSlot& slot) {
     if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
-    frames.miss_price.add(!slot.done);
+    const bool missed = !slot.done || slot.symbol_at - slot.sent_at >
+                                          context_.deadline - kAsymmetryMargin - kUsualUncertainty;
+    frames.miss_price.add(missed);
     // A frame of which nothing came may never have been sent, and one that always comes late is past helping.
     if (!slot.done && slot.assembly && frames.arrival.beyond(4) < context_.deadline)
       tail_price_.add(context_.deadline);

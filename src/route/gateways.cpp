@@ -61,7 +61,7 @@ float Gateways::load_of(Peer peer) const {
 }
 
 bool Gateways::usable(const StreamRoute& stream, Peer peer) const {
-  return watchdog_.responsive(peer) && !stream.avoids(peer) && room_of(peer) < Room::swamped;
+  return watchdog_.prompt(peer) && !stream.avoids(peer) && room_of(peer) < Room::swamped;
 }
 
 Room Gateways::room_of(Peer peer) const {

@@ -15,6 +15,8 @@ constexpr double kPatienceShare = 0.25;
 constexpr double kLeastPatienceMs = 3;
 constexpr double kMostPatienceMs = 16;
 constexpr double kDetourInPatiences = 3;
+// A relay that needs the symbol itself costs no extra copy.
+constexpr double kWastedCopyInPatiences = 2.5;
 constexpr double kReuseInPatiences = 4;
 constexpr Duration kNearRelayCost = 20ms;
 constexpr float kFarDetourMs = 60;
@@ -37,6 +39,11 @@ Spreader::Spreader(RouteContext& context, const RelayPool& pool)
 std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
                                                std::span<const Subscriber* const> subscribers,
                                                FrameSoFar& frame) {
+  ++plans_;
+  for (const Subscriber* subscriber : subscribers) {
+    addressed_in_.resize(std::max(addressed_in_.size(), index(subscriber->peer) + 1));
+    addressed_in_[index(subscriber->peer)] = plans_;
+  }
   split(job, subscribers, frame);
   form_groups(now, job, frame);
   ++frame.symbols_sent;
@@ -148,6 +155,9 @@ Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead,
     double exponent = delay_aware_ ? (*path_ms + to_ms(wait - lead.hop)) / patience_ms : 0;
     if (std::ranges::find(frame.relays_used, relay.peer) != frame.relays_used.end())
       exponent += kReuseInPatiences;
+    const bool addressed =
+        index(relay.peer) < addressed_in_.size() && addressed_in_[index(relay.peer)] == plans_;
+    if (!addressed) exponent += kWastedCopyInPatiences;
     double weight = relay.weight * std::exp(-std::clamp(exponent, -50.0, 500.0));
     if (!striped_) {
       // One tree for each stream: the same draw every time.

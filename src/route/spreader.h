@@ -65,6 +65,8 @@ class Spreader {
   const double herd_;
   const double patience_share_;
 
+  uint32_t plans_ = 0;
+  std::vector<uint32_t> addressed_in_;  // by peer: the latest plan that it was a subscriber in
   std::vector<const Subscriber*> direct_;
   std::vector<const Subscriber*> relayed_;
   std::vector<Group> groups_;

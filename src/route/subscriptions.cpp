@@ -126,6 +126,7 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
 
 bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {
   if (!stream.upstream || !stream.upstream->live()) return false;
+  if (!stream.on_trunk() && !watchdog_.prompt(stream.upstream->peer)) return false;
   const bool seeking_trunk = !stream.on_trunk() && now < stream.seeking_until;
   return !seeking_trunk && stream.upstream->feed.handover != Handover::required;
 }

@@ -183,7 +183,7 @@ bool UpstreamChoice::named_successor(const StreamRoute& stream) const {
   const std::optional<Upstream>& upstream = stream.upstream;
   return !context_.closed() && upstream && !upstream->trunk &&
          upstream->feed.standby == context_.mesh.self().run &&
-         (upstream->feed.handover != Handover::none || !watchdog_.responsive(upstream->peer));
+         (upstream->feed.handover != Handover::none || !watchdog_.prompt(upstream->peer));
 }
 
 std::optional<Peer> UpstreamChoice::standby_of_upstream(const StreamRoute& stream) const {

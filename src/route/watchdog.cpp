@@ -1,5 +1,7 @@
 #include "route/watchdog.h"
 
+#include <functional>
+
 namespace tidemesh {
 namespace {
 
@@ -15,9 +17,14 @@ constexpr Duration kStillHeard = 20ms;
 constexpr Duration kLongestQueue = 500ms;
 constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
 
+// A gateway whose round trip has grown by this share of the deadline makes most of its frames late.
+constexpr double kSlowShare = 0.36;
+constexpr double kNormalShare = 0.12;
+
 }  // namespace
 
 bool Watchdog::check(Instant now) {
+  notice_slow_gateways();
   notice_quiet_streams(now);
   std::erase_if(doubts_, [&](const auto& entry) {
     const auto& [peer, doubt] = entry;
@@ -40,6 +47,29 @@ bool Watchdog::check(Instant now) {
     }
   }
   return found;
+}
+
+// If most peers seem slow, it is this node that is, or its whole region, and no other gateway would do
+// better.
+void Watchdog::notice_slow_gateways() {
+  const auto slower_by = [&](double share) {
+    return [&, share](Peer peer) {
+      const LinkView& link = context_.mesh.link(peer);
+      return to_ms(link.rtt - link.base_rtt) > share * to_ms(context_.deadline);
+    };
+  };
+  std::erase_if(slow_, std::not_fn(slower_by(kNormalShare)));
+
+  gateways_.clear();
+  for (const StreamRoute& stream : context_.streams) {
+    if (stream.upstream && !stream.upstream->trunk) gateways_.push_back(stream.upstream->peer);
+  }
+  if (std::ranges::none_of(gateways_, slower_by(kSlowShare))) return;
+  const auto mostly_slow = [&](std::span<const Peer> peers) {
+    return 5 * std::ranges::count_if(peers, slower_by(kNormalShare)) > 3 * std::ssize(peers);
+  };
+  if (mostly_slow(gateways_) || mostly_slow(context_.mesh.neighbours())) return;
+  std::ranges::copy_if(gateways_, std::inserter(slow_, slow_.end()), slower_by(kSlowShare));
 }
 
 void Watchdog::notice_quiet_streams(Instant now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "route/context.h"
 
@@ -16,8 +17,13 @@ class Watchdog {
   bool check(Instant now);
   // The peer is linked, and has answered since it was last in doubt.
   bool responsive(Peer peer) const;
+  // It also answers about as soon as it used to, as a gateway must.
+  bool prompt(Peer peer) const { return responsive(peer) && !slow_.contains(peer); }
 
-  void forget(Peer peer) { doubts_.erase(peer); }
+  void forget(Peer peer) {
+    doubts_.erase(peer);
+    slow_.erase(peer);
+  }
   // After this node itself was frozen, others' silence means nothing.
   void forget_all() { doubts_.clear(); }
 
@@ -29,10 +35,13 @@ class Watchdog {
     bool failed = false;
   };
 
+  void notice_slow_gateways();
   void notice_quiet_streams(Instant now);
 
   RouteContext& context_;
   std::map<Peer, Doubt> doubts_;
+  std::set<Peer> slow_;
+  std::vector<Peer> gateways_;  // scratch
 };
 
 }  // namespace tidemesh
