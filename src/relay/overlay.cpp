@@ -81,6 +81,7 @@ void Overlay::handle_symbol(Instant now, Instant arrived, Peer from, const Symbo
     useful = receiver_.absorb(now, arrived, from, *route, frames, symbol);
     next_ask_ = std::min(next_ask_, frames.next_ask);
   }
+  receiver_.count_symbol(useful);
   context_.counters.media_bytes_received += symbol.payload.size();
   if (!useful) context_.counters.useless_bytes_received += symbol.payload.size();
 }

@@ -36,8 +36,8 @@ constexpr Duration kMixMargin = 4ms;
 constexpr size_t kLongestLikelyRun = 3;
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
 // rationed.
-constexpr float kRationFrom = 0.7f;
-constexpr float kRationTo = 0.95f;
+constexpr float kRationFrom = 0.62f;
+constexpr float kRationTo = 0.85f;
 constexpr Duration kStrainFrom = 12ms;
 constexpr Duration kStrainTo = 26ms;
 constexpr double kLeastRation = 0.03;
@@ -45,12 +45,19 @@ constexpr double kMostLoss = 0.35;
 
 // A spare in a mix costs about this share of one on its own.
 constexpr double kShareOfMix = 0.5;
-constexpr float kMostRiskInMix = 0.07f;
+constexpr float kMostRiskInMix = 0.09f;
+constexpr float kMixBelow = 0.7f;
 constexpr Duration kLeastMixTime = 6ms;
 constexpr Duration kMostMixTime = 36ms;  // long enough for the same camera's next frame
 
 // The tail begins at this share of the deadline, and each receiver keeps its frames there under 1%.
-constexpr double kTailShare = 0.92;
+constexpr double kTailShare = 0.89;
+// A receiver that already gets many bytes it cannot use settles for a later one. For all receivers, each
+// 3 ms off the worst delay cost about a point of useless bytes.
+constexpr double kThriftyTailShare = 0.93;
+constexpr double kThriftyFromWaste = 0.1;
+constexpr double kThriftyByWaste = 0.2;
+constexpr double kWasteMemory = 4000;  // symbols
 constexpr double kTailAllowance = 0.007;
 constexpr double kMostTailPrice = 200;
 // The price weighs more on frames deeper in the tail, so that parity sets in by degrees.
@@ -92,10 +99,20 @@ size_t cheapest_spares(size_t symbols, double loss, double harm) {
   return best;
 }
 
-TailPrice::TailPrice(const Tuning& tuning, Duration deadline) : tail_age_(tail_age(tuning, deadline)) {}
+TailPrice::TailPrice(const Tuning& tuning, Duration deadline)
+    : keen_age_(tail_age(tuning, deadline)),
+      thrifty_age_(std::max(keen_age_, from_ms(kThriftyTailShare * to_ms(deadline)))),
+      tail_age_(keen_age_) {}
 
 void TailPrice::add(Duration age) {
   price_ = std::clamp(price_ + (age > tail_age_ ? 1 : 0) - kTailAllowance, 0.0, kMostTailPrice);
+}
+
+void TailPrice::count_symbol(bool useful) {
+  waste_ += ((useful ? 0 : 1) - waste_) / kWasteMemory;
+  const double thrift =
+      std::clamp((waste_ - kThriftyFromWaste) / (kThriftyByWaste - kThriftyFromWaste), 0.0, 1.0);
+  tail_age_ = keen_age_ + from_ms(thrift * to_ms(thrifty_age_ - keen_age_));
 }
 
 Protection::Protection(const Tuning& tuning, Duration deadline)
@@ -131,7 +148,7 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
   if (!mixes_ || cover.risk > kMostRiskInMix || (cover.spares == 0 && harm * cover.risk < kShareOfMix))
     return cover;
   // Mixes leave from this node's own uplink.
-  if (subscriber.direct || conditions.self_busy < kRationFrom)
+  if (subscriber.direct || conditions.self_busy < kMixBelow)
     cover.mix_within = time_to_mix(frame, subscriber, repaired);
   if (cover.mix_within && cover.spares > 0) --cover.spares;
   return cover;

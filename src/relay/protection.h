@@ -53,10 +53,14 @@ class TailPrice {
 
   // A frame was complete at this age.
   void add(Duration age);
+  void count_symbol(bool useful);
   uint8_t symbols() const { return static_cast<uint8_t>(price_); }
 
  private:
-  const Duration tail_age_;
+  const Duration keen_age_;
+  const Duration thrifty_age_;
+  Duration tail_age_;
+  double waste_ = 0;
   double price_ = 0;
 };
 

@@ -26,7 +26,7 @@ constexpr size_t kMostRelaysPerCell = 112;
 constexpr size_t kCellSize = 128;
 constexpr Duration kLocalBeyondNearest = 7ms;
 constexpr Duration kReceiverRelayBeyondNearest = 30ms;
-constexpr float kBorrowAbove = 0.7f;
+constexpr float kBorrowAbove = 0.74f;
 constexpr Duration kBorrowFor = 20s;
 constexpr Rate kWeakestRelay = Rate::from_kbps(900);
 

@@ -12,11 +12,11 @@ constexpr size_t kTooFewToRelay = 4;
 
 // A relay's chance falls by e for each "patience" of delay, which is a share of the subscriber's slack.
 constexpr double kPatienceShare = 0.25;
-constexpr double kLeastPatienceMs = 3;
+constexpr double kLeastPatienceMs = 6;
 constexpr double kMostPatienceMs = 16;
 constexpr double kDetourInPatiences = 3;
 // A relay that needs the symbol itself costs no extra copy.
-constexpr double kWastedCopyInPatiences = 2.5;
+constexpr double kWastedCopyInPatiences = 4;
 constexpr double kReuseInPatiences = 4;
 constexpr Duration kNearRelayCost = 20ms;
 constexpr float kFarDetourMs = 60;
