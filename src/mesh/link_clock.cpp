@@ -54,7 +54,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   }
 
   const double queued_ms = apparent_ms - bound.least_ms;
-  if (queued_ms < 2 * kStepMs + 2 * jitter_ms_) bound.met_at = now;
+  if (queued_ms < 2 * kStepMs + fall_ms_ / 5) bound.met_at = now;
   update_jitter(bound, apparent_ms);
   bound.period = {std::min(bound.period.least_ms, queued_ms), bound.period.sum_ms + queued_ms,
                   bound.period.count + 1};
@@ -142,7 +142,9 @@ void LinkClock::update_base(Instant now, double queues_ms) {
   if (const double fall = base_ms_ - gap; fall > 0) {
     const double unexplained = fall - hidden_ms_;
     const double step_ms = 2 * kStepMs + jitter_ms_;
-    if (unexplained > step_ms) {
+    // The more timings have sought the floor under the jitter, the less a new low can be put down to it.
+    const double timings = std::min(ways_[0].count, ways_[1].count);
+    if (unexplained > 2 * kStepMs + jitter_ms_ * std::min(kJitterAllowance / timings, 1.0)) {
       fall_ms_ = std::max(fall_ms_, unexplained);
       fall_until_ = now + kFallSettles;
     }
