@@ -41,7 +41,7 @@ bool Directory::learn(Instant now, Announcement announcement) {
     return true;
   }
   if (!peer) return list(now, {std::move(announcement)}).has_value();
-  entries_[index(*peer)] = {std::move(announcement)};
+  store(*peer, {std::move(announcement)});
   changes_.push_back({MeshEvent::Kind::announced, *peer});
   return true;
 }
@@ -64,7 +64,7 @@ std::optional<Peer> Directory::admit(Instant now, Announcement announcement) {
 bool Directory::suspect(Instant now, RunTag run, Version version) {
   const std::optional<Peer> peer = find(run);
   if (!peer || entry(*peer).rumour() != Rumour{run, version, false}) return false;
-  entries_[index(*peer)].suspected_at = now;
+  store(*peer, {entry(*peer).announcement, now});
   return true;
 }
 
@@ -76,6 +76,7 @@ std::optional<Peer> Directory::list(Instant now, Entry entry) {
     }
     free_.push_back(static_cast<Peer>(entries_.size()));
     entries_.emplace_back();
+    living_.emplace_back();
     listed_.push_back(false);
     event_waiting_.push_back(false);
   }
@@ -84,17 +85,29 @@ std::optional<Peer> Directory::list(Instant now, Entry entry) {
   departed_.erase(entry.announcement.member.run);
   by_run_[entry.announcement.member.run] = peer;
   by_id_[entry.announcement.member.id] = peer;
-  entries_[index(peer)] = std::move(entry);
+  store(peer, std::move(entry));
   listed_[index(peer)] = true;
   members_.push_back(peer);
   changes_.push_back({MeshEvent::Kind::announced, peer});
   return peer;
 }
 
+void Directory::store(Peer peer, Entry entry) {
+  living_[index(peer)] = entry.is_living() ? entry.rumour() : Rumour{};
+  entries_[index(peer)] = std::move(entry);
+}
+
+std::vector<Rumour> Directory::living() const {
+  std::vector<Rumour> rumours = living_;
+  std::erase(rumours, Rumour{});
+  return rumours;
+}
+
 void Directory::remove(Instant now, Peer peer) {
   by_run_.erase(member(peer).run);
   by_id_.erase(member(peer).id);
   listed_[index(peer)] = false;
+  living_[index(peer)] = {};
   std::erase(members_, peer);
   bury(now, entry(peer));
   changes_.push_back({MeshEvent::Kind::gone, peer});

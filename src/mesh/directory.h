@@ -53,6 +53,8 @@ class Directory {
   const Member& member(Peer peer) const { return entry(peer).announcement.member; }
   std::span<const Peer> members() const { return members_; }
   const ByRun& by_run() const { return by_run_; }
+  // One for each member that is present and not suspected.
+  std::vector<Rumour> living() const;
   const std::map<RunTag, Entry>& departed() const { return departed_; }
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
@@ -65,8 +67,10 @@ class Directory {
 
  private:
   std::optional<Peer> list(Instant now, Entry entry);
+  void store(Peer peer, Entry entry);
 
-  std::deque<Entry> entries_;  // by handle; a deque, so that references outlive its growth
+  std::deque<Entry> entries_;   // by handle; a deque, so that references outlive its growth
+  std::vector<Rumour> living_;  // by handle, without a run if it is not; compact, as digests go through it
   std::vector<bool> listed_;
   std::vector<bool> event_waiting_;
   std::vector<Peer> members_;

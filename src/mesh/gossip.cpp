@@ -217,13 +217,8 @@ std::vector<Peer> Gossip::partners(Instant now) const {
 }
 
 std::vector<Rumour> Gossip::living() const {
-  std::vector<Rumour> rumours;
-  rumours.reserve(directory_.members().size() + 1);
+  std::vector<Rumour> rumours = directory_.living();
   if (self_.is_present()) rumours.push_back({self_.run(), self_.announced().version});
-  for (const Peer peer : directory_.members()) {
-    const Directory::Entry& entry = directory_.entry(peer);
-    if (entry.is_living()) rumours.push_back(entry.rumour());
-  }
   return rumours;
 }
 
