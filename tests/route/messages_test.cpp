@@ -29,6 +29,12 @@ TEST(Messages, AFeedArrivesAsItWasSent) {
   EXPECT_EQ(written(feed), bytes);
 }
 
+TEST(Messages, AnOfferOfNoCapacityIsRefused) {
+  const Bytes bytes = written(Offer{});
+  Reader in{bytes};
+  EXPECT_FALSE(read_message(in));
+}
+
 TEST(Messages, UncertaintyIsNeverRoundedDown) {
   const Bytes bytes = written(Feed{.clock = {.uncertainty = 101us}});
   Reader in{bytes};

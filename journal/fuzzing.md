@@ -1,0 +1,35 @@
+# Fuzzing
+
+**Decision:** besides the parsers, fuzz a whole call from inside it, with an attacker who is a real, well-behaved node and lies only now and then.
+
+## Why
+Random payloads sent to an idle node stop at the first look-up: it has no such stream, roster or relay. The code that can go wrong is the arithmetic that runs once
+a member is *trusted* with something. So in `fuzz/targets/node.cpp` the attacker has a camera and the best uplink in a call of five, and is subscribed to and relayed through.
+It then sends altered copies of real records. The target knows nothing of their fields, so it keeps up with the protocol by itself.
+
+## The runs
+Ten minutes each with libFuzzer, ASan and UBSan (`./dev fuzz 600`), on a busy host.
+
+| target | what it feeds | inputs | edges | faults |
+| --- | --- | --- | --- | --- |
+| `wire` | invitations, greetings, Noise, sealed datagrams and frames, from outside and inside their seals | 15,319,218 | 685 | 0 |
+| `records` | mesh messages, routing and media records | 65,713,591 | 904 | 0 |
+| `timings` | one link's clock, with any timings | 6,601,209 | 299 | 1, before this run |
+| `mesh` | two meshes, from a member who signs anything | 28,177 | 4,971 | 0 |
+| `node` | a call of five nodes; three runs | 24,951 | 10,011 | 2, before these runs |
+| `api` | the local API, both ways, on a real node | 1,037,740 | 4,680 | 0 |
+| `media` | IVF, RTP, VP8, H.264 and Opus | 2,923,729 | 647 | 0 |
+| `scenario` | scenario files and tables | 579,538 | 1,840 | 0 |
+
+Each input to `mesh` and `node` is a script of up to several hundred lies, played in a fresh meeting so that any fault can be replayed from one file.
+
+## What it found
+None was in a parser, and none was a memory error.
+1. Lying timings could make a link's base round trip negative.
+2. A relay that offered a capacity of zero made its distributor divide by it. That took nearly ten minutes to find, since a random byte is seldom zero. The attacker now also
+   puts extremes in place of whole varints.
+3. A node's own lasting load came out negative when parity was queued faster than it was sent, and was then cast to an unsigned size. This one needs no attacker.
+
+## What it does not cover
+The daemon's HTTP and WebSocket parsing is Beast's, and its config file toml++'s; neither is fuzzed here. At 14 inputs a second, ten minutes of `node` is a shallow search,
+and it was still finding new edges at the end. `./dev test` runs only a few seconds of blind mutations for each target.
