@@ -1,5 +1,7 @@
 #include "node/rate_keeper.h"
 
+#include "rate/goal.h"
+
 namespace tidemesh {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr double kOfferPerAllowance = 0.25;
 // The whole meeting hears of a change of strength, so it must be a large one that lasts.
 constexpr double kStrengthChange = 1.5;
 constexpr Duration kStrengthDelay = 2s;
+constexpr Duration kPricesKnownAfter = 2500ms;
 
 }  // namespace
 
@@ -19,6 +22,7 @@ RateKeeper::RateKeeper(const DeliveryContext& context, Delivery& delivery, std::
 
 void RateKeeper::set_camera(Instant now, std::optional<RateRange> range) {
   if (!range) return camera_.reset();
+  if (!camera_) camera_on_at_ = now;
   camera_ ? camera_->set_range(*range) : void(camera_.emplace(*range, now));
   steer_camera(now);
 }
@@ -71,10 +75,20 @@ void RateKeeper::announce_strength(Instant now) {
   if (now - strength_in_doubt_since_ >= kStrengthDelay) context_.mesh.set_strength(now, offered);
 }
 
+// Takes this user's appetite for everybody's.
+std::optional<Rate> RateKeeper::guessed_price() const {
+  const Mesh& mesh = context_.mesh;
+  Rate upload = mesh.self().strength;
+  for (const Peer peer : mesh.members()) upload = upload + mesh.member(peer).strength;
+  const auto cameras = static_cast<size_t>(std::ranges::count(wanted_, Track::video, track_of));
+  return guess_price(upload, cameras * (mesh.members().size() + 1), camera_->range().max);
+}
+
 void RateKeeper::steer_camera(Instant now) {
   std::optional<Rate> price = delivery_.price();
-  // A camera that everybody has shed has no price. That is no sign of room for it.
-  if (!price && ration_.share() < 1 && camera_->target() > Rate{}) price = camera_->target();
+  if (now - camera_on_at_ < kPricesKnownAfter) price = lower(price, guessed_price());
+  // A camera that everybody has shed hears no price from them. That is no sign of room for it.
+  if (ration_.share() < 1 && camera_->target() > Rate{}) price = lower(price, camera_->target());
   camera_->update(now, price, context_.uplink.spare());
   delivery_.set_camera_rate(camera_->following(), camera_->range());
   if (const std::optional<Rate> target = camera_->poll_target()) events_.emplace_back(TargetRate{*target});

@@ -36,6 +36,7 @@ class RateKeeper {
 
  private:
   void announce_strength(Instant now);
+  std::optional<Rate> guessed_price() const;
   void steer_camera(Instant now);
   void fit_wanted(Instant now, bool changed);
 
@@ -45,6 +46,7 @@ class RateKeeper {
   Periodic tick_;
 
   std::optional<CameraRate> camera_;
+  Instant camera_on_at_;
   Policer speech_;
   DownlinkGauge downlink_;
   Ration ration_;

@@ -15,6 +15,10 @@ constexpr double kCarefulWithSlack = 0.72;
 constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;
 
+constexpr double kUploadPerUsefulByte = 1.3;
+// Above the bold goal, since a guess must never be what tips a meeting into a cut.
+constexpr double kPlainlyShortAbove = 0.94;
+
 // A mean queue hides single ones many times as long.
 constexpr double kQueuePerSlack = 1.0 / 8;
 constexpr double kLeastQueueBudgetMs = 4;
@@ -40,6 +44,13 @@ double utilisation_goal(const Strain& strain) {
   const double cut_needed =
       ramp(strain.lasting / strain.of_full_load, kAlwaysBearable - 0.04, kAlwaysBearable);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));
+}
+
+std::optional<Rate> guess_price(Rate upload, size_t copies, Rate ceiling) {
+  const Rate per_copy =
+      upload * (1 / (kUploadPerUsefulByte * static_cast<double>(std::max<size_t>(copies, 1))));
+  if (per_copy * kPlainlyShortAbove >= ceiling) return std::nullopt;
+  return per_copy * kCareful;
 }
 
 }  // namespace tidemesh

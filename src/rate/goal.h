@@ -1,6 +1,8 @@
 #pragma once
 
-#include "base/time.h"
+#include <optional>
+
+#include "base/rate.h"
 
 namespace tidemesh {
 
@@ -18,5 +20,9 @@ struct Strain {
 // can afford their queues. Once full rate is lost anyway, a little less picture buys many more frames on
 // time.
 double utilisation_goal(const Strain& strain);
+
+// A first guess at the price, from the upload that the members claim and the number of copies that they want.
+// Nothing if `ceiling` may well fit. It spares a meeting the overload that would otherwise have to show it.
+std::optional<Rate> guess_price(Rate upload, size_t copies, Rate ceiling);
 
 }  // namespace tidemesh

@@ -33,6 +33,10 @@ Rate fair_rate(Rate own, Rate carried, double headroom) {
   return std::max((present + kFixedCost) * headroom - kFixedCost, kLeastPrice);
 }
 
+std::optional<Rate> lower(std::optional<Rate> a, std::optional<Rate> b) {
+  return a && b ? std::min(a, b) : a ? a : b;
+}
+
 double load_ratio(Rate at, Rate against) { return (at + kFixedCost) / (against + kFixedCost); }
 
 bool is_hopeless(Rate price, Rate floor, bool was_hopeless) {

@@ -28,6 +28,9 @@ class CarriedRate {
 // the sources respond to it. That is why the rule does not swing, however late they respond.
 Rate fair_rate(Rate own, Rate carried, double headroom);
 
+// Of two prices, either of which may be missing.
+std::optional<Rate> lower(std::optional<Rate> a, std::optional<Rate> b);
+
 // The load of cameras at one rate, as a share of their load at another.
 double load_ratio(Rate at, Rate against);
 

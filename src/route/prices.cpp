@@ -24,10 +24,6 @@ constexpr size_t kSampleSize = 6;
 constexpr Duration kSettling = 1s;
 constexpr Duration kQuoteDueWithin = 2500ms;
 
-std::optional<Rate> lower(std::optional<Rate> a, std::optional<Rate> b) {
-  return a && b ? std::min(a, b) : a ? a : b;
-}
-
 bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.has_subscribers(true); }
 
 }  // namespace

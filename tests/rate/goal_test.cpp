@@ -22,5 +22,11 @@ TEST(Goal, RatesThatWereCutStayDownUntilFullRateWouldFitWithRoomToSpare) {
   EXPECT_GT(utilisation_goal({.lasting = 0.56, .present = 0.6, .of_full_load = 0.8}), 0.56 / 0.8);
 }
 
+TEST(Goal, ANewCameraStartsBelowItsCeilingOnlyWhereUploadIsPlainlyShort) {
+  const Rate ceiling = Rate::from_kbps(400);
+  EXPECT_EQ(guess_price(ceiling * 1500, 1000, ceiling), std::nullopt);
+  EXPECT_LT(guess_price(ceiling * 1200, 1000, ceiling).value(), ceiling * 0.7);
+}
+
 }  // namespace
 }  // namespace tidemesh
