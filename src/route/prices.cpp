@@ -1,6 +1,7 @@
 #include "route/prices.h"
 
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "rate/smoothing.h"
@@ -23,6 +24,15 @@ constexpr size_t kSampleSize = 6;
 // A new gateway's relays are still opening their links, and the few that are ready take all the load.
 constexpr Duration kSettling = 1s;
 constexpr Duration kQuoteDueWithin = 2500ms;
+
+// As it is now, so that a node whose own last mile has turned slow does not write off all its relays.
+float nearest_relay_ms(const RelayPool& pool) {
+  float nearest = std::numeric_limits<float>::max();
+  for (const Relay& relay : pool.relays()) {
+    if (relay.weight > 0) nearest = std::min(nearest, relay.hop_ms);
+  }
+  return nearest;
+}
 
 bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.has_subscribers(true); }
 
@@ -95,12 +105,11 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing
     carried.add(offer.carried, static_cast<size_t>(load_here));
   };
   add(context_.uplink, 1);
-  const auto nearest_ms = static_cast<float>(to_ms(context_.nearest() / 2));
+  const float nearest_ms = nearest_relay_ms(pool_);
   for (const Relay& relay : pool_.relays()) {
     const bool serves =
         std::ranges::any_of(sample, [&](Peer peer) { return relay.path_ms(peer).has_value(); });
-    if (relay.weight > 0 && serves)
-      add(relay.offer, std::exp(std::min(nearest_ms - relay.hop_ms, 0.f) / kReachMs));
+    if (relay.weight > 0 && serves) add(relay.offer, std::exp((nearest_ms - relay.hop_ms) / kReachMs));
   }
   if (load <= 0) return std::nullopt;
   const double utilisation = load / capacity;
