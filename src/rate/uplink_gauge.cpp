@@ -105,12 +105,10 @@ void UplinkGauge::watch(Instant now) {
   }
 }
 
-// A slower last mile delays both directions alike, by an amount that does not grow.
+// A slower last mile delays both directions alike. Two queues seldom do, and not for long.
 bool UplinkGauge::path_grew_longer(const QueueReading& reading) {
   const auto inward = inward_.read(reading.from);
-  if (reading.loss > 0 || !inward || !alike(to_ms(inward->queued), to_ms(reading.queued), 0.25)) return false;
-  const auto served = service_rate(reading.from, reading.to);
-  if (served && *served < sent_.rate(reading.from, reading.to) * 0.75) return false;
+  if (reading.loss > 0 || !inward || !alike(to_ms(inward->queued), to_ms(reading.queued), 0.15)) return false;
   outward_.accept(reading);
   inward_.accept(*inward);
   return true;
