@@ -10,8 +10,8 @@ namespace {
 
 // Relays that are only this far past their goal still deliver nearly everything.
 constexpr double kShortBelow = 0.82;
-// Longer than the sources need to reach their floors.
-constexpr Duration kGrace = 3s;
+// Longer than the sources need to reach their floors, with encoders that follow a second late.
+constexpr Duration kGrace = 5s;
 constexpr Duration kMemory = 2s;
 constexpr double kLeastShare = 0.01;
 constexpr double kMostRoom = 2;

@@ -69,7 +69,7 @@ TEST(Ration, WaitsForTheSourcesToCutTheirRatesAndEndsWhenRoomReturns) {
   };
   EXPECT_EQ(run(2s, 0.5), 1);
   EXPECT_EQ(run(20s, 0.95), 1);
-  EXPECT_NEAR(run(12s, 0.5), 0.5, 0.02);
+  EXPECT_NEAR(run(14s, 0.5), 0.5, 0.02);
   EXPECT_EQ(run(2s, 2), 1);
 }
 
