@@ -10,7 +10,7 @@ namespace {
 constexpr double kAlwaysBearable = 0.78;
 constexpr double kBold = 0.88;
 // The goal while rates are cut: where the worst receiver has no slack, and where it has plenty.
-constexpr double kCareful = 0.65;
+constexpr double kCareful = 0.62;
 constexpr double kCarefulWithSlack = 0.72;
 constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;

@@ -17,7 +17,7 @@ constexpr Duration kRecentMemory = 200ms;
 
 // A price has moved when it stays this far from the settled one for this long.
 constexpr double kLeastFall = 0.07;
-constexpr double kLeastRise = 0.25;
+constexpr double kLeastRise = 0.35;
 constexpr double kNoiseMultiple = 4;
 constexpr Duration kConfirmation = 400ms;
 constexpr Duration kNoiseMemory = 5s;
@@ -30,6 +30,10 @@ constexpr double kMemoryGrowth = 0.35;
 // After an overload, parity and repair take ten seconds to die down, and the price creeps up by a tenth.
 // A target that followed it would never be steady, and a little less rate harms nobody.
 constexpr double kRiseCaution = 10;
+// No further below the price than this, so that sources that overshot by different amounts end up together.
+constexpr double kMostHeldBack = 0.13;
+constexpr Duration kCatchingUp = 1s;
+constexpr Duration kRebound = 2s;  // but the price's first rebound from the overload is followed
 
 }  // namespace
 
@@ -44,9 +48,11 @@ void Target::update(Instant now, std::optional<Rate> price) {
 
   if (price_has_moved(now, elapsed)) moved_at_ = now;
   const Duration at_rest = std::max(now - moved_at_ - kPursuit, Duration{});
-  const double caution = recent_ > settled_ ? kRiseCaution : 1;
+  const double resting = std::clamp(to_ms(at_rest - kRebound) / to_ms(kRebound), 0.0, 1.0);
+  const double caution = recent_ > settled_ ? std::lerp(1, kRiseCaution, resting) : 1;
   const double slowing_ms = std::min(to_ms(at_rest) * kMemoryGrowth, to_ms(kLongestMemory)) * caution;
   settled_ += (recent_ - settled_) * weight_of(elapsed, kShortestMemory + from_ms(slowing_ms));
+  settled_ += std::max(recent_ - settled_ - kMostHeldBack, 0.0) * weight_of(elapsed, kCatchingUp);
 }
 
 bool Target::price_has_moved(Instant now, Duration elapsed) {
