@@ -25,8 +25,9 @@ std::vector<Address> choose_doors(size_t count, const Directory& directory, cons
     if (reachability.reach() == reach && reachability.address().seen_at())
       add(*reachability.address().seen_at());
     add_members(links.up(), reach);
-    add_members(directory.members(), reach);
   }
+  // Those with no link come second: they may have died a moment ago.
+  for (const Reach reach : {Reach::open, Reach::unknown}) add_members(directory.members(), reach);
   std::ranges::for_each(given, add);
   // A founder has been seen by nobody yet, and can offer only what its host has told it.
   if (doors.empty()) std::ranges::for_each(reachability.address().local(), add);
