@@ -98,21 +98,26 @@ void LinkClock::age(Instant now) {
   aged_to_ = now;
   ways_[0].least_ms += loosening(Way::in) * elapsed_ms;
   ways_[1].least_ms += loosening(Way::out) * elapsed_ms;
+  const double drift_explains_ms = 2 * drift_error_ * elapsed_ms;
+  crept_ms_ -= std::clamp(crept_ms_, -drift_explains_ms, drift_explains_ms);
   drift_error_ += kDriftWanderPerMs * elapsed_ms;
 }
 
 void LinkClock::tighten(Bound& bound, double apparent_ms) {
   // What was taken for a longer path is over, or was two queues. Either way the offset has not moved.
-  const double fall_ms = bound.least_ms - apparent_ms;
-  if (raised_ms_ > 0 && fall_ms > 2 * kStepMs + jitter_ms_) {
-    shift_both(-std::min(fall_ms, raised_ms_));
+  // A queue may drain by steps each as small as jitter, so what one way has fallen beyond the other adds up.
+  const double least_ms = std::min(bound.least_ms, apparent_ms);
+  const double sign = &bound == &ways_.front() ? 1 : -1;
+  crept_ms_ = raised_ms_ > 0 ? crept_ms_ + sign * (bound.least_ms - least_ms) : 0;
+  if (sign * crept_ms_ > 2 * kStepMs + jitter_ms_) {
+    shift_both(-std::min(std::abs(std::exchange(crept_ms_, 0)), raised_ms_));
     // The fall is known only to within the jitter. The base takes the safe side of that, which is the lower.
     const double doubt_ms = std::min(kStepMs + jitter_ms_, raised_ms_);
-    raised_ms_ -= doubt_ms;
-    base_ms_ = std::max(base_ms_ - 2 * doubt_ms, 0.0);
+    base_ms_ = std::max(base_ms_ - 2 * (doubt_ms - std::exchange(doubted_ms_, doubt_ms)), 0.0);
+    if (doubt_ms == raised_ms_) raised_ms_ = doubted_ms_ = 0;
   }
-  if (bound.count > 0) bound.tightened_ms += std::max(bound.least_ms - apparent_ms, 0.0);
-  bound.least_ms = std::min(bound.least_ms, apparent_ms);
+  if (bound.count > 0) bound.tightened_ms += bound.least_ms - least_ms;
+  bound.least_ms = least_ms;
   bound.count += bound.count < UINT32_MAX;
 }
 

@@ -31,8 +31,9 @@ class LinkClock {
   bool is_young(Instant now) const;
   Duration jitter() const { return from_ms(jitter_ms_); }
   Duration base_rtt() const { return from_ms(base_ms_); }
-  // How much of base_rtt() may be a queue that has stood since before the link opened.
-  Duration hidden_queue() const { return from_ms(hidden_ms_); }
+  // How much of base_rtt() may be a queue that has stood since before the link opened, or two queues, one
+  // each way, that were taken for a longer path.
+  Duration hidden_queue() const { return from_ms(hidden_ms_ + raised_ms_); }
 
  private:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
@@ -81,8 +82,10 @@ class LinkClock {
   Instant ready_at_ = kNever;
   double base_ms_ = kUnknown;
   double hidden_ms_ = 0;
-  double jitter_ms_ = 0;  // the mean change from one timing to the next
-  double raised_ms_ = 0;  // added to each way because the path seemed to have grown longer
+  double jitter_ms_ = 0;   // the mean change from one timing to the next
+  double raised_ms_ = 0;   // added to each way because the path seemed to have grown longer
+  double crept_ms_ = 0;    // since then, how much more the way in has fallen than the way out
+  double doubted_ms_ = 0;  // how much of the rise the base leaves out, for each way
 
   double fall_ms_ = 0;  // by how much the round trip has just shortened, perhaps one way only so far
   Instant fall_until_ = kLongAgo;

@@ -62,6 +62,18 @@ TEST_P(Clocks, StayHonestUnderHeavyJitterAndLoss) {
   EXPECT_LT(run_honestly(20s), 6ms);
 }
 
+TEST_P(Clocks, AreNotMovedWhenOneOfTwoEqualQueuesDrainsSlowly) {
+  start(50e-6);
+  run_honestly(15s);
+  network[0].down_queue = network[1].down_queue = 80ms;
+  run_honestly(5s);
+  for (; network[0].down_queue > 0ms; network[0].down_queue -= 2ms) {
+    network.run_for(200ms);
+    const Duration truth = network.clock(0) - network.clock(1);
+    ASSERT_LT(std::chrono::abs(network.link(0, 1).clock.offset - truth), 5ms);
+  }
+}
+
 TEST_P(Clocks, AreNotMovedByAQueueThatStandsForHalfAMinute) {
   start(1000e-6);
   run_honestly(15s);
