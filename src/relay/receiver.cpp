@@ -125,7 +125,7 @@ void Receiver::accuse(Instant now, const StreamRoute& route, Peer peer) {
 }
 
 bool Receiver::may_be_asked(const StreamRoute& route) const {
-  return !route.subscribers.empty() || route.on_trunk() ||
+  return !route.subscribers.empty() ||
          (route.upstream && route.upstream->feed.standby == context_.mesh.self().run);
 }
 

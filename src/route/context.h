@@ -29,7 +29,6 @@ struct RouteContext {
   Rate spare;              // what that has left after control traffic
   double ration = 1;       // the share of its cameras that this node takes
   Room room = Room::free;
-  const bool two_gateways = tuning.get("gateways", 1) > 1;
   std::vector<Letter> outbox;
 
   void send(Peer to, Message message, Duration may_wait = {}) {

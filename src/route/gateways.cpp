@@ -135,9 +135,7 @@ std::optional<Peer> Gateways::standby_for(const StreamRoute& stream) const {
     if (!usable(stream, peer) || peer == stream.source) continue;
     const double score = unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
                          kUnfitnessPerLoad * load_of(peer) +
-                         (stream.subscriber(peer) || (context_.two_gateways && stream.standby == peer)
-                              ? 0
-                              : kUnfitnessOfStranger) +
+                         (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
                          (stream.standby == peer ? 0 : kUnfitnessOfChange);
     if (score < least) {
       least = score;

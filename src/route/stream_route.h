@@ -72,8 +72,7 @@ struct StreamRoute {
   bool bypassing = false;  // its upstream was chosen for being quicker than any gateway
   SourceClock clock;
 
-  std::vector<Subscriber> subscribers;      // least slack first
-  Instant second_gateway_until = kLongAgo;  // with two live gateways: this node is the second
+  std::vector<Subscriber> subscribers;  // least slack first
   std::optional<Peer> standby;
   Handover handover = Handover::none;
   Instant handover_at = kLongAgo;

@@ -41,8 +41,6 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
       context_.mesh.want_link(now, *source);
     return;
   }
-  if (feed.standby == self && feed.path.size() == 1 && context_.two_gateways)
-    stream->second_gateway_until = now + 1600ms;
   std::optional<Upstream>& upstream =
       stream->upstream && stream->upstream->peer == from ? stream->upstream : stream->previous;
   if (!upstream || upstream->peer != from) return;

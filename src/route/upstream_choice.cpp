@@ -61,7 +61,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::choose(Instant now, Stream
     seek_source(now, stream);
     if (watchdog_.responsive(*stream.source)) return Choice{*stream.source, true};
   }
-  if (source_serves_all(stream) || now < stream.second_gateway_until) return from_source(now, stream);
+  if (source_serves_all(stream)) return from_source(now, stream);
   if (const std::optional<Peer> quicker = detours_.bypass(now, stream)) {
     stream.bypassing = true;
     return Choice{*quicker, true};
