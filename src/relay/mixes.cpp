@@ -4,7 +4,7 @@ namespace tidemesh {
 namespace {
 
 // A mix fails if two of its frames have lost something. At 2% loss this allows three typical frames.
-constexpr double kMostRisk = 0.125;
+constexpr double kMostRisk = 0.15;
 constexpr size_t kMaxHeldMixes = 32;
 
 void add_into(Bytes& sum, ByteView part) {

@@ -12,7 +12,7 @@ constexpr double kMissHarm = 100;  // a missed frame
 
 constexpr double kWaitHarm = 2;  // any wait for repair
 
-constexpr double kKeyFrameFactor = 3;  // the whole picture hangs on it
+constexpr double kKeyFrameFactor = 2;  // the whole picture hangs on it
 
 constexpr double kTopLayerFactor = 0.5;
 // A small symbol, as of speech, is cheap in proportion.
@@ -41,22 +41,23 @@ constexpr float kRationTo = 0.85f;
 constexpr Duration kStrainFrom = 12ms;
 constexpr Duration kStrainTo = 26ms;
 constexpr double kLeastRation = 0.03;
+constexpr double kLeastTrunkRation = 0.2;  // a trunk's parity is a small part of any load
 constexpr double kMostLoss = 0.35;
 
 // A spare in a mix costs about this share of one on its own.
-constexpr double kShareOfMix = 0.5;
+constexpr double kShareOfMix = 0.8;
 constexpr float kMostRiskInMix = 0.09f;
 constexpr float kMixBelow = 0.7f;
 constexpr Duration kLeastMixTime = 6ms;
-constexpr Duration kMostMixTime = 36ms;  // long enough for the same camera's next frame
+constexpr Duration kMostMixTime = 50ms;
 
 // The tail begins at this share of the deadline, and each receiver keeps its frames there under 1%.
 constexpr double kTailShare = 0.89;
 // A receiver that already gets many bytes it cannot use settles for a later one. For all receivers, each
 // 3 ms off the worst delay cost about a point of useless bytes.
 constexpr double kThriftyTailShare = 0.93;
-constexpr double kThriftyFromWaste = 0.1;
-constexpr double kThriftyByWaste = 0.2;
+constexpr double kThriftyFromWaste = 0.07;
+constexpr double kThriftyByWaste = 0.14;
 constexpr double kWasteMemory = 4000;  // symbols
 constexpr double kTailAllowance = 0.007;
 constexpr double kMostTailPrice = 200;
@@ -70,7 +71,7 @@ double ration_of(const Subscriber& subscriber, const Protection::Conditions& con
   const double upload_left = (kRationTo - busy) / (kRationTo - kRationFrom);
   const double download_left = to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom);
   const double left = std::clamp(std::min(upload_left, download_left), 0.0, 1.0);
-  return std::max(left * left, kLeastRation);
+  return std::max(left * left, subscriber.terms.trunk ? kLeastTrunkRation : kLeastRation);
 }
 
 Duration tail_age(const Tuning& tuning, Duration deadline) {

@@ -16,7 +16,7 @@ constexpr Duration kCloggedBeyond = 40ms;
 constexpr Duration kOfferLifetime = 600ms;
 constexpr Duration kKeepUnchosenFor = 2s;
 // A relay's weight falls as this power of its idle share, which evens out a region's utilisation.
-constexpr double kReluctance = 3;
+constexpr double kReluctance = 4;
 constexpr float kLeastIdleShare = 0.04f;
 
 constexpr size_t kHubs = 6;
@@ -26,7 +26,7 @@ constexpr size_t kMostRelaysPerCell = 112;
 constexpr size_t kCellSize = 128;
 constexpr Duration kLocalBeyondNearest = 7ms;
 constexpr Duration kReceiverRelayBeyondNearest = 30ms;
-constexpr float kBorrowAbove = 0.74f;
+constexpr float kBorrowAbove = 0.76f;
 constexpr Duration kBorrowFor = 20s;
 constexpr Rate kWeakestRelay = Rate::from_kbps(900);
 
