@@ -32,6 +32,7 @@ constexpr double kBidsBelow = 0.82;
 constexpr double kBidsRamp = 0.1;
 // No less than the subscriber allows, or there would be frames with neither parity nor a request.
 constexpr Duration kRoundMargin = 6ms;
+constexpr Duration kLongRound = 150ms;
 constexpr Duration kMixMargin = 4ms;
 constexpr size_t kLongestLikelyRun = 3;
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
@@ -167,7 +168,10 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
       arrival + (subscriber.direct && subscriber.paths != Paths::all_apart ? pause : kRelayHop + kNotice);
   const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
   const Duration doubt = frame.track == Track::speech ? kSpeechDoubt : Duration{};
-  return noticed + doubt + round_of(subscriber) + subscriber.terms.onward;
+  // A gateway's receivers have used up their requests by the time a very long round ends, so the frame needs
+  // time to spare.
+  const bool long_round = round_of(subscriber) > kLongRound;
+  return noticed + doubt + round_of(subscriber) + subscriber.terms.onward * (long_round ? 2 : 1);
 }
 
 double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber,
