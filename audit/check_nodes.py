@@ -1,0 +1,68 @@
+"""What the documents say about nodes' lives, their folders and logs, and strangers."""
+import math
+
+import cast
+from api import SECOND
+from meeting import decode_invitation
+from record import of_kind, played
+
+LONGEST_DATAGRAM = 1392
+MOST_MEMORY = 100 << 20
+
+
+def check_starts(record, verdicts):
+    starts = of_kind(record.story, "start")
+    for at, node, disk, _ in starts:
+        rows = record.clients.get((node, "main")) or record.clients[node, "switcher"]
+        until = min((then for then, other, *_ in starts if other == node and then > at), default=math.inf)
+        where = f"{record.when(at)}, node {node} with its {disk} folder"
+        verdicts["rejoins"].expect(any(played(row) and at < row[1] < until for row in rows), f"{where}: never played")
+        before = [row for row in of_kind(rows, "welcome") if row[0] < at]
+        after = [row for row in of_kind(rows, "welcome") if row[0] > at]
+        if before and after:
+            same = before[-1][1] == after[0][1]
+            verdicts["identity"].expect(same == (disk in ("own", "old")), f"{where}: same identity is {same}")
+    streams = [stream for rows in record.clients.values() for _, stream, number, _ in of_kind(rows, "published")
+               if number == 0]
+    verdicts["identity"].expect(len(streams) == len(set(streams)), "a stream's number was used twice")
+
+
+def check_ends(record, verdicts):
+    deaths = of_kind(record.story, "died")
+    verdicts["no-crash"].expect(not deaths, f"died unasked (time, node, code): {deaths}")
+    for _, node, code in of_kind(record.story, "left"):
+        verdicts["leave"].expect(code == 0, f"node {node} left with exit code {code}")
+    statuses = of_kind(record.story, "status")
+    for at, node, _, memory in statuses:
+        verdicts["memory"].expect(memory <= MOST_MEMORY, f"{record.when(at)}, node {node}: {memory >> 20} MB")
+    last = [(node, status) for at, node, status, _ in statuses if at > record.ended - 5 * SECOND]
+    for node, status in last:
+        verdicts["members"].expect(status["joined"] and status["members"] == len(last),
+                                   f"node {node} ends with {status['members']} members, of {len(last)}")
+
+
+def check_wire(record, verdicts):
+    for _, kind, sent, answered in of_kind(record.stranger, "flood"):
+        verdicts["strangers"].expect(answered <= (sent if kind == "knock" else 0),
+                                     f"{sent} bytes of kind '{kind}' drew {answered} in reply")
+    for _, _, longest, readable in of_kind(record.network, "datagrams"):
+        verdicts["wire"].expect(longest <= LONGEST_DATAGRAM, f"a datagram of {longest} bytes")
+        verdicts["wire"].expect(not readable, f"{readable} datagrams showed a name or a frame in the clear")
+
+
+def check_files(folder, verdicts):
+    states = [folder / f"state-{node}" for node in cast.NODES]
+    for state in filter(lambda state: state.exists(), states):
+        for path in (state, *state.iterdir()):
+            verdicts["permissions"].expect(not path.stat().st_mode & 0o077, f"others can reach {path}")
+    secret, _ = decode_invitation((states[cast.CROWDED] / "meeting").read_text().strip())
+    for node, state in enumerate(states):
+        log = (folder / f"node-{node}.log").read_text()
+        secrets = ("tidemesh1_", secret.hex(), *(word for word in (state / "identity").read_text().split() if len(word) > 30))
+        verdicts["secrets"].expect(not any(text in log for text in secrets), f"node {node} logged a secret")
+
+
+def check(record, verdicts):
+    check_starts(record, verdicts)
+    check_ends(record, verdicts)
+    check_wire(record, verdicts)

@@ -1,0 +1,186 @@
+"""The real processes, and the things that can be done to them. Everything done is written to story.jsonl."""
+import base64
+import mmap
+import multiprocessing
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import time
+
+import api
+import cast
+import client
+import network
+import stranger
+from api import SECOND, now
+from record import Log
+
+OVER, FLOODING, STALLED = range(3)
+
+
+def decode_invitation(invitation):
+    """Returns its secret and the nodes that it names, by docs/protocol.md."""
+    raw = base64.urlsafe_b64decode(invitation.removeprefix("tidemesh1_") + "==")[:-4]
+    at, doors = 32, []
+    while raw[at] & 0x80:
+        at += 1
+    at += 1
+    while at < len(raw):
+        doors.append(raw[at + raw[at]] - 1)
+        at += raw[at] + 3
+    return raw[:32], doors
+
+
+class Meeting:
+    def __init__(self, program, folder):
+        self.program, self.folder = program, folder
+        self.flags = mmap.mmap(-1, 3)
+        self.network = network.Network()
+        self.running, self.leaving, self.children = {}, {}, []
+        for index in range(network.SHARDS):
+            self.fork(network.run_shard, self.network, index, folder)
+        self.fork(stranger.run, self.network, folder, lambda: self.flags[FLOODING])
+        for node in cast.NODES:
+            self.add_client(node, "switcher" if node == cast.SWITCHER else "main")
+        for role in ("listener", "idle", "stalled"):
+            self.add_client(cast.CROWDED, role)
+        self.log = Log(folder / "story.jsonl")
+        self.began = now()
+        self.log.write("begin", at=self.began)
+
+    def fork(self, function, *arguments):
+        parent = os.getpid()
+        over = lambda: self.flags[OVER] or os.getppid() != parent
+        self.children.append(multiprocessing.get_context("fork").Process(target=function, args=(*arguments, over)))
+        self.children[-1].start()
+
+    def add_client(self, node, role):
+        stalled = lambda: role == "stalled" and self.flags[STALLED]
+        self.fork(client.run, self.folder, self.state(node) / "api.sock", node, role, stalled)
+
+    def state(self, node):
+        """Relative to the run's folder, which is the working one, because a socket's path must be short."""
+        return (self.folder / f"state-{node}").relative_to(self.folder)
+
+    def connect(self, node):
+        return api.Connection(self.state(node) / "api.sock")
+
+    def at(self, seconds, what):
+        time.sleep(max(0, self.began + seconds * SECOND - now()) / SECOND)
+        print(f"{(now() - self.began) / SECOND:6.1f} s  {what}", flush=True)
+        for node, process in list(self.running.items()):
+            if process.poll() is not None:
+                self.log.write("died", node, self.running.pop(node).returncode)
+
+    def invitation(self, node):
+        for _ in range(100):
+            try:
+                with self.connect(node) as link:
+                    return link.invitation()
+            except (FileNotFoundError, ConnectionRefusedError):
+                time.sleep(0.05)
+        raise TimeoutError(f"node {node} does not answer")
+
+    def survey(self):
+        """Records each running node's status and memory, and returns the statuses."""
+        statuses = {}
+        for node, process in self.running.items():
+            with self.connect(node) as link:
+                statuses[node] = link.status()
+            with open(f"/proc/{process.pid}/statm") as memory:
+                self.log.write("status", node, statuses[node], int(memory.read().split()[1]) * mmap.PAGESIZE)
+        return statuses
+
+    def busiest(self, count):
+        """The plain members that upload most, which are the gateways and relays that will be missed most."""
+        statuses = self.survey()
+        return sorted(set(cast.PLAIN) & set(statuses), key=lambda node: -statuses[node]["upload_kbps"])[:count]
+
+    def start(self, node, disk, invitation=None, command="join"):
+        """`disk` is new, own, old, empty or damaged."""
+        state = self.state(node)
+        if disk in ("old", "empty"):
+            shutil.rmtree(state)
+        if disk == "old":
+            shutil.copytree(f"{state}.old", state)
+        if disk == "damaged":
+            (state / "identity").write_bytes(b"\xff" * 7)
+            os.truncate(state / "meeting", 30)
+        flags = ["--state", state, "--listen", f"{cast.address(node)}:{network.NODE_PORT}", "--no-port-mapping",
+                 "--advertise", f"{cast.public_address(node)}:{network.PUBLIC_PORT}",
+                 "--no-page", "--quiet", "--cap-kbps", str(cast.cap_kbps(node)), "--name", cast.MARKER.decode()]
+        environment = {"HOME": str(self.folder)} | ({"TIDEMESH_INVITATION": invitation} if invitation else {})
+        self.log.write("start", node, disk, cast.cap_kbps(node))
+        with open(f"node-{node}.log", "a") as output:
+            self.running[node] = subprocess.Popen([self.program, command, *flags], env=environment,
+                                                  stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+
+    def back_up(self):
+        for node in self.running:
+            shutil.copytree(self.state(node), f"{self.state(node)}.old", ignore=shutil.ignore_patterns("api.sock"))
+
+    def kill(self, *nodes):
+        for node in nodes:
+            self.log.write("kill", node)
+            self.running[node].kill()
+        for node in nodes:
+            self.running.pop(node).wait()
+
+    def leave(self, node, by_signal):
+        self.log.write("leave", node)
+        self.leaving[node] = self.running.pop(node)
+        if by_signal:
+            self.leaving[node].send_signal(signal.SIGINT)
+        else:
+            with self.connect(node) as link:
+                link.send(api.LEAVE)
+
+    def pause(self, nodes, seconds):
+        for node in nodes:
+            self.log.write("pause", node)
+            self.running[node].send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        for node in nodes:
+            self.running[node].send_signal(signal.SIGCONT)
+            self.log.write("resume", node)
+
+    def cut(self, blocks, islands):
+        """`blocks` are (senders, receivers). Each of `islands` is left with no two-way route to the rest."""
+        self.log.write("cut", islands)
+        for senders, receivers in blocks:
+            self.network.block(senders, receivers)
+
+    def heal(self):
+        self.network.heal()
+        self.log.write("heal")
+
+    def set_cap(self, node, kbps):
+        with self.connect(node) as link:
+            self.log.write("cap", node, kbps)
+            link.send(api.SET_CAP, struct.pack("<?I", True, kbps))
+            link.status()
+
+    def flood(self, on):
+        self.log.write("flood", on)
+        self.flags[FLOODING] = on
+
+    def stall(self, on):
+        self.log.write("stall", on)
+        self.flags[STALLED] = on
+
+    def end(self):
+        self.log.write("end")
+        self.log.write("overflows", self.network.overflows())
+        for node, process in self.leaving.items():
+            self.log.write("left", node, process.poll())
+        self.flags[OVER] = 1
+        for child in self.children:
+            child.join()
+        for process in [*self.running.values(), *self.leaving.values()]:
+            process.kill()
+            process.wait()
+        self.log.close()
+        if any(codes := [child.exitcode for child in self.children]):
+            raise SystemExit(f"part of the audit itself died, so its record is not whole: exit codes {codes}")

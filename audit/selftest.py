@@ -1,0 +1,93 @@
+"""Shows that the checker can fail: a small flawless record must pass, and each forgery of it must be caught."""
+import cast
+import check_frames
+import check_nodes
+import check_timing
+from api import MS, SECOND
+from network import BIN
+from record import Record
+from verdicts import new_verdicts
+
+BEGIN, FRAMES, PERIOD = 1000 * SECOND, 6000, 5 * MS
+
+
+def second(count):
+    return BEGIN + count * SECOND
+
+
+class Specimen:
+    """Node 1 films for 30 s and node 10 watches. Node 11 is paused for an instant at 10 s."""
+
+    def __init__(self):
+        times = [BEGIN + number * PERIOD for number in range(FRAMES)]
+        self.story = [["begin", BEGIN], ["start", BEGIN, 11, "new", 1000], ["start", BEGIN, 1, "new", 1000],
+                      ["start", BEGIN, 10, "new", 1000], ["pause", second(10), 11], ["resume", second(10), 11],
+                      ["end", second(30)], ["overflows", second(30), 0]]
+        self.camera = [["welcome", BEGIN, "a", cast.DEADLINE], ["watch", BEGIN, True, []], ["target", BEGIN, 400]]
+        for number, at in enumerate(times):
+            self.camera += [["sent", at, 0, f"d{number}", 1], ["published", at, 2, number, f"d{number}"]]
+        self.watch = ["watch", BEGIN, True, []]
+        self.frames = [["frame", at + MS, "a", 2, number, f"d{number}", at, at + cast.DEADLINE]
+                       for number, at in enumerate(times)]
+        self.network = [["offered", BEGIN, 1, [[second(5) // BIN, 125_000]]], ["datagrams", BEGIN, 1, 1392, 0]]
+        self.stranger = [["flood", BEGIN, "knock", 100, 100]]
+
+    def record(self):
+        viewer = [["welcome", BEGIN, "b", cast.DEADLINE], self.watch, *self.frames]
+        return Record(self.story, {(1, "main"): self.camera, (10, "main"): viewer}, self.network, self.stranger)
+
+    def broken(self):
+        verdicts, record = new_verdicts(), self.record()
+        for check in (check_frames.check, check_timing.check, check_nodes.check_ends, check_nodes.check_wire):
+            check(record, verdicts)
+        broken = {name for name, verdict in verdicts.items() if verdict.breaches}
+        return broken if check_timing.kept_up(check_timing.own_lag(record)) else broken | {"invalid"}
+
+    def alter(self, field, value):
+        self.frames[100][field] = value
+
+    def delay(self, field, beyond_deadline):
+        self.frames[100][field] = self.frames[100][6] + cast.DEADLINE + beyond_deadline
+
+    def miss(self, first, last):
+        self.frames[first:last + 1] = [["missed", BEGIN, "a", 2, first, last]]
+
+
+FORGERIES = (
+    (set(), lambda s: None),
+    (set(), lambda s: s.miss(2000, 2399)),
+    (set(), lambda s: s.delay(1, 1)),
+    ({"exact", "skips-reported"}, lambda s: s.alter(5, "other bytes")),
+    ({"exact", "skips-reported"}, lambda s: s.alter(2, "another source")),
+    ({"order"}, lambda s: s.frames.insert(100, s.frames[100])),
+    ({"order", "skips-reported"}, lambda s: s.frames.insert(100, s.frames.pop(101))),
+    ({"play-by"}, lambda s: s.delay(7, 1)),
+    ({"play-by", "never-late"}, lambda s: (s.delay(7, 1), s.delay(1, 1))),
+    ({"skips-reported"}, lambda s: s.frames.pop(100)),
+    ({"only-watched"}, lambda s: s.watch.__setitem__(2, False)),
+    ({"on-time"}, lambda s: s.miss(4000, 4110)),
+    ({"recovery"}, lambda s: s.miss(2400, 2408)),
+    ({"caps"}, lambda s: s.network[0][3].append([second(6) // BIN - 1, 1])),
+    ({"steady"}, lambda s: s.camera.append(["target", second(29), 370])),
+    ({"full-rate"}, lambda s: s.camera.append(["target", second(1), 370])),
+    ({"target-range"}, lambda s: s.camera.append(["target", second(1), 401])),
+    ({"publish-answered"}, lambda s: s.camera.append(["sent", second(1), 0, "unanswered", 1])),
+    ({"strangers"}, lambda s: s.stranger.append(["flood", BEGIN, "junk", 100, 1])),
+    ({"wire"}, lambda s: s.network.append(["datagrams", BEGIN, 1, 100, 1])),
+    ({"no-crash"}, lambda s: s.story.append(["died", BEGIN, 1, -6])),
+    ({"leave"}, lambda s: s.story.append(["left", BEGIN, 1, None])),
+    ({"invalid"}, lambda s: s.network.append(["lag", BEGIN, [[1, 998], [11, 2]]])),
+)
+
+
+def run():
+    for index, (expected, forge) in enumerate(FORGERIES):
+        specimen = Specimen()
+        forge(specimen)
+        if (found := specimen.broken()) != expected:
+            raise SystemExit(f"the checker is wrong: record {index} should break {expected}, but broke {found}")
+    print(f"The checker judged all {len(FORGERIES)} made-up records rightly.", flush=True)
+
+
+if __name__ == "__main__":
+    run()
