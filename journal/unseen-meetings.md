@@ -38,6 +38,10 @@ misled every newer link. And when one of the queues drained in steps each as sma
 `nasty/moves` and `nasty/half-leave` passed when their small versions did not, and `nasty/no-clusters` served 99% of pairs instead of 82%. A region of 20 has two
 to five strong peers, so losing or overloading one is a large share of it. The small versions were kept as they are, since that is a meeting that somebody will hold.
 
+Some that do pass have little to spare. A pair in them has 355 frames, so an eighth miss at any one of 1,300 pairs breaks promise 3, and `nasty/few-open`,
+`nasty/one-town` and `nasty/worldwide-patient` have each failed at one commit and passed at the next. In the last of these, repair over a 200 ms trunk only just
+fitted, so the trunk got no parity. Leaving the gateway's receivers time to spare fixed that on seeds 1 to 3. In the other two the pairs were phones, and nothing was changed.
+
 ## Small meetings of equals
 
 A source serves a small meeting itself if that takes under a quarter of its upload. Otherwise viewers went through gateways, even when those were no stronger than the
