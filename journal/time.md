@@ -39,8 +39,9 @@ Assuming the worst drift is honest and far simpler, but a standing queue then ea
 - **A hidden queue was forgiven too early,** as soon as other links saw it drain, but before this link had: 150 ms out while claiming 3. It now takes a whole review.
 
 ## What is left
-- The allowance for jitter is statistical. On 40 further seeds of the clock tests, one run of 880 was beyond its claim by more than 0.5 ms (by 0.6, in a link's first
-  60 ms). In 38 others the clock was honest, but less sharp than the test asks of its own seed.
+- The allowance for jitter is statistical. On 40 further seeds of the clock tests, 6 runs of 1,040 were beyond their claim by more than 0.5 ms, the worst by 2.3 ms,
+  all under 20 ms of jitter. (It was 12, until three high timings each way stopped passing for a longer path. A larger allowance hardly helped, and blunted every link.)
+  In 43 others the clock was honest, but less sharp than the test asks of its own seed.
 - A queue that is already standing, and steady, when a *node* starts looks just like a lopsided last mile. A flood is recognised by its junk. Somebody else's
   traffic is not, and can make frames late by half of that queue.
 - After a suspend that stops the clock, the offset is stale until the next timing arrives. The daemon uses a clock that keeps counting.

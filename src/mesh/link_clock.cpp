@@ -13,6 +13,8 @@ constexpr uint32_t kTimingsToTrust = 3;
 // A few more have still not found the floor under the jitter. This many times it, over their number, allows
 // for that.
 constexpr double kJitterAllowance = 9;
+// While bounds are short-lived the base needs luck both ways at once, which comes only as the square root.
+constexpr double kPairAllowance = 2.2;
 constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;
@@ -88,7 +90,7 @@ double LinkClock::error_ms(double gap) const {
   const uint32_t timings = std::min(ways_[0].count, ways_[1].count);
   if (timings < kTimingsToTrust) return std::max(gap, 0.0) / 2 + kRoundingMs;
   return (std::max(gap - base_ms_, 0.0) + hidden_ms_) / 2 + kRoundingMs +
-         kJitterAllowance * jitter_ms_ / timings;
+         jitter_ms_ * std::max(kJitterAllowance / timings, kPairAllowance / std::sqrt(timings));
 }
 
 double LinkClock::loosening(Way way) const { return drift_error_ + (way == Way::in ? drift_ : -drift_); }
@@ -236,7 +238,8 @@ void LinkClock::review(Instant now, double queues_ms) {
   if (absorbed > kStepMs && lately_ms < jitter_ms_) relearn_until_ = now + kRelearning;
 
   const double spread = std::max(in.spread_ms(), out.spread_ms());
-  const double noise = kStepMs + std::max(spread, jitter_ms_);
+  // A few timings may all lie near the top of the jitter, whose range is three times its mean change.
+  const double noise = kStepMs + std::max(spread, 2.5 * jitter_ms_);
   if (are_alike_rises(in.least_ms, out.least_ms, noise)) {
     shift_both(std::min(in.least_ms, out.least_ms) - spread / 2);
     lopsided_reviews_ = 0;
