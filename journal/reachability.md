@@ -30,6 +30,9 @@ costly mistake, because symmetric members then depend on somebody they cannot re
 A member that moves learns so from the first open peer's path check, and announces it as pressing news. Its peers then check the new address, which opens their NATs to it. In
 `nasty/moves.toml` the announcement left 18 to 106 ms after the move.
 
+That fails when a member's gossip partners are among those who moved, since the news is then sent to nobody who can pass it in. Its links lapsed and were dialled afresh, and
+the longest freeze on three seeds was 1,976, 773 and 457 ms. A node whose questions go unanswered now asks whoever spoke last for news of that peer: 483, 416 and 411 ms.
+
 ## What is left
 - In a meeting of about five or fewer, everybody has already sent to everybody, and reach stays unknown. Links are then simply tried.
 - A cone and a symmetric NAT are never linked, although guessing ports sometimes works in the field. Routing goes around.

@@ -150,6 +150,16 @@ void Gossip::link_came_up(Instant now, Peer peer) {
   if (rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
 }
 
+void Gossip::ask_after(std::span<const Peer> missed) {
+  if (missed.empty() || links_.up().empty()) return;
+  std::vector<Rumour> rumours;
+  for (const Peer peer : missed) {
+    if (directory_.entry(peer).is_living()) rumours.push_back(directory_.entry(peer).rumour());
+  }
+  tell(links_, std::ranges::max(links_.up(), {}, [&](Peer peer) { return links_.view(peer).heard_at; }),
+       rumours);
+}
+
 void Gossip::suspect(Instant now, Peer peer) {
   const Rumour rumour = directory_.entry(peer).rumour();
   if (directory_.suspect(now, rumour.run, rumour.version))

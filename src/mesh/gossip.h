@@ -24,6 +24,9 @@ class Gossip {
   // For a peer that has shown itself in a handshake. Returns its handle, unless it is refused.
   std::optional<Peer> admit(Instant now, Announcement announcement);
   void link_came_up(Instant now, Peer peer);
+  // They may have moved, along with the partners who would have said so. Whoever spoke last is asked for
+  // news.
+  void ask_after(std::span<const Peer> missed);
   void suspect(Instant now, Peer peer);
   // Signs and sends this node's own announcement. handle_timeout() does so whenever one is due.
   void publish(Instant now);

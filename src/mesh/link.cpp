@@ -32,6 +32,11 @@ Instant Link::question_due(const LinkView& view) const {
   return std::max(worry_at(view), asked_at + kAskEvery);
 }
 
+Instant Link::missed_due(const LinkView& view) const {
+  if (view.heard_at >= unanswered_since || missed_at > unanswered_since + kDownAfter) return kNever;
+  return std::max(unanswered_since + view.rtt + kAskEvery, missed_at + kAskEveryWhileDown);
+}
+
 Instant Link::keep_alive_due() const {
   if (meter.clock().is_relearning(timed_at)) return timed_at + kKeepAliveWhileRelearning;
   return std::clamp(meter.timing_arrived_at() + kTurnAfter, timed_at + kSoonestKeepAlive,

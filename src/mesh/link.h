@@ -21,6 +21,8 @@ struct Link {
   // When a timing that asks for an answer must leave, and when one that does not.
   Instant question_due(const LinkView& view) const;
   Instant keep_alive_due() const;
+  // When to report the peer as missed, which is done a few times as its silence begins.
+  Instant missed_due(const LinkView& view) const;
   bool is_timing_due(Instant now) const { return must_time || now >= timed_at + kTimingEvery; }
 
   static constexpr Duration kTimingEvery = 100ms;
@@ -40,6 +42,8 @@ struct Link {
   Path path;
   LinkMeter meter;
   Instant asked_at = kLongAgo;
+  Instant unanswered_since = kLongAgo;  // the first question after the peer was last heard
+  Instant missed_at = kLongAgo;
   Instant keyed_at = kLongAgo;
 };
 

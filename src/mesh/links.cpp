@@ -189,6 +189,7 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
       contents.body.size() + packed.size() + Session::kOverheadBytes <= kMaxDatagramBytes) {
     Timing timing = link.meter.report(now);
     timing.answer_now = std::exchange(link.must_ask, false);
+    if (timing.answer_now && own.view.heard_at >= link.unanswered_since) link.unanswered_since = now;
     timing.wanted = now < std::max(own.wanted_until, link.used_at + kWantLasts);
     timing.partner = now < own.partner_until;
     timing.queues = last_mile_.queues(now);
@@ -288,8 +289,13 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
   } else if (now >= link.keep_alive_due()) {
     queue_timing(peer);
   }
+  if (now >= link.missed_due(own.view)) {
+    link.missed_at = now;
+    missed_.push_back(peer);
+  }
   const Instant keep_alive = link.must_time ? kNever : link.keep_alive_due();
-  return std::min({link.question_due(own.view), keep_alive, now + link.meter.clock().holds_for()});
+  return std::min({link.question_due(own.view), link.missed_due(own.view), keep_alive,
+                   now + link.meter.clock().holds_for()});
 }
 
 std::optional<Peer> Links::poll_change() {

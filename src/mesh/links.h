@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "mesh/link.h"
 #include "mesh/outbox.h"
 
@@ -60,6 +62,8 @@ class Links {
   // A peer whose link has come up or gone down.
   bool has_change() const { return !changes_.empty(); }
   std::optional<Peer> poll_change();
+  // Peers that handle_timeout() has just found to be leaving questions unanswered.
+  std::vector<Peer> take_missed() { return std::exchange(missed_, {}); }
 
   const LinkView& view(Peer peer) const {
     return index(peer) < ties_.size() ? ties_[index(peer)].view : no_view_;
@@ -103,6 +107,7 @@ class Links {
   std::vector<Alarm> alarms_;  // one for each link
   Instant next_wake_ = kNever;
   std::deque<Peer> changes_;
+  std::vector<Peer> missed_;
   Outbox outbox_;
   LastMile last_mile_;
   LinkView no_view_;

@@ -48,6 +48,7 @@ void Mesh::handle_timeout(Instant now) {
   Parts& parts = *parts_;
   if (now < parts.next_wake) return;
   parts.links.handle_timeout(now);
+  parts.gossip.ask_after(parts.links.take_missed());
   parts.propagate(now);
   parts.handshakes.forget_stale(now);
   parts.reachability.handle_timeout(now);

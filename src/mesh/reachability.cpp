@@ -114,7 +114,9 @@ void Reachability::choose_witnesses() {
 
 void Reachability::test_filter(Instant now) {
   const bool finished = test_rounds_ == kTestRounds;
-  if (finished && !witnesses_.empty() && !proven_open_here_) set_filter(Reach::cone);
+  // One that was open where it came from gets a second test: its witnesses may have moved along with it.
+  const bool failed = finished && !witnesses_.empty() && !proven_open_here_;
+  if (failed && (filter_ != Reach::open || test_pause_ > kFirstTestPause)) set_filter(Reach::cone);
   if (test_rounds_ == 0 && !address_.is_symmetric() && !proven_open_here_) choose_witnesses();
   std::erase_if(witnesses_,
                 [&](Peer peer) { return finished || !directory_.is_listed(peer) || links_.address(peer); });
@@ -122,7 +124,8 @@ void Reachability::test_filter(Instant now) {
     test_rounds_ = 0;
     const bool is_young = now < started_at_ + kYouth && filter_ == Reach::unknown;
     test_at_ = now + (is_young ? kLookForWitnessesEvery : test_pause_);
-    if (finished || filter_ != Reach::unknown) test_pause_ = std::min(2 * test_pause_, kLongestTestPause);
+    if (finished || filter_ == Reach::cone || proven_open_here_)
+      test_pause_ = std::min(2 * test_pause_, kLongestTestPause);
     return;
   }
   for (const Peer witness : witnesses_) knocker_.knock_by_anchor(directory_.member(witness), test_rounds_);

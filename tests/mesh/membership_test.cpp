@@ -131,6 +131,23 @@ TEST_F(Meeting, NobodyMistakesItsNatWhenItsNeighboursMove) {
     EXPECT_EQ(network[host].mesh->self().reach, network[host].spec.nat) << host;
 }
 
+TEST_F(Meeting, ALinkOutlastsAMoveOfAllWhoWouldHaveToldOfIt) {
+  const size_t host = first_behind(Reach::symmetric);
+  const std::vector<RunTag> anchors = network[host].mesh->self().anchors;
+  std::vector<Peer> movers;
+  for (size_t other = 0; other < network.size(); ++other) {
+    if (std::ranges::count(anchors, network[other].mesh->self().run) == 0) continue;
+    network.move(other);
+    movers.push_back(*network.peer(host, other));
+  }
+  network.run_for(100ms);
+  const Instant since = network.clock(host);
+  Mesh& mesh = *network[host].mesh;
+  for (const Peer mover : movers) mesh.probe(since, mover);
+  const auto is_heard = [&](Peer mover) { return mesh.link(mover).heard_at > since; };
+  EXPECT_LT(network.run_until([&] { return std::ranges::all_of(movers, is_heard); }, 5s), 900ms);
+}
+
 TEST_F(Meeting, AMemberGivenUpForDeadComesBack) {
   const size_t host = first_behind(Reach::cone);
   network[host].paused = true;
