@@ -1,0 +1,35 @@
+# Who brings a stream into a region
+
+**The problem.** 40 streams must each cross to 12 regions once, and not 50 times, with no coordinator, no map and no agreed list of regions.
+A viewer has a second to get its picture, and a dead gateway must be replaced before anybody has missed 2% of their frames.
+
+## What was chosen
+
+There are no cells. Each viewer ranks its own neighbours by a hash of the source and the candidate, weighted by strength and, past a margin of 6 ms, by
+distance. In a region the round trips from any member differ only by that member's own last mile, which cancels, so nearly all pick the same one.
+Whoever gets a subscription goes to the source. Adverts mend the rest: a newcomer joins the gateway that exists, and of two the smaller hands over.
+
+Considered and not built: explicit cells, which need agreement on their edges and have none on a map without clusters; and a source that appoints
+gateways, which would have to learn the geography that viewers already know.
+
+With that and [spreading](spreading.md), the first full run of the daily call served 99.6% of pairs, with 99.937% of frames on time at 1.21 bytes
+per useful byte (10 s scored). The [textbook mesh](baseline.md) serves 51.4%. Everything since has been about the last tenths of a percent, and about accidents.
+
+## What went wrong
+
+- **Handovers bounced.** The successor still held the old gateway's advert, took it for a senior twin and handed straight back, and 50 viewers
+  followed each bounce within 15 ms. Ignoring the predecessor for 2.5 s and staying put for 1 s took route changes in the 200-peer call from about 1.1
+  (measured in the daily call) to 0.3 a peer a second, nearly all of them deliberate evening of load, which dies away.
+- **Hashing alone is lumpy.** 40 streams over 12 strong members gives some of them seven. Handing over to a lighter standby evens that in about
+  20 s. Doing it more eagerly (from a load of 0.4 rather than 0.7) changed nothing: 99.960% on time against 99.963%.
+- **A gateway that turns slow still answers.** In `slow-tail.toml` the second of the event cost 38,500 frames, because distance was only reconsidered
+  twice a second and after a deliberate wait. Treating a round trip that has grown by a third of the deadline as a failure, unless most peers
+  seem slow, made that 21,000.
+- **A trunk of their own for symmetric NATs** seemed an easy 8 ms. Given to all who are short of slack it raised the median by 1 ms, since sources
+  then had more copies to send, and useless bytes by 0.2 points, for no fewer misses. Only the very tightest get one.
+
+## One gateway or two
+
+TWO_GATEWAYS
+
+See also [crowded gateways](crowded-gateways.md) and [detours](detours.md).

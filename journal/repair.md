@@ -1,0 +1,44 @@
+# Parity, requests and mixes
+
+**The problem.** At 2% loss a hop, one frame in 18 reaches its viewer incomplete. A spare on every frame costs 54%. A request costs nearly nothing, but takes a
+round trip that a viewer across an ocean, or behind a 25 ms last mile, does not have. The daily call allows 5% useless bytes in all, and a watchable
+share of 98% needs about 99.93% of frames on time.
+
+## What was chosen
+
+One rule for every hop: send a spare if the harm that it is expected to prevent, counted in symbols, is more than it costs. Harm is the viewers who
+depend on the subscriber, times the chance that asking would fail or come too late. That gives a gateway one or two spares, most viewers none, and a
+frame that is already late some, with no special cases. Viewers correct the model by bidding when they really miss frames, or get too many near the deadline.
+
+Requests alone, a spare on every frame, no mixes and no recoding are compared in [the results](../docs/results/README.md).
+
+## Where the useless bytes go
+
+Traced in the daily call at 5.8% useless: 2.5 points were spares for the tenth of viewers on slow links, 1.55 spares on trunks, 1.25 the second answer
+to a last request, and the rest small. Worked out per miss prevented, the second answer costs about 25 symbols, and the others 100 to 300.
+
+## What we guessed wrong
+
+- **That mixes would be a large gain.** A gateway has only three streams, a mix is as long as its longest part, and it fails if two parts have a loss.
+  In a 300-peer call they took useless bytes from 5.2% to 4.8% at the same on-time share. That is worth having under a 5% limit, and no more.
+  Mixing all streams at a third party, as the design study does, adds a hop to those who have no time for one; it was not built.
+- **That a request soon after a frame has crossed it.** Ignoring those also ignored most real ones on direct paths, and the 16-peer call played only 99.1%.
+- **That the two ends could each keep their own margin.** The gateway allowed 4 ms and the viewer 7. Pairs in between got neither parity nor a request, and
+  played 96%. The margins now overlap, and a request is sent even when it may be too late.
+- **That gateways near their source need no parity.** Without it useless bytes rose, from 5.7% to 6.2%: a frame that is repaired at the gateway is late for
+  fifty viewers, and then each of them needs a spare.
+- **That heeding every miss is prudent.** Chance misses bought parity worth 1.2% of all bytes. Only the third in a few seconds does now.
+
+## The worst receiver
+
+That is always somebody with a 50 to 60 ms round trip to their gateway, 4% of whose frames need it. Only parity moves their 99th percentile, and it is dear:
+
+| bid to keep the tail under | worst receiver's p99 | useless |
+| --- | --- | --- |
+| 138 ms | 137 ms | 4.8% |
+| 135 ms | 135 ms | 5.2% |
+| 127 ms (an earlier version, without mixes) | 132 ms | 9.0% |
+
+We stay under 5%. So a viewer aims for 133 ms while little of what it gets is wasted, and settles for 139 ms when much is.
+
+The aim of 99.99% at 1.15 bytes per useful byte was not reached. Headers and seals alone are 1.10, repair that is really needed adds 0.035, and control 0.01.
