@@ -30,6 +30,19 @@ per useful byte (10 s scored). The [textbook mesh](baseline.md) serves 51.4%. Ev
 
 ## One gateway or two
 
-TWO_GATEWAYS
+Built both ways (`route: try two live gateways for each stream and region`, and the commit after it, which takes it out). In the second the standby also
+takes the stream from the source, so it can answer requests while the gateway is dead. 25 s scored; in `churn.toml` the busiest relay dies every second.
+
+| | gateways | served | on time | watchable | p50 ms | useless |
+| --- | --- | --- | --- | --- | --- | --- |
+| churn, seed 1 | one | 96.7% | 99.746% | 97.2% | 64.8 | 6.7% |
+| | two | 98.7% | 99.824% | 96.9% | 66.5 | 7.5% |
+| churn, seed 2 | one | 95.9% | 99.749% | 97.6% | 63.1 | 6.1% |
+| | two | 98.5% | 99.824% | 97.2% | 65.1 | 7.3% |
+| daily call, seed 1 | one | 100% | 99.966% | 98.8% | 64.2 | 5.3% |
+| | two | 100% | 99.960% | 98.6% | 65.7 | 6.3% |
+
+Two gateways save a third of the misses under constant deaths, not all of them, and cost every ordinary minute 1.5 ms and a point of useless bytes, because
+each source has twice the trunks. One was kept. So the aim that a viewer loses no frame when its gateway dies is not met: it loses some tenths of a second.
 
 See also [crowded gateways](crowded-gateways.md) and [detours](detours.md).

@@ -24,7 +24,7 @@ class MissPrice {
   static constexpr float kPerMiss = 40;
   static constexpr float kByChance = 75;
   static constexpr float kAllowance = 0.005f;  // the share of misses at which the price holds still
-  static constexpr float kMost = 250;
+  static constexpr float kMost = 160;
 
   float price_ = 0;
   bool last_missed_ = true;

@@ -27,8 +27,8 @@ constexpr Duration kSpeechDoubt = 10ms;
 constexpr Duration kRelayHop = 11ms;
 // Below this utilisation, relays have no queues to speak of.
 constexpr double kBelievedBelow = 0.4;
-// Heeded up to 0.72, bids for missed frames pushed busy meetings into a rate cut: see journal/chaos.md.
-constexpr double kBidsBelow = 0.82;
+// Behind busier relays the misses are of queueing, and parity would push the meeting into a rate cut.
+constexpr double kBidsBelow = 0.72;
 constexpr double kBidsRamp = 0.1;
 // No less than the subscriber allows, or there would be frames with neither parity nor a request.
 constexpr Duration kRoundMargin = 6ms;
