@@ -19,6 +19,9 @@ constexpr double kDetourInPatiences = 3;
 constexpr double kWastedCopyInPatiences = 4;
 constexpr double kReuseInPatiences = 4;
 constexpr Duration kNearRelayCost = 20ms;
+// A relay that would make a frame late is of no use, unless any would: then one cannot do without.
+constexpr Duration kArrivalMargin = 10ms;
+constexpr Duration kCostOfAnyRelay = 45ms;
 constexpr float kFarDetourMs = 60;
 constexpr float kWalledShare = 0.05f;
 constexpr float kBusierBy = 0.05f;
@@ -202,6 +205,11 @@ bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t q
   if (!best) return false;
   const double detour_ms = best_ms - to_ms(subscriber.hop) - fair_cost_ms(job, subscriber, *best->relay);
   if (delay_aware_ && detour_ms > std::min<double>(kDetourInPatiences * patience_ms, kFarDetourMs))
+    return false;
+
+  // With no time for a repair, which its slack allows for.
+  const Duration longest_detour = subscriber.slack + 2 * subscriber.hop - job.lateness - kArrivalMargin;
+  if (delay_aware_ && from_ms(best_ms) - subscriber.hop > std::max(longest_detour, kCostOfAnyRelay))
     return false;
 
   Send& send = best->send;
