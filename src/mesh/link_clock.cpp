@@ -26,7 +26,7 @@ constexpr Duration kLongestMarkSpacing = 30s;
 // News of a queue lags it by up to a keep-alive and the queue itself.
 constexpr Duration kYouth = 2s;
 // What is known of a queue is the least of several timings, so it errs low.
-constexpr double kQueueMargin = 1.2;
+constexpr double kQueueMargin = 1.5;
 constexpr Duration kFallSettles = 1500ms;
 constexpr Duration kFallLastsIfMetWithin = 1s;
 constexpr Duration kRelearning = 5s;
@@ -173,10 +173,11 @@ void LinkClock::update_base(Instant now, double queues_ms) {
 }
 
 // A path that was shorter only for a moment may have been caught at its shortest one way and not the other,
-// which would move the offset for good. The bounds from before it are as true as ever, so they come back.
+// which would move the offset for good. The bounds from before it are as true as ever, so they come back,
+// unless the link was too new for them to be any better: it may just have met its first small datagram.
 void LinkClock::settle_fall(Instant now) {
   if (now < fall_until_) return;
-  const bool passed = std::exchange(fall_ms_, 0) > 0 &&
+  const bool passed = std::exchange(fall_ms_, 0) > 0 && fall_until_ > ready_at_ + kRelearning &&
                       std::min(ways_[0].met_at, ways_[1].met_at) < fall_until_ - kFallLastsIfMetWithin;
   for (Bound& bound : ways_) {
     const double undone_ms = passed * std::exchange(bound.tightened_ms, 0);
