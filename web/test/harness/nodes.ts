@@ -19,7 +19,7 @@ export async function stop(child: ChildProcess, signal: NodeJS.Signals = "SIGTER
 }
 
 /** Starts a program, and waits for it to print a line that matches. */
-async function start(owner: Owner, name: string, flags: string[], awaited: RegExp) {
+export async function start(owner: Owner, name: string, flags: string[], awaited: RegExp) {
   const env = { ...process.env, XDG_CONFIG_HOME: scratchFolder() };
   const child = spawn(program(name), flags, { env, stdio: ["ignore", "pipe", "inherit"] });
   owner.after(() => stop(child));
