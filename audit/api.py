@@ -14,7 +14,7 @@ MS, SECOND = 1_000, 1_000_000
 
 
 def now():
-    """The API's clock, in microseconds. All nodes share this machine, so it is also the true clock."""
+    """The true clock, in microseconds. The meeting's nodes run ahead of it: see clocks.py."""
     return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
 
 

@@ -8,6 +8,7 @@ import time
 
 import api
 import cast
+import clocks
 from api import MS, SECOND, SPEECH, VIDEO, now
 from record import Log
 
@@ -20,6 +21,7 @@ class Session:
 
     def __init__(self, link, node, role, log, rng):
         self.link, self.role, self.log, self.rng = link, role, log, rng
+        self.ahead = clocks.ahead(node)
         self.unsent = bytearray()
         self.unanswered = collections.deque()
         self.target_kbps, self.frames_since_key, self.key_wanted = 0, 0, True
@@ -50,7 +52,7 @@ class Session:
     def publish(self, track, info, size):
         data = cast.MARKER + self.rng.randbytes(size)
         digest, handed_at = api.digest(info, data), now()
-        self.send(api.PUBLISH, api.publication(track, info, handed_at, data))
+        self.send(api.PUBLISH, api.publication(track, info, handed_at + self.ahead, data))
         self.unanswered.append(digest)
         self.log.write("sent", track, digest, len(data), at=handed_at)
 
@@ -78,7 +80,8 @@ class Session:
     def handle(self, kind, fields):
         if kind == api.FRAME:
             source, stream, number, info, sent_at, play_by = struct.unpack_from("<32sII13sqq", fields)
-            self.log.write("frame", source[:8].hex(), stream, number, api.digest(info, fields[69:]), sent_at, play_by)
+            self.log.write("frame", source[:8].hex(), stream, number, api.digest(info, fields[69:]),
+                           sent_at - self.ahead, play_by - self.ahead)
         elif kind == api.MISSED:
             self.log.write("missed", fields[:8].hex(), *struct.unpack_from("<III", fields, 32))
         elif kind == api.PUBLISHED:
@@ -92,7 +95,7 @@ class Session:
         elif kind == api.KEY_FRAME_WANTED:
             self.key_wanted = True
         elif kind == api.CLOCK:
-            self.log.write("clock", *struct.unpack("<q", fields))
+            self.log.write("clock", struct.unpack("<q", fields)[0] - self.ahead)
         elif kind == api.MEMBERS:
             cameras = [bytes.fromhex(member["id"]) for member in json.loads(fields) if member["camera"]]
             self.watch(False, self.rng.sample(cameras, min(3, len(cameras))))

@@ -12,6 +12,7 @@ import time
 import api
 import cast
 import client
+import clocks
 import network
 import stranger
 from api import SECOND, now
@@ -115,7 +116,8 @@ class Meeting:
         self.log.write("start", node, disk, cast.cap_kbps(node))
         with open(f"node-{node}.log", "a") as output:
             self.running[node] = subprocess.Popen([self.program, command, *flags], env=environment,
-                                                  stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+                                                  stdin=subprocess.DEVNULL, stdout=output, stderr=output,
+                                                  preexec_fn=lambda: clocks.enter(node))
 
     def back_up(self):
         for node in self.running:
@@ -155,6 +157,10 @@ class Meeting:
     def heal(self):
         self.network.heal()
         self.log.write("heal")
+
+    def slow(self, node, extra_ms):
+        self.log.write("slow", node, extra_ms)
+        self.network.extra_ms[node] = extra_ms
 
     def set_cap(self, node, kbps):
         with self.connect(node) as link:

@@ -38,6 +38,7 @@ class Network:
     def __init__(self):
         subprocess.run(["nft", "-f", "-"], input=RULES, text=True, check=True)
         self.blocked = mmap.mmap(-1, len(cast.NODES) ** 2)
+        self.extra_ms = mmap.mmap(-1, len(cast.NODES))
         self.sockets = []
         for node in cast.NODES:
             public = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -85,7 +86,8 @@ class Shard:
         self.longest = max(self.longest, len(datagram))
         self.readable_text += cast.MARKER in datagram
         if self.rng.random() >= cast.LOSS and not self.network.blocked[sender * len(cast.NODES) + receiver]:
-            due = sent_at + self.delays[sender][receiver] + int(self.rng.random() * cast.JITTER)
+            extra = (self.network.extra_ms[sender] + self.network.extra_ms[receiver]) * MS
+            due = sent_at + self.delays[sender][receiver] + extra + int(self.rng.random() * cast.JITTER)
             heapq.heappush(self.in_flight, (due, sender, receiver, datagram))
 
     def deliver(self):

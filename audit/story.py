@@ -83,7 +83,12 @@ def wind_down(meeting):
     meeting.at(137, "the two busiest relays are capped at 600 kbit/s")
     for node in meeting.busiest(2):
         meeting.set_cap(node, 600)
-    meeting.at(153, "the end")
+    meeting.at(153, "the busiest relay's line turns 120 ms slower each way")
+    [relay] = meeting.busiest(1)
+    meeting.slow(relay, 120)
+    meeting.at(161, "and is quick again")
+    meeting.slow(relay, 0)
+    meeting.at(169, "the end")
     meeting.survey()
 
 

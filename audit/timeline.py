@@ -6,6 +6,7 @@ import cast
 from api import SECOND
 
 FAULTS = ("kill", "leave", "pause", "resume", "cut", "heal")
+SETTINGS = ("cap", "slow")
 
 
 def within(spans, at):
@@ -18,14 +19,18 @@ class Timeline:
         gone_since = dict.fromkeys(cast.NODES, -math.inf)
         for kind, at, *fields in record.story:
             restart = kind == "start" and fields[1] != "new"
-            if kind in FAULTS or restart or kind == "cap":
-                self.graces.append((at, at + (5 if kind == "cap" else 2) * SECOND))
-            if kind in FAULTS or kind in ("start", "cap", "end"):
+            if kind in FAULTS or restart or kind in SETTINGS:
+                self.graces.append((at, at + (5 if kind in SETTINGS else 2) * SECOND))
+            if kind in (*FAULTS, *SETTINGS, "start", "end"):
                 self.changes.append(at)
             if kind in ("kill", "leave", "pause"):
                 gone_since[fields[0]] = at - cast.DEADLINE
             elif kind in ("start", "resume"):
                 self.away[fields[0]].append((gone_since.pop(fields[0]), at + (3 if kind == "start" else 2) * SECOND))
+            elif kind == "slow" and fields[1]:
+                gone_since[fields[0]] = at
+            elif kind == "slow":
+                self.away[fields[0]].append((gone_since.pop(fields[0]), at))
             elif kind == "cut":
                 self.cuts.append([fields[0], at - cast.DEADLINE, math.inf])
             elif kind == "heal":
