@@ -40,3 +40,15 @@ forget everyone it can no longer see.
 
 Port mapping is tested against a real miniupnpd, and NATs against the kernel's own, in network namespaces: a stand-in would only agree with our reading of the protocols.
 `./dev test` unpacks miniupnpd and promtool instead of installing them, since installing would start their servers on the developer's machine.
+
+## Twenty minutes on real processes
+
+`tidemesh-lab run scenarios/hour.toml --duration 1210` at commit `5ec8f50`, on a busy machine, with one change to the file: crashes and leaves spare the six offices,
+so that some processes live to the end. They saw a crash every 10 s, and pauses, moves, cuts and floods. Every promise held, and 99.976% of frames were on time.
+
+| resident memory of those six | at 1 minute | 5 | 10 | 15 | 20 |
+| --- | --- | --- | --- | --- | --- |
+| least, kB | 13,136 | 13,196 | 13,244 | 13,292 | 13,340 |
+| most, kB | 13,416 | 13,440 | 13,464 | 13,496 | 13,488 |
+
+That is nearly flat but not quite: each grew by 50-200 kB while some 120 members came and went. I did not find out whether that levels off.
