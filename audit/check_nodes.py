@@ -58,7 +58,8 @@ def check_files(folder, verdicts):
     secret, _ = decode_invitation((states[cast.CROWDED] / "meeting").read_text().strip())
     for node, state in enumerate(states):
         log = (folder / f"node-{node}.log").read_text()
-        secrets = ("tidemesh1_", secret.hex(), *(word for word in (state / "identity").read_text().split() if len(word) > 30))
+        keys = [word for word in (state / "identity").read_text().split() if len(word) > 30]
+        secrets = ("tidemesh1_", secret.hex(), *keys)
         verdicts["secrets"].expect(not any(text in log for text in secrets), f"node {node} logged a secret")
 
 
