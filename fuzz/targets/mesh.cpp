@@ -21,11 +21,11 @@ struct Attacker {
   void handle(Instant now, const Address& from, MutableBytes bytes) {
     const Slot slot{Reader{bytes}.u16()};
     if (links.is_attached(slot)) links.open(now, now, from, slot, bytes);
-    const std::optional<Greeting> greeting = greeter.open(now, from, bytes);
-    if (!greeting) return;
-    if (const auto* knock = std::get_if<Knock>(&*greeting)) greeter.answer(now, *knock, from, false);
-    if (const auto* answer = std::get_if<Answer>(&*greeting)) handshakes.start(from, *answer);
-    if (const auto* welcome = std::get_if<Welcome>(&*greeting)) {
+    const std::optional<Greeter::Arrival> arrival = greeter.open(now, from, bytes);
+    if (!arrival) return;
+    if (const auto* knock = std::get_if<Knock>(&arrival->greeting)) greeter.answer(now, *knock, from, false);
+    if (const auto* answer = std::get_if<Answer>(&arrival->greeting)) handshakes.start(from, *answer);
+    if (const auto* welcome = std::get_if<Welcome>(&arrival->greeting)) {
       const auto finished = handshakes.handle(now, *welcome);
       if (finished) links.attach(now, static_cast<Peer>(from.v4_ip() - 1), finished->session);
     }

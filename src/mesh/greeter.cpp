@@ -38,20 +38,24 @@ bool Greeter::Seen::insert(uint64_t fingerprint) {
 Greeter::Greeter(const Seed& meeting_secret, RunTag run, const Key& cookie_key, Counters& counters)
     : seal_(meeting_secret), run_(run), cookie_key_(cookie_key), counters_(counters) {}
 
-std::optional<Greeting> Greeter::open(Instant now, const Address& from, ByteView datagram) {
+std::optional<Greeter::Arrival> Greeter::open(Instant now, const Address& from, ByteView datagram) {
   std::optional<GreetingSeal::Opened> opened = seal_.open(datagram);
-  if (opened && is_acceptable(now, from, *opened)) return std::move(opened->greeting);
-  ++counters_.bad_datagrams;
-  return std::nullopt;
+  std::optional<Arrival> arrival = opened ? admit(now, from, std::move(*opened)) : std::nullopt;
+  counters_.bad_datagrams += !arrival;
+  return arrival;
 }
 
-bool Greeter::is_acceptable(Instant now, const Address& from, const GreetingSeal::Opened& opened) {
-  if (const auto* hello = std::get_if<Hello>(&opened.greeting))
-    return is_fresh(now, from, *hello) && seen_.insert(opened.fingerprint);
+std::optional<Greeter::Arrival> Greeter::admit(Instant now, const Address& from,
+                                               GreetingSeal::Opened opened) {
+  if (const auto* hello = std::get_if<Hello>(&opened.greeting)) {
+    if (!is_fresh(now, from, *hello) || !seen_.insert(opened.fingerprint)) return std::nullopt;
+    return Arrival{std::move(opened.greeting), false};
+  }
   const bool is_copy = !seen_.insert(opened.fingerprint);
-  if ((is_copy && !copies_.has(now)) || !seen_.insert(opened.fingerprint ^ hash_of(from))) return false;
+  if ((is_copy && !copies_.has(now)) || !seen_.insert(opened.fingerprint ^ hash_of(from)))
+    return std::nullopt;
   if (is_copy) copies_.spend(now, kCopySpacing);
-  return true;
+  return Arrival{std::move(opened.greeting), is_copy};
 }
 
 void Greeter::seal(const Greeting& greeting, const Address& to, Datagram& out) {

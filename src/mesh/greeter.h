@@ -14,8 +14,13 @@ class Greeter {
  public:
   Greeter(const Seed& meeting_secret, RunTag run, const Key& cookie_key, Counters& counters);
 
-  // Nothing for a forgery, a copy of a greeting that has been here before, or a hello without a good cookie.
-  std::optional<Greeting> open(Instant now, const Address& from, ByteView datagram);
+  struct Arrival {
+    Greeting greeting;
+    bool is_copy;  // it has come before, from another address: one of the two is a stranger's
+  };
+
+  // Nothing for a forgery, a hello without a good cookie, or all but a few copies of earlier greetings.
+  std::optional<Arrival> open(Instant now, const Address& from, ByteView datagram);
   void seal(const Greeting& greeting, const Address& to, Datagram& out);
 
   void knock(RunTag run, const Address& address);
@@ -40,7 +45,7 @@ class Greeter {
     Address to;
   };
 
-  bool is_acceptable(Instant now, const Address& from, const GreetingSeal::Opened& opened);
+  std::optional<Arrival> admit(Instant now, const Address& from, GreetingSeal::Opened opened);
   bool is_fresh(Instant now, const Address& from, const Hello& hello) const;
   Cookie cookie_for(uint32_t issued_ms, RunTag run, const Address& address) const;
   void enqueue(Waiting waiting);

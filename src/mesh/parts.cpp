@@ -46,8 +46,12 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
 }
 
 void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& from, ByteView bytes) {
-  const std::optional<Greeting> greeting = greeter.open(now, from, bytes);
-  if (!greeting) return;
+  const std::optional<Greeter::Arrival> arrival = greeter.open(now, from, bytes);
+  if (!arrival) return;
+  const auto on_answer = [&](const Answer& answer) {
+    return (!arrival->is_copy || could_come_from(answer.from, from)) &&
+           handle_answer(now, arrived, from, answer);
+  };
   const auto on_knock = [&](const Knock& knock) {
     if (knock.from != self.run() && (knock.to == self.run() || knock.to == kAnyRun))
       reachability.note_greeted(now, from);
@@ -55,12 +59,20 @@ void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& f
     return true;
   };
   const bool made_sense = std::visit(
-      Overloaded{on_knock, [&](const Answer& answer) { return handle_answer(now, arrived, from, answer); },
+      Overloaded{on_knock, on_answer,
                  [&](const Hello& hello) { return handshakes.handle(arrived, from, hello); },
                  [&](const Welcome& welcome) { return finish(now, handshakes.handle(arrived, welcome)); }},
-      *greeting);
+      arrival->greeting);
   counters.bad_datagrams += !made_sense;
   propagate(now);
+}
+
+// Ports are left out, because a symmetric NAT gives every link its own.
+bool Mesh::Parts::could_come_from(RunTag run, const Address& from) const {
+  const auto same_host = [&](const Address& known) { return known.ip == from.ip; };
+  const Directory::Entry* entry = directory.recall(run);
+  return std::ranges::any_of(invitation.doors, same_host) ||
+         (entry && std::ranges::any_of(entry->announcement.addresses, same_host));
 }
 
 bool Mesh::Parts::handle_answer(Instant now, Instant arrived, const Address& from, const Answer& answer) {

@@ -14,6 +14,7 @@ struct Mesh::Parts {
 
   bool poll_in_turn(Instant now, Datagram& out);
   void handle_greeting(Instant now, Instant arrived, const Address& from, ByteView bytes);
+  bool could_come_from(RunTag run, const Address& from) const;
   bool handle_answer(Instant now, Instant arrived, const Address& from, const Answer& answer);
   bool finish(Instant now, std::optional<Handshakes::Finished> finished);
   void handle_messages(Instant now, Peer peer, const Address& from, ByteView body);

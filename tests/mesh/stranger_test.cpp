@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/network.h"
+#include "wire/greeting.h"
 
 namespace tidemesh::test {
 namespace {
@@ -87,6 +88,26 @@ TEST_F(Stranger, CannotKeepANewcomerOutByRacingItsGreetings) {
   network.invitation.doors.resize(1);
   const size_t host = network.add({.nat = Reach::cone});
   EXPECT_LT(network.run_until([&] { return network[host].mesh->settled(); }, 10s), 3s);
+}
+
+TEST_F(Stranger, DrawsNoHelloWithCopiesOfAnswersThatHaveArrived) {
+  const GreetingSeal seal{network.invitation.secret};
+  int copies = 0;
+  network.tap = [&](const Network::Packet& packet) {
+    if (packet.to.ip == kLair.ip) bytes_to_lair += packet.bytes.size();
+    const auto opened = seal.open(packet.bytes);
+    // Host 0's handshakes all fail, which leaves it eager for another answer.
+    const bool is_hello = opened && std::holds_alternative<Hello>(opened->greeting);
+    network.loss = is_hello && (packet.to == network[0].address || packet.from == network[0].address) ? 1 : 0;
+    if (packet.to != network[0].address || !opened || !std::holds_alternative<Answer>(opened->greeting))
+      return;
+    network.inject({kLair, packet.to, packet.bytes}, 60ms);
+    ++copies;
+  };
+  network.start(3);
+  network.run_for(3s);
+  EXPECT_GT(copies, 5);
+  EXPECT_EQ(bytes_to_lair, 0u);
 }
 
 TEST_F(Stranger, CannotJoinWithAnotherSecret) {
