@@ -22,9 +22,9 @@ The daily call, seed 1, 12 s scored, unless it says otherwise. Between reruns wi
 | 2 ms | 99.961% | 6.2% | |
 | 1.2 ms | 99.966% | 6.8% | 1.7 ms |
 | 30% of a gateway's uplink for its own streams | 99.962% | 7.5% | |
-| 50% | 99.957% | 5.6% | 50% |
+| 50% | 99.957% | 5.6% | 47% |
 | weight falls with the idle share to the power 1 | 99.958% | 7.0% | |
-| to the power 3 | 99.958% | 5.6% | 3 |
+| to the power 3 | 99.958% | 5.6% | 3.5 |
 
 - **Small groups matter most.** The design study's groups of 12 make a 25 Mbit/s relay's queue lumpy, and lumpy arrivals make receivers ask for
   symbols that are merely slow. A gateway's upload is better spent on more groups than on direct copies.

@@ -24,7 +24,7 @@ constexpr Duration kNotice = 9ms;
 // A frame of speech is one symbol, so only its absence shows a loss. This took the worst pair in call-200
 // from 98.8% to 99.8%, for 0.1 points of useless bytes; twice as much gained nothing more.
 constexpr Duration kSpeechDoubt = 10ms;
-constexpr Duration kRelayHop = 11ms;
+constexpr Duration kRelayHop = 9ms;
 // Below this utilisation, relays have no queues to speak of.
 constexpr double kBelievedBelow = 0.4;
 // Behind busier relays the misses are of queueing, and parity would push the meeting into a rate cut.
@@ -37,7 +37,7 @@ constexpr Duration kMixMargin = 4ms;
 constexpr size_t kLongestLikelyRun = 3;
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
 // rationed.
-constexpr float kRationFrom = 0.62f;
+constexpr float kRationFrom = 0.66f;
 constexpr float kRationTo = 0.85f;
 constexpr Duration kStrainFrom = 12ms;
 constexpr Duration kStrainTo = 26ms;

@@ -18,7 +18,7 @@ constexpr ByCaution kPatientShare{0.62, 0.9};
 constexpr ByCaution kMostPatienceDeviations{7, 12};
 // With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
 constexpr ByCaution kEarliestDeviations{1.3, 3.5};
-constexpr double kAskTwiceBelowCaution = 0.7;
+constexpr double kAskTwiceBelowCaution = 0.4;
 // Caution holds still when one request in five is needless.
 constexpr double kCautionPerNeedless = 0.02;
 constexpr double kCautionPerAsk = -0.004;

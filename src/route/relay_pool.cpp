@@ -16,7 +16,7 @@ constexpr Duration kCloggedBeyond = 40ms;
 constexpr Duration kOfferLifetime = 600ms;
 constexpr Duration kKeepUnchosenFor = 2s;
 // A relay's weight falls as this power of its idle share, which evens out a region's utilisation.
-constexpr double kReluctance = 3;
+constexpr double kReluctance = 3.5;
 constexpr float kLeastIdleShare = 0.04f;
 
 constexpr size_t kHubs = 6;

@@ -7,8 +7,12 @@ namespace {
 
 // Direct copies of a frame may hold the uplink this long. Beyond it a relay is quicker, hop and all.
 constexpr Duration kDirectBurst = 9ms;
+constexpr Duration kGroupsBurst = 4ms;
+constexpr size_t kLargeGroup = 12;
+// Even of a key frame: those on the slowest links have no time for a relay.
+constexpr size_t kFewestDirect = 5;
 constexpr Duration kUsualBacklog = 6ms;
-constexpr size_t kTooFewToRelay = 4;
+constexpr size_t kTooFewToRelay = 6;
 
 // A relay's chance falls by e for each "patience" of delay, which is a share of the subscriber's slack.
 constexpr double kPatienceShare = 0.25;
@@ -77,15 +81,23 @@ size_t Spreader::copies_in(Duration time, const Job& job) const {
   return static_cast<size_t>(std::max(copies, 1.0));
 }
 
+// A large frame is spread over many relays by its many symbols, and needs few groups for each.
+size_t Spreader::group_count(const Job& job, size_t subscribers) const {
+  const size_t affordable =
+      std::max(copies_in(kGroupsBurst, job),
+               std::min(divide_up(subscribers, kLargeGroup), copies_in(3 * kGroupsBurst, job)));
+  return std::max(std::min(divide_up(subscribers, context_.group_size), affordable),
+                  divide_up(subscribers, kMaxGroupSize));
+}
+
 void Spreader::split(const Job& job, std::span<const Subscriber* const> subscribers,
                      const FrameSoFar& frame) {
   direct_.clear();
   relayed_.clear();
   // A backlog stops direct copies at once, which is what leaves room for a rush of repairs.
   const size_t copies = copies_in(kDirectBurst - std::max(job.backlog - kUsualBacklog, Duration{}), job);
-  const size_t groups =
-      subscribers.size() <= copies ? 0 : divide_up(subscribers.size() - copies, context_.group_size);
-  const size_t most_direct = copies - std::min(copies, groups);
+  const size_t groups = subscribers.size() <= copies ? 0 : group_count(job, subscribers.size() - copies);
+  const size_t most_direct = std::max(copies - std::min(copies, groups), std::min(copies / 2, kFewestDirect));
   bool vary_paths = false;
   for (const Subscriber* subscriber : subscribers) {
     const bool vary = subscriber->paths == Paths::all_apart
@@ -105,9 +117,7 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
 void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
   groups_.clear();
   if (relayed_.empty()) return;
-  const size_t count =
-      std::max(std::min(divide_up(relayed_.size(), context_.group_size), copies_in(2 * kDirectBurst, job)),
-               divide_up(relayed_.size(), kMaxGroupSize));
+  const size_t count = group_count(job, relayed_.size());
   const size_t quota = divide_up(relayed_.size(), count);
   const auto add_group = [&](const Subscriber& lead) {
     Relay* relay = draw_relay(now, job, lead, quota, frame);

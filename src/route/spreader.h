@@ -49,6 +49,7 @@ class Spreader {
 
   double patience_ms_of(const Subscriber& subscriber, const Job& job) const;
   size_t copies_in(Duration time, const Job& job) const;
+  size_t group_count(const Job& job, size_t subscribers) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
   Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
