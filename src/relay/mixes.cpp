@@ -4,7 +4,7 @@ namespace tidemesh {
 namespace {
 
 // A mix fails if two of its frames have lost something. At 2% loss this allows three typical frames.
-constexpr double kMostRisk = 0.15;
+constexpr float kMostRisk = 0.15f;
 constexpr size_t kMaxHeldMixes = 32;
 
 void add_into(Bytes& sum, ByteView part) {
@@ -14,21 +14,31 @@ void add_into(Bytes& sum, ByteView part) {
 
 }  // namespace
 
-Mixer::Mixer(const DeliveryContext& context)
-    : context_(context), most_risk_(static_cast<float>(context.tuning.get("mix_risk", kMostRisk))) {}
+void MixWriter::add(ByteView symbol_record) {
+  Reader in{symbol_record};
+  const ByteView payload = std::get<Symbol>(*read_media_record(in)).payload;
+  Writer{headers_}.bytes(symbol_record.first(symbol_record.size() - payload.size()));
+  add_into(sum_, payload);
+  ++parts_;
+}
+
+Bytes MixWriter::record() const {
+  Bytes record;
+  record.reserve(1 + headers_.size() + sum_.size());
+  Writer out{record};
+  write_mix(out, parts_, headers_, sum_);
+  return record;
+}
 
 void Mixer::add(Instant now, Peer to, const Spare& spare) {
   OpenMix& mix = open_[to];
-  if (mix.parts > 0 && mix.risk + spare.risk > most_risk_) send(now, to, mix);
+  if (mix.writer.parts() > 0 && mix.risk + spare.risk > kMostRisk) send(now, to, mix);
 
-  Reader in{spare.record};
-  const ByteView payload = std::get<Symbol>(*read_media_record(in)).payload;
-  Writer{mix.headers}.bytes(spare.record.first(spare.record.size() - payload.size()));
-  add_into(mix.sum, payload);
+  mix.writer.add(spare.record);
   mix.risk += spare.risk;
   mix.leave_by = std::min(mix.leave_by, spare.leave_by);
   mix.expires = std::max(mix.expires, spare.expires);
-  if (++mix.parts == kMaxMixParts) send(now, to, mix);
+  if (mix.writer.parts() == kMaxMixParts) send(now, to, mix);
   next_wake_ = std::min(next_wake_, mix.leave_by);
 }
 
@@ -41,13 +51,9 @@ void Mixer::handle_timeout(Instant now) {
 }
 
 void Mixer::send(Instant now, Peer to, OpenMix& mix) {
-  Bytes record;
-  record.reserve(1 + mix.headers.size() + mix.sum.size());
-  Writer out{record};
-  write_mix(out, mix.parts, mix.headers, mix.sum);
   // It has used up its slack in waiting, so it goes with the most pressing.
-  context_.uplink.send(
-      now, {to, Parcel::Purpose::parity, now - context_.deadline / 4, mix.expires, share(std::move(record))});
+  context_.uplink.send(now, {to, Parcel::Purpose::parity, now - context_.deadline / 4, mix.expires,
+                             share(mix.writer.record())});
   mix = {};
 }
 
@@ -79,17 +85,22 @@ std::optional<Unmixer::Found> Unmixer::poll() {
   return std::nullopt;
 }
 
+// Null unless the frame is done, and still held.
+const Assembly* Unmixer::frame_of(const Symbol& part) const {
+  const StreamFrames* frames = streams_.find(part.frame.stream);
+  const FrameSlot* slot = frames ? frames->slots.find(part.frame.number) : nullptr;
+  if (!slot || !slot->done || !slot->assembly) return nullptr;
+  return slot->assembly->header() == part.frame ? &*slot->assembly : nullptr;
+}
+
 void Unmixer::take_out_known_parts(Held& mix) {
-  const auto known = [&](const Symbol& part) -> const Assembly* {
-    const StreamFrames* frames = streams_.find(part.frame.stream);
-    const FrameSlot* slot = frames ? frames->slots.find(part.frame.number) : nullptr;
-    return slot && slot->done && slot->assembly && slot->assembly->header() == part.frame ? &*slot->assembly
-                                                                                          : nullptr;
-  };
   // Most mixes are not needed, and then there is no sum to work out.
-  if (std::ranges::all_of(mix.parts, known)) return mix.parts.clear();
+  if (std::ranges::all_of(mix.parts, [&](const Symbol& part) { return frame_of(part); })) {
+    mix.parts.clear();
+    return;
+  }
   for (auto part = mix.parts.begin(); part != mix.parts.end();) {
-    const Assembly* assembly = known(*part);
+    const Assembly* assembly = frame_of(*part);
     if (!assembly) {
       ++part;
       continue;

@@ -9,10 +9,24 @@
 // of the spares of several frames, of any streams, and repairs a loss in whichever of them has one.
 namespace tidemesh {
 
+// Sums symbols into the record of one mix.
+class MixWriter {
+ public:
+  // The record of a seeded symbol. A mix holds at most kMaxMixParts.
+  void add(ByteView symbol_record);
+  size_t parts() const { return parts_; }
+  Bytes record() const;
+
+ private:
+  uint8_t parts_ = 0;
+  Bytes headers_;
+  Bytes sum_;
+};
+
 // Gathers each subscriber's spares for as long as they can wait. No frame ever waits for another.
 class Mixer {
  public:
-  explicit Mixer(const DeliveryContext& context);
+  explicit Mixer(const DeliveryContext& context) : context_(context) {}
 
   struct Spare {
     ByteView record;  // a seeded symbol
@@ -28,9 +42,7 @@ class Mixer {
 
  private:
   struct OpenMix {
-    uint8_t parts = 0;
-    Bytes headers;
-    Bytes sum;
+    MixWriter writer;
     float risk = 0;
     Instant leave_by = kNever;
     Instant expires = kLongAgo;
@@ -39,7 +51,6 @@ class Mixer {
   void send(Instant now, Peer to, OpenMix& mix);
 
   const DeliveryContext& context_;
-  const float most_risk_;
   std::map<Peer, OpenMix> open_;
   Instant next_wake_ = kNever;
 };
@@ -60,8 +71,11 @@ class Unmixer {
   // Call after add(), and whenever a frame is done.
   std::optional<Found> poll();
   void drop_if(const auto& unwanted) {
-    std::erase_if(mixes_,
-                  [&](const Held& mix) { return unwanted(mix.from, mix.since) && (waste(mix), true); });
+    std::erase_if(mixes_, [&](const Held& mix) {
+      const bool dropped = unwanted(mix.from, mix.since);
+      if (dropped) waste(mix);
+      return dropped;
+    });
   }
 
  private:
@@ -72,6 +86,7 @@ class Unmixer {
     Bytes sum;
   };
 
+  const Assembly* frame_of(const Symbol& part) const;
   void take_out_known_parts(Held& mix);
   void waste(const Held& mix);
 
