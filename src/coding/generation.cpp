@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/algorithms.h"
 #include "base/check.h"
 #include "coding/field.h"
 
@@ -9,8 +10,6 @@ namespace tidemesh {
 namespace {
 
 static_assert(kMaxGenerationSymbols <= field::Sum::kMaxTerms);
-
-constexpr size_t divide_up(size_t a, size_t b) { return (a + b - 1) / b; }
 
 uint8_t nonzero_weight(Random& random) { return static_cast<uint8_t>(1 + random.below(255)); }
 

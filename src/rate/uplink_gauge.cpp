@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -178,10 +180,7 @@ std::optional<Rate> UplinkGauge::service_rate(Instant from, Instant to) const {
     const Duration apart = (second.at + second.queued) - (first.at + first.queued);
     if (apart >= kShortestBaseline) rates.push_back(Rate::of(sent_.between(first.at, second.at), apart));
   }
-  if (rates.empty()) return std::nullopt;
-  const auto middle = rates.begin() + static_cast<ptrdiff_t>(rates.size() / 2);
-  std::ranges::nth_element(rates, middle);
-  return *middle;
+  return median(std::move(rates));
 }
 
 }  // namespace tidemesh

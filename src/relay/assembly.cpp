@@ -1,5 +1,7 @@
 #include "relay/assembly.h"
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -86,7 +88,7 @@ std::vector<Peer> Assembly::liars(const Assembly& truth) const {
       truth.generations_[witness.generation].encode(witness.coefficients, right);
       lied = sent != right;
     }
-    if (lied && std::ranges::find(liars, witness.peer) == liars.end()) liars.push_back(witness.peer);
+    if (lied && !contains(liars, witness.peer)) liars.push_back(witness.peer);
   }
   return liars;
 }

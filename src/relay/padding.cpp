@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -62,11 +64,11 @@ bool Padding::poll_train(Instant now, Datagram& out) {
 
 void Padding::ask_for(size_t datagrams) {
   const std::span<const Peer> peers = candidates().first(std::min(candidates().size(), 2 * kPeers));
-  const size_t count = std::min({peers.size(), kPeers, (datagrams + kUsualRequest - 1) / kUsualRequest});
+  const size_t count = std::min({peers.size(), kPeers, divide_up(datagrams, kUsualRequest)});
   if (count == 0) return;
   to_ask_.clear();
   while (to_ask_.size() < count) to_ask_.push_back(peers[turn_++ % peers.size()]);
-  asked_of_each_ = static_cast<uint8_t>(std::min((datagrams + count - 1) / count, kLargestRequest));
+  asked_of_each_ = static_cast<uint8_t>(std::min(divide_up(datagrams, count), kLargestRequest));
 }
 
 bool Padding::poll_transmit(Instant now, Datagram& out) {

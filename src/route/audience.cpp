@@ -24,13 +24,19 @@ constexpr double kRepairCopiesPerSubscriber = 0.05;
 // With less time to spare even direct copies come too late, and would be taken from those that they can save.
 constexpr Duration kLeastRoom = 8ms;
 constexpr double kTrunkCopies = 1.7;  // a trunk's parity
+// In reviews.
+constexpr int kStrainRisesIn = 2;
+constexpr int kStrainFallsIn = 12;
+
+Paths paths_against_runs(const Subscriber& subscriber, Duration rtt) {
+  const bool trunk = subscriber.terms.trunk;
+  const bool has_parity = trunk || subscriber.slack < kTightBelow;
+  if (!has_parity) return Paths::one;
+  const bool pressed = trunk ? subscriber.slack < Duration{} : subscriber.slack + rtt < kPressedBelow;
+  return pressed ? Paths::parity_apart : Paths::all_apart;
+}
 
 }  // namespace
-
-Audience::Audience(RouteContext& context)
-    : context_(context),
-      own_share_(context.tuning.get("own_share", kOwnShare)),
-      group_burst_(from_ms(context.tuning.get("group_burst_ms", to_ms(kGroupBurst)))) {}
 
 bool Audience::admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms) {
   auto known = std::ranges::find(stream.subscribers, from, &Subscriber::peer);
@@ -109,14 +115,11 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   subscriber.hop = link.rtt / 2;
   subscriber.loss = link.loss_out;
   const Duration queued = link.rtt - link.base_rtt;
-  subscriber.strain += (queued - subscriber.strain) / (queued > subscriber.strain ? 2 : 12);
+  subscriber.strain +=
+      (queued - subscriber.strain) / (queued > subscriber.strain ? kStrainRisesIn : kStrainFallsIn);
   subscriber.slack = context_.deadline - stream.age - subscriber.hop - subscriber.terms.onward - link.rtt;
-  const bool has_parity = subscriber.terms.trunk || subscriber.slack < kTightBelow;
-  const bool pressed =
-      subscriber.terms.trunk ? subscriber.slack < Duration{} : subscriber.slack + link.rtt < kPressedBelow;
-  subscriber.paths = !has_parity || context_.mesh.loss_persistence() <= kBurstyAbove ? Paths::one
-                     : pressed                                                       ? Paths::parity_apart
-                                                                                     : Paths::all_apart;
+  const bool in_runs = context_.mesh.loss_persistence() > kBurstyAbove;
+  subscriber.paths = in_runs ? paths_against_runs(subscriber, link.rtt) : Paths::one;
 }
 
 // First come repair and one copy for each group, the groups as small as can be afforded. What is left goes
@@ -136,8 +139,8 @@ void Audience::share_out_own_upload(Rate typical_relay) {
       claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
     }
   }
-  Rate budget = context_.uplink.capacity * own_share_ - demand * kRepairCopiesPerSubscriber;
-  const double quick = typical_relay.bytes_in(group_burst_) / kTypicalPacketBytes;
+  Rate budget = context_.uplink.capacity * kOwnShare - demand * kRepairCopiesPerSubscriber;
+  const double quick = typical_relay.bytes_in(kGroupBurst) / kTypicalPacketBytes;
   const double affordable = budget > Rate{} ? demand / budget : kLargeGroup;
   context_.group_size =
       static_cast<size_t>(std::clamp(std::max(quick, affordable), kSmallGroup, kLargeGroup) + 0.5);

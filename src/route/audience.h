@@ -8,7 +8,7 @@ namespace tidemesh {
 // which of them it serves from its own uplink.
 class Audience {
  public:
-  explicit Audience(RouteContext& context);
+  explicit Audience(RouteContext& context) : context_(context) {}
 
   // Returns whether the subscriber is new.
   bool admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms);
@@ -29,8 +29,6 @@ class Audience {
   void share_out_own_upload(Rate typical_relay);
 
   RouteContext& context_;
-  const double own_share_;
-  const Duration group_burst_;
 };
 
 }  // namespace tidemesh

@@ -17,6 +17,8 @@ struct Letter {
 
 // What the parts of the router share.
 struct RouteContext {
+  static constexpr Duration kPassingQueue = 25ms;
+
   Mesh& mesh;
   Counters& counters;
   const Tuning& tuning;
@@ -26,7 +28,7 @@ struct RouteContext {
   FlatMap<StreamId, StreamRoute> streams;
   Offer uplink;            // this node's own, as last measured
   size_t group_size = 12;  // how many subscribers one relay should serve with one symbol
-  Rate spare;              // what that has left after control traffic
+  Rate spare;              // what the uplink has left after control traffic
   double ration = 1;       // the share of its cameras that this node takes
   Room room = Room::free;
   std::vector<Letter> outbox;
@@ -44,7 +46,7 @@ struct RouteContext {
   // flap, yet shows at once when a peer has turned badly slow.
   Duration distance(Peer peer) const {
     const LinkView& link = mesh.link(peer);
-    return std::max(link.base_rtt, link.rtt - 25ms);
+    return std::max(link.base_rtt, link.rtt - kPassingQueue);
   }
 
   // Of the way from the source to this node, on idle links.

@@ -18,6 +18,7 @@ constexpr Duration kLeastBypassSaving = 26ms;
 constexpr double kTightShare = 0.55;
 constexpr double kHopelessShare = 0.9;
 constexpr double kCopiesOfAStrongSource = 10;
+constexpr double kWeakShare = 0.5;  // of this node's own strength
 constexpr Duration kUsualHopToAnchor = 20ms;
 // Gateways are still changing hands at first.
 constexpr Duration kBypassAfter = 1s;
@@ -107,7 +108,7 @@ std::optional<Peer> Detours::through_anyone(const StreamRoute& stream) const {
   const Duration next_door = context_.nearest() + kOtherRegionBeyondNearest;
   const auto rank = [&](Peer peer) {
     const Duration distance = context_.distance(peer);
-    const bool weak = mesh.member(peer).strength < mesh.self().strength * 0.5;
+    const bool weak = mesh.member(peer).strength < mesh.self().strength * kWeakShare;
     return std::tuple{weak, distance < next_door, distance};
   };
   std::optional<Peer> best;

@@ -20,6 +20,7 @@ constexpr double kUnfitnessPerLoad = 3;
 constexpr double kUnfitnessOfStranger = 2;  // a standby that lacks the stream cannot answer for repair
 constexpr double kUnfitnessOfChange = 1.5;
 constexpr double kWalledWorth = 0.02;
+constexpr double kLeastStrengthToStand = 0.6;  // as a share of the best other candidate's
 constexpr double kNone = std::numeric_limits<double>::infinity();
 
 // Few can reach a member behind a symmetric NAT, so its upload is worth little to a gateway.
@@ -122,7 +123,8 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
     }
   }
   // A much weaker node would be alone in choosing itself, because it cannot see its own last mile.
-  const bool in_the_running = best && strength(mesh.self()) >= strength(mesh.member(*best)) * 0.6;
+  const bool in_the_running =
+      best && strength(mesh.self()) >= strength(mesh.member(*best)) * kLeastStrengthToStand;
   if (in_the_running && unfitness(stream, mesh.self(), own_ms, best_ms) < least) return std::nullopt;
   return best;
 }

@@ -37,7 +37,10 @@ class Encoder {
     (*this)(entry.stream);
     (*this)(entry.dependents);
   }
-  void operator()(const Sibling& sibling) { (*this)(sibling.run), (*this)(sibling.hop); }
+  void operator()(const Sibling& sibling) {
+    (*this)(sibling.run);
+    (*this)(sibling.hop);
+  }
   template <typename T>
   void list(const std::vector<T>& items, size_t most) {
     const size_t count = std::min(items.size(), most);
@@ -60,8 +63,10 @@ class Decoder {
   void operator()(bool& value) { value = bounded(1); }
   void operator()(uint8_t& value) { value = in_.u8(); }
   void operator()(uint16_t& value) { value = static_cast<uint16_t>(bounded(UINT16_MAX)); }
-  void operator()(Handover& value) { value = static_cast<Handover>(bounded(2)); }
-  void operator()(Room& value) { value = static_cast<Room>(bounded(3)); }
+  void operator()(Handover& value) {
+    value = static_cast<Handover>(bounded(static_cast<uint8_t>(Handover::required)));
+  }
+  void operator()(Room& value) { value = static_cast<Room>(bounded(static_cast<uint8_t>(Room::leaving))); }
   void operator()(StreamId& value) { value = StreamId{in_.u32()}; }
   void operator()(RunTag& value) { value = RunTag{in_.u32()}; }
   void operator()(float& share) { share = static_cast<float>(bounded(kMaxShareUnits)) * kShareUnit; }
@@ -77,7 +82,10 @@ class Decoder {
     (*this)(entry.stream);
     (*this)(entry.dependents);
   }
-  void operator()(Sibling& sibling) { (*this)(sibling.run), (*this)(sibling.hop); }
+  void operator()(Sibling& sibling) {
+    (*this)(sibling.run);
+    (*this)(sibling.hop);
+  }
   template <typename T>
   void list(std::vector<T>& items, size_t most) {
     items.resize(bounded(most));

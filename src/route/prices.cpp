@@ -34,12 +34,9 @@ float nearest_relay_ms(const RelayPool& pool) {
   return nearest;
 }
 
-bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.has_subscribers(true); }
+bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.feeds_trunks(); }
 
 }  // namespace
-
-Prices::Prices(RouteContext& context, const RelayPool& pool)
-    : context_(context), pool_(pool), fixed_goal_(context.tuning.get("goal", 0)) {}
 
 void Prices::review(Instant now) {
   local_ = conditions_at_relays(Crossing::local);
@@ -74,8 +71,7 @@ std::vector<Peer> Prices::sample_of(Crossing crossing) const {
   std::vector<Peer> sample;
   for (const StreamRoute& stream : context_.streams) {
     for (const Subscriber& subscriber : stream.subscribers) {
-      if (crossing_of(subscriber) != crossing || std::ranges::find(sample, subscriber.peer) != sample.end())
-        continue;
+      if (crossing_of(subscriber) != crossing || contains(sample, subscriber.peer)) continue;
       sample.push_back(subscriber.peer);
       if (sample.size() == kSampleSize) return sample;
     }
@@ -119,7 +115,6 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing
 }
 
 double Prices::local_goal(Strain strain, Rate carried) const {
-  if (fixed_goal_ > 0) return fixed_goal_;
   strain.least_slack = context_.deadline;
   CarriedRate at_ceilings;
   for (const StreamRoute& stream : context_.streams) {
@@ -188,10 +183,7 @@ std::optional<double> Prices::room() const {
     if (!stream.feeding()) continue;
     rooms.push_back(stream.on_trunk() ? stream.room : stream.feeding()->feed.room);
   }
-  if (rooms.empty()) return std::nullopt;
-  const auto middle = rooms.begin() + std::ssize(rooms) / 2;
-  std::ranges::nth_element(rooms, middle);
-  return *middle;
+  return median(std::move(rooms));
 }
 
 }  // namespace tidemesh

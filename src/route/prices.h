@@ -12,7 +12,7 @@ namespace tidemesh {
 // however large its audience. docs/rates.md tells the whole story.
 class Prices {
  public:
-  Prices(RouteContext& context, const RelayPool& pool);
+  Prices(RouteContext& context, const RelayPool& pool) : context_(context), pool_(pool) {}
 
   // Call ten times a second. Sets each stream's price and room.
   void review(Instant now);
@@ -42,7 +42,6 @@ class Prices {
 
   RouteContext& context_;
   const RelayPool& pool_;
-  const double fixed_goal_;  // zero, except in experiments
   std::optional<Conditions> local_;
   std::optional<Conditions> walled_;
   std::optional<Conditions> trunk_;

@@ -14,7 +14,8 @@ constexpr Duration kOfferMayWait = 30ms;
 
 void RelayDuty::handle_roster(Instant now, Peer from, Roster roster) {
   if (roster.seats.empty()) {
-    return duties_.erase_if([&](const Duty& duty) { return duty.distributor == from; });
+    duties_.erase_if([&](const Duty& duty) { return duty.distributor == from; });
+    return;
   }
   const bool is_new = !duties_.find(from);
   if (is_new && duties_.size() >= kMaxDuties) return;

@@ -29,11 +29,8 @@ constexpr Duration kReceiverRelayBeyondNearest = 30ms;
 constexpr float kBorrowAbove = 0.76f;
 constexpr Duration kBorrowFor = 20s;
 constexpr Rate kWeakestRelay = Rate::from_kbps(900);
-
-void sort_unique(std::vector<Peer>& peers) {
-  std::ranges::sort(peers);
-  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
-}
+// A relay in use counts as this much nearer, so that the choice does not flap.
+constexpr Duration kHubLoyalty = 2ms;
 
 }  // namespace
 
@@ -78,12 +75,12 @@ std::optional<Roster> Relay::poll_roster(Instant now, const Mesh& mesh) {
   return roster;
 }
 
-RelayPool::RelayPool(RouteContext& context)
-    : context_(context), reluctance_(context.tuning.get("reluctance", kReluctance)) {}
-
 void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
   Relay* relay = relays_.find(from);
-  if (!relay) return context_.send(from, Roster{});
+  if (!relay) {
+    context_.send(from, Roster{});  // an empty roster dismisses it
+    return;
+  }
   relay->offer = offer;
   relay->offered_at = now;
 }
@@ -110,7 +107,7 @@ void RelayPool::recruit(Instant now) {
   if (!gateways.empty()) {
     for (const Peer hub : hubs()) rosters[hub] = gateways;
   }
-  const size_t cells = std::bit_ceil((receivers.size() + kCellSize - 1) / kCellSize);
+  const size_t cells = std::bit_ceil(divide_up(receivers.size(), kCellSize));
   const auto cell_of = [&](Peer peer) {
     return static_cast<uint32_t>(context_.mesh.member(peer).run) % cells;
   };
@@ -141,8 +138,9 @@ std::vector<Peer> RelayPool::hubs() const {
   for (const Peer peer : context_.mesh.neighbours()) {
     if (fit(peer)) hubs.push_back(peer);
   }
-  std::ranges::stable_sort(
-      hubs, {}, [&](Peer peer) { return context_.distance(peer) - (relays_.find(peer) ? 2ms : 0ms); });
+  std::ranges::stable_sort(hubs, {}, [&](Peer peer) {
+    return context_.distance(peer) - (relays_.find(peer) ? kHubLoyalty : 0ms);
+  });
   hubs.resize(std::min(hubs.size(), kHubs));
   return hubs;
 }
@@ -153,7 +151,7 @@ std::vector<Peer> RelayPool::local_relays(Instant now, const std::vector<Peer>& 
   if (receivers.empty()) return {};
   if (utilisation() > kBorrowAbove) borrowing_until_ = now + kBorrowFor;
   const Duration nearest = context_.nearest();
-  const size_t most = kMostRelaysPerCell * ((receivers.size() + kCellSize - 1) / kCellSize);
+  const size_t most = kMostRelaysPerCell * divide_up(receivers.size(), kCellSize);
 
   std::vector<Peer> relays;
   for (const Peer peer : receivers) {
@@ -166,8 +164,7 @@ std::vector<Peer> RelayPool::local_relays(Instant now, const std::vector<Peer>& 
   for (const Peer peer : context_.mesh.neighbours()) {
     const bool needed = relays.size() < std::min(kFewestRelays, receivers.size()) || now < borrowing_until_;
     const bool local = context_.distance(peer) <= nearest + kLocalBeyondNearest;
-    if (fit(peer) && (local || needed) && std::ranges::find(relays, peer) == relays.end())
-      relays.push_back(peer);
+    if (fit(peer) && (local || needed) && !contains(relays, peer)) relays.push_back(peer);
   }
   return relays;
 }
@@ -180,7 +177,7 @@ void RelayPool::review(Instant now) {
                        now - relay.offered_at < kOfferLifetime &&
                        now - link.confirmed_at < kDeafAfter + link.rtt;
     const float idle = std::max(1 - relay.offer.utilisation, kLeastIdleShare);
-    relay.weight = alive ? static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, reluctance_)) : 0;
+    relay.weight = alive ? static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, kReluctance)) : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;
     relay.hop_ms = static_cast<float>(to_ms(link.rtt / 2));
@@ -199,10 +196,7 @@ Rate RelayPool::typical_capacity() const {
   for (const Relay& relay : relays_) {
     if (relay.weight > 0) capacities.push_back(relay.offer.capacity);
   }
-  if (capacities.empty()) return {};
-  const auto middle = capacities.begin() + capacities.size() / 2;
-  std::ranges::nth_element(capacities, middle);
-  return *middle;
+  return median(std::move(capacities)).value_or(Rate{});
 }
 
 float RelayPool::utilisation() const {

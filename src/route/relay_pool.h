@@ -48,7 +48,7 @@ class Relay {
 // The relays that this node distributes through: whom it recruits, and for which subscribers.
 class RelayPool {
  public:
-  explicit RelayPool(RouteContext& context);
+  explicit RelayPool(RouteContext& context) : context_(context) {}
 
   void handle_offer(Instant now, Peer from, const Offer& offer);
   void handle_seat_delays(Peer from, const SeatDelays& report);
@@ -72,7 +72,6 @@ class RelayPool {
   bool fit(Peer peer) const;
 
   RouteContext& context_;
-  const double reluctance_;
   FlatMap<Peer, Relay> relays_;
   Duration queue_{};
   Instant borrowing_until_ = kLongAgo;

@@ -22,6 +22,10 @@ constexpr double kDetourInPatiences = 3;
 // A relay that needs the symbol itself costs no extra copy.
 constexpr double kWastedCopyInPatiences = 4;
 constexpr double kReuseInPatiences = 4;
+// These only keep a weight finite, and above zero.
+constexpr double kLeastHandicap = -50;
+constexpr double kMostHandicap = 500;
+
 constexpr Duration kNearRelayCost = 20ms;
 // A relay that would make a frame late is of no use, unless any would: then one cannot do without.
 constexpr Duration kArrivalMargin = 10ms;
@@ -30,7 +34,12 @@ constexpr float kFarDetourMs = 60;
 constexpr float kWalledShare = 0.05f;
 constexpr float kBusierBy = 0.05f;
 
-size_t divide_up(size_t a, size_t b) { return (a + b - 1) / b; }
+// Beyond the direct path, for a copy half-way down a group.
+double added_delay_ms(Instant now, const Relay& relay, const Subscriber& subscriber, size_t group_bytes) {
+  const Duration wait = std::max(relay.busy_until - now, Duration{}) + relay.offer.queue +
+                        relay.offer.capacity.time_for(static_cast<double>(group_bytes) / 2);
+  return *relay.path_ms(subscriber.peer) + to_ms(wait - subscriber.hop);
+}
 
 }  // namespace
 
@@ -38,10 +47,7 @@ Spreader::Spreader(RouteContext& context, const RelayPool& pool)
     : context_(context),
       pool_(pool),
       delay_aware_(context.tuning.get("delay_aware", 1) != 0),
-      striped_(context.tuning.get("striped", 1) != 0),
-
-      herd_(context.tuning.get("herd", 1)),
-      patience_share_(context.tuning.get("patience_share", kPatienceShare)) {}
+      striped_(context.tuning.get("striped", 1) != 0) {}
 
 std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
                                                std::span<const Subscriber* const> subscribers,
@@ -72,8 +78,8 @@ std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
 // would only herd every distributor onto the same relay.
 double Spreader::patience_ms_of(const Subscriber& subscriber, const Job& job) const {
   const double by_slack =
-      std::clamp(to_ms(subscriber.slack - job.lateness) * patience_share_, kLeastPatienceMs, kMostPatienceMs);
-  return by_slack + herd_ * to_ms(pool_.queue());
+      std::clamp(to_ms(subscriber.slack - job.lateness) * kPatienceShare, kLeastPatienceMs, kMostPatienceMs);
+  return by_slack + to_ms(pool_.queue());
 }
 
 size_t Spreader::copies_in(Duration time, const Job& job) const {
@@ -152,37 +158,47 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
   }
 }
 
+// By weight, which falls off exponentially with the relay's handicap.
 Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
                             const FrameSoFar& frame) {
+  if (!striped_) return fixed_relay(job, lead);
   const double patience_ms = patience_ms_of(lead, job);
-  const auto half_group_bytes = static_cast<double>(job.packet_bytes * group_size) / 2;
   Relay* drawn = nullptr;
   double total = 0;
   for (Relay& relay : pool_.relays()) {
-    if (relay.weight == 0) continue;
-    const std::optional<float> path_ms = relay.path_ms(lead.peer);
-    if (!path_ms || std::ranges::find(groups_, &relay, &Group::relay) != groups_.end()) continue;
-
-    const Duration wait = std::max(relay.busy_until - now, Duration{}) + relay.offer.queue +
-                          relay.offer.capacity.time_for(half_group_bytes);
-    double exponent = delay_aware_ ? (*path_ms + to_ms(wait - lead.hop)) / patience_ms : 0;
-    if (std::ranges::find(frame.relays_used, relay.peer) != frame.relays_used.end())
-      exponent += kReuseInPatiences;
-    const bool addressed =
-        index(relay.peer) < addressed_in_.size() && addressed_in_[index(relay.peer)] == plans_;
-    if (!addressed) exponent += kWastedCopyInPatiences;
-    double weight = relay.weight * std::exp(-std::clamp(exponent, -50.0, 500.0));
-    if (!striped_) {
-      // One tree for each stream: the same draw every time.
-      const uint64_t pair = uint64_t{static_cast<uint32_t>(job.stream)} << 16 | index(relay.peer);
-      weight = relay.offer.capacity.kbps() / -std::log(to_unit(scramble(pair)));
-      if (weight > total) total = weight, drawn = &relay;
-      continue;
-    }
+    if (!can_lead_to(relay, lead)) continue;
+    double handicap =
+        delay_aware_ ? added_delay_ms(now, relay, lead, job.packet_bytes * group_size) / patience_ms : 0;
+    if (contains(frame.relays_used, relay.peer)) handicap += kReuseInPatiences;
+    if (!is_addressed(relay.peer)) handicap += kWastedCopyInPatiences;
+    const double weight = relay.weight * std::exp(-std::clamp(handicap, kLeastHandicap, kMostHandicap));
     total += weight;
     if (context_.random.unit() * total <= weight) drawn = &relay;
   }
   return drawn;
+}
+
+// One tree for each stream, to measure striping against: the same draw every time.
+Relay* Spreader::fixed_relay(const Job& job, const Subscriber& lead) const {
+  Relay* drawn = nullptr;
+  double best = 0;
+  for (Relay& relay : pool_.relays()) {
+    if (!can_lead_to(relay, lead)) continue;
+    const uint64_t pair = uint64_t{static_cast<uint32_t>(job.stream)} << 16 | index(relay.peer);
+    const double score = relay.offer.capacity.kbps() / -std::log(to_unit(scramble(pair)));
+    if (score <= best) continue;
+    best = score;
+    drawn = &relay;
+  }
+  return drawn;
+}
+
+bool Spreader::can_lead_to(const Relay& relay, const Subscriber& lead) const {
+  return relay.weight != 0 && relay.path_ms(lead.peer) && !contains(groups_, &relay, &Group::relay);
+}
+
+bool Spreader::is_addressed(Peer peer) const {
+  return index(peer) < addressed_in_.size() && addressed_in_[index(peer)] == plans_;
 }
 
 // An open relay is drawn for those behind symmetric NATs however busy it is, having few rivals. Others must

@@ -54,6 +54,9 @@ class Spreader {
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
   Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
                     const FrameSoFar& frame);
+  Relay* fixed_relay(const Job& job, const Subscriber& lead) const;
+  bool can_lead_to(const Relay& relay, const Subscriber& lead) const;
+  bool is_addressed(Peer peer) const;
   bool kept_for_the_walled(const Relay& relay) const;
   double fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);
@@ -62,9 +65,6 @@ class Spreader {
   const RelayPool& pool_;
   const bool delay_aware_;
   const bool striped_;
-
-  const double herd_;
-  const double patience_share_;
 
   uint32_t plans_ = 0;
   std::vector<uint32_t> addressed_in_;  // by peer: the latest plan that it was a subscriber in

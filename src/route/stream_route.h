@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/algorithms.h"
 #include "route/messages.h"
 #include "route/source_clock.h"
 
@@ -60,6 +61,8 @@ struct StreamRoute {
   std::optional<Upstream> upstream;
   std::optional<Upstream> previous;  // kept until the new upstream delivers, so that no frame is lost between
   struct Avoided {
+    static constexpr Duration kUsualTime = 5s;
+
     Peer peer;
     Instant until;
   };
@@ -114,8 +117,11 @@ struct StreamRoute {
     return found == subscribers.end() ? nullptr : &*found;
   }
 
-  bool has_subscribers(bool trunk) const {
-    return std::ranges::any_of(subscribers, [&](const Subscriber& s) { return s.terms.trunk == trunk; });
+  bool feeds_trunks() const {
+    return std::ranges::any_of(subscribers, [](const Subscriber& s) { return s.terms.trunk; });
+  }
+  bool feeds_receivers() const {
+    return std::ranges::any_of(subscribers, [](const Subscriber& s) { return !s.terms.trunk; });
   }
 
   uint16_t dependents() const {
@@ -124,7 +130,7 @@ struct StreamRoute {
     return static_cast<uint16_t>(std::min<size_t>(count, UINT16_MAX));
   }
 
-  bool avoids(Peer peer) const { return std::ranges::find(avoided, peer, &Avoided::peer) != avoided.end(); }
+  bool avoids(Peer peer) const { return contains(avoided, peer, &Avoided::peer); }
 };
 
 }  // namespace tidemesh

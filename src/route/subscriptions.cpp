@@ -11,7 +11,7 @@ constexpr Duration kQuickRetriesFor = 1500ms;
 // The old upstream's last symbols and the new one's first may each be half-way through a frame.
 constexpr Duration kOverlap = 20ms;
 constexpr Duration kGiveUpChangeAfter = 1500ms;
-constexpr Duration kAvoidFor = 5s;
+constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
 constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
 
@@ -46,8 +46,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   if (!upstream || upstream->peer != from) return;
 
   const LinkView& link = context_.mesh.link(from);
-  const bool loops =
-      std::ranges::find(feed.path, self) != feed.path.end() || feed.path.size() >= kMaxPathLength;
+  const bool loops = contains(feed.path, self) || feed.path.size() >= kMaxPathLength;
   if (feed.live && !loops && link.up) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
@@ -56,7 +55,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     stream->clock.learn(
         now, {feed.clock.offset + link.clock.offset, feed.clock.uncertainty + link.clock.uncertainty});
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
-    if (now - stream->pushed_at > 1s) stream->age = feed.age + link.rtt / 2;
+    if (now - stream->pushed_at > kAgeLapses) stream->age = feed.age + link.rtt / 2;
   } else {
     upstream->live_since = kNever;
   }
@@ -108,7 +107,7 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
     if (now - next.live_since >= kOverlap) {
       drop(stream, stream.previous);
     } else if (!next.live() && stream.previous->live() && now - next.since > kGiveUpChangeAfter) {
-      stream.avoided.push_back({next.peer, now + kAvoidFor});
+      stream.avoided.push_back({next.peer, now + StreamRoute::Avoided::kUsualTime});
       drop(stream, stream.upstream);
       std::swap(stream.upstream, stream.previous);
     }

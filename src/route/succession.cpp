@@ -77,7 +77,7 @@ void Succession::judge_room(Instant now, float relays_busy) {
 }
 
 Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, float load) {
-  if (stream.own() || !stream.upstream || !stream.has_subscribers(false)) return {};
+  if (stream.own() || !stream.upstream || !stream.feeds_receivers()) return {};
   const Handover asked = context_.closed() ? Handover::required : Handover::suggested;
   if (!stream.on_trunk()) {
     // Unless it is about to take over, whoever can reach this node's own gateway is better off there.
@@ -145,8 +145,7 @@ void Succession::advertise(float load) {
       if (!subscriber.terms.trunk || (context_.closed() && !stream.own())) hearers.push_back(subscriber.peer);
     }
   }
-  std::ranges::sort(hearers);
-  hearers.erase(std::unique(hearers.begin(), hearers.end()), hearers.end());
+  sort_unique(hearers);
   for (const Peer peer : hearers) context_.send(peer, advert, context_.closed() ? 0ms : kAdvertMayWait);
 }
 

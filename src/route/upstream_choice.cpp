@@ -5,6 +5,8 @@
 namespace tidemesh {
 namespace {
 
+using Choice = UpstreamChoice::Choice;
+
 // A receiver follows a suggestion to a gateway this much further away, and leaves of its own accord only
 // for one nearer by more than that. The gap between the two is what keeps it from flapping.
 constexpr Duration kFollowWithin = 7ms;
@@ -28,6 +30,8 @@ constexpr Duration kSeekingLapses = 2s;
 // On 86 small chaos meetings, serving directly took the median delay from 42 to 31 ms and misses to a
 // quarter.
 constexpr double kMostServedDirectly = 24;
+// Of its upload, for which a source serves a whole meeting itself.
+constexpr double kDirectShare = 0.25;
 constexpr double kClearlyStronger = 2;
 constexpr size_t kFewestToStripeOver = 4;
 constexpr double kShareAmongEquals = 2.4;
@@ -49,14 +53,14 @@ bool among_equals(const Mesh& mesh, const Member& source) {
 
 }  // namespace
 
-std::optional<UpstreamChoice::Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
+std::optional<Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
   if (named_successor(stream)) {
     // The predecessor's last adverts are still about, and must not lead this node back to it.
     const Peer predecessor = stream.upstream->peer;
     if (!stream.avoids(predecessor)) stream.avoided.push_back({predecessor, now + kPredecessorFades});
     return from_source(now, stream);
   }
-  if (stream.has_subscribers(true)) {
+  if (stream.feeds_trunks()) {
     // This node stands in for the source, which is of use only if it can reach the source itself.
     seek_source(now, stream);
     if (watchdog_.responsive(*stream.source)) return Choice{*stream.source, true};
@@ -66,10 +70,9 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::choose(Instant now, Stream
     stream.bypassing = true;
     return Choice{*quicker, true};
   }
-  stream.bypassing = stream.bypassing && stream.on_trunk() &&
-                     gateways_.usable(stream, stream.upstream->peer) && !stalled(now, *stream.upstream);
+  stream.bypassing = stays_on_bypass(now, stream);
   if (stream.bypassing) return std::nullopt;
-  if (stream.has_subscribers(false)) return as_gateway(now, stream);
+  if (stream.feeds_receivers()) return as_gateway(now, stream);
   if (stream.watched) return as_receiver(now, stream);
   return std::nullopt;
 }
@@ -81,12 +84,13 @@ bool UpstreamChoice::source_serves_all(const StreamRoute& stream) const {
   const double loyalty = stream.takes_from(*stream.source) ? kDirectLoyalty : 1;
   const auto viewers = static_cast<double>(mesh.members().size());
   if (viewers > kMostServedDirectly * loyalty) return false;
-  const double share = direct_share_ * (among_equals(mesh, source) ? kShareAmongEquals : 1);
-  return stream.rate * viewers <= source.strength * (share * loyalty) && source.reach != Reach::symmetric &&
-         mesh.could_link(*stream.source) && (stream.watched || !stream.subscribers.empty());
+  const double share = kDirectShare * (among_equals(mesh, source) ? kShareAmongEquals : 1);
+  const bool affordable = stream.rate * viewers <= source.strength * (share * loyalty);
+  const bool reachable = source.reach != Reach::symmetric && mesh.could_link(*stream.source);
+  return affordable && reachable && (stream.watched || !stream.subscribers.empty());
 }
 
-std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& stream) {
+std::optional<Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& stream) {
   const uint16_t dependents = stream.dependents();
   const std::optional<Upstream>& current = stream.upstream;
   const bool let_down =
@@ -104,7 +108,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_gateway(Instant now, St
   return from_source(now, stream);
 }
 
-std::optional<UpstreamChoice::Choice> UpstreamChoice::as_receiver(Instant now, StreamRoute& stream) {
+std::optional<Choice> UpstreamChoice::as_receiver(Instant now, StreamRoute& stream) {
   const std::optional<Peer> standby = standby_of_upstream(stream);
   const auto incumbent = gateways_.incumbent(stream);
   const std::optional<Peer> nominee = gateways_.nominee(stream);
@@ -132,7 +136,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::as_receiver(Instant now, S
   return from_source(now, stream);
 }
 
-std::optional<UpstreamChoice::Choice> UpstreamChoice::from_source(Instant now, StreamRoute& stream) {
+std::optional<Choice> UpstreamChoice::from_source(Instant now, StreamRoute& stream) {
   const Peer source = *stream.source;
   const Member& member = context_.mesh.member(source);
   // Behind a symmetric NAT a source is out of most gateways' reach, and usually on a weak uplink. If all
@@ -144,8 +148,9 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::from_source(Instant now, S
   return Choice{detours_.shortcut(now, stream).value_or(source), true};
 }
 
-std::optional<UpstreamChoice::Choice> UpstreamChoice::around_source(Instant now, StreamRoute& stream,
-                                                                    bool hidden) {
+// The source is not to be had, or not yet. Each way is given its time before the next is tried: the source
+// itself, the present way round, a sibling, an anchor, and at last anyone.
+std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& stream, bool hidden) {
   const bool linkable = !hidden && context_.mesh.could_link(*stream.source);
   const Duration sought_for = now - stream.sought_at;
   if (linkable && sought_for < kLinkPatience) return std::nullopt;
@@ -153,7 +158,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::around_source(Instant now,
   if (stream.on_trunk() && stream.upstream->peer != stream.source &&
       gateways_.usable(stream, stream.upstream->peer)) {
     if (!stalled(now - kLinkPatience, *stream.upstream)) return std::nullopt;
-    stream.avoided.push_back({stream.upstream->peer, now + 5s});
+    stream.avoided.push_back({stream.upstream->peer, now + StreamRoute::Avoided::kUsualTime});
   }
   if (linkable && !stream.siblings.empty()) {
     if (const auto sibling = detours_.through_sibling(now, stream)) return Choice{*sibling, true};
@@ -166,7 +171,7 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::around_source(Instant now,
   return last_resort ? std::optional{Choice{*last_resort, true}} : std::nullopt;
 }
 
-std::optional<UpstreamChoice::Choice> UpstreamChoice::from_anchor(Instant now, const StreamRoute& stream) {
+std::optional<Choice> UpstreamChoice::from_anchor(Instant now, const StreamRoute& stream) {
   const bool patient = now - stream.sought_at < kLinkPatience;
   for (const RunTag run : context_.mesh.member(*stream.source).anchors) {
     const std::optional<Peer> anchor = context_.mesh.find(run);
@@ -176,6 +181,11 @@ std::optional<UpstreamChoice::Choice> UpstreamChoice::from_anchor(Instant now, c
     if (patient) break;  // all gateways should settle on the first
   }
   return std::nullopt;
+}
+
+bool UpstreamChoice::stays_on_bypass(Instant now, const StreamRoute& stream) const {
+  return stream.bypassing && stream.on_trunk() && gateways_.usable(stream, stream.upstream->peer) &&
+         !stalled(now, *stream.upstream);
 }
 
 // The upstream has failed or is handing over, and its standby is this node.

@@ -11,11 +11,7 @@ namespace tidemesh {
 class UpstreamChoice {
  public:
   UpstreamChoice(RouteContext& context, const Watchdog& watchdog, const Gateways& gateways)
-      : context_(context),
-        watchdog_(watchdog),
-        gateways_(gateways),
-        detours_(context, gateways),
-        direct_share_(context.tuning.get("direct_share", kDirectShare)) {}
+      : context_(context), watchdog_(watchdog), gateways_(gateways), detours_(context, gateways) {}
 
   struct Choice {
     Peer peer;
@@ -26,9 +22,6 @@ class UpstreamChoice {
   void forget(Peer peer) { detours_.forget(peer); }
 
  private:
-  // Of its upload, for which a source serves a whole meeting itself.
-  static constexpr double kDirectShare = 0.25;
-
   bool source_serves_all(const StreamRoute& stream) const;
   std::optional<Choice> as_gateway(Instant now, StreamRoute& stream);
   std::optional<Choice> as_receiver(Instant now, StreamRoute& stream);
@@ -36,6 +29,7 @@ class UpstreamChoice {
   std::optional<Choice> from_anchor(Instant now, const StreamRoute& stream);
   std::optional<Choice> around_source(Instant now, StreamRoute& stream, bool hidden);
 
+  bool stays_on_bypass(Instant now, const StreamRoute& stream) const;
   bool named_successor(const StreamRoute& stream) const;
   std::optional<Peer> standby_of_upstream(const StreamRoute& stream) const;
   void seek_source(Instant now, StreamRoute& stream);
@@ -44,7 +38,6 @@ class UpstreamChoice {
   const Watchdog& watchdog_;
   const Gateways& gateways_;
   Detours detours_;
-  const double direct_share_;
 };
 
 }  // namespace tidemesh
