@@ -19,6 +19,17 @@ constexpr size_t kMaxHeldAsks = 64;
 // However much is asked, one frame costs its subscribers' worth of copies, and a few more, at most.
 constexpr size_t kExtraRepairCopies = 64;
 constexpr size_t kHeadersBytes = 50;
+// A distributor runs fuller than its relays by choice, and can stop at once.
+constexpr float kFullerByChoice = 0.1f;
+
+SharedBytes forward_record(const Forward& order, const Bytes& symbol_record) {
+  Bytes record;
+  record.reserve(kHeadersBytes + symbol_record.size());
+  Writer out{record};
+  write_forward_header(out, order);
+  out.bytes(symbol_record);
+  return share(std::move(record));
+}
 
 }  // namespace
 
@@ -33,8 +44,8 @@ Distributor::Distributor(const DeliveryContext& context, Router& router, Mixer& 
 
 void Distributor::measure() {
   conditions_.relays_busy = router_.pool().utilisation();
-  // A distributor runs fuller than its relays by choice, and can stop at once.
-  conditions_.self_busy = std::max(conditions_.relays_busy, context_.uplink.state().utilisation - 0.1f);
+  conditions_.self_busy =
+      std::max(conditions_.relays_busy, context_.uplink.state().utilisation - kFullerByChoice);
   float loss = 0, weight = 0;
   for (const Relay& relay : router_.pool().relays()) {
     loss += relay.weight * context_.mesh.link(relay.peer).loss_out;
@@ -118,29 +129,20 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
                        Parcel::Purpose purpose) {
   const Instant due = last_playable(slot);
   const size_t packet_bytes = record->size() + kHeadersBytes;
-  const Duration backlog = context_.uplink.backlog();
-  const Spreader::Job job{route.id,
-                          packet_bytes * slot.assembly->layout().symbols,
-                          packet_bytes,
-                          purpose == Parcel::Purpose::parity,
-                          now - slot.sent_at - route.age,
-                          backlog};
+  const Spreader::Job job{.stream = route.id,
+                          .frame_bytes = packet_bytes * slot.assembly->layout().symbols,
+                          .packet_bytes = packet_bytes,
+                          .parity = purpose == Parcel::Purpose::parity,
+                          .lateness = now - slot.sent_at - route.age,
+                          .backlog = context_.uplink.backlog()};
   for (const Spreader::Send& send : router_.spreader().plan(now, job, addressees_, slot.spread)) {
     const Duration onward = send.neediest->terms.onward;
     Parcel parcel{send.to, purpose, leave_by(now, due, send.path, onward, track_of(route.id)), due, record};
     if (send.seats.empty()) {
       parcel.expires -= send.path;
     } else {
-      Bytes order;
-      order.reserve(kHeadersBytes + record->size());
-      Writer out{order};
-      write_forward_header(out, {due - now,
-                                 onward,
-                                 purpose == Parcel::Purpose::parity,
-                                 {send.seats.data(), send.seats.size()},
-                                 route.following});
-      out.bytes(*record);
-      parcel.record = share(std::move(order));
+      const ByteView seats{send.seats.data(), send.seats.size()};
+      parcel.record = forward_record({due - now, onward, job.parity, seats, route.following}, *record);
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
     router_.count_upload(route.id, packet_bytes);
@@ -181,21 +183,23 @@ Instant Distributor::leave_by(Instant now, Instant due, Duration path, Duration 
 void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, FrameSlot& slot,
                              const Ask& ask) {
   const Subscriber* subscriber = route.subscriber(from);
-  if (!slot.done) {
+  if (slot.done) {
+    const bool crossed = subscriber && !ask.last && still_on_its_way(now, slot, *subscriber);
+    if (slot.assembly && !crossed) repair(now, from, route, slot, ask);
+  } else if (!subscriber && slot.held_asks.size() < kMaxHeldAsks) {
     // A subscriber gets all that this node gets, unasked. Anybody else has to be remembered.
-    if (!subscriber && slot.held_asks.size() < kMaxHeldAsks)
-      return slot.held_asks.emplace_back(from, ask), void();
-    if (slot.assembly && recodes_ &&
-        now - slot.symbol_at > kCrossingMargin + 2 * (subscriber ? subscriber->hop : 0ms)) {
-      repair(now, from, route, slot, ask);
-    }
-    return;
+    slot.held_asks.emplace_back(from, ask);
+  } else if (slot.assembly && recodes_) {
+    // The frame has stalled here too, but what has come of it may be just what the asker lacks.
+    const Duration crossing = kCrossingMargin + (subscriber ? 2 * subscriber->hop : Duration{});
+    if (now - slot.symbol_at > crossing) repair(now, from, route, slot, ask);
   }
-  const bool crossed =
-      subscriber && !ask.last && slot.pushed_at != kNever &&
-      now - slot.pushed_at <
-          2 * subscriber->hop + (subscriber->direct ? 0ms : kCrossingMargin + router_.pool().queue());
-  if (slot.assembly && !crossed) repair(now, from, route, slot, ask);
+}
+
+// Whether the frame's last symbol had yet to reach the subscriber when a request that comes now left it.
+bool Distributor::still_on_its_way(Instant now, const FrameSlot& slot, const Subscriber& subscriber) const {
+  const Duration by_relay = subscriber.direct ? Duration{} : kCrossingMargin + router_.pool().queue();
+  return slot.pushed_at != kNever && now - slot.pushed_at < 2 * subscriber.hop + by_relay;
 }
 
 // Sends only what is sure to help: as many combinations as this node's rank exceeds the asker's.

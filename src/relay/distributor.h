@@ -22,7 +22,7 @@ class Distributor {
   void handle_ask(Instant now, Peer from, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
   void forward(Instant now, Instant arrived, Peer distributor, const Forward& order);
 
-  // Call every few tens of milliseconds.
+  // Call ten times a second.
   void measure();
 
  private:
@@ -31,6 +31,7 @@ class Distributor {
   void push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation);
   void address_all(const StreamRoute& route, uint8_t layer);
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
+  bool still_on_its_way(Instant now, const FrameSlot& slot, const Subscriber& subscriber) const;
   Instant last_playable(const FrameSlot& slot) const;
   Instant leave_by(Instant now, Instant due, Duration path, Duration onward, Track track) const;
 

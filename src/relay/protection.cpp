@@ -3,18 +3,17 @@
 #include <cmath>
 
 #include "relay/delivery.h"
+#include "relay/records.h"
+#include "relay/tail_price.h"
 
 namespace tidemesh {
 namespace {
 
 // What it is worth, in symbols, to spare one viewer:
-constexpr double kMissHarm = 100;  // a missed frame
-
-constexpr double kWaitHarm = 2;  // any wait for repair
-
-constexpr double kKeyFrameFactor = 2;  // the whole picture hangs on it
-
-constexpr double kTopLayerFactor = 0.5;
+constexpr double kMissHarm = 100;        // a missed frame
+constexpr double kWaitHarm = 2;          // any wait for repair
+constexpr double kKeyFrameFactor = 2;    // the whole picture hangs on it
+constexpr double kTopLayerFactor = 0.5;  // nothing much does
 // A small symbol, as of speech, is cheap in proportion.
 constexpr double kHeaderBytes = 62;
 constexpr double kTypicalSymbolBytes = 950;
@@ -33,8 +32,9 @@ constexpr double kBidsRamp = 0.1;
 // No less than the subscriber allows, or there would be frames with neither parity nor a request.
 constexpr Duration kRoundMargin = 6ms;
 constexpr Duration kLongRound = 150ms;
-constexpr Duration kMixMargin = 4ms;
+constexpr int64_t kMostFurtherRounds = 3;
 constexpr size_t kLongestLikelyRun = 3;
+
 // Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
 // rationed.
 constexpr float kRationFrom = 0.66f;
@@ -47,22 +47,13 @@ constexpr double kMostLoss = 0.35;
 
 // A spare in a mix costs about this share of one on its own.
 constexpr double kShareOfMix = 0.8;
+constexpr Duration kMixMargin = 4ms;
 constexpr float kMostRiskInMix = 0.09f;
 constexpr float kMixBelow = 0.7f;
 constexpr Duration kLeastMixTime = 6ms;
 constexpr Duration kMostMixTime = 50ms;
 
-// The tail begins at this share of the deadline, and each receiver keeps its frames there under 1%.
-constexpr double kTailShare = 0.89;
-// A receiver that already gets many bytes it cannot use settles for a later one. For all receivers, each
-// 3 ms off the worst delay cost about a point of useless bytes.
-constexpr double kThriftyTailShare = 0.93;
-constexpr double kThriftyFromWaste = 0.07;
-constexpr double kThriftyByWaste = 0.14;
-constexpr double kWasteMemory = 4000;  // symbols
-constexpr double kTailAllowance = 0.007;
-constexpr double kMostTailPrice = 200;
-// The price weighs more on frames deeper in the tail, so that parity sets in by degrees.
+// A tail price weighs more on frames deeper in the tail, so that parity sets in by degrees.
 constexpr Duration kTailRamp = 6ms;
 
 Duration round_of(const Subscriber& subscriber) { return 2 * subscriber.hop + kRoundMargin; }
@@ -73,10 +64,6 @@ double ration_of(const Subscriber& subscriber, const Protection::Conditions& con
   const double download_left = to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom);
   const double left = std::clamp(std::min(upload_left, download_left), 0.0, 1.0);
   return std::max(left * left, subscriber.terms.trunk ? kLeastTrunkRation : kLeastRation);
-}
-
-Duration tail_age(const Tuning& tuning, Duration deadline) {
-  return from_ms(tuning.get("tail_share", kTailShare) * to_ms(deadline));
 }
 
 }  // namespace
@@ -101,27 +88,9 @@ size_t cheapest_spares(size_t symbols, double loss, double harm) {
   return best;
 }
 
-TailPrice::TailPrice(const Tuning& tuning, Duration deadline)
-    : keen_age_(tail_age(tuning, deadline)),
-      thrifty_age_(std::max(keen_age_, from_ms(kThriftyTailShare * to_ms(deadline)))),
-      tail_age_(keen_age_) {}
-
-void TailPrice::add(Duration age) {
-  price_ = std::clamp(price_ + (age > tail_age_ ? 1 : 0) - kTailAllowance, 0.0, kMostTailPrice);
-}
-
-void TailPrice::count_symbol(bool useful) {
-  waste_ += ((useful ? 0 : 1) - waste_) / kWasteMemory;
-  const double thrift =
-      std::clamp((waste_ - kThriftyFromWaste) / (kThriftyByWaste - kThriftyFromWaste), 0.0, 1.0);
-  tail_age_ = keen_age_ + from_ms(thrift * to_ms(thrifty_age_ - keen_age_));
-}
-
 Protection::Protection(const Tuning& tuning, Duration deadline)
     : usable_(deadline - kAsymmetryMargin),
-      tail_age_(tail_age(tuning, deadline)),
-      miss_harm_(tuning.get("miss_harm", kMissHarm)),
-      bids_below_(tuning.get("bids_below", kBidsBelow)),
+      tail_age_(tail_age(deadline)),
       mixes_(tuning.get("mixes", 1) != 0),
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
 
@@ -135,7 +104,7 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
   const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
   const double bid =
-      subscriber.terms.miss_price * std::clamp((bids_below_ - conditions.relays_busy) / kBidsRamp, 0.0, 1.0);
+      subscriber.terms.miss_price * std::clamp((kBidsBelow - conditions.relays_busy) / kBidsRamp, 0.0, 1.0);
   const double harm = (harm_of_shortfall(frame, subscriber, repaired) + bid) * ration / cost;
 
   Cover cover{cheapest_spares(frame.symbols, loss, harm),
@@ -163,7 +132,7 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   // Behind busy relays, what a subscriber says of itself mostly reflects their queues, which parity would
   // lengthen. Behind idle ones it shows how far round the way really is.
   const bool believed = subscriber.direct || conditions.relays_busy < kBelievedBelow;
-  const Duration pause = frame.symbols > 3 ? kNotice : Duration{};
+  const Duration pause = frame.symbols >= kLargeFrameSymbols ? kNotice : Duration{};
   const Duration modelled =
       arrival + (subscriber.direct && subscriber.paths != Paths::all_apart ? pause : kRelayHop + kNotice);
   const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
@@ -179,11 +148,12 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
   // A round fails if the request or its answer is lost, and the last is asked twice.
   double unrepaired = 1;
   if (repaired_at <= usable_) {
-    const int64_t rounds = 1 + std::min<int64_t>((usable_ - repaired_at) / round_of(subscriber), 3);
+    const int64_t rounds =
+        1 + std::min<int64_t>((usable_ - repaired_at) / round_of(subscriber), kMostFurtherRounds);
     for (int64_t tries = 0; tries <= rounds; ++tries) unrepaired *= std::min(2.0 * subscriber.loss, 1.0);
   }
   const double importance = frame.key ? kKeyFrameFactor : frame.layer > 0 ? kTopLayerFactor : 1;
-  const double each = miss_harm_ * importance * unrepaired + kWaitHarm;
+  const double each = kMissHarm * importance * unrepaired + kWaitHarm;
   const double depth = to_ms(repaired_at - tail_age_) / to_ms(kTailRamp);
   return each * subscriber.terms.dependents +
          subscriber.terms.tail_price * std::clamp(0.5 + depth / 2, 0.0, 1.0);

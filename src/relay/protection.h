@@ -39,29 +39,8 @@ class Protection {
 
   const Duration usable_;  // the deadline, less what receivers take off for their clocks
   const Duration tail_age_;
-  const double miss_harm_;
-  const double bids_below_;
   const bool mixes_;
-  const int fixed_spares_;
-};
-
-// What a receiver bids, in symbols, for a frame not to come close to its deadline. It rises until few do,
-// so parity goes to the receivers with the worst delay, and only as much as they need.
-class TailPrice {
- public:
-  TailPrice(const Tuning& tuning, Duration deadline);
-
-  // A frame was complete at this age.
-  void add(Duration age);
-  void count_symbol(bool useful);
-  uint8_t symbols() const { return static_cast<uint8_t>(price_); }
-
- private:
-  const Duration keen_age_;
-  const Duration thrifty_age_;
-  Duration tail_age_;
-  double waste_ = 0;
-  double price_ = 0;
+  const int fixed_spares_;  // negative, except in experiments
 };
 
 // The number of spares that makes `spares + harm * P(fewer than symbols arrive)` least.

@@ -10,7 +10,11 @@ constexpr Duration kLongestInterval = 250ms;
 constexpr Duration kKeepForMixes = 30s;
 constexpr Duration kUsualUncertainty = 1500us;
 constexpr int kIntervalMemory = 8;
-constexpr size_t kTypicalSymbols = 3;
+constexpr size_t kTypicalSymbols = kLargeFrameSymbols - 1;
+constexpr Duration kGuessTolerance = 5ms;
+// In mean deviations beyond a stream's mean arrival.
+constexpr double kTypicalDeviations = 0.5;
+constexpr double kSlowestDeviations = 4;
 // A gateway passes symbols on before it can check them, so those below it see honest relays carry bad ones.
 // It shuns the culprit at the first proof, and they wait for more.
 constexpr int kStrikesToShun = 4;
@@ -70,7 +74,8 @@ FrameSlot* Receiver::slot_for(Peer from, const StreamRoute& route, StreamFrames&
     if (frames.held_bytes + header.sealed_bytes > kMaxHeldBytes) return nullptr;
     frames.held_bytes += header.sealed_bytes;
     slot.assembly.emplace(header);
-    if (std::chrono::abs(slot.sent_at - sent_at) > 5ms) slot.asks = 0;  // those were for a wrong guess
+    if (std::chrono::abs(slot.sent_at - sent_at) > kGuessTolerance)
+      slot.asks = 0;  // those were for a wrong guess
     slot.sent_at = sent_at;
   }
   return &slot;
@@ -94,7 +99,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
   }
 
   frames.bytes_seen += header.sealed_bytes;
-  route.age = frames.arrival.beyond(0.5);
+  route.age = frames.arrival.beyond(kTypicalDeviations);
   route.overdue = repair_.earliest_age(frames);
   if (frame->since_previous < kLongestInterval) {
     route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;
@@ -132,11 +137,10 @@ bool Receiver::may_be_asked(const StreamRoute& route) const {
 void Receiver::expire(Instant now, StreamFrames& frames) {
   frames.slots.erase_if([&](FrameSlot& slot) {
     if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
-    const bool missed = !slot.done || slot.symbol_at - slot.sent_at >
-                                          context_.deadline - kAsymmetryMargin - kUsualUncertainty;
-    frames.miss_price.add(missed);
+    const Instant play_by = slot.sent_at + context_.deadline - kAsymmetryMargin - kUsualUncertainty;
+    frames.miss_price.add(!slot.done || slot.symbol_at > play_by);
     // A frame of which nothing came may never have been sent, and one that always comes late is past helping.
-    if (!slot.done && slot.assembly && frames.arrival.beyond(4) < context_.deadline)
+    if (!slot.done && slot.assembly && frames.arrival.beyond(kSlowestDeviations) < context_.deadline)
       tail_price_.add(context_.deadline);
     release(frames, slot);
     return true;

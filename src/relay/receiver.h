@@ -4,6 +4,7 @@
 #include "relay/distributor.h"
 #include "relay/repair.h"
 #include "relay/stream_frames.h"
+#include "relay/tail_price.h"
 
 namespace tidemesh {
 
@@ -40,7 +41,7 @@ class Receiver {
   Distributor& distributor_;
   Repair& repair_;
   std::map<Peer, Strikes> strikes_;
-  TailPrice tail_price_{context_.tuning, context_.deadline};
+  TailPrice tail_price_{context_.deadline};
   Bytes scratch_;
 };
 

@@ -16,6 +16,9 @@ namespace tidemesh {
 inline constexpr size_t kMaxGenerations =
     kMaxSealedFrameBytes / (kMaxSymbolBytes * kMaxGenerationSymbols) + 1;
 
+// A large frame's symbols keep coming for a while. Only a pause in them means a loss.
+inline constexpr size_t kLargeFrameSymbols = 4;
+
 // When a frame was sent, on its source's clock, to half a millisecond and modulo half a minute. It is
 // enough to schedule by; the exact time is inside the seal.
 class Stamp {

@@ -24,8 +24,6 @@ constexpr double kCautionPerNeedless = 0.02;
 constexpr double kCautionPerAsk = -0.004;
 
 constexpr Duration kOverdueMargin = 2ms;
-// A large frame's symbols keep coming for a while. Only a pause in them means a loss.
-constexpr size_t kLargeFrameSymbols = 4;
 constexpr Duration kLargeFramePause = 14ms;
 // For jitter, the two ends' wake-ups and the uncertainty of the clocks.
 constexpr Duration kAnswerMargin = 6ms;
@@ -39,30 +37,41 @@ constexpr FrameNumber kMostExpectedBehind = 16;
 }  // namespace
 
 Repair::Repair(const DeliveryContext& context)
-    : context_(context),
-      asks_(context.tuning.get("repair", 1) != 0),
-      adapts_(context.tuning.get("caution", 1) != 0) {}
+    : context_(context), asks_(context.tuning.get("repair", 1) != 0) {}
 
 Duration Repair::earliest_age(const StreamFrames& frames) const {
   return frames.arrival.beyond(kEarliestDeviations.at(caution_));
 }
 
 void Repair::came_unasked(FrameSlot& slot) {
-  if (slot.asks > 0 && !std::exchange(slot.asked_needlessly, true) && adapts_) {
+  if (slot.asks > 0 && !std::exchange(slot.asked_needlessly, true)) {
     caution_ = std::min(caution_ + kCautionPerNeedless, 1.0);
   }
 }
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
-  const Upstream* upstream = route.upstream ? &*route.upstream : nullptr;
-  if (!upstream || !asks_ || (slot.asks > 0 && slot.assembly && slot.ask_at != kNever)) return;
-  const Duration rtt = context_.mesh.link(upstream->peer).rtt;
+  const bool retry_pending = slot.asks > 0 && slot.assembly && slot.ask_at != kNever;
+  if (!route.upstream || !asks_ || retry_pending) return;
+  slot.ask_at = moment_to_ask(route, frames, slot);
+  frames.next_ask = std::min(frames.next_ask, slot.ask_at);
+}
 
-  const Duration overdue = frames.arrival.beyond(kOverdueDeviations.at(caution_)) + kOverdueMargin;
-  const Duration patient = from_ms(kPatientShare.at(caution_) * to_ms(context_.deadline)) - rtt;
+Duration Repair::overdue_age(const StreamFrames& frames) const {
+  return frames.arrival.beyond(kOverdueDeviations.at(caution_)) + kOverdueMargin;
+}
+
+// For a frame that nobody else waits for.
+Duration Repair::patient_age(const StreamFrames& frames, Duration rtt) const {
+  const Duration affordable = from_ms(kPatientShare.at(caution_) * to_ms(context_.deadline)) - rtt;
   const Duration longest = frames.arrival.beyond(kMostPatienceDeviations.at(caution_)) + kOverdueMargin;
-  const bool alone = route.subscribers.empty();
-  Instant at = slot.sent_at + (alone ? std::clamp(patient, overdue, longest) : overdue);
+  return std::clamp(affordable, overdue_age(frames), longest);
+}
+
+Instant Repair::moment_to_ask(const StreamRoute& route, const StreamFrames& frames,
+                              const FrameSlot& slot) const {
+  const Duration rtt = context_.mesh.link(route.upstream->peer).rtt;
+  const Duration overdue = overdue_age(frames);
+  Instant at = slot.sent_at + (route.subscribers.empty() ? patient_age(frames, rtt) : overdue);
 
   const Instant last = last_moment(slot, rtt);
   // One request with time for another is far cheaper than a last one, which is sent twice.
@@ -74,9 +83,7 @@ void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot&
   }
   // Rather early than never, but not so early that most frames would be asked for.
   const Instant safely = last - from_ms(kRoundTripDoubt * to_ms(rtt));
-  if (at > safely) at = std::max(safely, std::min(at, slot.sent_at + earliest_age(frames)));
-  slot.ask_at = at;
-  frames.next_ask = std::min(frames.next_ask, at);
+  return at <= safely ? at : std::max(safely, std::min(at, slot.sent_at + earliest_age(frames)));
 }
 
 // After this a request cannot be answered in time.
@@ -135,7 +142,6 @@ void Repair::ask(Instant now, const StreamRoute& route, FrameNumber number, Fram
   const Instant retry_at = now + rtt + kRetryMargin;
   const std::optional<Peer> other = second_opinion(route);
   Ask request{route.id, number, retry_at > last || slot.asks + 1 >= kMostAsks};
-
   for (size_t at = 0; slot.assembly && at < slot.assembly->layout().generations; ++at) {
     request.ranks.push_back(static_cast<uint8_t>(slot.assembly->generation(at).rank()));
   }

@@ -26,6 +26,9 @@ class Repair {
   void handle_timeout(Instant now, const StreamRoute& route, StreamFrames& frames);
 
  private:
+  Duration overdue_age(const StreamFrames& frames) const;
+  Duration patient_age(const StreamFrames& frames, Duration rtt) const;
+  Instant moment_to_ask(const StreamRoute& route, const StreamFrames& frames, const FrameSlot& slot) const;
   void expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number, Instant sent_at) const;
   void ask(Instant now, const StreamRoute& route, FrameNumber number, FrameSlot& slot);
   void send(Instant now, Peer to, const Ask& ask);
@@ -34,7 +37,6 @@ class Repair {
 
   const DeliveryContext& context_;
   const bool asks_;
-  const bool adapts_;
   double caution_ = 0;  // 0 to 1: rises while requests prove needless, as they do when relays queue
 };
 

@@ -85,8 +85,9 @@ bool Uplink::poll_mesh_or_control(Instant now, Datagram& out) {
 
 bool Uplink::poll_padding(Instant now, Datagram& out) {
   if (const size_t datagrams = gauge_.poll_train(now)) padding_.start_train(now, datagrams, capacity_);
-  if (!(now >= padding_.train_due() ? padding_.poll_train(now, out) : padding_.poll_transmit(now, out)))
-    return false;
+  const bool train_due = now >= padding_.train_due();
+  const bool sending = train_due ? padding_.poll_train(now, out) : padding_.poll_transmit(now, out);
+  if (!sending) return false;
   counters_.sent_mesh_bytes += out.packet_bytes();
   return true;
 }
@@ -129,7 +130,6 @@ bool Uplink::poll_parcel(Instant now, Datagram& out) {
     count(parcel.purpose, bytes);
     counters_.sent_routing_bytes += payload.size() - bytes;
     counters_.sent_header_bytes += out.packet_bytes() - payload.size();
-
     return true;
   }
   return false;
