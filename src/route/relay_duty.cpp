@@ -9,6 +9,8 @@ constexpr Duration kLinkRenewal = 500ms;
 constexpr Duration kReportRenewal = 2s;
 constexpr int kDelayChangeWorthReportingMs = 8;
 constexpr Duration kOfferMayWait = 30ms;
+// What a relay offers as it leaves. An offer of nothing would be refused, with the rest of its datagram.
+constexpr Rate kTokenCapacity = Rate::from_kbps(1);
 
 }  // namespace
 
@@ -78,6 +80,8 @@ void RelayDuty::report(Instant now, Duty& duty) {
   context_.send(duty.distributor, std::move(report));
 }
 
-Offer RelayDuty::offer() const { return context_.leaving() ? Offer{} : context_.uplink; }
+Offer RelayDuty::offer() const {
+  return context_.leaving() ? Offer{.capacity = kTokenCapacity} : context_.uplink;
+}
 
 }  // namespace tidemesh

@@ -81,5 +81,20 @@ TEST(Simulation, APausedOrCrashedPeerSendsAndPlaysNothing) {
   }
 }
 
+TEST(Simulation, NoMemberSaysAnythingThatAnotherRefusesEvenAsItLeaves) {
+  Scenario scenario = parse_scenario(R"(
+    duration_s = 12
+    warmup_s = 7
+    event = [{ at_s = 8, do = "leave", who = { role = "relay", count = 10 } }]
+    group = [{ name = "all", count = 30, up_kbps = 6000, down_kbps = 50000, access_ms = 4, nat = "cone" }]
+    camera = [{ who = { count = 4 }, talking = 1 }]
+    network = { regions = ["east", "west"], rtt_ms = [[4, 40], [40, 4]] }
+  )")
+                          .value();
+  Record record{scenario, draw_cast(scenario).value()};
+  simulate(record, {});
+  for (const PeerLog& log : record.peers) EXPECT_EQ(log.counters.back().counters.bad_messages, 0u);
+}
+
 }  // namespace
 }  // namespace tidemesh::lab
