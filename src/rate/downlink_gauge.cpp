@@ -103,8 +103,13 @@ void DownlinkGauge::follow_up(Instant now, const QueueReading& reading) {
     capacity_ = episode_->capacity_before;
     return episode_.reset();
   }
-  const bool draining = reading.queued < before.queued - kQueueLimit;
-  if (!draining && !less_arrives) share_ = std::max(kLeastShare, share_ * kTightening);
+  if (reading.queued < before.queued - kQueueLimit) {
+    // The cut is working. Measuring a link that has begun to idle would make its next burst look like growth.
+    episode_->symptom = reading;
+    episode_->cut_at = now;
+    return;
+  }
+  if (!less_arrives) share_ = std::max(kLeastShare, share_ * kTightening);
   cut(now, reading);
 }
 
