@@ -28,7 +28,7 @@ class UplinkModel {
     Rate busiest_second;
     Rate least_capacity = Rate::from_kbps(1e9);
     Duration longest_queue{};
-    Duration queue_last_seen{};  // how far into the run the queue last held 30 ms and two datagrams
+    Duration queue_last_seen{};  // how far into the run the queue last stood above 30 ms
   };
 
   Outcome run(Duration time) {
@@ -37,8 +37,7 @@ class UplinkModel {
       step();
       outcome.least_capacity = std::min(outcome.least_capacity, gauge_.capacity());
       outcome.longest_queue = std::max(outcome.longest_queue, free_at_ - now_);
-      if (free_at_ - now_ > 30ms + link.time_for(2 * kMaxDatagramBytes))
-        outcome.queue_last_seen = now_ - start;
+      if (free_at_ - now_ > 30ms) outcome.queue_last_seen = now_ - start;
       if (now_ >= start + 1s)
         outcome.busiest_second = std::max(outcome.busiest_second, sent_.rate(now_ - 1s, now_));
     }
