@@ -91,8 +91,8 @@ void UplinkGauge::update(Instant now) {
 
 bool UplinkGauge::congested(const QueueReading& reading) const {
   // On a slow link, a single datagram is a long queue.
-  const Duration unavoidable = believed().time_for(kMaxDatagramBytes);
-  return reading.queued > kQueueLimit + unavoidable + 2 * jitter_ || reading.loss > 0;
+  const Duration unavoidable = believed().time_for(1.5 * kMaxDatagramBytes);
+  return reading.queued > std::max(kQueueLimit, unavoidable) + 2 * jitter_ || reading.loss > 0;
 }
 
 void UplinkGauge::watch(Instant now) {
