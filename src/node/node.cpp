@@ -65,8 +65,9 @@ struct Node::Parts {
     const FrameInfo& info = frame.frame.info;
     const FrameNumber gap = std::min<FrameNumber>(
         info.refers_back > 0 ? info.refers_back : kLongestLayerCycle, kLongestLayerCycle);
-    for (FrameNumber back = 1; back < gap && back <= frame.number; ++back)
+    for (FrameNumber back = 1; back < gap && back <= frame.number; ++back) {
       playout.skip(now, frame.stream, frame.number - back);
+    }
   }
 
   void follow_members(Instant now) {
@@ -176,8 +177,9 @@ Result<FrameNumber> Node::publish(Instant now, Instant handed_at, Track track, c
   const Result<OwnTrack::Numbered> accepted = p.track(track).accept(std::min(handed_at, now), info, data);
   if (!accepted) return tl::unexpected{accepted.error()};
   // A refused frame keeps its number, so that those after it still name their references rightly.
-  if (!p.rates->admit(now, track, data.size()))
+  if (!p.rates->admit(now, track, data.size())) {
     return fail("frames are coming much faster than the target allows");
+  }
   if (track == Track::video && info.key) p.key_frames.key_frame_sent(now);
   p.delivery->publish(now, own_stream(track), accepted->number, accepted->frame);
   return accepted->number;

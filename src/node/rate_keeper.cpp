@@ -5,6 +5,7 @@
 namespace tidemesh {
 namespace {
 
+constexpr Duration kTick = 100ms;
 // Twice what Opus needs for music.
 constexpr Rate kSpeechRate = Rate::from_kbps(256);
 // A node whose downlink is short makes a poor relay or gateway, whatever its uplink.
@@ -18,12 +19,19 @@ constexpr Duration kPricesKnownAfter = 2500ms;
 
 RateKeeper::RateKeeper(const DeliveryContext& context, Delivery& delivery, std::deque<Event>& events,
                        Instant now)
-    : context_(context), delivery_(delivery), events_(events), tick_(100ms, now) {}
+    : context_(context), delivery_(delivery), events_(events), tick_(kTick, now) {}
 
 void RateKeeper::set_camera(Instant now, std::optional<RateRange> range) {
-  if (!range) return camera_.reset();
-  if (!camera_) camera_on_at_ = now;
-  camera_ ? camera_->set_range(*range) : void(camera_.emplace(*range, now));
+  if (!range) {
+    camera_.reset();
+    return;
+  }
+  if (camera_) {
+    camera_->set_range(*range);
+  } else {
+    camera_.emplace(*range, now);
+    camera_on_at_ = now;
+  }
   steer_camera(now);
 }
 

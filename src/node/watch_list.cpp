@@ -1,7 +1,10 @@
 #include "node/watch_list.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
+
+#include "base/algorithms.h"
 
 namespace tidemesh {
 namespace {
@@ -29,9 +32,9 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
   if (!std::exchange(stale_, false)) return std::nullopt;
   std::vector<StreamId> streams;
   // Should there be too many microphones, those turned on last are the likeliest to be spoken into.
-  for (auto source = sources_.rbegin(); source != sources_.rend() && streams.size() < kMaxMicrophones;
-       ++source) {
-    const Member& member = mesh_.member(*source);
+  for (const Peer source : sources_ | std::views::reverse) {
+    if (streams.size() == kMaxMicrophones) break;
+    const Member& member = mesh_.member(source);
     if (member.microphone) streams.push_back(stream_of(member.run, Track::speech));
   }
 
@@ -47,8 +50,7 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
   for (const auto& [place, stream] : cameras) streams.push_back(stream);
 
   std::vector<StreamId> dropped = std::exchange(streams_, std::move(streams));
-  std::erase_if(dropped,
-                [&](StreamId stream) { return std::ranges::find(streams_, stream) != streams_.end(); });
+  std::erase_if(dropped, [&](StreamId stream) { return contains(streams_, stream); });
   return dropped;
 }
 

@@ -59,8 +59,11 @@ void Mixer::send(Instant now, Peer to, OpenMix& mix) {
 
 void Unmixer::add(Instant now, Peer from, const Mix& mix) {
   Held held{from, now, mix.parts, {mix.sum.begin(), mix.sum.end()}};
-  if (mixes_.size() >= kMaxHeldMixes) return waste(held);
-  mixes_.push_back(std::move(held));
+  if (mixes_.size() < kMaxHeldMixes) {
+    mixes_.push_back(std::move(held));
+  } else {
+    waste(held);
+  }
 }
 
 std::optional<Unmixer::Found> Unmixer::poll() {

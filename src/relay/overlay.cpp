@@ -97,8 +97,9 @@ void Overlay::handle_ask(Instant now, Peer from, const Ask& ask) {
   const StreamRoute* route = router_.route(ask.stream);
   StreamFrames* frames = frames_.find(ask.stream);
   if (!route || !frames) return;
-  if (FrameSlot* slot = frames->slots.find(ask.number))
+  if (FrameSlot* slot = frames->slots.find(ask.number)) {
     distributor_.handle_ask(now, from, *route, *slot, ask);
+  }
 }
 
 StreamFrames& Overlay::frames_of(const StreamRoute& route) {

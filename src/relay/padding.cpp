@@ -39,8 +39,9 @@ void Padding::start_train(Instant now, size_t datagrams, Rate capacity) {
   // Each train has other peers, in case one of them is what held up the last.
   const std::span<const Peer> peers = candidates();
   train_peers_.clear();
-  while (train_peers_.size() < std::min(kPeers, peers.size()))
+  while (train_peers_.size() < std::min(kPeers, peers.size())) {
     train_peers_.push_back(peers[turn_++ % peers.size()]);
+  }
   full_left_ = peers.empty() ? 0 : datagrams;
   timed_left_ = train_peers_.size();
   // With one peer the narrow link may be its downlink, and jitter could let the tail reach that first.

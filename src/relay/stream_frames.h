@@ -37,8 +37,9 @@ class Spread {
  public:
   void add(Duration sample) {
     samples_ = std::min(samples_ + 1, kMemory);
-    if (samples_ > 1)
+    if (samples_ > 1) {
       deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / std::max(samples_, kMemory / 4);
+    }
     mean_ += (sample - mean_) / samples_;
   }
   Duration mean() const { return mean_; }

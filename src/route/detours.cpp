@@ -45,8 +45,9 @@ std::optional<Peer> Detours::shortcut(Instant now, const StreamRoute& stream) {
 std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   const std::optional<Upstream>& upstream = stream.upstream;
   if (!takes_shortcuts_ || !upstream || upstream->peer == stream.source ||
-      now - upstream->live_since < kBypassAfter)
+      now - upstream->live_since < kBypassAfter) {
     return std::nullopt;
+  }
   const Duration length = context_.length_through(*upstream);
   if (length < context_.deadline * kTightShare) return std::nullopt;
 

@@ -58,8 +58,9 @@ void Prices::review(Instant now) {
 // get equal rates all the same, it goes by what most gateways near it say, within limits.
 void Prices::lean_on_neighbours(Conditions& local) const {
   const double agreed = room().value_or(0) / context_.ration;
-  if (agreed > 0)
+  if (agreed > 0) {
     local.headroom = std::clamp(agreed, local.headroom / kMostLeaning, local.headroom * kMostLeaning);
+  }
 }
 
 Prices::Crossing Prices::crossing_of(const Subscriber& subscriber) const {

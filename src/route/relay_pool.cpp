@@ -70,8 +70,9 @@ std::optional<Roster> Relay::poll_roster(Instant now, const Mesh& mesh) {
   if (seats_.empty() || now - sent_at_ < (heeded ? kRosterRenewal : kRosterRetry)) return std::nullopt;
   sent_at_ = now;
   Roster roster{.version = version_};
-  for (const std::optional<Peer>& seated : seats_)
+  for (const std::optional<Peer>& seated : seats_) {
     roster.seats.push_back(seated ? mesh.member(*seated).run : RunTag{});
+  }
   return roster;
 }
 

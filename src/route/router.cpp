@@ -85,8 +85,9 @@ void Router::handle_gone(Peer peer) {
     audience_.remove(stream, peer);
     if (stream.standby == peer) stream.standby.reset();
     if (stream.previous && stream.previous->peer == peer) stream.previous.reset();
-    if (stream.upstream && stream.upstream->peer == peer)
+    if (stream.upstream && stream.upstream->peer == peer) {
       stream.upstream = std::exchange(stream.previous, std::nullopt);
+    }
     std::erase_if(stream.avoided, [&](const StreamRoute::Avoided& avoided) { return avoided.peer == peer; });
   }
   std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });
@@ -116,8 +117,9 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
   if (quarter_.due(now)) renew(now, half);
-  if (half || (tenth && succession_.urgent(pool_.utilisation())))
+  if (half || (tenth && succession_.urgent(pool_.utilisation()))) {
     succession_.review(now, pool_.utilisation());
+  }
   pool_.review(now);
 }
 

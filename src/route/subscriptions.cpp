@@ -37,8 +37,9 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   const RunTag self = context_.mesh.self().run;
   if (!stream) {
     const std::optional<Peer> source = context_.mesh.find(run_of(feed.stream));
-    if (source && feed.standby == self && context_.mesh.could_link(*source))
+    if (source && feed.standby == self && context_.mesh.could_link(*source)) {
       context_.mesh.want_link(now, *source);
+    }
     return;
   }
   std::optional<Upstream>& upstream =

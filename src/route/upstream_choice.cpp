@@ -208,8 +208,9 @@ void UpstreamChoice::seek_source(Instant now, StreamRoute& stream) {
   if (context_.mesh.could_link(*stream.source)) context_.mesh.want_link(now, *stream.source);
 
   const bool answers = watchdog_.responsive(*stream.source);
-  if (std::exchange(stream.source_answered, answers) != answers)
+  if (std::exchange(stream.source_answered, answers) != answers) {
     stream.source_lost_at = answers ? kLongAgo : now;
+  }
 }
 
 }  // namespace tidemesh

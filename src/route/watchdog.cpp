@@ -20,10 +20,11 @@ constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link 
 // A gateway whose round trip has grown by this share of the deadline makes most of its frames late.
 constexpr double kSlowShare = 0.36;
 constexpr double kNormalShare = 0.12;
+constexpr int kMostlyPercent = 60;
 
 }  // namespace
 
-bool Watchdog::check(Instant now) {
+void Watchdog::check(Instant now) {
   notice_slow_gateways();
   notice_quiet_streams(now);
   std::erase_if(doubts_, [&](const auto& entry) {
@@ -31,7 +32,6 @@ bool Watchdog::check(Instant now) {
     return context_.mesh.link(peer).confirmed_at >= doubt.since || now - doubt.since > kLongestDoubt;
   });
 
-  bool found = false;
   for (auto& [peer, doubt] : doubts_) {
     const LinkView& link = context_.mesh.link(peer);
     const Duration waited = now - doubt.probed_at;
@@ -43,10 +43,8 @@ bool Watchdog::check(Instant now) {
       const bool only_queued =
           link.heard_at >= doubt.probed_at - kStillHeard && now - doubt.since < kLongestQueue;
       doubt.failed = !only_queued;
-      found = found || doubt.failed;
     }
   }
-  return found;
 }
 
 // If most peers seem slow, it is this node that is, or its whole region, and no other gateway would do
@@ -66,7 +64,7 @@ void Watchdog::notice_slow_gateways() {
   }
   if (std::ranges::none_of(gateways_, slower_by(kSlowShare))) return;
   const auto mostly_slow = [&](std::span<const Peer> peers) {
-    return 5 * std::ranges::count_if(peers, slower_by(kNormalShare)) > 3 * std::ssize(peers);
+    return 100 * std::ranges::count_if(peers, slower_by(kNormalShare)) > kMostlyPercent * std::ssize(peers);
   };
   if (mostly_slow(gateways_) || mostly_slow(context_.mesh.neighbours())) return;
   std::ranges::copy_if(gateways_, std::inserter(slow_, slow_.end()), slower_by(kSlowShare));

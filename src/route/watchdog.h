@@ -13,8 +13,8 @@ class Watchdog {
  public:
   explicit Watchdog(RouteContext& context) : context_(context) {}
 
-  // Call every few tens of milliseconds. Returns whether anybody was newly found to have failed.
-  bool check(Instant now);
+  // Call every few tens of milliseconds.
+  void check(Instant now);
   // The peer is linked, and has answered since it was last in doubt.
   bool responsive(Peer peer) const;
   // It also answers about as soon as it used to, as a gateway must.
