@@ -1,6 +1,7 @@
 #include "daemon/session.h"
 
 #include <algorithm>
+#include <boost/locale/utf.hpp>
 #include <utility>
 
 #include "daemon/hub.h"
@@ -14,6 +15,16 @@ constexpr size_t kStalledBytes = 2 << 20;
 // Answers cannot be dropped, so a client that asks and never reads has to be cut off.
 constexpr size_t kMaxOutputBytes = 16 << 20;
 constexpr size_t kMaxOwedStreams = 16384;
+// Further ahead than this, a client's time is no estimate of the node's clock, but some other clock.
+constexpr Duration kMaxClockLead = 10s;
+
+bool is_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (auto at = text.begin(); at != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(at, text.end()))) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -62,8 +73,10 @@ Result<> Session::handle(const api::SetMicrophone& request) { return hub_.set_mi
 
 Result<> Session::handle(const api::Publish& request) {
   if (!hub_.publishes(*this, request.track)) return fail("turn the track on before publishing to it");
-  // A browser only estimates this clock. A frame from the future would be given more than its deadline.
   const Instant now = hub_.host().now();
+  if (request.handed_at > now + kMaxClockLead)
+    return fail("handed_at is in the future; use the node's clock");
+  // A browser only estimates this clock. A frame from the future would be given more than its deadline.
   const Instant handed_at = std::clamp(request.handed_at, now - 1h, now);
   return hub_.node()
       .publish(now, handed_at, request.track, request.info, request.data)
@@ -89,6 +102,7 @@ Result<> Session::handle(const api::SetCap& request) {
 }
 
 Result<> Session::handle(const api::SetName& request) {
+  if (!is_utf8(request.name)) return fail("a name must be UTF-8");
   hub_.node().set_name(hub_.host().now(), request.name);
   return {};
 }

@@ -157,6 +157,23 @@ TEST_F(SessionTest, ABadRequestIsRefusedAndTheSessionGoesOn) {
   EXPECT_EQ(client.read_only<api::ClockReading>().at(0).now, now);
 }
 
+TEST_F(SessionTest, ANameMustBeUtf8) {
+  Application client{hub};
+  client.send(api::SetName{"Zo\u00eb"});
+  client.send(api::SetName{"\xff\xfe"});
+  client.send(api::SetName{"Zo\xc3"});
+  EXPECT_THAT(client.read_only<api::Refused>(), ElementsAre(RefusedFor("UTF-8"), RefusedFor("UTF-8")));
+  EXPECT_EQ(node.members().front().name, "Zo\u00eb");
+}
+
+TEST_F(SessionTest, AFrameFromAnotherClockIsRefusedButNotOneFromARoughEstimate) {
+  Application client{hub};
+  client.send(api::SetCamera{kRange});
+  client.send(api::Publish{.handed_at = now + 20ms, .data = kData});
+  client.send(api::Publish{.handed_at = now + 60s, .data = kData});
+  EXPECT_THAT(client.read_only<api::Refused>(), ElementsAre(RefusedFor("future")));
+}
+
 TEST_F(SessionTest, AClientThatCannotBeUnderstoodIsToldWhyAndCutOff) {
   Application newer{hub, false}, rude{hub, false}, garbled{hub};
   newer.send(api::Hello{api::kVersion + 1});
