@@ -26,3 +26,29 @@ Run 3 added two things, and took nothing away: a clock of its own for each node,
 - In run 1 the stalled client was stopped by a signal, and its process ended without writing the rest of its record; the cause was not found.
   It now simply stops reading, for the same 14 s, and the audit fails loudly if any of its own processes dies. The check is the same.
 - Run 1 did not record which kind of replay drew a reply. Each kind now has a socket of its own.
+
+## What became of the findings
+
+1. Copies of a greeting were let through on purpose, ten a second, so that a stranger who wins a race cannot keep a link shut. A copy of an answer must now
+   come from a door or from a host that its sender has announced. `Stranger.DrawsNoHelloWithCopiesOfAnswersThatHaveArrived` drew 4,616 bytes before, and none after.
+2. A name that is not UTF-8 is refused.
+3. A `handed_at` more than 10 s ahead is refused. A nearer one counts as now, because a browser only estimates the clock.
+
+## Tests that were changed after they were written
+
+Somebody who wrote none of them read every commit that changes a line of an existing test, and asked whether it is as strict as before.
+
+| change | verdict |
+| --- | --- |
+| `UntoldShrink`: "drained" went from 30 ms to 30 ms and two datagrams | **Eased, and it hid a regression** (3,064 ms against 3,000). Restored, and the gauge was fixed. |
+| One viewer's key frames: at most 18 a minute became under 30, when the limit moved to the viewer | **Eased.** The new design makes 22, and the bound is now 22. The old 18 is not met. |
+| `Stranger.*`: a count within a tolerance became an exact count, without loss | Stricter on delivery, but a link that was down for part of the 5 s race would have passed. It must now send throughout. |
+| `ChaosSeed`: seeds 1-8 became twelve small ones | Not a way round a failure: seeds 1-8 still meet the assertion (at 69d5090; 1, 3 and 5 break promise 3 or 4, which it never checked). |
+| The chaos draw: 300 seeds became 150 | Restored. |
+| `Ration`: 12 s became 14 s | Follows a deliberate 2 s more of grace; the share asserted is the same. |
+| `Meeting::first_behind` adds a host if the draw has none behind that NAT | No bound changes, and the test gets the host that it is about. |
+| The page's patience: 20 s became 120 s | It bounds waiting only; no assertion is about time. |
+| The audit's stalled client stops reading instead of being signalled | As strict: the node sees the same unread socket for the same 14 s, and the check fails unless frames were dropped. |
+| tests/calls/unmet.txt | No floor was ever lowered. But it turns a failure into a skip: **every scenario listed there breaks a promise or an expectation.** |
+
+The full run also found a fault: a downlink that was measured again while its queue drained was underrated, took its next burst for growth, and was flooded a second time.

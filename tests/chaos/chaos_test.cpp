@@ -10,7 +10,7 @@ namespace {
 
 TEST(Chaos, SeedsDrawValidScenariosOfEverySizeWithEveryFault) {
   std::set<size_t> sizes, faults;
-  for (uint64_t seed = 1; seed <= 150; ++seed) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
     const std::string text = draw_scenario(seed);
     ASSERT_EQ(text, draw_scenario(seed));
     const Scenario scenario = parse_scenario(text).value();

@@ -30,10 +30,10 @@ struct Stranger : testing::Test {
     network.run_for(1s);
   }
   Network::Packet any_overheard() { return overheard[random.below(overheard.size())]; }
-  void expect_undisturbed() {
+  void expect_undisturbed(Duration attacked_for = 1s) {
     network[0].talks = network[3].talks = false;
     network.run_for(100ms);
-    EXPECT_GE(std::min(network[0].payloads_sent, network[3].payloads_sent), 99);
+    EXPECT_GE(std::min(network[0].payloads_sent, network[3].payloads_sent), (1s + attacked_for) / 20ms - 1);
     EXPECT_EQ(network[0].payloads_from[3], network[3].payloads_sent);
     EXPECT_EQ(network[3].payloads_from[0], network[0].payloads_sent);
     EXPECT_TRUE(network.everyone_knows_everyone());
@@ -80,7 +80,7 @@ TEST_F(Stranger, ChangesNothingByReplayingFromTheTrueAddresses) {
 TEST_F(Stranger, CannotStealALinkByRacingItsDatagrams) {
   races = true;
   network.run_for(5s);
-  expect_undisturbed();
+  expect_undisturbed(5s);
 }
 
 TEST_F(Stranger, CannotKeepANewcomerOutByRacingItsGreetings) {
