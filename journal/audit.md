@@ -42,7 +42,7 @@ Somebody who wrote none of them read every commit that changes a line of an exis
 | --- | --- |
 | `UntoldShrink`: "drained" went from 30 ms to 30 ms and two datagrams | **Eased, and it hid a regression** (3,064 ms against 3,000). Restored, and the gauge was fixed. |
 | One viewer's key frames: at most 18 a minute became under 30, when the limit moved to the viewer | **Eased.** The new design makes 22, and the bound is now 22. The old 18 is not met. |
-| `Stranger.*`: a count within a tolerance became an exact count, without loss | Stricter on delivery, but a link that was down for part of the 5 s race would have passed. It must now send throughout. |
+| `Stranger.*`: a count within a tolerance became an exact count, without loss | Stricter on delivery, but a link that was down for part of the 5 s race would have passed. It must now send throughout, and a new test races under loss. |
 | `ChaosSeed`: seeds 1-8 became twelve small ones | Not a way round a failure: seeds 1-8 still meet the assertion (at 69d5090; 1, 3 and 5 break promise 3 or 4, which it never checked). |
 | The chaos draw: 300 seeds became 150 | Restored. |
 | `Ration`: 12 s became 14 s | Follows a deliberate 2 s more of grace; the share asserted is the same. |

@@ -83,6 +83,15 @@ TEST_F(Stranger, CannotStealALinkByRacingItsDatagrams) {
   expect_undisturbed(5s);
 }
 
+TEST_F(Stranger, CannotStealALinkWhenSomeOriginalsAreLost) {
+  races = true;
+  network.loss = 0.02;
+  network.run_for(5s);
+  EXPECT_GE(network[3].payloads_from[0], 0.95 * (6s / 20ms));
+  EXPECT_GE(network[0].payloads_from[3], 0.95 * (6s / 20ms));
+  EXPECT_EQ(network[0].mesh->seen_at(), network[0].address);
+}
+
 TEST_F(Stranger, CannotKeepANewcomerOutByRacingItsGreetings) {
   races = true;
   network.invitation.doors.resize(1);
