@@ -1,6 +1,6 @@
 # The baseline: network coding by the textbook
 
-Before choosing routes by delay, we built what the brief's idea gives by itself, to learn what must be beaten and why.
+Before choosing routes by delay, we built what network coding gives by itself, to learn what must be beaten and why.
 It is `tidemesh-lab sim --design textbook`, in `lab/rivals`, and it runs on the same links, paced uplink, coder and playout
 as Tidemesh, so only the shape differs.
 

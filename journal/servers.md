@@ -5,7 +5,7 @@ that we could think of, on Tidemesh's own links, uplink, coder and playout (`lab
 each packet on the moment that it comes, gets two spare symbols with every frame from the source, and answers a request
 with a combination that repairs any loss.
 
-- `--design sfu`: the server is the participant with the best link. That is all that this customer has.
+- `--design sfu`: the server is the participant with the best link. That is all that a meeting with no server of its own has.
 - `--design sfu-datacentre`: a rack without limits, in the region nearest to everyone (Chicago, in the daily call).
   It also sends a spare with each frame to viewers who are too far away to ask twice.
 

@@ -1,0 +1,28 @@
+# A relay that lies
+
+**The problem.** One wrong byte in one combination spoils a whole frame, and a gateway passes symbols on before it can check them. So those below it
+see honest relays carry bad symbols, and must not drop them all.
+
+**What was chosen.** Symbols are not checked one by one. A frame that fails its seal is kept, and fetched again from the upstream alone. A complete
+assembly agrees with every symbol that built it, so comparing the two shows whose symbols were wrong. A gateway shuns that relay at the first proof, and a
+viewer at the fourth. No other scheme was built or measured.
+
+## Measured
+
+`tests/chaos/liar_test.cpp`: 45 simulated members in three regions, four cameras, 30 s. From 8 s on, one member flips a byte in every symbol that it is
+given to pass on. It keeps the true symbol for itself, or it would break off with its own distributors and the test would prove nothing.
+
+| seed | wrong frames played | frames that failed their seal, at all members | from the first to the last of those | on time, all pairs | honest pairs under 98% |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0 | 69 | under 4 s | 99.54% | none |
+| 2 | 0 | 83 | under 4 s | 99.62% | 96.8% and 97.0% |
+| 3 | 0 | 102 | under 3 s | 99.39% | 96.6% |
+| 4 | 0 | 107 | under 3 s | 99.61% | none |
+
+The worst pairs in three of the four runs are the liar's own, down to 66%: a shunned member loses its links, and not only its work as a relay.
+
+## What it does not do
+
+- It costs time. An honest viewer can miss 20 frames of a stream, enough to break promise 3 over a run this short.
+- A shun lasts a minute, so a liar that stays can do the same again.
+- A gateway or a source that lies is not covered by this test.
