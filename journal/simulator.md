@@ -1,0 +1,40 @@
+# The simulator
+
+**Problem.** Every design question waits on a simulation of the daily call: 600 real `Node`s with real sealing and coding, 79 million
+datagrams after the warm-up. It has to use all cores and still give the same figures on any number of them.
+
+**Decision: conservative windows.** No datagram reaches another peer sooner than the least path delay, 4 ms in the daily call. So time
+passes in windows of that length, and in each one every peer runs alone, on any thread, through all that it has to do. Datagrams go into the
+receiver's inbox with a time and a serial number, and are taken out in that order, never in the order in which threads posted them. Events
+and starts happen between windows. One event queue for all would be simpler, but serial. Optimistic simulation would need a `Node` that can be
+rolled back.
+
+- A window ends when its *tasks* are done, not when all *threads* have met, so on a busy machine a thread that has lost its core delays
+  nobody unless it holds a peer. A peer stays with one thread, and so in one cache, until that thread falls behind.
+- The downlink runs one last mile behind its node. That puts both last miles into the lookahead: 4 ms instead of 3.
+- A node wakes at most once a millisecond, as a daemon under load does. Whether that is true enough is in [real-runs.md](real-runs.md).
+
+`tests/sim` replays a call with six kinds of accident on 1, 2 and 5 threads, and compares every played frame to the microsecond.
+
+## Speed
+All of these were taken while other work kept the 32-core machine at a load of 35 to 60, so they are CPU seconds, from runs made side by side.
+
+| what | before | after |
+| --- | --- | --- |
+| the lab alone: 600 dummy nodes sending 2,500 datagrams/s each, 20 s (machine idle) | | 19 CPU-s, about 0.7 µs a datagram; 2.5 s on 8 threads, 1.1 s on 30 |
+| daily call, first 8 s: one signature check a thread instead of one a node, packets fetched ahead, and a flat directory | 158 | 112 |
+| call-200, 10 s: a stream's frames in a flat table instead of a tree | 46.7 | 42.2 |
+| the same on two threads: mimalloc on huge pages | 45.4 | 38.9 |
+| ... the C library's allocator on huge pages | 45.4 | 38.8 |
+| ... and with a larger cache for each thread | 45.4 | 42.8 |
+| mimalloc on an arena of our own, all of it huge pages | 38.9 | 38.1 (not kept) |
+
+mimalloc was chosen over the equally quick C library because that one's setting has to be in the environment before the program starts.
+
+**The whole daily call takes 1,270 CPU seconds and 2.4 GB: 228 s on 8 threads of that busy machine.** It was not timed on 32 idle cores.
+
+## What I guessed wrong
+I expected the queues and the barrier to matter, and about 5 µs a datagram. It is nearer 13, and the lab's own share is about a tenth. The rest
+is cache misses spread evenly over the protocol: a node meets each of its hundred links once in 20 ms, by when 599 other nodes have been through the
+cache. The largest single item is OpenSSL, at 21 to 23%, nearly all of it waiting for cold cipher contexts. The daemon's quicker library cannot
+be used here, because it writes to one global variable in every call.
