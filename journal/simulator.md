@@ -35,6 +35,6 @@ mimalloc was chosen over the equally quick C library because that one's setting 
 
 ## What I guessed wrong
 I expected the queues and the barrier to matter, and about 5 µs a datagram. It is nearer 13, and the lab's own share is about a tenth. The rest
-is cache misses spread evenly over the protocol: a node meets each of its hundred links once in 20 ms, by when 599 other nodes have been through the
-cache. The largest single item is OpenSSL, at 21 to 23%, nearly all of it waiting for cold cipher contexts. The daemon's quicker library cannot
+is cache misses spread evenly over the protocol: a node meets each of its hundred links about once in 30 ms, by when 599 other nodes have been through the
+cache. The largest single item is OpenSSL, at 21 to 23%, about twice what its warm speed would explain. The daemon's quicker library cannot
 be used here, because it writes to one global variable in every call.
