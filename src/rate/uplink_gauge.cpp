@@ -34,6 +34,8 @@ constexpr Duration kFollowUpPatience = 1500ms;
 constexpr double kIdleShare = 0.2;
 // One can look fruitless by chance, and to take a real queue for the path's own length is the worse mistake.
 constexpr int kFruitlessCuts = 2;
+// Behind a shallow buffer, loss this heavy looks much the same after a cut that did not go deep enough.
+constexpr double kHeavyLoss = 0.25;
 
 // Two samples closer than this say more about jitter than about the link.
 constexpr Duration kShortestBaseline = 25ms;
@@ -151,7 +153,8 @@ void UplinkGauge::follow_up(Instant now) {
     const bool same_loss = alike(reading->loss, before.loss, 0.4);
     const bool full_buffer = reading->loss > 0 && reading->queued > kQueueLimit;
     episode_->fruitless_cuts = same_delay && same_loss && !full_buffer ? episode_->fruitless_cuts + 1 : 0;
-    if (episode_->fruitless_cuts < (only_loss ? 1 : kFruitlessCuts)) return cut(now, *reading);
+    const bool light_loss = only_loss && reading->loss < kHeavyLoss;
+    if (episode_->fruitless_cuts < (light_loss ? 1 : kFruitlessCuts)) return cut(now, *reading);
     outward_.accept(*reading);
     measured_ = episode_->measured_before;
     overrun_at_ = {};
