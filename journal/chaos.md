@@ -1,0 +1,94 @@
+# Chaos
+
+**Problem.** The agreed scenarios share one map, one size and a few kinds of link, and real meetings will not. `tidemesh-lab chaos` draws whole
+scenarios from a seed ([docs/lab.md](../docs/lab.md#chaos)): even seeds are everyday meetings, odd ones are harsh. One takes about 4 CPU seconds.
+
+## Where it stands
+Seeds 1 to 1,000, at "mesh: more slack for a hidden queue, and no undoing of a fall on a new link":
+
+| | everyday | harsh |
+| --- | --- | --- |
+| crashed, or broke promise 1 or 2 | **0** | **0** |
+| every promise held | 434 of 500 | 348 of 500 |
+| `on_time`: median, and the worst tenth below | 0.9998, 0.9906 | 0.9912, 0.6525 |
+
+No run of chaos has ever crashed or played a wrong frame, nor did 84 harsh seeds under ASan and UBSan. Late frames were another matter: earlier versions
+had them in 3 of 200 seeds, 2 of 200, 0 of 300, 4 of 400, 2 of 500 and 4 of 598. The last fixes were found on some of the same 1,000 seeds, and a clean
+300 once came just before a batch with four. So promise 2 is well tested, and not proven.
+
+**The goal that every breach of promise 3 or 4 be fixed or explained is not met.** The 218 were sorted by the first row below that fits their scenario.
+A few of each were traced, not all.
+
+| the scenario has | everyday | harsh | why it fails |
+| --- | --- | --- | --- |
+| a flood that can fill a downlink | 1 | 30 | **Arithmetic.** 5,000 datagrams a second is about 28 Mbit/s, lost before the node sees it. Eligibility does not count floods. |
+| at most four open peers, and a move of them all | 2 | 9 | **Arithmetic.** Nobody has an address at which anybody can still be reached. |
+| under twice the upload that full rate needs | 2 | 6 | Rates are cut, but too slowly or not far enough: prices answer to load, and hardly to lateness. |
+| two symmetric NATs for each open peer | 11 | 23 | The open peers must carry it all. Often that is arithmetic, but the load is also shared badly: in seed 50 one is full while others idle. |
+| 20 ms of jitter, or loss times run length of 9% | 4 | 35 | One repair seldom fits, and a run of losses takes the parity too. |
+| only pairs whose floor is over 0.45 of the deadline | 9 | 2 | A floor counts one hop, and a large audience needs three or four. Each costs two last miles. |
+| only slow recovery | 11 | 12 | Mostly not traced. |
+| only an unsteady rate | 2 | 17 | Mostly cameras on uplinks of about their own rate. In all, 41 seeds have an unsteady rate. |
+| a cap overrun after an untold shrink | 1 | 3 | Seed 329 is fixed below. The other three (by 0.2, 8 and 86%) do not recur since, which may be chance. |
+| none of these | 23 | 15 | Sparse maps with runs of loss, and 1,500 kbit/s cameras, whose large frames draw needless repairs. Open. |
+
+Of the 64 everyday seeds that break promise 3, 34 have nothing under 95%.
+
+## Late frames
+Each was a clock that claimed more than it knew. They were found by comparing every link's offset with the simulator's true clocks. See [time.md](time.md).
+
+| seed | what happened | fix | measured |
+| --- | --- | --- | --- |
+| 419 | A node restarted behind a downlink that the meeting itself had filled. Every link opened behind the queue, saw none, and vouched for that to the others. | Datagrams that arrive back to back show a busy link without any clock (`mesh/busy_period.h`), and young links no longer vouch. | 15 casts: late frames in 14, by up to 32 ms; then 3 with the first half of the fix; then none |
+| 925, 1073 | A last mile was shorter for 150 ms, and was caught at its shortest one way only. The offset stayed 13 ms out while claiming 1. | A fall that does not last is undone. | readings more than 5 ms beyond their claim, on 3 casts: 24,322 to 3,443 with the second half of the fix |
+| 5 | That fix, on a new link, undid its first *small* datagram's timing, and spoilt the drift. | Only older links undo. | |
+| 407, 555 | 10 ms of asymmetry left no slack, and on a 200 kbit/s uplink a timing's own 4 ms is asymmetry too. | The margin is 5.6 ms, and a slow source allows for its timings. | 36 casts: late frames in 1, then none |
+
+## Long outages from small causes
+- **Crossed handshakes** (594). After a cut each end finished three handshakes, in different orders, and kept two. One then sent for 2 s in a session that
+  the other had dropped. Links keep five now. Two people with a short cut every 7 s: 98.8% on time, then 100%.
+- **An outage read as congestion** (322, and the hour). The datagrams lost in a cut or a move were counted when it ended. The uplink's capacity fell from
+  21 Mbit/s to 117 kbit/s, or the viewer shed all video. One burst of losses with no queue is now ignored: the longest freeze in 15 minutes of churn went from
+  17.5 s to 0.43 s.
+- **Congestion read as loss** (329). Behind a 10 ms buffer, one cut that was too shallow left the loss looking much the same, so the node sent three times
+  its link for 12 s. Heavy loss now gets a second cut.
+- **A meeting that split for good** (2), when all its doors restarted at once and ignored knocks meant for their earlier runs.
+- **An invitation with three dead doors** (1078), although the member who gave it could be reached.
+- **The policer** refused a fifth of the frames of a 60 fps camera whose encoder budgets for 30, in an idle meeting (23). It is more lenient at the ceiling.
+
+## Routes that suited only the daily call
+The overlay assumed regions full of peers. Where each person sits in another town, a gateway or a relay is a long way round.
+
+| on 86 everyday meetings of 3 to 24 people | broke a promise | `served_pairs`, mean | `on_time`, median | median delay |
+| --- | --- | --- | --- | --- |
+| gateways and relays as in a large meeting | 14 | 0.865 | 0.99873 | 42 ms |
+| viewers go round a gateway or relay that is far out of the way | 12 | 0.896 | 0.99893 | 42 ms |
+| **and a source with upload to spare serves everybody itself** | **8** | 0.892 | **0.99971** | **31 ms** |
+| the same, up to 45% of its upload instead of 25% | 10 | 0.893 | 0.99977 | 31 ms |
+
+Going round first sent a whole region to a source on a phone, which was worse (seed 60: 98.3% on time to 93.3%). It now spares weak sources, leaves hopeless
+ways alone, and wants a saving of 26 ms.
+
+**Bids for missed frames.** A distributor sends parity when its model says that a repair will not fit. Near that edge the model was wrong, and pairs 30 ms apart
+played 93%. So a viewer that really misses frames now bids for parity (`relay/miss_price.h`). `served_pairs`, by the relays' utilisation up to which bids are heeded:
+
+| `--tune bids_below=` | 0 | **0.62** | 0.72 | always |
+| --- | --- | --- | --- | --- |
+| nasty/no-clusters | 0.826 | 0.859 | 0.858 | 0.968 |
+| quick/slow-tail | 0.774 | 0.760 | 0.840 | 0.874 |
+| nasty/bursty-loss | 0.811 | 0.822 | 0 | 0 |
+| quick/shared-relays | 0.984 | 0.939 | 0 | 0 |
+
+The zeros are rate cuts: the extra parity raised prices, although 99.5% or more of frames were on time. I had hoped for more: at 0.62 bids help idle meetings and
+little else. These figures are from before prices learnt to leave out parity that can yield.
+
+## An hour
+`scenarios/hour.toml` has 20 people, and a crash with an empty disk every 10 s, among leaves, pauses, moves, cuts and floods. Every promise holds: 99.90% on
+time, all pairs served, and no freeze over 0.62 s. Before the fixes above it had freezes of 17 s.
+
+| minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| most heap in use, MB, all nodes and the network | 9.37 | 9.45 | 9.67 | 9.85 | 10.39 | 10.48 |
+
+That is 12% in an hour, or 55 kB a node, so nearly flat rather than flat. Each node remembers the departed for 30 minutes, and the streams it has played up to a
+bound, and the lab keeps its list of faults; I did not measure their shares. To repeat it: `build/tests/test_sim --gtest_also_run_disabled_tests --gtest_filter='*AnHour*'`.
