@@ -1,0 +1,46 @@
+# What does a link really carry?
+
+**Decision:** believe the cap until a queue says otherwise, take the capacity from how fast that queue is served, and look
+for more with trains of padding that can only understate. Downlinks are treated the same way, from the other end.
+[docs/rates.md](../docs/rates.md) describes both.
+
+## The problem
+Promise 4 counts bytes *offered* against the true capacity from 10 s after an untold change. That rules out the usual way
+of finding capacity, which is to send more until a queue forms. And a queue of 50 ms on a strong relay is 50 ms for everybody.
+
+A node has one great advantage over a TCP sender: a hundred links that share nothing but its own last mile. The lower
+quartile of their delays is that last mile's queue, whatever any one peer suffers.
+
+## Measuring
+While a queue stands, the bytes between two datagrams leave it in the time between their departures, which is send time
+plus queueing delay. The first 60 ms of a queue are enough. In a model of a 75 Mbit/s link shrunk to 25 behind 250 or 500 ms
+of buffer (`tests/rate/uplink_gauge_test.cpp`, ten seeds), the queue is gone within 1.5 s and no later second is over.
+
+If B bytes enter a link at once and the last has left after d, the link carries at least B / d. Jitter only lengthens d.
+A train is 10 ms of the believed capacity, once a second, so it costs 1%. In a 100-peer cut of rate-swing, 25 links
+shrank untold from 50-100 Mbit/s to 25: all were found within a second, at 21.5 to 24.6 usable. A second after they
+recovered, 18 were back at their caps, and after two seconds, 22 to 25.
+
+## What went wrong
+| mistake | how it showed | cure |
+| --- | --- | --- |
+| Counting a whole train for a sample from its middle | up to 1.2 times the capacity in the model | padding carries no timing; only the tails do |
+| Comparing a 16 µs stamp with the train's exact time | 28 of 50 links still low 24 s after recovery | allow for the rounding |
+| Loss counted from before the drain | a 2 Mbit/s link measured at 0.39 | count only intervals that began after it |
+| Learning "usual" loss from a full buffer, and taking its flat delay for a longer path | 7.7 times the capacity, for good | learn only without a queue; two fruitless cuts before accepting a delay |
+| Trusting the first measurement | up to 11% high, and a queue that crept up unseen: 1.016 of the capacity | take 91% of it, and let trains prove the rest |
+| Testing a step in delay for growth, against bursty traffic | slow-tail cut a strong link to 0.3 Mbit/s | equal delay both ways is enough |
+| One peer, and its downlink the narrow link | the tail overtook the train, and 600 kbit/s was "proved" to be 2,711 | hold a lone tail back by a third of the train |
+
+Every one of the gauge's false alarms was an event that touched all links at once, which is just what it looks for: a
+healed cut, a move, a host that stalls. Its second line of defence is that sending less must help, or the cut is undone.
+
+## Downlinks
+The first version raised its allowance by 20% a second after signs of room. That never flapped, but cameras took 12 s to
+come back in `short-downlinks.toml`, and promise 3 allows 5. Now the receiver asks for padding, and two bursts that arrive
+faster than the old capacity lift the limit altogether: all were back within 2 s. If the link is still short, the queue
+shows it in under a second, and bursts are then distrusted for 30 s or more.
+
+## Not tested
+Real shapers with burst allowances, Wi-Fi aggregation, and sharing a link with TCP. With no cap the node takes 70% of what
+it proves and yields to any queue that it can shorten, but that has been seen only in the model.
