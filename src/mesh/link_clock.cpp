@@ -100,7 +100,7 @@ void LinkClock::age(Instant now) {
   aged_to_ = now;
   ways_[0].least_ms += loosening(Way::in) * elapsed_ms;
   ways_[1].least_ms += loosening(Way::out) * elapsed_ms;
-  const double drift_explains_ms = 2 * drift_error_ * elapsed_ms;
+  const double drift_explains_ms = std::abs(2 * drift_error_ * elapsed_ms);
   crept_ms_ -= std::clamp(crept_ms_, -drift_explains_ms, drift_explains_ms);
   drift_error_ += kDriftWanderPerMs * elapsed_ms;
 }
