@@ -30,7 +30,7 @@ constexpr double kBelievedBelow = 0.4;
 constexpr double kBidsBelow = 0.72;
 constexpr double kBidsRamp = 0.1;
 // No less than the subscriber allows, or there would be frames with neither parity nor a request.
-constexpr Duration kRoundMargin = 6ms;
+constexpr Duration kRoundMargin = 4500us;
 constexpr Duration kLongRound = 150ms;
 constexpr int64_t kMostFurtherRounds = 3;
 constexpr size_t kLongestLikelyRun = 3;

@@ -8,7 +8,6 @@ constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 constexpr Duration kFutureTolerance = 100ms;
 constexpr Duration kLongestInterval = 250ms;
 constexpr Duration kKeepForMixes = 30s;
-constexpr Duration kUsualUncertainty = 1500us;
 constexpr int kIntervalMemory = 8;
 constexpr size_t kTypicalSymbols = kLargeFrameSymbols - 1;
 constexpr Duration kGuessTolerance = 5ms;
@@ -93,6 +92,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
     return;
   }
   slot.done = true;
+  slot.in_time = now - slot.sent_at <= context_.deadline - kAsymmetryMargin - clock.uncertainty;
   slot.ask_at = kNever;
   if (slot.spoilt) {
     for (const Peer liar : slot.spoilt->liars(*slot.assembly)) accuse(now, route, liar);
@@ -100,7 +100,8 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
 
   frames.bytes_seen += header.sealed_bytes;
   route.age = frames.arrival.beyond(kTypicalDeviations);
-  route.overdue = repair_.earliest_age(frames);
+  route.uncertainty = clock.uncertainty;
+  route.overdue = repair_.earliest_age(frames) + clock.uncertainty;
   if (frame->since_previous < kLongestInterval) {
     route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;
   }
@@ -137,8 +138,7 @@ bool Receiver::may_be_asked(const StreamRoute& route) const {
 void Receiver::expire(Instant now, StreamFrames& frames) {
   frames.slots.erase_if([&](FrameSlot& slot) {
     if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
-    const Instant play_by = slot.sent_at + context_.deadline - kAsymmetryMargin - kUsualUncertainty;
-    frames.miss_price.add(!slot.done || slot.symbol_at > play_by);
+    frames.miss_price.add(!slot.in_time);
     // A frame of which nothing came may never have been sent, and one that always comes late is past helping.
     if (!slot.done && slot.assembly && frames.arrival.beyond(kSlowestDeviations) < context_.deadline)
       tail_price_.add(context_.deadline);

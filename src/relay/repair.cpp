@@ -25,8 +25,8 @@ constexpr double kCautionPerAsk = -0.004;
 
 constexpr Duration kOverdueMargin = 2ms;
 constexpr Duration kLargeFramePause = 14ms;
-// For jitter, the two ends' wake-ups and the uncertainty of the clocks.
-constexpr Duration kAnswerMargin = 6ms;
+// For jitter and the two ends' wake-ups.
+constexpr Duration kAnswerMargin = 4ms;
 constexpr double kRoundTripDoubt = 0.1;
 constexpr Duration kRetryMargin = 4ms;
 constexpr Duration kWakeMargin = 2ms;
@@ -73,7 +73,7 @@ Instant Repair::moment_to_ask(const StreamRoute& route, const StreamFrames& fram
   const Duration overdue = overdue_age(frames);
   Instant at = slot.sent_at + (route.subscribers.empty() ? patient_age(frames, rtt) : overdue);
 
-  const Instant last = last_moment(slot, rtt);
+  const Instant last = last_moment(route, slot, rtt);
   // One request with time for another is far cheaper than a last one, which is sent twice.
   const Instant last_but_one = last - rtt - kRetryMargin - kWakeMargin;
   const Instant sure_enough = slot.sent_at + (overdue + earliest_age(frames)) / 2;
@@ -87,8 +87,8 @@ Instant Repair::moment_to_ask(const StreamRoute& route, const StreamFrames& fram
 }
 
 // After this a request cannot be answered in time.
-Instant Repair::last_moment(const FrameSlot& slot, Duration rtt) const {
-  return slot.sent_at + context_.deadline - kAsymmetryMargin - rtt - kAnswerMargin;
+Instant Repair::last_moment(const StreamRoute& route, const FrameSlot& slot, Duration rtt) const {
+  return slot.sent_at + context_.deadline - kAsymmetryMargin - route.uncertainty - rtt - kAnswerMargin;
 }
 
 void Repair::expect_around(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
@@ -136,7 +136,7 @@ void Repair::ask(Instant now, const StreamRoute& route, FrameNumber number, Fram
   const Upstream* upstream = route.feeding();
   if (!upstream) return;
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;
-  const Instant last = last_moment(slot, rtt);
+  const Instant last = last_moment(route, slot, rtt);
   if (now > last + kAnswerMargin) return;
 
   const Instant retry_at = now + rtt + kRetryMargin;

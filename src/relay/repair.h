@@ -33,7 +33,7 @@ class Repair {
   void ask(Instant now, const StreamRoute& route, FrameNumber number, FrameSlot& slot);
   void send(Instant now, Peer to, const Ask& ask);
   std::optional<Peer> second_opinion(const StreamRoute& route) const;
-  Instant last_moment(const FrameSlot& slot, Duration rtt) const;
+  Instant last_moment(const StreamRoute& route, const FrameSlot& slot, Duration rtt) const;
 
   const DeliveryContext& context_;
   const bool asks_;

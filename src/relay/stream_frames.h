@@ -12,8 +12,9 @@ struct FrameSlot {
   FrameSlot(FrameNumber frame, Instant sent) : number(frame), sent_at(sent) {}
 
   const FrameNumber number;
-  Instant sent_at;                   // on this host's clock; a guess until a symbol has come
-  bool done = false;                 // it passed its seal. The assembly is kept only if it may be needed.
+  Instant sent_at;    // on this host's clock; a guess until a symbol has come
+  bool done = false;  // it passed its seal. The assembly is kept only if it may be needed.
+  bool in_time = false;
   std::unique_ptr<Assembly> spoilt;  // an earlier try that did not, kept to find out whose fault that was
 
   // As a subscriber.

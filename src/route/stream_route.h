@@ -94,8 +94,9 @@ struct StreamRoute {
   Duration age{};  // of a typical frame when it is complete here
   uint8_t tail_price = 0;
   uint8_t miss_price = 0;
-  Duration overdue{};  // the age past which a symbol is more likely lost than slow
-  Rate rate;           // of the stream, headers included
+  Duration uncertainty{};  // of the source's clock, which comes off the deadline
+  Duration overdue{};      // the age past which a symbol is more likely lost than slow
+  Rate rate;               // of the stream, headers included
 
   // Those that others depend on take every layer.
   uint8_t layers_needed() const { return subscribers.empty() ? layers : kAllLayers; }
