@@ -10,7 +10,7 @@ namespace tidemesh {
 namespace {
 
 // What it is worth, in symbols, to spare one viewer:
-constexpr double kMissHarm = 100;        // a missed frame
+constexpr double kMissHarm = 85;         // a missed frame
 constexpr double kWaitHarm = 2;          // any wait for repair
 constexpr double kKeyFrameFactor = 2;    // the whole picture hangs on it
 constexpr double kTopLayerFactor = 0.5;  // nothing much does
@@ -45,8 +45,8 @@ constexpr double kLeastRation = 0.03;
 constexpr double kLeastTrunkRation = 0.2;  // a trunk's parity is a small part of any load
 constexpr double kMostLoss = 0.35;
 
-// A spare in a mix costs about this share of one on its own.
-constexpr double kShareOfMix = 0.8;
+// A spare in a mix costs half as much as one on its own, but it also fails more often.
+constexpr double kShareOfMix = 0.95;
 constexpr Duration kMixMargin = 4ms;
 constexpr float kMostRiskInMix = 0.09f;
 constexpr float kMixBelow = 0.7f;

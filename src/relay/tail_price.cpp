@@ -10,8 +10,8 @@ constexpr double kTailShare = 0.89;
 // A receiver that already gets many bytes it cannot use settles for a later one. For all receivers, each
 // 3 ms off the worst delay cost about a point of useless bytes.
 constexpr double kThriftyTailShare = 0.93;
-constexpr double kThriftyFromWaste = 0.07;
-constexpr double kThriftyByWaste = 0.14;
+constexpr double kThriftyFromWaste = 0.09;
+constexpr double kThriftyByWaste = 0.18;
 constexpr double kWasteMemory = 4000;  // symbols
 constexpr double kTailAllowance = 0.007;
 constexpr double kMostTailPrice = 200;
