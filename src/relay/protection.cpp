@@ -116,6 +116,10 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
       cover.spares = std::max(cover.spares, std::min(frame.symbols, kLongestLikelyRun) + (cover.spares > 1));
     return cover;
   }
+  // A mix repairs one loss, and takes the direct path. It is no last defence against a run of them on that
+  // path.
+  if (subscriber.paths != Paths::one && repaired > usable_ && conditions.relays_busy < kSparesApartBelow)
+    return cover;
   if (!mixes_ || cover.risk > kMostRiskInMix || (cover.spares == 0 && harm * cover.risk < kShareOfMix))
     return cover;
   // Mixes leave from this node's own uplink.

@@ -31,6 +31,7 @@ constexpr Duration kNearRelayCost = 20ms;
 constexpr Duration kArrivalMargin = 10ms;
 constexpr Duration kCostOfAnyRelay = 45ms;
 constexpr float kFarDetourMs = 60;
+constexpr double kDetourForSparesMs = 30;
 constexpr float kWalledShare = 0.05f;
 constexpr float kBusierBy = 0.05f;
 
@@ -149,7 +150,8 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
     if (served_as_relay(subscriber)) continue;
     if (join_group(job, *subscriber, quota) || join_group(job, *subscriber, kMaxGroupSize)) continue;
     // None of those drawn suits it. Another relay pays only if others are still to be placed.
-    if (extra_groups > 0 && !subscriber->direct && subscriber != relayed_.back()) {
+    const bool pays = !subscriber->direct && subscriber != relayed_.back();
+    if (extra_groups > 0 && (pays || needs_another_path(job, *subscriber))) {
       --extra_groups;
       add_group(*subscriber);
       if (join_group(job, *subscriber, kMaxGroupSize)) continue;
@@ -201,6 +203,11 @@ bool Spreader::is_addressed(Peer peer) const {
   return index(peer) < addressed_in_.size() && addressed_in_[index(peer)] == plans_;
 }
 
+// Where losses come in runs, a spare that follows its frame down the direct path is mostly lost with it.
+bool Spreader::needs_another_path(const Job& job, const Subscriber& subscriber) const {
+  return job.parity && subscriber.paths != Paths::one && pool_.utilisation() < kSparesApartBelow;
+}
+
 // An open relay is drawn for those behind symmetric NATs however busy it is, having few rivals. Others must
 // not fill up its group: at 72% utilisation that cost the walled 8.5% of their frames, against 0.7%.
 bool Spreader::kept_for_the_walled(const Relay& relay) const {
@@ -230,7 +237,9 @@ bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t q
   }
   if (!best) return false;
   const double detour_ms = best_ms - to_ms(subscriber.hop) - fair_cost_ms(job, subscriber, *best->relay);
-  if (delay_aware_ && detour_ms > std::min<double>(kDetourInPatiences * patience_ms, kFarDetourMs))
+  const double least_ms = needs_another_path(job, subscriber) ? kDetourForSparesMs : 0;
+  if (delay_aware_ &&
+      detour_ms > std::clamp<double>(kDetourInPatiences * patience_ms, least_ms, kFarDetourMs))
     return false;
 
   // With no time for a repair, which its slack allows for.

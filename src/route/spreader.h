@@ -57,6 +57,7 @@ class Spreader {
   Relay* fixed_relay(const Job& job, const Subscriber& lead) const;
   bool can_lead_to(const Relay& relay, const Subscriber& lead) const;
   bool is_addressed(Peer peer) const;
+  bool needs_another_path(const Job& job, const Subscriber& subscriber) const;
   bool kept_for_the_walled(const Relay& relay) const;
   double fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);

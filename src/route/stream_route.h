@@ -16,6 +16,9 @@ enum class Paths : uint8_t {
   all_apart,     // every symbol takes a path of its own, which needs the least parity
   parity_apart,  // there is no time for a relay unless something is lost
 };
+// Above this utilisation of the relays, keeping every last spare off the direct path loses more than it
+// saves.
+inline constexpr float kSparesApartBelow = 0.66f;
 
 // Somebody to whom this node distributes a stream.
 struct Subscriber {
