@@ -55,9 +55,10 @@ struct RouteContext {
   }
 
   // The distance of the nearest neighbour: mostly this node's own last mile, and the yardstick for "near".
+  // It must rise with the others when that last mile turns slow, or every gateway would seem too far.
   Duration nearest() const {
     const auto neighbours = mesh.neighbours();
-    return neighbours.empty() ? Duration{} : mesh.link(neighbours.front()).base_rtt;
+    return neighbours.empty() ? Duration{} : distance(neighbours.front());
   }
 };
 
