@@ -42,3 +42,22 @@ That is always somebody with a 50 to 60 ms round trip to their gateway, 4% of wh
 We stay under 5%. So a viewer aims for 133 ms while little of what it gets is wasted, and settles for 139 ms when much is.
 
 The aim of 99.99% at 1.15 bytes per useful byte was not reached. Headers and seals alone are 1.10, repair that is really needed adds 0.035, and control 0.01.
+
+## Far phones under runs of loss
+In a 151-peer copy of `slow-tail.toml`, phones across the Atlantic missed 1% of small frames that their gateway had in good time. There was no
+time to ask, and the only cover was a mix, or a spare that fell back to the direct path. One run of losses took the frame and its cover together.
+
+| tried, on one seed | served | worst pair | phones on time |
+| --- | --- | --- | --- |
+| as it was | 99.67% | 97.0% | 99.43% |
+| a real spare in place of a mix | 99.88% | 97.2% | 99.54% |
+| the spare may take a 30 ms detour to get another path | 99.81% | 97.6% | 99.51% |
+| both | 99.98% | 98.0% | 99.55% |
+| both, and a miss counts 2.5 times | 99.25% | 78.0% | 98.94% |
+
+More parity was worse, not better. Where a region had lost three strong peers, the two changes together cost about a point of served pairs,
+so they apply only while relays are under 66% busy. What is left of the gain is small: on two seeds, peers on slow links went from 99.5% to 99.7% on
+time, and phones did not move. A higher floor under the parity ration did nothing for the overloaded region (88% served at 0.03, 0.12 and 0.25).
+
+A peer whose own last mile turned slow judged its gateways by their present round trips against its nearest neighbour's old one, and left them all.
+With both measured alike, the longest freeze in that event fell from 3.6 and 3.8 s to 1.3 and 1.0 s.
