@@ -58,6 +58,17 @@ constexpr Duration kTailRamp = 6ms;
 
 Duration round_of(const Subscriber& subscriber) { return 2 * subscriber.hop + kRoundMargin; }
 
+double loss_to(const Subscriber& subscriber, const Protection::Conditions& conditions) {
+  const bool one_hop = subscriber.direct && subscriber.paths == Paths::one;
+  return std::min<double>(subscriber.loss + (one_hop ? 0 : conditions.relay_loss), kMostLoss);
+}
+
+// On a single path, one run of losses takes several of the frame's symbols together.
+size_t spares_against_a_run(size_t spares, size_t symbols) {
+  if (spares == 0) return 0;
+  return std::max(spares, std::min(symbols, kLongestLikelyRun) + (spares > 1));
+}
+
 double ration_of(const Subscriber& subscriber, const Protection::Conditions& conditions) {
   const float busy = subscriber.direct ? conditions.self_busy : conditions.relays_busy;
   const double upload_left = (kRationTo - busy) / (kRationTo - kRationFrom);
@@ -97,36 +108,38 @@ Protection::Protection(const Tuning& tuning, Duration deadline)
 Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscriber,
                                     const Conditions& conditions) const {
   if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return {static_cast<size_t>(fixed_spares_)};
-  const double loss = std::min<double>(
-      subscriber.loss + (subscriber.direct && subscriber.paths == Paths::one ? 0 : conditions.relay_loss),
-      kMostLoss);
+  const double loss = loss_to(subscriber, conditions);
   const Duration repaired = repaired_at(frame, subscriber, conditions);
-  const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
-  const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
-  const double bid =
-      subscriber.terms.miss_price * std::clamp((kBidsBelow - conditions.relays_busy) / kBidsRamp, 0.0, 1.0);
-  const double harm = (harm_of_shortfall(frame, subscriber, repaired) + bid) * ration / cost;
-
-  Cover cover{cheapest_spares(frame.symbols, loss, harm),
-              {},
-              static_cast<float>(loss * static_cast<double>(frame.symbols))};
+  const double harm = harm_per_spare(frame, subscriber, conditions, repaired);
+  Cover cover{.spares = cheapest_spares(frame.symbols, loss, harm),
+              .risk = static_cast<float>(loss * static_cast<double>(frame.symbols))};
   if (subscriber.direct && subscriber.paths == Paths::parity_apart) {
-    // One run takes several of the frame's symbols together.
-    if (cover.spares > 0)
-      cover.spares = std::max(cover.spares, std::min(frame.symbols, kLongestLikelyRun) + (cover.spares > 1));
+    cover.spares = spares_against_a_run(cover.spares, frame.symbols);
     return cover;
   }
   // A mix repairs one loss, and takes the direct path. It is no last defence against a run of them on that
   // path.
-  if (subscriber.paths != Paths::one && repaired > usable_ && conditions.relays_busy < kSparesApartBelow)
+  if (subscriber.paths != Paths::one && repaired > usable_ && conditions.relays_busy < kSparesApartBelow) {
     return cover;
-  if (!mixes_ || cover.risk > kMostRiskInMix || (cover.spares == 0 && harm * cover.risk < kShareOfMix))
-    return cover;
+  }
+  const bool worth_a_share = cover.spares > 0 || harm * cover.risk >= kShareOfMix;
+  if (!mixes_ || cover.risk > kMostRiskInMix || !worth_a_share) return cover;
   // Mixes leave from this node's own uplink.
-  if (subscriber.direct || conditions.self_busy < kMixBelow)
+  if (subscriber.direct || conditions.self_busy < kMixBelow) {
     cover.mix_within = time_to_mix(frame, subscriber, repaired);
+  }
   if (cover.mix_within && cover.spares > 0) --cover.spares;
   return cover;
+}
+
+// What a shortfall is worth preventing, counted in this frame's own symbols.
+double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscriber,
+                                  const Conditions& conditions, Duration repaired_at) const {
+  const double heed = std::clamp((kBidsBelow - conditions.relays_busy) / kBidsRamp, 0.0, 1.0);
+  const double harm = harm_of_shortfall(frame, subscriber, repaired_at) + subscriber.terms.miss_price * heed;
+  const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
+  const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
+  return harm * ration / cost;
 }
 
 // The age at which the subscriber's dependents would have the frame, had it to ask once.

@@ -33,6 +33,8 @@ class Protection {
 
  private:
   Duration repaired_at(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
+  double harm_per_spare(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions,
+                        Duration repaired_at) const;
   double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at) const;
   std::optional<Duration> time_to_mix(const Frame& frame, const Subscriber& subscriber,
                                       Duration repaired_at) const;

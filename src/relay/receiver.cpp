@@ -73,8 +73,9 @@ FrameSlot* Receiver::slot_for(Peer from, const StreamRoute& route, StreamFrames&
     if (frames.held_bytes + header.sealed_bytes > kMaxHeldBytes) return nullptr;
     frames.held_bytes += header.sealed_bytes;
     slot.assembly.emplace(header);
-    if (std::chrono::abs(slot.sent_at - sent_at) > kGuessTolerance)
-      slot.asks = 0;  // those were for a wrong guess
+    if (std::chrono::abs(slot.sent_at - sent_at) > kGuessTolerance) {
+      slot.asks = 0;
+    }  // those were for a wrong guess
     slot.sent_at = sent_at;
   }
   return &slot;
@@ -140,8 +141,9 @@ void Receiver::expire(Instant now, StreamFrames& frames) {
     if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
     frames.miss_price.add(!slot.in_time);
     // A frame of which nothing came may never have been sent, and one that always comes late is past helping.
-    if (!slot.done && slot.assembly && frames.arrival.beyond(kSlowestDeviations) < context_.deadline)
+    if (!slot.done && slot.assembly && frames.arrival.beyond(kSlowestDeviations) < context_.deadline) {
       tail_price_.add(context_.deadline);
+    }
     release(frames, slot);
     return true;
   });

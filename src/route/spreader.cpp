@@ -70,8 +70,9 @@ std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
     relay.busy_until = std::max(relay.busy_until, now) + relay.offer.capacity.time_for(bytes);
     sends_.push_back(std::move(group.send));
   }
-  for (const Subscriber* subscriber : direct_)
+  for (const Subscriber* subscriber : direct_) {
     sends_.push_back({subscriber->peer, subscriber, subscriber->hop});
+  }
   return sends_;
 }
 
@@ -126,22 +127,10 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
   if (relayed_.empty()) return;
   const size_t count = group_count(job, relayed_.size());
   const size_t quota = divide_up(relayed_.size(), count);
-  const auto add_group = [&](const Subscriber& lead) {
-    Relay* relay = draw_relay(now, job, lead, quota, frame);
-    if (!relay) return;
-    groups_.push_back({relay, {.to = relay->peer}});
-    if (striped_ && frame.relays_used.size() < frame.relays_used.static_capacity)
-      frame.relays_used.push_back(relay->peer);
-  };
-  for (size_t lead = 0; lead < relayed_.size(); lead += quota) add_group(*relayed_[lead]);
+  for (size_t lead = 0; lead < relayed_.size(); lead += quota)
+    add_group(now, job, *relayed_[lead], quota, frame);
 
-  // A relay that subscribes has its own copy by being a relay.
-  const auto served_as_relay = [&](const Subscriber* subscriber) {
-    const auto group = std::ranges::find(groups_, subscriber->peer, [](const Group& g) { return g.send.to; });
-    if (group == groups_.end()) return false;
-    if (!group->send.neediest) group->send = {subscriber->peer, subscriber, subscriber->hop};
-    return true;
-  };
+  const auto served_as_relay = [&](const Subscriber* subscriber) { return serve_as_relay(*subscriber); };
   std::erase_if(direct_, served_as_relay);
   std::erase_if(relayed_, served_as_relay);
 
@@ -153,11 +142,27 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
     const bool pays = !subscriber->direct && subscriber != relayed_.back();
     if (extra_groups > 0 && (pays || needs_another_path(job, *subscriber))) {
       --extra_groups;
-      add_group(*subscriber);
+      add_group(now, job, *subscriber, quota, frame);
       if (join_group(job, *subscriber, kMaxGroupSize)) continue;
     }
     direct_.push_back(subscriber);
   }
+}
+
+void Spreader::add_group(Instant now, const Job& job, const Subscriber& lead, size_t quota,
+                         FrameSoFar& frame) {
+  Relay* relay = draw_relay(now, job, lead, quota, frame);
+  if (!relay) return;
+  groups_.push_back({relay, {.to = relay->peer}});
+  if (frame.relays_used.size() < frame.relays_used.static_capacity) frame.relays_used.push_back(relay->peer);
+}
+
+// A relay that subscribes has its own copy by being a relay. False if the subscriber is none.
+bool Spreader::serve_as_relay(const Subscriber& subscriber) {
+  const auto group = std::ranges::find(groups_, subscriber.peer, [](const Group& g) { return g.send.to; });
+  if (group == groups_.end()) return false;
+  if (!group->send.neediest) group->send = {subscriber.peer, &subscriber, subscriber.hop};
+  return true;
 }
 
 // By weight, which falls off exponentially with the relay's handicap.
@@ -223,8 +228,21 @@ double Spreader::fair_cost_ms(const Job& job, const Subscriber& subscriber, cons
   return std::min<double>(2 * relay.hop_ms, to_ms(std::max(job.backlog + all_direct, kNearRelayCost)));
 }
 
-bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t quota) {
+bool Spreader::too_far_round(const Job& job, const Subscriber& subscriber, const Relay& relay) const {
+  const float path_ms = *relay.path_ms(subscriber.peer);
   const double patience_ms = patience_ms_of(subscriber, job);
+  const double detour_ms = path_ms - to_ms(subscriber.hop) - fair_cost_ms(job, subscriber, relay);
+  const double least_ms = needs_another_path(job, subscriber) ? kDetourForSparesMs : 0;
+  if (detour_ms > std::clamp<double>(kDetourInPatiences * patience_ms, least_ms, kFarDetourMs)) {
+    return true;
+  }
+
+  // With no time for a repair, which its slack allows for.
+  const Duration longest_detour = subscriber.slack + 2 * subscriber.hop - job.lateness - kArrivalMargin;
+  return from_ms(path_ms) - subscriber.hop > std::max(longest_detour, kCostOfAnyRelay);
+}
+
+bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t quota) {
   const bool walled = context_.mesh.member(subscriber.peer).reach == Reach::symmetric;
   Group* best = nullptr;
   float best_ms = 0;
@@ -235,17 +253,7 @@ bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t q
     best = &group;
     best_ms = *path_ms;
   }
-  if (!best) return false;
-  const double detour_ms = best_ms - to_ms(subscriber.hop) - fair_cost_ms(job, subscriber, *best->relay);
-  const double least_ms = needs_another_path(job, subscriber) ? kDetourForSparesMs : 0;
-  if (delay_aware_ &&
-      detour_ms > std::clamp<double>(kDetourInPatiences * patience_ms, least_ms, kFarDetourMs))
-    return false;
-
-  // With no time for a repair, which its slack allows for.
-  const Duration longest_detour = subscriber.slack + 2 * subscriber.hop - job.lateness - kArrivalMargin;
-  if (delay_aware_ && from_ms(best_ms) - subscriber.hop > std::max(longest_detour, kCostOfAnyRelay))
-    return false;
+  if (!best || (delay_aware_ && too_far_round(job, subscriber, *best->relay))) return false;
 
   Send& send = best->send;
   if (send.seats.empty()) {

@@ -52,6 +52,8 @@ class Spreader {
   size_t group_count(const Job& job, size_t subscribers) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
+  void add_group(Instant now, const Job& job, const Subscriber& lead, size_t quota, FrameSoFar& frame);
+  bool serve_as_relay(const Subscriber& subscriber);
   Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
                     const FrameSoFar& frame);
   Relay* fixed_relay(const Job& job, const Subscriber& lead) const;
@@ -60,6 +62,7 @@ class Spreader {
   bool needs_another_path(const Job& job, const Subscriber& subscriber) const;
   bool kept_for_the_walled(const Relay& relay) const;
   double fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
+  bool too_far_round(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);
 
   RouteContext& context_;
