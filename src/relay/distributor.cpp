@@ -145,7 +145,9 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
       parcel.record = forward_record({due - now, onward, job.parity, seats, route.following}, *record);
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
-    router_.count_upload(route.id, packet_bytes);
+    // Direct copies that are sent by choice give way to relays before they could cost the camera its rate.
+    const bool by_choice = send.seats.empty() && send.neediest->direct;
+    router_.count_upload(route.id, by_choice ? packet_bytes / 2 : packet_bytes);
     context_.uplink.carry(route.following, packet_bytes);
     context_.uplink.send(now, std::move(parcel));
   }
