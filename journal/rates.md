@@ -58,7 +58,7 @@ The formula took minutes. Deciding what to put into it took the rest. These are 
 | The open relays' whole utilisation, for those behind symmetric NATs | Everybody was held at 157 with the meeting 40% busy. Open relays are in demand for everything, at any rate. | Only the load that no other relay could take. |
 | Each gateway on its own view | One source at 230 among others at 258. | A gateway goes by its region's median, within 10%. Fairness went from 0.92 to 0.985. |
 | All bytes sent | An overload's repairs are counted, so the first price is too low, and then creeps up by a tenth: settled in 11.9 s. | Passing parity and repair are left out, and a target is slow to rise by a little: 1.7 s. |
-| A target that jumps when the price is 14%, or 25%, above it | Some sources jumped and others did not, ten seconds after the change. | It is drawn smoothly to within 13%. |
+| A target that jumps when the price is 14%, or 25%, above it | Some sources jumped and others did not, ten seconds after the change. | It is drawn smoothly to within 9%. |
 | Relays' distance from the idle round trip | A gateway whose own last mile turned slow wrote off all its relays, and cut its sources to 340. | From the nearest relay as it is now. |
 
 ## How busy should relays be?

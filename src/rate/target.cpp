@@ -31,7 +31,7 @@ constexpr double kMemoryGrowth = 0.35;
 // A target that followed it would never be steady, and a little less rate harms nobody.
 constexpr double kRiseCaution = 10;
 // No further below the price than this, so that sources that overshot by different amounts end up together.
-constexpr double kMostHeldBack = 0.13;
+constexpr double kMostHeldBack = 0.09;
 constexpr Duration kCatchingUp = 1s;
 constexpr Duration kRebound = 2s;  // but the price's first rebound from the overload is followed
 
@@ -52,7 +52,11 @@ void Target::update(Instant now, std::optional<Rate> price) {
   const double caution = recent_ > settled_ ? std::lerp(1, kRiseCaution, resting) : 1;
   const double slowing_ms = std::min(to_ms(at_rest) * kMemoryGrowth, to_ms(kLongestMemory)) * caution;
   settled_ += (recent_ - settled_) * weight_of(elapsed, kShortestMemory + from_ms(slowing_ms));
-  settled_ += std::max(recent_ - settled_ - kMostHeldBack, 0.0) * weight_of(elapsed, kCatchingUp);
+
+  // Not at once: a price leaps for a moment whenever a gateway changes hands.
+  const double behind = recent_ - settled_ - kMostHeldBack;
+  behind_since_ = behind > 0 ? std::min(behind_since_, now) : kNever;
+  if (now - behind_since_ >= kCatchingUp) settled_ += behind * weight_of(elapsed, kCatchingUp);
 }
 
 bool Target::price_has_moved(Instant now, Duration elapsed) {

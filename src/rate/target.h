@@ -29,6 +29,7 @@ class Target {
   double settled_;
   double noise_ = 0;  // mean distance between the two, at rest
   Instant apart_since_ = kNever;
+  Instant behind_since_ = kNever;
   Instant moved_at_ = kLongAgo;
 };
 
