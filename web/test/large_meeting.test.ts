@@ -47,6 +47,8 @@ test("in a meeting of 600", async (t) => {
 
   await t.test("only the tiles that can be seen are watched", async () => {
     await eventually("all forty are watched", () => watched().length === 40);
+    // If her own tile came after the scroll, it would push the last one into a new row, out of sight.
+    await eventually("Ada has a tile too", async () => (await page.locator(".tile").count()) === 41);
     await page.setViewportSize({ width: 390, height: 700 });
     await eventually("only the first are", () => watched().length < 16 && watched().includes(OTHERS[0]!.id));
     assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
