@@ -80,7 +80,7 @@ played 93%. So a viewer that really misses frames now bids for parity (`relay/mi
 | quick/shared-relays | 0.984 | 0.939 | 0 | 0 |
 
 The zeros are rate cuts: the extra parity raised prices, although 99.5% or more of frames were on time. I had hoped for more: at 0.62 bids help idle meetings and
-little else. These figures are from before prices learnt to leave out parity that can yield.
+little else. These figures are from before prices learnt to leave out parity that can yield. The constant has since been raised to 0.72.
 
 ## An hour
 `scenarios/hour.toml` has 20 people, and a crash with an empty disk every 10 s, among leaves, pauses, moves, cuts and floods. Every promise holds: 99.90% on
