@@ -48,7 +48,11 @@ Somebody who wrote none of them read every commit that changes a line of an exis
 | `Ration`: 12 s became 14 s | Follows a deliberate 2 s more of grace; the share asserted is the same. |
 | `Meeting::first_behind` adds a host if the draw has none behind that NAT | No bound changes, and the test gets the host that it is about. |
 | The page's patience: 20 s became 120 s | It bounds waiting only; no assertion is about time. |
+| The page's large meeting waits for the viewer's own tile before it scrolls | As strict: one more thing must come true, and no assertion changed. |
 | The audit's stalled client stops reading instead of being signalled | As strict: the node sees the same unread socket for the same 14 s, and the check fails unless frames were dropped. |
 | tests/calls/unmet.txt | No floor was ever lowered. But it turns a failure into a skip: **every scenario listed there breaks a promise or an expectation.** |
 
 The full run also found a fault: a downlink that was measured again while its queue drained was underrated, took its next burst for growth, and was flooded a second time.
+
+Two fault tests sit close to their limits. `nasty/all-cable` failed at 69d5090 (one pair at 97.75%), and `ARelayThatCorruptsSymbols` with seed 4 at 3f88241 (98.99% on time against 99%).
+Both pass at f9adc87, unchanged, after tuning that was not aimed at them. Their margin is thin, and the next change to routing may tip them again.
