@@ -87,15 +87,26 @@ after a cut was 0.63 for seed 1 and 0.65 for the rest. No cap was breached in an
 | 4 | 1 | 0.979 | 5.7 | 263, 218 | 0.93 | the same, and one pair played 96.9% |
 | 5 | 1 | 0.979 | 2.1 | 262, 226 | 0.96 | one pair behind a symmetric NAT played 97.3% |
 
-That is why the goal is now 0.62.
+That is why the goal is now 0.62. The next three runs all failed, and badly, for two new reasons. Receivers' bids for
+parity outlived the overload that had set them off: up to 1.86 bytes were sent for each useful one, and rates fell to 188.
+And one source's direct copies, which it sent only because it had room, held its own rate down after the meeting had
+recovered. Bids are now void while a camera is cut, and such copies count for half. At the commit "rate: a held target
+keeps within 9% of its price, and ignores a price that leaps for a moment", two seeds were run:
+
+| seed | exit | served | settles, s | lowest rate: told, untold | fairness | what failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 0.983 | 6.2 | 248, 218 | 0.97 | the settling, and one receiver played 97.9% just after a grace |
+| 2 | 0 | 0.990 | 4.5 | 259, 225 | 0.97 | |
+
+So rate-swing sits on the edge of its goals, and does not pass on every seed.
 
 Most of what is lost goes in the first second of the untold shrink, when half of all frames miss. The aim of settling
 within 2 s is met for told changes in small meetings, and not at this size.
 
 **Against the best fixed rate.** With `rate-swing-200.toml` short from the start and prices off, 240 and 260 kbit/s keep
 promise 3, and 280 and 300 do not: pairs behind symmetric NATs fail first. Prices chose 259, which is 92 to 100% of the best.
-But that run broke promise 3 all the same, for such pairs. It spent 1.56 bytes for each useful one where the fixed rate spent
-1.26, so protection that an overload sets off can outlast it by far. That is not yet explained.
+But that run broke promise 3 all the same, for such pairs. It had the fault with bids that is told above,
+as did the real-process run and the table below. None has been repeated since.
 
 **Real processes.** `quick/rate-swing.toml` (80 peers, on a loaded host, lag 3.3 ms) broke no promise, served 0.990 and
 settled in 2.9 s. Its lowest rate in the untold shrink was 199, against a goal of 210. `rate-swing-200.toml` needs a quiet
