@@ -14,7 +14,7 @@ Requests alone, a spare on every frame, no mixes and no recoding are compared in
 
 ## Where the useless bytes go
 
-Traced in the daily call at 5.8% useless: 2.5 points were spares for the tenth of viewers on slow links, 1.55 spares on trunks, 1.25 the second answer
+Traced in the daily call before mixes, at 5.8% useless: 2.5 points were spares for the tenth of viewers on slow links, 1.55 spares on trunks, 1.25 the second answer
 to a last request, and the rest small. Worked out per miss prevented, the second answer costs about 25 symbols, and the others 100 to 300.
 
 ## What we guessed wrong
@@ -24,7 +24,7 @@ to a last request, and the rest small. Worked out per miss prevented, the second
   Mixing all streams at a third party, as the design study does, adds a hop to those who have no time for one; it was not built.
 - **That a request soon after a frame has crossed it.** Ignoring those also ignored most real ones on direct paths, and the 16-peer call played only 99.1%.
 - **That the two ends could each keep their own margin.** The gateway allowed 4 ms and the viewer 7. Pairs in between got neither parity nor a request, and
-  played 96%. The margins now overlap, and a request is sent even when it may be too late.
+  played 96%. The margins now overlap, both count the clock's real uncertainty, and a request is sent even when it may be too late.
 - **That gateways near their source need no parity.** Without it useless bytes rose, from 5.7% to 6.2%: a frame that is repaired at the gateway is late for
   fifty viewers, and then each of them needs a spare.
 - **That heeding every miss is prudent.** Chance misses bought parity worth 1.2% of all bytes. Only the third in a few seconds does now.
@@ -39,7 +39,15 @@ That is always somebody with a 50 to 60 ms round trip to their gateway, 4% of wh
 | 135 ms | 135 ms | 5.2% |
 | 127 ms (an earlier version, without mixes) | 132 ms | 9.0% |
 
-We stay under 5%. So a viewer aims for 133 ms while little of what it gets is wasted, and settles for 139 ms when much is.
+So a viewer aims for 133 ms while little of what it gets is wasted, and settles for 139 ms when much is. Where that line lies is a real trade, and no setting
+passed both the daily call (5% useless) and `shared-relays.toml` (135 ms, 4% useless) on all five seeds:
+
+| a viewer gives up between | daily call: worst p99, useless, seeds passed | shared relays: worst p99, seeds passed |
+| --- | --- | --- |
+| 7 and 14% waste | 135-136 ms, 4.0-5.01%, 4 of 5 | 136-141 ms, none |
+| 19 and 22% | 134-135 ms, 4.2-5.2%, 3 of 5 | 134-136 ms, 3 of 5 |
+
+The daily call is the job, so we stayed near the first, at 9 and 18%.
 
 The aim of 99.99% at 1.15 bytes per useful byte was not reached. Headers and seals alone are 1.10, repair that is really needed adds 0.035, and control 0.01.
 

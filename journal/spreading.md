@@ -30,6 +30,8 @@ The daily call, seed 1, 12 s scored, unless it says otherwise. Between reruns wi
   symbols that are merely slow. A gateway's upload is better spent on more groups than on direct copies.
 - **A relay that does not need the symbol costs a copy.** With groups of four that is a quarter. In `shared-relays.toml`, where busy regions borrow
   next door, preferring subscribers took useless bytes from 5.2% to 4.4%.
+- **But not for key frames.** Their many symbols are striped anyway, and small groups only hold the gateway's own uplink. Limiting a frame's groups to 4 ms
+  of it, not 18, took `thousand.toml` from 99.933% to 99.945% on time and from 5.5% to 5.1% useless.
 - **Report the backlog, not the wait.** Under least-slack-first, the parcels that are sent have hardly waited, while others starve and expire. Relays at
   93% reported 2 ms and went on being drawn.
 - **How much slack should count** turned out not to matter: at weights of 0.1, 0.3 and 1 the daily call gave 99.969, 99.972 and 99.974%. What matters is that
