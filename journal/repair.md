@@ -69,3 +69,9 @@ time, and phones did not move. A higher floor under the parity ration did nothin
 
 A peer whose own last mile turned slow judged its gateways by their present round trips against its nearest neighbour's old one, and left them all.
 With both measured alike, the longest freeze in that event fell from 3.6 and 3.8 s to 1.3 and 1.0 s.
+
+## What coding is worth
+
+On the daily call, little: with gateways that only forward, 99.962% of frames are on time against 99.968%, and mixes save 0.013 bytes per useful byte and no
+misses. A frame is two packets, so there is little to choose among. Striping (92.9% of pairs served without it) and requests (82.2% without) are what carry the call.
+Coding earns its place where losses come in runs: `slow-tail.toml` serves 96.2% of pairs, against 93.7% without recoding and 95.0% without mixes, on one seed.
