@@ -34,6 +34,9 @@ A few of each were traced, not all.
 
 Of the 64 everyday seeds that break promise 3, 34 have nothing under 95%.
 
+The last fixes were found on some of those same seeds, so a fresh thousand (5001 to 6000) were run at 8a06cd3: no crash, no breach of promise 1 or 2,
+794 that held every promise, and 206 that broke 3 or 4. Those 206 have not been looked into.
+
 ## Late frames
 Each was a clock that claimed more than it knew. They were found by comparing every link's offset with the simulator's true clocks. See [time.md](time.md).
 

@@ -18,8 +18,8 @@ per useful byte (10 s scored). The [textbook mesh](baseline.md) serves 51.4%. Ev
 ## What went wrong
 
 - **Handovers bounced.** The successor still held the old gateway's advert, took it for a senior twin and handed straight back, and 50 viewers
-  followed each bounce within 15 ms. Ignoring the predecessor for 2.5 s and staying put for 1 s took route changes in the 200-peer call from about 1.1
-  (measured in the daily call) to 0.3 a peer a second, nearly all of them deliberate evening of load, which dies away.
+  followed each bounce within 15 ms. Ignoring the predecessor for 2.5 s and staying put for 1 s ended that. What is left, 0.1 to 0.3 route
+  changes a peer a second, is mostly the deliberate evening of load.
 - **Hashing alone is lumpy.** 40 streams over 12 strong members gives some of them seven. Handing over to a lighter standby evens that in about
   20 s. Doing it more eagerly (from a load of 0.4 rather than 0.7) changed nothing: 99.960% on time against 99.963%.
 - **A gateway that turns slow still answers.** In `slow-tail.toml` the second of the event cost 38,500 frames, because distance was only reconsidered

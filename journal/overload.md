@@ -32,4 +32,11 @@ viewer grows, since a downlink fills the same way. A 100-peer copy went from 40%
 The last was kept. It had a fault of its own: a symbol that had been repaired upstream looked like a slow one, so viewers behind symmetric NATs became
 fully patient for no reason, and set the worst delay. Such symbols now keep their mark.
 
-**Not reached.** Full rate at 1.5 times demand serves 93 to 96% of pairs, not all. Left to itself the meeting lowers its rates there instead.
+**Not reached.** Full rate at 1.5 times demand. With rates fixed, that 100-peer call, which has no far region, served 94% of pairs with the last constants tried on it.
+Left to itself the daily call lowers its rates there instead, to 274 kbit/s, and is at full rate from 1.75 times.
+
+## What breaks first as the meeting grows
+
+Regions do, not the meeting. A node's links and offers grow with its own region, so control traffic is 135 to 165 kbit/s a peer up to 600 people, 220 at 1,000
+and 426 at 3,000; that is more than the "barely" that we wanted. At 3,000, with 250 to a region, 99.3% of pairs are still served, but the median delay is 75 ms,
+useless bytes are 14.5% and promise 3 breaks for over 800 pairs. A gateway then serves five times as many viewers from the same uplink, which is the likely cause.

@@ -92,6 +92,39 @@ The cut lasted from 22.9 to 29.0 s and took 48 peers. Both sides played on. In t
 260 kbit/s, and the worst receivers played 95% just after the grace. The kill came at 42.8 s and took 52 peers. It did not show in the
 others' misses, and left no process behind.
 
+## The tuned overlay
+
+All at 8a06cd3, or at f9adc87 where marked †, which differs only in how rates recover. A region to a host. The three runs of each 200-peer scenario were side by side
+on separate hosts. None played a wrong, misordered or late frame, or breached a cap. The simulator's figures are for its default settings.
+
+| scenario | lag ms | cores | on time | served | watchable | p50 / p99 ms | upload per useful | useless | broken promises | missed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **daily-call** | 4.8 | 3.4-5.3 | 99.937% | 100% | 98.12% | 67.8 / 123.8 | 1.224 | 6.9% | none | useless |
+| again | 4.3 | 3.4-5.2 | 99.941% | 100% | 98.06% | 68.0 / 123.5 | 1.226 | 7.0% | none | useless |
+| again | 4.3 | 3.5-5.3 | 99.927% | 99.996% | 97.99% | 68.0 / 124.1 | 1.230 | 7.3% | 3: one pair at 97.92% | useless, watchable |
+| simulated | | | 99.968% | 100% | 98.91% | 64.2 / 120.2 | 1.197 | 4.7% | none | |
+| a host cut off for 6 s, and one killed † | 4.9 | 3.5-5.1 | 99.917% | 99.996% | 97.93% | 67.4 / 123.5 | 1.242 | 7.9% | none | useless, watchable |
+| **storm** | 4.3 | 3.7-6.0 | 99.742% | 99.88% | 96.06% | 68.9 / 128.2 | 1.266 | 9.4% | none | recovery, 1.7 s |
+| simulated | | | 99.845% | 99.98% | 97.97% | 64.9 / 123.7 | 1.223 | 6.2% | 3 | |
+| **rate-swing** † | 5.9 | 3.3-5.1 | 98.40% | 74.3% | 89.3% | 66.7 / miss | 1.289 | 8.8% | 3: 92 slow recoveries | worst receiver |
+| simulated | | | 98.89% | 98.3% | 91.5% | 62.9 / miss | 1.269 | 7.4% | 3 | settling, 6.2 s |
+| **thousand** † | 12.3, not valid | 6.8-7.6 | 39.5% | 3.2% | 7.2% | miss | 2.566 | 39% | 3, 4 | nearly all |
+| simulated | | | 99.957% | 100% | 98.52% | 65.8 / 123.7 | 1.207 | 4.9% | none | |
+| **call-200** | 1.3 | 3.0-4.7 | 99.960% | 100% | 98.56% | 61.5 / 125.6 | 1.193 | 4.6% | none | p99 |
+| again | 1.3 | 3.2-4.4 | 99.967% | 100% | 98.85% | 61.5 / 126.0 | 1.192 | 4.5% | none | p99 |
+| again | 1.3 | 3.6-3.9 | 99.961% | 100% | 98.58% | 61.5 / 126.9 | 1.193 | 4.5% | none | p99 |
+| simulated | | | 99.975% | 99.96% | 99.09% | 58.3 / 120.0 | 1.193 | 4.4% | none | |
+| **storm-200** | 1.0 | 2.3-3.5 | 99.809% | 100% | 98.51% | 50.8 / 106.0 | 1.201 | 3.9% | none | recovery, 1.7 s |
+| again | 1.0 | 2.3-3.1 | 99.867% | 100% | 98.94% | 50.4 / 104.3 | 1.196 | 3.5% | none | |
+| again | 1.2 | 2.7-3.0 | 99.857% | 100% | 98.86% | 50.6 / 104.9 | 1.194 | 3.4% | none | |
+| simulated | | | 99.879% | 100% | 99.07% | 48.1 / 101.0 | 1.197 | 3.5% | none | |
+| **rate-swing-200** † | 4.9 | 2.8-4.0 | 98.83% | 97.8% | 91.5% | 61.1 / miss | 1.247 | 6.6% | 3: two slow recoveries, at 97.9% | |
+
+In the daily call a node took 0.052 to 0.053 of a core, the busiest 0.12, and none over 18 MB. The first storm-200 also had a tunnel stall for a second.
+
+**The simulator does not explain the useless bytes on 12 hosts.** Calibrated, shortly before this commit, it gave the real on-time share and delay, but 5.1%
+useless against 7%. On 4 hosts, with a quarter of the lag, real and simulated agree. We suspect that stalls make viewers bid for parity, and have not checked.
+
 ## What batching costs
 `call-200.toml` for 30 s at 79b961a, on three sets of 4 hosts side by side. All nine runs were valid, and each broke promise 3 for some pairs.
 

@@ -49,6 +49,10 @@ passed both the daily call (5% useless) and `shared-relays.toml` (135 ms, 4% use
 
 The daily call is the job, so we stayed near the first, at 9 and 18%.
 
+Heeding bids behind busier relays (up to 82% rather than 72%) was tried last, on five seeds of each scenario. Promise 3 then broke on no seed of `shared-relays.toml`
+rather than two, and on one of `storm.toml` rather than three. But the worst seed served 93.3% of pairs in `slow-tail.toml` against 95.5%, and 98.9% in `thousand.toml`
+against 99.9%. It was left at 72%. Heeding them only where the spare leaves from the gateway's own uplink might give both.
+
 The aim of 99.99% at 1.15 bytes per useful byte was not reached. Headers and seals alone are 1.10, repair that is really needed adds 0.035, and control 0.01.
 
 ## Far phones under runs of loss
