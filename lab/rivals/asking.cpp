@@ -45,7 +45,7 @@ void Asking::handle_timeout(Instant now, const FlatMap<StreamId, Stream>& stream
 }
 
 void Asking::ask(Instant now, const Stream& stream, FrameNumber number, Frame& frame) {
-  const Duration left = frame.sent_at + context_.deadline - kAsymmetryMargin - now;
+  const Duration left = frame.sent_at + usable(context_.deadline) - now;
   std::vector<std::pair<Duration, Peer>> in_reach;
   for (const Parent& parent : stream.parents) {
     if (parent.depth == kNoDepth) continue;

@@ -51,7 +51,7 @@ void Children::push(Instant now, const Stream& stream, Frame& frame, size_t gene
   const size_t size = assembly.generation(generation).size();
   const size_t rank = assembly.generation(generation).rank();
   const FrameNumber number = assembly.header().number;
-  const Instant expires = frame.sent_at + context_.deadline - kAsymmetryMargin;
+  const Instant expires = frame.sent_at + usable(context_.deadline);
   const SharedBytes as_it_came =
       rules_.recodes || record.empty() ? nullptr : share({record.begin(), record.end()});
 
@@ -75,7 +75,7 @@ void Children::push(Instant now, const Stream& stream, Frame& frame, size_t gene
 
 double Children::spares_for(const Stream& stream, const Child& child) const {
   const Duration rtt = context_.mesh.link(child.peer).base_rtt;
-  const bool far = stream.age + rtt / 2 + 2 * (rtt + kAskingDelay) > context_.deadline - kAsymmetryMargin;
+  const bool far = stream.age + rtt / 2 + 2 * (rtt + kAskingDelay) > usable(context_.deadline);
   return rules_.spares + (child.relays ? rules_.spares_if_relay : far ? rules_.spares_if_far : 0);
 }
 
@@ -101,7 +101,7 @@ void Children::handle_ask(Instant now, Peer from, Frame& frame, const Ask& ask) 
   const auto crossed = [&](const auto& push) { return push.first == from && push.second > crossed_after; };
   if (!frame.complete() || std::ranges::any_of(frame.pushes, crossed)) return;
   const Instant last_chance =
-      frame.sent_at + context_.deadline - kAsymmetryMargin - context_.mesh.link(from).base_rtt / 2;
+      frame.sent_at + usable(context_.deadline) - context_.mesh.link(from).base_rtt / 2;
   const Layout& layout = frame.assembly->layout();
   for (size_t generation = 0; generation < layout.generations; ++generation) {
     for (size_t rank = ask.rank_of(generation); rank < layout.symbols_in(generation); ++rank) {

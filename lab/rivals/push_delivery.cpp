@@ -140,7 +140,7 @@ void PushDelivery::deliver(Instant now, Stream& stream, const Frame& frame, cons
     return;
   }
   stream.recent_bytes += wire_bytes(frame.assembly->layout());
-  stream.recent_frames += now - frame.sent_at < context_.deadline - kAsymmetryMargin - clock.uncertainty;
+  stream.recent_frames += now - frame.sent_at < usable(context_.deadline) - clock.uncertainty;
   asking_.expect_neighbours(stream, number, frame.sent_at, plain->since_previous);
   if (stream.watched)
     context_.delivered.push_back({*stream.source, stream.id, number, std::move(*plain), clock});

@@ -51,7 +51,7 @@ struct Node::Parts {
       rates->on_delivered(each);
       if (rates->layers(each.stream) < kAllLayers) skip_top_layers(now, each);
       const Instant sent_at = each.frame.sent_at + each.clock.offset;
-      const Instant play_by = sent_at + deadline() - each.clock.uncertainty - kAsymmetryMargin;
+      const Instant play_by = sent_at + usable(deadline()) - each.clock.uncertainty;
       playout.offer(now,
                     {mesh.member(each.source).id, each.stream, each.number, each.frame.info, sent_at, play_by,
                      std::move(each.frame.data)},

@@ -12,6 +12,9 @@ namespace tidemesh {
 // it claims: with no slack, one chaos seed in 500 played a frame 0.04 ms late.
 inline constexpr Duration kAsymmetryMargin = 5600us;
 
+// The part of a deadline in which a frame can be played, before the clocks' own uncertainty.
+constexpr Duration usable(Duration deadline) { return deadline - kAsymmetryMargin; }
+
 // A frame that has been decoded and has passed its seal.
 struct DeliveredFrame {
   Peer source;

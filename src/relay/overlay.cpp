@@ -15,8 +15,7 @@ constexpr Duration kUnreachableAfter = 3s;
 
 Overlay::Overlay(const DeliveryContext& context, Instant now)
     : context_(context),
-      router_(context.mesh, context.counters, context.tuning, context.deadline - kAsymmetryMargin,
-              context.seed, now),
+      router_(context.mesh, context.counters, context.tuning, usable(context.deadline), context.seed, now),
       tidying_(kTidyInterval, now) {}
 
 void Overlay::set_watched(Instant now, std::span<const StreamId> streams) {

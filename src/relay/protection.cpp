@@ -100,7 +100,7 @@ size_t cheapest_spares(size_t symbols, double loss, double harm) {
 }
 
 Protection::Protection(const Tuning& tuning, Duration deadline)
-    : usable_(deadline - kAsymmetryMargin),
+    : usable_(usable(deadline)),
       tail_age_(tail_age(deadline)),
       mixes_(tuning.get("mixes", 1) != 0),
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}

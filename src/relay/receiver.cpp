@@ -74,8 +74,8 @@ FrameSlot* Receiver::slot_for(Peer from, const StreamRoute& route, StreamFrames&
     frames.held_bytes += header.sealed_bytes;
     slot.assembly.emplace(header);
     if (std::chrono::abs(slot.sent_at - sent_at) > kGuessTolerance) {
-      slot.asks = 0;
-    }  // those were for a wrong guess
+      slot.asks = 0;  // those were for a wrong guess
+    }
     slot.sent_at = sent_at;
   }
   return &slot;
@@ -93,7 +93,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
     return;
   }
   slot.done = true;
-  slot.in_time = now - slot.sent_at <= context_.deadline - kAsymmetryMargin - clock.uncertainty;
+  slot.in_time = now - slot.sent_at <= usable(context_.deadline) - clock.uncertainty;
   slot.ask_at = kNever;
   if (slot.spoilt) {
     for (const Peer liar : slot.spoilt->liars(*slot.assembly)) accuse(now, route, liar);

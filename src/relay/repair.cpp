@@ -31,6 +31,7 @@ constexpr double kRoundTripDoubt = 0.1;
 constexpr Duration kRetryMargin = 4ms;
 constexpr Duration kWakeMargin = 2ms;
 constexpr int kMostAsks = 5;
+constexpr Duration kSameGuessWithin = 4ms;
 constexpr FrameNumber kMostExpectedAhead = 3;
 constexpr FrameNumber kMostExpectedBehind = 16;
 
@@ -88,7 +89,7 @@ Instant Repair::moment_to_ask(const StreamRoute& route, const StreamFrames& fram
 
 // After this a request cannot be answered in time.
 Instant Repair::last_moment(const StreamRoute& route, const FrameSlot& slot, Duration rtt) const {
-  return slot.sent_at + context_.deadline - kAsymmetryMargin - route.uncertainty - rtt - kAnswerMargin;
+  return slot.sent_at + usable(context_.deadline) - route.uncertainty - rtt - kAnswerMargin;
 }
 
 void Repair::expect_around(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
@@ -107,7 +108,7 @@ void Repair::expect_around(const StreamRoute& route, StreamFrames& frames, Frame
 void Repair::expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
                     Instant sent_at) const {
   FrameSlot& slot = frames.slots.obtain(number, number, kLongAgo);
-  if (slot.done || slot.assembly || std::chrono::abs(slot.sent_at - sent_at) < kAnswerMargin) return;
+  if (slot.done || slot.assembly || std::chrono::abs(slot.sent_at - sent_at) < kSameGuessWithin) return;
   slot.sent_at = sent_at;
   slot.asks = 0;
   schedule(route, frames, slot);

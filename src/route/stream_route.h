@@ -35,6 +35,8 @@ struct Subscriber {
   bool direct = false;  // worth this node's own upload, rather than a relay's
   Paths paths = Paths::one;
   bool hopeless = false;  // no rate would satisfy it
+
+  bool takes(uint8_t layer) const { return layer < terms.layers; }
 };
 
 // Somebody from whom this node takes a stream.
