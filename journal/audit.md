@@ -9,6 +9,7 @@ All were on a 32-core machine that other work kept busy (load 30 to 80). Lag is 
 | 2 | f89cf69 | 6 ms | 1,585,101 | 99.956% | held | `strangers`, `bad-requests` |
 | 3 | 43a57e1 | 7 ms | 1,762,915 | 99.961% | held | `strangers`, `bad-requests` |
 | 4 | f9adc87 | 4 ms | 1,761,935 | 99.955% | held | none: all 29 passed |
+| 5 | 7f07ffd | 2 ms | 1,761,568 | 99.966% | held | none: all 29 passed |
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
