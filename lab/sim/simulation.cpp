@@ -20,7 +20,8 @@ class Simulation {
         scenario_(record.scenario),
         options_(options),
         director_(record.scenario, record.cast),
-        inboxes_(record.cast.peers.size()) {
+        inboxes_(record.cast.peers.size()),
+        leeways_(record.cast.peers.size()) {
     for (PeerIndex peer = 0; peer < inboxes_.size(); ++peer) {
       machines_.emplace_back(scenario_, record.cast, peer, options, inboxes_, record.peers[peer]);
     }
@@ -28,20 +29,34 @@ class Simulation {
     first_invitation_ = {draw_seed(random), scenario_.deadline};
     for (const PeerIndex door : record.cast.doors)
       first_invitation_.doors.push_back(AddressPlan{}.outside(door));
-    lookahead_ = least_delay();
+    measure_delays();
   }
 
   void run() {
     run_rounds(
         options_.threads, machines_.size(), [this] { return open_window(); },
-        [this](size_t peer) {
-          machines_[peer].run_until(end_);
-          if (books_due_) machines_[peer].keep_books(end_);
-        });
+        [this](size_t peer) { take_turn(peer); });
     record_.faults = director_.faults();
   }
 
  private:
+  // A peer with a longer last mile than the quickest in its region hears later and is heard later. So it may
+  // run ahead of the window and then sit out the next few, and is fetched into the cache that much less
+  // often.
+  struct alignas(64) Leeway {
+    Duration ahead{};
+    Duration behind{};
+    Duration reached{};
+  };
+
+  void take_turn(size_t peer) {
+    Leeway& leeway = leeways_[peer];
+    if (end_ < halt_at_ && leeway.reached + leeway.behind >= end_) return;
+    leeway.reached = std::min(end_ + leeway.ahead, halt_at_);
+    machines_[peer].run_until(leeway.reached);
+    if (books_due_) machines_[peer].keep_books(end_);
+  }
+
   bool open_window() {
     now_ = end_;
     report();
@@ -51,10 +66,11 @@ class Simulation {
     Duration books_at =
         std::min<Duration>(std::chrono::floor<std::chrono::seconds>(now_) + 1s, scenario_.duration);
     if (scenario_.warmup > now_) books_at = std::min(books_at, scenario_.warmup);
-    end_ = std::min({now_ + lookahead_, books_at, director_.next_at()});
+    halt_at_ = std::min(books_at, director_.next_at());
     if (const auto next = options_.status_at.upper_bound(now_); next != options_.status_at.end()) {
-      end_ = std::min(end_, *next);
+      halt_at_ = std::min(halt_at_, *next);
     }
+    end_ = std::min(now_ + lookahead_, halt_at_);
     books_due_ = end_ == books_at;
     return true;
   }
@@ -75,7 +91,7 @@ class Simulation {
       log_cue(cue, now_, record_.peers[cue.peer]);
       std::visit([&](const auto& what) { obey(machines_[cue.peer], what); }, cue.what);
     }
-    lookahead_ = least_delay();
+    measure_delays();
   }
 
   void obey(Machine& machine, const cue::Start& start) { machine.start(now_, start, invitation_for(start)); }
@@ -114,8 +130,8 @@ class Simulation {
     return std::nullopt;
   }
 
-  // From any peer's socket to any other's, on the links as they now are.
-  Duration least_delay() {
+  // The lookahead is the least from any peer's socket to any other's, on the links as they now are.
+  void measure_delays() {
     const auto& rtt = scenario_.network.rtt;
     std::vector<Duration> out(rtt.size(), 1s), in(rtt.size(), 1s);
     for (PeerIndex peer = 0; peer < machines_.size(); ++peer) {
@@ -129,7 +145,13 @@ class Simulation {
       for (RegionIndex to = 0; to < rtt.size(); ++to)
         least = std::min(least, out[from] + rtt[from][to] / 2 + in[to]);
     }
-    return std::max(least, kLeastDelay);
+    lookahead_ = std::max(least, kLeastDelay);
+    for (PeerIndex peer = 0; peer < machines_.size(); ++peer) {
+      const RegionIndex region = record_.cast.peers[peer].region;
+      const LinkSpec& link = machines_[peer].line().port().link();
+      leeways_[peer].ahead = link.access - in[region];
+      leeways_[peer].behind = std::max(link.access + link.asymmetry - out[region] - kLeastDelay, Duration{});
+    }
   }
 
   Record& record_;
@@ -137,11 +159,13 @@ class Simulation {
   const SimOptions& options_;
   Director director_;
   std::vector<Inbox> inboxes_;
+  std::vector<Leeway> leeways_;
   std::deque<Machine> machines_;
   Invitation first_invitation_;
   Duration lookahead_{};
-  Duration now_{};  // the present window, from here
-  Duration end_{};  // to just before here
+  Duration now_{};      // the present window, from here
+  Duration end_{};      // to just before here
+  Duration halt_at_{};  // the next moment at which all peers must stand together
   bool books_due_ = false;
 };
 
