@@ -23,7 +23,7 @@ Address NatBox::leave(Duration now, PeerIndex to_peer, const Address& to) {
 }
 
 bool NatBox::admits(Duration now, const Address& from, const Address& to) {
-  if (to.ip != outside_.ip) return false;
+  if (!to.has_ip_of(outside_)) return false;
   if (kind_ == Nat::none) return to.port == outside_.port;
   const auto far_peer = peer_seen_at(from);
   if (!far_peer || *far_peer >= mappings_.size()) return false;

@@ -46,7 +46,7 @@ Copies Port::send(Duration now, const Address& to, size_t size) {
 }
 
 std::optional<Duration> Port::receive(const Envelope& envelope, MutableBytes bytes) {
-  if (envelope.to.ip != nat_.outside().ip || happens(link_.loss)) return std::nullopt;
+  if (!envelope.to.has_ip_of(nat_.outside()) || happens(link_.loss)) return std::nullopt;
   const auto passed =
       downlink_.pass(envelope.due, bytes.size() + kPacketHeaderBytes, link_.down, link_.buffer);
   if (!passed || !nat_.admits(envelope.due, envelope.from, envelope.to)) return std::nullopt;

@@ -39,7 +39,7 @@ std::optional<Address> Address::parse(std::string_view text) {
   return v4(ntohl(ip), port);
 }
 
-bool Address::is_v4() const { return std::equal(kMappedPrefix.begin(), kMappedPrefix.end(), ip.begin()); }
+bool Address::is_v4() const { return std::memcmp(kMappedPrefix.data(), ip.data(), kMappedPrefix.size()) == 0; }
 
 uint32_t Address::v4_ip() const { return uint32_t{ip[12]} << 24 | ip[13] << 16 | ip[14] << 8 | ip[15]; }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,6 +20,11 @@ struct Address {
   static std::optional<Address> parse(std::string_view text);
 
   auto operator<=>(const Address&) const = default;
+  // Spelt out because the default calls the C library's memcmp, several times for every datagram.
+  bool operator==(const Address& other) const { return port == other.port && has_ip_of(other); }
+  bool has_ip_of(const Address& other) const {
+    return std::memcmp(ip.data(), other.ip.data(), ip.size()) == 0;
+  }
   bool is_v4() const;
   uint32_t v4_ip() const;  // in host order; only if is_v4()
   std::string to_string() const;

@@ -70,7 +70,10 @@ void QueueSensor::add(const DelaySample& sample) {
     usual_loss_ += (kept.lost - usual_loss_ * (kept.arrived + kept.lost)) / kUsualLossDatagrams;
   usual_loss_ = std::max(usual_loss_, kRandomLoss);
 
-  samples_.insert(std::ranges::upper_bound(samples_, kept.at, {}, &DelaySample::at), kept);
+  // Its place is at the end or near it, and a binary search would touch what has long left the cache.
+  const auto earlier = std::find_if(samples_.rbegin(), samples_.rend(),
+                                    [&](const Sample& other) { return other.at <= kept.at; });
+  samples_.insert(earlier.base(), kept);
   while (samples_.size() > kMostSamples || samples_.front().at < samples_.back().at - kMemory) {
     samples_.pop_front();
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -27,25 +29,24 @@ Rate Shedder::Camera::cost(uint8_t layer) const {
 }
 
 void Shedder::set_rate(StreamId camera, Rate rate) {
-  if (const auto found = cameras_.find(camera); found != cameras_.end()) found->second.rate = rate;
+  if (Camera* found = cameras_.find(camera)) found->rate = rate;
 }
 
 void Shedder::on_frame(StreamId stream, uint8_t layer, size_t bytes) {
-  const auto found = cameras_.find(stream);
-  if (found == cameras_.end() || found->second.layers < kAllLayers || layer >= kAllLayers) return;
-  std::array<double, kAllLayers>& seen = found->second.bytes;
+  Camera* found = cameras_.find(stream);
+  if (!found || found->layers < kAllLayers || layer >= kAllLayers) return;
+  std::array<double, kAllLayers>& seen = found->bytes;
   for (double& each : seen) each /= 1 + static_cast<double>(bytes) / kBytesRemembered;
   seen[layer] += static_cast<double>(bytes);
 }
 
 uint8_t Shedder::layers(StreamId stream) const {
-  const auto found = cameras_.find(stream);
-  return found == cameras_.end() ? kAllLayers : found->second.layers;
+  const Camera* found = cameras_.find(stream);
+  return found ? found->layers : kAllLayers;
 }
 
 void Shedder::keep_only(std::span<const StreamId> streams) {
-  std::erase_if(cameras_,
-                [&](const auto& each) { return std::ranges::find(streams, each.first) == streams.end(); });
+  cameras_.erase_if([&](const Camera& camera) { return !contains(streams, camera.id); });
 }
 
 bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
@@ -54,7 +55,7 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
   Rate wanted;
   for (const StreamId stream : streams) {
     if (track_of(stream) != Track::video) continue;
-    cameras.push_back(&cameras_[stream]);
+    cameras.push_back(&cameras_.obtain(stream, stream));
     wanted = wanted + cameras.back()->rate * kOverhead;
   }
   if (cameras_.size() > cameras.size()) keep_only(streams);

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "base/flat_map.h"
 #include "base/ids.h"
 #include "base/rate.h"
 
@@ -36,6 +36,9 @@ class Shedder {
 
  private:
   struct Camera {
+    explicit Camera(StreamId stream) : id(stream) {}
+
+    StreamId id;
     Rate rate = Rate::from_kbps(400);  // until announced
     std::array<double, kAllLayers> bytes{1};
     uint8_t layers = kAllLayers;
@@ -46,7 +49,7 @@ class Shedder {
   void keep_only(std::span<const StreamId> streams);
   static std::vector<uint8_t> plan(std::span<Camera* const> cameras, Rate excess);
 
-  std::map<StreamId, Camera> cameras_;
+  FlatMap<StreamId, Camera> cameras_;
   Instant shed_at_ = kLongAgo;
 };
 
