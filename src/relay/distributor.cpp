@@ -13,14 +13,22 @@ constexpr Duration kSpeechLead = 100ms;
 constexpr Duration kGroupLead = 90ms;
 // Whoever asks is already behind.
 constexpr Duration kRepairLead = 20ms;
-// A request that left this soon after the symbols did may simply have crossed them.
-constexpr Duration kCrossingMargin = 8ms;
+// A symbol that was due this shortly before a request left has probably crossed it.
+constexpr Duration kCrossingMargin = 2ms;
+// Most parity is never needed, so in a rush a viewer's waits for symbols that are.
+constexpr Duration kParityLag = 8ms;
+// A frame with no new symbol for this long has lost one.
+constexpr Duration kStalledAfter = 8ms;
 constexpr size_t kMaxHeldAsks = 64;
 // However much is asked, one frame costs its subscribers' worth of copies, and a few more, at most.
 constexpr size_t kExtraRepairCopies = 64;
 constexpr size_t kHeadersBytes = 50;
 // A distributor runs fuller than its relays by choice, and can stop at once.
 constexpr float kFullerByChoice = 0.1f;
+
+Duration lag_of(Parcel::Purpose purpose, Duration onward) {
+  return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
+}
 
 SharedBytes forward_record(const Forward& order, const Bytes& symbol_record) {
   Bytes record;
@@ -46,12 +54,6 @@ void Distributor::measure() {
   conditions_.relays_busy = router_.pool().utilisation();
   conditions_.self_busy =
       std::max(conditions_.relays_busy, context_.uplink.state().utilisation - kFullerByChoice);
-  float loss = 0, weight = 0;
-  for (const Relay& relay : router_.pool().relays()) {
-    loss += relay.weight * context_.mesh.link(relay.peer).loss_out;
-    weight += relay.weight;
-  }
-  conditions_.relay_loss = weight > 0 ? loss / weight : 0;
 }
 
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol) {
@@ -65,7 +67,7 @@ void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& 
   out.bytes(symbol.payload);
 
   address_all(route, symbol.frame.layer);
-  push(now, route, slot, share(std::move(record)), Parcel::Purpose::needed);
+  push(now, route, slot, {share(std::move(record)), symbol.generation, Parcel::Purpose::needed});
   ++slot.pushed[symbol.generation];
 }
 
@@ -78,31 +80,33 @@ void Distributor::finish_frame(Instant now, const StreamRoute& route, FrameSlot&
     for (uint8_t& place = slot.pushed[generation]; place < assembly.generation(generation).size(); ++place) {
       const SharedBytes record = untouched ? assembly.plain_symbol(generation, place)
                                            : assembly.fresh_symbol(generation, false, random_);
-      push(now, route, slot, record, Parcel::Purpose::needed);
+      push(now, route, slot, {record, generation, Parcel::Purpose::needed});
     }
     push_parity(now, route, slot, generation);
-    slot.pushed_at = now;
   }
   for (const auto& [peer, ask] : std::exchange(slot.held_asks, {})) repair(now, peer, route, slot, ask);
 }
 
 void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation) {
   Assembly& assembly = *slot.assembly;
-  const FrameHeader& header = assembly.header();
   const size_t size = assembly.generation(generation).size();
-  const Protection::Frame frame{
-      size, assembly.layout().symbol_bytes, header.key, header.layer, track_of(route.id), now - slot.sent_at};
+
   SharedBytes to_mix;
   spares_.clear();
   for (const Subscriber& subscriber : route.subscribers) {
-    const Protection::Cover cover = subscriber.takes(header.layer)
-                                        ? protection_.cover(frame, subscriber, conditions_)
-                                        : Protection::Cover{};
+    const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
+    Protection::Frame frame = frame_for(route, slot, sent);
+    frame.symbols = size;
+    const Protection::Cover cover =
+        sent.symbols > 0 ? protection_.cover(frame, now - slot.sent_at, subscriber, conditions_)
+                         : Protection::Cover{};
     spares_.push_back(cover.spares);
     if (!cover.mix_within) continue;
     if (!to_mix) to_mix = assembly.fresh_symbol(generation, false, random_);
     mixer_.add(now, subscriber.peer,
                {*to_mix, cover.risk, now + *cover.mix_within, last_playable(slot) - subscriber.hop});
+    slot.ledger.add({subscriber.peer, static_cast<uint8_t>(generation), cover.risk,
+                     now + *cover.mix_within + subscriber.hop});
   }
 
   for (size_t spare = 0;; ++spare) {
@@ -114,8 +118,20 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
     const SharedBytes record = recodes_ || route.own()
                                    ? assembly.fresh_symbol(generation, false, random_)
                                    : assembly.plain_symbol(generation, static_cast<uint8_t>(spare % size));
-    push(now, route, slot, record, Parcel::Purpose::parity);
+    push(now, route, slot, {record, generation, Parcel::Purpose::parity});
   }
+}
+
+Protection::Frame Distributor::frame_for(const StreamRoute& route, const FrameSlot& slot,
+                                         const Ledger::Outlook& sent) const {
+  const FrameHeader& header = slot.assembly->header();
+  return {.symbols = sent.symbols,
+          .symbol_bytes = slot.assembly->layout().symbol_bytes,
+          .key = header.key,
+          .layer = header.layer,
+          .track = track_of(route.id),
+          .arrival = sent.last - slot.sent_at,
+          .loss = sent.loss};
 }
 
 void Distributor::address_all(const StreamRoute& route, uint8_t layer) {
@@ -125,8 +141,8 @@ void Distributor::address_all(const StreamRoute& route, uint8_t layer) {
   }
 }
 
-void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, const SharedBytes& record,
-                       Parcel::Purpose purpose) {
+void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, const Outgoing& symbol) {
+  const auto& [record, generation, purpose] = symbol;
   const Instant due = last_playable(slot);
   const size_t packet_bytes = record->size() + kHeadersBytes;
   const Spreader::Job job{.stream = route.id,
@@ -135,9 +151,15 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
                           .parity = purpose == Parcel::Purpose::parity,
                           .lateness = now - slot.sent_at - route.age,
                           .backlog = context_.uplink.backlog()};
-  for (const Spreader::Send& send : router_.spreader().plan(now, job, addressees_, slot.spread)) {
+  const Spreader::Plan& plan = router_.spreader().plan(now, job, addressees_, slot.spread);
+  for (const auto& [subscriber, after, loss] : plan.arrivals) {
+    slot.ledger.add({subscriber->peer, static_cast<uint8_t>(generation), loss, now + after});
+  }
+  for (const Spreader::Send& send : plan.sends) {
     const Duration onward = send.neediest->terms.onward;
-    Parcel parcel{send.to, purpose, leave_by(now, due, send.path, onward, track_of(route.id)), due, record};
+    Parcel parcel{send.to, purpose,
+                  leave_by(now, due, send.path, onward, track_of(route.id)) + lag_of(purpose, onward), due,
+                  record};
     if (send.seats.empty()) {
       parcel.expires -= send.path;
     } else {
@@ -165,8 +187,8 @@ void Distributor::forward(Instant now, Instant arrived, Peer distributor, const 
   for (const uint8_t seat : order.seats) {
     if (seat >= seats.size() || !seats[seat]) continue;
     const Duration path = mesh.link(*seats[seat]).base_rtt / 2;
-    context_.uplink.send(
-        now, {*seats[seat], purpose, leave_by(now, due, path, order.onward, track), due - path, record});
+    const Instant by = leave_by(now, due, path, order.onward, track) + lag_of(purpose, order.onward);
+    context_.uplink.send(now, {*seats[seat], purpose, by, due - path, record});
   }
 }
 
@@ -186,29 +208,40 @@ void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, F
                              const Ask& ask) {
   const Subscriber* subscriber = route.subscriber(from);
   if (slot.done) {
-    const bool crossed = subscriber && !ask.last && still_on_its_way(now, slot, *subscriber);
-    if (slot.assembly && !crossed) repair(now, from, route, slot, ask);
+    if (slot.assembly) repair(now, from, route, slot, ask);
   } else if (!subscriber && slot.held_asks.size() < kMaxHeldAsks) {
     // A subscriber gets all that this node gets, unasked. Anybody else has to be remembered.
     slot.held_asks.emplace_back(from, ask);
   } else if (slot.assembly && recodes_) {
     // The frame has stalled here too, but what has come of it may be just what the asker lacks.
-    const Duration crossing = kCrossingMargin + (subscriber ? 2 * subscriber->hop : Duration{});
-    if (now - slot.symbol_at > crossing) repair(now, from, route, slot, ask);
+    if (now - slot.symbol_at > kStalledAfter) repair(now, from, route, slot, ask);
   }
 }
 
-// Whether the frame's last symbol had yet to reach the subscriber when a request that comes now left it.
-bool Distributor::still_on_its_way(Instant now, const FrameSlot& slot, const Subscriber& subscriber) const {
-  const Duration by_relay = subscriber.direct ? Duration{} : kCrossingMargin + router_.pool().queue();
-  return slot.pushed_at != kNever && now - slot.pushed_at < 2 * subscriber.hop + by_relay;
+// As many as this node's rank exceeds the asker's, less those that had yet to arrive when the request left.
+// With no time to ask again, those may be worth a spare.
+size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
+                                 size_t generation, const Ask& ask) const {
+  const size_t rank = slot.assembly->generation(generation).rank();
+  const size_t lacking = rank - std::min(rank, ask.rank_of(generation));
+  const Instant asked_at = now - context_.mesh.link(to).rtt / 2;
+  const Ledger::Outlook coming =
+      slot.ledger.outlook(to, generation, asked_at - (ask.last ? Duration{} : kCrossingMargin));
+  size_t wanted = lacking;
+  const Subscriber* subscriber = route.subscriber(to);
+  if (subscriber && ask.last && lacking > 0 && coming.symbols > 0) {
+    Protection::Frame frame = frame_for(route, slot, coming);
+    frame.symbols = lacking;
+    wanted += protection_.last_spares(frame, *subscriber, conditions_);
+  }
+  return wanted - std::min(wanted, coming.symbols);
 }
 
-// Sends only what is sure to help: as many combinations as this node's rank exceeds the asker's.
 void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask) {
   Assembly& assembly = *slot.assembly;
   const Subscriber* subscriber = route.subscriber(to);
-  const Duration path = context_.mesh.link(to).base_rtt / 2;
+  const LinkView& link = context_.mesh.link(to);
+  const Duration path = link.base_rtt / 2;
   const Instant due = last_playable(slot);
   const Instant by =
       leave_by(now, due, path, subscriber ? subscriber->terms.onward : Duration{}, track_of(route.id)) -
@@ -216,12 +249,11 @@ void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSl
   const size_t most = assembly.layout().symbols * (route.subscribers.size() + kExtraRepairCopies);
 
   for (size_t at = 0; at < assembly.layout().generations; ++at) {
-    const Generation& generation = assembly.generation(at);
-    if (generation.rank() <= ask.rank_of(at)) continue;
-    const size_t count = generation.rank() - ask.rank_of(at);
+    const size_t count = symbols_owed(now, route, slot, to, at, ask);
     for (size_t sent = 0; sent < count && slot.repairs_sent < most; ++sent, ++slot.repairs_sent) {
       context_.uplink.send(
           now, {to, Parcel::Purpose::repair, by, due - path, assembly.fresh_symbol(at, true, random_)});
+      slot.ledger.add({to, static_cast<uint8_t>(at), link.loss_out, now + link.rtt / 2});
     }
   }
 }

@@ -26,12 +26,20 @@ class Distributor {
   void measure();
 
  private:
-  void push(Instant now, const StreamRoute& route, FrameSlot& slot, const SharedBytes& record,
-            Parcel::Purpose purpose);
+  struct Outgoing {
+    SharedBytes record;
+    size_t generation;
+    Parcel::Purpose purpose;
+  };
+
+  void push(Instant now, const StreamRoute& route, FrameSlot& slot, const Outgoing& symbol);
   void push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation);
   void address_all(const StreamRoute& route, uint8_t layer);
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
-  bool still_on_its_way(Instant now, const FrameSlot& slot, const Subscriber& subscriber) const;
+  size_t symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
+                      size_t generation, const Ask& ask) const;
+  Protection::Frame frame_for(const StreamRoute& route, const FrameSlot& slot,
+                              const Ledger::Outlook& sent) const;
   Instant last_playable(const FrameSlot& slot) const;
   Instant leave_by(Instant now, Instant due, Duration path, Duration onward, Track track) const;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/datagram.h"
 #include "base/rate.h"
@@ -22,9 +23,15 @@ class Pacer {
   bool ready(Instant now) const { return now >= free_at_; }
   Instant ready_at() const { return free_at_; }
 
+  // Nothing is waiting, so the time until the next datagram is no sign of a late host.
+  void rest() { backlogged_ = false; }
+
   void spend(Instant now, size_t packet_bytes) {
+    if (now != spent_at_) measure_lateness(now);
+    backlogged_ = true;
+    const Duration burst = std::min(late_by_ + kLeastBurst, kMostBurst);
     // Rounded up, or a fast link's microseconds would go uncounted.
-    free_at_ = std::max(free_at_, now - kBurst) + pace_.time_for(static_cast<double>(packet_bytes)) + 1us;
+    free_at_ = std::max(free_at_, now - burst) + pace_.time_for(static_cast<double>(packet_bytes)) + 1us;
   }
 
  private:
@@ -32,10 +39,21 @@ class Pacer {
   static constexpr double kShareOfLimit = 0.98;
   // Lets a busy host, which wakes late, keep the link full. With 3 ms, waits for a core that averaged 2 ms
   // took a small daily call down to 78% on time, against 98.8% with this.
-  static constexpr Duration kBurst = 10ms;
+  static constexpr Duration kMostBurst = 10ms;
+  // But a burst waits in the modem, where nothing can overtake it. So it is no longer than the host is late.
+  static constexpr Duration kLeastBurst = 1ms;
+  static constexpr int kLatenessFades = 100;  // by a millisecond in this many
+
+  void measure_lateness(Instant now) {
+    late_by_ = std::max(late_by_ - (now - std::exchange(spent_at_, now)) / kLatenessFades, Duration{});
+    if (backlogged_) late_by_ = std::clamp(now - free_at_, late_by_, kMostBurst);
+  }
 
   Rate pace_;
   Instant free_at_ = kLongAgo;
+  Instant spent_at_ = kLongAgo;
+  Duration late_by_{};
+  bool backlogged_ = false;
 };
 
 }  // namespace tidemesh

@@ -19,13 +19,13 @@ constexpr double kHeaderBytes = 62;
 constexpr double kTypicalSymbolBytes = 950;
 
 // From when a frame is due until its subscriber can tell that a symbol is lost and not just slow.
-constexpr Duration kNotice = 9ms;
+constexpr Duration kNotice = 4ms;
+// A symbol that is still awaited at the last moment is this much likelier to be lost or late than another.
+constexpr double kLateLoss = 2;
 // A frame of speech is one symbol, so only its absence shows a loss. This took the worst pair in call-200
 // from 98.8% to 99.8%, for 0.1 points of useless bytes; twice as much gained nothing more.
 constexpr Duration kSpeechDoubt = 10ms;
-constexpr Duration kRelayHop = 9ms;
-// Below this utilisation, relays have no queues to speak of.
-constexpr double kBelievedBelow = 0.4;
+
 // Behind busier relays the misses are of queueing, and parity would push the meeting into a rate cut.
 constexpr double kBidsBelow = 0.72;
 constexpr double kBidsRamp = 0.1;
@@ -57,11 +57,6 @@ constexpr Duration kMostMixTime = 50ms;
 constexpr Duration kTailRamp = 6ms;
 
 Duration round_of(const Subscriber& subscriber) { return 2 * subscriber.hop + kRoundMargin; }
-
-double loss_to(const Subscriber& subscriber, const Protection::Conditions& conditions) {
-  const bool one_hop = subscriber.direct && subscriber.paths == Paths::one;
-  return std::min<double>(subscriber.loss + (one_hop ? 0 : conditions.relay_loss), kMostLoss);
-}
 
 // On a single path, one run of losses takes several of the frame's symbols together.
 size_t spares_against_a_run(size_t spares, size_t symbols) {
@@ -105,11 +100,11 @@ Protection::Protection(const Tuning& tuning, Duration deadline)
       mixes_(tuning.get("mixes", 1) != 0),
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
 
-Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscriber,
+Protection::Cover Protection::cover(const Frame& frame, Duration age, const Subscriber& subscriber,
                                     const Conditions& conditions) const {
   if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return {static_cast<size_t>(fixed_spares_)};
-  const double loss = loss_to(subscriber, conditions);
-  const Duration repaired = repaired_at(frame, subscriber, conditions);
+  const double loss = std::min<double>(frame.loss, kMostLoss);
+  const Duration repaired = repaired_at(frame, subscriber);
   const double harm = harm_per_spare(frame, subscriber, conditions, repaired);
   Cover cover{.spares = cheapest_spares(frame.symbols, loss, harm),
               .risk = static_cast<float>(loss * static_cast<double>(frame.symbols))};
@@ -126,7 +121,7 @@ Protection::Cover Protection::cover(const Frame& frame, const Subscriber& subscr
   if (!mixes_ || cover.risk > kMostRiskInMix || !worth_a_share) return cover;
   // Mixes leave from this node's own uplink.
   if (subscriber.direct || conditions.self_busy < kMixBelow) {
-    cover.mix_within = time_to_mix(frame, subscriber, repaired);
+    cover.mix_within = time_to_mix(frame, age, subscriber, repaired);
   }
   if (cover.mix_within && cover.spares > 0) --cover.spares;
   return cover;
@@ -143,21 +138,21 @@ double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscrib
 }
 
 // The age at which the subscriber's dependents would have the frame, had it to ask once.
-Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscriber,
-                                 const Conditions& conditions) const {
-  const Duration arrival = frame.age + subscriber.hop;
-  // Behind busy relays, what a subscriber says of itself mostly reflects their queues, which parity would
-  // lengthen. Behind idle ones it shows how far round the way really is.
-  const bool believed = subscriber.direct || conditions.relays_busy < kBelievedBelow;
-  const Duration pause = frame.symbols >= kLargeFrameSymbols ? kNotice : Duration{};
-  const Duration modelled =
-      arrival + (subscriber.direct && subscriber.paths != Paths::all_apart ? pause : kRelayHop + kNotice);
-  const Duration noticed = believed ? std::max(subscriber.terms.overdue, modelled) : modelled;
-  const Duration doubt = frame.track == Track::speech ? kSpeechDoubt : Duration{};
+Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscriber) const {
+  const Subscribe& terms = subscriber.terms;
+  const Duration due = frame.arrival + (frame.track == Track::speech ? kSpeechDoubt : Duration{});
+  if (due > terms.last_ask) return usable_ + round_of(subscriber);
+  const Duration noticed = std::min(std::max(terms.first_ask, due + kNotice), terms.last_ask);
   // A gateway's receivers have used up their requests by the time a very long round ends, so the frame needs
   // time to spare.
   const bool long_round = round_of(subscriber) > kLongRound;
-  return noticed + doubt + round_of(subscriber) + subscriber.terms.onward * (long_round ? 2 : 1);
+  return noticed + 2 * subscriber.hop + terms.onward * (long_round ? 2 : 1);
+}
+
+size_t Protection::last_spares(const Frame& frame, const Subscriber& subscriber,
+                               const Conditions& conditions) const {
+  const double harm = harm_per_spare(frame, subscriber, conditions, usable_ + round_of(subscriber));
+  return cheapest_spares(frame.symbols, std::min<double>(frame.loss * kLateLoss, kMostLoss), harm);
 }
 
 double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber,
@@ -177,10 +172,10 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
 }
 
 // None if the spare cannot wait long enough to have company, or many would wait with it.
-std::optional<Duration> Protection::time_to_mix(const Frame& frame, const Subscriber& subscriber,
-                                                Duration repaired_at) const {
+std::optional<Duration> Protection::time_to_mix(const Frame& frame, Duration age,
+                                                const Subscriber& subscriber, Duration repaired_at) const {
   if (subscriber.terms.dependents > 1 || frame.track == Track::speech || frame.key) return std::nullopt;
-  const Duration arrival = frame.age + subscriber.hop + kMixMargin;
+  const Duration arrival = age + subscriber.hop + kMixMargin;
   const bool for_the_tail =
       repaired_at <= usable_ || (subscriber.terms.tail_price > 0 && tail_age_ - arrival >= kLeastMixTime);
   const Duration time = (for_the_tail ? std::min(tail_age_, repaired_at) : usable_ - kMixMargin) - arrival;

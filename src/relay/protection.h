@@ -17,10 +17,10 @@ class Protection {
     bool key;
     uint8_t layer;
     Track track;
-    Duration age;  // now, as it leaves
+    Duration arrival;  // its age when the last of those symbols should reach the subscriber
+    float loss;        // on their way there
   };
   struct Conditions {
-    float relay_loss = 0;   // on the hop to a relay
     float relays_busy = 0;  // their utilisation
     float self_busy = 0;
   };
@@ -29,14 +29,17 @@ class Protection {
     std::optional<Duration> mix_within;  // one more goes into a mix, which must leave within this time
     float risk = 0;                      // that the frame loses a symbol
   };
-  Cover cover(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
+  Cover cover(const Frame& frame, Duration age, const Subscriber& subscriber,
+              const Conditions& conditions) const;
+  // For symbols that a subscriber is still waiting for at its last moment to ask.
+  size_t last_spares(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
 
  private:
-  Duration repaired_at(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
+  Duration repaired_at(const Frame& frame, const Subscriber& subscriber) const;
   double harm_per_spare(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions,
                         Duration repaired_at) const;
   double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at) const;
-  std::optional<Duration> time_to_mix(const Frame& frame, const Subscriber& subscriber,
+  std::optional<Duration> time_to_mix(const Frame& frame, Duration age, const Subscriber& subscriber,
                                       Duration repaired_at) const;
 
   const Duration usable_;  // the deadline, less what receivers take off for their clocks

@@ -10,7 +10,6 @@ constexpr Duration kLongestInterval = 250ms;
 constexpr Duration kKeepForMixes = 30s;
 constexpr int kIntervalMemory = 8;
 constexpr size_t kTypicalSymbols = kLargeFrameSymbols - 1;
-constexpr Duration kGuessTolerance = 5ms;
 // In mean deviations beyond a stream's mean arrival.
 constexpr double kTypicalDeviations = 0.5;
 constexpr double kSlowestDeviations = 4;
@@ -48,7 +47,7 @@ bool Receiver::absorb(Instant now, Instant arrived, Peer from, StreamRoute& rout
   }
   if (slot->assembly && !slot->spoilt) distributor_.push_symbol(now, route, *slot, symbol);
   if (!slot->done) {
-    repair_.schedule(route, frames, *slot);
+    if (!symbol.asked_for || slot->asks == 0) repair_.schedule(route, frames, *slot);
     return true;
   }
   distributor_.finish_frame(now, route, *slot);
@@ -73,10 +72,7 @@ FrameSlot* Receiver::slot_for(Peer from, const StreamRoute& route, StreamFrames&
     if (frames.held_bytes + header.sealed_bytes > kMaxHeldBytes) return nullptr;
     frames.held_bytes += header.sealed_bytes;
     slot.assembly.emplace(header);
-    if (std::chrono::abs(slot.sent_at - sent_at) > kGuessTolerance) {
-      slot.asks = 0;  // those were for a wrong guess
-    }
-    slot.sent_at = sent_at;
+    slot.date(sent_at);
   }
   return &slot;
 }
@@ -102,7 +98,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
   frames.bytes_seen += header.sealed_bytes;
   route.age = frames.arrival.beyond(kTypicalDeviations);
   route.uncertainty = clock.uncertainty;
-  route.overdue = repair_.earliest_age(frames) + clock.uncertainty;
+  repair_.note_ages(route, frames);
   if (frame->since_previous < kLongestInterval) {
     route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;
   }
@@ -119,7 +115,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
 void Receiver::spoil(StreamFrames& frames, FrameSlot& slot) {
   slot.spoilt = std::make_unique<Assembly>(*slot.assembly);
   slot.pushed = {};
-  slot.asks = 0;
+  slot.forget_asks();
   release(frames, slot);
 }
 

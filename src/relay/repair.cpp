@@ -16,14 +16,18 @@ constexpr ByCaution kOverdueDeviations{3, 5};
 // If repair can still end within this share of the deadline, it waits, up to the limit below.
 constexpr ByCaution kPatientShare{0.62, 0.9};
 constexpr ByCaution kMostPatienceDeviations{7, 12};
+// Past this a symbol is likelier lost than slow, even to one who cannot see what is on its way.
+constexpr ByCaution kSureDeviations{2.2, 4};
 // With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
-constexpr ByCaution kEarliestDeviations{1.3, 3.5};
-constexpr double kAskTwiceBelowCaution = 0.4;
+constexpr double kEarliestDeviations = 0.3;
+
 // Caution holds still when one request in five is needless.
 constexpr double kCautionPerNeedless = 0.02;
 constexpr double kCautionPerAsk = -0.004;
 
 constexpr Duration kOverdueMargin = 2ms;
+// A frame's symbols leave together, so the rest should follow any one of them within this.
+constexpr Duration kPause = 6ms;
 constexpr Duration kLargeFramePause = 14ms;
 // For jitter and the two ends' wake-ups.
 constexpr Duration kAnswerMargin = 4ms;
@@ -31,17 +35,26 @@ constexpr double kRoundTripDoubt = 0.1;
 constexpr Duration kRetryMargin = 4ms;
 constexpr Duration kWakeMargin = 2ms;
 constexpr int kMostAsks = 5;
-constexpr Duration kSameGuessWithin = 4ms;
 constexpr FrameNumber kMostExpectedAhead = 3;
 constexpr FrameNumber kMostExpectedBehind = 16;
+
+Ask request_for(StreamId stream, const FrameSlot& slot) {
+  Ask request{stream, slot.number, slot.asked_last};
+  for (size_t at = 0; slot.assembly && at < slot.assembly->layout().generations; ++at) {
+    request.ranks.push_back(static_cast<uint8_t>(slot.assembly->generation(at).rank()));
+  }
+  return request;
+}
 
 }  // namespace
 
 Repair::Repair(const DeliveryContext& context)
     : context_(context), asks_(context.tuning.get("repair", 1) != 0) {}
 
-Duration Repair::earliest_age(const StreamFrames& frames) const {
-  return frames.arrival.beyond(kEarliestDeviations.at(caution_));
+void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
+  route.first_ask = first_age(route, frames);
+  const Duration last = last_age(route);
+  route.last_ask = asks_ && last >= frames.arrival.beyond(kEarliestDeviations) ? last : Duration{};
 }
 
 void Repair::came_unasked(FrameSlot& slot) {
@@ -51,9 +64,13 @@ void Repair::came_unasked(FrameSlot& slot) {
 }
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
-  const bool retry_pending = slot.asks > 0 && slot.assembly && slot.ask_at != kNever;
-  if (!route.upstream || !asks_ || retry_pending) return;
-  slot.ask_at = moment_to_ask(route, frames, slot);
+  if (route.last_ask == Duration{} || slot.asked_last) return;
+  Instant at = slot.sent_at + route.first_ask;
+  if (slot.assembly) {
+    const bool large = slot.assembly->layout().symbols >= kLargeFrameSymbols;
+    at = std::max(at, slot.symbol_at + (large ? kLargeFramePause : kPause));
+  }
+  slot.ask_at = std::min(at, slot.sent_at + route.last_ask);
   frames.next_ask = std::min(frames.next_ask, slot.ask_at);
 }
 
@@ -68,28 +85,20 @@ Duration Repair::patient_age(const StreamFrames& frames, Duration rtt) const {
   return std::clamp(affordable, overdue_age(frames), longest);
 }
 
-Instant Repair::moment_to_ask(const StreamRoute& route, const StreamFrames& frames,
-                              const FrameSlot& slot) const {
+Duration Repair::first_age(const StreamRoute& route, const StreamFrames& frames) const {
   const Duration rtt = context_.mesh.link(route.upstream->peer).rtt;
-  const Duration overdue = overdue_age(frames);
-  Instant at = slot.sent_at + (route.subscribers.empty() ? patient_age(frames, rtt) : overdue);
-
-  const Instant last = last_moment(route, slot, rtt);
-  // One request with time for another is far cheaper than a last one, which is sent twice.
-  const Instant last_but_one = last - rtt - kRetryMargin - kWakeMargin;
-  const Instant sure_enough = slot.sent_at + (overdue + earliest_age(frames)) / 2;
-  if (at > last_but_one && last_but_one >= sure_enough && caution_ < kAskTwiceBelowCaution) at = last_but_one;
-  if (slot.assembly && slot.assembly->layout().symbols >= kLargeFrameSymbols) {
-    at = std::max(at, slot.symbol_at + kLargeFramePause);
-  }
-  // Rather early than never, but not so early that most frames would be asked for.
-  const Instant safely = last - from_ms(kRoundTripDoubt * to_ms(rtt));
-  return at <= safely ? at : std::max(safely, std::min(at, slot.sent_at + earliest_age(frames)));
+  const Duration age = route.subscribers.empty() ? patient_age(frames, rtt) : overdue_age(frames);
+  // One request with time for another is cheaper than a last one, which is answered twice.
+  const Duration last_but_one = last_age(route) - rtt - kRetryMargin;
+  const bool sure_enough = last_but_one >= frames.arrival.beyond(kSureDeviations.at(caution_));
+  return std::min(age, sure_enough ? last_but_one : last_age(route));
 }
 
 // After this a request cannot be answered in time.
-Instant Repair::last_moment(const StreamRoute& route, const FrameSlot& slot, Duration rtt) const {
-  return slot.sent_at + usable(context_.deadline) - route.uncertainty - rtt - kAnswerMargin;
+Duration Repair::last_age(const StreamRoute& route) const {
+  const Duration rtt = context_.mesh.link(route.upstream->peer).rtt;
+  return usable(context_.deadline) - route.uncertainty - from_ms((1 + kRoundTripDoubt) * to_ms(rtt)) -
+         kAnswerMargin;
 }
 
 void Repair::expect_around(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
@@ -108,9 +117,8 @@ void Repair::expect_around(const StreamRoute& route, StreamFrames& frames, Frame
 void Repair::expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
                     Instant sent_at) const {
   FrameSlot& slot = frames.slots.obtain(number, number, kLongAgo);
-  if (slot.done || slot.assembly || std::chrono::abs(slot.sent_at - sent_at) < kSameGuessWithin) return;
-  slot.sent_at = sent_at;
-  slot.asks = 0;
+  if (slot.done || slot.assembly || slot.dated_about(sent_at)) return;
+  slot.date(sent_at);
   schedule(route, frames, slot);
 }
 
@@ -120,7 +128,7 @@ void Repair::handle_timeout(Instant now, const StreamRoute& route, StreamFrames&
     FrameSlot& slot = frames.slots.at(place);
     const FrameNumber number = slot.number;
     if (slot.ask_at <= now) {
-      ask(now, route, number, slot);
+      ask(now, route, frames, slot);
       // This frame would have foretold the next.
       if (frames.newest_done && number - *frames.newest_done < kMostExpectedAhead) {
         expect(route, frames, number + 1, slot.sent_at + route.frame_interval);
@@ -130,31 +138,31 @@ void Repair::handle_timeout(Instant now, const StreamRoute& route, StreamFrames&
   }
 }
 
-// Tries go to the upstream and its standby in turn, since losses may come in runs on one path. The last
-// goes to both, and so does any that a whole region waits for.
-void Repair::ask(Instant now, const StreamRoute& route, FrameNumber number, FrameSlot& slot) {
+void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& frames, FrameSlot& slot) {
   slot.ask_at = kNever;
   const Upstream* upstream = route.feeding();
-  if (!upstream) return;
+  const Instant last = slot.sent_at + route.last_ask;
+  if (!upstream || now > last + kAnswerMargin) return;
+
+  slot.asked_last = now + kWakeMargin >= last || slot.asks + 1 >= kMostAsks;
+  const Ask request = request_for(route.id, slot);
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;
-  const Instant last = last_moment(route, slot, rtt);
-  if (now > last + kAnswerMargin) return;
-
-  const Instant retry_at = now + rtt + kRetryMargin;
-  const std::optional<Peer> other = second_opinion(route);
-  Ask request{route.id, number, retry_at > last || slot.asks + 1 >= kMostAsks};
-  for (size_t at = 0; slot.assembly && at < slot.assembly->layout().generations; ++at) {
-    request.ranks.push_back(static_cast<uint8_t>(slot.assembly->generation(at).rank()));
+  const bool answer_due = slot.asks > 0 && now - slot.asked_at < rtt;
+  // Losses may come in runs on one path, so the standby is asked too. But only the upstream knows what is
+  // still on its way, so it alone hears what may be a false alarm.
+  const bool sure = now - slot.sent_at >= frames.arrival.beyond(kSureDeviations.at(caution_));
+  const Peer other = sure ? second_opinion(route).value_or(upstream->peer) : upstream->peer;
+  if (route.on_trunk() || (slot.asked_last && !answer_due)) {
+    send(now, upstream->peer, request);
+    send(now, other, request);
+  } else {
+    send(now, slot.asks % 2 == 1 && !answer_due ? other : upstream->peer, request);
   }
 
-  const std::array asked{upstream->peer, other.value_or(upstream->peer)};
-  send(now, asked[slot.asks % 2], request);
-  if (route.on_trunk() || (request.last && caution_ < kAskTwiceBelowCaution)) {
-    send(now, asked[(slot.asks + 1) % 2], request);
-  }
   if (slot.asks == 0) caution_ = std::max(caution_ + kCautionPerAsk, 0.0);
   ++slot.asks;
-  if (!request.last) slot.ask_at = retry_at;
+  slot.asked_at = now;
+  if (!slot.asked_last) slot.ask_at = std::min(now + rtt + kRetryMargin, last);
 }
 
 std::optional<Peer> Repair::second_opinion(const StreamRoute& route) const {

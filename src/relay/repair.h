@@ -12,8 +12,8 @@ class Repair {
  public:
   explicit Repair(const DeliveryContext& context);
 
-  // The least age at which it will ask, when there is no time to be surer.
-  Duration earliest_age(const StreamFrames& frames) const;
+  // Brings up to date what the upstream is told of when this node asks.
+  void note_ages(StreamRoute& route, const StreamFrames& frames) const;
 
   // Call when a symbol of the frame comes that was not asked for.
   void came_unasked(FrameSlot& slot);
@@ -28,12 +28,12 @@ class Repair {
  private:
   Duration overdue_age(const StreamFrames& frames) const;
   Duration patient_age(const StreamFrames& frames, Duration rtt) const;
-  Instant moment_to_ask(const StreamRoute& route, const StreamFrames& frames, const FrameSlot& slot) const;
+  Duration first_age(const StreamRoute& route, const StreamFrames& frames) const;
+  Duration last_age(const StreamRoute& route) const;
   void expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number, Instant sent_at) const;
-  void ask(Instant now, const StreamRoute& route, FrameNumber number, FrameSlot& slot);
+  void ask(Instant now, const StreamRoute& route, const StreamFrames& frames, FrameSlot& slot);
   void send(Instant now, Peer to, const Ask& ask);
   std::optional<Peer> second_opinion(const StreamRoute& route) const;
-  Instant last_moment(const StreamRoute& route, const FrameSlot& slot, Duration rtt) const;
 
   const DeliveryContext& context_;
   const bool asks_;

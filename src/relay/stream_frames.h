@@ -2,6 +2,7 @@
 
 #include "base/flat_map.h"
 #include "relay/assembly.h"
+#include "relay/ledger.h"
 #include "relay/miss_price.h"
 #include "route/spreader.h"
 
@@ -10,6 +11,17 @@ namespace tidemesh {
 // What a node holds of one frame, from when it first expects it until its deadline.
 struct FrameSlot {
   FrameSlot(FrameNumber frame, Instant sent) : number(frame), sent_at(sent) {}
+
+  bool dated_about(Instant sent) const { return std::chrono::abs(sent_at - sent) < 5ms; }
+  // Requests that went by a wrong guess of its time do not count.
+  void date(Instant sent) {
+    if (!dated_about(sent)) forget_asks();
+    sent_at = sent;
+  }
+  void forget_asks() {
+    asks = 0;
+    asked_last = false;
+  }
 
   const FrameNumber number;
   Instant sent_at;    // on this host's clock; a guess until a symbol has come
@@ -20,14 +32,16 @@ struct FrameSlot {
   // As a subscriber.
   Instant symbol_at = kLongAgo;
   Instant ask_at = kNever;
+  Instant asked_at = kLongAgo;
   int asks = 0;
+  bool asked_last = false;
   bool asked_needlessly = false;
 
   std::optional<Assembly> assembly;  // after the small fields, so that those share one cache line
 
   // As a distributor.
   std::array<uint8_t, kMaxGenerations> pushed{};
-  Instant pushed_at = kNever;  // when the last symbol was
+  Ledger ledger;
   Spreader::FrameSoFar spread;
   size_t repairs_sent = 0;
   std::vector<std::pair<Peer, Ask>> held_asks;  // to be answered once it is done

@@ -70,6 +70,7 @@ bool Uplink::poll_transmit(Instant now, Datagram& out) {
   drop_spent_reminders();
   if (!sending) return false;
   pacer_.spend(now, out.packet_bytes());
+  if (parcels_.empty()) pacer_.rest();
   gauge_.on_sent(now, out.packet_bytes());
   load_.on_sent(out.packet_bytes());
   ++counters_.datagrams_sent;

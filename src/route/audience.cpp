@@ -14,7 +14,7 @@ constexpr double kTimingBytes = 120;  // on the link, with a record or two for c
 constexpr Rate kSlowestUplink = Rate::from_kbps(100);
 constexpr size_t kMaxSubscribers = 1024;
 // The share of its uplink that a distributor spends on its own streams before it turns to relays.
-constexpr double kOwnShare = 0.47;
+constexpr double kOwnShare = 0.58;
 // A relay's queue grows with how long each group holds its uplink.
 constexpr Duration kGroupBurst = 1700us;
 constexpr double kTypicalPacketBytes = 950;

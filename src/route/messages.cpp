@@ -109,8 +109,8 @@ concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
 void each(auto& code, auto&... values) { (code(values), ...); }
 
 void fields(auto& code, Is<Subscribe> auto& m) {
-  each(code, m.stream, m.trunk, m.dependents, m.onward, m.overdue, m.tail_price, m.miss_price, m.price,
-       m.layers);
+  each(code, m.stream, m.trunk, m.dependents, m.onward, m.first_ask, m.last_ask, m.tail_price, m.miss_price,
+       m.price, m.layers);
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {

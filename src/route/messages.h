@@ -23,7 +23,8 @@ struct Subscribe {
   bool trunk = false;           // I am a gateway, and you are the source or stand in for it
   uint16_t dependents = 0;      // how many play what I get, myself included
   Duration onward{};            // how long a frame still needs from me to the furthest of them
-  Duration overdue{};           // the age at which I can tell that a frame has lost a symbol
+  Duration first_ask{};         // the age at which I ask for what a frame lacks
+  Duration last_ask{};          // and past which no answer would be in time; zero if I cannot ask at all
   uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
   uint8_t miss_price = 0;       // and that it needs no repair, since I have been missing some
   Rate price;                   // the most that they can bear; zero for no limit

@@ -50,30 +50,49 @@ Spreader::Spreader(RouteContext& context, const RelayPool& pool)
       delay_aware_(context.tuning.get("delay_aware", 1) != 0),
       striped_(context.tuning.get("striped", 1) != 0) {}
 
-std::span<const Spreader::Send> Spreader::plan(Instant now, const Job& job,
-                                               std::span<const Subscriber* const> subscribers,
-                                               FrameSoFar& frame) {
-  ++plans_;
+const Spreader::Plan& Spreader::plan(Instant now, const Job& job,
+                                     std::span<const Subscriber* const> subscribers, FrameSoFar& frame) {
   for (const Subscriber* subscriber : subscribers) {
-    addressed_in_.resize(std::max(addressed_in_.size(), index(subscriber->peer) + 1));
-    addressed_in_[index(subscriber->peer)] = plans_;
+    addressees_.resize(std::max(addressees_.size(), index(subscriber->peer) + 1));
+    addressees_[index(subscriber->peer)] = subscriber;
   }
   split(job, subscribers, frame);
   form_groups(now, job, frame);
   ++frame.symbols_sent;
 
-  sends_.clear();
+  plan_.sends.clear();
+  plan_.arrivals.clear();
   for (Group& group : groups_) {
-    if (!group.send.neediest) continue;
-    Relay& relay = *group.relay;
-    const auto bytes = static_cast<double>(job.packet_bytes * group.send.seats.size());
-    relay.busy_until = std::max(relay.busy_until, now) + relay.offer.capacity.time_for(bytes);
-    sends_.push_back(std::move(group.send));
+    if (group.send.neediest) send_group(now, job, group);
   }
   for (const Subscriber* subscriber : direct_) {
-    sends_.push_back({subscriber->peer, subscriber, subscriber->hop});
+    plan_.arrivals.push_back({subscriber, job.backlog + wait_here(job) + subscriber->hop, subscriber->loss});
+    plan_.sends.push_back({subscriber->peer, subscriber, subscriber->hop});
   }
-  return sends_;
+  for (const Subscriber* subscriber : subscribers) addressees_[index(subscriber->peer)] = nullptr;
+  return plan_;
+}
+
+// Behind the sends planned so far.
+Duration Spreader::wait_here(const Job& job) const {
+  return context_.uplink.capacity.time_for(static_cast<double>(job.packet_bytes * plan_.sends.size()));
+}
+
+void Spreader::send_group(Instant now, const Job& job, Group& group) {
+  Relay& relay = *group.relay;
+  const Duration to_relay = wait_here(job);
+  const float relay_loss = context_.mesh.link(relay.peer).loss_out;
+  if (const Subscriber* itself = addressee(relay.peer)) {
+    plan_.arrivals.push_back({itself, to_relay + itself->hop, relay_loss});
+  }
+  for (const Subscriber* subscriber : group.seated) {
+    relay.busy_until = std::max(relay.busy_until, now) +
+                       relay.offer.capacity.time_for(static_cast<double>(job.packet_bytes));
+    const Duration wait = to_relay + relay.offer.queue + (relay.busy_until - now);
+    plan_.arrivals.push_back(
+        {subscriber, wait + from_ms(*relay.path_ms(subscriber->peer)), relay_loss + subscriber->loss});
+  }
+  plan_.sends.push_back(std::move(group.send));
 }
 
 // Reports of queues are a tenth of a second old. Chasing differences smaller than the queues themselves
@@ -177,7 +196,7 @@ Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead,
     double handicap =
         delay_aware_ ? added_delay_ms(now, relay, lead, job.packet_bytes * group_size) / patience_ms : 0;
     if (contains(frame.relays_used, relay.peer)) handicap += kReuseInPatiences;
-    if (!is_addressed(relay.peer)) handicap += kWastedCopyInPatiences;
+    if (!addressee(relay.peer)) handicap += kWastedCopyInPatiences;
     const double weight = relay.weight * std::exp(-std::clamp(handicap, kLeastHandicap, kMostHandicap));
     total += weight;
     if (context_.random.unit() * total <= weight) drawn = &relay;
@@ -204,8 +223,8 @@ bool Spreader::can_lead_to(const Relay& relay, const Subscriber& lead) const {
   return relay.weight != 0 && relay.path_ms(lead.peer) && !contains(groups_, &relay, &Group::relay);
 }
 
-bool Spreader::is_addressed(Peer peer) const {
-  return index(peer) < addressed_in_.size() && addressed_in_[index(peer)] == plans_;
+const Subscriber* Spreader::addressee(Peer peer) const {
+  return index(peer) < addressees_.size() ? addressees_[index(peer)] : nullptr;
 }
 
 // Where losses come in runs, a spare that follows its frame down the direct path is mostly lost with it.
@@ -261,6 +280,7 @@ bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t q
     send.path = from_ms(best_ms);
   }
   send.seats.push_back(best->relay->seat_of(subscriber.peer));
+  best->seated.push_back(&subscriber);
   return true;
 }
 

@@ -37,14 +37,25 @@ class Spreader {
     boost::container::static_vector<uint8_t, kMaxGroupSize> seats;  // none: it is for `to` alone
   };
 
+  struct Arrival {
+    const Subscriber* subscriber;
+    Duration after;  // queues included, as far as they are known
+    float loss;
+  };
+  struct Plan {
+    std::vector<Send> sends;
+    std::vector<Arrival> arrivals;
+  };
+
   // `subscribers` are in order of slack. The result is valid until the next call.
-  std::span<const Send> plan(Instant now, const Job& job, std::span<const Subscriber* const> subscribers,
-                             FrameSoFar& frame);
+  const Plan& plan(Instant now, const Job& job, std::span<const Subscriber* const> subscribers,
+                   FrameSoFar& frame);
 
  private:
   struct Group {
     Relay* relay;
     Send send;
+    boost::container::static_vector<const Subscriber*, kMaxGroupSize> seated;
   };
 
   double patience_ms_of(const Subscriber& subscriber, const Job& job) const;
@@ -58,24 +69,25 @@ class Spreader {
                     const FrameSoFar& frame);
   Relay* fixed_relay(const Job& job, const Subscriber& lead) const;
   bool can_lead_to(const Relay& relay, const Subscriber& lead) const;
-  bool is_addressed(Peer peer) const;
+  const Subscriber* addressee(Peer peer) const;
   bool needs_another_path(const Job& job, const Subscriber& subscriber) const;
   bool kept_for_the_walled(const Relay& relay) const;
   double fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool too_far_round(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);
+  void send_group(Instant now, const Job& job, Group& group);
+  Duration wait_here(const Job& job) const;
 
   RouteContext& context_;
   const RelayPool& pool_;
   const bool delay_aware_;
   const bool striped_;
 
-  uint32_t plans_ = 0;
-  std::vector<uint32_t> addressed_in_;  // by peer: the latest plan that it was a subscriber in
+  std::vector<const Subscriber*> addressees_;  // by peer, while a plan is being made
   std::vector<const Subscriber*> direct_;
   std::vector<const Subscriber*> relayed_;
   std::vector<Group> groups_;
-  std::vector<Send> sends_;
+  Plan plan_;
 };
 
 }  // namespace tidemesh

@@ -100,8 +100,9 @@ struct StreamRoute {
   uint8_t tail_price = 0;
   uint8_t miss_price = 0;
   Duration uncertainty{};  // of the source's clock, which comes off the deadline
-  Duration overdue{};      // the age past which a symbol is more likely lost than slow
-  Rate rate;               // of the stream, headers included
+  Duration first_ask{};    // this and the next are as in Subscribe
+  Duration last_ask{};
+  Rate rate;  // of the stream, headers included
 
   // Those that others depend on take every layer.
   uint8_t layers_needed() const { return subscribers.empty() ? layers : kAllLayers; }

@@ -139,11 +139,11 @@ void Subscriptions::renew(Instant now, StreamRoute& stream) {
 void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& upstream) {
   context_.mesh.want_link(now, upstream.peer);
   upstream.asked_at = now;
-  context_.send(upstream.peer,
-                Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream), stream.overdue,
-                          with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
-                          with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
-                          stream.price.value_or(Rate{}), stream.layers_needed()});
+  context_.send(upstream.peer, Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream),
+                                         stream.first_ask, stream.last_ask,
+                                         with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
+                                         with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
+                                         stream.price.value_or(Rate{}), stream.layers_needed()});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {

@@ -9,9 +9,10 @@ namespace tidemesh {
 namespace {
 
 size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, float busy = 0.5f) {
-  const Subscriber subscriber{.terms = {.dependents = dependents}, .hop = 11ms, .loss = loss};
-  const auto cover = Protection{Tuning{}, 150ms}.cover({2, 850, false, 0, Track::video, age}, subscriber,
-                                                       {loss, busy, busy});
+  const Subscriber subscriber{
+      .terms = {.dependents = dependents, .first_ask = 70ms, .last_ask = 112ms}, .hop = 11ms, .loss = loss};
+  const Protection::Frame frame{2, 850, false, 0, Track::video, age + 20ms, 2 * loss};
+  const auto cover = Protection{Tuning{}, 150ms}.cover(frame, age, subscriber, {busy, busy});
   return cover.spares + cover.mix_within.has_value();
 }
 

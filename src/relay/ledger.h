@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "mesh/peer.h"
+
+namespace tidemesh {
+
+// What a distributor has sent of one frame, and when each symbol should arrive. A subscriber cannot tell a
+// lost symbol from one that drew a slow relay. Its distributor can, since it made the draw.
+class Ledger {
+ public:
+  struct Entry {
+    Peer to;
+    uint8_t generation;
+    float loss;  // along its path
+    Instant arrives;
+  };
+  void add(const Entry& entry) { entries_.push_back(entry); }
+
+  // Of one generation's symbols to one peer, those that arrive after some moment.
+  struct Outlook {
+    size_t symbols = 0;
+    float loss = 0;  // their mean
+    Instant last = kLongAgo;
+  };
+  Outlook outlook(Peer to, size_t generation, Instant after = kLongAgo) const {
+    Outlook outlook;
+    for (const Entry& entry : entries_) {
+      if (entry.to != to || entry.generation != generation || entry.arrives <= after) continue;
+      outlook.loss += (entry.loss - outlook.loss) / static_cast<float>(++outlook.symbols);
+      outlook.last = std::max(outlook.last, entry.arrives);
+    }
+    return outlook;
+  }
+
+ private:
+  std::vector<Entry> entries_;
+};
+
+}  // namespace tidemesh
