@@ -23,6 +23,8 @@ struct SimFlags {
   double hiccup_ms = 0;
   double encoder_lag_ms = 0;
   double encoder_overshoot = 1;
+  bool encoder_layers = false;
+  bool no_caps = false;
   std::vector<double> status_at_s;
   std::filesystem::path status_file = "status.jsonl";
 };
@@ -80,14 +82,16 @@ Result<int> run_sim(const SimFlags& flags) {
 
   const Design& design = kDesigns.at(flags.design);
   if (design.prepare) design.prepare(*record);
-  SimOptions options{.threads = flags.threads,
-                     .design = design.delivery,
-                     .tuning = *tuning,
-                     .wake_gap = from_ms(flags.wake_ms),
-                     .stall = from_ms(flags.stall_ms),
-                     .hiccup = from_ms(flags.hiccup_ms),
-                     .encoder = {from_ms(flags.encoder_lag_ms), flags.encoder_overshoot},
-                     .on_second = progress_of(record->scenario)};
+  SimOptions options{
+      .threads = flags.threads,
+      .design = design.delivery,
+      .tuning = *tuning,
+      .wake_gap = from_ms(flags.wake_ms),
+      .stall = from_ms(flags.stall_ms),
+      .hiccup = from_ms(flags.hiccup_ms),
+      .encoder = {from_ms(flags.encoder_lag_ms), flags.encoder_overshoot, flags.encoder_layers},
+      .caps_told = !flags.no_caps,
+      .on_second = progress_of(record->scenario)};
   for (const double at_s : flags.status_at_s) options.status_at.insert(from_seconds(at_s));
   options.on_status = [&](Duration now, PeerIndex peer, const Status& status) {
     status_file << status_line(*record, now, peer, status) << std::endl;
@@ -125,6 +129,8 @@ Command add_sim_command(CLI::App& app) {
       ->add_option("--encoder-overshoot", flags->encoder_overshoot,
                    "What encoders produce, over their target")
       ->check(CLI::Range(0.1, 10.0));
+  parser->add_flag("--encoder-layers", flags->encoder_layers, "Encoders send two temporal layers");
+  parser->add_flag("--no-caps", flags->no_caps, "Tell no node its upload");
   parser->add_option("--status-at", flags->status_at_s, "Write each node's status at this second; repeatable")
       ->allow_extra_args(false);
   parser->add_option("--status-file", flags->status_file, "Where to, as JSON lines")->capture_default_str();

@@ -10,9 +10,9 @@ constexpr uint64_t kPerformerDraws = 0x63616d;
 
 }  // namespace
 
-Performer::Performer(const Camera& camera, uint64_t seed, double overshoot)
+Performer::Performer(const Camera& camera, uint64_t seed, EncoderHabits habits)
     : camera_(camera),
-      overshoot_(overshoot),
+      habits_(habits),
       random_(scramble(seed ^ kPerformerDraws) + camera.peer),
       position_(camera.trace_start) {}
 
@@ -44,9 +44,15 @@ std::optional<CapturedFrame> Performer::capture() {
   }
   ++video_ticks_;
   if (target_ == Rate{}) return std::nullopt;
-  const TraceFrame frame = camera_.trace->at(position_++, target_ * overshoot_);
-  const bool refers = std::exchange(has_reference_, true) && !frame.key;
-  return CapturedFrame{at, Track::video, {.key = frame.key, .refers_back = refers}, noise(frame.bytes)};
+  const TraceFrame frame = camera_.trace->at(position_++, target_ * habits_.overshoot);
+  return CapturedFrame{at, Track::video, describe(frame.key), noise(frame.bytes)};
+}
+
+FrameInfo Performer::describe(bool key) {
+  const bool refers = std::exchange(has_reference_, true) && !key;
+  since_key_ = refers ? since_key_ + 1 : 0;
+  if (!refers || !habits_.layered) return {.key = key, .refers_back = refers};
+  return since_key_ % 2 ? FrameInfo{.layer = 1, .refers_back = 1} : FrameInfo{.refers_back = 2};
 }
 
 Duration Performer::next_video_at() const {

@@ -14,10 +14,11 @@ struct CapturedFrame {
   Bytes data;
 };
 
-// How an encoder falls short of the ideal one that scenarios assume.
+// How an encoder differs from the ideal one that scenarios assume.
 struct EncoderHabits {
   Duration lag{};        // before it takes up a new target
   double overshoot = 1;  // what it then produces, over that target
+  bool layered = false;  // every other frame is in a second temporal layer
 };
 
 // The person at one camera: an encoder that follows a trace and the node's target, and a voice if they talk.
@@ -25,7 +26,7 @@ struct EncoderHabits {
 class Performer {
  public:
   // The camera must outlive it.
-  Performer(const Camera& camera, uint64_t seed, double overshoot = 1);
+  Performer(const Camera& camera, uint64_t seed, EncoderHabits habits = {});
 
   // The target is the camera's floor until the node gives another.
   void start(Duration now);
@@ -42,15 +43,17 @@ class Performer {
 
  private:
   Duration next_video_at() const;
+  FrameInfo describe(bool key);
   Bytes noise(size_t size);
 
   const Camera& camera_;
-  const double overshoot_;
+  const EncoderHabits habits_;
   Random random_;
   Rate target_;
   size_t position_;  // in the trace
   bool on_ = false;
   bool has_reference_ = false;
+  uint64_t since_key_ = 0;
   Duration first_video_at_{};
   uint64_t video_ticks_ = 0;
   Duration next_speech_at_ = Duration::max();

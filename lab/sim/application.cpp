@@ -12,7 +12,7 @@ Application::Application(const Scenario& scenario, const Cast& cast, PeerIndex p
                          EncoderHabits encoder)
     : clock_(cast.peers[peer].clock), log_(log), encoder_lag_(encoder.lag) {
   if (const auto camera = cast.peers[peer].camera)
-    performer_.emplace(cast.cameras[*camera], scenario.seed, encoder.overshoot);
+    performer_.emplace(cast.cameras[*camera], scenario.seed, encoder);
 }
 
 void Application::watch(Duration now, Watch watch) { ask({now, std::move(watch)}); }

@@ -11,6 +11,11 @@ constexpr uint64_t kMachineDraws = 0x6d6163;
 constexpr size_t kSavedDoors = 32;
 constexpr Duration kSaveEvery = 5s;
 
+EncoderHabits encoder_of(const PeerSpec& peer, const SimOptions& options) {
+  const bool odd = peer.camera && options.odd_encoders.contains(*peer.camera);
+  return odd ? options.odd_encoders.at(*peer.camera) : options.encoder;
+}
+
 }  // namespace
 
 Seed draw_seed(Random& random) {
@@ -28,7 +33,7 @@ Machine::Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, con
       clock_(spec_.clock),
       random_(scramble(scenario.seed ^ kMachineDraws) + peer),
       line_(scenario, cast, peer, inboxes),
-      application_(scenario, cast, peer, log, options.encoder) {}
+      application_(scenario, cast, peer, log, encoder_of(spec_, options)) {}
 
 void Machine::run_until(Duration end) {
   line_.collect();
@@ -110,7 +115,7 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
                               .entropy = draw_seed(random_),
                               .invitation = disk_.invitation,
                               .name = spec_.name,
-                              .cap = start.cap,
+                              .cap = options_.caps_told ? std::optional{start.cap} : std::nullopt,
                               .local_addresses = {AddressPlan{}.inside(peer_)},
                               .delivery = options_.design,
                               .tuning = options_.tuning},
@@ -143,6 +148,7 @@ void Machine::set_link(Duration now, const cue::Link& link) {
   line_.port().set_link(link.link);
   // A last mile that shrinks makes datagrams on it due in the past.
   awake_from_ = std::max(awake_from_, now);
+  if (!options_.caps_told) return;
   if (process_ && !process_->leaving && std::exchange(process_->cap, link.told_cap) != link.told_cap) {
     application_.set_cap(now, link.told_cap);
   }

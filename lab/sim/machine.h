@@ -40,9 +40,9 @@ class Machine {
     Invitation invitation;
   };
   struct Process {
-    Process(NodeConfig config, Instant now) : cap(*config.cap), node(std::move(config), now) {}
+    Process(NodeConfig config, Instant now) : cap(config.cap), node(std::move(config), now) {}
 
-    Rate cap;
+    std::optional<Rate> cap;
     Node node;
     Duration timer{};
     Duration save_at{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "director/performer.h"
@@ -21,6 +22,8 @@ struct SimOptions {
   // them.
   Duration hiccup{};
   EncoderHabits encoder;
+  std::map<CameraIndex, EncoderHabits> odd_encoders;  // those that differ from the rest
+  bool caps_told = true;  // otherwise no node is given one, and each must find what its link can spare
 
   // The callbacks are optional, and are called one at a time.
   std::function<void(Duration now)> on_second;
