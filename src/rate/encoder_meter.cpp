@@ -26,7 +26,9 @@ void EncoderMeter::update(Instant now, Rate target) {
   if (output > Rate{} && highest < lowest * kCalm) {
     overshoot_ += (output / target - overshoot_) * weight_of(elapsed, kOvershootMemory);
   }
-  following_ = std::clamp(output * (1 / overshoot_), lowest, highest);
+  // Only ever towards the target. Key frames would otherwise pull it back, and prices 7% up, for 2 s.
+  const Rate before = std::clamp(following_, lowest, highest);
+  following_ = std::clamp(output * (1 / overshoot_), std::min(before, target), std::max(before, target));
 }
 
 }  // namespace tidemesh

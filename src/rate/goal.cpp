@@ -17,7 +17,7 @@ constexpr double kAmpleSlackMs = 200;
 
 constexpr double kUploadPerUsefulByte = 1.3;
 // Above the bold goal, since a guess must never be what tips a meeting into a cut.
-constexpr double kPlainlyShortAbove = 0.94;
+constexpr double kPlainlyShortAbove = 0.9;
 
 // A mean queue hides single ones many times as long.
 constexpr double kQueuePerSlack = 1.0 / 8;

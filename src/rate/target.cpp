@@ -15,24 +15,26 @@ constexpr double kOverhang = 1.15;
 constexpr double kClearOfCeiling = 1.08;
 constexpr Duration kRecentMemory = 200ms;
 
-// A price has moved when it stays this far from the settled one for this long.
+// A price has fallen once its shortfall beyond the least, summed over time, is proof enough. So a fall by a
+// quarter or more is believed in 0.3 s, one by a tenth in 1.5 s, and a single wild price never.
 constexpr double kLeastFall = 0.07;
-constexpr double kLeastRise = 0.35;
-constexpr double kNoiseMultiple = 4;
+constexpr double kMostShortfall = 0.2;
+constexpr double kProofOfFallS = 0.05;
+// A price has risen when it stays this far above the settled one for this long.
+constexpr double kLeastRise = 0.25;
 constexpr Duration kConfirmation = 400ms;
-constexpr Duration kNoiseMemory = 5s;
 
 // After a move, the average's memory grows with the time since.
 constexpr Duration kShortestMemory = 250ms;
 constexpr Duration kLongestMemory = 8s;
 constexpr Duration kPursuit = 700ms;
 constexpr double kMemoryGrowth = 0.35;
-// After an overload, parity and repair take ten seconds to die down, and the price creeps up by a tenth.
+// After an overload, gateways change hands for some seconds, and as that ends the price creeps up by a tenth.
 // A target that followed it would never be steady, and a little less rate harms nobody.
 constexpr double kRiseCaution = 10;
 // No further below the price than this, so that sources that overshot by different amounts end up together.
 constexpr double kMostHeldBack = 0.09;
-constexpr Duration kCatchingUp = 1s;
+constexpr Duration kCatchingUp = 600ms;
 constexpr Duration kRebound = 2s;  // but the price's first rebound from the overload is followed
 
 }  // namespace
@@ -43,10 +45,15 @@ Target::Target(RateRange range, Instant now)
 void Target::update(Instant now, std::optional<Rate> price) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
   const Rate highest = range_.max * kOverhang;
-  const Rate bounded = std::clamp(price.value_or(highest), range_.min * (1 / kOverhang), highest);
-  recent_ += (std::log(bounded.kbps()) - recent_) * weight_of(elapsed, kRecentMemory);
+  const double latest =
+      std::log(std::clamp(price.value_or(highest), range_.min * (1 / kOverhang), highest).kbps());
+  recent_ += (latest - recent_) * weight_of(elapsed, kRecentMemory);
 
-  if (price_has_moved(now, elapsed)) moved_at_ = now;
+  if (has_fallen(elapsed, latest)) {
+    settled_ = recent_ = latest;
+    moved_at_ = now;
+  }
+  if (has_risen(now)) moved_at_ = now;
   const Duration at_rest = std::max(now - moved_at_ - kPursuit, Duration{});
   const double resting = std::clamp(to_ms(at_rest - kRebound) / to_ms(kRebound), 0.0, 1.0);
   const double caution = recent_ > settled_ ? std::lerp(1, kRiseCaution, resting) : 1;
@@ -59,18 +66,19 @@ void Target::update(Instant now, std::optional<Rate> price) {
   if (now - behind_since_ >= kCatchingUp) settled_ += behind * weight_of(elapsed, kCatchingUp);
 }
 
-bool Target::price_has_moved(Instant now, Duration elapsed) {
-  const double distance = std::abs(recent_ - settled_);
-  const double limit = least_move();
-  if (distance < limit) noise_ += (distance - noise_) * weight_of(elapsed, kNoiseMemory);
-  apart_since_ = distance > limit ? std::min(apart_since_, now) : kNever;
-  return now - apart_since_ >= kConfirmation;
+bool Target::has_fallen(Duration elapsed, double latest) {
+  const double shortfall = std::log(rate().kbps()) - latest - kLeastFall;
+  shortfall_s_ = std::max(shortfall_s_ + std::min(shortfall, kMostShortfall) * to_seconds(elapsed), 0.0);
+  if (shortfall_s_ < kProofOfFallS) return false;
+  shortfall_s_ = 0;
+  return true;
 }
 
-double Target::least_move() const {
-  if (recent_ < settled_) return std::clamp(kNoiseMultiple * noise_, kLeastFall, 2 * kLeastFall);
+bool Target::has_risen(Instant now) {
   const bool clear_of_ceiling = recent_ > std::log((range_.max * kClearOfCeiling).kbps());
-  return clear_of_ceiling ? kLeastFall : kLeastRise;
+  const bool above = recent_ - settled_ > (clear_of_ceiling ? kLeastFall : kLeastRise);
+  above_since_ = above ? std::min(above_since_, now) : kNever;
+  return now - above_since_ >= kConfirmation;
 }
 
 Rate Target::rate() const { return std::clamp(Rate::from_kbps(std::exp(settled_)), range_.min, range_.max); }

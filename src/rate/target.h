@@ -6,8 +6,8 @@
 
 namespace tidemesh {
 
-// Turns a noisy price into a camera's target. It follows a real change within a second, and then averages
-// over an ever longer time, so that the target comes to rest. It starts at the ceiling.
+// Turns a noisy price into a camera's target. It follows a real change within half a second, and then
+// averages over an ever longer time, so that the target comes to rest. It starts at the ceiling.
 class Target {
  public:
   Target(RateRange range, Instant now);
@@ -19,16 +19,16 @@ class Target {
   Rate rate() const;
 
  private:
-  bool price_has_moved(Instant now, Duration elapsed);
-  double least_move() const;
+  bool has_fallen(Duration elapsed, double latest);
+  bool has_risen(Instant now);
 
   RateRange range_;
   Instant updated_at_;
   // Logarithms of rates, so that a rise and a fall of the same ratio weigh alike.
   double recent_;
   double settled_;
-  double noise_ = 0;  // mean distance between the two, at rest
-  Instant apart_since_ = kNever;
+  double shortfall_s_ = 0;  // of the price below the target, summed over time
+  Instant above_since_ = kNever;
   Instant behind_since_ = kNever;
   Instant moved_at_ = kLongAgo;
 };
