@@ -9,19 +9,22 @@ namespace {
 
 // Slow enough that relays' weights, which follow it, do not swing.
 constexpr Duration kDemandMemory = 800ms;
-// Together with the 400 ms that cameras' rates take to get here, the same age as the demand.
-constexpr Duration kCarriedMemory = 400ms;
+// Prices follow this, and sources smooth those again.
+constexpr Duration kQuickMemory = 400ms;
+// Together with the 300 ms that cameras' rates take to get here, the same age as the needed load.
+constexpr Duration kCarriedMemory = 100ms;
 constexpr Duration kWaitMemory = 200ms;
 // An overload sets off parity and repair that pass within seconds once rates are cut.
 constexpr Duration kUsualProtectionMemory = 12s;
 // Parity is rationed on busy relays. It should give way before any camera does.
 constexpr double kProtectionKept = 0.6;
+constexpr size_t kHeadersBytes = 50;  // IP, UDP and sealing
 
 }  // namespace
 
 void LoadMeter::on_queued(const Queued& parcel) {
-  tally_.protection += parcel.protects ? parcel.bytes : 0;
-  tally_.walled += parcel.walled ? parcel.bytes : 0;
+  (parcel.protects ? tally_.protection : tally_.needed) += parcel.bytes + kHeadersBytes;
+  tally_.walled += parcel.walled ? parcel.bytes + kHeadersBytes : 0;
   tally_.backlog += parcel.backlog;
   ++tally_.parcels;
 }
@@ -36,11 +39,14 @@ void LoadMeter::update(Instant now, const Counters& counters) {
   };
   follow(upload_, tally.sent);
   follow(demand_, tally.sent + tally.dropped);
-  follow(protection_, tally.protection);
-  follow(usual_protection_, tally.protection, kUsualProtectionMemory);
-  follow(walled_, tally.walled);
   const uint64_t control_bytes = counters.sent_mesh_bytes + counters.sent_routing_bytes;
-  follow(control_, control_bytes - std::exchange(control_bytes_, control_bytes));
+  const uint64_t new_control_bytes = control_bytes - std::exchange(control_bytes_, control_bytes);
+  follow(control_, new_control_bytes);
+  // As it is queued, not as it leaves: a backlog would make it older than the cameras' rates.
+  follow(needed_, tally.needed + new_control_bytes, kQuickMemory);
+  follow(walled_, tally.walled, kQuickMemory);
+  follow(usual_needed_, tally.needed + new_control_bytes, kUsualProtectionMemory);
+  follow(usual_protection_, tally.protection, kUsualProtectionMemory);
   carried_.fade(weight_of(elapsed, kCarriedMemory));
 
   // The backlog, not the wait of those that were sent: that would hide the parcels that never get a turn.
@@ -50,10 +56,11 @@ void LoadMeter::update(Instant now, const Counters& counters) {
 
 Offer LoadMeter::offer(Rate capacity) const {
   const auto share = [&](Rate rate) { return static_cast<float>(rate / capacity); };
+  const double protection = usual_needed_ > Rate{} ? usual_protection_ / usual_needed_ : 0;
   return {.capacity = capacity,
           .utilisation = share(demand_),
           .queue = wait_,
-          .lasting = share(std::max(demand_ - protection_, Rate{}) + usual_protection_ * kProtectionKept),
+          .lasting = share(needed_ * (1 + protection * kProtectionKept)),
           .walled = share(walled_),
           .carried = carried_.rate()};
 }

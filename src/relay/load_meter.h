@@ -13,7 +13,7 @@ class LoadMeter {
 
   struct Queued {
     size_t bytes;
-    bool protects;     // it is parity or repair
+    bool protects;     // it is parity, repair or a request for that
     bool walled;       // it is for a peer behind a symmetric NAT
     Duration backlog;  // ahead of it
   };
@@ -34,6 +34,7 @@ class LoadMeter {
   struct Tally {
     size_t sent = 0;
     size_t dropped = 0;
+    size_t needed = 0;
     size_t protection = 0;
     size_t walled = 0;
     int parcels = 0;
@@ -46,7 +47,8 @@ class LoadMeter {
 
   Rate upload_;
   Rate demand_;
-  Rate protection_;
+  Rate needed_;  // the demand without parity and repair
+  Rate usual_needed_;
   Rate usual_protection_;
   Rate walled_;
   Rate control_;

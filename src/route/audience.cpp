@@ -65,6 +65,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   feed.following = stream.following;
   feed.range = stream.range;
   feed.room = stream.room;
+  feed.going_rate = stream.going_rate;
   if (stream.standby) feed.standby = context_.mesh.member(*stream.standby).run;
   if (stream.own()) {
     // The time that a timing takes on a slow uplink is a lopsided delay too, on top of the last mile's.

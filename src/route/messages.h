@@ -60,7 +60,8 @@ struct Feed {
   std::vector<Sibling> siblings;  // from a source to its gateways, and from a gateway to its standby
   Rate following;                 // the target that the source's encoder is following
   RateRange range;                // within which that moves
-  float room = 0;  // the share of the cameras wanted in these parts that my relays have room for
+  float room = 0;   // the share of the cameras wanted in these parts that my relays have room for
+  Rate going_rate;  // the price at my relays, as I alone see them; zero if I have none
 };
 
 enum class Room : uint8_t {

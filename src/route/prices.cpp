@@ -1,7 +1,5 @@
 #include "route/prices.h"
 
-#include <cmath>
-#include <limits>
 #include <utility>
 
 #include "rate/smoothing.h"
@@ -17,50 +15,59 @@ constexpr double kTrunkGoal = 0.75;
 // Longer than a relay's, since one camera's key frames do not average out.
 constexpr Duration kTrunkMemory = 2s;
 constexpr double kMostHeadroom = 4;
-// A relay further off is used less, so its spare upload counts for less: by e for each of these.
-constexpr float kReachMs = 16;
+// A relay further off is used less, so it counts for less: by e for each of these in its round trip.
+constexpr Duration kReach = 32ms;
+// A relay that is too clogged to be drawn still counts: it is the first sign of a shortage.
+constexpr Duration kOfferCountsFor = 400ms;
 constexpr double kMostLeaning = 1.1;
 constexpr size_t kSampleSize = 6;
 // A new gateway's relays are still opening their links, and the few that are ready take all the load.
 constexpr Duration kSettling = 1s;
-constexpr Duration kQuoteDueWithin = 2500ms;
-
-// As it is now, so that a node whose own last mile has turned slow does not write off all its relays.
-float nearest_relay_ms(const RelayPool& pool) {
-  float nearest = std::numeric_limits<float>::max();
-  for (const Relay& relay : pool.relays()) {
-    if (relay.weight > 0) nearest = std::min(nearest, relay.hop_ms);
-  }
-  return nearest;
-}
+// A trunk's first subscription carries no price. Keeping the old one for 2.5 s kept an overload's lowest
+// alive.
+constexpr Duration kQuoteDueWithin = 500ms;
 
 bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.feeds_trunks(); }
 
 }  // namespace
 
 void Prices::review(Instant now) {
-  local_ = conditions_at_relays(Crossing::local);
-  walled_ = conditions_at_relays(Crossing::walled);
+  local_ = conditions_at_relays(now, Crossing::local);
+  walled_ = conditions_at_relays(now, Crossing::walled);
   distributing_since_ = local_ || walled_ ? std::min(distributing_since_, now) : kNever;
   if (now - distributing_since_ < kSettling) local_ = walled_ = std::nullopt;
   trunk_ = measure_own_uplink(now);
   const std::optional<Conditions>& near = local_ ? local_ : walled_;
   for (StreamRoute& stream : context_.streams) {
     stream.room = static_cast<float>(context_.ration * (near ? near->headroom : kMostHeadroom));
+    stream.going_rate = local_ ? fair_rate({}, local_->carried, local_->headroom) : Rate{};
   }
-  if (local_) lean_on_neighbours(*local_);
+  lean_on_neighbours();
   for (StreamRoute& stream : context_.streams) {
     if (track_of(stream.id) == Track::video) stream.price = price_of(now, stream);
   }
 }
 
-// Each gateway sees its region's relays a little differently, and each serves other sources. So that those
-// get equal rates all the same, it goes by what most gateways near it say, within limits.
-void Prices::lean_on_neighbours(Conditions& local) const {
-  const double agreed = room().value_or(0) / context_.ration;
-  if (agreed > 0) {
-    local.headroom = std::clamp(agreed, local.headroom / kMostLeaning, local.headroom * kMostLeaning);
+std::optional<Rate> Prices::going_rate() const {
+  std::vector<Rate> rates;
+  for (const StreamRoute& stream : context_.streams) {
+    if (!stream.feeding()) continue;
+    const Rate rate = stream.on_trunk() ? stream.going_rate : stream.feeding()->feed.going_rate;
+    if (rate > Rate{}) rates.push_back(rate);
   }
+  return median(std::move(rates));
+}
+
+// Each gateway sees its region's relays a little differently, and each serves other sources. So that those
+// get equal rates all the same, it goes by what most gateways near it say: within limits, or wholly while it
+// has no view of its own. They compare prices, since a headroom is stale as soon as the sources respond to
+// it.
+void Prices::lean_on_neighbours() {
+  const std::optional<Rate> agreed = going_rate();
+  if (!agreed) return;
+  if (!local_) local_ = Conditions{.headroom = 1, .carried = *agreed};
+  local_->headroom = std::clamp(load_ratio(*agreed, local_->carried), local_->headroom / kMostLeaning,
+                                local_->headroom * kMostLeaning);
 }
 
 Prices::Crossing Prices::crossing_of(const Subscriber& subscriber) const {
@@ -80,9 +87,17 @@ std::vector<Peer> Prices::sample_of(Crossing crossing) const {
   return sample;
 }
 
+// By idle round trips, since a queue on the way is no reason to overlook the relay that has it.
+double Prices::worth_of(Peer relay) const {
+  const Mesh& mesh = context_.mesh;
+  if (mesh.neighbours().empty()) return 1;
+  const Duration beyond = mesh.link(relay).base_rtt - mesh.link(mesh.neighbours().front()).base_rtt;
+  return 1 - weight_of(std::max(beyond, Duration{}), kReach);
+}
+
 // All the load over all the capacity. Load that merely moves between these relays leaves that unchanged, so
 // one hot relay among idle ones raises no price.
-std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing) const {
+std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Crossing crossing) const {
   const std::vector<Peer> sample = sample_of(crossing);
   if (sample.empty()) return std::nullopt;
 
@@ -102,11 +117,10 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Crossing crossing
     carried.add(offer.carried, static_cast<size_t>(load_here));
   };
   add(context_.uplink, 1);
-  const float nearest_ms = nearest_relay_ms(pool_);
   for (const Relay& relay : pool_.relays()) {
     const bool serves =
         std::ranges::any_of(sample, [&](Peer peer) { return relay.path_ms(peer).has_value(); });
-    if (relay.weight > 0 && serves) add(relay.offer, std::exp((nearest_ms - relay.hop_ms) / kReachMs));
+    if (serves && now - relay.offered_at < kOfferCountsFor) add(relay.offer, worth_of(relay.peer));
   }
   if (load <= 0) return std::nullopt;
   const double utilisation = load / capacity;
@@ -167,7 +181,8 @@ std::optional<Rate> Prices::price_of(Instant now, StreamRoute& stream) const {
     if (!price) {
       // A gateway that has just taken over is in the same straits as its predecessor, until it says
       // otherwise.
-      if (crossing != Crossing::trunk || now - subscriber.since > kQuoteDueWithin || !stream.price) continue;
+      const bool new_gateway = crossing == Crossing::trunk && now - subscriber.since < kQuoteDueWithin;
+      if (!new_gateway || !stream.price) continue;
       price = stream.price;
     }
     subscriber.hopeless = is_hopeless(*price, stream.range.min, subscriber.hopeless);

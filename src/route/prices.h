@@ -33,8 +33,10 @@ class Prices {
 
   Crossing crossing_of(const Subscriber& subscriber) const;
   std::vector<Peer> sample_of(Crossing crossing) const;
-  std::optional<Conditions> conditions_at_relays(Crossing crossing) const;
-  void lean_on_neighbours(Conditions& local) const;
+  double worth_of(Peer relay) const;
+  std::optional<Conditions> conditions_at_relays(Instant now, Crossing crossing) const;
+  std::optional<Rate> going_rate() const;
+  void lean_on_neighbours();
   double local_goal(Strain strain, Rate carried) const;
   std::optional<Conditions> measure_own_uplink(Instant now);
   std::optional<Rate> price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const;

@@ -91,6 +91,7 @@ struct StreamRoute {
   RateRange range;
   std::optional<Rate> price;
   float room = 1;
+  Rate going_rate;          // the price at this node's relays, as it alone sees them; zero if it has none
   size_t bytes_pushed = 0;  // from this node, every copy counted, since prices were last reviewed
 
   // Kept up to date by the relay layer.
