@@ -129,12 +129,13 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   return best;
 }
 
-std::optional<Peer> Gateways::standby_for(const StreamRoute& stream) const {
+std::optional<Peer> Gateways::standby_for(const StreamRoute& stream, Among among) const {
   const double best_ms = best_remoteness_ms(stream);
   std::optional<Peer> best;
   double least = kNone;
   for (const Peer peer : context_.mesh.neighbours()) {
     if (!usable(stream, peer) || peer == stream.source) continue;
+    if (among == Among::open && context_.mesh.member(peer).reach != Reach::open) continue;
     const double score = unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
                          kUnfitnessPerLoad * load_of(peer) +
                          (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +

@@ -9,6 +9,10 @@ constexpr Duration kHandoverLasts = 2s;
 // One stream at a time, and by chance, so that several busy gateways do not all pick the same idle one.
 constexpr Duration kShedInterval = 1500ms;
 constexpr double kShedChance = 0.5;
+constexpr double kWalledShedChance = 0.15;  // for each stream that only the walled take
+// With a queue like this, one stream at a time took 4 s, and its receivers' requests tripled the load.
+constexpr Duration kCloggedAbove = 15ms;
+constexpr double kCloggedShedChance = 0.25;
 constexpr float kLoadWorthEvening = 0.7f;
 // Short of this, a stream does not move to a member with a slower last mile.
 constexpr float kOverload = 2;
@@ -79,6 +83,7 @@ void Succession::judge_room(Instant now, float relays_busy) {
 Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, float load) {
   if (stream.own() || !stream.upstream || !stream.feeds_receivers()) return {};
   const Handover asked = context_.closed() ? Handover::required : Handover::suggested;
+  if (overloaded_ && feeds_only_the_walled(stream)) return plan_for_the_walled(stream, asked);
   if (!stream.on_trunk()) {
     // Unless it is about to take over, whoever can reach this node's own gateway is better off there.
     if (now < stream.seeking_until) return {};
@@ -90,12 +95,27 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, fl
 
   const std::optional<Peer> standby = gateways_.standby_for(stream);
   if (context_.closed()) return {standby, asked};
-  const bool due = now - shed_at_ > (overloaded_ ? Duration{} : kShedInterval);
+  const bool clogged = overloaded_ && context_.uplink.queue > kCloggedAbove;
+  const bool due = now - shed_at_ > (overloaded_ ? Duration{} : kShedInterval) ||
+                   (clogged && context_.random.chance(kCloggedShedChance));
   if (standby && stream.feeding() && due && lighter_at(*standby, stream, load)) {
     shed_at_ = now;
     if (overloaded_ || context_.random.chance(kShedChance)) return {standby, asked};
   }
   return {standby, Handover::none};
+}
+
+bool Succession::feeds_only_the_walled(const StreamRoute& stream) const {
+  return std::ranges::all_of(stream.subscribers, [&](const Subscriber& s) {
+    return context_.mesh.member(s.peer).reach == Reach::symmetric;
+  });
+}
+
+// They cannot follow the usual advice, which seldom names an open peer. A stream has only a few of them, so
+// several streams go at once.
+Succession::Plan Succession::plan_for_the_walled(const StreamRoute& stream, Handover asked) {
+  const bool chosen = context_.closed() || context_.random.chance(kWalledShedChance);
+  return {gateways_.standby_for(stream, Gateways::Among::open), chosen ? asked : Handover::none};
 }
 
 // Another gateway for the same stream in the same place, to which this one should yield.
@@ -126,11 +146,18 @@ float Succession::own_load() const {
   return static_cast<float>(total / std::max(context_.uplink.capacity, Rate::from_kbps(1)));
 }
 
+bool Succession::open_to_more(const StreamRoute& stream) const {
+  if (!stream.on_trunk() || stream.handover != Handover::none || context_.closed() || overloaded_)
+    return false;
+  // One that stands in for a source can hand over its receivers but not its trunks, which go on counting as
+  // dependents and would win them all back.
+  return !stream.feeds_trunks() || (context_.room == Room::free && stream.feeds_receivers());
+}
+
 void Succession::advertise(float load) {
   Advert advert{.load = load, .room = context_.room};
   for (const StreamRoute& stream : context_.streams) {
-    const bool open_to_more = stream.on_trunk() && stream.handover == Handover::none && !context_.closed();
-    if (open_to_more) advert.streams.push_back({stream.id, stream.dependents()});
+    if (open_to_more(stream)) advert.streams.push_back({stream.id, stream.dependents()});
   }
   if (advert.streams.empty() && load == 0 && advert.room == Room::free) return;
 

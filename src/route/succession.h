@@ -30,9 +30,12 @@ class Succession {
   bool swamped(float relays_busy) const;
   void judge_room(Instant now, float relays_busy);
   Plan plan_for(Instant now, const StreamRoute& stream, float load);
+  bool feeds_only_the_walled(const StreamRoute& stream) const;
+  Plan plan_for_the_walled(const StreamRoute& stream, Handover asked);
   std::optional<Peer> senior_twin(const StreamRoute& stream) const;
   bool lighter_at(Peer standby, const StreamRoute& stream, float load) const;
   float own_load() const;
+  bool open_to_more(const StreamRoute& stream) const;
   void advertise(float load);
 
   RouteContext& context_;

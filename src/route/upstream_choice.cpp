@@ -55,9 +55,15 @@ bool among_equals(const Mesh& mesh, const Member& source) {
 
 std::optional<Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
   if (named_successor(stream)) {
-    // The predecessor's last adverts are still about, and must not lead this node back to it.
+    // The predecessor's last adverts are still about, and must not lead this node back to it. But if it is
+    // the source's anchor, it may be the only way there.
     const Peer predecessor = stream.upstream->peer;
-    if (!stream.avoids(predecessor)) stream.avoided.push_back({predecessor, now + kPredecessorFades});
+    const Mesh& mesh = context_.mesh;
+    const Member& source = mesh.member(*stream.source);
+    const bool stands_in =
+        source.reach == Reach::symmetric && contains(source.anchors, mesh.member(predecessor).run);
+    if (!stands_in && !stream.avoids(predecessor))
+      stream.avoided.push_back({predecessor, now + kPredecessorFades});
     return from_source(now, stream);
   }
   if (stream.feeds_trunks()) {

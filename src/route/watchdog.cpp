@@ -21,11 +21,13 @@ constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link 
 constexpr double kSlowShare = 0.36;
 constexpr double kNormalShare = 0.12;
 constexpr int kMostlyPercent = 60;
+// Gateways that all turned slow together recover one by one, and the first must not get everybody's viewers.
+constexpr Duration kAllSlowPasses = 1s;
 
 }  // namespace
 
 void Watchdog::check(Instant now) {
-  notice_slow_gateways();
+  notice_slow_gateways(now);
   notice_quiet_streams(now);
   std::erase_if(doubts_, [&](const auto& entry) {
     const auto& [peer, doubt] = entry;
@@ -49,7 +51,7 @@ void Watchdog::check(Instant now) {
 
 // If most peers seem slow, it is this node that is, or its whole region, and no other gateway would do
 // better.
-void Watchdog::notice_slow_gateways() {
+void Watchdog::notice_slow_gateways(Instant now) {
   const auto slower_by = [&](double share) {
     return [&, share](Peer peer) {
       const LinkView& link = context_.mesh.link(peer);
@@ -66,7 +68,8 @@ void Watchdog::notice_slow_gateways() {
   const auto mostly_slow = [&](std::span<const Peer> peers) {
     return 100 * std::ranges::count_if(peers, slower_by(kNormalShare)) > kMostlyPercent * std::ssize(peers);
   };
-  if (mostly_slow(gateways_) || mostly_slow(context_.mesh.neighbours())) return;
+  if (mostly_slow(gateways_) || mostly_slow(context_.mesh.neighbours())) all_slow_at_ = now;
+  if (now - all_slow_at_ < kAllSlowPasses) return;
   std::ranges::copy_if(gateways_, std::inserter(slow_, slow_.end()), slower_by(kSlowShare));
 }
 

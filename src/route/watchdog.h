@@ -35,12 +35,13 @@ class Watchdog {
     bool failed = false;
   };
 
-  void notice_slow_gateways();
+  void notice_slow_gateways(Instant now);
   void notice_quiet_streams(Instant now);
 
   RouteContext& context_;
   std::map<Peer, Doubt> doubts_;
   std::set<Peer> slow_;
+  Instant all_slow_at_ = kLongAgo;
   std::vector<Peer> gateways_;  // scratch
 };
 
