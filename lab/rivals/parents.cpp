@@ -47,8 +47,7 @@ void Parents::handle_answer(Instant now, Peer from, Stream& stream, const Answer
   parent.heard_at = now;
   const LinkView& link = context_.mesh.link(from);
   if (link.up) {
-    stream.clock.learn(
-        now, {answer.clock.offset + link.clock.offset, answer.clock.uncertainty + link.clock.uncertainty});
+    stream.clock.learn(now, answer.clock + link.clock);
   }
   const uint8_t deepest = std::ranges::max(stream.parents, {}, &Parent::depth).depth;
   if (deepest != kNoDepth) stream.depth = deepest + 1;

@@ -15,6 +15,12 @@ constexpr uint32_t kTimingsToTrust = 3;
 constexpr double kJitterAllowance = 9;
 // While bounds are short-lived the base needs luck both ways at once, which comes only as the square root.
 constexpr double kPairAllowance = 2.2;
+// A few timings that agree may all have met the same queue: this much, over the cube of their number.
+constexpr double kFirstQueueMs = 300;
+// While the drift is in doubt old timings are worth little, and under heavy jitter the new ones are too few.
+constexpr double kHeavyJitterMs = 2.5;
+constexpr double kHeavyJitterAllowance = 0.25;
+constexpr double kDriftInDoubt = 300e-6;
 constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;
@@ -27,6 +33,9 @@ constexpr Duration kLongestMarkSpacing = 30s;
 constexpr Duration kYouth = 2s;
 // What is known of a queue is the least of several timings, so it errs low.
 constexpr double kQueueMargin = 1.5;
+// A downlink that has been busy for this long without a break is full, and explains any rise in delay.
+constexpr Duration kFullLastMile = 300ms;
+constexpr Duration kFullRemembered = 2s;
 constexpr Duration kFallSettles = 1500ms;
 constexpr Duration kFallLastsIfMetWithin = 1s;
 constexpr Duration kRelearning = 5s;
@@ -55,6 +64,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
     return add(now, way, at, apparent, queues);
   }
 
+  if (queues >= kFullLastMile) full_at_ = now;
   const double queued_ms = apparent_ms - bound.least_ms;
   if (queued_ms < 2 * kStepMs + fall_ms_ / 5) bound.met_at = now;
   update_jitter(bound, apparent_ms);
@@ -70,6 +80,8 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   return from_ms(queued_ms);
 }
 
+bool LinkClock::was_lately_full(Instant now) const { return now < full_at_ + kFullRemembered; }
+
 bool LinkClock::is_young(Instant now) const { return now < ready_at_ + kYouth; }
 
 Duration LinkClock::holds_for() const {
@@ -82,8 +94,9 @@ ClockOffset LinkClock::offset(Instant now) const {
   const double ageing = drift_error_ * to_ms(until - aged_to_) + std::abs(drift_) * to_ms(until - now) / 2;
   // However little is known, the truth lies between the bounds.
   const double error =
-      std::min(error_ms(gap_ms()) + fall, std::max(gap_ms(), 0.0) / 2 + kRoundingMs) + ageing;
-  return {from_ms(middle_ms() + drift_ * to_ms(now + (until - now) / 2 - aged_to_)), from_ms(error)};
+      std::min(error_ms(gap_ms()) + caution_ms() + fall, std::max(gap_ms(), 0.0) / 2 + kRoundingMs) + ageing;
+  return {from_ms(middle_ms() + drift_ * to_ms(now + (until - now) / 2 - aged_to_)), from_ms(error),
+          from_seconds(std::abs(drift_) + drift_error_)};
 }
 
 double LinkClock::error_ms(double gap) const {
@@ -91,6 +104,14 @@ double LinkClock::error_ms(double gap) const {
   if (timings < kTimingsToTrust) return std::max(gap, 0.0) / 2 + kRoundingMs;
   return (std::max(gap - base_ms_, 0.0) + hidden_ms_) / 2 + kRoundingMs +
          jitter_ms_ * std::max(kJitterAllowance / timings, kPairAllowance / std::sqrt(timings));
+}
+
+// For rare bad luck. The drift is measured without it, or it would keep the drift in doubt and so itself up.
+double LinkClock::caution_ms() const {
+  const double timings = std::min(ways_[0].count, ways_[1].count);
+  return kFirstQueueMs / (timings * timings * timings) +
+         kHeavyJitterAllowance * std::max(jitter_ms_ - kHeavyJitterMs, 0.0) *
+             std::clamp(drift_error_ / kDriftInDoubt - 1, 0.0, 1.0);
 }
 
 double LinkClock::loosening(Way way) const { return drift_error_ + (way == Way::in ? drift_ : -drift_); }
@@ -177,7 +198,8 @@ void LinkClock::update_base(Instant now, double queues_ms) {
 // unless the link was too new for them to be any better: it may just have met its first small datagram.
 void LinkClock::settle_fall(Instant now) {
   if (now < fall_until_) return;
-  const bool passed = std::exchange(fall_ms_, 0) > 0 && fall_until_ > ready_at_ + kRelearning &&
+  const bool passed = std::exchange(fall_ms_, 0) > 0 && !was_lately_full(now) &&
+                      fall_until_ > ready_at_ + kRelearning &&
                       std::min(ways_[0].met_at, ways_[1].met_at) < fall_until_ - kFallLastsIfMetWithin;
   for (Bound& bound : ways_) {
     const double undone_ms = passed * std::exchange(bound.tightened_ms, 0);
@@ -241,7 +263,7 @@ void LinkClock::review(Instant now, double queues_ms) {
   const double spread = std::max(in.spread_ms(), out.spread_ms());
   // A few timings may all lie near the top of the jitter, whose range is three times its mean change.
   const double noise = kStepMs + std::max(spread, 2.5 * jitter_ms_);
-  if (are_alike_rises(in.least_ms, out.least_ms, noise)) {
+  if (are_alike_rises(in.least_ms, out.least_ms, noise) && !was_lately_full(now)) {
     shift_both(std::min(in.least_ms, out.least_ms) - spread / 2);
     lopsided_reviews_ = 0;
     return;

@@ -66,7 +66,9 @@ class LinkClock {
   double gap_ms() const { return ways_[0].least_ms + ways_[1].least_ms; }
   double middle_ms() const { return (ways_[0].least_ms - ways_[1].least_ms) / 2; }
   double error_ms(double gap) const;
+  double caution_ms() const;
   double loosening(Way way) const;
+  bool was_lately_full(Instant now) const;
   void age(Instant now);
   void tighten(Bound& bound, double apparent_ms);
   void update_jitter(Bound& bound, double apparent_ms);
@@ -90,6 +92,7 @@ class LinkClock {
   double fall_ms_ = 0;  // by how much the round trip has just shortened, perhaps one way only so far
   Instant fall_until_ = kLongAgo;
   Instant relearn_until_ = kLongAgo;
+  Instant full_at_ = kLongAgo;  // either end's last mile
 
   double drift_ = 0;
   double drift_error_ = kFirstDriftError;

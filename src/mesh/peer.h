@@ -31,8 +31,16 @@ struct Member {
 // Add `offset` to a time on the other clock to get this host's. Lopsided last miles aside, which cancel
 // along a path and are allowed for once at its end, the result is off by at most `uncertainty`.
 struct ClockOffset {
+  static constexpr Duration kMostWander = 2ms;  // two clocks, each up to 1,000 ppm out
+
   Duration offset{};
   Duration uncertainty{};
+  Duration wander = kMostWander;  // the most that the offset moves in a second
+
+  // Of two hops in a row.
+  friend ClockOffset operator+(const ClockOffset& a, const ClockOffset& b) {
+    return {a.offset + b.offset, a.uncertainty + b.uncertainty, a.wander + b.wander};
+  }
 };
 
 // What this node has measured of its direct link to a peer.

@@ -70,6 +70,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   if (stream.own()) {
     // The time that a timing takes on a slow uplink is a lopsided delay too, on top of the last mile's.
     feed.clock.uncertainty = std::max(context_.uplink.capacity, kSlowestUplink).time_for(kTimingBytes) / 2;
+    feed.clock.wander = {};
   } else if (feed.live) {
     const Upstream& upstream = *stream.feeding();
     feed.clock = *stream.clock.at(now);

@@ -32,6 +32,7 @@ class Encoder {
   void operator()(const ClockOffset& clock) {
     out_.u64(static_cast<uint64_t>(clock.offset.count()));
     (*this)(clock.uncertainty);
+    (*this)(clock.wander);
   }
   void operator()(const Advert::Entry& entry) {
     (*this)(entry.stream);
@@ -77,6 +78,7 @@ class Decoder {
     if (offset_us > kMaxClockOffsetUs || offset_us < -kMaxClockOffsetUs) in_.reject();
     clock.offset = Duration{offset_us};
     (*this)(clock.uncertainty);
+    (*this)(clock.wander);
   }
   void operator()(Advert::Entry& entry) {
     (*this)(entry.stream);

@@ -13,6 +13,7 @@ class SourceClock {
   // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true.
   void learn(Instant now, ClockOffset reading) {
     const std::optional<ClockOffset> known = at(now);
+    heard_at_ = now;
     if (known && known->uncertainty < reading.uncertainty &&
         std::chrono::abs(known->offset - reading.offset) <= known->uncertainty + reading.uncertainty) {
       return;
@@ -22,17 +23,18 @@ class SourceClock {
   }
 
   std::optional<ClockOffset> at(Instant now) const {
-    const Duration since = now - read_at_;
-    if (since > kLifetime) return std::nullopt;
-    return ClockOffset{reading_.offset, reading_.uncertainty + since / kDriftDivisor};
+    if (now - heard_at_ > kLifetime) return std::nullopt;
+    const Duration wander = std::min(reading_.wander, ClockOffset::kMostWander);
+    return ClockOffset{reading_.offset,
+                       reading_.uncertainty + from_ms(to_ms(wander) * to_seconds(now - read_at_)), wander};
   }
 
  private:
   static constexpr Duration kLifetime = 4s;
-  static constexpr int kDriftDivisor = 500;  // two clocks, each up to 1,000 ppm out
 
   ClockOffset reading_;
   Instant read_at_ = kLongAgo;
+  Instant heard_at_ = kLongAgo;  // any reading, kept or not
 };
 
 }  // namespace tidemesh

@@ -53,8 +53,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     upstream->live_at = now;
     stream->following = feed.following;
     stream->range = feed.range;
-    stream->clock.learn(
-        now, {feed.clock.offset + link.clock.offset, feed.clock.uncertainty + link.clock.uncertainty});
+    stream->clock.learn(now, feed.clock + link.clock);
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
     if (now - stream->pushed_at > kAgeLapses) stream->age = feed.age + link.rtt / 2;
   } else {
