@@ -95,7 +95,19 @@ struct Node::Parts {
     return layers < kAllLayers ? StreamState::thinned : StreamState::playing;
   }
 
-  void announce_tracks(Instant now) { mesh.set_tracks(now, track(Track::video).on, track(Track::speech).on); }
+  // Viewers drop a track as soon as they hear that it is off, so that news waits for its last frames.
+  void switch_track(Instant now, Track which, bool on) {
+    const bool was_on = std::exchange(track(which).on, on);
+    announce_at = was_on && !on ? now + deadline() : now;
+    announce_tracks(now);
+  }
+
+  void announce_tracks(Instant now) {
+    if (now < announce_at) return;
+    announce_at = kNever;
+    mesh.set_tracks(now, track(Track::video).on, track(Track::speech).on);
+    members_changed = true;
+  }
 
   void go_on_leaving(Instant now) {
     if (gone_at == kNever && (now >= leave_by || delivery->handed_over())) {
@@ -121,6 +133,7 @@ struct Node::Parts {
   std::optional<RateKeeper> rates;  // always there, but made after the delivery
 
   bool members_changed = false;
+  Instant announce_at = kNever;
   Instant leave_by = kNever;
   Instant gone_at = kNever;
   bool left = false;
@@ -146,6 +159,7 @@ void Node::handle_datagram(Instant now, Instant arrived, const Address& from, Mu
 void Node::handle_timeout(Instant now) {
   Parts& p = *parts_;
   if (now >= p.mesh.next_wake()) p.mesh.handle_timeout(now);
+  p.announce_tracks(now);
   p.follow_members(now);
   p.delivery->handle_timeout(now);
   p.rates->handle_timeout(now);
@@ -159,17 +173,11 @@ void Node::handle_timeout(Instant now) {
 
 void Node::set_camera(Instant now, std::optional<RateRange> range) {
   Parts& p = *parts_;
-  p.track(Track::video).on = range.has_value();
-  p.announce_tracks(now);
+  p.switch_track(now, Track::video, range.has_value());
   p.rates->set_camera(now, range);
-  p.members_changed = true;
 }
 
-void Node::set_microphone(Instant now, bool on) {
-  parts_->track(Track::speech).on = on;
-  parts_->announce_tracks(now);
-  parts_->members_changed = true;
-}
+void Node::set_microphone(Instant now, bool on) { parts_->switch_track(now, Track::speech, on); }
 
 Result<FrameNumber> Node::publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
                                   ByteView data) {
@@ -234,7 +242,8 @@ std::optional<Event> Node::poll_event() {
 
 Instant Node::next_wake() const {
   const Parts& p = *parts_;
-  return std::min({p.mesh.next_wake(), p.delivery->next_wake(), p.playout.next_wake(), p.uplink.next_wake()});
+  return std::min({p.mesh.next_wake(), p.delivery->next_wake(), p.playout.next_wake(), p.uplink.next_wake(),
+                   p.announce_at});
 }
 
 PeerId Node::id() const { return parts_->mesh.self().id; }
