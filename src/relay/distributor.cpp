@@ -218,6 +218,16 @@ void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, F
   }
 }
 
+void Distributor::catch_up(Instant now, const Subscriber& subscriber, const StreamRoute& route,
+                           StreamFrames& frames) {
+  for (FrameSlot& slot : frames.slots) {
+    if (slot.number >= subscriber.terms.resume_at && slot.assembly &&
+        subscriber.takes(slot.assembly->header().layer)) {
+      repair(now, subscriber.peer, route, slot, {route.id, slot.number});
+    }
+  }
+}
+
 // As many as this node's rank exceeds the asker's, less those that had yet to arrive when the request left.
 // With no time to ask again, those may be worth a spare.
 size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,

@@ -20,6 +20,9 @@ class Distributor {
   void finish_frame(Instant now, const StreamRoute& route, FrameSlot& slot);
 
   void handle_ask(Instant now, Peer from, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
+  // Sends a new subscriber the frames that it lost with its last upstream, as far as they can still be
+  // played.
+  void catch_up(Instant now, const Subscriber& subscriber, const StreamRoute& route, StreamFrames& frames);
   void forward(Instant now, Instant arrived, Peer distributor, const Forward& order);
 
   // Call ten times a second.

@@ -51,7 +51,7 @@ void Overlay::handle_payload(Instant now, Instant arrived, Peer from, ByteView p
 bool Overlay::handle_record(Instant now, Instant arrived, Peer from, Reader& in) {
   if (in.rest().front() < kFirstRelayRecord) {
     std::optional<Message> message = read_message(in);
-    if (message) router_.handle_message(now, from, std::move(*message));
+    if (message) handle_message(now, from, std::move(*message));
     return message.has_value();
   }
   const std::optional<MediaRecord> record = read_media_record(in);
@@ -68,6 +68,16 @@ bool Overlay::handle_record(Instant now, Instant arrived, Peer from, Reader& in)
              *record);
   while (const auto found = unmixer_.poll()) handle_symbol(now, arrived, found->from, found->symbol, false);
   return true;
+}
+
+void Overlay::handle_message(Instant now, Peer from, Message message) {
+  const auto* terms = std::get_if<Subscribe>(&message);
+  const StreamRoute* route = terms && terms->resume_at > 0 ? router_.route(terms->stream) : nullptr;
+  const bool resumes = route && !route->subscriber(from);
+  router_.handle_message(now, from, std::move(message));
+  if (const Subscriber* subscriber = resumes ? route->subscriber(from) : nullptr) {
+    distributor_.catch_up(now, *subscriber, *route, frames_of(*route));
+  }
 }
 
 void Overlay::handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded) {

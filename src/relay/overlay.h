@@ -42,6 +42,7 @@ class Overlay : public Delivery {
 
  private:
   bool handle_record(Instant now, Instant arrived, Peer from, Reader& in);
+  void handle_message(Instant now, Peer from, Message message);
   void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);
   void handle_mix(Instant now, Peer from, const Mix& mix);
   void handle_ask(Instant now, Peer from, const Ask& ask);

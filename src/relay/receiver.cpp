@@ -98,6 +98,7 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
   frames.bytes_seen += header.sealed_bytes;
   route.age = frames.arrival.beyond(kTypicalDeviations);
   route.uncertainty = clock.uncertainty;
+  route.next_frame = std::max(route.next_frame, header.number + 1);
   repair_.note_ages(route, frames);
   if (frame->since_previous < kLongestInterval) {
     route.frame_interval += (frame->since_previous - route.frame_interval) / kIntervalMemory;

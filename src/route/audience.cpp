@@ -6,8 +6,6 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kSubscriptionLifetime = 1600ms;  // three renewals, each of them retried
-// Above this, losses come in runs.
-constexpr float kBurstyAbove = 0.25f;
 constexpr Duration kTightBelow = 12ms;
 constexpr Duration kPressedBelow = 35ms;
 constexpr double kTimingBytes = 120;  // on the link, with a record or two for company
@@ -120,8 +118,7 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   subscriber.strain +=
       (queued - subscriber.strain) / (queued > subscriber.strain ? kStrainRisesIn : kStrainFallsIn);
   subscriber.slack = context_.deadline - stream.age - subscriber.hop - subscriber.terms.onward - link.rtt;
-  const bool in_runs = context_.mesh.loss_persistence() > kBurstyAbove;
-  subscriber.paths = in_runs ? paths_against_runs(subscriber, link.rtt) : Paths::one;
+  subscriber.paths = context_.losses_in_runs() ? paths_against_runs(subscriber, link.rtt) : Paths::one;
 }
 
 // First come repair and one copy for each group, the groups as small as can be afforded. What is left goes

@@ -22,6 +22,7 @@ class Encoder {
   void operator()(bool value) { out_.u8(value); }
   void operator()(uint8_t value) { out_.u8(value); }
   void operator()(uint16_t value) { out_.varint(value); }
+  void operator()(uint32_t value) { out_.varint(value); }
   void operator()(Handover value) { out_.u8(static_cast<uint8_t>(value)); }
   void operator()(Room value) { out_.u8(static_cast<uint8_t>(value)); }
   void operator()(StreamId value) { out_.u32(static_cast<uint32_t>(value)); }
@@ -64,6 +65,7 @@ class Decoder {
   void operator()(bool& value) { value = bounded(1); }
   void operator()(uint8_t& value) { value = in_.u8(); }
   void operator()(uint16_t& value) { value = static_cast<uint16_t>(bounded(UINT16_MAX)); }
+  void operator()(uint32_t& value) { value = static_cast<uint32_t>(bounded(UINT32_MAX)); }
   void operator()(Handover& value) {
     value = static_cast<Handover>(bounded(static_cast<uint8_t>(Handover::required)));
   }
@@ -112,7 +114,7 @@ void each(auto& code, auto&... values) { (code(values), ...); }
 
 void fields(auto& code, Is<Subscribe> auto& m) {
   each(code, m.stream, m.trunk, m.dependents, m.onward, m.first_ask, m.last_ask, m.tail_price, m.miss_price,
-       m.price, m.layers);
+       m.price, m.layers, m.resume_at);
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {

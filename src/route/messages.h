@@ -29,6 +29,8 @@ struct Subscribe {
   uint8_t miss_price = 0;       // and that it needs no repair, since I have been missing some
   Rate price;                   // the most that they can bear; zero for no limit
   uint8_t layers = kAllLayers;  // how many to send, from the base up
+  FrameNumber resume_at =
+      0;  // my last upstream failed, so begin with this frame; zero to begin with the next
 };
 
 struct Cancel {

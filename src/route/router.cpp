@@ -103,9 +103,10 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     watchdog_.forget_all();
     hold_choices_until_ = now + kThaw;
   }
-  if (!quick_.due(now)) return;
   context_.uplink = uplink;
-  follow_up(now);
+  const bool quick = quick_.due(now);
+  if (quick || now >= watchdog_.next_wake()) follow_up(now);
+  if (!quick) return;
 
   const bool half = half_.due(now);
   const bool tenth = tenth_.due(now);

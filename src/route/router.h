@@ -28,7 +28,7 @@ class Router {
   void handle_message(Instant now, Peer from, Message message);
   void handle_gone(Peer peer);
   void handle_timeout(Instant now, const Offer& uplink);
-  Instant next_wake() const { return quick_.next(); }
+  Instant next_wake() const { return std::min(quick_.next(), watchdog_.next_wake()); }
 
   void request_key_frame(Instant now, StreamId stream);
   // Whether anybody has asked for a key frame of this node's camera since the last call.

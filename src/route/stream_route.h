@@ -96,6 +96,7 @@ struct StreamRoute {
 
   // Kept up to date by the relay layer.
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
+  FrameNumber next_frame = 0;    // after the newest that is done
   Duration frame_interval = 33ms;
   Duration age{};  // of a typical frame when it is complete here
   uint8_t tail_price = 0;

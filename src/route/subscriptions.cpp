@@ -142,7 +142,8 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                                          stream.first_ask, stream.last_ask,
                                          with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
                                          with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
-                                         stream.price.value_or(Rate{}), stream.layers_needed()});
+                                         stream.price.value_or(Rate{}), stream.layers_needed(),
+                                         stream.feeding() ? 0 : stream.next_frame});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {

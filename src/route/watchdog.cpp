@@ -10,6 +10,10 @@ constexpr Duration kQuietMargin = 25ms;
 // At 2% loss in runs of three, four probes in a row go unanswered about once in a hundred doubts, and a
 // false alarm costs a few duplicate frames.
 constexpr int kProbesToFail = 4;
+constexpr Duration kProbeInterval = 15ms;
+// Where losses come singly, fewer and quicker probes will do for a peer of which there is no other sign.
+constexpr int kProbesIfLifeless = 2;
+constexpr Duration kHastyProbeInterval = 6ms;
 constexpr Duration kAnswerMargin = 10ms;
 constexpr Duration kFailedProbeInterval = 200ms;
 // A peer whose datagrams keep coming has its answers stuck behind them, unless it has gone deaf.
@@ -34,19 +38,32 @@ void Watchdog::check(Instant now) {
     return context_.mesh.link(peer).confirmed_at >= doubt.since || now - doubt.since > kLongestDoubt;
   });
 
-  for (auto& [peer, doubt] : doubts_) {
-    const LinkView& link = context_.mesh.link(peer);
-    const Duration waited = now - doubt.probed_at;
-    if (doubt.probes < kProbesToFail || (doubt.failed && waited >= kFailedProbeInterval)) {
-      context_.mesh.probe(now, peer);
-      doubt.probed_at = now;
-      ++doubt.probes;
-    } else if (!doubt.failed && waited >= link.rtt + kAnswerMargin) {
-      const bool only_queued =
-          link.heard_at >= doubt.probed_at - kStillHeard && now - doubt.since < kLongestQueue;
-      doubt.failed = !only_queued;
-    }
+  wake_ = kNever;
+  for (auto& [peer, doubt] : doubts_) wake_ = std::min(wake_, pursue(now, peer, doubt));
+}
+
+// Probes, or gives the verdict. Returns when the next step is due, if that cannot wait for the next check.
+Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
+  const LinkView& link = context_.mesh.link(peer);
+  doubt.lifeless = doubt.lifeless && link.heard_at < doubt.since - kStillHeard;
+  const bool hasty = doubt.lifeless && !doubt.failed && !context_.losses_in_runs();
+  const auto probes_done = [&] { return doubt.probes >= (hasty ? kProbesIfLifeless : kProbesToFail); };
+  const auto step_due = [&] {
+    if (doubt.failed) return doubt.probed_at + kFailedProbeInterval;
+    return doubt.probed_at + (probes_done() ? link.rtt + kAnswerMargin
+                              : hasty       ? kHastyProbeInterval
+                                            : kProbeInterval);
+  };
+  if (now >= step_due() && (doubt.failed || !probes_done())) {
+    context_.mesh.probe(now, peer);
+    doubt.probed_at = now;
+    ++doubt.probes;
+  } else if (now >= step_due()) {
+    const bool only_queued =
+        link.heard_at >= doubt.probed_at - kStillHeard && now - doubt.since < kLongestQueue;
+    doubt.failed = !only_queued;
   }
+  return hasty && !doubt.failed ? step_due() : kNever;
 }
 
 // If most peers seem slow, it is this node that is, or its whole region, and no other gateway would do
@@ -84,6 +101,17 @@ void Watchdog::notice_quiet_streams(Instant now) {
     const bool unanswered = upstream.answered_at < upstream.since && link.confirmed_at < upstream.since &&
                             now > upstream.since + link.rtt + kQuietMargin;
     if (link.up && (fell_quiet || unanswered)) doubts_.try_emplace(upstream.peer, Doubt{.since = now});
+  }
+  for (const StreamRoute& stream : context_.streams) {
+    const auto doubt = stream.upstream ? doubts_.find(stream.upstream->peer) : doubts_.end();
+    if (doubt == doubts_.end()) continue;
+    if (stream.pushed_at > doubt->second.since) doubt->second.lifeless = false;
+    // Members often fail together, and a dead standby would cost as long again.
+    const std::optional<Peer> standby = context_.mesh.find(stream.upstream->feed.standby);
+    if (standby && doubt->second.lifeless && doubt->second.probes > 0 && context_.mesh.link(*standby).up &&
+        context_.mesh.link(*standby).heard_at < doubt->second.since - kStillHeard) {
+      doubts_.try_emplace(*standby, Doubt{.since = now, .lifeless = false});
+    }
   }
 }
 

@@ -13,8 +13,9 @@ class Watchdog {
  public:
   explicit Watchdog(RouteContext& context) : context_(context) {}
 
-  // Call every few tens of milliseconds.
+  // Call every few tens of milliseconds, and at next_wake().
   void check(Instant now);
+  Instant next_wake() const { return wake_; }
   // The peer is linked, and has answered since it was last in doubt.
   bool responsive(Peer peer) const;
   // It also answers about as soon as it used to, as a gateway must.
@@ -25,21 +26,27 @@ class Watchdog {
     slow_.erase(peer);
   }
   // After this node itself was frozen, others' silence means nothing.
-  void forget_all() { doubts_.clear(); }
+  void forget_all() {
+    doubts_.clear();
+    wake_ = kNever;
+  }
 
  private:
   struct Doubt {
     Instant since;
     Instant probed_at = kLongAgo;
     int probes = 0;
+    bool lifeless = true;  // nothing at all has come from it, or through its relays
     bool failed = false;
   };
 
   void notice_slow_gateways(Instant now);
   void notice_quiet_streams(Instant now);
+  Instant pursue(Instant now, Peer peer, Doubt& doubt);
 
   RouteContext& context_;
   std::map<Peer, Doubt> doubts_;
+  Instant wake_ = kNever;
   std::set<Peer> slow_;
   Instant all_slow_at_ = kLongAgo;
   std::vector<Peer> gateways_;  // scratch
