@@ -196,11 +196,13 @@ void LinkClock::update_base(Instant now, double queues_ms) {
 // A path that was shorter only for a moment may have been caught at its shortest one way and not the other,
 // which would move the offset for good. The bounds from before it are as true as ever, so they come back,
 // unless the link was too new for them to be any better: it may just have met its first small datagram.
+// Then, and behind a full queue, the fall stays in doubt until both ways have met their bounds again.
 void LinkClock::settle_fall(Instant now) {
   if (now < fall_until_) return;
-  const bool passed = std::exchange(fall_ms_, 0) > 0 && !was_lately_full(now) &&
-                      fall_until_ > ready_at_ + kRelearning &&
-                      std::min(ways_[0].met_at, ways_[1].met_at) < fall_until_ - kFallLastsIfMetWithin;
+  const bool passed =
+      fall_ms_ > 0 && std::min(ways_[0].met_at, ways_[1].met_at) < fall_until_ - kFallLastsIfMetWithin;
+  if (passed && (fall_until_ <= ready_at_ + kRelearning || was_lately_full(now))) return;
+  fall_ms_ = 0;
   for (Bound& bound : ways_) {
     const double undone_ms = passed * std::exchange(bound.tightened_ms, 0);
     bound.least_ms += undone_ms;
@@ -210,7 +212,7 @@ void LinkClock::settle_fall(Instant now) {
 }
 
 void LinkClock::update_drift(Instant now) {
-  if (now < fall_until_) return;
+  if (fall_ms_ > 0) return;
   const double error = error_ms(gap_ms());
   for (const Mark& mark : marks_) {
     if (mark.gap_ms == kUnknown || now < mark.at + kShortestDriftSpan) continue;
