@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/random.h"
@@ -51,6 +52,15 @@ class Generation {
   void encode(const Coefficients& coefficients, MutableBytes out) const;
   // At any rank above zero: a random combination of what is held, never the zero one.
   Coefficients recode(Random& random, MutableBytes out) const;
+
+  // The combination held, if any, that has weight 1 for symbol `pivot`, and 0 for the pivots of the others.
+  struct Row {
+    ByteView weights;
+    ByteView payload;
+  };
+  std::optional<Row> row(size_t pivot) const {
+    return holds(pivot) ? std::optional{Row{weights_of(pivot), payload_of(pivot)}} : std::nullopt;
+  }
 
  private:
   // Row i, if held, has weight 1 in column i and 0 in the column of every other row that is held.

@@ -72,6 +72,7 @@ void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& 
 }
 
 void Distributor::finish_frame(Instant now, const StreamRoute& route, FrameSlot& slot) {
+  mixer_.add(now, slot);
   Assembly& assembly = *slot.assembly;
   for (size_t generation = 0; generation < assembly.layout().generations && !route.subscribers.empty();
        ++generation) {
@@ -91,22 +92,12 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   Assembly& assembly = *slot.assembly;
   const size_t size = assembly.generation(generation).size();
 
-  SharedBytes to_mix;
   spares_.clear();
   for (const Subscriber& subscriber : route.subscribers) {
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
     Protection::Frame frame = frame_for(route, slot, sent);
     frame.symbols = size;
-    const Protection::Cover cover =
-        sent.symbols > 0 ? protection_.cover(frame, now - slot.sent_at, subscriber, conditions_)
-                         : Protection::Cover{};
-    spares_.push_back(cover.spares);
-    if (!cover.mix_within) continue;
-    if (!to_mix) to_mix = assembly.fresh_symbol(generation, false, random_);
-    mixer_.add(now, subscriber.peer,
-               {*to_mix, cover.risk, now + *cover.mix_within, last_playable(slot) - subscriber.hop});
-    slot.ledger.add({subscriber.peer, static_cast<uint8_t>(generation), cover.risk,
-                     now + *cover.mix_within + subscriber.hop});
+    spares_.push_back(sent.symbols > 0 ? protection_.spares(frame, subscriber, conditions_) : 0);
   }
 
   for (size_t spare = 0;; ++spare) {
@@ -127,6 +118,7 @@ Protection::Frame Distributor::frame_for(const StreamRoute& route, const FrameSl
   const FrameHeader& header = slot.assembly->header();
   return {.symbols = sent.symbols,
           .symbol_bytes = slot.assembly->layout().symbol_bytes,
+          .mixed = slot.assembly->layout().symbols <= kMaxMixedSymbols,
           .key = header.key,
           .layer = header.layer,
           .track = track_of(route.id),

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "relay/delivery.h"
-#include "relay/mixes.h"
+#include "relay/mixer.h"
 #include "relay/protection.h"
 #include "relay/stream_frames.h"
 #include "route/router.h"

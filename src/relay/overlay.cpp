@@ -63,10 +63,10 @@ bool Overlay::handle_record(Instant now, Instant arrived, Peer from, Reader& in)
                    handle_symbol(now, arrived, from, order.symbol, true);
                  },
                  [&](const Ask& ask) { handle_ask(now, from, ask); },
-                 [&](const Mix& mix) { handle_mix(now, from, mix); },
+                 [&](const Mix& mix) { unmixer_.add(now, from, mix, router_.guardians().seats()); },
              },
              *record);
-  while (const auto found = unmixer_.poll()) handle_symbol(now, arrived, found->from, found->symbol, false);
+  unmix(now, arrived);
   return true;
 }
 
@@ -87,20 +87,33 @@ void Overlay::handle_symbol(Instant now, Instant arrived, Peer from, const Symbo
   // What passes through on its way to other regions is left alone: the upstream will send its own copy.
   const bool meant_for_here = route && route->upstream && (!forwarded || route->takes_from(from));
   if (meant_for_here) {
-    StreamFrames& frames = frames_of(*route);
-    useful = receiver_.absorb(now, arrived, from, *route, frames, symbol);
-    next_ask_ = std::min(next_ask_, frames.next_ask);
+    useful = absorb(now, arrived, from, *route, symbol);
+    if (useful) unmixer_.notice(route->id, symbol.frame.number);
   }
   receiver_.count_symbol(useful);
   context_.counters.media_bytes_received += symbol.payload.size();
   if (!useful) context_.counters.useless_bytes_received += symbol.payload.size();
 }
 
-void Overlay::handle_mix(Instant now, Peer from, const Mix& mix) {
-  for (const Symbol& part : mix.parts) {
-    if (StreamFrames* frames = frames_.find(part.frame.stream)) frames->mixed_at = now;
+bool Overlay::absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, const Symbol& symbol) {
+  StreamFrames& frames = frames_of(route);
+  const bool useful = receiver_.absorb(now, arrived, from, route, frames, symbol);
+  next_ask_ = std::min(next_ask_, frames.next_ask);
+  return useful;
+}
+
+void Overlay::unmix(Instant now, Instant arrived) {
+  for (const Unmixer::Found& found : unmixer_.solve()) {
+    StreamRoute* route = router_.route(found.header.stream);
+    if (!route || !route->upstream) continue;
+    const Layout layout{found.header.sealed_bytes};
+    for (uint8_t place = 0; place < layout.symbols; ++place) {
+      // As if asked for, since its age says nothing of how long pushed symbols take.
+      absorb(now, arrived, found.from, *route,
+             {found.header, 0, true, place, coefficients_from_seed(place, layout.symbols),
+              ByteView{found.symbols}.subspan(place * layout.symbol_bytes, layout.symbol_bytes)});
+    }
   }
-  unmixer_.add(now, from, mix);
 }
 
 void Overlay::handle_ask(Instant now, Peer from, const Ask& ask) {
@@ -122,7 +135,7 @@ void Overlay::handle_gone(Peer peer) {
   router_.handle_gone(peer);
   receiver_.forget(peer);
   mixer_.forget(peer);
-  unmixer_.drop_if([&](Peer from, Instant) { return from == peer; });
+  unmixer_.forget(peer);
   for (StreamFrames& frames : frames_) {
     for (FrameSlot& slot : frames.slots) {
       std::erase_if(slot.held_asks, [&](const auto& held) { return held.first == peer; });
@@ -139,7 +152,6 @@ void Overlay::handle_timeout(Instant now) {
     if (tidying_.due(now)) tidy(now);
     post_letters(now);
   }
-  if (now >= mixer_.next_wake()) mixer_.handle_timeout(now);
   if (now >= next_ask_) ask_for_repairs(now);
 }
 
@@ -156,7 +168,7 @@ void Overlay::ask_for_repairs(Instant now) {
 
 void Overlay::tidy(Instant now) {
   distributor_.measure();
-  unmixer_.drop_if([&](Peer, Instant since) { return now - since > context_.deadline / 2; });
+  unmixer_.drop_older_than(now - context_.deadline / 2);
   frames_.erase_if([&](const StreamFrames& frames) { return !router_.route(frames.id); });
   for (StreamFrames& frames : frames_) {
     receiver_.expire(now, frames);

@@ -5,6 +5,7 @@
 #include "relay/distributor.h"
 #include "relay/receiver.h"
 #include "relay/repair.h"
+#include "relay/unmixer.h"
 #include "route/router.h"
 
 namespace tidemesh {
@@ -21,9 +22,7 @@ class Overlay : public Delivery {
   void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) override;
   void handle_gone(Peer peer) override;
   void handle_timeout(Instant now) override;
-  Instant next_wake() const override {
-    return std::min({router_.next_wake(), mixer_.next_wake(), next_ask_});
-  }
+  Instant next_wake() const override { return std::min(router_.next_wake(), next_ask_); }
 
   void request_key_frame(Instant now, StreamId stream) override;
   bool poll_key_request() override { return router_.poll_key_request(); }
@@ -44,7 +43,8 @@ class Overlay : public Delivery {
   bool handle_record(Instant now, Instant arrived, Peer from, Reader& in);
   void handle_message(Instant now, Peer from, Message message);
   void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);
-  void handle_mix(Instant now, Peer from, const Mix& mix);
+  bool absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, const Symbol& symbol);
+  void unmix(Instant now, Instant arrived);
   void handle_ask(Instant now, Peer from, const Ask& ask);
   StreamFrames& frames_of(const StreamRoute& route);
   StreamRoute& own_camera() const {
@@ -56,12 +56,11 @@ class Overlay : public Delivery {
 
   const DeliveryContext context_;
   Router router_;
-  Mixer mixer_{context_};
+  FlatMap<StreamId, StreamFrames> frames_;
+  Mixer mixer_{context_, router_.wards(), frames_};
   Distributor distributor_{context_, router_, mixer_};
   Repair repair_{context_};
-  Receiver receiver_{context_, distributor_, repair_};
-
-  FlatMap<StreamId, StreamFrames> frames_;
+  Receiver receiver_{context_, distributor_, repair_, router_.guardians()};
   Unmixer unmixer_{context_.counters, frames_};
   Instant next_ask_ = kNever;
   Periodic tidying_;

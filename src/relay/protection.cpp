@@ -45,13 +45,8 @@ constexpr double kLeastRation = 0.03;
 constexpr double kLeastTrunkRation = 0.2;  // a trunk's parity is a small part of any load
 constexpr double kMostLoss = 0.35;
 
-// A spare in a mix costs half as much as one on its own, but it also fails more often.
-constexpr double kShareOfMix = 0.95;
-constexpr Duration kMixMargin = 4ms;
-constexpr float kMostRiskInMix = 0.09f;
-constexpr float kMixBelow = 0.7f;
-constexpr Duration kLeastMixTime = 6ms;
-constexpr Duration kMostMixTime = 50ms;
+// The share of losses that mixes do not make up for in time.
+constexpr double kGuardianFails = 0.06;
 
 // A tail price weighs more on frames deeper in the tail, so that parity sets in by degrees.
 constexpr Duration kTailRamp = 6ms;
@@ -97,41 +92,31 @@ size_t cheapest_spares(size_t symbols, double loss, double harm) {
 Protection::Protection(const Tuning& tuning, Duration deadline)
     : usable_(usable(deadline)),
       tail_age_(tail_age(deadline)),
-      mixes_(tuning.get("mixes", 1) != 0),
+
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
 
-Protection::Cover Protection::cover(const Frame& frame, Duration age, const Subscriber& subscriber,
-                                    const Conditions& conditions) const {
-  if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return {static_cast<size_t>(fixed_spares_)};
-  const double loss = std::min<double>(frame.loss, kMostLoss);
-  const Duration repaired = repaired_at(frame, subscriber);
-  const double harm = harm_per_spare(frame, subscriber, conditions, repaired);
-  Cover cover{.spares = cheapest_spares(frame.symbols, loss, harm),
-              .risk = static_cast<float>(loss * static_cast<double>(frame.symbols))};
-  if (subscriber.direct && subscriber.paths == Paths::parity_apart) {
-    cover.spares = spares_against_a_run(cover.spares, frame.symbols);
-    return cover;
-  }
-  // A mix repairs one loss, and takes the direct path. It is no last defence against a run of them on that
-  // path.
-  if (subscriber.paths != Paths::one && repaired > usable_ && conditions.relays_busy < kSparesApartBelow) {
-    return cover;
-  }
-  const bool worth_a_share = cover.spares > 0 || harm * cover.risk >= kShareOfMix;
-  if (!mixes_ || cover.risk > kMostRiskInMix || !worth_a_share) return cover;
-  // Mixes leave from this node's own uplink.
-  if (subscriber.direct || conditions.self_busy < kMixBelow) {
-    cover.mix_within = time_to_mix(frame, age, subscriber, repaired);
-  }
-  if (cover.mix_within && cover.spares > 0) --cover.spares;
-  return cover;
+size_t Protection::spares(const Frame& frame, const Subscriber& subscriber,
+                          const Conditions& conditions) const {
+  if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return static_cast<size_t>(fixed_spares_);
+  const double harm = harm_per_spare(frame, subscriber, conditions, repaired_at(frame, subscriber));
+  const size_t spares = cheapest_spares(frame.symbols, std::min<double>(frame.loss, kMostLoss), harm);
+  const bool one_path = subscriber.direct && subscriber.paths == Paths::parity_apart;
+  return one_path ? spares_against_a_run(spares, frame.symbols) : spares;
+}
+
+// Whether the subscriber's guardians have time to make up for a loss.
+bool Protection::guarded(const Frame& frame, const Subscriber& subscriber) const {
+  const Duration within = subscriber.terms.guarded_within;
+  return within > Duration{} && frame.mixed && frame.arrival + within <= usable_;
 }
 
 // What a shortfall is worth preventing, counted in this frame's own symbols.
 double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscriber,
                                   const Conditions& conditions, Duration repaired_at) const {
   const double heed = std::clamp((kBidsBelow - conditions.relays_busy) / kBidsRamp, 0.0, 1.0);
-  const double harm = harm_of_shortfall(frame, subscriber, repaired_at) + subscriber.terms.miss_price * heed;
+  const double unguarded = guarded(frame, subscriber) ? kGuardianFails : 1;
+  const double harm =
+      harm_of_shortfall(frame, subscriber, repaired_at) * unguarded + subscriber.terms.miss_price * heed;
   const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
   return harm * ration / cost;
@@ -169,18 +154,6 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
   const double depth = to_ms(repaired_at - tail_age_) / to_ms(kTailRamp);
   return each * subscriber.terms.dependents +
          subscriber.terms.tail_price * std::clamp(0.5 + depth / 2, 0.0, 1.0);
-}
-
-// None if the spare cannot wait long enough to have company, or many would wait with it.
-std::optional<Duration> Protection::time_to_mix(const Frame& frame, Duration age,
-                                                const Subscriber& subscriber, Duration repaired_at) const {
-  if (subscriber.terms.dependents > 1 || frame.track == Track::speech || frame.key) return std::nullopt;
-  const Duration arrival = age + subscriber.hop + kMixMargin;
-  const bool for_the_tail =
-      repaired_at <= usable_ || (subscriber.terms.tail_price > 0 && tail_age_ - arrival >= kLeastMixTime);
-  const Duration time = (for_the_tail ? std::min(tail_age_, repaired_at) : usable_ - kMixMargin) - arrival;
-  if (time < kLeastMixTime) return std::nullopt;
-  return std::min(time, kMostMixTime);
 }
 
 }  // namespace tidemesh

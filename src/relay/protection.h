@@ -14,6 +14,7 @@ class Protection {
   struct Frame {
     size_t symbols;  // in the generation
     size_t symbol_bytes;
+    bool mixed;  // small enough to be in mixes
     bool key;
     uint8_t layer;
     Track track;
@@ -24,27 +25,20 @@ class Protection {
     float relays_busy = 0;  // their utilisation
     float self_busy = 0;
   };
-  struct Cover {
-    size_t spares = 0;
-    std::optional<Duration> mix_within;  // one more goes into a mix, which must leave within this time
-    float risk = 0;                      // that the frame loses a symbol
-  };
-  Cover cover(const Frame& frame, Duration age, const Subscriber& subscriber,
-              const Conditions& conditions) const;
+  size_t spares(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
   // For symbols that a subscriber is still waiting for at its last moment to ask.
   size_t last_spares(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions) const;
 
  private:
+  bool guarded(const Frame& frame, const Subscriber& subscriber) const;
   Duration repaired_at(const Frame& frame, const Subscriber& subscriber) const;
   double harm_per_spare(const Frame& frame, const Subscriber& subscriber, const Conditions& conditions,
                         Duration repaired_at) const;
   double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at) const;
-  std::optional<Duration> time_to_mix(const Frame& frame, Duration age, const Subscriber& subscriber,
-                                      Duration repaired_at) const;
 
   const Duration usable_;  // the deadline, less what receivers take off for their clocks
   const Duration tail_age_;
-  const bool mixes_;
+
   const int fixed_spares_;  // negative, except in experiments
 };
 

@@ -7,7 +7,6 @@ constexpr size_t kMaxSlots = 256;
 constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 constexpr Duration kFutureTolerance = 100ms;
 constexpr Duration kLongestInterval = 250ms;
-constexpr Duration kKeepForMixes = 30s;
 constexpr int kIntervalMemory = 8;
 constexpr size_t kTypicalSymbols = kLargeFrameSymbols - 1;
 // In mean deviations beyond a stream's mean arrival.
@@ -51,7 +50,7 @@ bool Receiver::absorb(Instant now, Instant arrived, Peer from, StreamRoute& rout
     return true;
   }
   distributor_.finish_frame(now, route, *slot);
-  if (!may_be_asked(route) && now - frames.mixed_at > kKeepForMixes) release(frames, *slot);
+  if (!may_be_needed(route)) release(frames, *slot);
   return true;
 }
 
@@ -128,8 +127,10 @@ void Receiver::accuse(Instant now, const StreamRoute& route, Peer peer) {
   if (first_hand || strikes.count >= kStrikesToShun) context_.mesh.shun(now, peer);
 }
 
-bool Receiver::may_be_asked(const StreamRoute& route) const {
-  return !route.subscribers.empty() ||
+// For repairs or for mixes, this node's or its guardians'.
+bool Receiver::may_be_needed(const StreamRoute& route) const {
+  return !route.subscribers.empty() || route.to_wards > Duration{} ||
+         contains(guardians_.seats(), route.id) ||
          (route.upstream && route.upstream->feed.standby == context_.mesh.self().run);
 }
 
@@ -137,6 +138,7 @@ void Receiver::expire(Instant now, StreamFrames& frames) {
   frames.slots.erase_if([&](FrameSlot& slot) {
     if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
     frames.miss_price.add(!slot.in_time);
+    if (contains(guardians_.seats(), frames.id)) guardians_.count_frame(!slot.in_time);
     // A frame of which nothing came may never have been sent, and one that always comes late is past helping.
     if (!slot.done && slot.assembly && frames.arrival.beyond(kSlowestDeviations) < context_.deadline) {
       tail_price_.add(context_.deadline);

@@ -12,8 +12,8 @@ namespace tidemesh {
 // one that fails.
 class Receiver {
  public:
-  Receiver(const DeliveryContext& context, Distributor& distributor, Repair& repair)
-      : context_(context), distributor_(distributor), repair_(repair) {}
+  Receiver(const DeliveryContext& context, Distributor& distributor, Repair& repair, Guardians& guardians)
+      : context_(context), distributor_(distributor), repair_(repair), guardians_(guardians) {}
 
   // Returns whether the symbol raised a rank.
   bool absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, StreamFrames& frames,
@@ -35,11 +35,12 @@ class Receiver {
               const ClockOffset& clock);
   void spoil(StreamFrames& frames, FrameSlot& slot);
   void accuse(Instant now, const StreamRoute& route, Peer peer);
-  bool may_be_asked(const StreamRoute& route) const;
+  bool may_be_needed(const StreamRoute& route) const;
 
   const DeliveryContext& context_;
   Distributor& distributor_;
   Repair& repair_;
+  Guardians& guardians_;
   std::map<Peer, Strikes> strikes_;
   TailPrice tail_price_{context_.deadline};
   Bytes scratch_;

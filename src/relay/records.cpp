@@ -2,13 +2,17 @@
 
 #include <algorithm>
 
+#include "relay/mix.h"
+
 namespace tidemesh {
 namespace {
 
 // The high bits of the first byte tell the kind, and the low ones are its flags.
 constexpr uint8_t kAsk = kFirstRelayRecord, kLast = 1;
 constexpr uint8_t kForward = 0x50, kParity = 1;
-constexpr uint8_t kMix = 0x60, kPartsMask = 7;
+constexpr uint8_t kMix = 0x60, kPartsMask = 31;
+constexpr int kSeatBits = 6;
+static_assert(kMaxGuardedStreams == 1 << kSeatBits && kMaxMixParts <= kPartsMask);
 constexpr uint8_t kSymbol = 0x80, kLayerMask = 3, kKey = 4, kAskedFor = 8, kSeeded = 16;
 
 constexpr uint64_t kMaxWireMs = 16'000;
@@ -58,16 +62,15 @@ std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
 
 std::optional<MediaRecord> read_mix(size_t parts, Reader& in) {
   if (parts == 0 || parts > kMaxMixParts) return std::nullopt;
-  Mix mix;
-  size_t longest = 0;
+  Mix mix{.seed = in.u16()};
   while (mix.parts.size() < parts) {
-    const std::optional<Symbol> part = read_symbol_header(in.u8(), in);
-    if (!part) return std::nullopt;
-    longest = std::max(longest, Layout{part->frame.sealed_bytes}.symbol_bytes);
-    mix.parts.push_back(*part);
+    const uint8_t first = in.u8();
+    const auto symbols = static_cast<uint8_t>(first >> kSeatBits);
+    if (symbols == 0 || symbols > kMaxMixedSymbols) return std::nullopt;
+    mix.parts.push_back({static_cast<uint8_t>(first % kMaxGuardedStreams), symbols, in.u8()});
   }
-  mix.sum = in.bytes(longest);
-  if (!in.ok()) return std::nullopt;
+  mix.sum = in.bytes(in.u16());
+  if (!in.ok() || mix.sum.size() > kLabelBytes + kMaxSymbolBytes) return std::nullopt;
   return mix;
 }
 
@@ -127,10 +130,15 @@ void write_ask(Writer& out, const Ask& ask) {
   out.bytes({ask.ranks.data(), ask.ranks.size()});
 }
 
-void write_mix(Writer& out, uint8_t parts, ByteView symbol_headers, ByteView sum) {
-  out.u8(kMix | parts);
-  out.bytes(symbol_headers);
-  out.bytes(sum);
+void write_mix(Writer& out, const Mix& mix) {
+  out.u8(static_cast<uint8_t>(kMix | mix.parts.size()));
+  out.u16(mix.seed);
+  for (const Mix::Part& part : mix.parts) {
+    out.u8(static_cast<uint8_t>(part.symbols << kSeatBits | part.seat));
+    out.u8(part.number);
+  }
+  out.u16(static_cast<uint16_t>(mix.sum.size()));
+  out.bytes(mix.sum);
 }
 
 std::optional<MediaRecord> read_media_record(Reader& in) {

@@ -85,11 +85,19 @@ struct Ask {
   size_t rank_of(size_t generation) const { return generation < ranks.size() ? ranks[generation] : 0; }
 };
 
-inline constexpr size_t kMaxMixParts = 4;  // their headers must fit beside the largest symbol
+// Larger frames are rare, and parity of their own is cheap.
+inline constexpr size_t kMaxMixedSymbols = kLargeFrameSymbols - 1;
+inline constexpr size_t kMaxMixParts = 30;  // their names must fit beside the largest symbol
 
-// The sum of one symbol each of several frames, the shorter ones padded with zeros.
+// Guardian to ward: a combination of every symbol of several frames. See mix.h.
 struct Mix {
-  boost::container::static_vector<Symbol, kMaxMixParts> parts;  // without their payloads
+  struct Part {
+    uint8_t seat;  // of its stream
+    uint8_t symbols;
+    uint8_t number;  // its low byte
+  };
+  uint16_t seed = 0;
+  boost::container::static_vector<Part, kMaxMixParts> parts;
   ByteView sum;
 };
 
@@ -100,7 +108,7 @@ void write_symbol_header(Writer& out, const Symbol& symbol);
 // Writes all but the symbol, whose record the caller appends.
 void write_forward_header(Writer& out, const Forward& forward);
 void write_ask(Writer& out, const Ask& ask);
-void write_mix(Writer& out, uint8_t parts, ByteView symbol_headers, ByteView sum);
+void write_mix(Writer& out, const Mix& mix);
 
 // For a record whose first byte is kFirstRelayRecord or more. The result points into the reader's bytes.
 std::optional<MediaRecord> read_media_record(Reader& in);

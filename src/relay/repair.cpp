@@ -52,6 +52,7 @@ Repair::Repair(const DeliveryContext& context)
     : context_(context), asks_(context.tuning.get("repair", 1) != 0) {}
 
 void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
+  route.overdue = frames.arrival.beyond(kSureDeviations.bold);
   route.first_ask = first_age(route, frames);
   const Duration last = last_age(route);
   route.last_ask = asks_ && last >= frames.arrival.beyond(kEarliestDeviations) ? last : Duration{};
@@ -65,11 +66,10 @@ void Repair::came_unasked(FrameSlot& slot) {
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
   if (route.last_ask == Duration{} || slot.asked_last) return;
-  Instant at = slot.sent_at + route.first_ask;
-  if (slot.assembly) {
-    const bool large = slot.assembly->layout().symbols >= kLargeFrameSymbols;
-    at = std::max(at, slot.symbol_at + (large ? kLargeFramePause : kPause));
-  }
+  const bool large = slot.assembly && slot.assembly->layout().symbols >= kLargeFrameSymbols;
+  const Instant at =
+      std::max(slot.sent_at + std::max(route.first_ask, large ? 0ms : route.overdue + route.guarded_within),
+               slot.symbol_at + (large ? kLargeFramePause : kPause));
   slot.ask_at = std::min(at, slot.sent_at + route.last_ask);
   frames.next_ask = std::min(frames.next_ask, slot.ask_at);
 }
@@ -152,7 +152,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   // still on its way, so it alone hears what may be a false alarm.
   const bool sure = now - slot.sent_at >= frames.arrival.beyond(kSureDeviations.at(caution_));
   const Peer other = sure ? second_opinion(route).value_or(upstream->peer) : upstream->peer;
-  if (route.on_trunk() || (slot.asked_last && !answer_due)) {
+  if (route.on_trunk() || (slot.asked_last && !answer_due && route.guarded_within == Duration{})) {
     send(now, upstream->peer, request);
     send(now, other, request);
   } else {

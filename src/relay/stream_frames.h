@@ -81,9 +81,21 @@ struct StreamFrames {
   Spread arrival;  // the age of symbols that come unasked
   Instant next_ask = kNever;
   MissPrice miss_price;
-  Instant mixed_at = kLongAgo;  // when one of them was last part of a mix
 
   size_t bytes_seen = 0;  // since the rate was last measured
 };
+
+inline FrameSlot* find_slot(const FlatMap<StreamId, StreamFrames>& streams, StreamId stream,
+                            FrameNumber number) {
+  const StreamFrames* frames = streams.find(stream);
+  return frames ? frames->slots.find(number) : nullptr;
+}
+
+// Null unless the frame has passed its seal, and is still held.
+inline const Assembly* done_frame(const FlatMap<StreamId, StreamFrames>& streams, StreamId stream,
+                                  FrameNumber number) {
+  const FrameSlot* slot = find_slot(streams, stream, number);
+  return slot && slot->done && slot->assembly ? &*slot->assembly : nullptr;
+}
 
 }  // namespace tidemesh

@@ -117,7 +117,8 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   const Duration queued = link.rtt - link.base_rtt;
   subscriber.strain +=
       (queued - subscriber.strain) / (queued > subscriber.strain ? kStrainRisesIn : kStrainFallsIn);
-  subscriber.slack = context_.deadline - stream.age - subscriber.hop - subscriber.terms.onward - link.rtt;
+  subscriber.slack = context_.deadline - stream.age - subscriber.hop -
+                     std::max(subscriber.terms.onward, subscriber.terms.to_wards) - link.rtt;
   subscriber.paths = context_.losses_in_runs() ? paths_against_runs(subscriber, link.rtt) : Paths::one;
 }
 

@@ -32,8 +32,12 @@ class Gateways {
   // The neighbour best fitted to take the stream over from this node, given who is already busy.
   std::optional<Peer> standby_for(const StreamRoute& stream, Among among = Among::all) const;
 
-  // It answers, is neither swamped nor leaving, and has not lately failed to get the stream.
-  bool usable(const StreamRoute& stream, Peer peer) const;
+  // It answers, and is neither swamped nor leaving.
+  bool usable(Peer peer) const;
+  // Nor has it lately failed to get the stream.
+  bool usable(const StreamRoute& stream, Peer peer) const { return usable(peer) && !stream.avoids(peer); }
+  // Its round trip, less an allowance for strength and plus one for being crowded.
+  double remoteness_ms(Peer peer) const;
   float load_of(Peer peer) const;
 
  private:
@@ -43,7 +47,6 @@ class Gateways {
   };
 
   Room room_of(Peer peer) const;
-  double remoteness_ms(Peer peer) const;
   double best_remoteness_ms(const StreamRoute& stream) const;
   double unfitness(const StreamRoute& stream, const Member& member, double remoteness, double best_ms) const;
 

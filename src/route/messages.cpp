@@ -113,8 +113,8 @@ concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
 void each(auto& code, auto&... values) { (code(values), ...); }
 
 void fields(auto& code, Is<Subscribe> auto& m) {
-  each(code, m.stream, m.trunk, m.dependents, m.onward, m.first_ask, m.last_ask, m.tail_price, m.miss_price,
-       m.price, m.layers, m.resume_at);
+  each(code, m.stream, m.trunk, m.dependents, m.onward, m.first_ask, m.last_ask, m.guarded_within, m.to_wards,
+       m.tail_price, m.miss_price, m.price, m.layers, m.resume_at);
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {
@@ -143,6 +143,13 @@ void fields(auto& code, Is<SeatDelays> auto& m) {
   code(m.version);
   code.list(m.delays_ms, kMaxSeats);
 }
+
+void fields(auto& code, Is<Guard> auto& m) {
+  code(m.interval);
+  code.list(m.seats, kMaxGuardedStreams);
+}
+
+void fields(auto& code, Is<Cover> auto& m) { code.list(m.streams, kMaxGuardedStreams); }
 
 template <size_t kPlace = 0>
 std::optional<Message> blank_message(size_t type) {

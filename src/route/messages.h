@@ -16,6 +16,7 @@ inline constexpr size_t kMaxPathLength = 5;
 inline constexpr size_t kMaxAdvertised = 128;
 inline constexpr size_t kMaxSiblings = 16;
 inline constexpr size_t kMaxSeats = 160;
+inline constexpr size_t kMaxGuardedStreams = 64;
 
 // Subscriber to upstream: send me this stream.
 struct Subscribe {
@@ -25,6 +26,8 @@ struct Subscribe {
   Duration onward{};            // how long a frame still needs from me to the furthest of them
   Duration first_ask{};         // the age at which I ask for what a frame lacks
   Duration last_ask{};          // and past which no answer would be in time; zero if I cannot ask at all
+  Duration guarded_within{};    // of its arrival, my guardians make up for a small frame's loss; or zero
+  Duration to_wards{};          // how long a frame still needs from me, in mixes, to those that I guard
   uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
   uint8_t miss_price = 0;       // and that it needs no repair, since I have been missing some
   Rate price;                   // the most that they can bear; zero for no limit
@@ -113,7 +116,20 @@ struct KeyRequest {
   StreamId stream{};
 };
 
-using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest>;
+// Ward to guardian: send me mixes of these streams, which they name by seat. Zero is an empty seat, and no
+// seats at all is a dismissal.
+struct Guard {
+  Duration interval{};  // between two mixes
+  std::vector<StreamId> seats;
+};
+
+// Guardian to ward, in answer: those of them that I get.
+struct Cover {
+  std::vector<StreamId> streams;
+};
+
+using Message =
+    std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest, Guard, Cover>;
 
 // A record's first byte is its place in Message. Values from here up belong to the relay layer.
 inline constexpr uint8_t kFirstRelayRecord = 0x40;

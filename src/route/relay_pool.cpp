@@ -18,6 +18,10 @@ constexpr Duration kKeepUnchosenFor = 2s;
 // A relay's weight falls as this power of its idle share, which evens out a region's utilisation.
 constexpr double kReluctance = 3.5;
 constexpr float kLeastIdleShare = 0.04f;
+// Near full load that power is so steep that distributors, who all hear the same reports a little late, swing
+// between relays together. So it goes by a relay's usual load, and the latest counts only this much.
+constexpr double kQuickReluctance = 4;
+constexpr double kOffersInUsualLoad = 25;
 
 constexpr size_t kHubs = 6;
 constexpr size_t kFewestRelays = 8;
@@ -31,6 +35,13 @@ constexpr Duration kBorrowFor = 20s;
 constexpr Rate kWeakestRelay = Rate::from_kbps(900);
 // A relay in use counts as this much nearer, so that the choice does not flap.
 constexpr Duration kHubLoyalty = 2ms;
+
+float weight_of(const Relay& relay) {
+  const double idle = std::max<double>(1 - relay.usual_load, kLeastIdleShare);
+  const double surge = std::clamp(relay.offer.utilisation - relay.usual_load, -1.0, 2.0);
+  return static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, kReluctance) *
+                            std::exp(-kQuickReluctance * surge));
+}
 
 }  // namespace
 
@@ -82,6 +93,8 @@ void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
     context_.send(from, Roster{});  // an empty roster dismisses it
     return;
   }
+  const bool first = now - relay->offered_at > kOfferLifetime;
+  relay->usual_load += (offer.utilisation - relay->usual_load) / (first ? 1 : kOffersInUsualLoad);
   relay->offer = offer;
   relay->offered_at = now;
 }
@@ -177,8 +190,7 @@ void RelayPool::review(Instant now) {
     const bool alive = link.up && now - link.heard_at < kSilentAfter &&
                        now - relay.offered_at < kOfferLifetime &&
                        now - link.confirmed_at < kDeafAfter + link.rtt;
-    const float idle = std::max(1 - relay.offer.utilisation, kLeastIdleShare);
-    relay.weight = alive ? static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, kReluctance)) : 0;
+    relay.weight = alive ? weight_of(relay) : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;
     relay.hop_ms = static_cast<float>(to_ms(link.rtt / 2));

@@ -27,6 +27,7 @@ class Relay {
   Offer offer;
   Instant offered_at = kLongAgo;
   Instant chosen_at;
+  double usual_load = 0;  // its utilisation over the last few seconds
   float hop_ms = 0;
   float weight = 0;               // its claim on the next symbol, delay aside; zero while it is silent
   Instant busy_until = kLongAgo;  // with what this node alone has given it

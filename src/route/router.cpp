@@ -56,6 +56,8 @@ void Router::handle_message(Instant now, Peer from, Message message) {
                  [&](SeatDelays& report) { pool_.handle_seat_delays(from, report); },
                  [&](Offer& offer) { pool_.handle_offer(now, from, offer); },
                  [&](KeyRequest& request) { request_key_frame(now, request.stream); },
+                 [&](Guard& terms) { wards_.handle_guard(now, from, std::move(terms)); },
+                 [&](Cover& cover) { guardians_.handle_cover(now, from, cover); },
              },
              message);
 }
@@ -96,6 +98,8 @@ void Router::handle_gone(Peer peer) {
   subscriptions_.forget(peer);
   pool_.forget(peer);
   duty_.forget(peer);
+  guardians_.forget(peer);
+  wards_.forget(peer);
 }
 
 void Router::handle_timeout(Instant now, const Offer& uplink) {
@@ -115,6 +119,8 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     prices_.review(now);
     close_unneeded_routes();
     duty_.review(now);
+    guardians_.review(now);
+    wards_.review(now);
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
   if (quarter_.due(now)) renew(now, half);

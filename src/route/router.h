@@ -6,12 +6,14 @@
 #include "route/audience.h"
 #include "route/context.h"
 #include "route/gateways.h"
+#include "route/guardians.h"
 #include "route/prices.h"
 #include "route/relay_duty.h"
 #include "route/relay_pool.h"
 #include "route/spreader.h"
 #include "route/subscriptions.h"
 #include "route/succession.h"
+#include "route/wards.h"
 #include "route/watchdog.h"
 
 namespace tidemesh {
@@ -43,6 +45,8 @@ class Router {
   const RelayPool& pool() const { return pool_; }
   const Prices& prices() const { return prices_; }
   const RelayDuty& duty() const { return duty_; }
+  Guardians& guardians() { return guardians_; }
+  const Wards& wards() const { return wards_; }
   std::vector<Letter>& outbox() { return context_.outbox; }
 
  private:
@@ -64,6 +68,8 @@ class Router {
   RelayDuty duty_{context_};
   Spreader spreader_{context_, pool_};
   Prices prices_{context_, pool_};
+  Guardians guardians_{context_, gateways_};
+  Wards wards_{context_};
 
   Periodic quick_;
   Periodic tenth_;

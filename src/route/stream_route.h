@@ -87,6 +87,9 @@ struct StreamRoute {
   bool announced_live = false;
   Instant key_requested_at = kLongAgo;
 
+  Duration guarded_within{};  // this and the next are as in Subscribe
+  Duration to_wards{};
+
   Rate following;  // this and the range are as the source announces them
   RateRange range;
   std::optional<Rate> price;
@@ -102,6 +105,7 @@ struct StreamRoute {
   uint8_t tail_price = 0;
   uint8_t miss_price = 0;
   Duration uncertainty{};  // of the source's clock, which comes off the deadline
+  Duration overdue{};      // the age past which a symbol is more likely lost than slow
   Duration first_ask{};    // this and the next are as in Subscribe
   Duration last_ask{};
   Rate rate;  // of the stream, headers included

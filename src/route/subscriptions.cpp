@@ -138,12 +138,20 @@ void Subscriptions::renew(Instant now, StreamRoute& stream) {
 void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& upstream) {
   context_.mesh.want_link(now, upstream.peer);
   upstream.asked_at = now;
-  context_.send(upstream.peer, Subscribe{stream.id, upstream.trunk, stream.dependents(), onward(stream),
-                                         stream.first_ask, stream.last_ask,
-                                         with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
-                                         with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
-                                         stream.price.value_or(Rate{}), stream.layers_needed(),
-                                         stream.feeding() ? 0 : stream.next_frame});
+  context_.send(upstream.peer,
+                Subscribe{.stream = stream.id,
+                          .trunk = upstream.trunk,
+                          .dependents = stream.dependents(),
+                          .onward = onward(stream),
+                          .first_ask = stream.first_ask,
+                          .last_ask = stream.last_ask,
+                          .guarded_within = stream.guarded_within,
+                          .to_wards = stream.to_wards,
+                          .tail_price = with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
+                          .miss_price = with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
+                          .price = stream.price.value_or(Rate{}),
+                          .layers = stream.layers_needed(),
+                          .resume_at = stream.feeding() ? 0 : stream.next_frame});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {

@@ -1,75 +1,85 @@
-#include "relay/mixes.h"
-
 #include <gtest/gtest.h>
 
 #include <set>
 
+#include "relay/mix.h"
+#include "relay/unmixer.h"
+
 namespace tidemesh {
 namespace {
 
-constexpr Peer kGateway{1};
-constexpr FrameNumber kNumber = 7;
+constexpr Peer kGuardian{1};
+constexpr FrameNumber kNumber = 257;
 
 Symbol symbol_in(const Bytes& record) {
   Reader in{record};
   return std::get<Symbol>(read_media_record(in).value());
 }
 
-// A viewer of three streams, and one frame of each: of three symbols, one short symbol, and two.
+// A ward of three streams, and one frame of each: of three symbols, one short symbol, and two.
 class Mixes : public testing::Test {
  protected:
-  static constexpr std::array<size_t, 3> kSizes{2 * kMaxSymbolBytes + 700, 90, kMaxSymbolBytes + 1};
+  static constexpr std::array<size_t, 3> kSizes{3 * kMaxSymbolBytes, 90, kMaxSymbolBytes + 1};
+  using Loss = std::pair<size_t, uint8_t>;  // a frame, and a symbol of it
 
   Mixes() {
     for (const size_t size : kSizes) {
       Bytes& sealed = sealed_.emplace_back(size);
       for (uint8_t& byte : sealed) byte = static_cast<uint8_t>(random_());
-      const FrameHeader header{StreamId{static_cast<uint32_t>(2 * sealed_.size())}, kNumber,
-                               static_cast<uint32_t>(size), Stamp{9}};
-      sent_.emplace_back(header, sealed);
-      StreamFrames& frames = streams_.obtain(header.stream, Seed{}, PeerId{}, header.stream);
-      frames.slots.obtain(kNumber, kNumber, Instant{}).assembly.emplace(header);
+      const StreamId stream = seats_.emplace_back(StreamId{static_cast<uint32_t>(2 * sealed_.size())});
+      sent_.emplace_back(FrameHeader{stream, kNumber, static_cast<uint32_t>(size), Stamp{999}, size == 90, 2},
+                         sealed);
+      streams_.obtain(stream, Seed{}, PeerId{}, stream).newest_done = kNumber - 3;
     }
   }
 
-  FrameSlot& slot_of(StreamId stream) { return *streams_.find(stream)->slots.find(kNumber); }
-
   void receive(const Symbol& symbol) {
-    FrameSlot& slot = slot_of(symbol.frame.stream);
-    EXPECT_TRUE(slot.assembly->absorb(kGateway, symbol));
+    FrameSlot& slot = streams_.find(symbol.frame.stream)->slots.obtain(kNumber, kNumber, Instant{});
+    if (!slot.assembly) slot.assembly.emplace(symbol.frame);
+    slot.assembly->absorb(kGuardian, symbol);
     slot.done = slot.assembly->complete();
+    unmixer_.notice(symbol.frame.stream, kNumber);
+    unmix();
   }
 
-  // Each of the frames named loses its first symbol.
-  void push_frames(const std::set<size_t>& with_a_loss) {
+  void push_frames(const std::set<Loss>& lost) {
     for (size_t frame = 0; frame < sent_.size(); ++frame) {
-      for (uint8_t place = with_a_loss.contains(frame); place < sent_[frame].layout().symbols; ++place) {
-        receive(symbol_in(*sent_[frame].plain_symbol(0, place)));
+      for (uint8_t place = 0; place < sent_[frame].layout().symbols; ++place) {
+        if (!lost.contains({frame, place})) receive(symbol_in(*sent_[frame].plain_symbol(0, place)));
       }
     }
   }
 
-  void push_mix() {
-    MixWriter mix;
-    for (Assembly& frame : sent_) mix.add(*frame.fresh_symbol(0, false, random_));
-    const Bytes record = mix.record();
+  void push_mix(const std::vector<uint8_t>& frames = {0, 1, 2}) {
+    Mix mix{.seed = static_cast<uint16_t>(random_())};
+    Bytes sum, record;
+    for (const uint8_t seat : frames) add_part(mix, sum, seat, sent_[seat]);
+    mix.sum = sum;
+    Writer out{record};
+    write_mix(out, mix);
     Reader in{record};
-    unmixer_.add(Instant{}, kGateway, std::get<Mix>(read_media_record(in).value()));
+    unmixer_.add(Instant{}, kGuardian, std::get<Mix>(read_media_record(in).value()), seats_);
     EXPECT_TRUE(in.empty());
     unmix();
   }
 
   void unmix() {
-    while (const auto found = unmixer_.poll()) receive(found->symbol);
+    for (const Unmixer::Found& found : unmixer_.solve()) {
+      FrameSlot& slot = streams_.find(found.header.stream)->slots.obtain(kNumber, kNumber, Instant{});
+      slot.assembly.emplace(found.header, found.symbols);
+      slot.done = true;
+    }
   }
 
   bool has(size_t frame) {
-    const FrameSlot& slot = slot_of(sent_[frame].header().stream);
+    const Assembly* got = done_frame(streams_, seats_[frame], kNumber);
     Bytes scratch;
-    return slot.done && std::ranges::equal(slot.assembly->sealed(scratch), sealed_[frame]);
+    return got && got->header() == sent_[frame].header() &&
+           std::ranges::equal(got->sealed(scratch), sealed_[frame]);
   }
 
   Random random_{1};
+  std::vector<StreamId> seats_;
   std::vector<Bytes> sealed_;
   std::vector<Assembly> sent_;
   Counters counters_;
@@ -80,7 +90,7 @@ class Mixes : public testing::Test {
 class MixesWithOneLoss : public Mixes, public testing::WithParamInterface<size_t> {};
 
 TEST_P(MixesWithOneLoss, RepairItInWhicheverFrameItIs) {
-  push_frames({GetParam()});
+  push_frames({{GetParam(), 0}});
   ASSERT_FALSE(has(GetParam()));
   push_mix();
   EXPECT_TRUE(has(GetParam()));
@@ -89,29 +99,55 @@ TEST_P(MixesWithOneLoss, RepairItInWhicheverFrameItIs) {
 
 INSTANTIATE_TEST_SUITE_P(Frames, MixesWithOneLoss, testing::Values(0, 1, 2));
 
+TEST_F(Mixes, AsManyMixesAsLossesRepairThemAllWhereverTheyFall) {
+  push_frames({{0, 1}, {1, 0}, {2, 0}, {2, 1}});
+  for (int mixes = 0; mixes < 4; ++mixes) {
+    EXPECT_FALSE(has(2));
+    push_mix();
+  }
+  EXPECT_TRUE(has(0) && has(1) && has(2));
+  EXPECT_EQ(counters_.useless_bytes_received, 0u);
+}
+
+TEST_F(Mixes, ALossThatIsBeyondHelpStopsMatteringWhenItLeavesTheWindow) {
+  push_frames({{0, 0}, {0, 1}, {0, 2}, {2, 1}});
+  push_mix();
+  push_mix({1, 2});
+  EXPECT_FALSE(has(0));
+  EXPECT_TRUE(has(2));
+}
+
 TEST_F(Mixes, TwoLossesWaitForOneRepair) {
-  push_frames({0, 1});
+  push_frames({{0, 0}, {1, 0}});
   push_mix();
   EXPECT_FALSE(has(0));
   EXPECT_FALSE(has(1));
 
   receive(symbol_in(*sent_[1].fresh_symbol(0, true, random_)));
-  unmix();
   EXPECT_TRUE(has(0));
   EXPECT_TRUE(has(1));
 }
 
 TEST_F(Mixes, OneThatOvertakesItsFramesIsKeptUntilItCanHelp) {
   push_mix();
-  push_frames({2});
-  unmix();
+  push_frames({{2, 0}});
   EXPECT_TRUE(has(2));
 }
 
 TEST_F(Mixes, OneThatIsNotNeededCostsASingleSymbol) {
   push_frames({});
   push_mix();
-  EXPECT_EQ(counters_.useless_bytes_received, sent_[0].layout().symbol_bytes);
+  EXPECT_EQ(counters_.useless_bytes_received, kLabelBytes + kMaxSymbolBytes);
+}
+
+TEST_F(Mixes, TheFullestFitsInADatagram) {
+  Mix mix;
+  Bytes sum, record;
+  while (mix.parts.size() < kMaxMixParts) add_part(mix, sum, 0, sent_[0]);
+  mix.sum = sum;
+  Writer out{record};
+  write_mix(out, mix);
+  EXPECT_LE(record.size(), kMaxPayloadBytes);
 }
 
 }  // namespace

@@ -8,12 +8,16 @@
 namespace tidemesh {
 namespace {
 
-size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, float busy = 0.5f) {
-  const Subscriber subscriber{
-      .terms = {.dependents = dependents, .first_ask = 70ms, .last_ask = 112ms}, .hop = 11ms, .loss = loss};
-  const Protection::Frame frame{2, 850, false, 0, Track::video, age + 20ms, 2 * loss};
-  const auto cover = Protection{Tuning{}, 150ms}.cover(frame, age, subscriber, {busy, busy});
-  return cover.spares + cover.mix_within.has_value();
+size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, float busy = 0.5f,
+              Duration guarded_within = {}) {
+  const Subscriber subscriber{.terms = {.dependents = dependents,
+                                        .first_ask = 70ms,
+                                        .last_ask = 112ms,
+                                        .guarded_within = guarded_within},
+                              .hop = 11ms,
+                              .loss = loss};
+  const Protection::Frame frame{2, 850, true, false, 0, Track::video, age + 20ms, 2 * loss};
+  return Protection{Tuning{}, 150ms}.spares(frame, subscriber, {busy, busy});
 }
 
 TEST(Protection, AViewerWithTimeToAskGetsNoParity) { EXPECT_EQ(spares(30ms, 1), 0u); }
@@ -22,6 +26,20 @@ TEST(Protection, AGatewayGetsSomeEvenWithTimeToAsk) { EXPECT_GE(spares(0ms, 50),
 TEST(Protection, ALosslessPathGetsNone) { EXPECT_EQ(spares(110ms, 50, 0), 0u); }
 TEST(Protection, MoreLossBringsMore) { EXPECT_GT(spares(110ms, 1, 0.1f), spares(110ms, 1)); }
 TEST(Protection, FullUplinksBringLess) { EXPECT_LT(spares(110ms, 1, 0.1f, 1), spares(110ms, 1, 0.1f)); }
+
+TEST(Protection, AWardGetsNoneWhileItsGuardiansHaveTime) {
+  EXPECT_EQ(spares(100ms, 1, 0.02f, 0.5f, 15ms), 0u);
+  EXPECT_GE(spares(115ms, 1, 0.02f, 0.5f, 15ms), 1u);
+}
+
+TEST(Pacer, AHostThatWakesPromptlyLeavesNoQueueInTheModem) {
+  Pacer pacer;
+  pacer.set_limit(Rate::from_kbps(25'000));
+  const Instant now{1s};
+  double bytes = 0;
+  for (; pacer.ready(now); pacer.spend(now, 1420)) bytes += 1420;
+  EXPECT_LT(Rate::from_kbps(25'000).time_for(bytes), 2ms);
+}
 
 TEST(Pacer, AHostThatWakesLateLosesNoUpload) {
   Pacer pacer;

@@ -1,0 +1,60 @@
+#include "relay/mix.h"
+
+#include "coding/field.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr int kSizeBits = 13;
+constexpr uint16_t kSizeMask = (1 << kSizeBits) - 1;
+static_assert(kMaxMixedSymbols * kMaxSymbolBytes <= kSizeMask);
+
+}  // namespace
+
+Label label_of(const FrameHeader& header) {
+  const auto shape =
+      static_cast<uint16_t>(header.sealed_bytes | (header.layer << 1 | header.key) << kSizeBits);
+  const uint16_t stamp = header.stamp.bits();
+  return {static_cast<uint8_t>(shape >> 8), static_cast<uint8_t>(shape), static_cast<uint8_t>(stamp >> 8),
+          static_cast<uint8_t>(stamp)};
+}
+
+std::optional<FrameHeader> header_from(ByteView label, StreamId stream, FrameNumber number, size_t symbols) {
+  const auto word = [&](size_t at) { return static_cast<uint16_t>(label[at] << 8 | label[at + 1]); };
+  const uint32_t bytes = word(0) & kSizeMask;
+  if (bytes == 0 || Layout{bytes}.symbols != symbols) return std::nullopt;
+  const int flags = word(0) >> kSizeBits;
+  return FrameHeader{stream,         number,           bytes,
+                     Stamp{word(2)}, (flags & 1) != 0, static_cast<uint8_t>(flags >> 1)};
+}
+
+Coefficients weights_in_mix(uint16_t seed, size_t place, size_t symbols) {
+  Coefficients weights{};
+  uint64_t bits = scramble(uint64_t{seed} << 8 | place);
+  for (size_t at = 0; at < symbols; ++at, bits /= UINT8_MAX)
+    weights[at] = static_cast<uint8_t>(1 + bits % UINT8_MAX);
+  return weights;
+}
+
+void add_to_mix(Bytes& sum, const FrameHeader& header, ByteView weights, ByteView combination) {
+  sum.resize(std::max(sum.size(), kLabelBytes + combination.size()));
+  uint8_t of_labels = 0;
+  for (const uint8_t weight : weights) of_labels ^= weight;
+  field::add_multiple(MutableBytes{sum}.first(kLabelBytes), of_labels, label_of(header));
+  field::add_multiple(MutableBytes{sum}.subspan(kLabelBytes, combination.size()), 1, combination);
+}
+
+void add_to_mix(Bytes& sum, const FrameHeader& header, const Generation& frame, const Coefficients& weights) {
+  std::array<uint8_t, kMaxSymbolBytes> room;
+  const MutableBytes combination{room.data(), Layout{header.sealed_bytes}.symbol_bytes};
+  frame.encode(weights, combination);
+  add_to_mix(sum, header, ByteView{weights}.first(frame.size()), combination);
+}
+
+void add_part(Mix& mix, Bytes& sum, uint8_t seat, const Assembly& frame) {
+  const size_t symbols = frame.layout().symbols;
+  add_to_mix(sum, frame.header(), frame.generation(0), weights_in_mix(mix.seed, mix.parts.size(), symbols));
+  mix.parts.push_back({seat, static_cast<uint8_t>(symbols), static_cast<uint8_t>(frame.header().number)});
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,172 @@
+#include "route/guardians.h"
+
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+// A stream is tight if fewer rounds of repair than this fit. Guarding until 12 ms earlier took another 4 ms
+// off the daily call's worst receiver, for 1.1% more upload.
+constexpr int kRounds = 2;
+constexpr Duration kTightLoyalty = 6ms;
+constexpr Duration kQuietAfter = 1s;
+// With fewer, a mix has too little company in the time that it can wait, and plain parity is as cheap.
+constexpr size_t kFewestStreams = 6;
+// So that one's own losses, a run of losses on its path, or its death take only a third of the mixes. Under
+// runs of loss, one missed 0.35% of a region's frames, two 0.21% and three 0.16%.
+constexpr size_t kGuardians = 3;
+constexpr Duration kRenewal = 500ms;
+constexpr Duration kRetry = 100ms;
+constexpr Duration kAnswerLifetime = 1100ms;
+constexpr Duration kDismissedFor = 20s;
+constexpr double kLeastCover = 0.5;
+// The same weight that gateways are chosen by, for a choice that spreads wards over all the strong.
+constexpr double kMsPerLogStrength = 4;
+
+constexpr double kWindowShare = 0.17;  // of the deadline: how long a loss can typically wait for mixes
+constexpr double kLeastMargin = 2.5;
+constexpr double kMostMargin = 6;
+constexpr double kMarginPerMiss = 0.05;
+constexpr double kMissAllowance = 0.001;  // the share of misses at which the margin holds still
+constexpr double kTypicalSymbolBytes = 900;
+constexpr double kLeastLoss = 0.001;
+// A guardian has a frame later than its ward would, by a hop.
+constexpr Duration kGuardianLag = 8ms;
+constexpr int kMixesToRepair = 2;
+
+}  // namespace
+
+Guardians::Guardians(RouteContext& context, const Gateways& gateways)
+    : context_(context),
+      gateways_(gateways),
+      enabled_(context.tuning.get("mixes", 1) != 0),
+      margin_(kLeastMargin) {}
+
+void Guardians::handle_cover(Instant now, Peer from, const Cover& cover) {
+  const auto guardian = std::ranges::find(guardians_, from, &Guardian::peer);
+  if (guardian == guardians_.end()) return;
+  guardian->answered_at = now;
+  guardian->covered = cover.streams;
+}
+
+void Guardians::forget(Peer peer) {
+  std::erase_if(guardians_, [&](const Guardian& guardian) { return guardian.peer == peer; });
+  std::erase_if(dismissed_, [&](const StreamRoute::Avoided& dismissed) { return dismissed.peer == peer; });
+}
+
+void Guardians::count_frame(bool missed) {
+  margin_ = std::clamp(margin_ + kMarginPerMiss * (missed - kMissAllowance), kLeastMargin, kMostMargin);
+}
+
+void Guardians::review(Instant now) {
+  const bool changed = assign_seats(now);
+  dismiss_the_useless(now);
+  if (seated_ > 0) recruit(now);
+
+  const Duration interval = mix_interval();
+  for (Guardian& guardian : guardians_) {
+    const bool answered = guardian.answered_at >= guardian.asked_at;
+    const Duration wait = answered ? kRenewal : context_.mesh.link(guardian.peer).rtt + kRetry;
+    if (!changed && now - guardian.asked_at < wait) continue;
+    guardian.asked_at = now;
+    context_.mesh.want_link(now, guardian.peer);
+    context_.send(guardian.peer, Guard{interval * std::ssize(guardians_), seats_});
+  }
+  mark_guarded(now, interval);
+}
+
+bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
+  const Upstream* upstream = stream.feeding();
+  // One stream that does not come would spoil the mixes for all the others.
+  const bool flowing = upstream && now - stream.pushed_at < kQuietAfter && stream.layers == kAllLayers;
+  if (!enabled_ || !flowing || !stream.subscribers.empty() || track_of(stream.id) != Track::video)
+    return false;
+  const LinkView& link = context_.mesh.link(upstream->peer);
+  const Duration loyalty = contains(seats_, stream.id) ? kTightLoyalty : 0ms;
+  return link.loss_in >= kLeastLoss && stream.overdue + link.rtt * kRounds + loyalty > context_.deadline;
+}
+
+// Returns whether they changed. Seats are given out in turn, so a mix on its way never names a reused one.
+bool Guardians::assign_seats(Instant now) {
+  std::vector<StreamId> tight;
+  for (const StreamRoute& stream : context_.streams) {
+    if (tight.size() < kMaxGuardedStreams && needs_guard(now, stream)) tight.push_back(stream.id);
+  }
+  if (tight.size() < kFewestStreams - (seated_ > 0)) tight.clear();
+  seated_ = tight.size();
+
+  const std::vector<StreamId> before = seats_;
+  std::ranges::replace_if(
+      seats_, [&](StreamId id) { return !contains(tight, id); }, StreamId{});
+  for (const StreamId id : tight) {
+    while (!contains(seats_, id)) {
+      seats_.resize(std::max(seats_.size(), next_seat_ + 1));
+      if (seats_[next_seat_] == StreamId{}) seats_[next_seat_] = id;
+      next_seat_ = (next_seat_ + 1) % kMaxGuardedStreams;
+    }
+  }
+  return seats_ != before;
+}
+
+// Square-root staffing: within the window, as many mixes as losses, and a margin of their deviation.
+Duration Guardians::mix_interval() const {
+  double losses_per_ms = 0;
+  for (const StreamId id : seats_) {
+    const StreamRoute* stream = context_.streams.find(id);
+    if (!stream) continue;
+    const double loss = context_.mesh.link(stream->feeding()->peer).loss_in;
+    losses_per_ms += loss * stream->rate.bytes_in(1ms) / kTypicalSymbolBytes;
+  }
+  const double window_ms = kWindowShare * to_ms(context_.deadline);
+  const double mixes_per_ms = losses_per_ms + margin_ * std::sqrt(losses_per_ms / window_ms);
+  return from_ms(std::min(1 / mixes_per_ms, window_ms));
+}
+
+void Guardians::dismiss_the_useless(Instant now) {
+  std::erase_if(dismissed_, [&](const StreamRoute::Avoided& dismissed) { return dismissed.until < now; });
+  std::erase_if(guardians_, [&](const Guardian& guardian) {
+    const bool had_time = now - guardian.since > kAnswerLifetime;
+    const bool covers =
+        static_cast<double>(guardian.covered.size()) >= kLeastCover * static_cast<double>(seated_);
+    const bool useless = !gateways_.usable(guardian.peer) ||
+                         (had_time && (now - guardian.answered_at > kAnswerLifetime || !covers));
+    if (useless) dismissed_.push_back({guardian.peer, now + kDismissedFor});
+    if (useless || seated_ == 0) context_.send(guardian.peer, Guard{});
+    return useless || seated_ == 0;
+  });
+}
+
+// From among its gateways: they are near and strong, it has links to them, and it sees at once if one fails.
+void Guardians::recruit(Instant now) {
+  while (guardians_.size() < kGuardians) {
+    std::optional<Peer> best;
+    double least_ms = 0;
+    for (const StreamRoute& stream : context_.streams) {
+      if (!stream.feeding() || stream.feeding()->trunk) continue;
+      const Peer peer = stream.feeding()->peer;
+      const bool taken = contains(guardians_, peer, &Guardian::peer) ||
+                         contains(dismissed_, peer, &StreamRoute::Avoided::peer);
+      if (taken || !gateways_.usable(peer)) continue;
+      const double ms =
+          gateways_.remoteness_ms(peer) + kMsPerLogStrength * std::log(-std::log(context_.random.unit()));
+      if (best && ms >= least_ms) continue;
+      best = peer;
+      least_ms = ms;
+    }
+    if (!best) return;
+    guardians_.push_back({*best, now});
+  }
+}
+
+void Guardians::mark_guarded(Instant now, Duration interval) {
+  for (StreamRoute& stream : context_.streams) {
+    const auto covering = std::ranges::count_if(guardians_, [&](const Guardian& guardian) {
+      return now - guardian.answered_at < kAnswerLifetime && contains(guardian.covered, stream.id);
+    });
+    const bool guarded = covering > 0 && contains(seats_, stream.id);
+    stream.guarded_within =
+        guarded ? kGuardianLag + kMixesToRepair * interval * std::ssize(guardians_) / covering : 0ms;
+  }
+}
+
+}  // namespace tidemesh

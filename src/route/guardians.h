@@ -1,0 +1,53 @@
+#pragma once
+
+#include "route/context.h"
+#include "route/gateways.h"
+
+namespace tidemesh {
+
+// A viewer with no time to ask for repair needs parity, and parity for each frame costs half as much again.
+// So it becomes the ward of three strong neighbours, who get the same streams and send it mixes of all of
+// them. This is the ward's side: which streams, whom to ask, and how many mixes.
+class Guardians {
+ public:
+  Guardians(RouteContext& context, const Gateways& gateways);
+
+  void handle_cover(Instant now, Peer from, const Cover& cover);
+  void forget(Peer peer);
+  // Call ten times a second.
+  void review(Instant now);
+
+  // A guarded frame's deadline has passed.
+  void count_frame(bool missed);
+  // The streams that mixes name by seat. Zero is an empty one.
+  std::span<const StreamId> seats() const { return seats_; }
+
+ private:
+  struct Guardian {
+    Peer peer;
+    Instant since;
+    Instant asked_at = kLongAgo;
+    Instant answered_at = kLongAgo;
+    std::vector<StreamId> covered;
+  };
+
+  bool needs_guard(Instant now, const StreamRoute& stream) const;
+  bool assign_seats(Instant now);
+  Duration mix_interval() const;
+  void dismiss_the_useless(Instant now);
+  void recruit(Instant now);
+  void mark_guarded(Instant now, Duration interval);
+
+  RouteContext& context_;
+  const Gateways& gateways_;
+  const bool enabled_;
+
+  std::vector<StreamId> seats_;
+  size_t seated_ = 0;
+  size_t next_seat_ = 0;
+  std::vector<Guardian> guardians_;
+  std::vector<StreamRoute::Avoided> dismissed_;
+  double margin_;  // mixes beyond the losses expected, in standard deviations of those
+};
+
+}  // namespace tidemesh

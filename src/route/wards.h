@@ -1,0 +1,30 @@
+#pragma once
+
+#include "route/context.h"
+
+namespace tidemesh {
+
+// A guardian's side: the viewers to whom this node sends mixes, and of which streams.
+class Wards {
+ public:
+  explicit Wards(RouteContext& context) : context_(context) {}
+
+  struct Ward {
+    Peer peer;
+    Guard terms;
+    Instant renewed_at;
+  };
+
+  void handle_guard(Instant now, Peer from, Guard terms);
+  void forget(Peer peer);
+  // Call ten times a second.
+  void review(Instant now);
+
+  std::span<const Ward> all() const { return wards_; }
+
+ private:
+  RouteContext& context_;
+  std::vector<Ward> wards_;
+};
+
+}  // namespace tidemesh
