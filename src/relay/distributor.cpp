@@ -25,6 +25,9 @@ constexpr size_t kExtraRepairCopies = 64;
 constexpr size_t kHeadersBytes = 50;
 // A distributor runs fuller than its relays by choice, and can stop at once.
 constexpr float kFullerByChoice = 0.1f;
+constexpr ParityBudget::Limits kViewersParity{.from = 0.55, .to = 0.95, .ample = 0.7, .least = 0.04};
+// A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink.
+constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1};
 
 Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
@@ -48,12 +51,14 @@ Distributor::Distributor(const DeliveryContext& context, Router& router, Mixer& 
       protection_(context.tuning, context.deadline),
       recodes_(context.tuning.get("recode", 1) != 0),
       least_slack_first_(context.tuning.get("least_slack_first", 1) != 0),
-      random_(context.seed + 1) {}
+      random_(context.seed + 1),
+      viewers_budget_(kViewersParity),
+      trunks_budget_(kTrunksParity) {}
 
 void Distributor::measure() {
-  conditions_.relays_busy = router_.pool().utilisation();
-  conditions_.self_busy =
-      std::max(conditions_.relays_busy, context_.uplink.state().utilisation - kFullerByChoice);
+  const float own = context_.uplink.state().utilisation;
+  viewers_budget_.review(std::max(router_.pool().utilisation(), own - kFullerByChoice));
+  trunks_budget_.review(own);
 }
 
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol) {
@@ -97,7 +102,8 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
     Protection::Frame frame = frame_for(route, slot, sent);
     frame.symbols = size;
-    spares_.push_back(sent.symbols > 0 ? protection_.spares(frame, subscriber, conditions_) : 0);
+    spares_.push_back(
+        sent.symbols > 0 ? protection_.spares(frame, subscriber, budget_for(subscriber).ration()) : 0);
   }
 
   for (size_t spare = 0;; ++spare) {
@@ -146,6 +152,7 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
   const Spreader::Plan& plan = router_.spreader().plan(now, job, addressees_, slot.spread);
   for (const auto& [subscriber, after, loss] : plan.arrivals) {
     slot.ledger.add({subscriber->peer, static_cast<uint8_t>(generation), loss, now + after});
+    budget_for(*subscriber).spend(record->size(), job.parity);
   }
   for (const Spreader::Send& send : plan.sends) {
     const Duration onward = send.neediest->terms.onward;
@@ -223,7 +230,7 @@ void Distributor::catch_up(Instant now, const Subscriber& subscriber, const Stre
 // As many as this node's rank exceeds the asker's, less those that had yet to arrive when the request left.
 // With no time to ask again, those may be worth a spare.
 size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
-                                 size_t generation, const Ask& ask) const {
+                                 size_t generation, const Ask& ask) {
   const size_t rank = slot.assembly->generation(generation).rank();
   const size_t lacking = rank - std::min(rank, ask.rank_of(generation));
   const Instant asked_at = now - context_.mesh.link(to).rtt / 2;
@@ -234,7 +241,9 @@ size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const Fr
   if (subscriber && ask.last && lacking > 0 && coming.symbols > 0) {
     Protection::Frame frame = frame_for(route, slot, coming);
     frame.symbols = lacking;
-    wanted += protection_.last_spares(frame, *subscriber, conditions_);
+    wanted += protection_.last_spares(frame, *subscriber, budget_for(*subscriber).ration());
+    budget_for(*subscriber)
+        .spend((wanted - std::min(wanted, std::max(lacking, coming.symbols))) * frame.symbol_bytes, true);
   }
   return wanted - std::min(wanted, coming.symbols);
 }

@@ -2,6 +2,7 @@
 
 #include "relay/delivery.h"
 #include "relay/mixer.h"
+#include "relay/parity_budget.h"
 #include "relay/protection.h"
 #include "relay/stream_frames.h"
 #include "route/router.h"
@@ -37,10 +38,13 @@ class Distributor {
 
   void push(Instant now, const StreamRoute& route, FrameSlot& slot, const Outgoing& symbol);
   void push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation);
+  ParityBudget& budget_for(const Subscriber& subscriber) {
+    return subscriber.terms.trunk ? trunks_budget_ : viewers_budget_;
+  }
   void address_all(const StreamRoute& route, uint8_t layer);
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
   size_t symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
-                      size_t generation, const Ask& ask) const;
+                      size_t generation, const Ask& ask);
   Protection::Frame frame_for(const StreamRoute& route, const FrameSlot& slot,
                               const Ledger::Outlook& sent) const;
   Instant last_playable(const FrameSlot& slot) const;
@@ -54,7 +58,8 @@ class Distributor {
   const bool least_slack_first_;
   Random random_;
 
-  Protection::Conditions conditions_;
+  ParityBudget viewers_budget_;
+  ParityBudget trunks_budget_;
   std::vector<const Subscriber*> addressees_;
   std::vector<size_t> spares_;
 };

@@ -22,7 +22,7 @@ void Mixer::add(Instant now, const FrameSlot& slot) {
     std::erase_if(window.members, [&](const Member& member) { return member.expires < now; });
     if (window.members.size() > kMaxMixParts) window.members.pop_front();
     if (now < window.due || window.members.empty()) continue;
-    window.due = std::max(window.due, now - ward.terms.interval / 2) + ward.terms.interval;
+    window.due = std::max(window.due, now - ward.interval / 2) + ward.interval;
     send(now, ward, window);
   }
 }

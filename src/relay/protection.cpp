@@ -26,23 +26,16 @@ constexpr double kLateLoss = 2;
 // from 98.8% to 99.8%, for 0.1 points of useless bytes; twice as much gained nothing more.
 constexpr Duration kSpeechDoubt = 10ms;
 
-// Behind busier relays the misses are of queueing, and parity would push the meeting into a rate cut.
-constexpr double kBidsBelow = 0.72;
-constexpr double kBidsRamp = 0.1;
 // No less than the subscriber allows, or there would be frames with neither parity nor a request.
 constexpr Duration kRoundMargin = 4500us;
 constexpr Duration kLongRound = 150ms;
 constexpr int64_t kMostFurtherRounds = 3;
 constexpr size_t kLongestLikelyRun = 3;
 
-// Parity that fills an uplink or a downlink makes frames late, which calls for more parity. So it is
-// rationed.
-constexpr float kRationFrom = 0.66f;
-constexpr float kRationTo = 0.85f;
+// Parity that fills a downlink makes frames late, which calls for more parity.
 constexpr Duration kStrainFrom = 12ms;
 constexpr Duration kStrainTo = 26ms;
 constexpr double kLeastRation = 0.03;
-constexpr double kLeastTrunkRation = 0.2;  // a trunk's parity is a small part of any load
 constexpr double kMostLoss = 0.35;
 
 // The share of losses that mixes do not make up for in time.
@@ -59,12 +52,10 @@ size_t spares_against_a_run(size_t spares, size_t symbols) {
   return std::max(spares, std::min(symbols, kLongestLikelyRun) + (spares > 1));
 }
 
-double ration_of(const Subscriber& subscriber, const Protection::Conditions& conditions) {
-  const float busy = subscriber.direct ? conditions.self_busy : conditions.relays_busy;
-  const double upload_left = (kRationTo - busy) / (kRationTo - kRationFrom);
-  const double download_left = to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom);
-  const double left = std::clamp(std::min(upload_left, download_left), 0.0, 1.0);
-  return std::max(left * left, subscriber.terms.trunk ? kLeastTrunkRation : kLeastRation);
+double ration_of_downlink(const Subscriber& subscriber) {
+  const double left =
+      std::clamp(to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom), 0.0, 1.0);
+  return std::max(left * left, kLeastRation);
 }
 
 }  // namespace
@@ -92,13 +83,11 @@ size_t cheapest_spares(size_t symbols, double loss, double harm) {
 Protection::Protection(const Tuning& tuning, Duration deadline)
     : usable_(usable(deadline)),
       tail_age_(tail_age(deadline)),
-
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
 
-size_t Protection::spares(const Frame& frame, const Subscriber& subscriber,
-                          const Conditions& conditions) const {
+size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, double ration) const {
   if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return static_cast<size_t>(fixed_spares_);
-  const double harm = harm_per_spare(frame, subscriber, conditions, repaired_at(frame, subscriber));
+  const double harm = harm_per_spare(frame, subscriber, ration, repaired_at(frame, subscriber));
   const size_t spares = cheapest_spares(frame.symbols, std::min<double>(frame.loss, kMostLoss), harm);
   const bool one_path = subscriber.direct && subscriber.paths == Paths::parity_apart;
   return one_path ? spares_against_a_run(spares, frame.symbols) : spares;
@@ -111,13 +100,12 @@ bool Protection::guarded(const Frame& frame, const Subscriber& subscriber) const
 }
 
 // What a shortfall is worth preventing, counted in this frame's own symbols.
-double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscriber,
-                                  const Conditions& conditions, Duration repaired_at) const {
-  const double heed = std::clamp((kBidsBelow - conditions.relays_busy) / kBidsRamp, 0.0, 1.0);
+double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscriber, double ration,
+                                  Duration repaired_at) const {
   const double unguarded = guarded(frame, subscriber) ? kGuardianFails : 1;
   const double harm =
-      harm_of_shortfall(frame, subscriber, repaired_at) * unguarded + subscriber.terms.miss_price * heed;
-  const double ration = frame.track == Track::speech ? 1 : ration_of(subscriber, conditions);
+      harm_of_shortfall(frame, subscriber, repaired_at) * unguarded + subscriber.terms.miss_price;
+  if (frame.track == Track::video) ration *= ration_of_downlink(subscriber);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
   return harm * ration / cost;
 }
@@ -134,9 +122,8 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   return noticed + 2 * subscriber.hop + terms.onward * (long_round ? 2 : 1);
 }
 
-size_t Protection::last_spares(const Frame& frame, const Subscriber& subscriber,
-                               const Conditions& conditions) const {
-  const double harm = harm_per_spare(frame, subscriber, conditions, usable_ + round_of(subscriber));
+size_t Protection::last_spares(const Frame& frame, const Subscriber& subscriber, double ration) const {
+  const double harm = harm_per_spare(frame, subscriber, ration, usable_ + round_of(subscriber));
   return cheapest_spares(frame.symbols, std::min<double>(frame.loss * kLateLoss, kMostLoss), harm);
 }
 

@@ -24,6 +24,8 @@ constexpr double kEarliestDeviations = 0.3;
 // Caution holds still when one request in five is needless.
 constexpr double kCautionPerNeedless = 0.02;
 constexpr double kCautionPerAsk = -0.004;
+// At full caution it moves this much faster, or it would outlast an overload by seconds.
+constexpr double kMostHaste = 12;
 
 constexpr Duration kOverdueMargin = 2ms;
 // A frame's symbols leave together, so the rest should follow any one of them within this.
@@ -58,9 +60,11 @@ void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
   route.last_ask = asks_ && last >= frames.arrival.beyond(kEarliestDeviations) ? last : Duration{};
 }
 
+double Repair::haste() const { return std::lerp(1, kMostHaste, caution_); }
+
 void Repair::came_unasked(FrameSlot& slot) {
   if (slot.asks > 0 && !std::exchange(slot.asked_needlessly, true)) {
-    caution_ = std::min(caution_ + kCautionPerNeedless, 1.0);
+    caution_ = std::min(caution_ + kCautionPerNeedless * haste(), 1.0);
   }
 }
 
@@ -159,7 +163,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
     send(now, slot.asks % 2 == 1 && !answer_due ? other : upstream->peer, request);
   }
 
-  if (slot.asks == 0) caution_ = std::max(caution_ + kCautionPerAsk, 0.0);
+  if (slot.asks == 0) caution_ = std::max(caution_ + kCautionPerAsk * haste(), 0.0);
   ++slot.asks;
   slot.asked_at = now;
   if (!slot.asked_last) slot.ask_at = std::min(now + rtt + kRetryMargin, last);

@@ -26,6 +26,7 @@ class Repair {
   void handle_timeout(Instant now, const StreamRoute& route, StreamFrames& frames);
 
  private:
+  double haste() const;
   Duration overdue_age(const StreamFrames& frames) const;
   Duration patient_age(const StreamFrames& frames, Duration rtt) const;
   Duration first_age(const StreamRoute& route, const StreamFrames& frames) const;

@@ -29,7 +29,8 @@ constexpr int kStrainFallsIn = 12;
 Paths paths_against_runs(const Subscriber& subscriber, Duration rtt) {
   const bool trunk = subscriber.terms.trunk;
   const bool has_parity = trunk || subscriber.slack < kTightBelow;
-  if (!has_parity) return Paths::one;
+  // Mixes come by other paths anyway.
+  if (!has_parity || subscriber.terms.guarded_within > Duration{}) return Paths::one;
   const bool pressed = trunk ? subscriber.slack < Duration{} : subscriber.slack + rtt < kPressedBelow;
   return pressed ? Paths::parity_apart : Paths::all_apart;
 }
@@ -139,7 +140,8 @@ void Audience::share_out_own_upload(Rate typical_relay) {
       claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
     }
   }
-  Rate budget = context_.uplink.capacity * kOwnShare - demand * kRepairCopiesPerSubscriber;
+  Rate budget =
+      (context_.uplink.capacity - context_.mixing) * kOwnShare - demand * kRepairCopiesPerSubscriber;
   const double quick = typical_relay.bytes_in(kGroupBurst) / kTypicalPacketBytes;
   const double affordable = budget > Rate{} ? demand / budget : kLargeGroup;
   context_.group_size =

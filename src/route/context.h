@@ -30,6 +30,7 @@ struct RouteContext {
   Offer uplink;            // this node's own, as last measured
   size_t group_size = 12;  // how many subscribers one relay should serve with one symbol
   Rate spare;              // what the uplink has left after control traffic
+  Rate mixing;             // what it spends on its wards
   double ration = 1;       // the share of its cameras that this node takes
   Room room = Room::free;
   std::vector<Letter> outbox;

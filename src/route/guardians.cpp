@@ -25,9 +25,12 @@ constexpr double kMsPerLogStrength = 4;
 
 constexpr double kWindowShare = 0.17;  // of the deadline: how long a loss can typically wait for mixes
 constexpr double kLeastMargin = 2.5;
-constexpr double kMostMargin = 6;
+constexpr double kMostMargin = 10;
 constexpr double kMarginPerMiss = 0.05;
-constexpr double kMissAllowance = 0.001;  // the share of misses at which the margin holds still
+// The share of misses at which the least margin holds still. It grows with the margin, so that where mixes
+// are scarce they go to those who miss most.
+constexpr double kMissAllowance = 0.001;
+constexpr double kAllowancePower = 1.5;
 constexpr double kTypicalSymbolBytes = 900;
 constexpr double kLeastLoss = 0.001;
 // A guardian has a frame later than its ward would, by a hop.
@@ -55,7 +58,8 @@ void Guardians::forget(Peer peer) {
 }
 
 void Guardians::count_frame(bool missed) {
-  margin_ = std::clamp(margin_ + kMarginPerMiss * (missed - kMissAllowance), kLeastMargin, kMostMargin);
+  const double allowance = kMissAllowance * std::pow(margin_ / kLeastMargin, kAllowancePower);
+  margin_ = std::clamp(margin_ + kMarginPerMiss * (missed - allowance), kLeastMargin, kMostMargin);
 }
 
 void Guardians::review(Instant now) {

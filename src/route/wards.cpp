@@ -7,6 +7,7 @@ constexpr Duration kWardshipLifetime = 1600ms;
 // Of its uplink, for all wards' mixes together.
 constexpr double kMostShare = 0.3;
 constexpr Duration kShortestInterval = 1ms;
+constexpr Rate kLeastMixing = Rate::from_kbps(1);
 constexpr size_t kMaxWards = 64;
 
 Rate cost_of(const Guard& terms) {
@@ -18,19 +19,28 @@ Rate cost_of(const Guard& terms) {
 void Wards::handle_guard(Instant now, Peer from, Guard terms) {
   forget(from);
   if (terms.seats.empty()) return;
-  Rate cost = cost_of(terms);
-  for (const Ward& ward : wards_) cost = cost + cost_of(ward.terms);
 
   Cover cover;
-  if (cost <= context_.uplink.capacity * kMostShare && wards_.size() < kMaxWards && !context_.closed()) {
+  if (wards_.size() < kMaxWards && !context_.closed()) {
     for (const StreamId id : terms.seats) {
       const StreamRoute* stream = context_.streams.find(id);
       const bool flowing = stream && (stream->own() || stream->feeding());
       if (flowing && stream->layers_needed() == kAllLayers) cover.streams.push_back(id);
     }
     wards_.push_back({from, std::move(terms), now});
+    share_out_upload();
   }
   context_.send(from, std::move(cover));
+}
+
+void Wards::share_out_upload() {
+  Rate wanted;
+  for (const Ward& ward : wards_) wanted = wanted + cost_of(ward.terms);
+  context_.mixing = std::min(wanted, context_.uplink.capacity * kMostShare);
+  for (Ward& ward : wards_) {
+    ward.interval = from_ms(to_ms(std::max(ward.terms.interval, kShortestInterval)) *
+                            (wanted / std::max(context_.mixing, kLeastMixing)));
+  }
 }
 
 void Wards::forget(Peer peer) {
@@ -39,12 +49,12 @@ void Wards::forget(Peer peer) {
 
 void Wards::review(Instant now) {
   std::erase_if(wards_, [&](const Ward& ward) { return now - ward.renewed_at > kWardshipLifetime; });
+  share_out_upload();
   for (StreamRoute& stream : context_.streams) stream.to_wards = {};
   for (const Ward& ward : wards_) {
     for (const StreamId id : ward.terms.seats) {
       StreamRoute* stream = context_.streams.find(id);
-      if (stream)
-        stream->to_wards = std::max(stream->to_wards, context_.one_way(ward.peer) + ward.terms.interval);
+      if (stream) stream->to_wards = std::max(stream->to_wards, context_.one_way(ward.peer) + ward.interval);
     }
   }
 }

@@ -13,6 +13,7 @@ class Wards {
     Peer peer;
     Guard terms;
     Instant renewed_at;
+    Duration interval{};  // between its mixes: as it asked, unless they all ask for too much
   };
 
   void handle_guard(Instant now, Peer from, Guard terms);
@@ -23,6 +24,7 @@ class Wards {
   std::span<const Ward> all() const { return wards_; }
 
  private:
+  void share_out_upload();
   RouteContext& context_;
   std::vector<Ward> wards_;
 };

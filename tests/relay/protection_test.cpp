@@ -4,11 +4,12 @@
 
 #include "base/random.h"
 #include "relay/pacer.h"
+#include "relay/parity_budget.h"
 
 namespace tidemesh {
 namespace {
 
-size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, float busy = 0.5f,
+size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, double ration = 1,
               Duration guarded_within = {}) {
   const Subscriber subscriber{.terms = {.dependents = dependents,
                                         .first_ask = 70ms,
@@ -17,7 +18,7 @@ size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, float busy 
                               .hop = 11ms,
                               .loss = loss};
   const Protection::Frame frame{2, 850, true, false, 0, Track::video, age + 20ms, 2 * loss};
-  return Protection{Tuning{}, 150ms}.spares(frame, subscriber, {busy, busy});
+  return Protection{Tuning{}, 150ms}.spares(frame, subscriber, ration);
 }
 
 TEST(Protection, AViewerWithTimeToAskGetsNoParity) { EXPECT_EQ(spares(30ms, 1), 0u); }
@@ -25,11 +26,29 @@ TEST(Protection, AViewerWithNoTimeToAskGetsSome) { EXPECT_GE(spares(110ms, 1), 1
 TEST(Protection, AGatewayGetsSomeEvenWithTimeToAsk) { EXPECT_GE(spares(0ms, 50), 1u); }
 TEST(Protection, ALosslessPathGetsNone) { EXPECT_EQ(spares(110ms, 50, 0), 0u); }
 TEST(Protection, MoreLossBringsMore) { EXPECT_GT(spares(110ms, 1, 0.1f), spares(110ms, 1)); }
-TEST(Protection, FullUplinksBringLess) { EXPECT_LT(spares(110ms, 1, 0.1f, 1), spares(110ms, 1, 0.1f)); }
+TEST(Protection, FullUplinksBringLess) {
+  ParityBudget budget{{.from = 0.5, .to = 0.9, .ample = 1, .least = 0.05}};
+  for (int reviews = 0; reviews < 10; ++reviews) {
+    budget.spend(2, false);
+    budget.spend(spares(110ms, 1, 0.1f, budget.ration()), true);
+    budget.review(1);
+  }
+  EXPECT_LT(spares(110ms, 1, 0.1f, budget.ration()), spares(110ms, 1, 0.1f));
+}
+
+TEST(Protection, AFewInTroubleGetAllTheyNeedHoweverFullTheUplinks) {
+  ParityBudget budget{{.from = 0.5, .to = 0.9, .ample = 1, .least = 0.05}};
+  for (int reviews = 0; reviews < 10; ++reviews) {
+    budget.spend(2 * 50, false);
+    budget.spend(spares(110ms, 1, 0.1f, budget.ration()), true);
+    budget.review(1);
+  }
+  EXPECT_EQ(budget.ration(), 1);
+}
 
 TEST(Protection, AWardGetsNoneWhileItsGuardiansHaveTime) {
-  EXPECT_EQ(spares(100ms, 1, 0.02f, 0.5f, 15ms), 0u);
-  EXPECT_GE(spares(115ms, 1, 0.02f, 0.5f, 15ms), 1u);
+  EXPECT_EQ(spares(100ms, 1, 0.02f, 1, 15ms), 0u);
+  EXPECT_GE(spares(115ms, 1, 0.02f, 1, 15ms), 1u);
 }
 
 TEST(Pacer, AHostThatWakesPromptlyLeavesNoQueueInTheModem) {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+
+namespace tidemesh {
+
+// Parity that fills uplinks makes frames late, which calls for more parity. So the busier they are, the
+// smaller its share of what a distributor sends. The limit acts as a price: what is left goes to those who
+// bid most, and a few in trouble get all they need however busy it is.
+class ParityBudget {
+ public:
+  // The share may be `ample` up to a utilisation of `from`, and falls to `least` at `to`.
+  struct Limits {
+    double from, to;
+    double ample, least;
+  };
+  explicit ParityBudget(const Limits& limits) : limits_(limits) {}
+
+  void spend(size_t bytes, bool parity) { (parity ? parity_ : needed_) += static_cast<double>(bytes); }
+  // Call ten times a second.
+  void review(double utilisation);
+
+  // What a harm counts for at present, from 0 to 1.
+  double ration() const { return ration_; }
+
+ private:
+  const Limits limits_;
+  double needed_ = 0;
+  double parity_ = 0;
+  double ration_ = 1;
+};
+
+}  // namespace tidemesh
