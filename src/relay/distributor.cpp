@@ -176,7 +176,7 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
 
 void Distributor::forward(Instant now, Instant arrived, Peer distributor, const Forward& order) {
   const Mesh& mesh = context_.mesh;
-  const auto seats = router_.duty().seats(distributor);
+  const auto seats = router_.duty().take_work(distributor);
   const Instant due =
       arrived - mesh.link(distributor).base_rtt / 2 + std::min(order.time_left, context_.deadline);
   const SharedBytes record = share({order.symbol_record.begin(), order.symbol_record.end()});

@@ -118,7 +118,7 @@ void fields(auto& code, Is<Subscribe> auto& m) {
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {
-  each(code, m.capacity, m.utilisation, m.queue, m.lasting, m.walled, m.carried);
+  each(code, m.capacity, m.utilisation, m.queue, m.lasting, m.walled, m.carried, m.dozing);
 }
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 

@@ -109,6 +109,7 @@ struct Offer {
   float lasting = 0;      // the utilisation without the parity and repair that will pass or can yield
   float walled = 0;       // the part of the utilisation that goes to peers behind symmetric NATs
   Rate carried;           // the typical rate of the cameras that make up the load
+  bool dozing = false;    // my next offer will be later than usual, unless you send me a symbol
 };
 
 // Subscriber to upstream, and so on to the source.

@@ -1,14 +1,22 @@
 #include "route/relay_duty.h"
 
+#include <utility>
+
 namespace tidemesh {
 namespace {
 
 constexpr size_t kMaxDuties = 128;
-constexpr Duration kDutyLifetime = 5s;
+constexpr Duration kLongestSilence = 5s;
 constexpr Duration kLinkRenewal = 500ms;
-constexpr Duration kReportRenewal = 2s;
+constexpr Duration kReportRenewal = 4s;
 constexpr int kDelayChangeWorthReportingMs = 8;
 constexpr Duration kOfferMayWait = 30ms;
+// A relay in a large region has many distributors, most of which send it nothing in a tenth of a second. So
+// that its offers grow with its work and not with the region, it dozes towards those. In a small one it does
+// not, since a dozing relay's death is noticed later.
+constexpr size_t kDozeAboveDuties = 16;
+constexpr int kReviewsPerDoze = 3;
+constexpr Duration kUnhurried = 130ms;
 // What a relay offers as it leaves. An offer of nothing would be refused, with the rest of its datagram.
 constexpr Rate kTokenCapacity = Rate::from_kbps(1);
 
@@ -23,7 +31,6 @@ void RelayDuty::handle_roster(Instant now, Peer from, Roster roster) {
   if (is_new && duties_.size() >= kMaxDuties) return;
   Duty& duty = duties_.obtain(from, from);
   duty.roster = std::move(roster);
-  duty.renewed_at = now;
   duty.reported_ms.clear();
   open_links(now, duty);
   report(now, duty);
@@ -36,17 +43,32 @@ void RelayDuty::forget(Peer peer) {
 }
 
 void RelayDuty::review(Instant now) {
-  duties_.erase_if([&](const Duty& duty) { return now - duty.renewed_at > kDutyLifetime; });
+  duties_.erase_if([&](const Duty& duty) {
+    return now - context_.mesh.link(duty.distributor).heard_at > kLongestSilence;
+  });
   for (Duty& duty : duties_) {
     if (now - duty.linked_at >= kLinkRenewal) open_links(now, duty);
     report(now, duty);
-    context_.send(duty.distributor, offer(), kOfferMayWait);
+    renew_offer(duty);
   }
 }
 
-std::span<const std::optional<Peer>> RelayDuty::seats(Peer distributor) const {
-  const Duty* duty = duties_.find(distributor);
-  return duty ? std::span{duty->seats} : std::span<const std::optional<Peer>>{};
+void RelayDuty::renew_offer(Duty& duty) {
+  const bool dozing =
+      !std::exchange(duty.worked, false) && duties_.size() > kDozeAboveDuties && !context_.leaving();
+  const bool was_dozing = duty.reviews_to_doze > 0;
+  if (dozing && was_dozing && --duty.reviews_to_doze > 0) return;
+  duty.reviews_to_doze = dozing ? kReviewsPerDoze : 0;
+  Offer renewed = offer();
+  renewed.dozing = dozing;
+  context_.send(duty.distributor, renewed, dozing && was_dozing ? kUnhurried : kOfferMayWait);
+}
+
+std::span<const std::optional<Peer>> RelayDuty::take_work(Peer distributor) {
+  Duty* duty = duties_.find(distributor);
+  if (!duty) return {};
+  duty->worked = true;
+  return duty->seats;
 }
 
 void RelayDuty::open_links(Instant now, Duty& duty) {
@@ -77,7 +99,7 @@ void RelayDuty::report(Instant now, Duty& duty) {
   duty.repeats_left = changed && !duty.reported_ms.empty();
   duty.reported_ms = report.delays_ms;
   duty.reported_at = now;
-  context_.send(duty.distributor, std::move(report));
+  context_.send(duty.distributor, std::move(report), changed ? Duration{} : kUnhurried);
 }
 
 Offer RelayDuty::offer() const {

@@ -15,8 +15,9 @@ class RelayDuty {
   // Call ten times a second.
   void review(Instant now);
 
-  // Who sits where on a distributor's roster; nobody, if this node has none from it.
-  std::span<const std::optional<Peer>> seats(Peer distributor) const;
+  // For each symbol that a distributor wants passed on. Returns who sits where on its roster; nobody, if this
+  // node has none from it.
+  std::span<const std::optional<Peer>> take_work(Peer distributor);
 
  private:
   struct Duty {
@@ -25,7 +26,8 @@ class RelayDuty {
     const Peer distributor;
     Roster roster;
     std::vector<std::optional<Peer>> seats;
-    Instant renewed_at;
+    bool worked = false;  // since the last review
+    int reviews_to_doze = 0;
     Instant linked_at = kLongAgo;
     std::vector<uint8_t> reported_ms;
     Instant reported_at = kLongAgo;
@@ -34,6 +36,7 @@ class RelayDuty {
 
   void open_links(Instant now, Duty& duty);
   void report(Instant now, Duty& duty);
+  void renew_offer(Duty& duty);
   Offer offer() const;
 
   RouteContext& context_;

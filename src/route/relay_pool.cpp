@@ -8,10 +8,14 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kRosterRetry = 150ms;
-constexpr Duration kRosterRenewal = 2s;
+// A relay that hears of a vacated seat can let that link go. There is no hurry.
+constexpr Duration kVacancyTold = 2s;
+constexpr Duration kRosterRenewal = 30s;
 // Offers come every 100 ms and may wait 30 more. Resting a relay by mistake costs nothing.
 constexpr Duration kSilentAfter = 150ms;
 constexpr Duration kDeafAfter = 450ms;
+// A relay that has said that it is dozing may be this much longer about it, until it is given work.
+constexpr Duration kDoze = 300ms;
 constexpr Duration kCloggedBeyond = 40ms;
 constexpr Duration kOfferLifetime = 600ms;
 constexpr Duration kKeepUnchosenFor = 2s;
@@ -66,6 +70,7 @@ void Relay::unseat(Peer subscriber) {
   if (index(subscriber) >= places_.size() || places_[index(subscriber)].seat == kNowhere) return;
   seats_[places_[index(subscriber)].seat].reset();
   places_[index(subscriber)] = {};
+  vacated_ = true;
 }
 
 void Relay::learn(const SeatDelays& report) {
@@ -77,14 +82,28 @@ void Relay::learn(const SeatDelays& report) {
 }
 
 std::optional<Roster> Relay::poll_roster(Instant now, const Mesh& mesh) {
-  const bool heeded = confirmed_ && now - offered_at < kOfferLifetime;
-  if (seats_.empty() || now - sent_at_ < (heeded ? kRosterRenewal : kRosterRetry)) return std::nullopt;
+  const bool heeded = confirmed_ && has_offer(now);
+  const Duration interval = !heeded ? kRosterRetry : vacated_ ? kVacancyTold : kRosterRenewal;
+  if (seats_.empty() || now - sent_at_ < interval) return std::nullopt;
   sent_at_ = now;
+  vacated_ = false;
   Roster roster{.version = version_};
   for (const std::optional<Peer>& seated : seats_) {
     roster.seats.push_back(seated ? mesh.member(*seated).run : RunTag{});
   }
   return roster;
+}
+
+bool Relay::is_alive(Instant now, const LinkView& link) const {
+  const Duration doze = offer.dozing ? kDoze : Duration{};
+  const Instant awake_from = std::clamp(given_work_at, link.heard_at, link.heard_at + doze);
+  return link.up && has_offer(now) && now - awake_from < kSilentAfter &&
+         now - link.confirmed_at < kDeafAfter + doze + link.rtt;
+}
+
+// It outlasts the loss of the next.
+bool Relay::has_offer(Instant now) const {
+  return now - offered_at < kOfferLifetime + (offer.dozing ? 2 * kDoze : Duration{});
 }
 
 void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
@@ -93,10 +112,11 @@ void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
     context_.send(from, Roster{});  // an empty roster dismisses it
     return;
   }
-  const bool first = now - relay->offered_at > kOfferLifetime;
+  const bool first = !relay->has_offer(now);
   relay->usual_load += (offer.utilisation - relay->usual_load) / (first ? 1 : kOffersInUsualLoad);
   relay->offer = offer;
   relay->offered_at = now;
+  relay->given_work_at = kNever;
 }
 
 void RelayPool::handle_seat_delays(Peer from, const SeatDelays& report) {
@@ -187,9 +207,7 @@ void RelayPool::review(Instant now) {
   double queue_ms = 0, capacity = 0;
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
-    const bool alive = link.up && now - link.heard_at < kSilentAfter &&
-                       now - relay.offered_at < kOfferLifetime &&
-                       now - link.confirmed_at < kDeafAfter + link.rtt;
+    const bool alive = relay.is_alive(now, link);
     relay.weight = alive ? weight_of(relay) : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;

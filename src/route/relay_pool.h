@@ -23,9 +23,14 @@ class Relay {
   // The roster, if it is time to send it.
   std::optional<Roster> poll_roster(Instant now, const Mesh& mesh);
 
+  bool has_offer(Instant now) const;
+  // It is heard from as often as it should be, and hears this node.
+  bool is_alive(Instant now, const LinkView& link) const;
+
   const Peer peer;
   Offer offer;
   Instant offered_at = kLongAgo;
+  Instant given_work_at = kNever;  // first since that offer
   Instant chosen_at;
   double usual_load = 0;  // its utilisation over the last few seconds
   float hop_ms = 0;
@@ -43,6 +48,7 @@ class Relay {
   std::vector<Place> places_;  // by peer
   uint8_t version_ = 0;
   bool confirmed_ = false;
+  bool vacated_ = false;  // a seat, since the roster was sent
   Instant sent_at_ = kLongAgo;
 };
 

@@ -44,7 +44,7 @@ class Router {
   Spreader& spreader() { return spreader_; }
   const RelayPool& pool() const { return pool_; }
   const Prices& prices() const { return prices_; }
-  const RelayDuty& duty() const { return duty_; }
+  RelayDuty& duty() { return duty_; }
   Guardians& guardians() { return guardians_; }
   const Wards& wards() const { return wards_; }
   std::vector<Letter>& outbox() { return context_.outbox; }

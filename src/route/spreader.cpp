@@ -85,6 +85,7 @@ void Spreader::send_group(Instant now, const Job& job, Group& group) {
   if (const Subscriber* itself = addressee(relay.peer)) {
     plan_.arrivals.push_back({itself, to_relay + itself->hop, relay_loss});
   }
+  if (!group.seated.empty()) relay.given_work_at = std::min(relay.given_work_at, now);
   for (const Subscriber* subscriber : group.seated) {
     relay.busy_until = std::max(relay.busy_until, now) +
                        relay.offer.capacity.time_for(static_cast<double>(job.packet_bytes));
