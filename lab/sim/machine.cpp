@@ -10,6 +10,10 @@ constexpr uint64_t kMachineDraws = 0x6d6163;
 // As the daemon does it.
 constexpr size_t kSavedDoors = 32;
 constexpr Duration kSaveEvery = 5s;
+// What a real daemon's work takes of a core: see journal/cpu.md.
+constexpr Duration kTurnCost = 25us;
+constexpr Duration kReceiveCost = 5us;
+constexpr Duration kSendCost = 9us;
 
 EncoderHabits encoder_of(const PeerSpec& peer, const SimOptions& options) {
   const bool odd = peer.camera && options.odd_encoders.contains(*peer.camera);
@@ -58,7 +62,8 @@ Duration Machine::next_wake() const {
 void Machine::wake(Duration now) {
   Node& node = process_->node;
   const Instant reading = clock_.reading(now);
-  while (line_.next_arrival() <= now) {
+  size_t received = 0;
+  for (; line_.next_arrival() <= now; ++received) {
     const Line::Arrival arrival = line_.read();
     node.handle_datagram(reading, clock_.reading(arrival.at), arrival.packet->envelope.from,
                          arrival.packet->bytes());
@@ -66,14 +71,14 @@ void Machine::wake(Duration now) {
   application_.hand_over(now, node);
   if (node.next_wake() <= reading) node.handle_timeout(reading);
   const Duration resumed = now + draw_hiccup(now);
-  transmit(now, resumed, node);
+  const size_t sent = transmit(now, resumed, node);
   if (process_->leaving) {
     while (node.poll_event()) continue;
   } else {
     application_.take_events(resumed, node);
   }
 
-  awake_from_ = std::max(now + options_.wake_gap, resumed);
+  awake_from_ = std::max(now + rest_after(reading, received, sent), resumed);
   if (options_.stall > 0s) awake_from_ += from_ms(-std::log(random_.unit()) * to_ms(options_.stall));
   process_->timer = clock_.when(node.next_wake());
   if (process_->leaving && node.has_left()) kill(now);
@@ -85,13 +90,25 @@ Duration Machine::draw_hiccup(Duration now) {
   return from_ms(random_.unit() * to_ms(options_.hiccup));
 }
 
-void Machine::transmit(Duration now, Duration sent_at, Node& node) {
+// From the start of a turn until the daemon can take another.
+Duration Machine::rest_after(Instant reading, size_t received, size_t sent) {
+  const Duration work =
+      kTurnCost + kReceiveCost * static_cast<int64_t>(received) + kSendCost * static_cast<int64_t>(sent);
+  process_->batching.on_turn(reading, received, sent);
+  const Duration rest = options_.like_daemon ? work + process_->batching.wait() : options_.wake_gap;
+  return options_.cores ? std::max(rest, from_ms(to_ms(work) / *options_.cores)) : rest;
+}
+
+size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
   const Instant reading = clock_.reading(now);
+  size_t sent = 0;
   for (PacketPtr packet = make_packet(); node.poll_transmit(reading, packet->datagram);
        packet = make_packet()) {
     log_.offered.add(sent_at, packet->datagram.packet_bytes());
     line_.send(sent_at, std::move(packet));
+    ++sent;
   }
+  return sent;
 }
 
 void Machine::keep_books(Duration now) {
@@ -119,7 +136,7 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
                               .local_addresses = {AddressPlan{}.inside(peer_)},
                               .delivery = options_.design,
                               .tuning = options_.tuning},
-                   clock_.reading(now));
+                   options_.wake_gap, clock_.reading(now));
   awake_from_ = now;
 }
 

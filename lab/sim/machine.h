@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "director/cue.h"
+#include "node/batching.h"
 #include "sim/application.h"
 #include "sim/line.h"
 #include "sim/options.h"
@@ -40,10 +41,11 @@ class Machine {
     Invitation invitation;
   };
   struct Process {
-    Process(NodeConfig config, Instant now) : cap(config.cap), node(std::move(config), now) {}
+    Process(NodeConfig config, Duration batch, Instant now) : cap(config.cap), node(std::move(config), now), batching(batch, now) {}
 
     std::optional<Rate> cap;
     Node node;
+    Batching batching;
     Duration timer{};
     Duration save_at{};
     bool frozen = false;
@@ -53,7 +55,8 @@ class Machine {
   Duration next_wake() const;
   void wake(Duration now);
   Duration draw_hiccup(Duration now);
-  void transmit(Duration now, Duration sent_at, Node& node);
+  Duration rest_after(Instant reading, size_t received, size_t sent);
+  size_t transmit(Duration now, Duration sent_at, Node& node);
   void sample_counters(Duration now);
   void save(Duration now);
 
