@@ -19,7 +19,6 @@ struct SimFlags {
   std::string design = "tidemesh";
   std::vector<std::string> tunes;
   double wake_ms = to_ms(SimOptions{}.wake_gap);
-  bool like_daemon = false;
   std::optional<double> cores;
   double stall_ms = 0;
   double hiccup_ms = 0;
@@ -89,7 +88,6 @@ Result<int> run_sim(const SimFlags& flags) {
       .design = design.delivery,
       .tuning = *tuning,
       .wake_gap = from_ms(flags.wake_ms),
-      .like_daemon = flags.like_daemon,
       .cores = flags.cores,
       .stall = from_ms(flags.stall_ms),
       .hiccup = from_ms(flags.hiccup_ms),
@@ -121,8 +119,6 @@ Command add_sim_command(CLI::App& app) {
   parser->add_option("--wake-ms", flags->wake_ms, "The least time between two wake-ups of one daemon")
       ->check(CLI::Range(0.01, 100.0))
       ->capture_default_str();
-  parser->add_flag("--like-daemon", flags->like_daemon,
-                   "Wake by the daemon's own rule, with --wake-ms as its --batch-ms");
   parser->add_option("--cores", flags->cores, "The share of a core that each daemon may have")
       ->check(CLI::Range(0.001, 1.0));
   parser->add_option("--stall-ms", flags->stall_ms, "A daemon's mean wait for a core, on top of --wake-ms")

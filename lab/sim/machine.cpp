@@ -78,7 +78,7 @@ void Machine::wake(Duration now) {
     application_.take_events(resumed, node);
   }
 
-  awake_from_ = std::max(now + rest_after(reading, received, sent), resumed);
+  awake_from_ = std::max(now + rest_after(received, sent), resumed);
   if (options_.stall > 0s) awake_from_ += from_ms(-std::log(random_.unit()) * to_ms(options_.stall));
   process_->timer = clock_.when(node.next_wake());
   if (process_->leaving && node.has_left()) kill(now);
@@ -91,12 +91,11 @@ Duration Machine::draw_hiccup(Duration now) {
 }
 
 // From the start of a turn until the daemon can take another.
-Duration Machine::rest_after(Instant reading, size_t received, size_t sent) {
+Duration Machine::rest_after(size_t received, size_t sent) const {
+  if (!options_.cores) return options_.wake_gap;
   const Duration work =
       kTurnCost + kReceiveCost * static_cast<int64_t>(received) + kSendCost * static_cast<int64_t>(sent);
-  process_->batching.on_turn(reading, received, sent);
-  const Duration rest = options_.like_daemon ? work + process_->batching.wait() : options_.wake_gap;
-  return options_.cores ? std::max(rest, from_ms(to_ms(work) / *options_.cores)) : rest;
+  return std::max(options_.wake_gap, from_ms(to_ms(work) / *options_.cores));
 }
 
 size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
@@ -136,7 +135,7 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
                               .local_addresses = {AddressPlan{}.inside(peer_)},
                               .delivery = options_.design,
                               .tuning = options_.tuning},
-                   options_.wake_gap, clock_.reading(now));
+                   clock_.reading(now));
   awake_from_ = now;
 }
 

@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "director/cue.h"
-#include "node/batching.h"
 #include "sim/application.h"
 #include "sim/line.h"
 #include "sim/options.h"
@@ -41,11 +40,10 @@ class Machine {
     Invitation invitation;
   };
   struct Process {
-    Process(NodeConfig config, Duration batch, Instant now) : cap(config.cap), node(std::move(config), now), batching(batch, now) {}
+    Process(NodeConfig config, Instant now) : cap(config.cap), node(std::move(config), now) {}
 
     std::optional<Rate> cap;
     Node node;
-    Batching batching;
     Duration timer{};
     Duration save_at{};
     bool frozen = false;
@@ -55,7 +53,7 @@ class Machine {
   Duration next_wake() const;
   void wake(Duration now);
   Duration draw_hiccup(Duration now);
-  Duration rest_after(Instant reading, size_t received, size_t sent);
+  Duration rest_after(size_t received, size_t sent) const;
   size_t transmit(Duration now, Duration sent_at, Node& node);
   void sample_counters(Duration now);
   void save(Duration now);

@@ -16,8 +16,6 @@ struct SimOptions {
   Tuning tuning;
   // A daemon under load batches its work: after waking, it does not wake again for this long. Above zero.
   Duration wake_gap = 1ms;
-  // Instead it goes by the daemon's own rule, with `wake_gap` as its --batch-ms.
-  bool like_daemon = false;
   // The share of a core that each daemon may have. Without one, its work takes no time.
   std::optional<double> cores;
   // On a busy machine it then waits for a core as well: this long on average, exponentially distributed.

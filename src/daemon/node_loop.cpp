@@ -6,6 +6,9 @@
 namespace tidemesh {
 namespace {
 
+constexpr Duration kLoadWindow = 100ms;
+// Batching begins where it at least halves the wake-ups.
+constexpr int kWakesPerBatch = 2;
 // A flood must not keep timers and clients waiting.
 constexpr size_t kMaxDatagramsPerTurn = 512;
 constexpr Duration kLeavePatience = 2s;
@@ -19,17 +22,17 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
       socket_(std::move(socket)),
       node_(std::move(config), host_now()),
       hub_(node_, {.now = host_now, .on_request = [this] { turn_soon(); }, .leave = [this] { leave(); }}),
-      batching_(batch, host_now()),
-      readable_(io) {}
+      batch_(batch),
+      readable_(io),
+      load_since_(host_now()) {}
 
 NodeLoop::~NodeLoop() { watch_socket(false); }
 
 void NodeLoop::run() {
   ask_for_short_slices();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
-    const Duration batch = batching_.wait();
-    watch_socket(batch == 0s);
-    wait(batch > 0s ? batch : std::min(node_.next_wake() - host_now(), kLongestWait));
+    watch_socket(!batching_);
+    wait(batching_ ? batch_ : std::min(node_.next_wake() - host_now(), kLongestWait));
   }
 }
 
@@ -45,12 +48,12 @@ void NodeLoop::turn() {
   const size_t datagrams = receive();
   const Instant now = host_now();
   if (now >= node_.next_wake()) node_.handle_timeout(now);
-  const size_t sent = transmit();
+  transmit();
   while (const std::optional<Event> event = node_.poll_event()) hub_.deliver(*event);
   hub_.flush();
 
   turn_wanted_ = datagrams >= kMaxDatagramsPerTurn;
-  batching_.on_turn(now, datagrams, sent);
+  weigh_load(now, datagrams);
 }
 
 size_t NodeLoop::receive() {
@@ -65,14 +68,20 @@ size_t NodeLoop::receive() {
   return count;
 }
 
-size_t NodeLoop::transmit() {
-  size_t sent = 0;
-  for (size_t count = outbox_.size(); count == outbox_.size(); sent += count) {
+void NodeLoop::transmit() {
+  for (size_t count = outbox_.size(); count == outbox_.size();) {
     const Instant now = host_now();
     for (count = 0; count < outbox_.size() && node_.poll_transmit(now, outbox_[count]);) ++count;
     socket_.send(std::span{outbox_}.first(count));
   }
-  return sent;
+}
+
+void NodeLoop::weigh_load(Instant now, size_t datagrams) {
+  load_wakes_ += std::max<size_t>(datagrams, 1);
+  if (now - load_since_ < kLoadWindow) return;
+  batching_ = batch_ * static_cast<int64_t>(load_wakes_) > (now - load_since_) * kWakesPerBatch;
+  load_since_ = now;
+  load_wakes_ = 0;
 }
 
 // Asio keeps a descriptor in its epoll set, where every datagram wakes it, until the descriptor is released.

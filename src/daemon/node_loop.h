@@ -7,16 +7,15 @@
 
 #include "daemon/hub.h"
 #include "daemon/udp_socket.h"
-#include "node/batching.h"
 
 namespace tidemesh {
 
 // Gives a node its clock and its socket. Each turn feeds it all that has arrived, sends what it has to send,
 // and hands its events to the clients.
 //
-// While little arrives, each datagram starts a turn at once. Under load the loop stops watching the socket,
-// and waits for up to `batch` between turns: see Batching. The kernel's receive stamps keep that wait out of
-// what the node measures. A client's request always starts a turn at once.
+// While little arrives, each datagram starts a turn at once. Under load, waking up costs more than the work
+// itself, so the loop stops watching the socket and takes a turn every `batch`. The kernel's receive stamps
+// keep that wait out of what the node measures. A client's request always starts a turn at once.
 class NodeLoop {
  public:
   NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Duration batch);
@@ -35,7 +34,8 @@ class NodeLoop {
  private:
   void turn();
   size_t receive();
-  size_t transmit();
+  void transmit();
+  void weigh_load(Instant now, size_t datagrams);
   void watch_socket(bool wanted);
   void wait(Duration longest);
 
@@ -44,13 +44,17 @@ class NodeLoop {
   UdpSocket socket_;
   Node node_;
   Hub hub_;
-  Batching batching_;
+  const Duration batch_;
   std::vector<Datagram> outbox_{UdpSocket::kBatch};
 
   asio::posix::stream_descriptor readable_;  // holds the socket only while it is watched
   bool awaiting_socket_ = false;
   bool turn_wanted_ = false;
   Instant give_up_at_ = kNever;  // set while leaving
+
+  Instant load_since_;
+  size_t load_wakes_ = 0;  // the wake-ups since then that there would have been without batching
+  bool batching_ = false;
 };
 
 }  // namespace tidemesh

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/rate.h"
-#include "node/batching.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -24,7 +23,7 @@ struct NodeOptions {
   bool port_mapping = true;
   std::string name;
   std::optional<Rate> cap;
-  Duration batch = Batching::kUsual;
+  Duration batch = 2ms;
 
   bool page = true;
   std::optional<uint16_t> page_port;
