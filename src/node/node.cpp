@@ -145,7 +145,7 @@ Node::~Node() = default;
 void Node::handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes) {
   Parts& p = *parts_;
   ++p.counters.datagrams_received;
-  p.rates->on_received(arrived, bytes.size() + kIpUdpBytes);
+  p.rates->on_received(now, arrived, bytes.size() + kIpUdpBytes);
   const std::optional<Mesh::Received> received = p.mesh.handle_datagram(now, arrived, from, bytes);
   p.follow_members(now);
   // What lay in the socket through a pause is stale.

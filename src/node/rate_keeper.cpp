@@ -42,6 +42,11 @@ bool RateKeeper::admit(Instant now, Track track, size_t bytes) {
   return admitted;
 }
 
+void RateKeeper::on_received(Instant now, Instant arrived, size_t packet_bytes) {
+  downlink_.on_received(arrived, packet_bytes);
+  context_.uplink.cpu().on_datagram(now - arrived);
+}
+
 void RateKeeper::on_delivered(const DeliveredFrame& frame) {
   shedder_.on_frame(frame.stream, frame.frame.info.layer, frame.frame.data.size());
 }
@@ -67,6 +72,7 @@ void RateKeeper::handle_timeout(Instant now) {
   context_.uplink.limit_offer(shortage ? std::optional{shortage->allowance * kOfferPerAllowance}
                                        : std::nullopt);
   context_.uplink.padding().ask_for(downlink_.poll_train(now));
+  context_.uplink.cpu().update(context_.uplink.upload(), context_.uplink.gauge().capacity());
   announce_strength(now);
 
   ration_.update(now, delivery_.room());

@@ -56,7 +56,8 @@ Distributor::Distributor(const DeliveryContext& context, Router& router, Mixer& 
       trunks_budget_(kTrunksParity) {}
 
 void Distributor::measure() {
-  const float own = context_.uplink.state().utilisation;
+  // Where the processor cannot keep up, every spare is one more datagram for it, however small.
+  const float own = context_.uplink.cpu().swamped() ? 1 : context_.uplink.state().utilisation;
   viewers_budget_.review(std::max(router_.pool().utilisation(), own - kFullerByChoice));
   trunks_budget_.review(own);
 }

@@ -184,8 +184,8 @@ void Uplink::measure(Instant now) {
 }
 
 Offer Uplink::state() const {
-  Offer offer = load_.offer(capacity_);
-  if (most_offered_) offer.capacity = std::min(capacity_, std::max(kLeastOffer, *most_offered_));
+  Offer offer = load_.offer(std::min(capacity_, cpu_.ceiling().value_or(capacity_)));
+  if (most_offered_) offer.capacity = std::min(offer.capacity, std::max(kLeastOffer, *most_offered_));
   return offer;
 }
 

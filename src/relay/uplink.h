@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "mesh/mesh.h"
+#include "rate/cpu_gauge.h"
 #include "rate/uplink_gauge.h"
 #include "relay/load_meter.h"
 #include "relay/pacer.h"
@@ -38,6 +39,7 @@ class Uplink {
   // No second carries more than the cap, nor than the gauge finds that the link can.
   void set_cap(Instant now, std::optional<Rate> cap);
   UplinkGauge& gauge() { return gauge_; }
+  CpuGauge& cpu() { return cpu_; }
   Padding& padding() { return padding_; }
   // Offers others no more than this, however much there is.
   void limit_offer(std::optional<Rate> most) { most_offered_ = most; }
@@ -83,6 +85,7 @@ class Uplink {
   Mesh& mesh_;
   Counters& counters_;
   UplinkGauge gauge_;
+  CpuGauge cpu_;
   Padding padding_{mesh_};
   Pacer pacer_;
   Rate capacity_;

@@ -1,0 +1,48 @@
+#include "rate/cpu_gauge.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidemesh {
+namespace {
+
+// A healthy daemon's datagrams wait 1 or 2 ms. With 4 here, starved calls had 6 to 13% less rate, and no more
+// frames on time.
+constexpr double kBearableMs = 5;
+// Short of this, parity saves more frames than its datagrams cost.
+constexpr double kSwampedMs = 7;
+// With these two a single pause, however long, is not enough.
+constexpr double kLongestMs = 20;
+constexpr double kBlend = 0.15;
+// Of the ceiling in one update, at the longest wait and at none.
+constexpr double kMostFall = 0.08;
+constexpr double kMostRise = 0.015;
+// Relays are meant to run at about this share of their capacity, so a late one reads as just full.
+constexpr double kUsualUtilisation = 0.75;
+// Sending this much takes a tenth of a node's time. One that is still late would gain nothing by less.
+constexpr Rate kLeastCeiling = Rate::from_kbps(5000);
+
+}  // namespace
+
+void CpuGauge::on_datagram(Duration waited) {
+  waited_ += waited;
+  ++datagrams_;
+}
+
+void CpuGauge::update(Rate upload, Rate uplink) {
+  const double mean_ms = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
+  late_ms_ += (std::min(mean_ms, kLongestMs) - late_ms_) * kBlend;
+
+  if (late_ms_ > kBearableMs) {
+    const Rate present = std::min(ceiling_.value_or(uplink), upload * (1 / kUsualUtilisation));
+    const double fall = kMostFall * (late_ms_ - kBearableMs) / (kLongestMs - kBearableMs);
+    ceiling_ = std::max(present * (1 - fall), kLeastCeiling);
+  } else if (ceiling_) {
+    ceiling_ = *ceiling_ * (1 + kMostRise * (1 - late_ms_ / kBearableMs));
+  }
+  if (ceiling_ >= uplink) ceiling_.reset();
+}
+
+bool CpuGauge::swamped() const { return late_ms_ > kSwampedMs; }
+
+}  // namespace tidemesh

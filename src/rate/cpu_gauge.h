@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "base/rate.h"
+
+namespace tidemesh {
+
+// Finds out how much a node can send when its processor, and not its uplink, is what runs short. The sign of
+// that is how long datagrams lie in the socket before the node gets to them.
+class CpuGauge {
+ public:
+  void on_datagram(Duration waited);
+  // Call ten times a second, with what the node has lately been sending and what its uplink could carry.
+  void update(Rate upload, Rate uplink);
+
+  // Nothing while the processor keeps up.
+  std::optional<Rate> ceiling() const { return ceiling_; }
+  // It is far behind.
+  bool swamped() const;
+
+ private:
+  Duration waited_{};  // in all, since the last update
+  int datagrams_ = 0;
+  double late_ms_ = 0;
+  std::optional<Rate> ceiling_;
+};
+
+}  // namespace tidemesh

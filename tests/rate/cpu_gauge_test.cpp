@@ -1,0 +1,52 @@
+#include "rate/cpu_gauge.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemesh {
+namespace {
+
+constexpr Rate kUplink = Rate::from_kbps(100'000);
+constexpr Rate kAskedOfIt = Rate::from_kbps(60'000);
+
+// A relay that is given three quarters of what it offers, up to what is asked of it.
+class CpuGaugeTest : public testing::Test {
+ protected:
+  Rate upload() const { return std::min(kAskedOfIt, gauge.ceiling().value_or(kUplink) * 0.75); }
+
+  void run(Duration span, auto wait) {
+    for (Duration passed{}; passed < span; passed += 100ms) {
+      gauge.on_datagram(wait());
+      gauge.update(upload(), kUplink);
+    }
+  }
+  void run_waiting(Duration span, Duration wait) {
+    run(span, [&] { return wait; });
+  }
+
+  CpuGauge gauge;
+};
+
+TEST_F(CpuGaugeTest, NeitherBatchingNorOneLongPauseSetsACeiling) {
+  run_waiting(10s, 2ms);
+  run_waiting(100ms, 3s);
+  EXPECT_FALSE(gauge.ceiling());
+}
+
+TEST_F(CpuGaugeTest, AStarvedRelayOffersAboutWhatItCanSendAndAllAgainOnceItHasTheTime) {
+  const Rate most = Rate::from_kbps(30'000);
+  run(20s, [&] { return from_ms(1 / std::max(1 - upload() / most, 0.01)); });
+  EXPECT_LT(upload(), most);
+  EXPECT_GT(upload(), most * 0.65);
+
+  run_waiting(15s, 1ms);
+  EXPECT_FALSE(gauge.ceiling());
+}
+
+TEST_F(CpuGaugeTest, ANodeThatIsLateWhateverItSendsStillOffersSomething) {
+  run_waiting(60s, 50ms);
+  EXPECT_GT(upload(), Rate::from_kbps(3000));
+  EXPECT_TRUE(gauge.swamped());
+}
+
+}  // namespace
+}  // namespace tidemesh
