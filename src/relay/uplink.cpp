@@ -32,13 +32,12 @@ void Uplink::send(Instant now, Parcel parcel) {
   if (parcel.expires < now) {
     ++counters_.expired_symbols;
   } else if (parcels_.size() >= kMaxParcels ||
-             static_cast<double>(queued_bytes_) > capacity_.bytes_in(kLongestQueue)) {
+             static_cast<double>(parcels_.bytes()) > capacity_.bytes_in(kLongestQueue)) {
     ++counters_.expired_symbols;
     load_.on_dropped(bytes);
   } else {
     const bool protects = parcel.purpose != Parcel::Purpose::needed;
     load_.on_queued({bytes, protects, mesh_.member(parcel.to).reach == Reach::symmetric, backlog()});
-    queued_bytes_ += bytes;
     parcels_.push(std::move(parcel));
   }
 }
@@ -116,34 +115,46 @@ bool Uplink::poll_control(Instant now, Datagram& out) {
 
 bool Uplink::poll_parcel(Instant now, Datagram& out) {
   while (!parcels_.empty()) {
-    const Parcel parcel = parcels_.top();
-    parcels_.pop();
-    const size_t bytes = parcel.record->size();
-    queued_bytes_ -= bytes;
+    const Parcel parcel = parcels_.pop();
     if (parcel.expires < now) {
       ++counters_.expired_symbols;
-      load_.on_dropped(bytes);
-      continue;
+      load_.on_dropped(parcel.record->size());
+    } else if (seal_with_company(now, parcel, out)) {
+      return true;
     }
-    const ByteView payload = with_waiting_control(parcel.to, *parcel.record);
-    if (!mesh_.seal(now, parcel.to, payload, out)) continue;
-    count(parcel.purpose, bytes);
-    counters_.sent_routing_bytes += payload.size() - bytes;
-    counters_.sent_header_bytes += out.packet_bytes() - payload.size();
-    return true;
   }
   return false;
 }
 
-ByteView Uplink::with_waiting_control(Peer to, const Bytes& record) {
-  if (index(to) >= mailboxes_.size()) return record;
+// Fills the parcel's datagram up with whatever else waits for the same peer.
+bool Uplink::seal_with_company(Instant now, const Parcel& parcel, Datagram& out) {
+  const size_t room = kMaxPayloadBytes - parcel.record->size();
+  take_waiting_control(parcel.to, room);
+  const size_t control_bytes = payload_.size();
+  const std::optional<Parcel> second = parcels_.take_company(now, parcel, room - control_bytes);
+
+  const bool alone = control_bytes == 0 && !second;
+  if (!alone) Writer{payload_}.bytes(*parcel.record);
+  if (second) Writer{payload_}.bytes(*second->record);
+  const Bytes& payload = alone ? *parcel.record : payload_;
+  if (!mesh_.seal(now, parcel.to, payload, out)) return false;
+
+  count(parcel);
+  if (second) count(*second);
+  counters_.sent_routing_bytes += control_bytes;
+  counters_.sent_header_bytes += out.packet_bytes() - payload.size();
+  return true;
+}
+
+// Into payload_, which is left empty if there is none or it does not fit.
+void Uplink::take_waiting_control(Peer to, size_t room) {
+  payload_.clear();
+  if (index(to) >= mailboxes_.size()) return;
   Mailbox& mailbox = mailboxes_[index(to)];
-  if (mailbox.due == kNever || mailbox.records.size() + record.size() > kMaxPayloadBytes) return record;
+  if (mailbox.due == kNever || mailbox.records.size() > room) return;
   payload_ = mailbox.records;
-  Writer{payload_}.bytes(record);
   mailbox.records.clear();
   mailbox.due = kNever;
-  return payload_;
 }
 
 // Leaves a reminder on top that still stands, so that next_wake() asks for no needless wake-up.
@@ -153,8 +164,9 @@ void Uplink::drop_spent_reminders() {
   }
 }
 
-void Uplink::count(Parcel::Purpose purpose, size_t bytes) {
-  switch (purpose) {
+void Uplink::count(const Parcel& parcel) {
+  const size_t bytes = parcel.record->size();
+  switch (parcel.purpose) {
     case Parcel::Purpose::needed:
       counters_.sent_symbol_bytes += bytes;
       break;

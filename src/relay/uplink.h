@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/smart_ptr/local_shared_ptr.hpp>
-#include <boost/smart_ptr/make_local_shared.hpp>
 #include <queue>
 
 #include "mesh/mesh.h"
@@ -10,25 +8,10 @@
 #include "relay/load_meter.h"
 #include "relay/pacer.h"
 #include "relay/padding.h"
+#include "relay/parcel_queue.h"
 #include "route/messages.h"
 
 namespace tidemesh {
-
-// One record, shared by all the parcels that carry it.
-using SharedBytes = boost::local_shared_ptr<const Bytes>;
-
-inline SharedBytes share(Bytes bytes) { return boost::make_local_shared<Bytes>(std::move(bytes)); }
-
-// A media record on its way to one peer.
-struct Parcel {
-  enum class Purpose : uint8_t { needed, parity, repair, request };
-
-  Peer to;
-  Purpose purpose;
-  Instant leave_by;  // to arrive with time for all that must follow; the earliest goes first
-  Instant expires;   // after this it cannot arrive in time at all
-  SharedBytes record;
-};
 
 // Everything that leaves the node goes through this one paced queue: the mesh's datagrams and control
 // records, then parcels, least slack first. That is the min-max rule at the level of packets.
@@ -61,12 +44,9 @@ class Uplink {
   Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
   Rate upload() const { return load_.upload(); }
   // How long the parcels now waiting will take to leave.
-  Duration backlog() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
+  Duration backlog() const { return capacity_.time_for(static_cast<double>(parcels_.bytes())); }
 
  private:
-  struct LeavesLater {
-    bool operator()(const Parcel& a, const Parcel& b) const { return a.leave_by > b.leave_by; }
-  };
   struct Mailbox {
     Bytes records;
     Instant due = kNever;
@@ -78,9 +58,10 @@ class Uplink {
   bool poll_mesh_or_control(Instant now, Datagram& out);
   bool poll_control(Instant now, Datagram& out);
   bool poll_parcel(Instant now, Datagram& out);
-  ByteView with_waiting_control(Peer to, const Bytes& record);
+  bool seal_with_company(Instant now, const Parcel& parcel, Datagram& out);
+  void take_waiting_control(Peer to, size_t room);
   void drop_spent_reminders();
-  void count(Parcel::Purpose purpose, size_t bytes);
+  void count(const Parcel& parcel);
 
   Mesh& mesh_;
   Counters& counters_;
@@ -91,8 +72,7 @@ class Uplink {
   Rate capacity_;
   std::optional<Rate> most_offered_;
 
-  std::priority_queue<Parcel, std::vector<Parcel>, LeavesLater> parcels_;
-  size_t queued_bytes_ = 0;
+  ParcelQueue parcels_;
   std::vector<Mailbox> mailboxes_;  // by peer
   std::priority_queue<Reminder, std::vector<Reminder>, std::greater<>> reminders_;
   std::queue<std::pair<Peer, Bytes>> full_mailboxes_;

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <boost/smart_ptr/local_shared_ptr.hpp>
+#include <boost/smart_ptr/make_local_shared.hpp>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "mesh/peer.h"
+
+namespace tidemesh {
+
+// One record, shared by all the parcels that carry it.
+using SharedBytes = boost::local_shared_ptr<const Bytes>;
+
+inline SharedBytes share(Bytes bytes) { return boost::make_local_shared<Bytes>(std::move(bytes)); }
+
+// A media record on its way to one peer.
+struct Parcel {
+  enum class Purpose : uint8_t { needed, parity, repair, request };
+
+  Peer to;
+  Purpose purpose;
+  Instant leave_by;  // to arrive with time for all that must follow; the earliest goes first
+  Instant expires;   // after this it cannot arrive in time at all
+  SharedBytes record;
+};
+
+// The parcels that wait for the uplink, least slack first.
+class ParcelQueue {
+ public:
+  void push(Parcel parcel);
+  // It must not be empty.
+  Parcel pop() { return take(0); }
+  // Another parcel that may share `first`'s datagram, and is no larger than `room`.
+  std::optional<Parcel> take_company(Instant now, const Parcel& first, size_t room);
+
+  bool empty() const { return heap_.empty(); }
+  size_t size() const { return heap_.size(); }
+  size_t bytes() const { return bytes_; }
+
+ private:
+  Parcel take(size_t place);
+
+  std::vector<Parcel> heap_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace tidemesh
