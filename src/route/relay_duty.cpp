@@ -11,10 +11,10 @@ constexpr Duration kLinkRenewal = 500ms;
 constexpr Duration kReportRenewal = 4s;
 constexpr int kDelayChangeWorthReportingMs = 8;
 constexpr Duration kOfferMayWait = 30ms;
-// A relay in a large region has many distributors, most of which send it nothing in a tenth of a second. So
-// that its offers grow with its work and not with the region, it dozes towards those. In a small one it does
-// not, since a dozing relay's death is noticed later.
-constexpr size_t kDozeAboveDuties = 16;
+// A distributor with a large audience has many relays, and sends most of them nothing in a tenth of a second.
+// So that offers grow with the work and not with the region, those doze. In a small region they do not: a
+// dozing relay's death is noticed later, and among a few relays its stale offer unsettles the price.
+constexpr size_t kDozeAboveSeats = 64;
 constexpr int kReviewsPerDoze = 3;
 constexpr Duration kUnhurried = 130ms;
 // What a relay offers as it leaves. An offer of nothing would be refused, with the rest of its datagram.
@@ -55,7 +55,7 @@ void RelayDuty::review(Instant now) {
 
 void RelayDuty::renew_offer(Duty& duty) {
   const bool dozing =
-      !std::exchange(duty.worked, false) && duties_.size() > kDozeAboveDuties && !context_.leaving();
+      !std::exchange(duty.worked, false) && duty.seats.size() > kDozeAboveSeats && !context_.leaving();
   const bool was_dozing = duty.reviews_to_doze > 0;
   if (dozing && was_dozing && --duty.reviews_to_doze > 0) return;
   duty.reviews_to_doze = dozing ? kReviewsPerDoze : 0;
