@@ -69,6 +69,8 @@ class Mesh {
   bool settled() const;
   // How likely a datagram to this node is to be lost when the one before it on its link was.
   float loss_persistence() const;
+  // What is waiting in this node's own last mile, up and down together.
+  Duration last_mile_queue(Instant now) const;
 
   void set_strength(Instant now, Rate upload);
   void set_tracks(Instant now, bool camera, bool microphone);

@@ -25,7 +25,8 @@ constexpr size_t kExtraRepairCopies = 64;
 constexpr size_t kHeadersBytes = 50;
 // A distributor runs fuller than its relays by choice, and can stop at once.
 constexpr float kFullerByChoice = 0.1f;
-constexpr ParityBudget::Limits kViewersParity{.from = 0.2, .to = 0.95, .ample = 2.4, .least = 0.04};
+constexpr ParityBudget::Limits kViewersParity{
+    .from = 0.2, .to = 0.95, .ample = 2.4, .least = 0.04, .lavish = 3};
 // A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink.
 constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1};
 

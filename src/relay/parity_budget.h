@@ -13,6 +13,7 @@ class ParityBudget {
   struct Limits {
     double from, to;
     double ample, least;
+    double lavish = 1;  // the ration on uplinks that are all but idle
   };
   explicit ParityBudget(const Limits& limits) : limits_(limits) {}
 
@@ -20,7 +21,7 @@ class ParityBudget {
   // Call ten times a second.
   void review(double utilisation);
 
-  // What a harm counts for at present, from 0 to 1.
+  // What a harm counts for at present. Normally 1.
   double ration() const { return ration_; }
 
  private:

@@ -10,7 +10,7 @@ namespace tidemesh {
 namespace {
 
 // What it is worth, in symbols, to spare one viewer:
-constexpr double kMissHarm = 85;         // a missed frame
+constexpr double kMissHarm = 110;        // a missed frame
 constexpr double kWaitHarm = 2;          // any wait for repair
 constexpr double kKeyFrameFactor = 2;    // the whole picture hangs on it
 constexpr double kTopLayerFactor = 0.5;  // nothing much does
@@ -31,6 +31,9 @@ constexpr Duration kRoundMargin = 4500us;
 constexpr Duration kLongRound = 150ms;
 constexpr int64_t kMostFurtherRounds = 3;
 constexpr size_t kLongestLikelyRun = 3;
+// An answer takes the path that has just lost something, and other datagrams have only partly used up the
+// run.
+constexpr double kRunLasts = 0.3;
 
 // Parity that fills a downlink makes frames late, which calls for more parity.
 constexpr Duration kStrainFrom = 12ms;
@@ -103,11 +106,11 @@ bool Protection::guarded(const Frame& frame, const Subscriber& subscriber) const
 double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscriber, double ration,
                                   Duration repaired_at) const {
   const double unguarded = guarded(frame, subscriber) ? kGuardianFails : 1;
-  const double harm =
-      harm_of_shortfall(frame, subscriber, repaired_at) * unguarded + subscriber.terms.miss_price;
+  const double harm = harm_of_shortfall(frame, subscriber, repaired_at, std::max(ration, 1.0)) * unguarded +
+                      subscriber.terms.miss_price;
   if (frame.track == Track::video) ration *= ration_of_downlink(subscriber);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
-  return harm * ration / cost;
+  return harm * std::min(ration, 1.0) / cost;
 }
 
 // The age at which the subscriber's dependents would have the frame, had it to ask once.
@@ -127,17 +130,18 @@ size_t Protection::last_spares(const Frame& frame, const Subscriber& subscriber,
   return cheapest_spares(frame.symbols, std::min<double>(frame.loss * kLateLoss, kMostLoss), harm);
 }
 
-double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber,
-                                     Duration repaired_at) const {
+double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at,
+                                     double plenty) const {
   // A round fails if the request or its answer is lost, and the last is asked twice.
   double unrepaired = 1;
   if (repaired_at <= usable_) {
     const int64_t rounds =
         1 + std::min<int64_t>((usable_ - repaired_at) / round_of(subscriber), kMostFurtherRounds);
-    for (int64_t tries = 0; tries <= rounds; ++tries) unrepaired *= std::min(2.0 * subscriber.loss, 1.0);
+    const double fails = 2.0 * subscriber.loss + (subscriber.direct ? kRunLasts * subscriber.persistence : 0);
+    unrepaired = std::pow(std::min(fails, 1.0), static_cast<double>(rounds + 1));
   }
   const double importance = frame.key ? kKeyFrameFactor : frame.layer > 0 ? kTopLayerFactor : 1;
-  const double each = kMissHarm * importance * unrepaired + kWaitHarm;
+  const double each = kMissHarm * plenty * importance * unrepaired + kWaitHarm;
   const double depth = to_ms(repaired_at - tail_age_) / to_ms(kTailRamp);
   return each * subscriber.terms.dependents +
          subscriber.terms.tail_price * std::clamp(0.5 + depth / 2, 0.0, 1.0);

@@ -31,7 +31,8 @@ class Protection {
   Duration repaired_at(const Frame& frame, const Subscriber& subscriber) const;
   double harm_per_spare(const Frame& frame, const Subscriber& subscriber, double ration,
                         Duration repaired_at) const;
-  double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at) const;
+  double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at,
+                           double plenty) const;
 
   const Duration usable_;  // the deadline, less what receivers take off for their clocks
   const Duration tail_age_;

@@ -138,9 +138,11 @@ void Receiver::expire(Instant now, StreamFrames& frames) {
   frames.slots.erase_if([&](FrameSlot& slot) {
     if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
     frames.miss_price.add(!slot.in_time);
-    if (contains(guardians_.seats(), frames.id)) guardians_.count_frame(!slot.in_time);
+    const bool small = !slot.assembly || slot.assembly->layout().symbols <= kMaxMixedSymbols;
+    const bool in_reach = frames.arrival.beyond(kSlowestDeviations) < context_.deadline;
+    if (small && in_reach && contains(guardians_.seats(), frames.id)) guardians_.count_frame(!slot.in_time);
     // A frame of which nothing came may never have been sent, and one that always comes late is past helping.
-    if (!slot.done && slot.assembly && frames.arrival.beyond(kSlowestDeviations) < context_.deadline) {
+    if (!slot.done && slot.assembly && in_reach) {
       tail_price_.add(context_.deadline);
     }
     release(frames, slot);

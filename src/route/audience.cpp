@@ -63,6 +63,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   Feed feed{.stream = stream.id, .live = live(now, stream), .handover = stream.handover, .age = stream.age};
   feed.following = stream.following;
   feed.range = stream.range;
+  feed.source_has_room = has_room_;
   feed.room = stream.room;
   feed.going_rate = stream.going_rate;
   if (stream.standby) feed.standby = context_.mesh.member(*stream.standby).run;
@@ -73,6 +74,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   } else if (feed.live) {
     const Upstream& upstream = *stream.feeding();
     feed.clock = *stream.clock.at(now);
+    feed.source_has_room = upstream.feed.source_has_room;
     feed.length = context_.length_through(upstream);
     feed.path = upstream.feed.path;
     feed.path.push_back(context_.mesh.member(upstream.peer).run);
@@ -115,6 +117,7 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   const LinkView& link = context_.mesh.link(subscriber.peer);
   subscriber.hop = link.rtt / 2;
   subscriber.loss = link.loss_out;
+  subscriber.persistence = context_.losses_in_runs() ? context_.mesh.loss_persistence() : 0;
   const Duration queued = link.rtt - link.base_rtt;
   subscriber.strain +=
       (queued - subscriber.strain) / (queued > subscriber.strain ? kStrainRisesIn : kStrainFallsIn);
@@ -155,6 +158,7 @@ void Audience::share_out_own_upload(Rate typical_relay) {
     budget = budget - claim.cost;
     claim.subscriber->direct = budget >= Rate{};
   }
+  has_room_ = budget > Rate{};
 }
 
 }  // namespace tidemesh

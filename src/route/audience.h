@@ -29,6 +29,7 @@ class Audience {
   void share_out_own_upload(Rate typical_relay);
 
   RouteContext& context_;
+  bool has_room_ = false;  // for more direct copies
 };
 
 }  // namespace tidemesh

@@ -22,6 +22,7 @@ constexpr double kWeakShare = 0.5;  // of this node's own strength
 constexpr Duration kUsualHopToAnchor = 20ms;
 // Gateways are still changing hands at first.
 constexpr Duration kBypassAfter = 1s;
+constexpr double kBypassersAtOnce = 10;
 
 }  // namespace
 
@@ -51,6 +52,10 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   const Duration length = context_.length_through(*upstream);
   if (length < context_.deadline * kTightShare) return std::nullopt;
 
+  // A few at a time, or a whole meeting with slow last miles would take the source's last room together.
+  if (!upstream->feed.source_has_room ||
+      !context_.random.chance(kBypassersAtOnce / static_cast<double>(context_.mesh.members().size())))
+    return std::nullopt;
   const std::optional<Peer> entry = entry_to(stream);
   if (!entry) return std::nullopt;
   context_.mesh.want_link(now, *entry);

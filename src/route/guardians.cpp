@@ -7,7 +7,18 @@ namespace {
 
 // A stream is tight if fewer rounds of repair than this fit. Guarding until 12 ms earlier took another 4 ms
 // off the daily call's worst receiver, for 1.1% more upload.
-constexpr int kRounds = 2;
+constexpr double kRounds = 2;
+// Where upload is scarce, those who can ask once must make do with that. A viewer that relays is about as
+// busy as its region.
+constexpr double kRoundsWhenBusy = 1.1;
+constexpr double kBusyFrom = 0.5;
+constexpr double kBusyTo = 0.7;
+constexpr double kCutBelow = 0.95;
+// Mixes that fill a downlink make frames late, which calls for more mixes.
+constexpr Duration kStrainFrom = 5ms;
+constexpr Duration kStrainTo = 16ms;
+constexpr int kStrainMemory = 5;  // reviews
+constexpr double kLeastRation = 0.15;
 constexpr Duration kTightLoyalty = 6ms;
 constexpr Duration kQuietAfter = 1s;
 // With fewer, a mix has too little company in the time that it can wait, and plain parity is as cheap.
@@ -63,6 +74,7 @@ void Guardians::count_frame(bool missed) {
 }
 
 void Guardians::review(Instant now) {
+  strain_ += (context_.mesh.last_mile_queue(now) - strain_) / kStrainMemory;
   const bool changed = assign_seats(now);
   dismiss_the_useless(now);
   if (seated_ > 0) recruit(now);
@@ -87,7 +99,11 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
     return false;
   const LinkView& link = context_.mesh.link(upstream->peer);
   const Duration loyalty = contains(seats_, stream.id) ? kTightLoyalty : 0ms;
-  return link.loss_in >= kLeastLoss && stream.overdue + link.rtt * kRounds + loyalty > context_.deadline;
+  const bool cut = stream.following < stream.range.max * kCutBelow;
+  const double busy =
+      cut ? 1 : std::clamp((context_.uplink.utilisation - kBusyFrom) / (kBusyTo - kBusyFrom), 0.0, 1.0);
+  const Duration repair = from_ms(std::lerp(kRounds, kRoundsWhenBusy, busy) * to_ms(link.rtt));
+  return link.loss_in >= kLeastLoss && stream.overdue + repair + loyalty > context_.deadline;
 }
 
 // Returns whether they changed. Seats are given out in turn, so a mix on its way never names a reused one.
@@ -123,7 +139,9 @@ Duration Guardians::mix_interval() const {
   }
   const double window_ms = kWindowShare * to_ms(context_.deadline);
   const double mixes_per_ms = losses_per_ms + margin_ * std::sqrt(losses_per_ms / window_ms);
-  return from_ms(std::min(1 / mixes_per_ms, window_ms));
+  const double ration =
+      std::clamp(to_ms(kStrainTo - strain_) / to_ms(kStrainTo - kStrainFrom), kLeastRation, 1.0);
+  return from_ms(std::min(1 / mixes_per_ms, window_ms) / ration);
 }
 
 void Guardians::dismiss_the_useless(Instant now) {

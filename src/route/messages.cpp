@@ -123,8 +123,8 @@ void fields(auto& code, Is<Offer> auto& m) {
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {
-  each(code, m.stream, m.live, m.handover, m.standby, m.clock, m.age, m.length, m.following, m.range.min,
-       m.range.max, m.room, m.going_rate);
+  each(code, m.stream, m.live, m.source_has_room, m.handover, m.standby, m.clock, m.age, m.length,
+       m.following, m.range.min, m.range.max, m.room, m.going_rate);
   code.list(m.path, kMaxPathLength);
   code.list(m.siblings, kMaxSiblings);
 }

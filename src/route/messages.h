@@ -55,7 +55,8 @@ struct Sibling {
 // Upstream to subscriber, in answer to each Subscribe.
 struct Feed {
   StreamId stream{};
-  bool live = false;  // an unbroken chain of subscriptions leads from me to the source
+  bool live = false;             // an unbroken chain of subscriptions leads from me to the source
+  bool source_has_room = false;  // to serve more subscribers from its own uplink
   Handover handover = Handover::none;
   RunTag standby{};               // who takes over from me, and answers second requests for repair
   ClockOffset clock;              // from the source's clock to mine; only if live

@@ -33,7 +33,6 @@ constexpr double kMostServedDirectly = 24;
 // Of its upload, for which a source serves a whole meeting itself.
 constexpr double kDirectShare = 0.25;
 constexpr double kClearlyStronger = 2;
-constexpr size_t kFewestToStripeOver = 4;
 constexpr double kShareAmongEquals = 2.4;
 constexpr double kDirectLoyalty = 1.4;
 
@@ -41,13 +40,12 @@ bool stalled(Instant now, const Upstream& upstream) {
   return !upstream.live() && now - std::max(upstream.since, upstream.live_at) > kStallPatience;
 }
 
-// Where nobody has much more upload than the source, a gateway is no better placed than it is. With very few
-// viewers one helps all the same: a large frame then leaves a thin uplink once, and not once for each.
+// Where nobody has much more upload than the source, a gateway is no better placed than it is.
 bool among_equals(const Mesh& mesh, const Member& source) {
   const auto stronger = [&](const Member& other) {
     return other.strength > source.strength * kClearlyStronger;
   };
-  return mesh.members().size() >= kFewestToStripeOver && !stronger(mesh.self()) &&
+  return !stronger(mesh.self()) &&
          std::ranges::none_of(mesh.members(), [&](Peer peer) { return stronger(mesh.member(peer)); });
 }
 
