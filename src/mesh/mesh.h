@@ -69,6 +69,7 @@ class Mesh {
   bool settled() const;
   // How likely a datagram to this node is to be lost when the one before it on its link was.
   float loss_persistence() const;
+  bool losses_in_runs() const { return loss_persistence() > 0.25f; }
   // What is waiting in this node's own last mile, up and down together.
   Duration last_mile_queue(Instant now) const;
 

@@ -156,7 +156,8 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   // still on its way, so it alone hears what may be a false alarm.
   const bool sure = now - slot.sent_at >= frames.arrival.beyond(kSureDeviations.at(caution_));
   const Peer other = sure ? second_opinion(route).value_or(upstream->peer) : upstream->peer;
-  if (route.on_trunk() || (slot.asked_last && !answer_due && route.guarded_within == Duration{})) {
+  const bool doubtful = !answer_due || context_.mesh.losses_in_runs();
+  if (route.on_trunk() || (slot.asked_last && doubtful && route.guarded_within == Duration{})) {
     send(now, upstream->peer, request);
     send(now, other, request);
   } else {

@@ -117,13 +117,13 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   const LinkView& link = context_.mesh.link(subscriber.peer);
   subscriber.hop = link.rtt / 2;
   subscriber.loss = link.loss_out;
-  subscriber.persistence = context_.losses_in_runs() ? context_.mesh.loss_persistence() : 0;
+  subscriber.persistence = context_.mesh.losses_in_runs() ? context_.mesh.loss_persistence() : 0;
   const Duration queued = link.rtt - link.base_rtt;
   subscriber.strain +=
       (queued - subscriber.strain) / (queued > subscriber.strain ? kStrainRisesIn : kStrainFallsIn);
   subscriber.slack = context_.deadline - stream.age - subscriber.hop -
                      std::max(subscriber.terms.onward, subscriber.terms.to_wards) - link.rtt;
-  subscriber.paths = context_.losses_in_runs() ? paths_against_runs(subscriber, link.rtt) : Paths::one;
+  subscriber.paths = context_.mesh.losses_in_runs() ? paths_against_runs(subscriber, link.rtt) : Paths::one;
 }
 
 // First come repair and one copy for each group, the groups as small as can be afforded. What is left goes

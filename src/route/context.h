@@ -18,7 +18,6 @@ struct Letter {
 // What the parts of the router share.
 struct RouteContext {
   static constexpr Duration kPassingQueue = 25ms;
-  static constexpr float kBurstyAbove = 0.25f;
 
   Mesh& mesh;
   Counters& counters;
@@ -41,8 +40,6 @@ struct RouteContext {
 
   bool leaving() const { return room == Room::leaving; }
   bool closed() const { return room >= Room::swamped; }
-
-  bool losses_in_runs() const { return mesh.loss_persistence() > kBurstyAbove; }
 
   Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
 

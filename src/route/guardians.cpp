@@ -103,7 +103,8 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const double busy =
       cut ? 1 : std::clamp((context_.uplink.utilisation - kBusyFrom) / (kBusyTo - kBusyFrom), 0.0, 1.0);
   const Duration repair = from_ms(std::lerp(kRounds, kRoundsWhenBusy, busy) * to_ms(link.rtt));
-  return link.loss_in >= kLeastLoss && stream.overdue + repair + loyalty > context_.deadline;
+  const bool in_reach = stream.overdue + kGuardianLag - loyalty < context_.deadline;
+  return link.loss_in >= kLeastLoss && in_reach && stream.overdue + repair + loyalty > context_.deadline;
 }
 
 // Returns whether they changed. Seats are given out in turn, so a mix on its way never names a reused one.

@@ -46,7 +46,7 @@ void Watchdog::check(Instant now) {
 Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
   const LinkView& link = context_.mesh.link(peer);
   doubt.lifeless = doubt.lifeless && link.heard_at < doubt.since - kStillHeard;
-  const bool hasty = doubt.lifeless && !doubt.failed && !context_.losses_in_runs();
+  const bool hasty = doubt.lifeless && !doubt.failed && !context_.mesh.losses_in_runs();
   const auto probes_done = [&] { return doubt.probes >= (hasty ? kProbesIfLifeless : kProbesToFail); };
   const auto step_due = [&] {
     if (doubt.failed) return doubt.probed_at + kFailedProbeInterval;
