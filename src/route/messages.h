@@ -55,8 +55,7 @@ struct Sibling {
 // Upstream to subscriber, in answer to each Subscribe.
 struct Feed {
   StreamId stream{};
-  bool live = false;             // an unbroken chain of subscriptions leads from me to the source
-  bool source_has_room = false;  // to serve more subscribers from its own uplink
+  bool live = false;  // an unbroken chain of subscriptions leads from me to the source
   Handover handover = Handover::none;
   RunTag standby{};               // who takes over from me, and answers second requests for repair
   ClockOffset clock;              // from the source's clock to mine; only if live
@@ -68,6 +67,7 @@ struct Feed {
   RateRange range;                // within which that moves
   float room = 0;   // the share of the cameras wanted in these parts that my relays have room for
   Rate going_rate;  // the price at my relays, as I alone see them; zero if I have none
+  bool source_has_room = false;  // to serve more subscribers from its own uplink
 };
 
 enum class Room : uint8_t {
