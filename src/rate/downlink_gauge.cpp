@@ -10,6 +10,10 @@ namespace {
 // Key frames queue on any narrow link, but not this deep for this long.
 constexpr Duration kQueueLimit = 30ms;
 constexpr Duration kConfirmation = 400ms;
+// Loss with no queue at all is mostly somebody else's: a move, or full buffers at the few that feed this
+// node.
+constexpr Duration kShallowestBuffer = 3ms;
+constexpr Duration kConfirmationWithoutQueue = 2500ms;
 constexpr Duration kFreshness = 1s;
 
 constexpr double kUsualShare = 0.75;
@@ -62,7 +66,8 @@ void DownlinkGauge::update(Instant now) {
 
 void DownlinkGauge::watch(Instant now, const QueueReading& reading) {
   congested_since_ = congested(reading) ? std::min(congested_since_, now) : kNever;
-  if (now - congested_since_ < kConfirmation) return;
+  const bool queued = reading.queued > kShallowestBuffer;
+  if (now - congested_since_ < (queued ? kConfirmation : kConfirmationWithoutQueue)) return;
   congested_since_ = kNever;
 
   // A slower last mile delays both directions alike, and shedding would not shorten it.
