@@ -14,10 +14,10 @@ constexpr Duration kQuickMemory = 400ms;
 // Together with the 300 ms that cameras' rates take to get here, the same age as the needed load.
 constexpr Duration kCarriedMemory = 100ms;
 constexpr Duration kWaitMemory = 200ms;
-// An overload sets off parity and repair that pass within seconds once rates are cut.
-constexpr Duration kUsualProtectionMemory = 12s;
-// Parity is rationed on busy relays. It should give way before any camera does.
-constexpr double kProtectionKept = 0.6;
+// An overload sets off parity and repair that pass within seconds once rates are cut. An average that
+// remembered them for as long as it took to learn them kept prices 7% low, and creeping, for 20 s.
+constexpr Duration kProtectionRisesIn = 40s;
+constexpr Duration kProtectionFallsIn = 2s;
 constexpr size_t kHeadersBytes = 50;  // IP, UDP and sealing
 
 }  // namespace
@@ -45,8 +45,12 @@ void LoadMeter::update(Instant now, const Counters& counters) {
   // As it is queued, not as it leaves: a backlog would make it older than the cameras' rates.
   follow(needed_, tally.needed + new_control_bytes, kQuickMemory);
   follow(walled_, tally.walled, kQuickMemory);
-  follow(usual_needed_, tally.needed + new_control_bytes, kUsualProtectionMemory);
-  follow(usual_protection_, tally.protection, kUsualProtectionMemory);
+  follow(protection_, tally.protection);
+  if (needed_ > Rate{}) {
+    const double surprise = std::min(protection_ / needed_, 1.0) - usual_protection_;
+    usual_protection_ +=
+        surprise * weight_of(elapsed, surprise > 0 ? kProtectionRisesIn : kProtectionFallsIn);
+  }
   carried_.fade(weight_of(elapsed, kCarriedMemory));
 
   // The backlog, not the wait of those that were sent: that would hide the parcels that never get a turn.
@@ -56,11 +60,10 @@ void LoadMeter::update(Instant now, const Counters& counters) {
 
 Offer LoadMeter::offer(Rate capacity) const {
   const auto share = [&](Rate rate) { return static_cast<float>(rate / capacity); };
-  const double protection = usual_needed_ > Rate{} ? usual_protection_ / usual_needed_ : 0;
   return {.capacity = capacity,
           .utilisation = share(demand_),
           .queue = wait_,
-          .lasting = share(needed_ * (1 + protection * kProtectionKept)),
+          .lasting = share(needed_ * (1 + usual_protection_)),
           .walled = share(walled_),
           .carried = carried_.rate()};
 }

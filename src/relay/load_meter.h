@@ -48,8 +48,8 @@ class LoadMeter {
   Rate upload_;
   Rate demand_;
   Rate needed_;  // the demand without parity and repair
-  Rate usual_needed_;
-  Rate usual_protection_;
+  Rate protection_;
+  double usual_protection_ = 0.08;  // as a share of what is needed; near the least that it has lately been
   Rate walled_;
   Rate control_;
   CarriedRate carried_;
