@@ -10,7 +10,7 @@ namespace {
 constexpr double kAlwaysBearable = 0.78;
 constexpr double kBold = 0.88;
 // The goal while rates are cut: where the worst receiver has no slack, and where it has plenty.
-constexpr double kCareful = 0.62;
+constexpr double kCareful = 0.65;
 constexpr double kCarefulWithSlack = 0.72;
 constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;
@@ -21,7 +21,7 @@ constexpr double kPlainlyShortAbove = 0.9;
 
 // A mean queue hides single ones many times as long.
 constexpr double kQueuePerSlack = 1.0 / 8;
-constexpr double kLeastQueueBudgetMs = 4;
+constexpr double kLeastQueueBudgetMs = 9;
 
 // 0 up to `from`, rising evenly to 1 at `to`.
 double ramp(double value, double from, double to) {

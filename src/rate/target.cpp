@@ -12,7 +12,6 @@ namespace {
 // Prices count up to this far outside the range, so that noise around the ceiling does not pull the target
 // off it.
 constexpr double kOverhang = 1.15;
-constexpr double kClearOfCeiling = 1.08;
 constexpr Duration kRecentMemory = 200ms;
 
 // A price has fallen once its shortfall beyond the least, summed over time, is proof enough. So a fall by a
@@ -20,7 +19,7 @@ constexpr Duration kRecentMemory = 200ms;
 constexpr double kLeastFall = 0.07;
 constexpr double kMostShortfall = 0.2;
 constexpr double kProofOfFallS = 0.05;
-// A price has risen when it stays this far above the settled one for this long.
+// A price has risen when it stays this far above the settled one, or above the ceiling, for this long.
 constexpr double kLeastRise = 0.25;
 constexpr Duration kConfirmation = 400ms;
 
@@ -75,8 +74,8 @@ bool Target::has_fallen(Duration elapsed, double latest) {
 }
 
 bool Target::has_risen(Instant now) {
-  const bool clear_of_ceiling = recent_ > std::log((range_.max * kClearOfCeiling).kbps());
-  const bool above = recent_ - settled_ > (clear_of_ceiling ? kLeastFall : kLeastRise);
+  const double ceiling = std::log(range_.max.kbps());
+  const bool above = recent_ - settled_ > kLeastRise || (recent_ > ceiling && settled_ < ceiling);
   above_since_ = above ? std::min(above_since_, now) : kNever;
   return now - above_since_ >= kConfirmation;
 }
