@@ -34,6 +34,15 @@ Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
 }
 
+// How much a copy counts against the camera's rate. Those sent by choice give way to relays. A trunk counts
+// with the parity that it should have, or a weak source would fill its uplink and go without: 6 to 12%
+// missed.
+double weight_in_price(const Spreader::Send& send, bool parity) {
+  const bool by_choice = send.seats.empty() && send.neediest->direct;
+  const double copies = !send.neediest->terms.trunk ? 1 : parity ? 0 : kTrunkCopies;
+  return by_choice ? copies / 2 : copies;
+}
+
 SharedBytes forward_record(const Forward& order, const Bytes& symbol_record) {
   Bytes record;
   record.reserve(kHeadersBytes + symbol_record.size());
@@ -168,9 +177,8 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
       parcel.record = forward_record({due - now, onward, job.parity, seats, route.following}, *record);
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
-    // Direct copies that are sent by choice give way to relays before they could cost the camera its rate.
-    const bool by_choice = send.seats.empty() && send.neediest->direct;
-    router_.count_upload(route.id, by_choice ? packet_bytes / 2 : packet_bytes);
+    router_.count_upload(
+        route.id, static_cast<size_t>(static_cast<double>(packet_bytes) * weight_in_price(send, job.parity)));
     context_.uplink.carry(route.following, packet_bytes);
     context_.uplink.send(now, std::move(parcel));
   }

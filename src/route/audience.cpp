@@ -21,7 +21,6 @@ constexpr double kLargeGroup = 16;
 constexpr double kRepairCopiesPerSubscriber = 0.05;
 // With less time to spare even direct copies come too late, and would be taken from those that they can save.
 constexpr Duration kLeastRoom = 8ms;
-constexpr double kTrunkCopies = 1.7;  // a trunk's parity
 // In reviews.
 constexpr int kStrainRisesIn = 2;
 constexpr int kStrainFallsIn = 12;

@@ -155,8 +155,12 @@ std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
   }
   trunk_upload_ = trunk_upload_ + (Rate::of(static_cast<double>(bytes), elapsed) - trunk_upload_) * weight;
   if (trunk_carried_.rate() == Rate{}) return std::nullopt;
-  return Conditions{std::min(context_.spare * kTrunkGoal / trunk_upload_, kMostHeadroom),
-                    trunk_carried_.rate()};
+  // A stand-in is open, and can no more hand over those behind symmetric NATs than its trunks.
+  const Rate walled = context_.uplink.capacity * context_.uplink.walled;
+  const double headroom = std::max(context_.spare - walled, Rate{}) * kTrunkGoal / trunk_upload_;
+  const Rate carried = trunk_carried_.rate();
+  const Rate price = trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)));
+  return Conditions{load_ratio(price, carried), carried};
 }
 
 std::optional<Rate> Prices::price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rate/goal.h"
+#include "rate/held_price.h"
 #include "rate/price.h"
 #include "route/context.h"
 #include "route/relay_pool.h"
@@ -52,6 +53,7 @@ class Prices {
   Instant measured_at_ = kLongAgo;
   Rate trunk_upload_;
   CarriedRate trunk_carried_;
+  HeldPrice trunk_price_;
 };
 
 }  // namespace tidemesh

@@ -20,6 +20,9 @@ enum class Paths : uint8_t {
 // saves.
 inline constexpr float kSparesApartBelow = 0.66f;
 
+// What a trunk takes, parity included, as a multiple of its stream.
+inline constexpr double kTrunkCopies = 1.7;
+
 // Somebody to whom this node distributes a stream.
 struct Subscriber {
   Peer peer{};
