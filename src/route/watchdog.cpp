@@ -33,6 +33,7 @@ constexpr Duration kAllSlowPasses = 1s;
 void Watchdog::check(Instant now) {
   notice_slow_gateways(now);
   notice_quiet_streams(now);
+  notice_stirrings(now);
   std::erase_if(doubts_, [&](const auto& entry) {
     const auto& [peer, doubt] = entry;
     return context_.mesh.link(peer).confirmed_at >= doubt.since || now - doubt.since > kLongestDoubt;
@@ -45,9 +46,11 @@ void Watchdog::check(Instant now) {
 // Probes, or gives the verdict. Returns when the next step is due, if that cannot wait for the next check.
 Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
   const LinkView& link = context_.mesh.link(peer);
-  doubt.lifeless = doubt.lifeless && link.heard_at < doubt.since - kStillHeard;
-  const bool hasty = doubt.lifeless && !doubt.failed && !context_.mesh.losses_in_runs();
-  const auto probes_done = [&] { return doubt.probes >= (hasty ? kProbesIfLifeless : kProbesToFail); };
+  const bool hasty = doubt.stirred_at != kLongAgo && now - doubt.stirred_at > kStillHeard && !doubt.failed &&
+                     !context_.mesh.losses_in_runs();
+  const auto probes_done = [&] {
+    return doubt.probes >= kProbesToFail || (hasty && doubt.probes_since_stirred >= kProbesIfLifeless);
+  };
   const auto step_due = [&] {
     if (doubt.failed) return doubt.probed_at + kFailedProbeInterval;
     return doubt.probed_at + (probes_done() ? link.rtt + kAnswerMargin
@@ -58,6 +61,7 @@ Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
     context_.mesh.probe(now, peer);
     doubt.probed_at = now;
     ++doubt.probes;
+    ++doubt.probes_since_stirred;
   } else if (now >= step_due()) {
     const bool only_queued =
         link.heard_at >= doubt.probed_at - kStillHeard && now - doubt.since < kLongestQueue;
@@ -102,15 +106,24 @@ void Watchdog::notice_quiet_streams(Instant now) {
                             now > upstream.since + link.rtt + kQuietMargin;
     if (link.up && (fell_quiet || unanswered)) doubts_.try_emplace(upstream.peer, Doubt{.since = now});
   }
+}
+
+void Watchdog::notice_stirrings(Instant now) {
+  const Mesh& mesh = context_.mesh;
   for (const StreamRoute& stream : context_.streams) {
-    const auto doubt = stream.upstream ? doubts_.find(stream.upstream->peer) : doubts_.end();
-    if (doubt == doubts_.end()) continue;
-    if (stream.pushed_at > doubt->second.since) doubt->second.lifeless = false;
+    const auto found = stream.upstream ? doubts_.find(stream.upstream->peer) : doubts_.end();
+    if (found == doubts_.end()) continue;
+    Doubt& doubt = found->second;
+    const Instant stirred_at = std::max(stream.pushed_at, mesh.link(found->first).heard_at);
+    if (stirred_at > doubt.stirred_at) {
+      doubt.stirred_at = stirred_at;
+      doubt.probes_since_stirred = 0;
+    }
     // Members often fail together, and a dead standby would cost as long again.
-    const std::optional<Peer> standby = context_.mesh.find(stream.upstream->feed.standby);
-    if (standby && doubt->second.lifeless && doubt->second.probes > 0 && context_.mesh.link(*standby).up &&
-        context_.mesh.link(*standby).heard_at < doubt->second.since - kStillHeard) {
-      doubts_.try_emplace(*standby, Doubt{.since = now, .lifeless = false});
+    if (doubt.probes_since_stirred < kProbesIfLifeless || doubt.failed) continue;
+    const std::optional<Peer> standby = mesh.find(stream.upstream->feed.standby);
+    if (standby && mesh.link(*standby).up && now - mesh.link(*standby).heard_at > 2 * kStillHeard) {
+      doubts_.try_emplace(*standby, Doubt{.since = now});
     }
   }
 }

@@ -36,12 +36,14 @@ class Watchdog {
     Instant since;
     Instant probed_at = kLongAgo;
     int probes = 0;
-    bool lifeless = true;  // nothing at all has come from it, or through its relays
+    Instant stirred_at = kLongAgo;  // when anything last came from this upstream, or through its relays
+    int probes_since_stirred = 0;
     bool failed = false;
   };
 
   void notice_slow_gateways(Instant now);
   void notice_quiet_streams(Instant now);
+  void notice_stirrings(Instant now);
   Instant pursue(Instant now, Peer peer, Doubt& doubt);
 
   RouteContext& context_;
