@@ -29,6 +29,8 @@ PacketPtr make_packet() {
   return packet;
 }
 
+void free_spare_packets() { spare_packets.clear(); }
+
 void Inbox::post(PacketPtr packet) {
   Packet* posted = packet.release();
   posted->next = posted_.load(std::memory_order_relaxed);

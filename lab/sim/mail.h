@@ -27,6 +27,8 @@ using PacketPtr = std::unique_ptr<Packet, RecyclePacket>;
 // The one that this thread freed last, if there is one, since it is still in the cache. Its contents are
 // stale.
 PacketPtr make_packet();
+// This thread keeps as many as were ever on their way at once. For those who measure the heap.
+void free_spare_packets();
 
 // The packets that are on their way to one peer.
 class Inbox {

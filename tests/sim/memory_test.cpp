@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sim/mail.h"
 #include "sim/simulation.h"
 
 namespace tidemesh::lab {
@@ -10,6 +11,7 @@ namespace {
 
 // The heap in use, once the part of the record that grows with time is thrown away or taken off.
 size_t heap_without(Record& record) {
+  free_spare_packets();
   size_t offered_bytes = 0;
   for (PeerLog& log : record.peers) {
     log = {.offered = std::move(log.offered)};
