@@ -9,6 +9,7 @@ constexpr Duration kFutureTolerance = 100ms;
 constexpr Duration kLongestInterval = 250ms;
 constexpr int kIntervalMemory = 8;
 constexpr size_t kTypicalSymbols = kLargeFrameSymbols - 1;
+constexpr double kTypicalOverMean = 1.5;
 // In mean deviations beyond a stream's mean arrival.
 constexpr double kTypicalDeviations = 0.5;
 constexpr double kSlowestDeviations = 4;
@@ -16,6 +17,14 @@ constexpr double kSlowestDeviations = 4;
 // It shuns the culprit at the first proof, and they wait for more.
 constexpr int kStrikesToShun = 4;
 constexpr Duration kStrikesLapse = 20s;
+
+// Parity comes in its own time, and frames that are large for their stream have a rule of their own.
+bool is_typical(const StreamRoute& route, const Symbol& symbol) {
+  const double most_bytes = std::max<double>(
+      kTypicalSymbols * kMaxSymbolBytes, kTypicalOverMean * route.following.bytes_in(route.frame_interval));
+  const size_t symbols = std::max(kTypicalSymbols, divide_up(symbol.frame.sealed_bytes, kMaxSymbolBytes));
+  return !symbol.asked_for && symbol.seed < symbols && symbol.frame.sealed_bytes <= most_bytes;
+}
 
 void release(StreamFrames& frames, FrameSlot& slot) {
   if (slot.assembly) frames.held_bytes -= slot.assembly->header().sealed_bytes;
@@ -33,10 +42,7 @@ bool Receiver::absorb(Instant now, Instant arrived, Peer from, StreamRoute& rout
   if (now - sent_at > context_.deadline || sent_at - now > kFutureTolerance) return false;
 
   FrameSlot* slot = slot_for(from, route, frames, symbol, sent_at);
-  // Parity comes in its own time, and large frames have a rule of their own.
-  const bool typical = !symbol.asked_for && symbol.seed < kTypicalSymbols &&
-                       symbol.frame.sealed_bytes <= kTypicalSymbols * kMaxSymbolBytes;
-  if (typical) frames.arrival.add(arrived - sent_at);
+  if (is_typical(route, symbol)) frames.arrival.add(arrived - sent_at);
   if (!slot || !slot->assembly->absorb(from, symbol)) return false;
   slot->symbol_at = now;
 
