@@ -14,7 +14,7 @@ constexpr double kTypicalOverMean = 1.5;
 constexpr double kTypicalDeviations = 0.5;
 constexpr double kSlowestDeviations = 4;
 // A gateway passes symbols on before it can check them, so those below it see honest relays carry bad ones.
-// It shuns the culprit at the first proof, and they wait for more.
+// It shuns the culprit at the first proof, and they only refuse its services until they have more.
 constexpr int kStrikesToShun = 4;
 constexpr Duration kStrikesLapse = 20s;
 
@@ -126,6 +126,12 @@ void Receiver::spoil(StreamFrames& frames, FrameSlot& slot) {
 }
 
 void Receiver::accuse(Instant now, const StreamRoute& route, Peer peer) {
+  if (route.upstream && !route.takes_from(peer)) {
+    Bytes record;
+    Writer out{record};
+    write_message(out, Refusal{context_.mesh.member(peer).run});
+    context_.uplink.send_control(now, route.upstream->peer, record, {});
+  }
   Strikes& strikes = strikes_[peer];
   strikes.count = now - strikes.latest > kStrikesLapse ? 1 : strikes.count + 1;
   strikes.latest = now;

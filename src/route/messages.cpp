@@ -120,6 +120,7 @@ void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {
   each(code, m.capacity, m.utilisation, m.queue, m.lasting, m.walled, m.carried, m.dozing);
 }
+void fields(auto& code, Is<Refusal> auto& m) { code(m.relay); }
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {

@@ -130,8 +130,13 @@ struct Cover {
   std::vector<StreamId> streams;
 };
 
-using Message =
-    std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest, Guard, Cover>;
+// Subscriber to upstream: this relay gave me a bad symbol, so send me nothing more through it.
+struct Refusal {
+  RunTag relay{};
+};
+
+using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest, Guard,
+                             Cover, Refusal>;
 
 // A record's first byte is its place in Message. Values from here up belong to the relay layer.
 inline constexpr uint8_t kFirstRelayRecord = 0x40;

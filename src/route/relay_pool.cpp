@@ -73,11 +73,19 @@ void Relay::unseat(Peer subscriber) {
   vacated_ = true;
 }
 
+void Relay::bar_from(Peer subscriber) {
+  if (index(subscriber) >= places_.size()) return;
+  places_[index(subscriber)].barred = true;
+  places_[index(subscriber)].delay_ms = kNowhere;
+}
+
 void Relay::learn(const SeatDelays& report) {
   if (report.version != version_ || report.delays_ms.size() != seats_.size()) return;
   confirmed_ = true;
   for (size_t seat = 0; seat < seats_.size(); ++seat) {
-    if (seats_[seat]) places_[index(*seats_[seat])].delay_ms = report.delays_ms[seat];
+    if (!seats_[seat]) continue;
+    Place& place = places_[index(*seats_[seat])];
+    if (!place.barred) place.delay_ms = report.delays_ms[seat];
   }
 }
 
@@ -121,6 +129,11 @@ void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
 
 void RelayPool::handle_seat_delays(Peer from, const SeatDelays& report) {
   if (Relay* relay = relays_.find(from)) relay->learn(report);
+}
+
+void RelayPool::handle_refusal(Peer from, const Refusal& refusal) {
+  const std::optional<Peer> peer = context_.mesh.find(refusal.relay);
+  if (Relay* relay = peer ? relays_.find(*peer) : nullptr) relay->bar_from(from);
 }
 
 void RelayPool::forget(Peer peer) {

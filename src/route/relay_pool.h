@@ -19,6 +19,8 @@ class Relay {
   // Makes the roster hold exactly these, sorted, leaving those that stay in their seats.
   void seat(const std::vector<Peer>& subscribers);
   void unseat(Peer subscriber);
+  // For as long as the subscriber keeps its seat, whatever the relay reports.
+  void bar_from(Peer subscriber);
   void learn(const SeatDelays& report);
   // The roster, if it is time to send it.
   std::optional<Roster> poll_roster(Instant now, const Mesh& mesh);
@@ -42,6 +44,7 @@ class Relay {
   struct Place {
     uint8_t seat = kNowhere;
     uint8_t delay_ms = kNowhere;
+    bool barred = false;
   };
 
   std::vector<std::optional<Peer>> seats_;
@@ -59,6 +62,7 @@ class RelayPool {
 
   void handle_offer(Instant now, Peer from, const Offer& offer);
   void handle_seat_delays(Peer from, const SeatDelays& report);
+  void handle_refusal(Peer from, const Refusal& refusal);
   void forget(Peer peer);
 
   // Call when the audience has changed, and twice a second.

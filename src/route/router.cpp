@@ -58,6 +58,7 @@ void Router::handle_message(Instant now, Peer from, Message message) {
                  [&](KeyRequest& request) { request_key_frame(now, request.stream); },
                  [&](Guard& terms) { wards_.handle_guard(now, from, std::move(terms)); },
                  [&](Cover& cover) { guardians_.handle_cover(now, from, cover); },
+                 [&](Refusal& refusal) { pool_.handle_refusal(from, refusal); },
              },
              message);
 }

@@ -1,6 +1,6 @@
 // A member that spoils every symbol that it is given to pass on.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "judge/judge.h"
 #include "relay/overlay.h"
@@ -78,6 +78,7 @@ TEST_P(ARelayThatCorruptsSymbols, GetsNoWrongFramePlayedAndIsDropped) {
   EXPECT_GT(frames_spoilt_by(record, 20s), 0u);
   EXPECT_EQ(frames_spoilt_by(record, 30s), frames_spoilt_by(record, 20s));
   EXPECT_GT(verdict.figures["on_time"], 0.99);
+  EXPECT_THAT(verdict.broken_promises, testing::Each(testing::HasSubstr("liar")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ARelayThatCorruptsSymbols, testing::Values(1, 2, 3, 4));
