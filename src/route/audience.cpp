@@ -78,7 +78,10 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
     feed.path = upstream.feed.path;
     feed.path.push_back(context_.mesh.member(upstream.peer).run);
   }
-  if (stream.own() || stream.standby == to) feed.siblings = siblings_of(stream, to);
+  const Subscriber* subscriber = stream.subscriber(to);
+  if (stream.own() || stream.standby == to ||
+      (subscriber && (subscriber->terms.trunk || subscriber->terms.dependents > 1)))
+    feed.siblings = siblings_of(stream, to);
   context_.send(to, std::move(feed));
 }
 

@@ -14,6 +14,10 @@ constexpr Duration kProbeFor = 400ms;
 constexpr Duration kOtherRegionBeyondNearest = 14ms;
 // A gateway on a home line adds up to 20 ms. That must not send its whole region to the source.
 constexpr Duration kLeastBypassSaving = 26ms;
+// Less will do for one who is missing frames. 10 ms, for all with no time for repair, did more harm than
+// good.
+constexpr Duration kLeastSavingIfMissing = 15ms;
+constexpr float kAmpleRoom = 1.5;  // with less, misses are of a shortage, which trunks would worsen
 // A way shorter than this share of the deadline is left alone, and one longer than that is not worth taking.
 constexpr double kTightShare = 0.55;
 constexpr double kHopelessShare = 0.9;
@@ -24,6 +28,10 @@ constexpr Duration kUsualHopToAnchor = 20ms;
 constexpr Duration kBypassAfter = 1s;
 constexpr double kBypassersAtOnce = 10;
 
+bool has_room_for_all(const Mesh& mesh, const StreamRoute& stream) {
+  return stream.rate * static_cast<double>(mesh.members().size()) < mesh.member(*stream.source).strength;
+}
+
 }  // namespace
 
 Detours::Detours(RouteContext& context, const Gateways& gateways)
@@ -32,15 +40,28 @@ Detours::Detours(RouteContext& context, const Gateways& gateways)
 std::optional<Peer> Detours::shortcut(Instant now, const StreamRoute& stream) {
   const Duration direct = context_.distance(*stream.source) / 2;
   if (!takes_shortcuts_ || direct < context_.deadline * kFarShare) return std::nullopt;
+  return sibling_within(now, stream, direct - kLeastSaving);
+}
+
+std::optional<Peer> Detours::straighten(Instant now, const StreamRoute& stream) {
+  const Upstream& upstream = *stream.upstream;
+  const Duration length = context_.length_through(upstream);
+  const bool winding = upstream.feed.path.size() > 1 || length >= context_.deadline * kFarShare;
+  if (!upstream.live() || !winding) return std::nullopt;
+  return sibling_within(now, stream, length - kLeastSaving);
+}
+
+// Also sets about measuring those that might be.
+std::optional<Peer> Detours::sibling_within(Instant now, const StreamRoute& stream, Duration length) {
   for (const Sibling& sibling : stream.siblings) {
     const std::optional<Peer> peer = context_.mesh.find(sibling.run);
-    if (!peer || sibling.hop > direct - kLeastSaving) continue;
+    if (!peer || sibling.hop > length) continue;
     Instant& measured_at = measured_at_.try_emplace(*peer, kLongAgo).first->second;
     if (now - measured_at < kMeasureEvery) continue;
     measured_at = now;
     context_.mesh.want_link(now, *peer);
   }
-  return quickest_sibling(stream, direct - kLeastSaving);
+  return quickest_sibling(stream, length);
 }
 
 std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
@@ -49,8 +70,10 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
       now - upstream->live_since < kBypassAfter) {
     return std::nullopt;
   }
-  const Duration length = context_.length_through(*upstream);
-  if (length < context_.deadline * kTightShare) return std::nullopt;
+  const bool pressed =
+      stream.miss_price > 0 && upstream->feed.room > kAmpleRoom && has_room_for_all(context_.mesh, stream);
+  const Duration length = std::max(context_.length_through(*upstream), pressed ? stream.age : Duration{});
+  if (!pressed && length < context_.deadline * kTightShare) return std::nullopt;
 
   // A few at a time, or a whole meeting with slow last miles would take the source's last room together.
   if (!upstream->feed.source_has_room ||
@@ -62,8 +85,8 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   if (!is_open(stream, *entry) || stream.takes_from(*entry) || stream.subscriber(*entry)) return std::nullopt;
   const Duration bypassed =
       context_.distance(*entry) / 2 + (entry == stream.source ? 0ms : kUsualHopToAnchor);
-  const bool worth_it =
-      bypassed < length - kLeastBypassSaving && bypassed < context_.deadline * kHopelessShare;
+  const bool worth_it = bypassed < length - (pressed ? kLeastSavingIfMissing : kLeastBypassSaving) &&
+                        bypassed < context_.deadline * kHopelessShare;
   return worth_it ? entry : std::nullopt;
 }
 

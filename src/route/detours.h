@@ -15,7 +15,9 @@ class Detours {
 
   // Another gateway through which frames would come clearly sooner than from the source.
   std::optional<Peer> shortcut(Instant now, const StreamRoute& stream);
-  // The source, or its anchor, if the present way is long and goes far out of the way.
+  // The same, where they already come by a way round. The first way that was found is seldom the best.
+  std::optional<Peer> straighten(Instant now, const StreamRoute& stream);
+  // The source, or its anchor, if the present way goes far out of the way, and is long or loses frames.
   std::optional<Peer> bypass(Instant now, const StreamRoute& stream);
   // The quickest other gateway that has answered since the source was lost.
   std::optional<Peer> through_sibling(Instant now, const StreamRoute& stream);
@@ -28,6 +30,7 @@ class Detours {
 
  private:
   std::optional<Peer> entry_to(const StreamRoute& stream) const;
+  std::optional<Peer> sibling_within(Instant now, const StreamRoute& stream, Duration length);
   std::optional<Peer> quickest_sibling(const StreamRoute& stream, Duration to_beat) const;
 
   RouteContext& context_;

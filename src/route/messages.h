@@ -62,7 +62,7 @@ struct Feed {
   Duration age{};                 // how old frames typically are when I have them
   Duration length{};              // of the way from the source to me, on idle links
   std::vector<RunTag> path;       // those between the source and me
-  std::vector<Sibling> siblings;  // from a source to its gateways, and from a gateway to its standby
+  std::vector<Sibling> siblings;  // for gateways and standbys
   Rate following;                 // the target that the source's encoder is following
   RateRange range;                // within which that moves
   float room = 0;   // the share of the cameras wanted in these parts that my relays have room for

@@ -47,7 +47,9 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   if (!upstream || upstream->peer != from) return;
 
   const LinkView& link = context_.mesh.link(from);
-  const bool loops = contains(feed.path, self) || feed.path.size() >= kMaxPathLength;
+  // A way must have room for this node's own subscribers too.
+  const bool loops =
+      contains(feed.path, self) || feed.path.size() + !stream->subscribers.empty() >= kMaxPathLength;
   if (feed.live && !loops && link.up) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;

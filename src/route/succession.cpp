@@ -149,6 +149,7 @@ float Succession::own_load() const {
 bool Succession::open_to_more(const StreamRoute& stream) const {
   if (!stream.on_trunk() || stream.handover != Handover::none || context_.closed() || overloaded_)
     return false;
+  if (!stream.feeding() && stream.source_lost_at != kLongAgo) return false;
   // One that stands in for a source can hand over its receivers but not its trunks, which go on counting as
   // dependents and would win them all back.
   return !stream.feeds_trunks() || (context_.room == Room::free && stream.feeds_receivers());

@@ -40,6 +40,15 @@ bool stalled(Instant now, const Upstream& upstream) {
   return !upstream.live() && now - std::max(upstream.since, upstream.live_at) > kStallPatience;
 }
 
+// A sibling had the stream, so one that has lost it is cut off too. Anybody else needs time to fetch it.
+bool dead_end(Instant now, const StreamRoute& stream, bool sibling) {
+  const Upstream& upstream = *stream.upstream;
+  const Subscriber* mutual = stream.subscriber(upstream.peer);
+  const bool lost_too = sibling || (mutual && mutual->terms.trunk);
+  return (lost_too && !upstream.live() && upstream.answered_at > upstream.since) ||
+         stalled(now - kLinkPatience, upstream);
+}
+
 // Where nobody has much more upload than the source, a gateway is no better placed than it is.
 bool among_equals(const Mesh& mesh, const Member& source) {
   const auto stronger = [&](const Member& other) {
@@ -102,6 +111,8 @@ std::optional<Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& strea
   // The extra hop is too much for subscribers who could not ask for repair as it is.
   const Duration least_slack = stream.on_trunk() ? kSlackToLeaveTrunk : kSlackOffTrunk;
   const bool pressed = stream.subscribers.front().slack < least_slack;
+  if (let_down && !stream.avoids(current->peer))
+    stream.avoided.push_back({current->peer, now + kPredecessorFades});
   if (dependents > kMostDependentsOffTrunk || let_down || pressed) return from_source(now, stream);
 
   const auto senior = gateways_.incumbent(stream);
@@ -159,9 +170,16 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
   const Duration sought_for = now - stream.sought_at;
   if (linkable && sought_for < kLinkPatience) return std::nullopt;
 
+  const auto twin = linkable && !stream.feeding() ? gateways_.incumbent(stream) : std::nullopt;
+  if (twin && detours_.is_open(stream, twin->peer) && !stream.takes_from(twin->peer))
+    return Choice{twin->peer, true};
   if (stream.on_trunk() && stream.upstream->peer != stream.source &&
       gateways_.usable(stream, stream.upstream->peer)) {
-    if (!stalled(now - kLinkPatience, *stream.upstream)) return std::nullopt;
+    if (const auto quicker = detours_.straighten(now, stream)) return Choice{*quicker, true};
+    if (!dead_end(now, stream,
+                  !hidden && contains(stream.siblings, context_.mesh.member(stream.upstream->peer).run,
+                                      &Sibling::run)))
+      return std::nullopt;
     stream.avoided.push_back({stream.upstream->peer, now + StreamRoute::Avoided::kUsualTime});
   }
   if (linkable && !stream.siblings.empty()) {

@@ -48,5 +48,24 @@ TEST(Findings, PeersThatRestartBehindFullDownlinksPlayNothingLate) {
   EXPECT_FALSE(verdict.wrong_or_late);
 }
 
+TEST(Findings, TheLastFramesOfACameraThatIsTurnedOffArePlayed) {
+  const Verdict verdict = try_scenario(R"(
+duration_s = 14
+warmup_s = 8
+group = [{ name = "cable", count = 40, up_kbps = 20000, down_kbps = 100000, access_ms = 6 }]
+camera = [{ who = { count = 4 }, trace = "constant", talking = 4, stop_s = [10, 13] }]
+network = { regions = ["a", "b"], rtt_ms = [[4, 54], [54, 4]], loss = 0 }
+)");
+  EXPECT_EQ(verdict.figures["on_time"], 1);
+  EXPECT_EQ(verdict.figures["speech_on_time"], 1);
+}
+
+TEST(Findings, TheDeathOfAGatewayFreezesItsViewersForUnderAThirdOfASecond) {
+  const Verdict verdict = meeting_of(
+      50, 24,
+      R"({ at_s = 10, do = "crash", who = { role = "relay", pick = "busiest", count = 1 }, every_s = 3 })");
+  EXPECT_LT(verdict.figures["freeze_ms"], 333);
+}
+
 }  // namespace
 }  // namespace tidemesh::lab
