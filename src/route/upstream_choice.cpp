@@ -168,7 +168,7 @@ std::optional<Choice> UpstreamChoice::from_source(Instant now, StreamRoute& stre
 std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& stream, bool hidden) {
   const bool linkable = !hidden && context_.mesh.could_link(*stream.source);
   const Duration sought_for = now - stream.sought_at;
-  if (linkable && sought_for < kLinkPatience) return std::nullopt;
+  if (linkable && sought_for < kLinkPatience && stream.source_lost_at < stream.sought_at) return std::nullopt;
 
   const auto twin = linkable && !stream.feeding() ? gateways_.incumbent(stream) : std::nullopt;
   if (twin && detours_.is_open(stream, twin->peer) && !stream.takes_from(twin->peer))
