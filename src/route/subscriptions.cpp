@@ -11,6 +11,7 @@ constexpr Duration kQuickRetriesFor = 1500ms;
 // The old upstream's last symbols and the new one's first may each be half-way through a frame.
 constexpr Duration kOverlap = 20ms;
 constexpr Duration kGiveUpChangeAfter = 1500ms;
+constexpr Duration kResumeWithin = 1s;
 constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
 constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
@@ -28,6 +29,11 @@ Duration onward(const StreamRoute& stream) {
     longest = std::max(longest, s.hop + s.terms.onward + (s.direct ? Duration{} : kRelayHop));
   }
   return longest;
+}
+
+// After a long outage there is no picture left to keep going, and all streams would come back in one rush.
+FrameNumber resume_at(Instant now, const StreamRoute& stream) {
+  return !stream.feeding() && now - stream.pushed_at < kResumeWithin ? stream.next_frame : 0;
 }
 
 }  // namespace
@@ -153,7 +159,7 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                           .miss_price = with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
                           .price = stream.price.value_or(Rate{}),
                           .layers = stream.layers_needed(),
-                          .resume_at = stream.feeding() ? 0 : stream.next_frame});
+                          .resume_at = resume_at(now, stream)});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {

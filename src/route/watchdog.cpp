@@ -64,7 +64,7 @@ Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
     ++doubt.probes_since_stirred;
   } else if (now >= step_due()) {
     const bool only_queued =
-        link.heard_at >= doubt.probed_at - kStillHeard && now - doubt.since < kLongestQueue;
+        now - link.heard_at < link.rtt + kAnswerMargin + kStillHeard && now - doubt.since < kLongestQueue;
     doubt.failed = !only_queued;
   }
   return hasty && !doubt.failed ? step_due() : kNever;
