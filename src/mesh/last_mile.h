@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mesh/busy_period.h"
+#include "mesh/downlink_strain.h"
 #include "mesh/peer.h"
 
 namespace tidemesh {
@@ -31,6 +32,7 @@ class LastMile {
   void add_junk(Instant now);
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
   Duration queues(Instant now) const;
+  Duration downlink_strain() const { return strain_.usual(); }
 
   void add_loss(DelaySample::Direction direction, const LossTally& tally);
   // A link's loss, leaning on the mean of all links while its own tally is small.
@@ -49,6 +51,7 @@ class LastMile {
 
   Instant started_at_;
   BusyPeriod busy_;
+  DownlinkStrain strain_;
   Instant junk_at_ = kLongAgo;
   uint32_t junk_since_start_ = 0;  // without a break
   std::array<Queue, 2> ways_;

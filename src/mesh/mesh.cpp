@@ -108,7 +108,7 @@ std::span<const Peer> Mesh::members() const { return parts_->directory.members()
 std::span<const Peer> Mesh::linked() const { return parts_->links.up(); }
 std::span<const Peer> Mesh::neighbours() const { return parts_->neighbourhood.neighbours(); }
 bool Mesh::settled() const { return parts_->neighbourhood.settled(); }
-Duration Mesh::last_mile_queue(Instant now) const { return parts_->links.last_mile().queues(now); }
+Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downlink_strain(); }
 float Mesh::loss_persistence() const { return parts_->links.last_mile().loss_persistence(); }
 
 void Mesh::set_strength(Instant now, Rate upload) {

@@ -70,8 +70,8 @@ class Mesh {
   // How likely a datagram to this node is to be lost when the one before it on its link was.
   float loss_persistence() const;
   bool losses_in_runs() const { return loss_persistence() > 0.25f; }
-  // What is waiting in this node's own last mile, up and down together.
-  Duration last_mile_queue(Instant now) const;
+  // The queue that is usual on this node's own downlink.
+  Duration downlink_strain() const;
 
   void set_strength(Instant now, Rate upload);
   void set_tracks(Instant now, bool camera, bool microphone);

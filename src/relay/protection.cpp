@@ -35,10 +35,8 @@ constexpr size_t kLongestLikelyRun = 3;
 // run.
 constexpr double kRunLasts = 0.3;
 
-// Parity that fills a downlink makes frames late, which calls for more parity.
-constexpr Duration kStrainFrom = 12ms;
-constexpr Duration kStrainTo = 26ms;
-constexpr double kLeastRation = 0.03;
+// What is left of a harm on a full downlink.
+constexpr double kLeastRation = 0.01;
 constexpr double kMostLoss = 0.35;
 
 // The share of losses that mixes do not make up for in time.
@@ -56,8 +54,7 @@ size_t spares_against_a_run(size_t spares, size_t symbols) {
 }
 
 double ration_of_downlink(const Subscriber& subscriber) {
-  const double left =
-      std::clamp(to_ms(kStrainTo - subscriber.strain) / to_ms(kStrainTo - kStrainFrom), 0.0, 1.0);
+  const double left = std::min(subscriber.terms.ration, 1.f);
   return std::max(left * left, kLeastRation);
 }
 

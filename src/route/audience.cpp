@@ -21,9 +21,6 @@ constexpr double kLargeGroup = 16;
 constexpr double kRepairCopiesPerSubscriber = 0.05;
 // With less time to spare even direct copies come too late, and would be taken from those that they can save.
 constexpr Duration kLeastRoom = 8ms;
-// In reviews.
-constexpr int kStrainRisesIn = 2;
-constexpr int kStrainFallsIn = 12;
 
 Paths paths_against_runs(const Subscriber& subscriber, Duration rtt) {
   const bool trunk = subscriber.terms.trunk;
@@ -120,9 +117,6 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   subscriber.hop = link.rtt / 2;
   subscriber.loss = link.loss_out;
   subscriber.persistence = context_.mesh.losses_in_runs() ? context_.mesh.loss_persistence() : 0;
-  const Duration queued = link.rtt - link.base_rtt;
-  subscriber.strain +=
-      (queued - subscriber.strain) / (queued > subscriber.strain ? kStrainRisesIn : kStrainFallsIn);
   subscriber.slack = context_.deadline - stream.age - subscriber.hop -
                      std::max(subscriber.terms.onward, subscriber.terms.to_wards) - link.rtt;
   subscriber.paths = context_.mesh.losses_in_runs() ? paths_against_runs(subscriber, link.rtt) : Paths::one;

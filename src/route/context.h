@@ -18,6 +18,8 @@ struct Letter {
 // What the parts of the router share.
 struct RouteContext {
   static constexpr Duration kPassingQueue = 25ms;
+  static constexpr Duration kStrainFrom = 3ms;
+  static constexpr Duration kStrainTo = 7ms;
 
   Mesh& mesh;
   Counters& counters;
@@ -40,6 +42,13 @@ struct RouteContext {
 
   bool leaving() const { return room == Room::leaving; }
   bool closed() const { return room >= Room::swamped; }
+
+  // Parity and mixes that fill a downlink make frames late, which calls for more of them. So they count for
+  // only this much, from 0 to 1.
+  float downlink_ration() const {
+    const double left = to_ms(kStrainTo - mesh.downlink_strain()) / to_ms(kStrainTo - kStrainFrom);
+    return static_cast<float>(std::clamp(left, 0.0, 1.0));
+  }
 
   Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
 

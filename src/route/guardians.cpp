@@ -14,10 +14,6 @@ constexpr double kRoundsWhenBusy = 1.1;
 constexpr double kBusyFrom = 0.5;
 constexpr double kBusyTo = 0.7;
 constexpr double kCutBelow = 0.95;
-// Mixes that fill a downlink make frames late, which calls for more mixes.
-constexpr Duration kStrainFrom = 5ms;
-constexpr Duration kStrainTo = 16ms;
-constexpr int kStrainMemory = 5;  // reviews
 constexpr double kLeastRation = 0.15;
 constexpr Duration kTightLoyalty = 6ms;
 constexpr Duration kQuietAfter = 1s;
@@ -74,7 +70,6 @@ void Guardians::count_frame(bool missed) {
 }
 
 void Guardians::review(Instant now) {
-  strain_ += (context_.mesh.last_mile_queue(now) - strain_) / kStrainMemory;
   const bool changed = assign_seats(now);
   dismiss_the_useless(now);
   if (seated_ > 0) recruit(now);
@@ -140,9 +135,8 @@ Duration Guardians::mix_interval() const {
   }
   const double window_ms = kWindowShare * to_ms(context_.deadline);
   const double mixes_per_ms = losses_per_ms + margin_ * std::sqrt(losses_per_ms / window_ms);
-  const double ration =
-      std::clamp(to_ms(kStrainTo - strain_) / to_ms(kStrainTo - kStrainFrom), kLeastRation, 1.0);
-  return from_ms(std::min(1 / mixes_per_ms, window_ms) / ration);
+  return from_ms(std::min(1 / mixes_per_ms, window_ms) /
+                 std::max<double>(context_.downlink_ration(), kLeastRation));
 }
 
 void Guardians::dismiss_the_useless(Instant now) {

@@ -47,8 +47,7 @@ class Guardians {
   size_t next_seat_ = 0;
   std::vector<Guardian> guardians_;
   std::vector<StreamRoute::Avoided> dismissed_;
-  Duration strain_{};  // the queue in its last mile
-  double margin_;      // mixes beyond the losses expected, in standard deviations of those
+  double margin_;  // mixes beyond the losses expected, in standard deviations of those
 };
 
 }  // namespace tidemesh

@@ -33,7 +33,6 @@ struct Subscriber {
   // Worked out from the above and the link, ten times a second.
   Duration hop{};         // one way, by the direct link
   Duration slack{};       // what a typical frame has to spare after reaching its dependents with one repair
-  Duration strain{};      // the queue on the way to it: quick to rise, slow to fall
   float loss = 0;         // on the direct link
   float persistence = 0;  // the chance that one loss there follows another, where they come in runs
   bool direct = false;    // worth this node's own upload, rather than a relay's
