@@ -5,9 +5,9 @@
 namespace tidemesh {
 namespace {
 
-// A stream is tight if fewer rounds of repair than this fit. Guarding until 12 ms earlier took another 4 ms
-// off the daily call's worst receiver, for 1.1% more upload.
-constexpr double kRounds = 2;
+// A stream is tight if fewer rounds of repair than this fit. At 2 the daily call's worst receiver was 5 ms
+// later, for 0.3% less upload.
+constexpr double kRounds = 2.5;
 // Where upload is scarce, those who can ask once must make do with that. A viewer that relays is about as
 // busy as its region.
 constexpr double kRoundsWhenBusy = 1.1;
@@ -31,12 +31,12 @@ constexpr double kLeastCover = 0.5;
 constexpr double kMsPerLogStrength = 4;
 
 constexpr double kWindowShare = 0.17;  // of the deadline: how long a loss can typically wait for mixes
-constexpr double kLeastMargin = 2.5;
+constexpr double kLeastMargin = 2;
 constexpr double kMostMargin = 10;
 constexpr double kMarginPerMiss = 0.05;
 // The share of misses at which the least margin holds still. It grows with the margin, so that where mixes
 // are scarce they go to those who miss most.
-constexpr double kMissAllowance = 0.001;
+constexpr double kMissAllowance = 0.0007;
 constexpr double kAllowancePower = 1.5;
 constexpr double kTypicalSymbolBytes = 900;
 constexpr double kLeastLoss = 0.001;
