@@ -29,7 +29,8 @@ constexpr Duration kBypassAfter = 1s;
 constexpr double kBypassersAtOnce = 10;
 
 bool has_room_for_all(const Mesh& mesh, const StreamRoute& stream) {
-  return stream.rate * static_cast<double>(mesh.members().size()) < mesh.member(*stream.source).strength;
+  return stream.full_rate() * static_cast<double>(mesh.members().size()) <
+         mesh.member(*stream.source).strength;
 }
 
 }  // namespace

@@ -115,6 +115,8 @@ struct StreamRoute {
 
   // Those that others depend on take every layer.
   uint8_t layers_needed() const { return subscribers.empty() ? layers : kAllLayers; }
+  // What it would take at its ceiling. A route that fits only while the camera is cut would end the cut.
+  Rate full_rate() const { return rate + std::max(range.max - following, Rate{}); }
   bool own() const { return !source; }
   bool on_trunk() const { return upstream && upstream->trunk; }
 

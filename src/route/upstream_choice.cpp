@@ -98,7 +98,7 @@ bool UpstreamChoice::source_serves_all(const StreamRoute& stream) const {
   const auto viewers = static_cast<double>(mesh.members().size());
   if (viewers > kMostServedDirectly * loyalty) return false;
   const double share = kDirectShare * (among_equals(mesh, source) ? kShareAmongEquals : 1);
-  const bool affordable = stream.rate * viewers <= source.strength * (share * loyalty);
+  const bool affordable = stream.full_rate() * viewers <= source.strength * (share * loyalty);
   const bool reachable = source.reach != Reach::symmetric && mesh.could_link(*stream.source);
   return affordable && reachable && (stream.watched || !stream.subscribers.empty());
 }
