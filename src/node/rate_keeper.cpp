@@ -89,13 +89,13 @@ void RateKeeper::announce_strength(Instant now) {
   if (now - strength_in_doubt_since_ >= kStrengthDelay) context_.mesh.set_strength(now, offered);
 }
 
-// Takes this user's appetite for everybody's.
+// Takes this user's appetite for everybody's, with its own camera added.
 std::optional<Rate> RateKeeper::guessed_price() const {
   const Mesh& mesh = context_.mesh;
   Rate upload = mesh.self().strength;
   for (const Peer peer : mesh.members()) upload = upload + mesh.member(peer).strength;
   const auto cameras = static_cast<size_t>(std::ranges::count(wanted_, Track::video, track_of));
-  return guess_price(upload, cameras * (mesh.members().size() + 1), camera_->range().max);
+  return guess_price(upload, (cameras + 1) * mesh.members().size(), camera_->range().max);
 }
 
 void RateKeeper::steer_camera(Instant now) {

@@ -15,10 +15,11 @@ constexpr double kOverhang = 1.15;
 constexpr Duration kRecentMemory = 200ms;
 
 // A price has fallen once its shortfall beyond the least, summed over time, is proof enough. So a fall by a
-// quarter or more is believed in 0.3 s, one by a tenth in 1.5 s, and a single wild price never.
-constexpr double kLeastFall = 0.07;
+// quarter or more is believed in 0.3 s, one by a tenth in 2 s, and a single wild price never.
+constexpr double kLeastFall = 0.08;
 constexpr double kMostShortfall = 0.2;
 constexpr double kProofOfFallS = 0.05;
+constexpr Duration kUntried = 500ms;  // a ceiling that has not held this long needs no disproving
 // A price has risen when it stays this far above the settled one, or above the ceiling, for this long.
 constexpr double kLeastRise = 0.25;
 constexpr Duration kConfirmation = 400ms;
@@ -28,18 +29,22 @@ constexpr Duration kShortestMemory = 250ms;
 constexpr Duration kLongestMemory = 8s;
 constexpr Duration kPursuit = 700ms;
 constexpr double kMemoryGrowth = 0.35;
-// After an overload, gateways change hands for some seconds, and as that ends the price creeps up by a tenth.
-// A target that followed it would never be steady, and a little less rate harms nobody.
-constexpr double kRiseCaution = 10;
-// No further below the price than this, so that sources that overshot by different amounts end up together.
-constexpr double kMostHeldBack = 0.09;
+// Then it all but stops, since a price wanders, and creeps up by a tenth as an overload's handovers end.
+constexpr Duration kRebound = 2s;
+constexpr double kReluctanceAtRest = 10;
+// But it is drawn to within these of the price, so that sources that overshot differently end up together.
+constexpr double kMostBelowPrice = 0.09;
+constexpr double kMostAbovePrice = 0.05;
 constexpr Duration kCatchingUp = 600ms;
-constexpr Duration kRebound = 2s;  // but the price's first rebound from the overload is followed
 
 }  // namespace
 
 Target::Target(RateRange range, Instant now)
-    : range_(range), updated_at_(now), recent_(std::log(range.max.kbps() * kOverhang)), settled_(recent_) {}
+    : range_(range),
+      started_at_(now),
+      updated_at_(now),
+      recent_(std::log(range.max.kbps() * kOverhang)),
+      settled_(recent_) {}
 
 void Target::update(Instant now, std::optional<Rate> price) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
@@ -48,27 +53,27 @@ void Target::update(Instant now, std::optional<Rate> price) {
       std::log(std::clamp(price.value_or(highest), range_.min * (1 / kOverhang), highest).kbps());
   recent_ += (latest - recent_) * weight_of(elapsed, kRecentMemory);
 
-  if (has_fallen(elapsed, latest)) {
+  if (has_fallen(now, elapsed, latest)) {
     settled_ = recent_ = latest;
     moved_at_ = now;
   }
   if (has_risen(now)) moved_at_ = now;
   const Duration at_rest = std::max(now - moved_at_ - kPursuit, Duration{});
   const double resting = std::clamp(to_ms(at_rest - kRebound) / to_ms(kRebound), 0.0, 1.0);
-  const double caution = recent_ > settled_ ? std::lerp(1, kRiseCaution, resting) : 1;
-  const double slowing_ms = std::min(to_ms(at_rest) * kMemoryGrowth, to_ms(kLongestMemory)) * caution;
+  const double reluctance = std::lerp(1, kReluctanceAtRest, resting);
+  const double slowing_ms = std::min(to_ms(at_rest) * kMemoryGrowth, to_ms(kLongestMemory)) * reluctance;
   settled_ += (recent_ - settled_) * weight_of(elapsed, kShortestMemory + from_ms(slowing_ms));
 
   // Not at once: a price leaps for a moment whenever a gateway changes hands.
-  const double behind = recent_ - settled_ - kMostHeldBack;
-  behind_since_ = behind > 0 ? std::min(behind_since_, now) : kNever;
-  if (now - behind_since_ >= kCatchingUp) settled_ += behind * weight_of(elapsed, kCatchingUp);
+  const double astray = std::clamp(settled_, recent_ - kMostBelowPrice, recent_ + kMostAbovePrice) - settled_;
+  astray_since_ = astray != 0 ? std::min(astray_since_, now) : kNever;
+  if (now - astray_since_ >= kCatchingUp) settled_ += astray * weight_of(elapsed, kCatchingUp);
 }
 
-bool Target::has_fallen(Duration elapsed, double latest) {
+bool Target::has_fallen(Instant now, Duration elapsed, double latest) {
   const double shortfall = std::log(rate().kbps()) - latest - kLeastFall;
   shortfall_s_ = std::max(shortfall_s_ + std::min(shortfall, kMostShortfall) * to_seconds(elapsed), 0.0);
-  if (shortfall_s_ < kProofOfFallS) return false;
+  if (shortfall_s_ <= (now - started_at_ < kUntried ? 0 : kProofOfFallS)) return false;
   shortfall_s_ = 0;
   return true;
 }

@@ -19,17 +19,18 @@ class Target {
   Rate rate() const;
 
  private:
-  bool has_fallen(Duration elapsed, double latest);
+  bool has_fallen(Instant now, Duration elapsed, double latest);
   bool has_risen(Instant now);
 
   RateRange range_;
+  Instant started_at_;
   Instant updated_at_;
   // Logarithms of rates, so that a rise and a fall of the same ratio weigh alike.
   double recent_;
   double settled_;
   double shortfall_s_ = 0;  // of the price below the target, summed over time
   Instant above_since_ = kNever;
-  Instant behind_since_ = kNever;
+  Instant astray_since_ = kNever;
   Instant moved_at_ = kLongAgo;
 };
 
