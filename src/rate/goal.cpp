@@ -6,14 +6,21 @@
 namespace tidemesh {
 namespace {
 
-// Relays whose load at full rate would be below this never cut it. They miss about 1% of frames there.
+// Relays whose load at full rate would be below this never cut it. They miss about 0.2% of frames there.
 constexpr double kAlwaysBearable = 0.78;
 constexpr double kBold = 0.88;
+// Parity and repair on top of that are no overload. At 1.02 times it, 99.95% of frames were on time.
+constexpr double kOverrunFrom = 1.07;
+constexpr double kOverrunBy = 1.11;
 // The goal while rates are cut: where the worst receiver has no slack, and where it has plenty.
 constexpr double kCareful = 0.65;
 constexpr double kCarefulWithSlack = 0.72;
 constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;
+// Thin relays queue for longer at the same load. At 4 Mbit/s, 0.65 missed 2% of frames and 0.57 missed 0.15%.
+constexpr double kLessOnThinRelays = 0.12;
+constexpr Rate kThinRelay = Rate::from_kbps(4000);
+constexpr Rate kOrdinaryRelay = Rate::from_kbps(11'000);
 
 constexpr double kUploadPerUsefulByte = 1.3;
 // Above the bold goal, since a guess must never be what tips a meeting into a cut.
@@ -21,7 +28,7 @@ constexpr double kPlainlyShortAbove = 0.9;
 
 // A mean queue hides single ones many times as long.
 constexpr double kQueuePerSlack = 1.0 / 8;
-constexpr double kLeastQueueBudgetMs = 9;
+constexpr double kLeastQueueBudgetMs = 13;
 
 // 0 up to `from`, rising evenly to 1 at `to`.
 double ramp(double value, double from, double to) {
@@ -35,12 +42,13 @@ double utilisation_goal(const Strain& strain) {
   const double budget_ms = std::max(slack_ms * kQueuePerSlack, kLeastQueueBudgetMs);
   const double bold = std::lerp(kBold, kAlwaysBearable, ramp(to_ms(strain.queue), budget_ms / 2, budget_ms));
   const double careful =
-      std::lerp(kCareful, kCarefulWithSlack, ramp(slack_ms, kLittleSlackMs, kAmpleSlackMs));
+      std::lerp(kCareful, kCarefulWithSlack, ramp(slack_ms, kLittleSlackMs, kAmpleSlackMs)) -
+      kLessOnThinRelays * ramp(strain.typical_relay.kbps(), kOrdinaryRelay.kbps(), kThinRelay.kbps());
 
   // Both come from the cameras' announced rates, so a gateway that has only just taken over agrees with the
   // rest.
-  const double cut_already =
-      std::max(ramp(strain.of_full_load, 0.98, 0.92), ramp(strain.present / bold, 1, 1.04));
+  const double overrun = strain.starting ? 0 : ramp(strain.present / bold, kOverrunFrom, kOverrunBy);
+  const double cut_already = std::max(ramp(strain.of_full_load, 0.98, 0.92), overrun);
   const double cut_needed =
       ramp(strain.lasting / strain.of_full_load, kAlwaysBearable - 0.04, kAlwaysBearable);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));

@@ -14,6 +14,8 @@ struct Strain {
       1;                   // the present load as a share of what it would be with every camera at its ceiling
   Duration queue{};        // that symbols meet at the relays
   Duration least_slack{};  // what the worst receiver's frames have to spare, after one repair
+  Rate typical_relay = Rate::from_kbps(20'000);  // the capacity of the one that a symbol is likely to meet
+  bool starting = false;  // routes are still forming, which looks just like an overload
 };
 
 // How busy those relays should be. Full rate is worth running them hard, for as long as the worst receiver

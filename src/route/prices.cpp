@@ -23,6 +23,7 @@ constexpr double kMostLeaning = 1.1;
 constexpr size_t kSampleSize = 6;
 // A new gateway's relays are still opening their links, and the few that are ready take all the load.
 constexpr Duration kSettling = 1s;
+constexpr Duration kStartingPeak = 3s;
 // A trunk's first subscription carries no price. Keeping the old one for 2.5 s kept an overload's lowest
 // alive.
 constexpr Duration kQuoteDueWithin = 500ms;
@@ -107,6 +108,7 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
   double load = 0;
   double present = 0;
   double queued = 0;
+  double capacity_met = 0;
   CarriedRate carried;
   const auto add = [&](const Offer& offer, double share) {
     const double load_here = share * offer.capacity.kbps() * (walled ? offer.walled : offer.lasting);
@@ -114,6 +116,7 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
     load += load_here;
     present += share * offer.capacity.kbps() * offer.utilisation;
     queued += load_here * to_ms(offer.queue);
+    capacity_met += load_here * offer.capacity.kbps();
     carried.add(offer.carried, static_cast<size_t>(load_here));
   };
   add(context_.uplink, 1);
@@ -124,7 +127,11 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
   }
   if (load <= 0) return std::nullopt;
   const double utilisation = load / capacity;
-  const Strain strain{.lasting = utilisation, .present = present / capacity, .queue = from_ms(queued / load)};
+  const Strain strain{.lasting = utilisation,
+                      .present = present / capacity,
+                      .queue = from_ms(queued / load),
+                      .typical_relay = Rate::from_kbps(capacity_met / load),
+                      .starting = now - distributing_since_ < kStartingPeak};
   const double goal = walled ? kWalledGoal : local_goal(strain, carried.rate());
   return Conditions{std::min(goal / utilisation, kMostHeadroom), carried.rate()};
 }

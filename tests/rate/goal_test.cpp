@@ -13,8 +13,8 @@ TEST(Goal, ARushOfRepairsCutsNothingWhereFullRateFits) {
 
 TEST(Goal, BusyRelaysKeepFullRateOnlyWhileTheWorstReceiverCanAffordTheirQueues) {
   EXPECT_FALSE(cuts({.lasting = 0.83, .present = 0.85, .queue = 1ms, .least_slack = 10ms}));
-  EXPECT_FALSE(cuts({.lasting = 0.83, .present = 0.85, .queue = 8ms, .least_slack = 300ms}));
-  EXPECT_TRUE(cuts({.lasting = 0.83, .present = 0.85, .queue = 8ms, .least_slack = 10ms}));
+  EXPECT_FALSE(cuts({.lasting = 0.83, .present = 0.85, .queue = 14ms, .least_slack = 300ms}));
+  EXPECT_TRUE(cuts({.lasting = 0.83, .present = 0.85, .queue = 14ms, .least_slack = 10ms}));
 }
 
 TEST(Goal, RatesThatWereCutStayDownUntilFullRateWouldFitWithRoomToSpare) {
