@@ -36,6 +36,9 @@ tidemesh_module(run tm_hosts)
 
 find_package(CLI11 REQUIRED)
 tidemesh_module(sim tm_director tm_node Threads::Threads)
+if(TARGET test_sim)
+  target_link_libraries(test_sim PRIVATE tm_judge)
+endif()
 # See sim/signature_memo.cpp.
 target_link_options(tm_sim INTERFACE
   LINKER:--wrap=crypto_sign_verify_detached LINKER:--undefined=__wrap_crypto_sign_verify_detached)

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "judge/judge.h"
 #include "sim/simulation.h"
 
 namespace tidemesh::lab {
@@ -9,6 +10,7 @@ namespace {
 using testing::AllOf;
 using testing::Each;
 using testing::Gt;
+using testing::IsEmpty;
 using testing::Lt;
 
 constexpr std::string_view kCall = R"(
@@ -47,23 +49,35 @@ talking = 1
 // A meeting with one accident from 10 to 30 s, and every node's status in each second.
 class Meeting {
  public:
-  Meeting(size_t speakers, size_t listeners, std::string_view accident, EncoderHabits encoder = {}) {
+  Meeting(size_t speakers, size_t listeners, std::string_view accident, SimOptions options = {}) {
     const Scenario scenario =
         parse_scenario(fmt::format(kCall, fmt::arg("accident", accident), fmt::arg("speakers", speakers),
                                    fmt::arg("listeners", listeners)))
             .value();
     Record record{scenario, draw_cast(scenario).value()};
-    SimOptions options{.encoder = encoder};
     for (Duration at = 8s; at < 40s; at += 1s) options.status_at.insert(at);
     options.on_status = [&](Duration now, PeerIndex, const Status& status) {
       statuses_.emplace(now, status);
     };
     simulate(record, options);
+    verdict_ = judge(record, 1);
     for (const PeerLog& log : record.peers) {
+      obedient_.push_back(log.counters.back().counters.policed_frames == 0);
       for (const auto& frame : log.sent) {
         if (frame.number && frame.at >= 10s) accepted_ = accepted_ + Rate::of(frame.bytes, 30s);
       }
     }
+  }
+
+  const Verdict& verdict() const { return verdict_; }
+
+  // The share of frames played on time, over the cameras that no node had to police.
+  double played_of_obedient_cameras() const {
+    Tally frames;
+    for (size_t peer = 0; peer < obedient_.size(); ++peer) {
+      if (obedient_[peer]) frames += verdict_.detail.by_source[peer].eligible.frames;
+    }
+    return frames.share().value();
   }
 
   // All frames that nodes took from their applications, speech included.
@@ -95,12 +109,32 @@ class Meeting {
  private:
   std::multimap<Duration, Status> statuses_;
   Rate accepted_;
+  Verdict verdict_;
+  std::vector<bool> obedient_;  // by peer
 };
 
 double spread(const std::vector<double>& values) {
   return std::ranges::max(values) / std::ranges::min(values);
 }
 double policed(const Status& status) { return static_cast<double>(status.counters.policed_frames); }
+
+double upload_kbps(const Status& status) { return status.upload.kbps(); }
+double capacity_kbps(const Status& status) { return status.capacity.kbps(); }
+
+double speech_playing(const Status& status) {
+  return std::ranges::all_of(status.streams, [](const StreamStatus& stream) {
+    return stream.track != Track::speech || stream.state == StreamState::playing;
+  });
+}
+
+// Whether, from the most wanted camera to the least, none is better off than the one before.
+double in_order_of_priority(const Status& status) {
+  std::vector<StreamState> states;
+  for (const StreamStatus& stream : status.streams) {
+    if (stream.track == Track::video) states.push_back(stream.state);
+  }
+  return std::ranges::is_sorted(states);
+}
 
 constexpr std::string_view kUntoldShortage = "up_kbps = 5000, told = false";
 
@@ -110,18 +144,58 @@ TEST(Rates, AnUntoldShortageIsSharedEquallyAndRatesReturnAfterIt) {
   EXPECT_THAT(meeting.targets(20s, 30s), Each(AllOf(Gt(130), Lt(330))));
   EXPECT_LT(spread(meeting.targets(20s, 30s)), 1.2);
   EXPECT_THAT(meeting.targets(36s, 40s), Each(400));
+  EXPECT_THAT(meeting.verdict().broken_promises, IsEmpty());
 }
 
 TEST(Rates, AnEncoderThatIsLateAndOvershootsSettlesAndIsNeverPoliced) {
-  const Meeting meeting{10, 14, kUntoldShortage, {.lag = 1s, .overshoot = 1.2}};
+  const Meeting meeting{10, 14, kUntoldShortage, {.encoder{.lag = 1s, .overshoot = 1.2}}};
   EXPECT_LT(spread(meeting.targets(20s, 30s)), 1.2);
   EXPECT_THAT(meeting.collect(39s, 40s, policed), Each(0));
+  EXPECT_THAT(meeting.verdict().broken_promises, IsEmpty());
+}
+
+TEST(Rates, WithNoCapsEachNodeFindsWhatItsLinkCanSpareAndFindsItAgainWhenThatChanges) {
+  const Meeting meeting{8, 16, "up_kbps = 6000", {.caps_told = false}};
+  const auto spares_part_of = [](double link_kbps) {
+    return Each(AllOf(Gt(0.5 * link_kbps), Lt(0.8 * link_kbps)));
+  };
+  EXPECT_THAT(meeting.collect(8s, 10s, capacity_kbps), spares_part_of(12'000));
+  EXPECT_THAT(meeting.collect(20s, 30s, upload_kbps), Each(Lt(0.8 * 6000)));
+  EXPECT_THAT(meeting.collect(36s, 40s, capacity_kbps), spares_part_of(12'000));
+  EXPECT_THAT(meeting.targets(20s, 30s), Each(Lt(330)));
+  EXPECT_THAT(meeting.targets(37s, 40s), Each(400));
+  EXPECT_THAT(meeting.verdict().broken_promises, IsEmpty());
 }
 
 TEST(Rates, AnApplicationThatIgnoresItsTargetIsPolicedAtItsOwnNode) {
-  const Meeting meeting{1, 5, "loss = 0.01", {.overshoot = 5}};
+  const Meeting meeting{1, 5, "loss = 0.01", {.encoder{.overshoot = 5}}};
   EXPECT_GT(std::ranges::max(meeting.collect(39s, 40s, policed)), 500);
   EXPECT_THAT(meeting.accepted().kbps(), AllOf(Gt(400), Lt(650)));
+}
+
+TEST(Rates, AnApplicationThatIgnoresItsTargetInAShortageCostsTheOthersLittleRateAndNoFrames) {
+  const EncoderHabits deaf{.lag = 1h, .overshoot = 20};
+  const Meeting fair{10, 14, kUntoldShortage};
+  const Meeting abused{10, 14, kUntoldShortage, {.odd_encoders{{0, deaf}}}};
+  EXPECT_GT(std::ranges::min(abused.targets(20s, 30s)), 0.85 * std::ranges::min(fair.targets(20s, 30s)));
+  EXPECT_THAT(abused.collect(39s, 40s, policed), testing::Contains(Gt(0)).Times(1));
+  EXPECT_GT(abused.played_of_obedient_cameras(), fair.played_of_obedient_cameras() - 0.01);
+}
+
+TEST(Rates, AShortDownlinkKeepsSpeechThenShedsTopLayersThenTheLeastWantedCameras) {
+  const SimOptions layered{.encoder{.layered = true}};
+  const Meeting short_by_a_little{8, 6, R"(who = { group = "listeners", count = 1 }, down_kbps = 3600)",
+                                  layered};
+  EXPECT_GT(std::ranges::max(short_by_a_little.count(StreamState::thinned, 20s, 30s)), 0);
+  EXPECT_THAT(short_by_a_little.count(StreamState::shed, 20s, 30s), Each(0));
+  EXPECT_THAT(short_by_a_little.collect(20s, 30s, in_order_of_priority), Each(1));
+
+  const Meeting short_by_a_lot{8, 6, R"(who = { group = "listeners", count = 1 }, down_kbps = 2000)",
+                               layered};
+  EXPECT_GT(std::ranges::max(short_by_a_lot.count(StreamState::thinned, 20s, 30s)), 2);
+  EXPECT_GT(std::ranges::max(short_by_a_lot.count(StreamState::shed, 20s, 30s)), 2);
+  EXPECT_THAT(short_by_a_lot.collect(20s, 30s, in_order_of_priority), Each(1));
+  EXPECT_THAT(short_by_a_lot.collect(14s, 30s, speech_playing), Each(1));
 }
 
 TEST(Rates, AShortDownlinkShedsCamerasDragsNobodyDownAndGetsThemBack) {
