@@ -25,6 +25,8 @@ constexpr Rate kOrdinaryRelay = Rate::from_kbps(11'000);
 constexpr double kUploadPerUsefulByte = 1.3;
 // Above the bold goal, since a guess must never be what tips a meeting into a cut.
 constexpr double kPlainlyShortAbove = 0.9;
+// Below the careful goal, since routes are forming. At that goal, phones missed 7% of the second second.
+constexpr double kAtTheStart = 0.56;
 
 // A mean queue hides single ones many times as long.
 constexpr double kQueuePerSlack = 1.0 / 8;
@@ -58,7 +60,7 @@ std::optional<Rate> guess_price(Rate upload, size_t copies, Rate ceiling) {
   const Rate per_copy =
       upload * (1 / (kUploadPerUsefulByte * static_cast<double>(std::max<size_t>(copies, 1))));
   if (per_copy * kPlainlyShortAbove >= ceiling) return std::nullopt;
-  return per_copy * kCareful;
+  return per_copy * kAtTheStart;
 }
 
 }  // namespace tidemesh
