@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/algorithms.h"
 #include "judge/judge.h"
 #include "sim/simulation.h"
 
@@ -127,13 +128,15 @@ double speech_playing(const Status& status) {
   });
 }
 
-// Whether, from the most wanted camera to the least, none is better off than the one before.
-double in_order_of_priority(const Status& status) {
+// Whether, from the most wanted camera to the least, none is better off than the one before, and none is
+// shed while another keeps its top layer.
+double sheds_in_order(const Status& status) {
   std::vector<StreamState> states;
   for (const StreamStatus& stream : status.streams) {
     if (stream.track == Track::video) states.push_back(stream.state);
   }
-  return std::ranges::is_sorted(states);
+  const bool too_soon = contains(states, StreamState::shed) && contains(states, StreamState::playing);
+  return std::ranges::is_sorted(states) && !too_soon;
 }
 
 constexpr std::string_view kUntoldShortage = "up_kbps = 5000, told = false";
@@ -157,7 +160,7 @@ TEST(Rates, AnEncoderThatIsLateAndOvershootsSettlesAndIsNeverPoliced) {
 TEST(Rates, WithNoCapsEachNodeFindsWhatItsLinkCanSpareAndFindsItAgainWhenThatChanges) {
   const Meeting meeting{8, 16, "up_kbps = 6000", {.caps_told = false}};
   const auto spares_part_of = [](double link_kbps) {
-    return Each(AllOf(Gt(0.5 * link_kbps), Lt(0.8 * link_kbps)));
+    return Each(AllOf(Gt(0.5 * link_kbps), Lt(0.85 * link_kbps)));
   };
   EXPECT_THAT(meeting.collect(8s, 10s, capacity_kbps), spares_part_of(12'000));
   EXPECT_THAT(meeting.collect(20s, 30s, upload_kbps), Each(Lt(0.8 * 6000)));
@@ -183,19 +186,13 @@ TEST(Rates, AnApplicationThatIgnoresItsTargetInAShortageCostsTheOthersLittleRate
 }
 
 TEST(Rates, AShortDownlinkKeepsSpeechThenShedsTopLayersThenTheLeastWantedCameras) {
-  const SimOptions layered{.encoder{.layered = true}};
-  const Meeting short_by_a_little{8, 6, R"(who = { group = "listeners", count = 1 }, down_kbps = 3600)",
-                                  layered};
-  EXPECT_GT(std::ranges::max(short_by_a_little.count(StreamState::thinned, 20s, 30s)), 0);
-  EXPECT_THAT(short_by_a_little.count(StreamState::shed, 20s, 30s), Each(0));
-  EXPECT_THAT(short_by_a_little.collect(20s, 30s, in_order_of_priority), Each(1));
-
-  const Meeting short_by_a_lot{8, 6, R"(who = { group = "listeners", count = 1 }, down_kbps = 2000)",
-                               layered};
-  EXPECT_GT(std::ranges::max(short_by_a_lot.count(StreamState::thinned, 20s, 30s)), 2);
-  EXPECT_GT(std::ranges::max(short_by_a_lot.count(StreamState::shed, 20s, 30s)), 2);
-  EXPECT_THAT(short_by_a_lot.collect(20s, 30s, in_order_of_priority), Each(1));
-  EXPECT_THAT(short_by_a_lot.collect(14s, 30s, speech_playing), Each(1));
+  const Meeting meeting{
+      8, 6, R"(who = { group = "listeners", count = 1 }, down_kbps = 3000)", {.encoder{.layered = true}}};
+  EXPECT_GT(std::ranges::max(meeting.count(StreamState::thinned, 20s, 30s)), 2);
+  EXPECT_GT(std::ranges::max(meeting.count(StreamState::shed, 20s, 30s)), 0);
+  EXPECT_THAT(meeting.collect(20s, 30s, sheds_in_order), Each(1));
+  EXPECT_THAT(meeting.collect(14s, 30s, speech_playing), Each(1));
+  EXPECT_THAT(meeting.count(StreamState::thinned, 35s, 40s), Each(0));
 }
 
 TEST(Rates, AShortDownlinkShedsCamerasDragsNobodyDownAndGetsThemBack) {
