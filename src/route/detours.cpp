@@ -1,5 +1,7 @@
 #include "route/detours.h"
 
+#include "mesh/directory.h"
+
 namespace tidemesh {
 namespace {
 
@@ -139,7 +141,8 @@ std::optional<Peer> Detours::through_anyone(const StreamRoute& stream) const {
   const auto rank = [&](Peer peer) {
     const Duration distance = context_.distance(peer);
     const bool weak = mesh.member(peer).strength < mesh.self().strength * kWeakShare;
-    return std::tuple{weak, distance < next_door, distance};
+    const bool walled_off = !reaches_allow_link(mesh.member(peer).reach, mesh.member(*stream.source).reach);
+    return std::tuple{walled_off, weak, distance < next_door, distance};
   };
   std::optional<Peer> best;
   for (const Peer peer : mesh.linked()) {

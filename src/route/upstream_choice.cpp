@@ -199,7 +199,7 @@ std::optional<Choice> UpstreamChoice::from_anchor(Instant now, const StreamRoute
     const std::optional<Peer> anchor = context_.mesh.find(run);
     if (!anchor) continue;
     context_.mesh.want_link(now, *anchor);
-    if (detours_.is_open(stream, *anchor) && !stream.subscriber(*anchor)) return Choice{*anchor, true};
+    if (detours_.is_open(stream, *anchor)) return Choice{*anchor, true};
     if (patient) break;  // all gateways should settle on the first
   }
   return std::nullopt;
