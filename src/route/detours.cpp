@@ -82,7 +82,7 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   if (!upstream->feed.source_has_room ||
       !context_.random.chance(kBypassersAtOnce / static_cast<double>(context_.mesh.members().size())))
     return std::nullopt;
-  const std::optional<Peer> entry = entry_to(stream);
+  const std::optional<Peer> entry = entry_to(now, stream);
   if (!entry) return std::nullopt;
   context_.mesh.want_link(now, *entry);
   if (!is_open(stream, *entry) || stream.takes_from(*entry) || stream.subscriber(*entry)) return std::nullopt;
@@ -93,18 +93,24 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   return worth_it ? entry : std::nullopt;
 }
 
-// The nearest to the source that this node can link to. One that is weak or behind a symmetric NAT is spared.
-std::optional<Peer> Detours::entry_to(const StreamRoute& stream) const {
+// The source, unless it is weak or behind a symmetric NAT. Then its first anchor, or one that is clearly
+// nearer.
+std::optional<Peer> Detours::entry_to(Instant now, const StreamRoute& stream) {
   const Mesh& mesh = context_.mesh;
   const Member& source = mesh.member(*stream.source);
   const bool spared =
       source.reach == Reach::symmetric || source.strength < stream.rate * kCopiesOfAStrongSource;
   if (!spared && mesh.could_link(*stream.source)) return stream.source;
+  if (contains(source.anchors, mesh.self().run)) return stream.source;
+  std::optional<Peer> nearest;
   for (const RunTag run : source.anchors) {
-    if (run == mesh.self().run) return stream.source;
-    if (const std::optional<Peer> anchor = mesh.find(run); anchor && mesh.could_link(*anchor)) return anchor;
+    const std::optional<Peer> anchor = mesh.find(run);
+    if (!anchor || !mesh.could_link(*anchor)) continue;
+    context_.mesh.want_link(now, *anchor);
+    if (!is_open(stream, *anchor)) continue;
+    if (!nearest || context_.distance(*anchor) < context_.distance(*nearest) - kLeastSaving) nearest = anchor;
   }
-  return std::nullopt;
+  return nearest;
 }
 
 std::optional<Peer> Detours::through_sibling(Instant now, const StreamRoute& stream) {
