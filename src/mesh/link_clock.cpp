@@ -90,7 +90,8 @@ Duration LinkClock::holds_for() const {
 
 ClockOffset LinkClock::offset(Instant now) const {
   const Instant until = now + holds_for();
-  const double fall = fall_ms_ > 0 ? (fall_ms_ + kStepMs) / 2 : 0;
+  const double lone = std::max(ways_[0].lone_ms, ways_[1].lone_ms) - std::max(gap_ms() - base_ms_, 0.0);
+  const double fall = std::max({fall_ms_ > 0 ? fall_ms_ + kStepMs : 0, lone - jitter_ms_, 0.0}) / 2;
   const double ageing = drift_error_ * to_ms(until - aged_to_) + std::abs(drift_) * to_ms(until - now) / 2;
   // However little is known, the truth lies between the bounds.
   const double error =
@@ -139,7 +140,11 @@ void LinkClock::tighten(Bound& bound, double apparent_ms) {
     base_ms_ = std::max(base_ms_ - 2 * (doubt_ms - std::exchange(doubted_ms_, doubt_ms)), 0.0);
     if (doubt_ms == raised_ms_) raised_ms_ = doubted_ms_ = 0;
   }
-  if (bound.count > 0) bound.tightened_ms += bound.least_ms - least_ms;
+  if (bound.count > 0) {
+    bound.tightened_ms += bound.least_ms - least_ms;
+    bound.lone_ms = std::min(least_ms < bound.least_ms ? kUnknown : bound.lone_ms,
+                             std::abs(apparent_ms - bound.least_ms));
+  }
   bound.least_ms = least_ms;
   bound.count += bound.count < UINT32_MAX;
 }
