@@ -110,7 +110,7 @@ std::optional<Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& strea
       current && !current->trunk && (stalled(now, *current) || !gateways_.usable(stream, current->peer));
   // The extra hop is too much for subscribers who could not ask for repair as it is.
   const Duration least_slack = stream.on_trunk() ? kSlackToLeaveTrunk : kSlackOffTrunk;
-  const bool pressed = stream.subscribers.front().slack < least_slack;
+  const bool pressed = stream.subscribers.front().slack < least_slack && stream.source_lost_at == kLongAgo;
   if (let_down && !stream.avoids(current->peer))
     stream.avoided.push_back({current->peer, now + kPredecessorFades});
   if (dependents > kMostDependentsOffTrunk || let_down || pressed) return from_source(now, stream);
