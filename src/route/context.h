@@ -18,6 +18,10 @@ struct Letter {
 // What the parts of the router share.
 struct RouteContext {
   static constexpr Duration kPassingQueue = 25ms;
+  // A gateway that loses 3% more than others is left for one as near, as if it were 12 ms further.
+  static constexpr double kMsPerLoss = 400;
+  static constexpr float kLossNoiseFactor = 1.5f;
+  static constexpr float kLossNoise = 0.01f;
   static constexpr Duration kStrainFrom = 3ms;
   static constexpr Duration kStrainTo = 7ms;
 
@@ -33,6 +37,7 @@ struct RouteContext {
   Rate spare;              // what the uplink has left after control traffic
   Rate mixing;             // what it spends on its wards
   double ration = 1;       // the share of its cameras that this node takes
+  float usual_loss = 1;    // on the links to its neighbours
   Room room = Room::free;
   std::vector<Letter> outbox;
 
@@ -50,14 +55,27 @@ struct RouteContext {
     return static_cast<float>(std::clamp(left, 0.0, 1.0));
   }
 
+  // Call a few times a second.
+  void measure_usual_loss() {
+    std::vector<float> losses;
+    for (const Peer peer : mesh.neighbours()) losses.push_back(loss_of(peer));
+    usual_loss = median(std::move(losses)).value_or(1);
+  }
+
   Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
 
   // The round trip by which peers are ranked. It ignores jitter and passing queues, so that choices do not
-  // flap, yet shows at once when a peer has turned badly slow.
+  // flap, yet shows at once when a peer has turned badly slow. Loss counts as distance.
   Duration distance(Peer peer) const {
     const LinkView& link = mesh.link(peer);
-    return std::max(link.base_rtt, link.rtt - kPassingQueue);
+    return std::max(link.base_rtt, link.rtt - kPassingQueue) + from_ms(kMsPerLoss * excess_loss(peer));
   }
+
+  // What a peer's own last mile seems to lose, beyond what the estimates' noise explains.
+  float excess_loss(Peer peer) const {
+    return std::max(loss_of(peer) - usual_loss * kLossNoiseFactor - kLossNoise, 0.f);
+  }
+  float loss_of(Peer peer) const { return std::min(mesh.link(peer).loss_in, mesh.link(peer).loss_out); }
 
   // Of the way from the source to this node, on idle links.
   Duration length_through(const Upstream& upstream) const {

@@ -27,6 +27,9 @@ constexpr float kLeastIdleShare = 0.04f;
 constexpr double kQuickReluctance = 4;
 constexpr double kOffersInUsualLoad = 25;
 
+// A relay's weight falls by e for each of these that it loses beyond the others.
+constexpr float kLossPerE = 0.025f;
+
 constexpr size_t kHubs = 6;
 constexpr size_t kFewestRelays = 8;
 constexpr size_t kMostRelaysPerCell = 112;
@@ -221,7 +224,7 @@ void RelayPool::review(Instant now) {
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
     const bool alive = relay.is_alive(now, link);
-    relay.weight = alive ? weight_of(relay) : 0;
+    relay.weight = alive ? weight_of(relay) * std::exp(-context_.excess_loss(relay.peer) / kLossPerE) : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;
     relay.hop_ms = static_cast<float>(to_ms(link.rtt / 2));

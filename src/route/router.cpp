@@ -115,6 +115,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
 
   const bool half = half_.due(now);
   const bool tenth = tenth_.due(now);
+  if (half) context_.measure_usual_loss();
   if (tenth) {
     audience_.review(now, pool_.typical_capacity());
     prices_.review(now);
