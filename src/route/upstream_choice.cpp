@@ -225,7 +225,10 @@ std::optional<Peer> UpstreamChoice::standby_of_upstream(const StreamRoute& strea
 }
 
 void UpstreamChoice::seek_source(Instant now, StreamRoute& stream) {
-  if (now > stream.seeking_until) stream.sought_at = now;
+  if (now > stream.seeking_until) {
+    stream.sought_at = now;
+    stream.source_answered = stream.source_answered || stream.takes_from(*stream.source);
+  }
   stream.seeking_until = now + kSeekingLapses;
   if (context_.mesh.could_link(*stream.source)) context_.mesh.want_link(now, *stream.source);
 
