@@ -127,6 +127,16 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   return best;
 }
 
+// What a peer would take on if this node died, besides the stream in question.
+double Gateways::pledged_load(const StreamRoute& stream, Peer peer) const {
+  Rate pledged;
+  for (const StreamRoute& other : context_.streams) {
+    if (other.standby != peer || other.source == stream.source || !other.on_trunk()) continue;
+    pledged = pledged + other.rate * static_cast<double>(other.subscribers.size());
+  }
+  return pledged / std::max(context_.mesh.member(peer).strength, Rate::from_kbps(1));
+}
+
 std::optional<Peer> Gateways::standby_for(const StreamRoute& stream, Among among) const {
   const double best_ms = best_remoteness_ms(stream);
   std::optional<Peer> best;
@@ -135,7 +145,7 @@ std::optional<Peer> Gateways::standby_for(const StreamRoute& stream, Among among
     if (!usable(stream, peer) || peer == stream.source) continue;
     if (among == Among::open && context_.mesh.member(peer).reach != Reach::open) continue;
     const double score = unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
-                         kUnfitnessPerLoad * load_of(peer) +
+                         kUnfitnessPerLoad * (load_of(peer) + pledged_load(stream, peer)) +
                          (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
                          (stream.standby == peer ? 0 : kUnfitnessOfChange);
     if (score < least) {

@@ -37,6 +37,7 @@ class Gateways {
   // Nor has it lately failed to get the stream.
   bool usable(const StreamRoute& stream, Peer peer) const { return usable(peer) && !stream.avoids(peer); }
   // Its round trip, less an allowance for strength and plus one for being crowded.
+  double pledged_load(const StreamRoute& stream, Peer peer) const;
   double remoteness_ms(Peer peer) const;
   float load_of(Peer peer) const;
 
