@@ -3,6 +3,7 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 
@@ -11,6 +12,22 @@ namespace tidemesh::field {
 namespace {
 
 constexpr size_t kTableBytes = 32;  // ISA-L's expansion of one weight
+
+// Shorter vectors are not worth ISA-L's while: it would go through them a byte at a time too.
+constexpr size_t kShortVector = 32;
+
+using Table = std::array<uint8_t, kTableBytes>;
+
+const Table& table_of(uint8_t weight) {
+  static const auto tables = [] {
+    std::array<uint8_t, 256> weights;
+    std::iota(weights.begin(), weights.end(), 0);
+    std::array<Table, 256> made;
+    for (uint8_t& each : weights) ec_init_tables(1, 1, &each, made[each].data());
+    return made;
+  }();
+  return tables[weight];
+}
 
 // ISA-L never writes to its inputs, but does not declare them const.
 uint8_t* as_input(ByteView bytes) { return const_cast<uint8_t*>(bytes.data()); }
@@ -23,10 +40,13 @@ uint8_t inverse(uint8_t a) { return gf_inv(a); }
 
 void add_multiple(MutableBytes sum, uint8_t weight, ByteView term) {
   if (weight == 0) return;
-  std::array<uint8_t, kTableBytes> table;
-  ec_init_tables(1, 1, &weight, table.data());
+  if (sum.size() <= kShortVector) {
+    for (size_t at = 0; at < sum.size(); ++at) sum[at] ^= multiply(weight, term[at]);
+    return;
+  }
   uint8_t* out = sum.data();
-  ec_encode_data_update(static_cast<int>(sum.size()), 1, 1, 0, table.data(), as_input(term), &out);
+  ec_encode_data_update(static_cast<int>(sum.size()), 1, 1, 0, as_input(table_of(weight)), as_input(term),
+                        &out);
 }
 
 void Sum::add(uint8_t weight, ByteView term) {
@@ -44,7 +64,8 @@ void Sum::write(MutableBytes out) {
   } else {
     const int count = static_cast<int>(count_);
     std::array<uint8_t, kMaxTerms * kTableBytes> tables;
-    ec_init_tables(count, 1, weights_.data(), tables.data());
+    for (size_t at = 0; at < count_; ++at)
+      std::ranges::copy(table_of(weights_[at]), &tables[at * kTableBytes]);
     uint8_t* sum = out.data();
     ec_encode_data(static_cast<int>(out.size()), count, 1, tables.data(), terms_.data(), &sum);
   }

@@ -9,6 +9,15 @@ constexpr int kSizeBits = 13;
 constexpr uint16_t kSizeMask = (1 << kSizeBits) - 1;
 static_assert(kMaxMixedSymbols * kMaxSymbolBytes <= kSizeMask);
 
+// Returns the part of `sum` that the symbols themselves go into.
+MutableBytes add_labels(Bytes& sum, const FrameHeader& header, ByteView weights, size_t symbol_bytes) {
+  sum.resize(std::max(sum.size(), kLabelBytes + symbol_bytes));
+  uint8_t of_labels = 0;
+  for (const uint8_t weight : weights) of_labels ^= weight;
+  field::add_multiple(MutableBytes{sum}.first(kLabelBytes), of_labels, label_of(header));
+  return MutableBytes{sum}.subspan(kLabelBytes, symbol_bytes);
+}
+
 }  // namespace
 
 Label label_of(const FrameHeader& header) {
@@ -37,18 +46,14 @@ Coefficients weights_in_mix(uint16_t seed, size_t place, size_t symbols) {
 }
 
 void add_to_mix(Bytes& sum, const FrameHeader& header, ByteView weights, ByteView combination) {
-  sum.resize(std::max(sum.size(), kLabelBytes + combination.size()));
-  uint8_t of_labels = 0;
-  for (const uint8_t weight : weights) of_labels ^= weight;
-  field::add_multiple(MutableBytes{sum}.first(kLabelBytes), of_labels, label_of(header));
-  field::add_multiple(MutableBytes{sum}.subspan(kLabelBytes, combination.size()), 1, combination);
+  field::add_multiple(add_labels(sum, header, weights, combination.size()), 1, combination);
 }
 
 void add_to_mix(Bytes& sum, const FrameHeader& header, const Generation& frame, const Coefficients& weights) {
-  std::array<uint8_t, kMaxSymbolBytes> room;
-  const MutableBytes combination{room.data(), Layout{header.sealed_bytes}.symbol_bytes};
-  frame.encode(weights, combination);
-  add_to_mix(sum, header, ByteView{weights}.first(frame.size()), combination);
+  const size_t bytes = frame.data().size() / frame.size();
+  const MutableBytes payloads = add_labels(sum, header, ByteView{weights}.first(frame.size()), bytes);
+  for (size_t at = 0; at < frame.size(); ++at)
+    field::add_multiple(payloads, weights[at], frame.data().subspan(at * bytes, bytes));
 }
 
 void add_part(Mix& mix, Bytes& sum, uint8_t seat, const Assembly& frame) {
