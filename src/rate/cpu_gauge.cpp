@@ -14,11 +14,13 @@ constexpr double kSwampedMs = 7;
 // With these two a single pause, however long, is not enough.
 constexpr double kLongestMs = 20;
 constexpr double kBlend = 0.15;
-// Of the ceiling in one update, at the longest wait and at none.
-constexpr double kMostFall = 0.08;
+// Of the ceiling in one update, at the longest wait and at none. With a rise of 5% the meeting's rates swung.
+constexpr double kMostFall = 0.04;
 constexpr double kMostRise = 0.015;
 // Relays are meant to run at about this share of their capacity, so a late one reads as just full.
 constexpr double kUsualUtilisation = 0.75;
+// It gets there in steps of this share, or a bad moment before the load has come would leave it at the floor.
+constexpr double kLongestStep = 0.08;
 // Sending this much takes a tenth of a node's time. One that is still late would gain nothing by less.
 constexpr Rate kLeastCeiling = Rate::from_kbps(5000);
 
@@ -34,7 +36,8 @@ void CpuGauge::update(Rate upload, Rate uplink) {
   late_ms_ += (std::min(mean_ms, kLongestMs) - late_ms_) * kBlend;
 
   if (late_ms_ > kBearableMs) {
-    const Rate present = std::min(ceiling_.value_or(uplink), upload * (1 / kUsualUtilisation));
+    const Rate before = ceiling_.value_or(uplink);
+    const Rate present = std::clamp(upload * (1 / kUsualUtilisation), before * (1 - kLongestStep), before);
     const double fall = kMostFall * (late_ms_ - kBearableMs) / (kLongestMs - kBearableMs);
     ceiling_ = std::max(present * (1 - fall), kLeastCeiling);
   } else if (ceiling_) {

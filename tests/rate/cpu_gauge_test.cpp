@@ -42,6 +42,15 @@ TEST_F(CpuGaugeTest, AStarvedRelayOffersAboutWhatItCanSendAndAllAgainOnceItHasTh
   EXPECT_FALSE(gauge.ceiling());
 }
 
+TEST_F(CpuGaugeTest, ABadMomentBeforeAnyLoadIsSoonForgotten) {
+  for (int update = 0; update < 4; ++update) {
+    gauge.on_datagram(30ms);
+    gauge.update(Rate{}, kUplink);
+  }
+  run_waiting(5s, 1ms);
+  EXPECT_FALSE(gauge.ceiling());
+}
+
 TEST_F(CpuGaugeTest, ANodeThatIsLateWhateverItSendsStillOffersSomething) {
   run_waiting(60s, 50ms);
   EXPECT_GT(upload(), Rate::from_kbps(3000));
