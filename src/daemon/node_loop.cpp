@@ -32,7 +32,11 @@ void NodeLoop::run() {
   ask_for_short_slices();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
     watch_socket(!batching_);
-    wait(batching_ ? batch_ : std::min(node_.next_wake() - host_now(), kLongestWait));
+    if (batching_) {
+      wait_out_batch();
+    } else {
+      wait(std::min(node_.next_wake() - host_now(), kLongestWait));
+    }
   }
 }
 
@@ -79,7 +83,7 @@ void NodeLoop::transmit() {
 void NodeLoop::weigh_load(Instant now, size_t datagrams) {
   load_wakes_ += std::max<size_t>(datagrams, 1);
   if (now - load_since_ < kLoadWindow) return;
-  batching_ = batch_ * static_cast<int64_t>(load_wakes_) > (now - load_since_) * kWakesPerBatch;
+  batching_ = batch_.length() * static_cast<int64_t>(load_wakes_) > (now - load_since_) * kWakesPerBatch;
   load_since_ = now;
   load_wakes_ = 0;
 }
@@ -98,6 +102,12 @@ void NodeLoop::watch_socket(bool wanted) {
     awaiting_socket_ = false;
     turn_soon();
   });
+}
+
+void NodeLoop::wait_out_batch() {
+  const Instant from = host_now();
+  wait(batch_.length());
+  if (!turn_wanted_) batch_.on_wait(host_now() - from);
 }
 
 // This is epoll's own timeout, in whole milliseconds. A timer would cost two more system calls in every turn.

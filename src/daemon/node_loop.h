@@ -5,6 +5,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
+#include "daemon/batch.h"
 #include "daemon/hub.h"
 #include "daemon/udp_socket.h"
 
@@ -37,6 +38,7 @@ class NodeLoop {
   void transmit();
   void weigh_load(Instant now, size_t datagrams);
   void watch_socket(bool wanted);
+  void wait_out_batch();
   void wait(Duration longest);
 
   asio::io_context& io_;
@@ -44,7 +46,7 @@ class NodeLoop {
   UdpSocket socket_;
   Node node_;
   Hub hub_;
-  const Duration batch_;
+  Batch batch_;
   std::vector<Datagram> outbox_{UdpSocket::kBatch};
 
   asio::posix::stream_descriptor readable_;  // holds the socket only while it is watched
