@@ -9,6 +9,9 @@ namespace {
 // A healthy daemon's datagrams wait 1 or 2 ms. With 4 here, starved calls had 6 to 13% less rate, and no more
 // frames on time.
 constexpr double kBearableMs = 5;
+constexpr double kPressedFromMs = 1.8;
+constexpr double kPressedToMs = 3;
+constexpr double kPressureFades = 0.01;  // in one update
 // Short of this, parity saves more frames than its datagrams cost.
 constexpr double kSwampedMs = 7;
 // With these two a single pause, however long, is not enough.
@@ -34,6 +37,9 @@ void CpuGauge::on_datagram(Duration waited) {
 void CpuGauge::update(Rate upload, Rate uplink) {
   const double mean_ms = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
   late_ms_ += (std::min(mean_ms, kLongestMs) - late_ms_) * kBlend;
+
+  const double pressed = std::clamp((late_ms_ - kPressedFromMs) / (kPressedToMs - kPressedFromMs), 0.0, 1.0);
+  pressure_ = std::max(pressed, pressure_ - kPressureFades);
 
   if (late_ms_ > kBearableMs) {
     const Rate before = ceiling_.value_or(uplink);

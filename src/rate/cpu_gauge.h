@@ -16,6 +16,9 @@ class CpuGauge {
 
   // Nothing while the processor keeps up.
   std::optional<Rate> ceiling() const { return ceiling_; }
+  // From 0 to 1: how far it is towards falling behind. Slow to fall, since work that is shed for it would
+  // bring it back.
+  double pressure() const { return pressure_; }
   // It is far behind.
   bool swamped() const;
 
@@ -23,6 +26,7 @@ class CpuGauge {
   Duration waited_{};  // in all, since the last update
   int datagrams_ = 0;
   double late_ms_ = 0;
+  double pressure_ = 0;
   std::optional<Rate> ceiling_;
 };
 

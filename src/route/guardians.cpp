@@ -8,7 +8,7 @@ namespace {
 // A stream is tight if fewer rounds of repair than this fit. At 2 the daily call's worst receiver was 5 ms
 // later, for 0.3% less upload.
 constexpr double kRounds = 2.5;
-// Where upload is scarce, those who can ask once must make do with that. A viewer that relays is about as
+// Where upload or the processor is scarce, those who can ask once must make do with that. A viewer that relays is about as
 // busy as its region.
 constexpr double kRoundsWhenBusy = 1.1;
 constexpr double kBusyFrom = 0.5;
@@ -33,6 +33,8 @@ constexpr double kMsPerLogStrength = 4;
 constexpr double kWindowShare = 0.17;  // of the deadline: how long a loss can typically wait for mixes
 constexpr double kLeastMargin = 2;
 constexpr double kMostMargin = 10;
+// A late processor misses frames that no mix could save, and mixes make it later.
+constexpr double kMostMarginWhenLate = 3.5;
 constexpr double kMarginPerMiss = 0.05;
 // The share of misses at which the least margin holds still. It grows with the margin, so that where mixes
 // are scarce they go to those who miss most.
@@ -66,7 +68,7 @@ void Guardians::forget(Peer peer) {
 
 void Guardians::count_frame(bool missed) {
   const double allowance = kMissAllowance * std::pow(margin_ / kLeastMargin, kAllowancePower);
-  margin_ = std::clamp(margin_ + kMarginPerMiss * (missed - allowance), kLeastMargin, kMostMargin);
+  margin_ = std::clamp(margin_ + kMarginPerMiss * (missed - allowance), kLeastMargin, std::lerp(kMostMargin, kMostMarginWhenLate, context_.cpu_pressure));
 }
 
 void Guardians::review(Instant now) {
@@ -95,8 +97,8 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const LinkView& link = context_.mesh.link(upstream->peer);
   const Duration loyalty = contains(seats_, stream.id) ? kTightLoyalty : 0ms;
   const bool cut = stream.following < stream.range.max * kCutBelow;
-  const double busy =
-      cut ? 1 : std::clamp((context_.uplink.utilisation - kBusyFrom) / (kBusyTo - kBusyFrom), 0.0, 1.0);
+  const double uplink_busy = (context_.uplink.utilisation - kBusyFrom) / (kBusyTo - kBusyFrom);
+  const double busy = cut ? 1 : std::clamp(uplink_busy, context_.cpu_pressure, 1.0);
   const Duration repair = from_ms(std::lerp(kRounds, kRoundsWhenBusy, busy) * to_ms(link.rtt));
   const bool in_reach = stream.overdue + kGuardianLag - loyalty < context_.deadline;
   return link.loss_in >= kLeastLoss && in_reach && stream.overdue + repair + loyalty > context_.deadline;

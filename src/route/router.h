@@ -25,6 +25,7 @@ class Router {
 
   void set_watched(std::span<const StreamId> streams);
   void set_spare(Rate spare) { context_.spare = spare; }
+  void set_cpu_pressure(double pressure) { context_.cpu_pressure = pressure; }
   void count_upload(StreamId stream, size_t bytes) { route(stream)->bytes_pushed += bytes; }
   void set_ration(double share) { context_.ration = share; }
   void handle_message(Instant now, Peer from, Message message);
