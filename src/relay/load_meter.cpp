@@ -14,17 +14,20 @@ constexpr Duration kQuickMemory = 400ms;
 // Together with the 300 ms that cameras' rates take to get here, the same age as the needed load.
 constexpr Duration kCarriedMemory = 100ms;
 constexpr Duration kWaitMemory = 200ms;
-// An overload sets off parity and repair that pass within seconds once rates are cut. An average that
-// remembered them for as long as it took to learn them kept prices 7% low, and creeping, for 20 s.
-constexpr Duration kProtectionRisesIn = 40s;
-constexpr Duration kProtectionFallsIn = 2s;
+// An overload sets off repair that passes within seconds once rates are cut, and is soon forgotten.
+constexpr Duration kRepairRisesIn = 40s;
+constexpr Duration kRepairFallsIn = 2s;
+// Any more only fills the room that there is. Counting it made prices creep down by 9% in 15 s.
+constexpr double kLeastParity = 0.04;
 constexpr size_t kHeadersBytes = 50;  // IP, UDP and sealing
 
 }  // namespace
 
 void LoadMeter::on_queued(const Queued& parcel) {
-  (parcel.protects ? tally_.protection : tally_.needed) += parcel.bytes + kHeadersBytes;
-  tally_.walled += parcel.walled ? parcel.bytes + kHeadersBytes : 0;
+  const size_t bytes = parcel.bytes + kHeadersBytes;
+  tally_.needed += parcel.purpose == Parcel::Purpose::needed ? bytes : 0;
+  tally_.repair += parcel.purpose == Parcel::Purpose::repair ? bytes : 0;
+  tally_.walled += parcel.walled ? bytes : 0;
   tally_.backlog += parcel.backlog;
   ++tally_.parcels;
 }
@@ -45,11 +48,10 @@ void LoadMeter::update(Instant now, const Counters& counters) {
   // As it is queued, not as it leaves: a backlog would make it older than the cameras' rates.
   follow(needed_, tally.needed + new_control_bytes, kQuickMemory);
   follow(walled_, tally.walled, kQuickMemory);
-  follow(protection_, tally.protection);
+  follow(repair_, tally.repair);
   if (needed_ > Rate{}) {
-    const double surprise = std::min(protection_ / needed_, 1.0) - usual_protection_;
-    usual_protection_ +=
-        surprise * weight_of(elapsed, surprise > 0 ? kProtectionRisesIn : kProtectionFallsIn);
+    const double surprise = std::min(repair_ / needed_, 1.0) - usual_repair_;
+    usual_repair_ += surprise * weight_of(elapsed, surprise > 0 ? kRepairRisesIn : kRepairFallsIn);
   }
   carried_.fade(weight_of(elapsed, kCarriedMemory));
 
@@ -63,7 +65,7 @@ Offer LoadMeter::offer(Rate capacity) const {
   return {.capacity = capacity,
           .utilisation = share(demand_),
           .queue = wait_,
-          .lasting = share(needed_ * (1 + usual_protection_)),
+          .lasting = share(needed_ * (1 + kLeastParity + usual_repair_)),
           .walled = share(walled_),
           .carried = carried_.rate()};
 }

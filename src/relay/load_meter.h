@@ -2,6 +2,7 @@
 
 #include "base/status.h"
 #include "rate/price.h"
+#include "relay/parcel_queue.h"
 #include "route/messages.h"
 
 namespace tidemesh {
@@ -13,7 +14,7 @@ class LoadMeter {
 
   struct Queued {
     size_t bytes;
-    bool protects;     // it is parity, repair or a request for that
+    Parcel::Purpose purpose;
     bool walled;       // it is for a peer behind a symmetric NAT
     Duration backlog;  // ahead of it
   };
@@ -35,7 +36,7 @@ class LoadMeter {
     size_t sent = 0;
     size_t dropped = 0;
     size_t needed = 0;
-    size_t protection = 0;
+    size_t repair = 0;
     size_t walled = 0;
     int parcels = 0;
     Duration backlog{};  // that those met, in all
@@ -48,8 +49,8 @@ class LoadMeter {
   Rate upload_;
   Rate demand_;
   Rate needed_;  // the demand without parity and repair
-  Rate protection_;
-  double usual_protection_ = 0.08;  // as a share of what is needed; near the least that it has lately been
+  Rate repair_;
+  double usual_repair_ = 0.05;  // as a share of what is needed; near the least that it has lately been
   Rate walled_;
   Rate control_;
   CarriedRate carried_;

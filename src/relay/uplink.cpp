@@ -36,8 +36,7 @@ void Uplink::send(Instant now, Parcel parcel) {
     ++counters_.expired_symbols;
     load_.on_dropped(bytes);
   } else {
-    const bool protects = parcel.purpose != Parcel::Purpose::needed;
-    load_.on_queued({bytes, protects, mesh_.member(parcel.to).reach == Reach::symmetric, backlog()});
+    load_.on_queued({bytes, parcel.purpose, mesh_.member(parcel.to).reach == Reach::symmetric, backlog()});
     parcels_.push(std::move(parcel));
   }
 }
