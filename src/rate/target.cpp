@@ -23,6 +23,9 @@ constexpr Duration kUntried = 500ms;  // a ceiling that has not held this long n
 // A price has risen when it stays this far above the settled one, or above the ceiling, for this long.
 constexpr double kLeastRise = 0.25;
 constexpr Duration kConfirmation = 400ms;
+// A new camera goes by a low guess at first, and must then catch up with the others in full.
+constexpr Duration kYoung = 4s;
+constexpr double kLeastRiseWhileYoung = 0.03;
 
 // After a move, the average's memory grows with the time since.
 constexpr Duration kShortestMemory = 250ms;
@@ -80,7 +83,8 @@ bool Target::has_fallen(Instant now, Duration elapsed, double latest) {
 
 bool Target::has_risen(Instant now) {
   const double ceiling = std::log(range_.max.kbps());
-  const bool above = recent_ - settled_ > kLeastRise || (recent_ > ceiling && settled_ < ceiling);
+  const double least = now - started_at_ < kYoung ? kLeastRiseWhileYoung : kLeastRise;
+  const bool above = recent_ - settled_ > least || (recent_ > ceiling && settled_ < ceiling);
   above_since_ = above ? std::min(above_since_, now) : kNever;
   return now - above_since_ >= kConfirmation;
 }
