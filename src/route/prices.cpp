@@ -66,7 +66,7 @@ std::optional<Rate> Prices::going_rate() const {
 void Prices::lean_on_neighbours() {
   const std::optional<Rate> agreed = going_rate();
   if (!agreed) return;
-  if (!local_) local_ = Conditions{.headroom = 1, .carried = *agreed};
+  if (!local_ || local_->alone) local_ = Conditions{.headroom = 1, .carried = *agreed};
   local_->headroom = std::clamp(load_ratio(*agreed, local_->carried), local_->headroom / kMostLeaning,
                                 local_->headroom * kMostLeaning);
 }
@@ -120,10 +120,13 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
     carried.add(offer.carried, static_cast<size_t>(load_here));
   };
   add(context_.uplink, 1);
+  bool alone = true;
   for (const Relay& relay : pool_.relays()) {
     const bool serves =
         std::ranges::any_of(sample, [&](Peer peer) { return relay.path_ms(peer).has_value(); });
-    if (serves && now - relay.offered_at < kOfferCountsFor) add(relay.offer, worth_of(relay.peer));
+    if (!serves || now - relay.offered_at >= kOfferCountsFor) continue;
+    add(relay.offer, worth_of(relay.peer));
+    alone = false;
   }
   if (load <= 0) return std::nullopt;
   const double utilisation = load / capacity;
@@ -133,7 +136,7 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
                       .typical_relay = Rate::from_kbps(capacity_met / load),
                       .starting = now - distributing_since_ < kStartingPeak};
   const double goal = walled ? kWalledGoal : local_goal(strain, carried.rate());
-  return Conditions{std::min(goal / utilisation, kMostHeadroom), carried.rate()};
+  return Conditions{std::min(goal / utilisation, kMostHeadroom), carried.rate(), alone};
 }
 
 double Prices::local_goal(Strain strain, Rate carried) const {

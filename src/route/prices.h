@@ -30,6 +30,7 @@ class Prices {
   struct Conditions {
     double headroom;  // how many times its load the crossing could take
     Rate carried;
+    bool alone = false;  // this node has no relays there, and speaks only of itself
   };
 
   Crossing crossing_of(const Subscriber& subscriber) const;
