@@ -23,12 +23,42 @@ constexpr double kMostLeaning = 1.1;
 constexpr size_t kSampleSize = 6;
 // A new gateway's relays are still opening their links, and the few that are ready take all the load.
 constexpr Duration kSettling = 1s;
+// With 40 cameras starting at 1.5 times demand, relays' queues were 30 ms for the first 2 s and 7 ms after.
 constexpr Duration kStartingPeak = 3s;
 // A trunk's first subscription carries no price. Keeping the old one for 2.5 s kept an overload's lowest
 // alive.
 constexpr Duration kQuoteDueWithin = 500ms;
 
 bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.feeds_trunks(); }
+
+// Some relays taken together. Rates are in kbit/s.
+struct OfferSum {
+  bool only_walled;  // whatever else open relays carry could go elsewhere
+  double capacity = 0;
+  double load = 0;
+  double present = 0;
+  // These two are weighted by load, as symbols meet them.
+  double queue_ms = 0;
+  double capacity_met = 0;
+  CarriedRate carried;
+
+  void add(const Offer& offer, double worth) {
+    const double load_here = worth * offer.capacity.kbps() * (only_walled ? offer.walled : offer.lasting);
+    capacity += worth * offer.capacity.kbps();
+    load += load_here;
+    present += worth * offer.capacity.kbps() * offer.utilisation;
+    queue_ms += load_here * to_ms(offer.queue);
+    capacity_met += load_here * offer.capacity.kbps();
+    carried.add(offer.carried, static_cast<size_t>(load_here));
+  }
+
+  Strain strain() const {
+    return {.lasting = load / capacity,
+            .present = present / capacity,
+            .queue = from_ms(queue_ms / load),
+            .typical_relay = Rate::from_kbps(capacity_met / load)};
+  }
+};
 
 }  // namespace
 
@@ -102,41 +132,22 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
   const std::vector<Peer> sample = sample_of(crossing);
   if (sample.empty()) return std::nullopt;
 
-  // Whatever else open relays carry could go elsewhere.
   const bool walled = crossing == Crossing::walled;
-  double capacity = 0;
-  double load = 0;
-  double present = 0;
-  double queued = 0;
-  double capacity_met = 0;
-  CarriedRate carried;
-  const auto add = [&](const Offer& offer, double share) {
-    const double load_here = share * offer.capacity.kbps() * (walled ? offer.walled : offer.lasting);
-    capacity += share * offer.capacity.kbps();
-    load += load_here;
-    present += share * offer.capacity.kbps() * offer.utilisation;
-    queued += load_here * to_ms(offer.queue);
-    capacity_met += load_here * offer.capacity.kbps();
-    carried.add(offer.carried, static_cast<size_t>(load_here));
-  };
-  add(context_.uplink, 1);
+  OfferSum sum{.only_walled = walled};
+  sum.add(context_.uplink, 1);
   bool alone = true;
   for (const Relay& relay : pool_.relays()) {
     const bool serves =
         std::ranges::any_of(sample, [&](Peer peer) { return relay.path_ms(peer).has_value(); });
     if (!serves || now - relay.offered_at >= kOfferCountsFor) continue;
-    add(relay.offer, worth_of(relay.peer));
+    sum.add(relay.offer, worth_of(relay.peer));
     alone = false;
   }
-  if (load <= 0) return std::nullopt;
-  const double utilisation = load / capacity;
-  const Strain strain{.lasting = utilisation,
-                      .present = present / capacity,
-                      .queue = from_ms(queued / load),
-                      .typical_relay = Rate::from_kbps(capacity_met / load),
-                      .starting = now - distributing_since_ < kStartingPeak};
-  const double goal = walled ? kWalledGoal : local_goal(strain, carried.rate());
-  return Conditions{std::min(goal / utilisation, kMostHeadroom), carried.rate(), alone};
+  if (sum.load <= 0) return std::nullopt;
+  Strain strain = sum.strain();
+  strain.starting = now - distributing_since_ < kStartingPeak;
+  const double goal = walled ? kWalledGoal : local_goal(strain, sum.carried.rate());
+  return Conditions{std::min(goal / strain.lasting, kMostHeadroom), sum.carried.rate(), alone};
 }
 
 double Prices::local_goal(Strain strain, Rate carried) const {
