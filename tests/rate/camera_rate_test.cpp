@@ -29,6 +29,16 @@ TEST_F(Camera, StartsAtItsCeilingAndIsToldSoOnce) { EXPECT_THAT(run(10s, std::nu
 
 TEST_F(Camera, NoPriceTakesItBelowItsFloor) { EXPECT_EQ(run(5s, kbps(10)).back(), 100); }
 
+TEST_F(Camera, FollowsALargeFallWithinAThirdOfASecond) {
+  run(5s, kbps(800));
+  EXPECT_NEAR(run(300ms, kbps(250)).back(), 250, 1);
+}
+
+TEST_F(Camera, ReturnsToItsCeilingAsSoonAsThePriceAllows) {
+  run(10s, kbps(350));
+  EXPECT_EQ(run(2s, kbps(420)).back(), 400);
+}
+
 TEST_F(Camera, StopsWhileItsOwnUplinkCannotCarryTheFloor) {
   run(5s, kbps(50));
   EXPECT_THAT(run(1s, kbps(50), kbps(60)), ElementsAre());

@@ -22,6 +22,13 @@ TEST(Goal, RatesThatWereCutStayDownUntilFullRateWouldFitWithRoomToSpare) {
   EXPECT_GT(utilisation_goal({.lasting = 0.56, .present = 0.6, .of_full_load = 0.8}), 0.56 / 0.8);
 }
 
+TEST(Goal, ThePeakWhileRoutesFormIsNoReasonForADeepCut) {
+  Strain strain{.lasting = 0.8, .present = 1, .queue = 30ms};
+  EXPECT_LT(utilisation_goal(strain), 0.7);
+  strain.starting = true;
+  EXPECT_GT(utilisation_goal(strain), 0.75);
+}
+
 TEST(Goal, ANewCameraStartsBelowItsCeilingOnlyWhereUploadIsPlainlyShort) {
   const Rate ceiling = Rate::from_kbps(400);
   EXPECT_EQ(guess_price(ceiling * 1500, 1000, ceiling), std::nullopt);
