@@ -21,11 +21,12 @@ class Batch {
   }
 
  private:
-  // Far apart, since waking less is itself what makes room.
-  static constexpr double kCrowdedAboveMs = 1.5;
+  // Nodes overslept by 0.12 ms on a machine that was 65% busy, and 0.23 at 85%. With 1.5 here, a machine
+  // stayed full.
+  static constexpr double kCrowdedAboveMs = 0.5;
   static constexpr double kRoomyBelowMs = 0.3;
   // With these two, a pause is not taken for a crowd.
-  static constexpr Duration kLongestCounted = 10ms;
+  static constexpr Duration kLongestCounted = 5ms;
   static constexpr double kMemory = 128;
 
   Duration usual_;

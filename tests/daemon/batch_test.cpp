@@ -16,7 +16,7 @@ TEST(Batch, DoublesWhileTheNodeQueuesForACoreButNotForOnePause) {
   EXPECT_EQ(batch.length(), 2ms);
 
   oversleep(batch, 3ms, 200);
-  oversleep(batch, 800us, 1000);
+  oversleep(batch, 400us, 1000);
   EXPECT_EQ(batch.length(), 4ms);
 
   oversleep(batch, 100us, 500);
