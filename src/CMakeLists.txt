@@ -25,6 +25,10 @@ tidemesh_module(daemon tm_node tm_client tm_media tm_page_files
 set_source_files_properties(daemon/command_line.cpp PROPERTIES COMPILE_DEFINITIONS TIDEMESH_VERSION="${PROJECT_VERSION}")
 add_executable(tidemesh daemon/main.cpp)
 target_link_libraries(tidemesh PRIVATE tm_daemon)
+if(NOT TIDEMESH_SANITIZE)
+  find_package(mimalloc REQUIRED)  # the C library's allocator was a tenth of a node's time: see journal/cpu.md
+  target_link_libraries(tidemesh PRIVATE mimalloc)
+endif()
 if(TARGET test_daemon)
   target_compile_definitions(test_daemon PRIVATE TIDEMESH_PROGRAM="$<TARGET_FILE:tidemesh>")
   add_dependencies(test_daemon tidemesh)
