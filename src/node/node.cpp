@@ -99,6 +99,7 @@ struct Node::Parts {
   void switch_track(Instant now, Track which, bool on) {
     const bool was_on = std::exchange(track(which).on, on);
     announce_at = was_on && !on ? now + deadline() : now;
+    members_changed = true;
     announce_tracks(now);
   }
 
@@ -106,7 +107,6 @@ struct Node::Parts {
     if (now < announce_at) return;
     announce_at = kNever;
     mesh.set_tracks(now, track(Track::video).on, track(Track::speech).on);
-    members_changed = true;
   }
 
   void go_on_leaving(Instant now) {
@@ -280,10 +280,13 @@ Status Node::status(Instant now) const {
 
 std::vector<MemberStatus> Node::members() const {
   const Mesh& mesh = parts_->mesh;
-  std::vector<MemberStatus> members;
-  const auto add = [&](const Member& m) { members.push_back({m.id, m.name, m.camera, m.microphone}); };
-  add(mesh.self());
-  for (const Peer peer : mesh.members()) add(mesh.member(peer));
+  // Its own user sees a track go off at once, though the others have yet to be told.
+  std::vector<MemberStatus> members{
+      {id(), mesh.self().name, parts_->track(Track::video).on, parts_->track(Track::speech).on}};
+  for (const Peer peer : mesh.members()) {
+    const Member& member = mesh.member(peer);
+    members.push_back({member.id, member.name, member.camera, member.microphone});
+  }
   return members;
 }
 
