@@ -2,7 +2,7 @@
 
 Why Tidemesh is as it is. Each entry gives a problem, what was tried with its measured figures, what was chosen, and what we guessed wrong.
 Figures are from the commit of their day; the current ones are in [docs/results](../docs/results/README.md).
-Start with [the job](the-job.md), then [gateways](gateways.md), [spreading](spreading.md) and [repair](repair.md).
+Start with [the job](the-job.md), then [gateways](gateways.md), [spreading](spreading.md), [last-moment](last-moment.md) and [guardians](guardians.md).
 
 ## The job, and other ways to do it
 
@@ -19,6 +19,9 @@ Start with [the job](the-job.md), then [gateways](gateways.md), [spreading](spre
 - [spreading](spreading.md): a tree of relays for every symbol.
 - [generation-size](generation-size.md): why a generation is one frame.
 - [repair](repair.md): parity, requests and mixes, and who gets which.
+- [last-moment](last-moment.md): why a late request beats parity, and how a gateway tells a false alarm.
+- [guardians](guardians.md): coding across all of a viewer's streams, for those with no time to ask.
+- [parity-budget](parity-budget.md): who gets parity when uplinks or downlinks are short.
 - [overload](overload.md): three ways in which repair ate the network.
 - [corruption](corruption.md): what a relay that lies can do, and for how long.
 

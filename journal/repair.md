@@ -1,5 +1,7 @@
 # Parity, requests and mixes
 
+*This is the first design. Its rule of cost stands. Its requests, mixes and rationing were replaced: see [last-moment](last-moment.md), [guardians](guardians.md) and [parity-budget](parity-budget.md).*
+
 **The problem.** At 2% loss a hop, one frame in 18 reaches its viewer incomplete. A spare on every frame costs 54%. A request costs nearly nothing, but takes a
 round trip that a viewer across an ocean, or behind a 25 ms last mile, does not have. The daily call allows 5% useless bytes in all, and a watchable
 share of 98% needs about 99.93% of frames on time.

@@ -38,3 +38,18 @@ The daily call, seed 1, 12 s scored, unless it says otherwise. Between reruns wi
   speech and what many wait for go first. We kept 0.3, which served 92.9% of pairs against 91.3% with upload at 1.5 times demand.
 - **Runs of loss need other paths.** With every symbol sent the direct way, `slow-tail.toml` served 90.1% of pairs before its event. With a tight
   viewer's symbols on different paths it served 98.3%.
+
+## Weights that swung
+
+In `shared-relays.toml`, home lines at 85% busy showed queues of 40 to 60 ms, where random arrivals would give 6. A weight that falls as the 3.5th power of the idle share changes by 23% for each point of
+load there. Every gateway hears the same reports, about 130 ms late and smoothed over 800, so the loop has a gain of 20 and is unstable; at half load its gain is 3.5, which is why the daily call never showed it.
+
+The steep power now acts on a relay's load over 2.5 s, and the latest report only through a gentle one. On one region of that scenario with 14% less upload:
+
+| | rate | on time |
+| --- | --- | --- |
+| as it was | cut to 290 kbit/s | 99.984% |
+| a power of 1.2 | cut to 325 | 99.965% |
+| two time scales | 398 | 99.979% |
+
+With requests now able to overtake, a gateway also does better to keep more of its uplink for direct copies: 58%, not 47%.
