@@ -6,12 +6,12 @@
 namespace tidemesh {
 namespace {
 
-// A healthy daemon's datagrams wait 1 or 2 ms. With 5 here, hosts that could just keep up had their rates cut,
-// and played 97.5% of frames where they had played 99.9%.
+// A healthy daemon's datagrams wait 1 or 2 ms. With 5 here, hosts that could just keep up had their rates
+// cut, and played 97.5% of frames where they had played 99.9%.
 constexpr double kBearableMs = 9;
 // Well before that it gives up what it can do without.
 constexpr double kPressedFromMs = 1.8;
-constexpr double kPressedToMs = 3;
+constexpr double kPressedToMs = 5.4;
 constexpr double kPressureFades = 0.01;  // in one update
 // Short of this, parity saves more frames than its datagrams cost.
 constexpr double kSwampedMs = 7;

@@ -90,7 +90,6 @@ void Overlay::handle_symbol(Instant now, Instant arrived, Peer from, const Symbo
     useful = absorb(now, arrived, from, *route, symbol);
     if (useful) unmixer_.notice(route->id, symbol.frame.number);
   }
-  receiver_.count_symbol(useful);
   context_.counters.media_bytes_received += symbol.payload.size();
   if (!useful) context_.counters.useless_bytes_received += symbol.payload.size();
 }

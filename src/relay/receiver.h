@@ -18,7 +18,6 @@ class Receiver {
   // Returns whether the symbol raised a rank.
   bool absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, StreamFrames& frames,
               const Symbol& symbol);
-  void count_symbol(bool useful) { tail_price_.count_symbol(useful); }
   // Drops what is past its deadline.
   void expire(Instant now, StreamFrames& frames);
   void forget(Peer peer) { strikes_.erase(peer); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -7,24 +8,24 @@
 namespace tidemesh {
 
 // The age past which a frame is in time, but in the tail: too close to its deadline.
-Duration tail_age(Duration deadline);
+inline Duration tail_age(Duration deadline) { return from_ms(0.89 * to_ms(deadline)); }
 
 // What a receiver bids, in symbols, for a frame not to come close to its deadline. It rises until few do,
 // so parity goes to the receivers with the worst delay, and only as much as they need.
 class TailPrice {
  public:
-  explicit TailPrice(Duration deadline);
+  explicit TailPrice(Duration deadline) : tail_age_(tail_age(deadline)) {}
 
   // A frame was complete at this age.
-  void add(Duration age);
-  void count_symbol(bool useful);
+  void add(Duration age) { price_ = std::clamp(price_ + (age > tail_age_) - kAllowance, 0.0, kMost); }
   uint8_t symbols() const { return static_cast<uint8_t>(price_); }
 
  private:
-  const Duration keen_age_;
-  const Duration thrifty_age_;
-  Duration tail_age_;  // between those two, by how much this receiver already wastes
-  double waste_ = 0;
+  static constexpr double kAllowance =
+      0.007;  // the share of frames in the tail at which the price holds still
+  static constexpr double kMost = 200;
+
+  const Duration tail_age_;
   double price_ = 0;
 };
 

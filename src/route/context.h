@@ -22,6 +22,9 @@ struct RouteContext {
   static constexpr double kMsPerLoss = 400;
   static constexpr float kLossNoiseFactor = 1.5f;
   static constexpr float kLossNoise = 0.01f;
+  // Optional guards are given up over this first part of the pressure on the processor, and parity over the
+  // rest.
+  static constexpr double kLightPressure = 1.0 / 3;
   static constexpr Duration kStrainFrom = 3ms;
   static constexpr Duration kStrainTo = 7ms;
 
@@ -32,13 +35,13 @@ struct RouteContext {
   Random random;
 
   FlatMap<StreamId, StreamRoute> streams;
-  Offer uplink;            // this node's own, as last measured
-  size_t group_size = 12;  // how many subscribers one relay should serve with one symbol
-  Rate spare;              // what the uplink has left after control traffic
-  Rate mixing;             // what it spends on its wards
+  Offer uplink;             // this node's own, as last measured
+  size_t group_size = 12;   // how many subscribers one relay should serve with one symbol
+  Rate spare;               // what the uplink has left after control traffic
+  Rate mixing;              // what it spends on its wards
   double cpu_pressure = 0;  // see CpuGauge
-  double ration = 1;       // the share of its cameras that this node takes
-  float usual_loss = 1;    // on the links to its neighbours
+  double ration = 1;        // the share of its cameras that this node takes
+  float usual_loss = 1;     // on the links to its neighbours
   Room room = Room::free;
   std::vector<Letter> outbox;
 
@@ -49,11 +52,12 @@ struct RouteContext {
   bool leaving() const { return room == Room::leaving; }
   bool closed() const { return room >= Room::swamped; }
 
-  // Parity and mixes that fill a downlink make frames late, which calls for more of them. So they count for
-  // only this much, from 0 to 1.
-  float downlink_ration() const {
+  // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
+  // they count for only this much, from 0 to 1.
+  float intake_ration() const {
     const double left = to_ms(kStrainTo - mesh.downlink_strain()) / to_ms(kStrainTo - kStrainFrom);
-    return static_cast<float>(std::clamp(left, 0.0, 1.0));
+    return static_cast<float>(
+        std::clamp(std::min(left, (1 - cpu_pressure) / (1 - kLightPressure)), 0.0, 1.0));
   }
 
   // Call a few times a second.

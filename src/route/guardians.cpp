@@ -8,8 +8,8 @@ namespace {
 // A stream is tight if fewer rounds of repair than this fit. At 2 the daily call's worst receiver was 5 ms
 // later, for 0.3% less upload.
 constexpr double kRounds = 2.5;
-// Where upload or the processor is scarce, those who can ask once must make do with that. A viewer that relays is about as
-// busy as its region.
+// Where upload or the processor is scarce, those who can ask once must make do with that. A viewer that
+// relays is about as busy as its region.
 constexpr double kRoundsWhenBusy = 1.1;
 constexpr double kBusyFrom = 0.5;
 constexpr double kBusyTo = 0.7;
@@ -68,7 +68,8 @@ void Guardians::forget(Peer peer) {
 
 void Guardians::count_frame(bool missed) {
   const double allowance = kMissAllowance * std::pow(margin_ / kLeastMargin, kAllowancePower);
-  margin_ = std::clamp(margin_ + kMarginPerMiss * (missed - allowance), kLeastMargin, std::lerp(kMostMargin, kMostMarginWhenLate, context_.cpu_pressure));
+  margin_ = std::clamp(margin_ + kMarginPerMiss * (missed - allowance), kLeastMargin,
+                       std::lerp(kMostMargin, kMostMarginWhenLate, context_.cpu_pressure));
 }
 
 void Guardians::review(Instant now) {
@@ -98,7 +99,9 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const Duration loyalty = contains(seats_, stream.id) ? kTightLoyalty : 0ms;
   const bool cut = stream.following < stream.range.max * kCutBelow;
   const double uplink_busy = (context_.uplink.utilisation - kBusyFrom) / (kBusyTo - kBusyFrom);
-  const double busy = cut ? 1 : std::clamp(uplink_busy, context_.cpu_pressure, 1.0);
+  const double busy =
+      cut ? 1
+          : std::clamp(std::max(uplink_busy, context_.cpu_pressure / RouteContext::kLightPressure), 0.0, 1.0);
   const Duration repair = from_ms(std::lerp(kRounds, kRoundsWhenBusy, busy) * to_ms(link.rtt));
   const bool in_reach = stream.overdue + kGuardianLag - loyalty < context_.deadline;
   return link.loss_in >= kLeastLoss && in_reach && stream.overdue + repair + loyalty > context_.deadline;
@@ -138,7 +141,7 @@ Duration Guardians::mix_interval() const {
   const double window_ms = kWindowShare * to_ms(context_.deadline);
   const double mixes_per_ms = losses_per_ms + margin_ * std::sqrt(losses_per_ms / window_ms);
   return from_ms(std::min(1 / mixes_per_ms, window_ms) /
-                 std::max<double>(context_.downlink_ration(), kLeastRation));
+                 std::max<double>(context_.intake_ration(), kLeastRation));
 }
 
 void Guardians::dismiss_the_useless(Instant now) {
