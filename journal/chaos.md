@@ -58,6 +58,9 @@ Each was a clock that claimed more than it knew. They were found by comparing ev
 - **A meeting that split for good** (2), when all its doors restarted at once and ignored knocks meant for their earlier runs.
 - **An invitation with three dead doors** (1078), although the member who gave it could be reached.
 - **The policer** refused a fifth of the frames of a 60 fps camera whose encoder budgets for 30, in an idle meeting (23). It is more lenient at the ceiling.
+- **A camera's last frames** were dropped when the news that it was off overtook them (5032, 5374, 5492). The news now waits one deadline.
+- **A 1,500 kbit/s camera never had a "typical" frame,** so its age stayed at 3 ms, and everything that goes by a stream's age was misled.
+- **A hidden source's other anchors were passed over** if they were viewers of the gateway, which in one town they all are. It was off the air for 4 s (7168).
 
 ## Routes that suited only the daily call
 The overlay assumed regions full of peers. Where each person sits in another town, a gateway or a relay is a long way round.
@@ -89,9 +92,10 @@ little else. These figures are from before prices learnt to leave out parity tha
 `scenarios/hour.toml` has 20 people, and a crash with an empty disk every 10 s, among leaves, pauses, moves, cuts and floods. Every promise holds: 99.90% on
 time, all pairs served, and no freeze over 0.62 s. Before the fixes above it had freezes of 17 s.
 
-| minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+| most heap in use, MB, all nodes and the network | 0-10 min | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
 | --- | --- | --- | --- | --- | --- | --- |
-| most heap in use, MB, all nodes and the network | 9.37 | 9.45 | 9.67 | 9.85 | 10.39 | 10.48 |
+| as first measured | 9.37 | 9.45 | 9.67 | 9.85 | 10.39 | 10.48 |
+| later, without the simulator's spare packets | 9.01 | 8.86 | 9.25 | 9.45 | 9.66 | 9.40 |
 
-That is 12% in an hour, or 55 kB a node, so nearly flat rather than flat. Each node remembers the departed for 30 minutes, and the streams it has played up to a
-bound, and the lab keeps its list of faults; I did not measure their shares. To repeat it: `build/tests/test_sim --gtest_also_run_disabled_tests --gtest_filter='*AnHour*'`.
+I had put the first row's 12% down to nodes remembering the departed. But nodes here last only 200 s on average. The simulator keeps as many packets as were ever on their way at once, which can only
+grow, and the test now frees those. What remains goes up and down within 9%. To repeat it: `build/tests/test_sim --gtest_also_run_disabled_tests --gtest_filter='*AnHour*'`.

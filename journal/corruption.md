@@ -21,8 +21,14 @@ given to pass on. It keeps the true symbol for itself, or it would break off wit
 
 The worst pairs in three of the four runs are the liar's own, down to 66%: a shunned member loses its links, and not only its work as a relay.
 
+## Refusing a relay
+
+Waiting for four proofs cost honest viewers promise 3 in two of those seeds. And a shun only closes the viewer's own link, so its gateway went on using the liar until that admitted it.
+Now a viewer tells its upstream at the first proof, which then sends it nothing through that relay. That needs no trust, since a viewer can only bar a relay from itself.
+On the same four seeds, 99.72 to 99.83% of frames are on time and only the liar's own pairs break a promise, which the test now demands.
+
 ## What it does not do
 
-- It costs time. An honest viewer can miss 20 frames of a stream, enough to break promise 3 over a run this short.
-- A shun lasts a minute, so a liar that stays can do the same again.
+- It costs each viewer a frame or two for each gateway that uses the liar.
+- A shun lasts a minute, and a refusal for as long as the gateway keeps the relay. A liar that stays can do the same again.
 - A gateway or a source that lies is not covered by this test.

@@ -30,8 +30,24 @@ The second column also has "relay: groups go before single repairs, and a backlo
 made the six cities *worse* (90.2% on time): every region found the same shortcut, through Pune's one strong peer, and drove it to twice its
 capacity. `--tune shortcuts=0` turns the search for quicker ways off.
 
-**What it does not solve.** When five sources were cut off from every strong peer, all their gateways and anchors failed together, and tried each
-other for 3.3 s until the sources had chosen new anchors. That breaks promise 3. It would take asking the whole neighbourhood who still hears the source.
+## When the first way round is a bad one
+
+Four sources were cut off from every strong peer in a call of 80, so that their gateways, siblings and anchors all failed together. Gateways then took the stream from each other, in chains
+that crossed the ocean twice or grew too long to be accepted, and kept them for good.
+
+| seeds 1 to 3 | on time | recovery, s |
+| --- | --- | --- |
+| before | 92.2, 91.1, 92.1% | never |
+| siblings are passed down a chain, a long way is straightened, and a sibling that has lost the stream is left at once | 96.2, 96.9, 97.1% | 5.6, 6.3, 2.8 |
+| trying the source's neighbours first, known by their anchors (dropped) | 95.5, 96.5, 97.0% | never, 6.8, 3.3 |
+| a gateway without the stream stops advertising it, and takes it from a neighbour who has it | 98.4, 97.6, 98.5% | 2.9, 3.4, 2.4 |
+
+That still breaks promise 3 on six seeds of seven, since nobody knows who can hear the source until somebody happens to try. With one region cut off from another, the longest freeze went
+from 1.2 s to under 0.5 on most seeds.
+
+**Viewers who miss frames** go to the source for a saving of 15 ms, if it could serve everybody. On 79 failing chaos seeds that took the worst pairs' misses from 3.3% to 2.9%. Sending all who have no
+time for a repair, for 10 ms, was worse than nothing (65 seeds failed, against 64 and 62). So was ignoring whether the relays are short: that unsettled the rates. Offering such viewers the
+source's other gateways, or a weak source, changed nothing on 52 seeds. Going by a hidden source's *nearest* anchor did: chaos seed 7413 went from 79% on time to 97%.
 
 ## Receivers beyond reach
 

@@ -43,6 +43,41 @@ takes the stream from the source, so it can answer requests while the gateway is
 | | two | 100% | 99.960% | 98.6% | 65.7 | 6.3% |
 
 Two gateways save a third of the misses under constant deaths, not all of them, and cost every ordinary minute 1.5 ms and a point of useless bytes, because
-each source has twice the trunks. One was kept. So the aim that a viewer loses no frame when its gateway dies is not met: it loses some tenths of a second.
+each source has twice the trunks. One was kept. So the aim that a viewer loses no frame when its gateway dies is not met.
+
+## A quicker failover
+
+A death cost about eight frames: 180 ms to be sure of it, and a round trip to the source. Three changes were kept.
+
+- **Two quick probes instead of four,** if nothing at all is coming from the gateway or through its relays, and losses do not come in runs. The verdict takes about 100 ms.
+  A gateway that died between two probes used to pass for one with a queue, and was waited for 500 ms.
+- **The new upstream begins with the frames that were lost,** as far as they can still be played (`resume_at`).
+- **A gateway spreads its streams over several standbys.** Each stream used to pick the same idle one, which was then overloaded for a second or two.
+
+| `quick/churn`, seeds 1 to 3 | on time | pairs served |
+| --- | --- | --- |
+| before | 98.91, 98.91, 98.85% | 84, 81, 77% |
+| with the first two | 99.30, 99.39, 99.11% | 90, 93, 85% |
+| later, without the third | 99.34, 99.33, 99.31% | 90, 90, 88% |
+| with it | 99.40, 99.43, 99.23% | 90, 95, 86% |
+
+The third is within the noise there. It was kept on thin evidence: 9 of 14 runs of five different accidents were better for it, and the longest freeze in `nasty/moves` halved. `storm-200` with `--wake-ms 2 --stall-ms 0.5`, before
+the third, recovers in 0 to 0.3 s on seeds 1 to 4, and plays 99.94% on time.
+
+**Tried and dropped:** a standby that goes to the source on mere suspicion. It was 30 ms sooner, but gained nothing that three seeds could show (99.33% on time against 99.30%), and an
+ordinary call changed route 65 times instead of 5.
+
+`quick/churn` still misses its 99.5%, by arithmetic. Its busiest relay is mostly in London, 60 ms from the sources. What was on its way to the dead gateway, the verdict, and the round trip
+come to 280 ms, of which 120 can be played: four or five frames, on a quarter of the region's streams, every second. Only a second live gateway would save those.
+
+## Lossy members
+
+Nothing in the choice of relays and gateways looked at loss. Now what a member loses beyond its neighbours counts as distance, and lowers its weight as a relay.
+
+| 80 people, seeds 1 and 2: on time | before | after |
+| --- | --- | --- |
+| the three busiest relays begin to lose 30% | 99.71%, and 99.41% with promise 3 broken | 99.77, 99.56% |
+| they lose 10% | 99.93, 99.90% | 99.93, 99.89% |
+| 15 people lose 10% throughout | 99.94, 99.96% | 99.96, 99.97% |
 
 See also [crowded gateways](crowded-gateways.md) and [detours](detours.md).

@@ -38,10 +38,30 @@ Assuming the worst drift is honest and far simpler, but a standing queue then ea
   believe in one of over 100 ms. Only links with nothing hidden are evidence now.
 - **A hidden queue was forgiven too early,** as soon as other links saw it drain, but before this link had: 150 ms out while claiming 3. It now takes a whole review.
 
+## A sharper test than late frames
+A frame is late only if the clock is wrong, the source's last mile is as lopsided as allowed, and the frame comes in its last millisecond. So counting late frames
+finds a fault in one run of hundreds. Instead, a throwaway probe compared **every** frame's `play_by` with its true deadline, as if the source's last mile were
+the full 10 ms lopsided. A negative margin is a frame that could have been late. In a meeting like one that had played a single frame 0.06 ms late, it showed errors of 10 ms.
+
+| least margin in ms, and runs below zero | before | after |
+| --- | --- | --- |
+| 44 people whose downlinks are 1.56 times what they watch | -10.1, 3 of 7 | +0.57, 0 of 14 |
+| the same people under 20 ms of jitter | -1.2, 1 of 7 | over +0.6, 0 of 12 |
+| a third of all last miles changing length every 0.9 s | -2.7, at least 5 of 14 | -3.9, 3 of 14 |
+
+- **Two full downlinks passed for a longer path,** and undoing that as they drained by steps pushed the bounds past the truth. Yet both ends knew: their datagrams had been
+  arriving back to back for half a second. No rise is now taken for a longer path within 2 s of that.
+- **A low that only one timing reached was believed** once it was too small, or the link too new, to be undone (chaos seeds 5491, which did play frames 0.7 ms
+  late, and 7415). It now stays in doubt until another timing meets it.
+- **New links and heavy jitter** have an allowance of their own. At first it also went into measuring the drift, which kept the drift in doubt and so the allowance up:
+  8 ms claimed where 6 will do. It is now only added to the claim.
+
+None of that costs an ordinary meeting anything, and one change gains. A source's clock was aged at the worst drift, 2 ms a second, between two readings. Each reading now
+carries the drift that its links have measured. In `quick/daily-call` at 24 s, a viewer's uncertainty fell from 2.95 to 2.10 ms, and a gateway's from 1.28 to 1.03.
+
 ## What is left
-- The allowance for jitter is statistical. On 40 further seeds of the clock tests, 6 runs of 1,040 were beyond their claim by more than 0.5 ms, the worst by 2.3 ms,
-  all under 20 ms of jitter. (It was 12, until three high timings each way stopped passing for a longer path. A larger allowance hardly helped, and blunted every link.)
-  In 43 others the clock was honest, but less sharp than the test asks of its own seed.
+- The bound is tested, not proven. Its allowance for jitter is statistical, and it takes the least round trip ever seen for the path's own.
+- Last miles that keep changing length can still fool it (the last row above): one way is timed on the long path and the other on the short.
 - A queue that is already standing, and steady, when a *node* starts looks just like a lopsided last mile. A flood is recognised by its junk. Somebody else's
   traffic is not, and can make frames late by half of that queue.
 - After a suspend that stops the clock, the offset is stale until the next timing arrives. The daemon uses a clock that keeps counting.

@@ -32,7 +32,7 @@ Each of these breaks promise 3.
 The meeting with tight downlinks also broke promise 2, on five seeds of six, with frames up to 21 ms **late**. With a queue standing at both ends, a link's delay
 has risen alike both ways, and is taken for a longer path ([time.md](time.md)). Two things then went wrong. Such a link vouched that its last mile was empty, which
 misled every newer link. And when one of the queues drained in steps each as small as jitter, the offset followed it, by 15 ms, while claiming 2. With these and
-"mesh: only links that are sure of their base vouch for an empty last mile", 20 seeds of 20 s played **one** frame late, by 0.06 ms. That one is not explained.
+"mesh: only links that are sure of their base vouch for an empty last mile", 20 seeds of 20 s played **one** frame late, by 0.06 ms. [A sharper test](time.md#a-sharper-test-than-late-frames) later found what was left.
 
 `tests/calls/unmet.txt` lists the kept scenarios that do not pass. Small regions are harder than large ones. With three times the peers, and twice the cameras and upload,
 `nasty/moves` and `nasty/half-leave` passed when their small versions did not, and `nasty/no-clusters` served 99% of pairs instead of 82%. A region of 20 has two
