@@ -14,6 +14,8 @@ constexpr Duration kOutage = 1600ms;    // longer than one lost keep-alive expla
 constexpr Duration kFirstBurst = 30ms;  // after it, which comes in any order
 // Keys outlast a short cut or pause, after which the link is back in one round trip.
 constexpr Duration kKeysOutlastSilence = 8s;
+// By then the uplink's gauge has drained it, or it was a longer path.
+constexpr Duration kUnseenQueueLasts = 10s;
 
 // Links that fall due within this of each other share a wake-up.
 constexpr Duration kWakeSpacing = 20ms;
@@ -160,7 +162,16 @@ void Links::take_timing(Instant now, Instant arrived, Peer peer, const Timing& t
 
 void Links::refresh(Instant now, Peer peer) {
   Tie& own = ties_[index(peer)];
+  if (up_.empty()) alone_at_ = now;
   set_up(peer, own.link->meter.read_clock(now, own.view) && now < up_until(own.view));
+  if (own.view.up) least_base_rtt_ = std::min(least_base_rtt_, own.view.base_rtt);
+}
+
+Duration Links::unseen_queue(Instant now) const {
+  if (now > alone_at_ + kUnseenQueueLasts || up_.empty()) return {};
+  Duration least = Duration::max();
+  for (const Peer peer : up_) least = std::min(least, view(peer).base_rtt);
+  return least - least_base_rtt_;
 }
 
 void Links::set_up(Peer peer, bool up) {

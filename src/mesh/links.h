@@ -71,6 +71,7 @@ class Links {
   std::span<const Peer> up() const { return up_; }
   bool is_partner(Instant now, Peer peer) const;
   std::optional<Address> address(Peer peer) const;
+  Duration unseen_queue(Instant now) const;
   LastMile& last_mile() { return last_mile_; }
 
  private:
@@ -110,6 +111,8 @@ class Links {
   std::vector<Peer> missed_;
   Outbox outbox_;
   LastMile last_mile_;
+  Duration least_base_rtt_ = Duration::max();  // of any link, ever
+  Instant alone_at_ = kLongAgo;                // when no link was last up
   LinkView no_view_;
 };
 

@@ -111,6 +111,8 @@ bool Mesh::settled() const { return parts_->neighbourhood.settled(); }
 Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downlink_strain(); }
 float Mesh::loss_persistence() const { return parts_->links.last_mile().loss_persistence(); }
 
+Duration Mesh::unseen_queue(Instant now) const { return parts_->links.unseen_queue(now); }
+
 void Mesh::set_strength(Instant now, Rate upload) {
   parts_->self.set_strength(upload);
   parts_->propagate(now);

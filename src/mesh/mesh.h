@@ -70,6 +70,9 @@ class Mesh {
   // How likely a datagram to this node is to be lost when the one before it on its link was.
   float loss_persistence() const;
   bool losses_in_runs() const { return loss_persistence() > 0.25f; }
+  // A node that has just lost every link has none left that could see a queue on its uplink. All that it has
+  // to go by is that its nearest peer is this much further away than its nearest used to be.
+  Duration unseen_queue(Instant now) const;
   // The queue that is usual on this node's own downlink.
   Duration downlink_strain() const;
 

@@ -75,6 +75,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
     feed.path = upstream.feed.path;
     feed.path.push_back(context_.mesh.member(upstream.peer).run);
   }
+  feed.clock.uncertainty += context_.mesh.unseen_queue(now) / 2;
   const Subscriber* subscriber = stream.subscriber(to);
   if (stream.own() || stream.standby == to ||
       (subscriber && (subscriber->terms.trunk || subscriber->terms.dependents > 1)))
