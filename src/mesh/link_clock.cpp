@@ -263,7 +263,7 @@ void LinkClock::review(Instant now, double queues_ms) {
   const double absorbed = std::max(gap_ms() - base_ms_, 0.0) / 2;
   // A queue that has just drained may not have shown on this link yet, so the last review's word counts too.
   const double lately_ms = std::max(queues_ms, std::exchange(reviewed_queues_ms_, queues_ms));
-  hidden_ms_ = std::min(hidden_ms_, lately_ms);
+  if (!was_lately_full(now)) hidden_ms_ = std::min(hidden_ms_, lately_ms);
   if (lately_ms == 0) base_ms_ += kBaseCreep * std::min(2 * absorbed, kStepMs);
   if (absorbed > kStepMs && lately_ms < jitter_ms_) relearn_until_ = now + kRelearning;
 
