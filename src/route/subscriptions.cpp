@@ -126,7 +126,10 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
   Upstream& upstream = *stream.upstream;
   const bool waiting = upstream.live() ? upstream.answered_at < upstream.asked_at
                                        : now - std::max(upstream.since, upstream.live_at) < kQuickRetriesFor;
-  if (waiting && now - upstream.asked_at > context_.mesh.link(upstream.peer).rtt + kRetryMargin) {
+  // Each frame counts after a failure, so the first request is repeated without waiting for its answer.
+  const bool urgent = upstream.asked_at == upstream.since && resume_at(now, stream) > 0;
+  if (waiting &&
+      now - upstream.asked_at > (urgent ? 0ms : context_.mesh.link(upstream.peer).rtt + kRetryMargin)) {
     subscribe(now, stream, upstream);
   }
 }
