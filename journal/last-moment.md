@@ -39,7 +39,7 @@ In a quiet London, useless bytes fell from 7.9% to 5.7% and watchable frames ros
 
 - **That on-demand spares should queue behind everything else.** No difference: 99.632% against 99.630%. Pushed parity does yield, by 8 ms (99.65% against 99.58%).
 - **That earlier requests are now free.** One that the gateway ignores still uses up a round. Asking from 1.5 deviations past the mean, not 3, left the daily
-  call's worst receiver where it was and doubled its misses (99.984% against 99.992%, with two smaller changes). It is now 2.5.
+  call's worst receiver where it was and doubled its misses (99.984% against 99.992%, with two smaller changes). Even 2.5 cost `shared-relays.toml` half as many misses again, so it stayed at 3.
 - **That the standby is as good for a second try.** It does not know what is on its way, so it hears only of what is surely lost. Where losses come in runs it also gets
   every last request, because the gateway's answer takes the very path that is losing. With runs of six, that took five pairs off promise 3's list.
 

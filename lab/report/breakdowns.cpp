@@ -187,6 +187,27 @@ Table worst_peers(const Record& record, const std::string& end, const std::vecto
   return table;
 }
 
+// Those that set worst_receiver_p99_ms.
+Table slowest_receivers(const Record& record, const std::vector<Slice>& by_peer) {
+  Table table{"slowest_receivers",
+              "The slowest receivers, over their eligible frames",
+              {{"receiver"}, {"region"}, {"access_ms", 1}, {"on_time", 4}, {"p50_ms", 1}, {"p99_ms", 1}}};
+  std::vector<std::pair<double, PeerIndex>> order;
+  for (PeerIndex peer = 0; peer < by_peer.size(); ++peer) {
+    if (const auto p99_ms = by_peer[peer].eligible.delays.quantile_ms(0.99))
+      order.emplace_back(*p99_ms, peer);
+  }
+  std::ranges::sort(order, std::greater{});
+  order.resize(std::min(order.size(), kWorstReceivers));
+  for (const auto& [p99_ms, peer] : order) {
+    const PeerSpec& spec = record.cast.peers[peer];
+    const auto& eligible = by_peer[peer].eligible;
+    table.rows.push_back({spec.name, region_of(record, peer), to_ms(spec.link.access),
+                          eligible.frames.share(), eligible.delays.quantile_ms(0.5), p99_ms});
+  }
+  return table;
+}
+
 Table uploads(const Record& record, const Detail& detail, const Sorting& sorting) {
   Table table{"upload_by_" + sorting.key,
               fmt::format("Upload as a share of cap, by {}", sorting.key),
@@ -261,6 +282,7 @@ std::vector<Table> make_breakdowns(const Record& record, const Detail& detail) {
           frame_kinds(detail),
           worst_pairs(record, detail),
           worst_peers(record, "receiver", detail.by_receiver),
+          slowest_receivers(record, detail.by_receiver),
           worst_peers(record, "source", detail.by_source),
           uploads(record, detail, groups),
           uploads(record, detail, regions),

@@ -8,6 +8,8 @@ namespace {
 // Beyond the way to the ward: its clock's uncertainty, and queues. A frame that it can no longer play only
 // makes a mix harder to solve.
 constexpr Duration kArrivalMargin = 3ms;
+// Behind more than this, a mix would push out the very symbols that it is meant to protect.
+constexpr Duration kLongestBacklog = 25ms;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ void Mixer::add(Instant now, const FrameSlot& slot) {
     if (window.members.size() > kMaxMixParts) window.members.pop_front();
     if (now < window.due || window.members.empty()) continue;
     window.due = std::max(window.due, now - ward.interval / 2) + ward.interval;
-    send(now, ward, window);
+    if (context_.uplink.backlog() < kLongestBacklog) send(now, ward, window);
   }
 }
 

@@ -12,12 +12,12 @@ struct ByCaution {
   double at(double caution) const { return std::lerp(bold, cautious, caution); }
 };
 // A frame is overdue this many mean deviations past its stream's usual age.
-constexpr ByCaution kOverdueDeviations{2.5, 5};
+constexpr ByCaution kOverdueDeviations{3, 5};
 // If repair can still end within this share of the deadline, it waits, up to the limit below.
 constexpr ByCaution kPatientShare{0.62, 0.9};
 constexpr ByCaution kMostPatienceDeviations{7, 12};
 // Past this a symbol is likelier lost than slow, even to one who cannot see what is on its way.
-constexpr ByCaution kSureDeviations{2, 4};
+constexpr ByCaution kSureDeviations{2.2, 4};
 // With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
 constexpr double kEarliestDeviations = 0.3;
 

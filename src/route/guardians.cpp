@@ -8,11 +8,13 @@ namespace {
 // A stream is tight if fewer rounds of repair than this fit. At 2 the daily call's worst receiver was 5 ms
 // later, for 0.3% less upload.
 constexpr double kRounds = 2.5;
+// Or if even one would end within this last share of the deadline.
+constexpr double kTailShare = 0.18;
 // Where upload or the processor is scarce, those who can ask once must make do with that. A viewer that
 // relays is about as busy as its region.
 constexpr double kRoundsWhenBusy = 1.1;
-constexpr double kBusyFrom = 0.5;
-constexpr double kBusyTo = 0.7;
+constexpr double kBusyFrom = 0.55;
+constexpr double kBusyTo = 0.72;
 constexpr double kCutBelow = 0.95;
 constexpr double kLeastRation = 0.15;
 constexpr Duration kTightLoyalty = 6ms;
@@ -102,7 +104,9 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const double busy =
       cut ? 1
           : std::clamp(std::max(uplink_busy, context_.cpu_pressure / RouteContext::kLightPressure), 0.0, 1.0);
-  const Duration repair = from_ms(std::lerp(kRounds, kRoundsWhenBusy, busy) * to_ms(link.rtt));
+  const double rounds_ms =
+      std::max(kRounds * to_ms(link.rtt), to_ms(link.rtt) + kTailShare * to_ms(context_.deadline));
+  const Duration repair = from_ms(std::lerp(rounds_ms, kRoundsWhenBusy * to_ms(link.rtt), busy));
   const bool in_reach = stream.overdue + kGuardianLag - loyalty < context_.deadline;
   return link.loss_in >= kLeastLoss && in_reach && stream.overdue + repair + loyalty > context_.deadline;
 }
