@@ -37,6 +37,10 @@ struct ClockOffset {
   Duration uncertainty{};
   Duration wander = kMostWander;  // the most that the offset moves in a second
 
+  ClockOffset aged(Duration by) const {
+    const Duration most = std::min(wander, kMostWander);
+    return {offset, uncertainty + from_ms(to_ms(most) * to_seconds(by)), most};
+  }
   // Of two hops in a row.
   friend ClockOffset operator+(const ClockOffset& a, const ClockOffset& b) {
     return {a.offset + b.offset, a.uncertainty + b.uncertainty, a.wander + b.wander};

@@ -10,23 +10,28 @@ namespace tidemesh {
 // subscriptions, which are long-lived and well measured; the relays' clocks play no part.
 class SourceClock {
  public:
-  // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true.
+  // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true. Nor is the
+  // old one kept if it seems too generous: a new link can be too sure of itself.
   void learn(Instant now, ClockOffset reading) {
     const std::optional<ClockOffset> known = at(now);
     heard_at_ = now;
-    if (known && known->uncertainty < reading.uncertainty &&
-        std::chrono::abs(known->offset - reading.offset) <= known->uncertainty + reading.uncertainty) {
+    if (known && known->uncertainty < reading.uncertainty && !too_generous(now, reading) &&
+        reading.offset - known->offset <= known->uncertainty + reading.uncertainty) {
       return;
     }
     reading_ = reading;
     read_at_ = now;
   }
 
+  // Frames would be played late, were that reading exact.
+  bool too_generous(Instant now, const ClockOffset& reading) const {
+    const std::optional<ClockOffset> known = at(now);
+    return known && known->offset - known->uncertainty > reading.offset;
+  }
+
   std::optional<ClockOffset> at(Instant now) const {
     if (now - heard_at_ > kLifetime) return std::nullopt;
-    const Duration wander = std::min(reading_.wander, ClockOffset::kMostWander);
-    return ClockOffset{reading_.offset,
-                       reading_.uncertainty + from_ms(to_ms(wander) * to_seconds(now - read_at_)), wander};
+    return reading_.aged(now - read_at_);
   }
 
  private:

@@ -12,6 +12,7 @@ constexpr Duration kQuickRetriesFor = 1500ms;
 constexpr Duration kOverlap = 20ms;
 constexpr Duration kGiveUpChangeAfter = 1500ms;
 constexpr Duration kResumeWithin = 1s;
+constexpr Duration kClockSettles = 2s;
 constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
 constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
@@ -124,6 +125,7 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
 
   if (!stream.upstream) return;
   Upstream& upstream = *stream.upstream;
+  if (upstream.live() && now - upstream.live_since < kClockSettles) check_clock(now, stream, upstream);
   const bool waiting = upstream.live() ? upstream.answered_at < upstream.asked_at
                                        : now - std::max(upstream.since, upstream.live_at) < kQuickRetriesFor;
   // Each frame counts after a failure, so the first request is repeated without waiting for its answer.
@@ -132,6 +134,13 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
       now - upstream.asked_at > (urgent ? 0ms : context_.mesh.link(upstream.peer).rtt + kRetryMargin)) {
     subscribe(now, stream, upstream);
   }
+}
+
+// The link may be new, and if it finds that it was wrong, that must not wait for the next answer.
+void Subscriptions::check_clock(Instant now, StreamRoute& stream, const Upstream& upstream) const {
+  const ClockOffset reading =
+      upstream.feed.clock.aged(now - upstream.answered_at) + context_.mesh.link(upstream.peer).clock;
+  if (stream.clock.too_generous(now, reading)) stream.clock.learn(now, reading);
 }
 
 bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {

@@ -83,5 +83,13 @@ TEST(SourceClock, GrowsVaguerAndIsAtLastForgotten) {
   EXPECT_FALSE(clock.at(Instant{1min}));
 }
 
+TEST(SourceClock, ASurerReadingGivesWayToOneByWhichItsFramesWouldBeLate) {
+  SourceClock clock;
+  const Instant now{1h};
+  clock.learn(now, {42ms, 25ms});
+  clock.learn(now + 50ms, {1ms, 60ms});
+  EXPECT_EQ(clock.at(now + 50ms)->offset, 1ms);
+}
+
 }  // namespace
 }  // namespace tidemesh
