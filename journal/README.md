@@ -42,6 +42,8 @@ Start with [the job](the-job.md), then [gateways](gateways.md), [spreading](spre
 
 - [daemon](daemon.md): the choices made between the protocol and the machine.
 - [cpu](cpu.md): what a node costs to run.
+- [late-nodes](late-nodes.md): when the processor runs short.
+- [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
 

@@ -3,7 +3,8 @@
 A member's laptop also decodes 40 videos. The goals under the daily call's load: 0.05 of a core on average, and for the busiest
 relay 0.25 of a core and 60 MB.
 
-**Memory and the busiest relay are within their goals. The mean is at its goal on one kind of machine and a third above it on another.**
+**Memory and the busiest relay are within their goals. The mean is at its goal on one kind of machine and half above it on another.**
+This table and the sections after it are from before guardians; [the second attempt](#the-second-attempt) has the later figures.
 
 | real processes, 40 cameras, 2% loss | mean cores | busiest | most memory |
 | --- | --- | --- | --- |
@@ -74,7 +75,7 @@ one in the same batch, because symbols are spread over many relays on purpose.
 - UDP segmentation offload could carry 14%, and would save only part of the cost of those.
 - Forbidding fragments spares the kernel an IP id for each (1.4% on the Xeon), but would cut off anyone behind a tunnel narrower than 1,420 bytes.
 
-None was built.
+None was built then. Packing was later, without the parity: see [bytes.md](bytes.md).
 
 ## On a busy machine
 
@@ -97,3 +98,41 @@ The goal of 300 on one 32-core host was missed. On the EPYC VM, whose user-space
 Past about 90% busy it collapses rather than degrades. Late nodes look like lossy ones, parity and repair grow (from 1.29 to 1.4-2.2 bytes per useful byte),
 and that takes more processor still. My first comparison, at 200 peers and an earlier commit, was all in that state and told nothing; hence 100 peers above.
 The lab's lag does not show this, since the lab runs ahead of the nodes: read `busy_cores` beside it.
+
+What now happens on a full machine is in [late-nodes.md](late-nodes.md).
+
+## The second attempt
+
+The same 100 peers on EPYC VMs, three runs each. Variants in one row took turns on one VM; the VMs differed by a fifth. None of these costs any delay.
+
+| change | cores a peer, before | after | kept |
+| --- | --- | --- | --- |
+| two parcels to a datagram, and fewer rosters | 0.074, 0.067, 0.078 | 0.071, 0.072, 0.077 | yes, for its 4% of datagrams |
+| all that, and [guardians](guardians.md) | 0.070, 0.071, 0.070 | 0.079, 0.083, 0.080 | yes, for 16 ms at the 99th percentile |
+| link-time optimisation | 0.079, 0.083, 0.080 | 0.076, 0.085, 0.074 | no |
+| mimalloc on huge pages | the same | 0.071, 0.086, 0.070 | no |
+| both | the same | 0.075, 0.072, 0.072 | no |
+| mimalloc, and a link's key tables fetched at once | 0.093, 0.082, 0.077 | **0.076, 0.078, 0.072** | yes |
+
+So **a node is no cheaper than it was**: the savings about paid for the guardians, on a call where half the viewers are an ocean from the source. The last row's
+ranges overlap, as they did on the busy Xeon (36 peers, five runs each: 0.039-0.049 against 0.039-0.046).
+
+- **On the Xeon the kernel is only a third of a node**, and the rest is cache misses spread thinly: sealing 7%, the C library's allocator 10%, and nothing of ours above about 2%.
+- **Huge pages gained the most, and were refused.** With them the lab fell 15 to 20 ms behind in three of twelve crowded runs, against at most 7 ms in all the others. And on the Xeon
+  a viewer with a nearly full downlink got stuck behind its own parity in five of seven runs, and in none of six without. I take both for the stall of touching 2 MB of a virtual machine for the first time.
+- **Mixes** took one pass to combine a frame and another to add it, and made their tables each time. Without that, ISA-L's share of a simulation fell from 9.6 to 7.5%.
+- **Waking the busiest senders twice as often** seemed the cheap way to win delay, since most datagrams leave a quarter of the nodes. Simulated on `call-200.toml` it took 0.8 ms off
+  the median and nothing off the 99th percentile, for 3% more processor. The loser is "daemon, sim: wake the busiest senders twice as often; charge simulated daemons for their work".
+
+## Why real processes are later than simulated ones
+
+It is the batch. The simulator wakes a node every millisecond, and a daemon every 2.5 or so. A frame meets up to five such waits, a repair three more, and later frames buy more parity.
+With 100 peers, before guardians:
+
+| | p50 / p99 ms | useless |
+| --- | --- | --- |
+| simulated | 74.5 / 123.8 | 3.9% |
+| with `--wake-ms 2 --stall-ms 0.5` | 77.6 / 130.3 | 5.0% |
+| real, three runs | 77.6-78.7 / 130.1-130.4 | 4.7-5.5% |
+
+The 7% of the daily call on twelve hosts is not explained by that. Stalls push the right way, but not far enough: in `call-200.toml`, `--hiccup-ms 30` took useless bytes from 4.8 to 5.4%, and 10 to 4.5%.

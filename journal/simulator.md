@@ -33,6 +33,11 @@ mimalloc was chosen over the equally quick C library because that one's setting 
 
 **The whole daily call takes 1,270 CPU seconds and 2.4 GB: 228 s on 8 threads of that busy machine.** It was not timed on 32 idle cores.
 
+**Longer turns.** A peer whose last mile is longer than its region's shortest hears later and is heard later. So it may run ahead of the window and then sit out the next
+few, and is fetched into the cache less often. With that and three hot look-ups made cheaper, the figures are the same to the byte. It was timed only together with a throwaway
+checksum in place of AES-GCM: the daily call's first 17 s took 63 s on 3 cores against 93, one run each. OpenSSL had been 22% of the 93, so the part that was kept is the smaller.
+The simulator still seals for real.
+
 ## What I guessed wrong
 I expected the queues and the barrier to matter, and about 5 µs a datagram. It is nearer 13, and the lab's own share is about a tenth. The rest
 is cache misses spread evenly over the protocol: a node meets each of its hundred links about once in 30 ms, by when 599 other nodes have been through the
