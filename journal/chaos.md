@@ -4,38 +4,34 @@
 scenarios from a seed ([docs/lab.md](../docs/lab.md#chaos)): even seeds are everyday meetings, odd ones are harsh. One takes about 4 CPU seconds.
 
 ## Where it stands
-Seeds 1 to 1,000, at "mesh: more slack for a hidden queue, and no undoing of a fall on a new link":
+Three thousands of seeds, each fresh when it was run:
 
-| | everyday | harsh |
-| --- | --- | --- |
-| crashed, or broke promise 1 or 2 | **0** | **0** |
-| every promise held | 434 of 500 | 348 of 500 |
-| `on_time`: median, and the worst tenth below | 0.9998, 0.9906 | 0.9912, 0.6525 |
+| seeds | at | crashed, or wrong frames | late frames | broke promise 3 or 4: everyday, harsh | `on_time`, median: everyday, harsh |
+| --- | --- | --- | --- | --- | --- |
+| 5001-6000 | 8a06cd3 | 0 | 0 | 206 in all | |
+| 8001-9000 | "route: a gateway spreads its streams over several standbys" | 0 | **1** (8665) | 57, 131 | 0.9998, 0.9899 |
+| 9001-10000 | "route: the request that ends a failover is sent twice" | 0 | **1** (9475) | 44, 126 | 0.9999, 0.9943 |
 
-No run of chaos has ever crashed or played a wrong frame, nor did 84 harsh seeds under ASan and UBSan. Late frames were another matter: earlier versions
-had them in 3 of 200 seeds, 2 of 200, 0 of 300, 4 of 400, 2 of 500 and 4 of 598. The last fixes were found on some of the same 1,000 seeds, and a clean
-300 once came just before a batch with four. So promise 2 is well tested, and not proven.
+Both late seeds were traced and fixed ([time.md](time.md)), but **no thousand has been run since the second fix**. Earlier versions had late frames in 3 of 200 seeds, 2 of 200, 0 of 300,
+4 of 400, 2 of 500, 4 of 598 and 0 of 2,000. So promise 2 is well tested, and not proven: expect about one harsh meeting in a thousand to break it. No run has ever crashed or played a
+wrong frame, nor did 84 harsh seeds under ASan and UBSan.
 
-**The goal that every breach of promise 3 or 4 be fixed or explained is not met.** The 218 were sorted by the first row below that fits their scenario.
-A few of each were traced, not all.
+**The goal that every breach of promise 3 or 4 be fixed or explained is not met.** The last 170 were sorted by the first row below that fits. That is a sorting and no proof:
+a few seeds of most rows were traced, from earlier thousands.
 
-| the scenario has | everyday | harsh | why it fails |
+| the run has | everyday | harsh | why it fails |
 | --- | --- | --- | --- |
-| a flood that can fill a downlink | 1 | 30 | **Arithmetic.** 5,000 datagrams a second is about 28 Mbit/s, lost before the node sees it. Eligibility does not count floods. |
-| at most four open peers, and a move of them all | 2 | 9 | **Arithmetic.** Nobody has an address at which anybody can still be reached. |
-| under twice the upload that full rate needs | 2 | 6 | Rates are cut, but too slowly or not far enough: prices answer to load, and hardly to lateness. |
-| two symmetric NATs for each open peer | 11 | 23 | The open peers must carry it all. Often that is arithmetic, but the load is also shared badly: in seed 50 one is full while others idle. |
-| 20 ms of jitter, or loss times run length of 9% | 4 | 35 | One repair seldom fits, and a run of losses takes the parity too. |
-| only pairs whose floor is over 0.45 of the deadline | 9 | 2 | A floor counts one hop, and a large audience needs three or four. Each costs two last miles. |
-| only slow recovery | 11 | 12 | Mostly not traced. |
-| only an unsteady rate | 2 | 17 | Mostly cameras on uplinks of about their own rate. In all, 41 seeds have an unsteady rate. |
-| a cap overrun after an untold shrink | 1 | 3 | Seed 329 is fixed below. The other three (by 0.2, 8 and 86%) do not recur since, which may be chance. |
-| none of these | 23 | 15 | Sparse maps with runs of loss, and 1,500 kbit/s cameras, whose large frames draw needless repairs. Open. |
+| a member in the breach with no link at all for 2 s | 2 | 11 | **Arithmetic,** where traced. Every address that it knew had died, moved or been cut off. The judge counts a path that nobody can find. |
+| a flood that can fill a downlink | 0 | 9 | **Arithmetic.** 5,000 datagrams a second is about 28 Mbit/s, lost before the node sees it. Eligibility does not count floods. |
+| only slow recovery, in a window cut short by the next fault | 7 | 4 | **Arithmetic,** where traced. Frames on their way when a fault strikes are outside its grace, and a short window has few others. |
+| two symmetric NATs for each open peer | 6 | 23 | The open peers must carry it all, and rates are not cut far enough. Partly arithmetic. |
+| a camera cut to under 90% | 2 | 30 | Upload is short, often the source's own. Prices answer to load, and hardly to lateness. Open. |
+| 20 ms of jitter, or loss times run length of 9% | 4 | 14 | One repair seldom fits, and a run of losses takes the parity too. Open. |
+| only pairs whose floor is over 0.45 of the deadline | 8 | 4 | A floor counts one hop, and a weak source with a large audience needs three. Each costs two last miles. |
+| only an unsteady rate | 2 | 24 | Not traced. |
+| none of these | 13 | 7 | Open. Those traced were large frames from DSL lines and phones, which go through a hub, a gateway and a relay, and come a few milliseconds late. |
 
-Of the 64 everyday seeds that break promise 3, 34 have nothing under 95%.
-
-The last fixes were found on some of those same seeds, so a fresh thousand (5001 to 6000) were run at 8a06cd3: no crash, no breach of promise 1 or 2,
-794 that held every promise, and 206 that broke 3 or 4. Those 206 have not been looked into.
+So 33 are put down to arithmetic, and 137 are not.
 
 ## Late frames
 Each was a clock that claimed more than it knew. They were found by comparing every link's offset with the simulator's true clocks. See [time.md](time.md).

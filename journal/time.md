@@ -45,9 +45,9 @@ the full 10 ms lopsided. A negative margin is a frame that could have been late.
 
 | least margin in ms, and runs below zero | before | after |
 | --- | --- | --- |
-| 44 people whose downlinks are 1.56 times what they watch | -10.1, 3 of 7 | +0.57, 0 of 14 |
-| the same people under 20 ms of jitter | -1.2, 1 of 7 | over +0.6, 0 of 12 |
-| a third of all last miles changing length every 0.9 s | -2.7, at least 5 of 14 | -3.9, 3 of 14 |
+| 44 people whose downlinks are 1.56 times what they watch | -10.1, 3 of 7 | +0.26, 0 of 14 |
+| the same people under 20 ms of jitter | -1.2, 1 of 7 | +0.43, 0 of 12 |
+| a third of all last miles changing length every 0.9 s | -2.7, at least 5 of 14 | -4.0, 6 of 14 |
 
 - **Two full downlinks passed for a longer path,** and undoing that as they drained by steps pushed the bounds past the truth. Yet both ends knew: their datagrams had been
   arriving back to back for half a second. No rise is now taken for a longer path within 2 s of that.
@@ -55,13 +55,20 @@ the full 10 ms lopsided. A negative margin is a frame that could have been late.
   late, and 7415). It now stays in doubt until another timing meets it.
 - **New links and heavy jitter** have an allowance of their own. At first it also went into measuring the drift, which kept the drift in doubt and so the allowance up:
   8 ms claimed where 6 will do. It is now only added to the claim.
+- **A source that has lost every link cannot see its own uplink's queue** (8665, frames 44 ms late). Its new links opened behind 130 ms of its own knocks. For 10 s it now
+  counts against itself whatever its nearest peer is further away than its nearest used to be.
+- **A hidden queue was forgiven** in a lull between two fillings of a flooded downlink (8805). It now takes 2 s without one.
+- **A new link was too sure for 55 ms, and the source's clock kept that reading** as the surer one (9475, 4 ms late). A reading now gives way at once to one by which
+  its frames would be late.
 
-None of that costs an ordinary meeting anything, and one change gains. A source's clock was aged at the worst drift, 2 ms a second, between two readings. Each reading now
+None of that costs an ordinary meeting anything to speak of, and one change gains. A source's clock was aged at the worst drift, 2 ms a second, between two readings. Each reading now
 carries the drift that its links have measured. In `quick/daily-call` at 24 s, a viewer's uncertainty fell from 2.95 to 2.10 ms, and a gateway's from 1.28 to 1.03.
 
 ## What is left
 - The bound is tested, not proven. Its allowance for jitter is statistical, and it takes the least round trip ever seen for the path's own.
-- Last miles that keep changing length can still fool it (the last row above): one way is timed on the long path and the other on the short.
+- In the last thousand chaos seeds, five had a negative margin, and one of them late frames. Four still do after the last fix: 9545 by 4 ms, 9807 by 18 ms for two frames, and 9869 and 9939
+  by about 1 ms. They were not traced. A new link that meets a passing queue with each of its first few timings is one known way.
+- Last miles that keep changing length can still fool it, no less than before (the last row above): one way is timed on the long path and the other on the short.
 - A queue that is already standing, and steady, when a *node* starts looks just like a lopsided last mile. A flood is recognised by its junk. Somebody else's
   traffic is not, and can make frames late by half of that queue.
 - After a suspend that stops the clock, the offset is stale until the next timing arrives. The daemon uses a clock that keeps counting.
