@@ -60,3 +60,8 @@ A relay's weight falls with its load, but only against the others that can reach
 uplink had shrunk to 1 Mbit/s was the only candidate, so it went on getting their groups. A relay whose queue is 40 ms longer than twice its pool's now rests.
 With the three busiest relays cut to 1 Mbit/s, on two seeds, `recovery_s` went from 6.1 and 6.2 to 0.1 and 0.2 when they were told, and from 7.0 and 5.1 to 1.4 and 2.1 when
 they were not. When told, one phone still played only 97% just after the grace.
+
+## Phones behind a clogged gateway
+
+In `storm.toml`, seed 3, a region was left with two open peers, at 110% of their uplinks for a second. Groups go first in the queue, and phones cannot be put in groups, so three of them froze for 1.15 s.
+A gateway with a standing queue of 12 ms now makes its groups three times as large and sends no mixes, and the freeze is 0.7 s. Going by the backlog of the moment did the same, but set in at every key frame.

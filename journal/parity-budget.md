@@ -37,3 +37,8 @@ The worst pair in that meeting still plays 96%, which breaks promise 3. At twice
 A viewer also bids when over 0.7% of its frames come late in their deadline. On real hosts that was bistable: the same 100-peer call sent 1.23 bytes per useful byte in some runs and 1.39 to 1.51
 in others, with the old code as with the new. A little more jitter puts every far stream in the tail, and each then gets a spare on every frame. This is probably the 7% of useless bytes that real runs
 had and simulated ones did not. Guardians shorten the tail for far less, so those bids are now heeded only by a distributor that is under 45% busy. Three real runs then gave 1.24, 1.25 and 1.24.
+
+## The first four seconds
+
+Heeding bids under load had a cost that we missed at first: the misses of a stream's first seconds, while routes form, left bids that took 14 s to fade. `shared-relays.toml` had 6.7% useless bytes
+from 15 to 23 s. Those misses no longer count, and it has 2.6%.

@@ -12,6 +12,10 @@ class MissPrice {
  public:
   // Each frame in turn, once its deadline has passed.
   void add(bool missed) {
+    if (frames_ < kSettlingFrames) {
+      ++frames_;
+      return;
+    }
     // A run of misses is an outage or a queue, and parity helps with neither.
     const bool lone_miss = !std::exchange(last_missed_, missed) && missed;
     price_ = std::clamp(price_ + (lone_miss ? kPerMiss : -kPerMiss * kAllowance), 0.f, kMost);
@@ -26,6 +30,10 @@ class MissPrice {
   static constexpr float kAllowance = 0.005f;  // the share of misses at which the price holds still
   static constexpr float kMost = 160;
 
+  // Routes are still forming. Misses then bought parity worth 3% of all bytes, for the next 14 s.
+  static constexpr int kSettlingFrames = 120;
+
+  int frames_ = 0;
   float price_ = 0;
   bool last_missed_ = true;
 };

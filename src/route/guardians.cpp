@@ -10,11 +10,13 @@ namespace {
 constexpr double kRounds = 2.5;
 // Or if even one would end within this last share of the deadline.
 constexpr double kTailShare = 0.18;
-// Where upload or the processor is scarce, those who can ask once must make do with that. A viewer that
-// relays is about as busy as its region.
-constexpr double kRoundsWhenBusy = 1.1;
+constexpr Duration kUsualExcess = 32ms;  // of the age at which a frame is overdue, beyond its way's length
+// Where upload or the processor is scarce, those who can just ask once must make do with that.
+constexpr double kLeastRounds = 1.1;
 constexpr double kBusyFrom = 0.55;
 constexpr double kBusyTo = 0.72;
+constexpr double kAmpleRoom = 1.4;
+constexpr double kScantRoom = 1.15;
 constexpr double kCutBelow = 0.95;
 constexpr double kLeastRation = 0.15;
 constexpr Duration kTightLoyalty = 6ms;
@@ -91,6 +93,16 @@ void Guardians::review(Instant now) {
   mark_guarded(now, interval);
 }
 
+// From 0 to 1. A viewer that relays nothing takes no part in a region's shortage, and is among the few that
+// cannot ask. One that is only busy itself is no sign of a shortage.
+double Guardians::scarcity(const StreamRoute& stream) const {
+  if (stream.following < stream.range.max * kCutBelow) return 1;
+  const double own = (context_.uplink.utilisation - kBusyFrom) / (kBusyTo - kBusyFrom);
+  const double region = (kAmpleRoom - stream.feeding()->feed.room) / (kAmpleRoom - kScantRoom);
+  return std::clamp(std::max(std::min(own, region), context_.cpu_pressure / RouteContext::kLightPressure),
+                    0.0, 1.0);
+}
+
 bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const Upstream* upstream = stream.feeding();
   // One stream that does not come would spoil the mixes for all the others.
@@ -99,16 +111,14 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
     return false;
   const LinkView& link = context_.mesh.link(upstream->peer);
   const Duration loyalty = contains(seats_, stream.id) ? kTightLoyalty : 0ms;
-  const bool cut = stream.following < stream.range.max * kCutBelow;
-  const double uplink_busy = (context_.uplink.utilisation - kBusyFrom) / (kBusyTo - kBusyFrom);
-  const double busy =
-      cut ? 1
-          : std::clamp(std::max(uplink_busy, context_.cpu_pressure / RouteContext::kLightPressure), 0.0, 1.0);
-  const double rounds_ms =
-      std::max(kRounds * to_ms(link.rtt), to_ms(link.rtt) + kTailShare * to_ms(context_.deadline));
-  const Duration repair = from_ms(std::lerp(rounds_ms, kRoundsWhenBusy * to_ms(link.rtt), busy));
+  const Duration time = context_.deadline - loyalty;
   const bool in_reach = stream.overdue + kGuardianLag - loyalty < context_.deadline;
-  return link.loss_in >= kLeastLoss && in_reach && stream.overdue + repair + loyalty > context_.deadline;
+  const bool cannot_ask = stream.overdue + link.rtt * kLeastRounds > time;
+  // Queues do not count for this, or they would bring on the mixes that lengthen them.
+  const Duration overdue = std::min(stream.overdue, context_.length_through(*upstream) + kUsualExcess);
+  const double rounds_ms = std::max(kRounds * to_ms(link.rtt), to_ms(link.rtt) + kTailShare * to_ms(time));
+  const bool slow_to_ask = overdue + from_ms(std::lerp(rounds_ms, to_ms(link.rtt), scarcity(stream))) > time;
+  return link.loss_in >= kLeastLoss && in_reach && (cannot_ask || slow_to_ask);
 }
 
 // Returns whether they changed. Seats are given out in turn, so a mix on its way never names a reused one.

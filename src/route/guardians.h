@@ -31,6 +31,7 @@ class Guardians {
     std::vector<StreamId> covered;
   };
 
+  double scarcity(const StreamRoute& stream) const;
   bool needs_guard(Instant now, const StreamRoute& stream) const;
   bool assign_seats(Instant now);
   Duration mix_interval() const;
