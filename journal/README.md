@@ -28,6 +28,7 @@ Start with [the job](the-job.md), then [gateways](gateways.md), [spreading](spre
 ## Rates
 
 - [rates](rates.md): how cameras learn what the meeting can bear.
+- [shortage](shortage.md): the first seconds after upload falls short, narrow crossings, and how full relays may run.
 - [gauges](gauges.md): how a node finds out what its own links carry.
 
 ## Members, links and time

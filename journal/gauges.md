@@ -41,6 +41,18 @@ come back in `short-downlinks.toml`, and promise 3 allows 5. Now the receiver as
 faster than the old capacity lift the limit altogether: all were back within 2 s. If the link is still short, the queue
 shows it in under a second, and bursts are then distrusted for 30 s or more.
 
+**Loss with no queue is mostly somebody else's.** When the three open peers of a chaos meeting shrank untold, six viewers behind
+symmetric NATs lost 27 to 43% of what was sent to them, took that for their own downlinks, and two shed video for 16 s. A full
+buffer always shows some queue, so loss without one must now last 2.5 s, not 0.4.
+
+## With no cap
+`sim --no-caps` gives no node a cap. In `quick/rate-swing.toml` the fast peers then offered 22.9 Mbit/s of a mean 35.6, and 8.2 of 12.5
+during either shrink. No promise broke, and rates were those of a meeting with 70% of the upload: 170 and 179 kbit/s in the shrinks.
+
+A whole meeting showed what the model had not: **trains can overstate.** They rest on each link's least delay, and links that open
+while everybody is sending trains set theirs up to 2 ms too high. A 3 ms train "proved" 15.1 Mbit/s on a link of 12. No tail now counts
+as shorter than 4.5 ms, which brought the worst to 14.3. The median tail would cure the rest, but by our arithmetic jitter would then keep
+a recovered link from ever proving its cap. A node that never fills its link also never learns that it has shrunk, which does no harm.
+
 ## Not tested
-Real shapers with burst allowances, Wi-Fi aggregation, and sharing a link with TCP. With no cap the node takes 70% of what
-it proves and yields to any queue that it can shorten, but that has been seen only in the model.
+Real shapers with burst allowances, Wi-Fi aggregation, and sharing a link with TCP.

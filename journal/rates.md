@@ -2,7 +2,8 @@
 
 **Decision:** an explicit rate. Each gateway scales the cameras' *announced* rate by how much more, or less, its relays
 could carry, and each source takes the lowest answer. No part of the loop integrates. [docs/rates.md](../docs/rates.md)
-describes it, and [gauges.md](gauges.md) tells how capacity is measured.
+describes it, and [gauges.md](gauges.md) tells how capacity is measured. This entry is about the rule. What it took to make a
+whole meeting keep its promises under it, and the latest figures, are in [shortage.md](shortage.md).
 
 ## Three rules
 `scenarios/rate-step.toml`: 80 peers and 17 cameras; at 15 s the strong relays lose two thirds of their upload and three
@@ -75,7 +76,7 @@ others, on the busiest relays there are: the walled played 91.5% of their frames
 shrink made every strong peer look far away for half a second, so that a region's receivers all moved to one gateway and
 stayed: 81% on time for good, and 99.9% once they waited 450 ms and stopped calling a peer dead that they could still hear.
 
-## Results
+## Results of the first version
 `rate-swing.toml`, simulated. These runs were spread over an hour in which the relay layer kept changing, and the goal
 after a cut was 0.63 for seed 1 and 0.65 for the rest. No cap was breached in any, and rates were back at 400 in both later windows.
 
