@@ -80,7 +80,7 @@ With `--encoder-layers`, every narrow viewer in `short-downlinks.toml` kept all 
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | usual | 99.92% | 99.45% | 3.0 | 274, 252 | 0.97 |
 | 2 | usual | 99.97% | 99.53% | 3.0 | 281, 259 | 0.98 |
-| 3 † | usual | 99.86% | 99.60% | 2.2 | 277, 242 | 0.97 |
+| 3 | usual | 99.80% | 99.53% | 3.2 | 276, 262 | 0.97 |
 | 4 | usual | 99.76% | 99.57% | 3.1 | 278, 256 | 0.96 |
 | 5 | usual | 99.12% | 99.57% | 2.9 | 279, 256 | 0.97 |
 | 1 † | harsh | 99.65% | 99.33% | 2.4 | 274, 239 | 0.98 |
