@@ -27,6 +27,12 @@ constexpr Duration kBusyPause = 1s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kProbation = 3s;
 
+// The same error overstates more, the shorter the tail. So a large rise is taken in steps.
+Duration with_margin(Duration tail) {
+  return std::max(tail, kShortestTail) + kMargin +
+         std::max(kTrainTime - std::max(tail, kShortestTail), Duration{}) / 4;
+}
+
 }  // namespace
 
 size_t UplinkProber::poll_train(Instant now, Rate capacity) {
@@ -55,9 +61,7 @@ std::optional<Rate> UplinkProber::poll_proof(Instant now, Rate capacity, bool bu
   // The second best, so that one link with a wrong least delay proves nothing.
   std::ranges::sort(tails_);
   const Rate proof =
-      tails_.empty()
-          ? Rate{}
-          : Rate::of(train_bytes_, std::max(tails_[tails_.size() > 1 ? 1 : 0], kShortestTail) + kMargin);
+      tails_.empty() ? Rate{} : Rate::of(train_bytes_, with_margin(tails_[tails_.size() > 1 ? 1 : 0]));
   const bool risen = proof > capacity * kWorthwhileRise;
   // A lone tail may have followed a train that was lost before a narrow downlink, so it must do as well
   // again.
