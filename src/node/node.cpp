@@ -91,8 +91,11 @@ struct Node::Parts {
   StreamState state_of(Instant now, StreamId stream) const {
     const uint8_t layers = rates->layers(stream);
     if (layers == 0) return StreamState::shed;
-    if (now - playout.tally(stream).played_at >= kPlayingWithin) return delivery->diagnose(now, stream);
-    return layers < kAllLayers ? StreamState::thinned : StreamState::playing;
+    const bool playing = now - playout.tally(stream).played_at < kPlayingWithin;
+    const StreamState state = playing ? StreamState::playing : delivery->diagnose(now, stream);
+    // One that is coming back after being shed was never out of reach.
+    const bool well = state == StreamState::playing || state == StreamState::connecting;
+    return well && layers < kAllLayers ? StreamState::thinned : state;
   }
 
   // Viewers drop a track as soon as they hear that it is off, so that news waits for its last frames.
