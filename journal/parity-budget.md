@@ -42,3 +42,5 @@ had and simulated ones did not. Guardians shorten the tail for far less, so thos
 
 Heeding bids under load had a cost that we missed at first: the misses of a stream's first seconds, while routes form, left bids that took 14 s to fade. `shared-relays.toml` had 6.7% useless bytes
 from 15 to 23 s. Those misses no longer count, and it has 2.6%.
+
+Bids were also ignored for any camera whose rate had been cut. With a budget that is needless, and it cost a few slow viewers promise 3: a half-size `cameras-together` broke it on 3 of 4 seeds, and now does on one.

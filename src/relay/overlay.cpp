@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kTidyInterval = 100ms;
 constexpr double kRateBlend = 0.08;
 constexpr size_t kOverheadBytesPerFrame = 110;  // the headers of a typical frame's symbols
-constexpr double kCutBelow = 0.9;
 constexpr Duration kUnreachableAfter = 3s;
 
 }  // namespace
@@ -173,8 +172,7 @@ void Overlay::tidy(Instant now) {
   for (StreamFrames& frames : frames_) {
     receiver_.expire(now, frames);
     StreamRoute& route = *router_.route(frames.id);
-    // A camera is cut for lack of upload. So were its frames missed, and parity would only take more.
-    route.miss_price = route.following < route.range.max * kCutBelow ? 0 : frames.miss_price.symbols();
+    route.miss_price = frames.miss_price.symbols();
     if (frames.bytes_seen == 0) continue;
     const double overhead =
         kOverheadBytesPerFrame * to_ms(kTidyInterval) / to_ms(std::max<Duration>(route.frame_interval, 1ms));

@@ -14,7 +14,8 @@ constexpr Duration kUsualExcess = 32ms;  // of the age at which a frame is overd
 // Where upload or the processor is scarce, those who can just ask once must make do with that.
 constexpr double kLeastRounds = 1.1;
 constexpr double kBusyFrom = 0.55;
-constexpr double kBusyTo = 0.72;
+constexpr double kBusyFromWhenCut = 0.35;
+constexpr double kBusyRamp = 0.17;
 constexpr double kAmpleRoom = 1.4;
 constexpr double kScantRoom = 1.15;
 constexpr double kCutBelow = 0.95;
@@ -96,9 +97,10 @@ void Guardians::review(Instant now) {
 // From 0 to 1. A viewer that relays nothing takes no part in a region's shortage, and is among the few that
 // cannot ask. One that is only busy itself is no sign of a shortage.
 double Guardians::scarcity(const StreamRoute& stream) const {
-  if (stream.following < stream.range.max * kCutBelow) return 1;
-  const double own = (context_.uplink.utilisation - kBusyFrom) / (kBusyTo - kBusyFrom);
-  const double region = (kAmpleRoom - stream.feeding()->feed.room) / (kAmpleRoom - kScantRoom);
+  const bool cut = stream.following < stream.range.max * kCutBelow;
+  const double from = cut ? kBusyFromWhenCut : kBusyFrom;
+  const double own = (context_.uplink.utilisation - from) / kBusyRamp;
+  const double region = cut ? 1 : (kAmpleRoom - stream.feeding()->feed.room) / (kAmpleRoom - kScantRoom);
   return std::clamp(std::max(std::min(own, region), context_.cpu_pressure / RouteContext::kLightPressure),
                     0.0, 1.0);
 }
