@@ -13,6 +13,7 @@ TEST(Goal, ARushOfRepairsCutsNothingWhereFullRateFits) {
 
 TEST(Goal, BusyRelaysKeepFullRateOnlyWhileTheWorstReceiverCanAffordTheirQueues) {
   EXPECT_FALSE(cuts({.lasting = 0.83, .present = 0.85, .queue = 1ms, .least_slack = 10ms}));
+  EXPECT_FALSE(cuts({.lasting = 0.83, .present = 0.85, .queue = 7ms, .least_slack = 10ms}));
   EXPECT_FALSE(cuts({.lasting = 0.83, .present = 0.85, .queue = 14ms, .least_slack = 300ms}));
   EXPECT_TRUE(cuts({.lasting = 0.83, .present = 0.85, .queue = 14ms, .least_slack = 10ms}));
 }

@@ -160,7 +160,7 @@ TEST(Rates, AnEncoderThatIsLateAndOvershootsSettlesAndIsNeverPoliced) {
 TEST(Rates, WithNoCapsEachNodeFindsWhatItsLinkCanSpareAndFindsItAgainWhenThatChanges) {
   const Meeting meeting{8, 16, "up_kbps = 6000", {.caps_told = false}};
   const auto spares_part_of = [](double link_kbps) {
-    return Each(AllOf(Gt(0.5 * link_kbps), Lt(0.85 * link_kbps)));
+    return Each(AllOf(Gt(0.5 * link_kbps), Lt(0.8 * link_kbps)));
   };
   EXPECT_THAT(meeting.collect(8s, 10s, capacity_kbps), spares_part_of(12'000));
   EXPECT_THAT(meeting.collect(20s, 30s, upload_kbps), Each(Lt(0.8 * 6000)));
@@ -193,6 +193,23 @@ TEST(Rates, AShortDownlinkKeepsSpeechThenShedsTopLayersThenTheLeastWantedCameras
   EXPECT_THAT(meeting.collect(20s, 30s, sheds_in_order), Each(1));
   EXPECT_THAT(meeting.collect(14s, 30s, speech_playing), Each(1));
   EXPECT_THAT(meeting.count(StreamState::thinned, 35s, 40s), Each(0));
+}
+
+TEST(Rates, ADownlinkThatIsALittleShortLosesTopLayersAndNoCamera) {
+  const Meeting meeting{
+      8, 6, R"(who = { group = "listeners", count = 1 }, down_kbps = 3600)", {.encoder{.layered = true}}};
+  EXPECT_GT(std::ranges::max(meeting.count(StreamState::thinned, 20s, 30s)), 0);
+  EXPECT_THAT(meeting.count(StreamState::shed, 20s, 30s), Each(0));
+  EXPECT_THAT(meeting.collect(20s, 30s, sheds_in_order), Each(1));
+}
+
+TEST(Rates, ADownlinkThatIsFarTooShortKeepsSpeechAndThinsTheCamerasThatItKeeps) {
+  const Meeting meeting{
+      8, 6, R"(who = { group = "listeners", count = 1 }, down_kbps = 2000)", {.encoder{.layered = true}}};
+  EXPECT_GT(std::ranges::max(meeting.count(StreamState::thinned, 20s, 30s)), 2);
+  EXPECT_GT(std::ranges::max(meeting.count(StreamState::shed, 20s, 30s)), 2);
+  EXPECT_THAT(meeting.collect(20s, 30s, sheds_in_order), Each(1));
+  EXPECT_THAT(meeting.collect(14s, 30s, speech_playing), Each(1));
 }
 
 TEST(Rates, AShortDownlinkShedsCamerasDragsNobodyDownAndGetsThemBack) {
