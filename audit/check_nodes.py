@@ -35,10 +35,14 @@ def check_ends(record, verdicts):
     statuses = of_kind(record.story, "status")
     for at, node, _, memory in statuses:
         verdicts["memory"].expect(memory <= MOST_MEMORY, f"{record.when(at)}, node {node}: {memory >> 20} MB")
-    last = [(node, status) for at, node, status, _ in statuses if at > record.ended - 5 * SECOND]
-    for node, status in last:
-        verdicts["members"].expect(status["joined"] and status["members"] == len(last),
-                                   f"node {node} ends with {status['members']} members, of {len(last)}")
+    for [called] in of_kind(record.story, "roll-call"):
+        present = [(node, status) for at, node, status, _ in statuses if called <= at < called + 5 * SECOND]
+        for node, status in present:
+            verdicts["members"].expect(status["joined"] and status["members"] == len(present),
+                                       f"{record.when(called)}, node {node}: {status['members']} of {len(present)}")
+    for at, node, status, _ in statuses:
+        spoilt = status["counters"]["corrupt_frames"] + status["counters"]["bad_messages"]
+        verdicts["honest"].expect(not spoilt, f"{record.when(at)}, node {node} blamed honest members {spoilt} times")
 
 
 def check_wire(record, verdicts):

@@ -12,6 +12,7 @@ from timeline import Timeline, within
 
 TRACKS = ("video", "speech")
 MOST_LAG_MS = 10
+ABOUT_A_SECOND = 1500 * MS
 
 
 def lag_ms(rows):
@@ -71,13 +72,19 @@ def check_on_time(record, timeline, verdicts):
 
 
 def check_caps(record, verdict):
-    """A window of 1 s slides in steps of 5 ms. A new cap binds windows that begin 1 s after it was told."""
+    """A window of 1 s slides in steps of 5 ms. A lower cap binds windows that begin 1 s after it was told.
+
+    A higher one may be used at once, so it binds those that end after it was told.
+    """
     offered, caps = collections.defaultdict(collections.Counter), collections.defaultdict(list)
     for _, node, bins in of_kind(record.network, "offered"):
         offered[node].update(dict(bins))
     for kind, at, *fields in record.story:
-        if kind in ("start", "cap"):
-            caps[fields[0]].append((at + SECOND * (kind == "cap"), fields[-1]))
+        if kind == "start":
+            caps[fields[0]].append((at, fields[-1]))
+        elif kind == "cap":
+            node, kbps = fields
+            caps[node].append((at - SECOND if kbps > caps[node][-1][1] else at + SECOND, kbps))
     width = SECOND // BIN
     for node, bins in offered.items():
         if not bins:
@@ -93,19 +100,53 @@ def check_caps(record, verdict):
             verdict.expect(share <= 1, f"{second} s, node {node}: sent {share:.1%} of its cap")
 
 
+def targets_of(record, node):
+    return [(0, 0), *of_kind(record.clients.get((node, "main"), []), "target")]
+
+
+def target_at(targets, at):
+    return targets[bisect.bisect(targets, at, key=lambda target: target[0]) - 1][1]
+
+
 def check_targets(record, timeline, verdicts):
+    scarce = collections.defaultdict(list)
     for node in cast.CAMERAS:
-        targets = [(0, 0), *of_kind(record.clients.get((node, "main"), []), "target")]
+        targets = targets_of(record, node)
         for begin, end in timeline.quiet_stretches():
             if len(targets) == 1 or within(timeline.away[node], begin):
                 continue
-            samples = [targets[bisect.bisect(targets, at, key=lambda target: target[0]) - 1][1]
-                       for at in range(begin, end, 10 * MS)]
+            samples = [target_at(targets, at) for at in range(begin, end, 10 * MS)]
             seconds = [statistics.fmean(samples[step:step + 100]) for step in range(0, len(samples) - 99, 10)]
             mean, where = statistics.fmean(samples), f"{record.when(begin)} to {record.when(end)}, camera {node}"
             verdicts["steady"].expect(0.95 * mean <= min(seconds) and max(seconds) <= 1.05 * mean,
                                       f"{where}: target from {min(seconds):.0f} to {max(seconds):.0f}, mean {mean:.0f}")
-            verdicts["full-rate"].expect(mean >= 0.95 * cast.CEILING_KBPS, f"{where}: mean target {mean:.0f}")
+            if within(timeline.shortages, begin):
+                scarce[begin].append(round(mean))
+            else:
+                verdicts["full-rate"].expect(mean >= 0.95 * cast.CEILING_KBPS, f"{where}: mean target {mean:.0f}")
+    for begin, means in scarce.items():
+        verdicts["fair"].expect(min(means) >= 0.9 * max(means), f"from {record.when(begin)}: mean targets {means}")
+
+
+def check_rate_cuts(record, timeline, verdict):
+    for (begin, _), node in itertools.product(timeline.shortages, cast.CAMERAS):
+        if len(targets := targets_of(record, node)) > 1:
+            target = target_at(targets, begin + ABOUT_A_SECOND)
+            verdict.expect(target < 0.95 * cast.CEILING_KBPS, f"{record.when(begin)}, camera {node}: still at {target}")
+
+
+def check_mixes(record, verdict):
+    for at, phone, guardians, counts in of_kind(record.story, "guardians"):
+        verdict.expect(guardians, f"{record.when(at)}: nobody sends mixes to {phone}; (sender, mixes) are {counts}")
+
+
+def check_starved(record, verdict):
+    """Compares the last status before a node was starved with the last before it was fed again."""
+    starvings, statuses = of_kind(record.story, "starve"), of_kind(record.story, "status")
+    for (begin, node, _), (end, *_) in zip(starvings[::2], starvings[1::2]):
+        uploads = [(at, status["upload_kbps"]) for at, other, status, _ in statuses if other == node]
+        before, after = ([kbps for at, kbps in uploads if at < until][-1] for until in (begin, end))
+        verdict.expect(after <= 0.75 * before, f"{record.when(end)}, node {node}: {before} kbit/s became {after}")
 
 
 def check(record, verdicts):
@@ -113,4 +154,7 @@ def check(record, verdicts):
     timeline = Timeline(record)
     check_caps(record, verdicts["caps"])
     check_targets(record, timeline, verdicts)
+    check_rate_cuts(record, timeline, verdicts["rate-cut"])
+    check_mixes(record, verdicts["mixes"])
+    check_starved(record, verdicts["starved"])
     return check_on_time(record, timeline, verdicts)

@@ -19,8 +19,8 @@ PERIOD = {VIDEO: SECOND // 30, SPEECH: 20 * MS}
 class Session:
     """One connection. The roles are `main` and `stalled` (watch all), `switcher`, `listener` (speech) and `idle`."""
 
-    def __init__(self, link, node, role, log, rng):
-        self.link, self.role, self.log, self.rng = link, role, log, rng
+    def __init__(self, link, node, role, log, rng, even):
+        self.link, self.role, self.log, self.rng, self.even = link, role, log, rng, even
         self.ahead = clocks.ahead(node)
         self.unsent = bytearray()
         self.unanswered = collections.deque()
@@ -74,6 +74,8 @@ class Session:
             self.key_wanted, self.frames_since_key = False, 0 if key else self.frames_since_key + 1
             layer = self.frames_since_key % 2
             size = self.target_kbps * 125 / 30 * (4 if key else self.rng.uniform(0.5, 1.4))
+            if self.even() and not key:
+                size = cast.EVEN_FRAME_BYTES
             self.publish(VIDEO, api.frame_info(key, layer, 0 if key else 2 - layer), int(size))
         return PERIOD[VIDEO]
 
@@ -116,7 +118,7 @@ class Session:
                 self.handle(kind, fields)
 
 
-def run(folder, socket_path, node, role, stalled, over):
+def run(folder, socket_path, node, role, stalled, even, over):
     log = Log(folder / f"client-{node}-{role}.jsonl")
     rng = random.Random(f"{node} {role}")
     while not over():
@@ -126,7 +128,7 @@ def run(folder, socket_path, node, role, stalled, over):
             time.sleep(0.02)
             continue
         with link:
-            session = Session(link, node, role, log, rng)
+            session = Session(link, node, role, log, rng, even)
             try:
                 while not over():
                     if stalled():

@@ -1,5 +1,6 @@
 """The real processes, and the things that can be done to them. Everything done is written to story.jsonl."""
 import base64
+import contextlib
 import mmap
 import multiprocessing
 import os
@@ -7,6 +8,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import threading
 import time
 
 import api
@@ -18,7 +20,8 @@ import stranger
 from api import SECOND, now
 from record import Log
 
-OVER, FLOODING, STALLED = range(3)
+OVER, FLOODING, STALLED, EVEN = range(4)
+LEAST_MIXES = 10
 
 
 def decode_invitation(invitation):
@@ -37,7 +40,7 @@ def decode_invitation(invitation):
 class Meeting:
     def __init__(self, program, folder):
         self.program, self.folder = program, folder
-        self.flags = mmap.mmap(-1, 3)
+        self.flags = mmap.mmap(-1, 4)
         self.network = network.Network()
         self.running, self.leaving, self.children = {}, {}, []
         for index in range(network.SHARDS):
@@ -59,7 +62,8 @@ class Meeting:
 
     def add_client(self, node, role):
         stalled = lambda: role == "stalled" and self.flags[STALLED]
-        self.fork(client.run, self.folder, self.state(node) / "api.sock", node, role, stalled)
+        self.fork(client.run, self.folder, self.state(node) / "api.sock", node, role, stalled,
+                  lambda: self.flags[EVEN])
 
     def state(self, node):
         """Relative to the run's folder, which is the working one, because a socket's path must be short."""
@@ -98,6 +102,24 @@ class Meeting:
         """The plain members that upload most, which are the gateways and relays that will be missed most."""
         statuses = self.survey()
         return sorted(set(cast.PLAIN) & set(statuses), key=lambda node: -statuses[node]["upload_kbps"])[:count]
+
+    def roll_call(self):
+        self.log.write("roll-call")
+        self.survey()
+
+    def guardians(self):
+        """For each phone, the members that send it mixes. Takes 2 s, in which frames are all of one length."""
+        self.flags[EVEN] = 1
+        time.sleep(0.5)
+        before = {node: self.network.mixes_to(node) for node in cast.PHONES}
+        time.sleep(1.5)
+        mixes = {node: self.network.mixes_to(node) - before[node] for node in cast.PHONES}
+        self.flags[EVEN] = 0
+        found = {node: [sender for sender, count in counts.most_common() if count >= LEAST_MIXES]
+                 for node, counts in mixes.items()}
+        for node in cast.PHONES:
+            self.log.write("guardians", node, found[node], mixes[node].most_common())
+        return found
 
     def start(self, node, disk, invitation=None, command="join"):
         """`disk` is new, own, old, empty or damaged."""
@@ -147,6 +169,32 @@ class Meeting:
         for node in nodes:
             self.running[node].send_signal(signal.SIGCONT)
             self.log.write("resume", node)
+
+    @contextlib.contextmanager
+    def starved(self, node):
+        """The node runs for 5 ms in every 40, as if it had to queue for a core."""
+        process, over = self.running[node], threading.Event()
+
+        def ration():
+            while not over.wait(0.005):
+                process.send_signal(signal.SIGSTOP)
+                time.sleep(0.035)
+                process.send_signal(signal.SIGCONT)
+
+        self.log.write("starve", node, True)
+        thread = threading.Thread(target=ration)
+        thread.start()
+        try:
+            yield
+        finally:
+            over.set()
+            thread.join()
+            self.log.write("starve", node, False)
+
+    def shortage(self, caps, on):
+        self.log.write("shortage", on)
+        for node, kbps in caps.items():
+            self.set_cap(node, kbps)
 
     def cut(self, blocks, islands):
         """`blocks` are (senders, receivers). Each of `islands` is left with no two-way route to the rest."""

@@ -22,6 +22,9 @@ SHARDS = 8
 BIN = 5 * MS
 IP_AND_UDP_HEADERS = 28
 SO_TIMESTAMPNS = 35
+# An even frame's symbol makes a datagram of 854 bytes, and a mix of such frames one of 851 and 2 for each frame;
+# a timing adds 10 to either. From 14 frames on, next to nothing else that a phone is sent has such a length.
+MIX_BYTES = range(851 + 2 * 14, 851 + 2 * 30 + 11, 2)
 RULES = """table ip audit {
   chain no_short_cuts {
     type filter hook input priority filter;
@@ -39,6 +42,7 @@ class Network:
         subprocess.run(["nft", "-f", "-"], input=RULES, text=True, check=True)
         self.blocked = mmap.mmap(-1, len(cast.NODES) ** 2)
         self.extra_ms = mmap.mmap(-1, len(cast.NODES))
+        self.mixes = memoryview(mmap.mmap(-1, 4 * len(cast.NODES) ** 2)).cast("I")
         self.sockets = []
         for node in cast.NODES:
             public = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -54,6 +58,10 @@ class Network:
 
     def heal(self):
         self.blocked[:] = bytes(len(self.blocked))
+
+    def mixes_to(self, receiver):
+        """How many datagrams of a mix's length each node has sent it so far."""
+        return collections.Counter(dict(enumerate(self.mixes[receiver::len(cast.NODES)])))
 
     def overflows(self):
         """Datagrams that the kernel dropped because a shard was too slow to read them."""
@@ -71,6 +79,7 @@ class Shard:
         self.receivers = {network.sockets[node]: node for node in cast.NODES[index::SHARDS]}
         self.senders = {cast.address(node): node for node in cast.NODES}
         self.delays = [[cast.delay(sender, receiver) for receiver in cast.NODES] for sender in cast.NODES]
+        self.losses = [[cast.loss(sender, receiver) for receiver in cast.NODES] for sender in cast.NODES]
         self.destinations = [(cast.address(node), NODE_PORT) for node in cast.NODES]
         self.offered = [collections.Counter() for _ in cast.NODES]
         self.in_flight = []
@@ -85,7 +94,9 @@ class Shard:
         self.count += 1
         self.longest = max(self.longest, len(datagram))
         self.readable_text += cast.MARKER in datagram
-        if self.rng.random() >= cast.LOSS and not self.network.blocked[sender * len(cast.NODES) + receiver]:
+        way = sender * len(cast.NODES) + receiver
+        self.network.mixes[way] += len(datagram) in MIX_BYTES
+        if self.rng.random() >= self.losses[sender][receiver] and not self.network.blocked[way]:
             extra = (self.network.extra_ms[sender] + self.network.extra_ms[receiver]) * MS
             due = sent_at + self.delays[sender][receiver] + extra + int(self.rng.random() * cast.JITTER)
             heapq.heappush(self.in_flight, (due, sender, receiver, datagram))

@@ -31,10 +31,12 @@ class Specimen:
                        for number, at in enumerate(times)]
         self.network = [["offered", BEGIN, 1, [[second(5) // BIN, 125_000]]], ["datagrams", BEGIN, 1, 1392, 0]]
         self.stranger = [["flood", BEGIN, "knock", 100, 100]]
+        self.others = {}
 
     def record(self):
         viewer = [["welcome", BEGIN, "b", cast.DEADLINE], self.watch, *self.frames]
-        return Record(self.story, {(1, "main"): self.camera, (10, "main"): viewer}, self.network, self.stranger)
+        clients = {(1, "main"): self.camera, (10, "main"): viewer} | self.others
+        return Record(self.story, clients, self.network, self.stranger)
 
     def broken(self):
         verdicts, record = new_verdicts(), self.record()
@@ -48,6 +50,27 @@ class Specimen:
 
     def delay(self, field, beyond_deadline):
         self.frames[100][field] = self.frames[100][6] + cast.DEADLINE + beyond_deadline
+
+    def report(self, at, upload_kbps=0, members=1, corrupt_frames=0):
+        status = {"joined": True, "members": members, "upload_kbps": upload_kbps,
+                  "counters": {"corrupt_frames": corrupt_frames, "bad_messages": 0}}
+        self.story.append(["status", at, 11, status, 0])
+
+    def recap(self, at, kbps):
+        """Node 1 sends 1,500 kbit at the fifth second."""
+        self.story.append(["cap", at, 1, kbps])
+        self.network[0][3][0][1] = 187_500
+
+    def starve(self, upload_kbps):
+        self.story += [["starve", second(2), 11, True], ["starve", second(4), 11, False]]
+        self.report(second(1), 1000)
+        self.report(second(3), upload_kbps)
+
+    def run_short(self, cut_at, other_kbps):
+        self.story.append(["shortage", second(10), True])
+        self.camera.append(["target", cut_at, 300])
+        self.others[2, "main"] = [self.watch, ["target", second(10), other_kbps], *self.frames]
+        self.story.append(["start", BEGIN, 2, "new", 1000])
 
     def miss(self, first, last):
         self.frames[first:last + 1] = [["missed", BEGIN, "a", 2, first, last]]
@@ -68,8 +91,19 @@ FORGERIES = (
     ({"on-time"}, lambda s: s.miss(4000, 4110)),
     ({"recovery"}, lambda s: s.miss(2400, 2408)),
     ({"caps"}, lambda s: s.network[0][3].append([second(6) // BIN - 1, 1])),
+    (set(), lambda s: s.recap(second(5), 1500)),
+    ({"caps"}, lambda s: s.recap(second(5), 1499)),
+    ({"caps"}, lambda s: s.recap(second(5) + 2 * BIN, 1500)),
     ({"steady"}, lambda s: s.camera.append(["target", second(29), 370])),
     ({"full-rate"}, lambda s: s.camera.append(["target", second(1), 370])),
+    (set(), lambda s: s.run_short(second(11), 280)),
+    ({"rate-cut"}, lambda s: s.run_short(second(12), 280)),
+    ({"fair"}, lambda s: s.run_short(second(11), 260)),
+    (set(), lambda s: s.starve(750)),
+    ({"starved"}, lambda s: s.starve(751)),
+    ({"mixes"}, lambda s: s.story.append(["guardians", BEGIN, 32, [], []])),
+    ({"honest"}, lambda s: s.report(BEGIN, corrupt_frames=1)),
+    ({"members"}, lambda s: (s.story.append(["roll-call", BEGIN]), s.report(BEGIN, members=2))),
     ({"target-range"}, lambda s: s.camera.append(["target", second(1), 401])),
     ({"publish-answered"}, lambda s: s.camera.append(["sent", second(1), 0, "unanswered", 1])),
     ({"strangers"}, lambda s: s.stranger.append(["flood", BEGIN, "junk", 100, 1])),

@@ -1,4 +1,6 @@
-"""What happens to the meeting, and when. The order and the times are fixed; the victims are the busiest relays."""
+"""What happens to the meeting, and when. The times are fixed; the victims are the busiest relays, and guardians."""
+import itertools
+
 import cast
 from meeting import decode_invitation
 
@@ -6,10 +8,10 @@ WITNESS = cast.CROWDED
 
 
 def gather(meeting):
-    meeting.at(0, "31 members join: 8 cameras, 3 speakers")
+    meeting.at(0, "35 members join: 8 cameras, 3 speakers, 4 phones")
     meeting.start(cast.HOST, "new", command="host")
     invitation = meeting.invitation(cast.HOST)
-    for node in cast.NODES[1:cast.NEWCOMER]:
+    for node in [*cast.NODES[1:cast.NEWCOMER], *cast.PHONES]:
         meeting.start(node, "new", invitation)
     meeting.at(6, "one client stops reading")
     meeting.stall(True)
@@ -76,22 +78,72 @@ def cut(meeting):
     meeting.heal()
 
 
-def wind_down(meeting):
+def leave_and_return(meeting):
     meeting.at(132, "the two busiest relays leave politely")
-    for by_signal, node in enumerate(meeting.busiest(2)):
+    leavers = meeting.busiest(2)
+    for by_signal, node in enumerate(leavers):
         meeting.leave(node, by_signal)
     meeting.at(137, "the two busiest relays are capped at 600 kbit/s")
-    for node in meeting.busiest(2):
+    capped = meeting.busiest(2)
+    for node in capped:
         meeting.set_cap(node, 600)
     meeting.at(153, "the busiest relay's line turns 120 ms slower each way")
     [relay] = meeting.busiest(1)
     meeting.slow(relay, 120)
     meeting.at(161, "and is quick again")
     meeting.slow(relay, 0)
-    meeting.at(169, "the end")
-    meeting.survey()
+    meeting.at(169, "those who left come back, and the two caps are lifted")
+    meeting.roll_call()
+    for node in leavers:
+        meeting.start(node, "own")
+    for node in capped:
+        meeting.set_cap(node, cast.cap_kbps(node))
+
+
+def guardians_of(meeting, *phones):
+    """Those of them that run no special client. The busiest relay stands in if there are none, which fails `mixes`."""
+    found = meeting.guardians()
+    guardians = [node for phone in phones for node in found[phone] if node in (*cast.PLAIN, cast.NEWCOMER)]
+    return list(dict.fromkeys(guardians)) or meeting.busiest(1)
+
+
+def lose_the_guardians(meeting):
+    first, second, third, fourth = cast.PHONES
+    meeting.at(176, "the guardians of one phone are found, and killed")
+    guardians = guardians_of(meeting, first)
+    meeting.kill(*guardians)
+    meeting.at(183, "they restart from old and empty folders")
+    for node, disk in zip(guardians, itertools.cycle(("old", "empty"))):
+        meeting.start(node, disk if node in cast.PLAIN else "own", meeting.invitation(WITNESS))
+    meeting.at(188, "those of two others are found, and freeze for just under a deadline")
+    meeting.pause(guardians_of(meeting, second, third), 0.13)
+    # A mix names a frame by the low byte of its number, so what waited in a socket now bears the names of fresh frames.
+    meeting.at(195, "the guardians of the second, and the third phone itself, freeze for 256 frames")
+    meeting.pause([*guardians_of(meeting, second), third], 256 / 30)
+    meeting.at(210, "a phone and a camera are killed, and restart at once from old folders")
+    meeting.kill(fourth, 7)
+    meeting.start(fourth, "old")
+    meeting.start(7, "old")
+    meeting.at(215, "guardians are looked for once more")
+    meeting.guardians()
+
+
+def run_short(meeting):
+    meeting.at(218, "the busiest relay gets an eighth of a core")
+    [relay] = meeting.busiest(1)
+    with meeting.starved(relay):
+        meeting.at(228, "and has its core back")
+        meeting.survey()
+    meeting.at(236, "all strong members are capped, which leaves 1.2 times the upload that full rate adds up to")
+    strong = [node for node in meeting.running if node not in cast.CAMERAS and cast.cap_kbps(node) > cast.SHORT_KBPS]
+    meeting.shortage(dict.fromkeys(strong, cast.SHORT_KBPS), True)
+    meeting.at(251, "their caps are lifted")
+    meeting.shortage({node: cast.cap_kbps(node) for node in strong}, False)
+    meeting.at(264, "the end")
+    meeting.roll_call()
 
 
 def tell(meeting):
-    for chapter in (gather, lose_the_founders, restart_under_flood, pause, cut, wind_down):
+    for chapter in (gather, lose_the_founders, restart_under_flood, pause, cut, leave_and_return, lose_the_guardians,
+                    run_short):
         chapter(meeting)

@@ -6,7 +6,7 @@ import cast
 from api import SECOND
 
 FAULTS = ("kill", "leave", "pause", "resume", "cut", "heal")
-SETTINGS = ("cap", "slow")
+SETTINGS = ("cap", "slow", "starve")
 
 
 def within(spans, at):
@@ -16,6 +16,7 @@ def within(spans, at):
 class Timeline:
     def __init__(self, record):
         self.away, self.cuts, self.graces, self.changes = collections.defaultdict(list), [], [], []
+        self.shortages = []
         gone_since = dict.fromkeys(cast.NODES, -math.inf)
         for kind, at, *fields in record.story:
             restart = kind == "start" and fields[1] != "new"
@@ -27,14 +28,18 @@ class Timeline:
                 gone_since[fields[0]] = at - cast.DEADLINE
             elif kind in ("start", "resume"):
                 self.away[fields[0]].append((gone_since.pop(fields[0]), at + (3 if kind == "start" else 2) * SECOND))
-            elif kind == "slow" and fields[1]:
+            elif kind in ("slow", "starve") and fields[1]:
                 gone_since[fields[0]] = at
-            elif kind == "slow":
+            elif kind in ("slow", "starve"):
                 self.away[fields[0]].append((gone_since.pop(fields[0]), at))
             elif kind == "cut":
                 self.cuts.append([fields[0], at - cast.DEADLINE, math.inf])
             elif kind == "heal":
                 self.cuts[-1][2] = at + 2 * SECOND
+            elif kind == "shortage" and fields[0]:
+                self.shortages.append([at, math.inf])
+            elif kind == "shortage":
+                self.shortages[-1][1] = at
         for node in cast.NODES:
             self.away[node].append((gone_since.get(node, record.ended - cast.DEADLINE), math.inf))
 

@@ -2,8 +2,8 @@
 
 ALWAYS = ("exact", "order", "never-late", "play-by", "skips-reported", "only-watched", "publish-answered", "clock",
           "stalled-client", "identity", "rejoins", "no-crash", "leave", "strangers", "wire", "permissions", "secrets",
-          "members", "target-range", "memory", "bad-requests", "messages", "disk", "page")
-TIMING = ("on-time", "recovery", "caps", "steady", "full-rate")
+          "members", "target-range", "memory", "bad-requests", "messages", "disk", "page", "honest")
+TIMING = ("on-time", "recovery", "caps", "steady", "full-rate", "rate-cut", "fair", "mixes", "starved")
 
 
 class Verdict:

@@ -10,8 +10,12 @@ All were on a 32-core machine that other work kept busy (load 30 to 80). Lag is 
 | 3 | 43a57e1 | 7 ms | 1,762,915 | 99.961% | held | `strangers`, `bad-requests` |
 | 4 | f9adc87 | 4 ms | 1,761,935 | 99.955% | held | none: all 29 passed |
 | 5 | 7f07ffd | 2 ms | 1,761,568 | 99.966% | held | none: all 29 passed |
+| 6 | 82c1e86 | 3 ms | 3,266,644 | 99.915% | **3 broken**: 5 of 2,111 `recovery` windows | `caps`, through the audit's own fault |
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
+
+Run 6 kept those 169 s as they were, and added four phones and 95 s more: their guardians are killed and frozen, a relay is starved of its processor, and upload runs short.
+The phones also make the old chapters harder, by an eighth more watching with next to no more upload.
 
 ## Findings
 
@@ -21,6 +25,10 @@ Run 3 added two things, and took nothing away: a clock of its own for each node,
    It is no amplifier overall: those six cost the stranger 3,466 replayed answers.
 2. **`set_name` accepts bytes that are not UTF-8**, and changes the name. docs/api.md says that text is UTF-8, and that a bad request is refused.
 3. **`publish` accepts a `handed_at` a minute in the future**, which cannot be the client's clock reading. The documents do not say what becomes of such a frame.
+4. **Thin relays at about 1.6 times their region's demand keep full rate, and lose frames** (run 6). Once the four strongest members had left or been capped, two regions' gateways
+   ran at 80 to 90% of their caps for half a minute. Targets stayed at 400, and viewers played as little as 96.0% in the 2 s after a grace. When one more relay turned slow,
+   targets swung between 290 and 400 every second and a half.
+5. **A starved node goes on sending parity,** by its own counter: about 5% of its upload, as before it was starved. It may all be parity that it relays for others.
 
 ## What went wrong in the audit itself
 
@@ -28,6 +36,8 @@ Run 3 added two things, and took nothing away: a clock of its own for each node,
 - In run 1 the stalled client was stopped by a signal, and its process ended without writing the rest of its record; the cause was not found.
   It now simply stops reading, for the same 14 s, and the audit fails loudly if any of its own processes dies. The check is the same.
 - Run 1 did not record which kind of replay drew a reply. Each kind now has a socket of its own.
+- Run 6 was the first to raise a cap, and `caps` held nodes to the old, lower one for a second more. The promise gives a node that second, and does not impose it;
+  the lab's judge has always read it so. A lowered cap is checked as before. Judged again, that record has no breach in 9,266 node-seconds.
 
 ## What became of the findings
 
@@ -58,3 +68,20 @@ The full run also found a fault: a downlink that was measured again while its qu
 
 Two fault tests sit close to their limits. `nasty/all-cable` failed at 69d5090 (one pair at 97.75%), and `ARelayThatCorruptsSymbols` with seed 4 at 3f88241 (98.99% on time against 99%).
 Both pass at f9adc87, unchanged, after tuning that was not aimed at them. Their margin is thin, and the next change to routing may tip them again.
+
+### From 1de9a27 on
+
+The same reading again, commit by commit, so that a test that was written and then eased shows too. The agreed scenarios, the judge and the chaos draw did not change.
+
+| change | verdict |
+| --- | --- |
+| `WithNoCaps`: a capacity under 80% of the link became 85% | **Eased, and it hid a fault** (80.9% at 82c1e86). Restored, and the prober was fixed. |
+| `quick/cameras-together` was deleted in favour of the full-size one | **Eased, and it hid a fault** (two pairs at 97.5 and 97.9%). Restored beside it, and slow viewers now keep their guards while rates are cut. It passes on its own seed, but not on every other. |
+| Short downlinks of 3,600 and 2,000 kbit/s became one of 3,000 | **Eased:** nothing said any longer that a small shortage sheds no camera. Both are back beside it. |
+| `Goal`: the queue that must cut rates went from 8 ms to 14 | Follows a deliberately larger budget, so **the old 8 is not met.** It left the threshold anywhere from 1 to 14 ms; it is now held between 7 and 14, as narrowly as before. |
+| tests/calls/unmet.txt | No floor was lowered. `moves` and `no-clusters` came off; `lopsided` came off, and went back with its old floor. **`quick/many-bottlenecks` was added as a test and put on the list five minutes later:** it breaks a promise. |
+| `Mixes.*`, rewritten for guardians | Every old story is still told, the recovered header is now compared too, and three are new. A useless mix costs a 4-byte label more, as the format says. |
+| `Protection.*`, for the parity budget | The same ages, losses and assertions, through the new interface. Where a mix used to count as a spare, only a spare now does. |
+| `Memory.*` frees the simulator's spare packets before it measures | As strict: they are no node's memory, and the same 10% is now of a smaller heap. |
+| `Batch`: stays doubled at 0.4 ms of oversleep, not 0.8 | Follows the lower threshold; it must still come back at 0.1 ms. |
+| `ARelayThatCorruptsSymbols`, two of `Rates.*` | Stricter: they now also ask that no promise is broken, but for the liar's own pairs. |
