@@ -19,6 +19,8 @@ constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;
 // Thin relays queue for longer at the same load. At 4 Mbit/s, 0.65 missed 2% of frames and 0.57 missed 0.15%.
 constexpr double kLessOnThinRelays = 0.12;
+// Nor can they be run as hard for the sake of full rate: on 5 to 10 Mbit/s that missed 1 to 3% of frames.
+constexpr double kLessBoldOnThinRelays = 0.22;
 constexpr Rate kThinRelay = Rate::from_kbps(4000);
 constexpr Rate kOrdinaryRelay = Rate::from_kbps(11'000);
 
@@ -42,17 +44,19 @@ double ramp(double value, double from, double to) {
 double utilisation_goal(const Strain& strain) {
   const double slack_ms = to_ms(strain.least_slack);
   const double budget_ms = std::max(slack_ms * kQueuePerSlack, kLeastQueueBudgetMs);
-  const double bold = std::lerp(kBold, kAlwaysBearable, ramp(to_ms(strain.queue), budget_ms / 2, budget_ms));
+  const double thin = ramp(strain.typical_relay.kbps(), kOrdinaryRelay.kbps(), kThinRelay.kbps());
+  const double bearable = kAlwaysBearable - kLessBoldOnThinRelays * thin;
+  const double bold =
+      bearable + (kBold - kAlwaysBearable) * ramp(to_ms(strain.queue), budget_ms, budget_ms / 2);
   const double careful =
       std::lerp(kCareful, kCarefulWithSlack, ramp(slack_ms, kLittleSlackMs, kAmpleSlackMs)) -
-      kLessOnThinRelays * ramp(strain.typical_relay.kbps(), kOrdinaryRelay.kbps(), kThinRelay.kbps());
+      kLessOnThinRelays * thin;
 
   // Both come from the cameras' announced rates, so a gateway that has only just taken over agrees with the
   // rest.
   const double overrun = strain.starting ? 0 : ramp(strain.present / bold, kOverrunFrom, kOverrunBy);
   const double cut_already = std::max(ramp(strain.of_full_load, 0.98, 0.92), overrun);
-  const double cut_needed =
-      ramp(strain.lasting / strain.of_full_load, kAlwaysBearable - 0.04, kAlwaysBearable);
+  const double cut_needed = ramp(strain.lasting / strain.of_full_load, bearable - 0.04, bearable);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));
 }
 
