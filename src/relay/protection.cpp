@@ -28,6 +28,9 @@ constexpr Duration kSpeechDoubt = 10ms;
 
 // No less than the subscriber allows, or there would be frames with neither parity nor a request.
 constexpr Duration kRoundMargin = 4500us;
+// A gateway's last moment to ask allows for its own queues and clock, but not for its viewers'. Without this,
+// a trunk on the edge got no parity, and its viewers missed 2% of frames.
+constexpr Duration kOnwardMargin = 12ms;
 constexpr Duration kLongRound = 150ms;
 constexpr int64_t kMostFurtherRounds = 3;
 constexpr size_t kLongestLikelyRun = 3;
@@ -119,7 +122,9 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   // A gateway's receivers have used up their requests by the time a very long round ends, so the frame needs
   // time to spare.
   const bool long_round = round_of(subscriber) > kLongRound;
-  return noticed + 2 * subscriber.hop + terms.onward * (long_round ? 2 : 1);
+  const Duration onward =
+      terms.onward > Duration{} ? terms.onward * (long_round ? 2 : 1) + kOnwardMargin : 0ms;
+  return noticed + 2 * subscriber.hop + onward;
 }
 
 size_t Protection::last_spares(const Frame& frame, const Subscriber& subscriber, double ration) const {
