@@ -1,7 +1,7 @@
 # The audit's runs
 
 [The audit](../audit/README.md) was written from the documents alone. This is every run of it, bad ones included.
-All were on a 32-core machine that other work kept busy (load 30 to 80). Lag is the audit's own 99.9th percentile; above 10 ms timing does not count.
+All were on a 32-core machine, which other work kept busy (load 20 to 80) until run 7. Lag is the audit's own 99.9th percentile; above 10 ms timing does not count.
 
 | run | nodes built from | lag | frames played | on time | promises 1-4 | other checks that failed |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -11,6 +11,7 @@ All were on a 32-core machine that other work kept busy (load 30 to 80). Lag is 
 | 4 | f9adc87 | 4 ms | 1,761,935 | 99.955% | held | none: all 29 passed |
 | 5 | 7f07ffd | 2 ms | 1,761,568 | 99.966% | held | none: all 29 passed |
 | 6 | 82c1e86 | 3 ms | 3,266,644 | 99.915% | **3 broken**: 5 of 2,111 `recovery` windows | `caps`, through the audit's own fault |
+| 7 | b78a635 | 1 ms | 3,262,727 | 99.926% | **3 and 4 broken**: 1 of 2,109 `recovery` windows, 1 of 40 `steady` stretches | none: 32 of 34 passed |
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -45,6 +46,8 @@ The phones also make the old chapters harder, by an eighth more watching with ne
    come from a door or from a host that its sender has announced. `Stranger.DrawsNoHelloWithCopiesOfAnswersThatHaveArrived` drew 4,616 bytes before, and none after.
 2. A name that is not UTF-8 is refused.
 3. A `handed_at` more than 10 s ahead is refused. A nearer one counts as now, because a browser only estimates the clock.
+4. **Open.** Thin relays were given a lower goal, and run 7 fails in the same stretch, by less. Targets fall to 290 at once, are back at 400 after 4 s, and then dip every few seconds.
+   One viewer played 97.5% in the 2 s after the grace, and one camera's target ranged from 375 to 400. The short region ran at 83 to 92% of its caps, and one 30 ms away at about 65%.
 
 ## Tests that were changed after they were written
 
