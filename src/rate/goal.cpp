@@ -21,6 +21,9 @@ constexpr double kAmpleSlackMs = 200;
 constexpr double kLessOnThinRelays = 0.12;
 // Nor can they be run as hard for the sake of full rate: on 5 to 10 Mbit/s that missed 1 to 3% of frames.
 constexpr double kLessBoldOnThinRelays = 0.22;
+// Parity is a large part of their load, and comes back with the rate. Without this, rates sawed every 2 to 3
+// s.
+constexpr double kStaysCutOnThinRelays = 0.3;
 constexpr Rate kThinRelay = Rate::from_kbps(4000);
 constexpr Rate kOrdinaryRelay = Rate::from_kbps(11'000);
 
@@ -56,7 +59,8 @@ double utilisation_goal(const Strain& strain) {
   // rest.
   const double overrun = strain.starting ? 0 : ramp(strain.present / bold, kOverrunFrom, kOverrunBy);
   const double cut_already = std::max(ramp(strain.of_full_load, 0.98, 0.92), overrun);
-  const double cut_needed = ramp(strain.lasting / strain.of_full_load, bearable - 0.04, bearable);
+  const double returns_below = bearable - kStaysCutOnThinRelays * thin;
+  const double cut_needed = ramp(strain.lasting / strain.of_full_load, returns_below - 0.04, returns_below);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));
 }
 
