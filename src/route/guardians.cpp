@@ -13,15 +13,19 @@ constexpr double kTailShare = 0.18;
 constexpr Duration kUsualExcess = 32ms;  // of the age at which a frame is overdue, beyond its way's length
 // Where upload or the processor is scarce, those who can just ask once must make do with that.
 constexpr double kLeastRounds = 1.1;
+constexpr Duration kTightLoyalty = 6ms;
+constexpr Duration kQuietAfter = 1s;
+
+// Upload is scarce when this node's own utilisation and the room that its gateways report both say so. The
+// daily call's London, at about half, must not count as that, and shared-relays, at two thirds, must.
 constexpr double kBusyFrom = 0.55;
-constexpr double kBusyFromWhenCut = 0.35;
 constexpr double kBusyRamp = 0.17;
 constexpr double kAmpleRoom = 1.4;
 constexpr double kScantRoom = 1.15;
+// Once rates are cut, relays are run less full, and are scarce all the same.
 constexpr double kCutBelow = 0.95;
-constexpr double kLeastRation = 0.15;
-constexpr Duration kTightLoyalty = 6ms;
-constexpr Duration kQuietAfter = 1s;
+constexpr double kBusyFromWhenCut = 0.35;
+
 // With fewer, a mix has too little company in the time that it can wait, and plain parity is as cheap.
 constexpr size_t kFewestStreams = 6;
 // So that one's own losses, a run of losses on its path, or its death take only a third of the mixes. Under
@@ -47,6 +51,7 @@ constexpr double kMissAllowance = 0.0007;
 constexpr double kAllowancePower = 1.5;
 constexpr double kTypicalSymbolBytes = 900;
 constexpr double kLeastLoss = 0.001;
+constexpr double kLeastRation = 0.15;  // of its mixes, however full its downlink or processor
 // A guardian has a frame later than its ward would, by a hop.
 constexpr Duration kGuardianLag = 8ms;
 constexpr int kMixesToRepair = 2;
@@ -109,8 +114,9 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const Upstream* upstream = stream.feeding();
   // One stream that does not come would spoil the mixes for all the others.
   const bool flowing = upstream && now - stream.pushed_at < kQuietAfter && stream.layers == kAllLayers;
-  if (!enabled_ || !flowing || !stream.subscribers.empty() || track_of(stream.id) != Track::video)
+  if (!enabled_ || !flowing || !stream.subscribers.empty() || track_of(stream.id) != Track::video) {
     return false;
+  }
   const LinkView& link = context_.mesh.link(upstream->peer);
   const Duration loyalty = contains(seats_, stream.id) ? kTightLoyalty : 0ms;
   const Duration time = context_.deadline - loyalty;
@@ -123,7 +129,8 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   return link.loss_in >= kLeastLoss && in_reach && (cannot_ask || slow_to_ask);
 }
 
-// Returns whether they changed. Seats are given out in turn, so a mix on its way never names a reused one.
+// Returns whether they changed. Seats are given out in turn, so a mix on its way seldom names a reused one.
+// If it does, what comes of it fails its seal.
 bool Guardians::assign_seats(Instant now) {
   std::vector<StreamId> tight;
   for (const StreamRoute& stream : context_.streams) {
