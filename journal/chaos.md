@@ -84,6 +84,14 @@ played 93%. So a viewer that really misses frames now bids for parity (`relay/mi
 The zeros are rate cuts: the extra parity raised prices, although 99.5% or more of frames were on time. I had hoped for more: at 0.62 bids help idle meetings and
 little else. These figures are from before prices learnt to leave out parity that can yield. The constant has since been raised to 0.72.
 
+## The latest thousand
+Seeds 20001 to 21000, at `rate: on thin relays a cut lasts until there is clearly room`: 815 held, none crashed or played a wrong frame, and 184 broke promise 3 or 4. The first breach listed was a
+starved pair in 127, a slow recovery in 40, an unsteady rate in 16 and a cap in one. These were not explained one by one.
+
+**One broke promise 2, and is not fixed.** Seed 20051 plays six frames up to 6.3 ms late (`tidemesh-lab chaos --seed 20051 --count 1`). At 10% loss, a third of its peers restart, and a second later the
+busiest uplinks shrink to 643 kbit/s untold. Young links opening behind a queue that their node has never seen empty would explain it, but it was not traced. That makes one such seed in each of three thousands,
+and the first two had causes of their own. The clock's bound is tested, not proven.
+
 ## An hour
 `scenarios/hour.toml` has 20 people, and a crash with an empty disk every 10 s, among leaves, pauses, moves, cuts and floods. Every promise holds: 99.90% on
 time, all pairs served, and no freeze over 0.62 s. Before the fixes above it had freezes of 17 s.

@@ -40,7 +40,8 @@ Viewers who *can* ask once gain only delay by it. In the daily call that is Lond
 | 2 | 127.7 ms | 3.6% | 1.198 |
 | 2, and 12 ms more | 123.4 ms | 4.5% | 1.212 |
 
-Delay ranks above upload, so the rule is 2.5 rounds, with a smaller margin to pay for it.
+Delay ranks above upload, so the rule is 2.5 rounds, with a smaller margin to pay for it. Those were 7 s of one seed. Over whole calls and five seeds the worst receiver is at 125 to 134 ms, against 135 to 136 before
+there were guardians. It is always one of a few London viewers, and what is left in its tail is mostly frames of four symbols or more, which are not mixed, and mixes that come too slowly.
 
 ## What went wrong: three more loops
 

@@ -5,7 +5,7 @@ Every run of 200 peers or more that we made, in order, the bad and the invalid o
 The hosts were virtual machines with 8 cores and 32 GB, at a 1,500-byte MTU, joined by tunnels that use those same cores. Their
 processors differed by up to a factor of two. A few times a minute the tunnel between two hosts stalled, for up to a second. The nodes
 felt that as loss that no scenario asked for. All runs used seed 1. `cores` is the range of the hosts' busy cores, the lab's included.
-No run had a wrong or misordered frame, an unreported miss or a breach of a cap.
+No run had a wrong or misordered frame or an unreported miss. One, marked below, breached a cap.
 
 ## First tries: `call-200.toml`, about 50 peers to a slow host
 | commit | hosts, length | change | lag ms | cores | on time | late frames | cores a node |
@@ -124,6 +124,45 @@ In the daily call a node took 0.052 to 0.053 of a core, the busiest 0.12, and no
 
 **The simulator does not explain the useless bytes on 12 hosts.** Calibrated, shortly before this commit, it gave the real on-time share and delay, but 5.1%
 useless against 7%. On 4 hosts, with a quarter of the lag, real and simulated agree. We suspect that stalls make viewers bid for parity, and have not checked.
+
+## With guardians
+
+At e2082f5, on one 32-core host, one run after another. All seven exit 0.
+
+| scenario | lag ms | on time | served | watchable | p50 / p99 ms | upload per useful | useless | cores a peer |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **call-200** | 6.8 | 99.982% | 100% | 99.25% | 61.1 / 110.2 | 1.206 | 4.9% | 0.062 |
+| again | 6.5 | 99.982% | 100% | 99.28% | 61.2 / 111.8 | 1.203 | 4.7% | 0.058 |
+| again | 6.2 | 99.981% | 100% | 99.19% | 61.2 / 110.9 | 1.203 | 4.7% | 0.057 |
+| simulated | | 99.991% | 100% | 99.62% | 57.4 / 107.7 | 1.198 | 4.3% | |
+| **storm-200** | 5.9 | 99.946% | 100% | 99.06% | 48.5 / 100.6 | 1.198 | 3.7% | 0.044 |
+| again | 5.9 | 99.953% | 100% | 99.24% | 48.7 / 100.4 | 1.197 | 3.6% | 0.044 |
+| again | 5.8 | 99.948% | 100% | 99.16% | 48.7 / 100.8 | 1.198 | 3.7% | 0.043 |
+| **rate-swing-200** | 6.9 | 99.374% | 100% | 95.68% | 61.1 / 135.6 | 1.277 | 8.8% | 0.057 |
+
+**On 8-core hosts that were nearly full, it went badly.** These were slower machines than before: a node took up to 0.09 of a core, and the busiest hosts 7 of their 8. "Before" is 1de9a27, on the same hosts.
+
+| hosts | scenario | code | on time | lowest rate | |
+| --- | --- | --- | --- | --- | --- |
+| 12 | daily-call | 0935ffa, the first with guardians | 93.5% | 148 | |
+| | storm | the same | 94.2% | 188 | |
+| | rate-swing | the same | 78.7% | 118 | one breach of a cap, not traced |
+| | thousand | the same | 0.1% | 100 | not valid |
+| 4 | call-200, 26 to 30 s | before | 99.93%, 99.90% | 400 | |
+| | | guardians, and no [gauge of the processor](late-nodes.md) | 87.0%, 83.0%, 99.95% | 400 | |
+| | | the same, with the pacer's old burst | 81.4% | 400 | |
+| | | the same, with no guardians | 99.94% | 400 | |
+| | | the same, guarding only those who cannot ask | 99.98% | 400 | |
+| | | guardians and the gauge | 96.5% | 327 | |
+| | | and guardians yield to a late processor | 97.5%, 99.6% | 342, 332 | |
+| 2 sets of 4 | call-200, 28 s | before | 96.2%, 98.7% | 400 | |
+| | | as the last, with the gauge at 9 ms rather than 5 | 94.1%, 84.3% | 279, 304 | three variations were no better: 71 to 92% |
+| 12 | daily-call | b78a635 | 88.1%, 96.2%, 95.8% | 177, 184, 193 | none valid: lag 11 ms |
+| | | before | 79.6% | 388 | not valid |
+
+Four more runs of `call-200` with the cores limited to five or six played 58 to 98%. So a host at its limit is a cliff, and guardians move it closer, by about a tenth more work where half the meeting are wards.
+After the third set of hosts, parity was made to yield to a late processor too, and bids for the tail were all but dropped ([parity-budget](parity-budget.md)). On one host with just enough cores for 100 peers, five runs of five
+then played 99.97% or more. Whether the present code matches the old on hosts that can only just keep up was not settled, and 600 real processes have no valid run on it.
 
 ## What batching costs
 `call-200.toml` for 30 s at 79b961a, on three sets of 4 hosts side by side. All nine runs were valid, and each broke promise 3 for some pairs.

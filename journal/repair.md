@@ -81,3 +81,6 @@ With both measured alike, the longest freeze in that event fell from 3.6 and 3.8
 On the daily call, little: with gateways that only forward, 99.962% of frames are on time against 99.968%, and mixes save 0.013 bytes per useful byte and no
 misses. A frame is two packets, so there is little to choose among. Striping (92.9% of pairs served without it) and requests (82.2% without) are what carry the call.
 Coding earns its place where losses come in runs: `slow-tail.toml` serves 96.2% of pairs, against 93.7% without recoding and 95.0% without mixes, on one seed.
+
+With [guardians](guardians.md) the verdict on coding is different. On the daily call mixes now take the 99th percentile from 116 to 110 ms, for 0.003 bytes per useful byte, and `slow-tail.toml` breaks promise 3
+without them. Recoding at gateways is still worth little: 99.985% of the daily call's frames are on time without it, against 99.991%, and `slow-tail.toml` does as well either way.

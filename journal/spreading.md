@@ -53,3 +53,8 @@ The steep power now acts on a relay's load over 2.5 s, and the latest report onl
 | two time scales | 398 | 99.979% |
 
 With requests now able to overtake, a gateway also does better to keep more of its uplink for direct copies: 58%, not 47%.
+
+## A lead not followed
+
+In the last ablations, sending the oldest frame first rather than the least slack made no difference to the daily call, and left `shared-relays.toml` with a fifth of its misses (99.995% on time against 99.975%),
+for 0.008 more bytes per useful byte. That is one seed. Under least slack, frames from near sources may be waiting until a loss can no longer be repaired twice. It should be run on the other scenarios.
