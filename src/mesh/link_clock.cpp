@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/ramp.h"
+
 namespace tidemesh {
 namespace {
 
@@ -112,7 +114,7 @@ double LinkClock::caution_ms() const {
   const double timings = std::min(ways_[0].count, ways_[1].count);
   return kFirstQueueMs / (timings * timings * timings) +
          kHeavyJitterAllowance * std::max(jitter_ms_ - kHeavyJitterMs, 0.0) *
-             std::clamp(drift_error_ / kDriftInDoubt - 1, 0.0, 1.0);
+             ramp(drift_error_, kDriftInDoubt, 2 * kDriftInDoubt);
 }
 
 double LinkClock::loosening(Way way) const { return drift_error_ + (way == Way::in ? drift_ : -drift_); }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/ramp.h"
+
 namespace tidemesh {
 namespace {
 
@@ -39,7 +41,7 @@ void CpuGauge::update(Rate upload, Rate uplink) {
   const double mean_ms = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
   late_ms_ += (std::min(mean_ms, kLongestMs) - late_ms_) * kBlend;
 
-  const double pressed = std::clamp((late_ms_ - kPressedFromMs) / (kPressedToMs - kPressedFromMs), 0.0, 1.0);
+  const double pressed = ramp(late_ms_, kPressedFromMs, kPressedToMs);
   pressure_ = std::max(pressed, pressure_ - kPressureFades);
 
   if (late_ms_ > kBearableMs) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/ramp.h"
+
 namespace tidemesh {
 namespace {
 
@@ -36,11 +38,6 @@ constexpr double kAtTheStart = 0.56;
 // A mean queue hides single ones many times as long.
 constexpr double kQueuePerSlack = 1.0 / 8;
 constexpr double kLeastQueueBudgetMs = 13;
-
-// 0 up to `from`, rising evenly to 1 at `to`.
-double ramp(double value, double from, double to) {
-  return std::clamp((value - from) / (to - from), 0.0, 1.0);
-}
 
 }  // namespace
 

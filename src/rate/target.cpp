@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/ramp.h"
 #include "rate/smoothing.h"
 
 namespace tidemesh {
@@ -62,7 +63,7 @@ void Target::update(Instant now, std::optional<Rate> price) {
   }
   if (has_risen(now)) moved_at_ = now;
   const Duration at_rest = std::max(now - moved_at_ - kPursuit, Duration{});
-  const double resting = std::clamp(to_ms(at_rest - kRebound) / to_ms(kRebound), 0.0, 1.0);
+  const double resting = ramp(to_ms(at_rest), to_ms(kRebound), to_ms(2 * kRebound));
   const double reluctance = std::lerp(1, kReluctanceAtRest, resting);
   const double slowing_ms = std::min(to_ms(at_rest) * kMemoryGrowth, to_ms(kLongestMemory)) * reluctance;
   settled_ += (recent_ - settled_) * weight_of(elapsed, kShortestMemory + from_ms(slowing_ms));

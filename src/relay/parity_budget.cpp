@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/ramp.h"
+
 namespace tidemesh {
 namespace {
 
@@ -11,17 +13,17 @@ constexpr double kRemembered = 0.6;
 constexpr double kTightening = 0.7;
 constexpr double kEasing = 1.15;
 constexpr double kLeastRation = 0.005;
+// Between these two utilisations, the weight may rise from 1 to `lavish`.
 constexpr double kIdleBelow = 0.45;
-constexpr double kIdleRamp = 0.25;
+constexpr double kAllIdleBelow = 0.2;
 
 }  // namespace
 
 void ParityBudget::review(double utilisation) {
-  const double room = std::clamp((limits_.to - utilisation) / (limits_.to - limits_.from), 0.0, 1.0);
+  const double room = ramp(utilisation, limits_.to, limits_.from);
   const double share = std::lerp(limits_.least, limits_.ample, room * room);
-  ration_ =
-      std::clamp(ration_ * (parity_ > share * needed_ ? kTightening : kEasing), kLeastRation,
-                 std::lerp(1, limits_.lavish, std::clamp((kIdleBelow - utilisation) / kIdleRamp, 0.0, 1.0)));
+  const double most = std::lerp(1, limits_.lavish, ramp(utilisation, kIdleBelow, kAllIdleBelow));
+  ration_ = std::clamp(ration_ * (parity_ > share * needed_ ? kTightening : kEasing), kLeastRation, most);
   needed_ *= kRemembered;
   parity_ *= kRemembered;
 }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/ramp.h"
 #include "relay/delivery.h"
 #include "relay/records.h"
 #include "relay/tail_price.h"
@@ -144,11 +145,10 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
   }
   const double importance = frame.key ? kKeyFrameFactor : frame.layer > 0 ? kTopLayerFactor : 1;
   const double each = kMissHarm * plenty * importance * unrepaired + kWaitHarm;
-  const double depth = to_ms(repaired_at - tail_age_) / to_ms(kTailRamp);
+  const double in_tail = ramp(to_ms(repaired_at - tail_age_), -to_ms(kTailRamp), to_ms(kTailRamp));
   // Parity for the sake of delay alone is a luxury. On late hosts it took useless bytes from 8% to 22%.
   const double heed = std::min(plenty - 1, 1.0);
-  return each * subscriber.terms.dependents +
-         subscriber.terms.tail_price * heed * std::clamp(0.5 + depth / 2, 0.0, 1.0);
+  return each * subscriber.terms.dependents + subscriber.terms.tail_price * heed * in_tail;
 }
 
 }  // namespace tidemesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/flat_map.h"
+#include "base/ramp.h"
 #include "base/random.h"
 #include "mesh/mesh.h"
 #include "route/messages.h"
@@ -55,9 +56,9 @@ struct RouteContext {
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
   float intake_ration() const {
-    const double left = to_ms(kStrainTo - mesh.downlink_strain()) / to_ms(kStrainTo - kStrainFrom);
-    return static_cast<float>(
-        std::clamp(std::min(left, (1 - cpu_pressure) / (1 - kLightPressure)), 0.0, 1.0));
+    const double downlink = ramp(to_ms(mesh.downlink_strain()), to_ms(kStrainTo), to_ms(kStrainFrom));
+    const double processor = ramp(cpu_pressure, 1, kLightPressure);
+    return static_cast<float>(std::min(downlink, processor));
   }
 
   // Call a few times a second.

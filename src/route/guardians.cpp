@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/ramp.h"
+
 namespace tidemesh {
 namespace {
 
@@ -104,10 +106,9 @@ void Guardians::review(Instant now) {
 double Guardians::scarcity(const StreamRoute& stream) const {
   const bool cut = stream.following < stream.range.max * kCutBelow;
   const double from = cut ? kBusyFromWhenCut : kBusyFrom;
-  const double own = (context_.uplink.utilisation - from) / kBusyRamp;
-  const double region = cut ? 1 : (kAmpleRoom - stream.feeding()->feed.room) / (kAmpleRoom - kScantRoom);
-  return std::clamp(std::max(std::min(own, region), context_.cpu_pressure / RouteContext::kLightPressure),
-                    0.0, 1.0);
+  const double own = ramp(context_.uplink.utilisation, from, from + kBusyRamp);
+  const double region = cut ? 1 : ramp(stream.feeding()->feed.room, kAmpleRoom, kScantRoom);
+  return std::max(std::min(own, region), ramp(context_.cpu_pressure, 0, RouteContext::kLightPressure));
 }
 
 bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
