@@ -8,6 +8,9 @@ namespace tidemesh {
 // Passes unfragmented through a 1,420-byte tunnel over IPv4, and through PPPoE over IPv6.
 inline constexpr size_t kMaxDatagramBytes = 1392;
 
+inline constexpr size_t kIpv4UdpBytes = 28;
+inline constexpr size_t kIpv6UdpBytes = 48;
+
 struct Datagram {
   Address to;
   size_t size = 0;
@@ -15,7 +18,7 @@ struct Datagram {
 
   ByteView view() const { return {bytes.data(), size}; }
   // What it costs on the link, with its IP and UDP headers. Caps count this.
-  size_t packet_bytes() const { return size + (to.is_v4() ? 28 : 48); }
+  size_t packet_bytes() const { return size + (to.is_v4() ? kIpv4UdpBytes : kIpv6UdpBytes); }
 };
 
 }  // namespace tidemesh

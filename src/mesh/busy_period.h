@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/datagram.h"
 #include "base/rate.h"
 
 namespace tidemesh {
@@ -13,7 +14,7 @@ class BusyPeriod {
  public:
   void add(Instant arrived, size_t datagram_bytes) {
     const Duration gap = std::max(arrived - std::exchange(last_at_, arrived), Duration{1});
-    const Rate rate = Rate::of(static_cast<double>(datagram_bytes) + kHeaderBytes, gap);
+    const Rate rate = Rate::of(static_cast<double>(datagram_bytes + kIpv4UdpBytes), gap);
     if (++counted_ % kRateMemory == 0) quickest_before_ = std::exchange(quickest_, kSlowestLink);
     quickest_ = std::max(quickest_, rate);
     if (rate < std::max(quickest_, quickest_before_) * kBackToBack) {
@@ -28,7 +29,6 @@ class BusyPeriod {
   }
 
  private:
-  static constexpr double kHeaderBytes = 28;
   static constexpr Rate kSlowestLink = Rate::from_kbps(100);
   static constexpr uint32_t kRateMemory = 32;  // datagrams: a link can shrink
   static constexpr double kBackToBack = 0.7;

@@ -12,7 +12,6 @@
 namespace tidemesh {
 namespace {
 
-constexpr size_t kIpUdpBytes = 28;
 constexpr FrameNumber kLongestLayerCycle = 1 << (kAllLayers - 1);
 constexpr Duration kLongestHandover = 600ms;
 constexpr Duration kFarewell = 100ms;
@@ -148,7 +147,7 @@ Node::~Node() = default;
 void Node::handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes) {
   Parts& p = *parts_;
   ++p.counters.datagrams_received;
-  p.rates->on_received(now, arrived, bytes.size() + kIpUdpBytes);
+  p.rates->on_received(now, arrived, bytes.size() + kIpv4UdpBytes);
   const std::optional<Mesh::Received> received = p.mesh.handle_datagram(now, arrived, from, bytes);
   p.follow_members(now);
   // What lay in the socket through a pause is stale.

@@ -1,5 +1,7 @@
 #include "relay/distributor.h"
 
+#include "wire/session.h"
+
 namespace tidemesh {
 namespace {
 
@@ -22,7 +24,7 @@ constexpr Duration kStalledAfter = 8ms;
 constexpr size_t kMaxHeldAsks = 64;
 // However much is asked, one frame costs its subscribers' worth of copies, and a few more, at most.
 constexpr size_t kExtraRepairCopies = 64;
-constexpr size_t kHeadersBytes = 50;
+constexpr size_t kRoomForHeader = 50;  // of a record, so that writing it allocates once
 // A distributor runs fuller than its relays by choice, and can stop at once.
 constexpr float kFullerByChoice = 0.1f;
 constexpr ParityBudget::Limits kViewersParity{
@@ -45,7 +47,7 @@ double weight_in_price(const Spreader::Send& send, bool parity) {
 
 SharedBytes forward_record(const Forward& order, const Bytes& symbol_record) {
   Bytes record;
-  record.reserve(kHeadersBytes + symbol_record.size());
+  record.reserve(kRoomForHeader + symbol_record.size());
   Writer out{record};
   write_forward_header(out, order);
   out.bytes(symbol_record);
@@ -77,7 +79,7 @@ void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& 
   if (route.subscribers.empty() || !symbol.seed) return;
 
   Bytes record;
-  record.reserve(kHeadersBytes + symbol.payload.size());
+  record.reserve(kRoomForHeader + symbol.payload.size());
   Writer out{record};
   write_symbol_header(out, symbol);
   out.bytes(symbol.payload);
@@ -153,7 +155,7 @@ void Distributor::address_all(const StreamRoute& route, uint8_t layer) {
 void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, const Outgoing& symbol) {
   const auto& [record, generation, purpose] = symbol;
   const Instant due = last_playable(slot);
-  const size_t packet_bytes = record->size() + kHeadersBytes;
+  const size_t packet_bytes = record->size() + kPacketOverheadBytes;
   const Spreader::Job job{.stream = route.id,
                           .frame_bytes = packet_bytes * slot.assembly->layout().symbols,
                           .packet_bytes = packet_bytes,

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "rate/smoothing.h"
+#include "wire/session.h"
 
 namespace tidemesh {
 namespace {
@@ -19,12 +20,11 @@ constexpr Duration kRepairRisesIn = 40s;
 constexpr Duration kRepairFallsIn = 2s;
 // Any more only fills the room that there is. Counting it made prices creep down by 9% in 15 s.
 constexpr double kLeastParity = 0.04;
-constexpr size_t kHeadersBytes = 50;  // IP, UDP and sealing
 
 }  // namespace
 
 void LoadMeter::on_queued(const Queued& parcel) {
-  const size_t bytes = parcel.bytes + kHeadersBytes;
+  const size_t bytes = parcel.bytes + kPacketOverheadBytes;
   tally_.needed += parcel.purpose == Parcel::Purpose::needed ? bytes : 0;
   tally_.repair += parcel.purpose == Parcel::Purpose::repair ? bytes : 0;
   tally_.walled += parcel.walled ? bytes : 0;

@@ -49,4 +49,7 @@ class Session {
   ReplayWindow received_;
 };
 
+// What a sealed datagram costs on the link beyond its body, for estimates of load.
+inline constexpr size_t kPacketOverheadBytes = kIpv4UdpBytes + Session::kOverheadBytes;
+
 }  // namespace tidemesh
