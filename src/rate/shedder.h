@@ -26,7 +26,7 @@ class Shedder {
   void set_rate(StreamId camera, Rate rate);
   void on_frame(StreamId stream, uint8_t layer, size_t bytes);
 
-  // `streams` are all that the user wants, most important first.  `ration`
+  // `streams` are all that the user wants, most important first. `ration` is
   // the share that the relays have room for. Returns whether any stream's layers have changed.
   bool fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
            double ration);

@@ -116,7 +116,7 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
     Protection::Frame frame = frame_for(route, slot, sent);
     frame.symbols = size;
     spares_.push_back(
-        sent.symbols > 0 ? protection_.spares(frame, subscriber, budget_for(subscriber).ration()) : 0);
+        sent.symbols > 0 ? protection_.spares(frame, subscriber, budget_for(subscriber).weight()) : 0);
   }
 
   for (size_t spare = 0;; ++spare) {
@@ -253,7 +253,7 @@ size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const Fr
   if (subscriber && ask.last && lacking > 0 && coming.symbols > 0) {
     Protection::Frame frame = frame_for(route, slot, coming);
     frame.symbols = lacking;
-    wanted += protection_.last_spares(frame, *subscriber, budget_for(*subscriber).ration());
+    wanted += protection_.last_spares(frame, *subscriber, budget_for(*subscriber).weight());
     budget_for(*subscriber)
         .spend((wanted - std::min(wanted, std::max(lacking, coming.symbols))) * frame.symbol_bytes, true);
   }

@@ -13,7 +13,7 @@ class ParityBudget {
   struct Limits {
     double from, to;
     double ample, least;
-    double lavish = 1;  // the ration on uplinks that are all but idle
+    double lavish = 1;  // the weight on uplinks that are all but idle
   };
   explicit ParityBudget(const Limits& limits) : limits_(limits) {}
 
@@ -21,14 +21,14 @@ class ParityBudget {
   // Call ten times a second.
   void review(double utilisation);
 
-  // What a harm counts for at present. Normally 1.
-  double ration() const { return ration_; }
+  // By how much Protection multiplies the harm that a spare would prevent. Normally 1.
+  double weight() const { return weight_; }
 
  private:
   const Limits limits_;
   double needed_ = 0;
   double parity_ = 0;
-  double ration_ = 1;
+  double weight_ = 1;
 };
 
 }  // namespace tidemesh

@@ -40,7 +40,7 @@ constexpr size_t kLongestLikelyRun = 3;
 constexpr double kRunLasts = 0.3;
 
 // What is left of a harm on a full downlink.
-constexpr double kLeastRation = 0.01;
+constexpr double kLeastWeight = 0.01;
 constexpr double kMostLoss = 0.35;
 
 // The share of losses that mixes do not make up for in time.
@@ -57,9 +57,9 @@ size_t spares_against_a_run(size_t spares, size_t symbols) {
   return std::max(spares, std::min(symbols, kLongestLikelyRun) + (spares > 1));
 }
 
-double ration_of_downlink(const Subscriber& subscriber) {
-  const double left = std::min(subscriber.terms.ration, 1.f);
-  return std::max(left * left, kLeastRation);
+double weight_of_downlink(const Subscriber& subscriber) {
+  const double left = std::min(subscriber.terms.parity_room, 1.f);
+  return std::max(left * left, kLeastWeight);
 }
 
 }  // namespace
@@ -89,9 +89,9 @@ Protection::Protection(const Tuning& tuning, Duration deadline)
       tail_age_(tail_age(deadline)),
       fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
 
-size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, double ration) const {
+size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, double weight) const {
   if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return static_cast<size_t>(fixed_spares_);
-  const double harm = harm_per_spare(frame, subscriber, ration, repaired_at(frame, subscriber));
+  const double harm = harm_per_spare(frame, subscriber, weight, repaired_at(frame, subscriber));
   const size_t spares = cheapest_spares(frame.symbols, std::min<double>(frame.loss, kMostLoss), harm);
   const bool one_path = subscriber.direct && subscriber.paths == Paths::parity_apart;
   return one_path ? spares_against_a_run(spares, frame.symbols) : spares;
@@ -104,14 +104,14 @@ bool Protection::guarded(const Frame& frame, const Subscriber& subscriber) const
 }
 
 // What a shortfall is worth preventing, counted in this frame's own symbols.
-double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscriber, double ration,
+double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscriber, double weight,
                                   Duration repaired_at) const {
   const double unguarded = guarded(frame, subscriber) ? kGuardianFails : 1;
-  const double harm = harm_of_shortfall(frame, subscriber, repaired_at, std::max(ration, 1.0)) * unguarded +
+  const double harm = harm_of_shortfall(frame, subscriber, repaired_at, std::max(weight, 1.0)) * unguarded +
                       subscriber.terms.miss_price;
-  if (frame.track == Track::video) ration *= ration_of_downlink(subscriber);
+  if (frame.track == Track::video) weight *= weight_of_downlink(subscriber);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
-  return harm * std::min(ration, 1.0) / cost;
+  return harm * std::min(weight, 1.0) / cost;
 }
 
 // The age at which the subscriber's dependents would have the frame, had it to ask once.
@@ -128,8 +128,8 @@ Duration Protection::repaired_at(const Frame& frame, const Subscriber& subscribe
   return noticed + 2 * subscriber.hop + onward;
 }
 
-size_t Protection::last_spares(const Frame& frame, const Subscriber& subscriber, double ration) const {
-  const double harm = harm_per_spare(frame, subscriber, ration, usable_ + round_of(subscriber));
+size_t Protection::last_spares(const Frame& frame, const Subscriber& subscriber, double weight) const {
+  const double harm = harm_per_spare(frame, subscriber, weight, usable_ + round_of(subscriber));
   return cheapest_spares(frame.symbols, std::min<double>(frame.loss * kLateLoss, kMostLoss), harm);
 }
 

@@ -21,15 +21,15 @@ class Protection {
     Duration arrival;  // its age when the last of those symbols should reach the subscriber
     float loss;        // on their way there
   };
-  // `ration` is that of a ParityBudget.
-  size_t spares(const Frame& frame, const Subscriber& subscriber, double ration) const;
+  // `weight` is that of a ParityBudget.
+  size_t spares(const Frame& frame, const Subscriber& subscriber, double weight) const;
   // For symbols that a subscriber is still waiting for at its last moment to ask.
-  size_t last_spares(const Frame& frame, const Subscriber& subscriber, double ration) const;
+  size_t last_spares(const Frame& frame, const Subscriber& subscriber, double weight) const;
 
  private:
   bool guarded(const Frame& frame, const Subscriber& subscriber) const;
   Duration repaired_at(const Frame& frame, const Subscriber& subscriber) const;
-  double harm_per_spare(const Frame& frame, const Subscriber& subscriber, double ration,
+  double harm_per_spare(const Frame& frame, const Subscriber& subscriber, double weight,
                         Duration repaired_at) const;
   double harm_of_shortfall(const Frame& frame, const Subscriber& subscriber, Duration repaired_at,
                            double plenty) const;

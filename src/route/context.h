@@ -55,7 +55,7 @@ struct RouteContext {
 
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
-  float intake_ration() const {
+  float parity_room() const {
     const double downlink = ramp(to_ms(mesh.downlink_strain()), to_ms(kStrainTo), to_ms(kStrainFrom));
     const double processor = ramp(cpu_pressure, 1, kLightPressure);
     return static_cast<float>(std::min(downlink, processor));

@@ -53,7 +53,7 @@ constexpr double kMissAllowance = 0.0007;
 constexpr double kAllowancePower = 1.5;
 constexpr double kTypicalSymbolBytes = 900;
 constexpr double kLeastLoss = 0.001;
-constexpr double kLeastRation = 0.15;  // of its mixes, however full its downlink or processor
+constexpr double kLeastShareOfMixes = 0.15;  // however full its downlink or processor
 // A guardian has a frame later than its ward would, by a hop.
 constexpr Duration kGuardianLag = 8ms;
 constexpr int kMixesToRepair = 2;
@@ -165,7 +165,7 @@ Duration Guardians::mix_interval() const {
   const double window_ms = kWindowShare * to_ms(context_.deadline);
   const double mixes_per_ms = losses_per_ms + margin_ * std::sqrt(losses_per_ms / window_ms);
   return from_ms(std::min(1 / mixes_per_ms, window_ms) /
-                 std::max<double>(context_.intake_ration(), kLeastRation));
+                 std::max<double>(context_.parity_room(), kLeastShareOfMixes));
 }
 
 void Guardians::dismiss_the_useless(Instant now) {

@@ -28,7 +28,7 @@ struct Subscribe {
   Duration last_ask{};          // and past which no answer would be in time; zero if I cannot ask at all
   Duration guarded_within{};    // of its arrival, my guardians make up for a small frame's loss; or zero
   Duration to_wards{};          // how long a frame still needs from me, in mixes, to those that I guard
-  float ration = 1;             // below 1 while my downlink or processor has little room for parity
+  float parity_room = 1;        // below 1 while my downlink or processor has little room for parity
   uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
   uint8_t miss_price = 0;       // and that it needs no repair, since I have been missing some
   Rate price;                   // the most that they can bear; zero for no limit

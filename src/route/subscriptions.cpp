@@ -167,7 +167,7 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                           .last_ask = stream.last_ask,
                           .guarded_within = stream.guarded_within,
                           .to_wards = stream.to_wards,
-                          .ration = context_.intake_ration(),
+                          .parity_room = context_.parity_room(),
                           .tail_price = with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
                           .miss_price = with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
                           .price = stream.price.value_or(Rate{}),

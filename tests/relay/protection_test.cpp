@@ -9,7 +9,7 @@
 namespace tidemesh {
 namespace {
 
-size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, double ration = 1,
+size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, double weight = 1,
               Duration guarded_within = {}) {
   const Subscriber subscriber{.terms = {.dependents = dependents,
                                         .first_ask = 70ms,
@@ -18,7 +18,7 @@ size_t spares(Duration age, uint16_t dependents, float loss = 0.02f, double rati
                               .hop = 11ms,
                               .loss = loss};
   const Protection::Frame frame{2, 850, true, false, 0, Track::video, age + 20ms, 2 * loss};
-  return Protection{Tuning{}, 150ms}.spares(frame, subscriber, ration);
+  return Protection{Tuning{}, 150ms}.spares(frame, subscriber, weight);
 }
 
 TEST(Protection, AViewerWithTimeToAskGetsNoParity) { EXPECT_EQ(spares(30ms, 1), 0u); }
@@ -30,20 +30,20 @@ TEST(Protection, FullUplinksBringLess) {
   ParityBudget budget{{.from = 0.5, .to = 0.9, .ample = 1, .least = 0.05}};
   for (int reviews = 0; reviews < 10; ++reviews) {
     budget.spend(2, false);
-    budget.spend(spares(110ms, 1, 0.1f, budget.ration()), true);
+    budget.spend(spares(110ms, 1, 0.1f, budget.weight()), true);
     budget.review(1);
   }
-  EXPECT_LT(spares(110ms, 1, 0.1f, budget.ration()), spares(110ms, 1, 0.1f));
+  EXPECT_LT(spares(110ms, 1, 0.1f, budget.weight()), spares(110ms, 1, 0.1f));
 }
 
 TEST(Protection, AFewInTroubleGetAllTheyNeedHoweverFullTheUplinks) {
   ParityBudget budget{{.from = 0.5, .to = 0.9, .ample = 1, .least = 0.05}};
   for (int reviews = 0; reviews < 10; ++reviews) {
     budget.spend(2 * 50, false);
-    budget.spend(spares(110ms, 1, 0.1f, budget.ration()), true);
+    budget.spend(spares(110ms, 1, 0.1f, budget.weight()), true);
     budget.review(1);
   }
-  EXPECT_EQ(budget.ration(), 1);
+  EXPECT_EQ(budget.weight(), 1);
 }
 
 TEST(Protection, AWardGetsNoneWhileItsGuardiansHaveTime) {
