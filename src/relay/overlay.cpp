@@ -70,11 +70,8 @@ bool Overlay::handle_record(Instant now, Instant arrived, Peer from, Reader& in)
 }
 
 void Overlay::handle_message(Instant now, Peer from, Message message) {
-  const auto* terms = std::get_if<Subscribe>(&message);
-  const StreamRoute* route = terms && terms->resume_at > 0 ? router_.route(terms->stream) : nullptr;
-  const bool resumes = route && !route->subscriber(from);
-  router_.handle_message(now, from, std::move(message));
-  if (const Subscriber* subscriber = resumes ? route->subscriber(from) : nullptr) {
+  if (const std::optional<Resumption> resumption = router_.handle_message(now, from, std::move(message))) {
+    const auto [route, subscriber] = *resumption;
     distributor_.catch_up(now, *subscriber, *route, frames_of(*route));
   }
 }

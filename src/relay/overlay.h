@@ -60,7 +60,7 @@ class Overlay : public Delivery {
   Mixer mixer_{context_, router_.wards(), frames_};
   Distributor distributor_{context_, router_, mixer_};
   Repair repair_{context_};
-  Receiver receiver_{context_, distributor_, repair_, router_.guardians()};
+  Receiver receiver_{context_, distributor_, repair_, router_};
   Unmixer unmixer_{context_.counters, frames_};
   Instant next_ask_ = kNever;
   Periodic tidying_;

@@ -126,12 +126,7 @@ void Receiver::spoil(StreamFrames& frames, FrameSlot& slot) {
 }
 
 void Receiver::accuse(Instant now, const StreamRoute& route, Peer peer) {
-  if (route.upstream && !route.takes_from(peer)) {
-    Bytes record;
-    Writer out{record};
-    write_message(out, Refusal{context_.mesh.member(peer).run});
-    context_.uplink.send_control(now, route.upstream->peer, record, {});
-  }
+  router_.refuse_relay(route, peer);
   Strikes& strikes = strikes_[peer];
   strikes.count = now - strikes.latest > kStrikesLapse ? 1 : strikes.count + 1;
   strikes.latest = now;
@@ -142,7 +137,7 @@ void Receiver::accuse(Instant now, const StreamRoute& route, Peer peer) {
 // For repairs or for mixes, this node's or its guardians'.
 bool Receiver::may_be_needed(const StreamRoute& route) const {
   return !route.subscribers.empty() || route.to_wards > Duration{} ||
-         contains(guardians_.seats(), route.id) ||
+         contains(router_.guardians().seats(), route.id) ||
          (route.upstream && route.upstream->feed.standby == context_.mesh.self().run);
 }
 
@@ -152,7 +147,8 @@ void Receiver::expire(Instant now, StreamFrames& frames) {
     frames.miss_price.add(!slot.in_time);
     const bool small = !slot.assembly || slot.assembly->layout().symbols <= kMaxMixedSymbols;
     const bool in_reach = frames.arrival.beyond(kSlowestDeviations) < context_.deadline;
-    if (small && in_reach && contains(guardians_.seats(), frames.id)) guardians_.count_frame(!slot.in_time);
+    if (small && in_reach && contains(router_.guardians().seats(), frames.id))
+      router_.guardians().count_frame(!slot.in_time);
     // A frame of which nothing came may never have been sent, and one that always comes late is past helping.
     if (!slot.done && slot.assembly && in_reach) {
       tail_price_.add(context_.deadline);

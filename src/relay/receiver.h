@@ -12,8 +12,8 @@ namespace tidemesh {
 // one that fails.
 class Receiver {
  public:
-  Receiver(const DeliveryContext& context, Distributor& distributor, Repair& repair, Guardians& guardians)
-      : context_(context), distributor_(distributor), repair_(repair), guardians_(guardians) {}
+  Receiver(const DeliveryContext& context, Distributor& distributor, Repair& repair, Router& router)
+      : context_(context), distributor_(distributor), repair_(repair), router_(router) {}
 
   // Returns whether the symbol raised a rank.
   bool absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, StreamFrames& frames,
@@ -39,7 +39,7 @@ class Receiver {
   const DeliveryContext& context_;
   Distributor& distributor_;
   Repair& repair_;
-  Guardians& guardians_;
+  Router& router_;
   std::map<Peer, Strikes> strikes_;
   TailPrice tail_price_{context_.deadline};
   Bytes scratch_;

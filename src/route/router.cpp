@@ -44,9 +44,10 @@ void Router::set_watched(std::span<const StreamId> streams) {
   close_unneeded_routes();
 }
 
-void Router::handle_message(Instant now, Peer from, Message message) {
+std::optional<Resumption> Router::handle_message(Instant now, Peer from, Message message) {
+  std::optional<Resumption> resumption;
   std::visit(Overloaded{
-                 [&](Subscribe& terms) { handle_subscribe(now, from, terms); },
+                 [&](Subscribe& terms) { resumption = handle_subscribe(now, from, terms); },
                  [&](Cancel& cancel) {
                    if (StreamRoute* stream = route(cancel.stream)) audience_.remove(*stream, from);
                  },
@@ -61,16 +62,21 @@ void Router::handle_message(Instant now, Peer from, Message message) {
                  [&](Refusal& refusal) { pool_.handle_refusal(from, refusal); },
              },
              message);
+  return resumption;
 }
 
-void Router::handle_subscribe(Instant now, Peer from, const Subscribe& terms) {
+std::optional<Resumption> Router::handle_subscribe(Instant now, Peer from, const Subscribe& terms) {
+  const bool has_frames = route(terms.stream) != nullptr;
   StreamRoute* stream = open_route(terms.stream);
-  if (!stream) return;
-  if (audience_.admit(now, *stream, from, terms)) {
+  if (!stream) return std::nullopt;
+  const bool is_new = audience_.admit(now, *stream, from, terms);
+  if (is_new) {
     audience_grew_ = true;
     if (!stream->own() && !stream->on_trunk() && may_choose(now)) subscriptions_.reconsider(now, *stream);
   }
   audience_.send_feed(now, *stream, from);
+  if (!is_new || !has_frames || terms.resume_at == 0) return std::nullopt;
+  return Resumption{stream, stream->subscriber(from)};
 }
 
 void Router::handle_feed(Instant now, Peer from, Feed feed) {
@@ -170,6 +176,11 @@ void Router::request_key_frame(Instant now, StreamId id) {
   } else {
     subscriptions_.request_key_frame(now, *stream);
   }
+}
+
+void Router::refuse_relay(const StreamRoute& stream, Peer relay) {
+  if (!stream.upstream || stream.takes_from(relay)) return;
+  context_.send(stream.upstream->peer, Refusal{context_.mesh.member(relay).run});
 }
 
 void Router::leave(Instant now) {

@@ -18,6 +18,12 @@
 
 namespace tidemesh {
 
+// A new subscriber whose last upstream failed. It is owed the frames from `Subscribe::resume_at` on.
+struct Resumption {
+  const StreamRoute* route;
+  const Subscriber* subscriber;
+};
+
 // Who relays what. It hands each record and each tick to the part that it concerns.
 class Router {
  public:
@@ -28,7 +34,8 @@ class Router {
   void set_cpu_pressure(double pressure) { context_.cpu_pressure = pressure; }
   void count_upload(StreamId stream, size_t bytes) { route(stream)->bytes_pushed += bytes; }
   void set_ration(double share) { context_.ration = share; }
-  void handle_message(Instant now, Peer from, Message message);
+  // What it returns is valid until the next call.
+  std::optional<Resumption> handle_message(Instant now, Peer from, Message message);
   void handle_gone(Peer peer);
   void handle_timeout(Instant now, const Offer& uplink);
   Instant next_wake() const { return std::min(quick_.next(), watchdog_.next_wake()); }
@@ -36,6 +43,9 @@ class Router {
   void request_key_frame(Instant now, StreamId stream);
   // Whether anybody has asked for a key frame of this node's camera since the last call.
   bool poll_key_request() { return std::exchange(key_requested_, false); }
+
+  // Asks the stream's upstream to send this node nothing more through a relay that gave it a bad symbol.
+  void refuse_relay(const StreamRoute& stream, Peer relay);
 
   void leave(Instant now);
   bool handed_over() const;
@@ -52,7 +62,7 @@ class Router {
 
  private:
   StreamRoute* open_route(StreamId stream);
-  void handle_subscribe(Instant now, Peer from, const Subscribe& terms);
+  std::optional<Resumption> handle_subscribe(Instant now, Peer from, const Subscribe& terms);
   void handle_feed(Instant now, Peer from, Feed feed);
   void follow_up(Instant now);
   void renew(Instant now, bool all);
