@@ -38,7 +38,7 @@ Promises 1 and 2 hold, and no cap is breached. Promise 3 is broken in all three.
 
 ## Making it as good as it can be
 A weak rival proves nothing. These are runs of the daily call cut to 17 s (2 s scored, 1.3 million frames), each with one
-`--tune textbook.…` changed from the first row. They were made shortly before the tagged commit.
+setting changed from the first row. They were made shortly before the tagged commit, which still has those settings as `--tune textbook.…`.
 
 | change | served | on time | p50 ms | upload per useful | kept |
 | --- | --- | --- | --- | --- | --- |

@@ -10,7 +10,7 @@ with a combination that repairs any loss.
   It also sends a spare with each frame to viewers who are too far away to ask twice.
 
 ## The daily call
-Simulated, seed 1, full length, at commit 356631e. The middle column is `--tune sfu.far_spares=0`, a few commits earlier.
+Simulated, seed 1, full length, at commit 356631e. The middle column is without spares for far viewers (`spares_if_far` in `lab/rivals/sfu.cpp`), a few commits earlier.
 
 | | best participant's link | data centre, repair only | data centre | physical limit |
 | --- | --- | --- | --- | --- |

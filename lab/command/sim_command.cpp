@@ -1,8 +1,10 @@
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <charconv>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "client/json.h"
 #include "command/command.h"
@@ -30,17 +32,36 @@ struct SimFlags {
   std::filesystem::path status_file = "status.jsonl";
 };
 
+const std::map<std::string, bool Tuning::*> kSwitches = {
+    {"delay_aware", &Tuning::delay_aware},
+    {"least_slack_first", &Tuning::least_slack_first},
+    {"mixes", &Tuning::mixes},
+    {"recode", &Tuning::recode},
+    {"repair", &Tuning::repair},
+    {"shortcuts", &Tuning::shortcuts},
+    {"striped", &Tuning::striped},
+    {"yield_when_full", &Tuning::yield_when_full},
+};
+
 Result<Tuning> parse_tunes(const std::vector<std::string>& tunes) {
   Tuning tuning;
   for (const std::string& tune : tunes) {
     const size_t equals = tune.find('=');
     const char* end = tune.data() + tune.size();
-    double value = 0;
+    uint8_t value = 0;
     if (equals == std::string::npos ||
         std::from_chars(&tune[equals + 1], end, value) != std::from_chars_result{end, std::errc{}}) {
-      return fail("--tune {}: write it as NAME=NUMBER", tune);
+      return fail("--tune {}: write it as NAME=NUMBER, with a whole number from 0 to 255", tune);
     }
-    tuning.set(tune.substr(0, equals), value);
+    const std::string name = tune.substr(0, equals);
+    if (name == "last_hop_spares") {
+      tuning.last_hop_spares = value;
+    } else if (kSwitches.contains(name)) {
+      tuning.*kSwitches.at(name) = value != 0;
+    } else {
+      return fail("--tune {}: the names are {} and last_hop_spares", tune,
+                  fmt::join(std::views::keys(kSwitches), ", "));
+    }
   }
   return tuning;
 }
@@ -114,7 +135,8 @@ Command add_sim_command(CLI::App& app) {
   add_threads_flag(*parser, flags->threads);
   parser->add_option("--design", flags->design, "Play a rival design instead")
       ->check(CLI::IsMember(kDesigns));
-  parser->add_option("--tune", flags->tunes, "NAME=NUMBER: turn an idea off or move a constant; repeatable")
+  parser
+      ->add_option("--tune", flags->tunes, "NAME=0: turn one idea off, as listed in docs/lab.md; repeatable")
       ->allow_extra_args(false);
   parser->add_option("--wake-ms", flags->wake_ms, "The least time between two wake-ups of one daemon")
       ->check(CLI::Range(0.01, 100.0))

@@ -13,6 +13,9 @@ constexpr Duration kAskingDelay = 10ms;  // for a loss to be noticed
 constexpr size_t kDatagramHeaderBytes = 52;
 constexpr double kUsualFrameSymbols = 1.86;  // of video: journal/generation-size.md
 
+// How many of a child's share have been sent by the time that the rank is `rank`.
+size_t due(size_t share, size_t rank, size_t size) { return rank == size ? share : std::min(share, rank); }
+
 }  // namespace
 
 void Children::handle_adopt(Instant now, Peer from, Stream& stream, const Adopt& adopt, Rate promised) {
@@ -86,12 +89,6 @@ Instant Children::enqueue(Instant now, Parcel parcel) {
   if (leaves_at <= parcel.expires) busy_until_ = leaves_at;
   context_.uplink.send(now, std::move(parcel));
   return leaves_at;
-}
-
-// How many of a child's share have been sent by the time that the rank is `rank`.
-size_t Children::due(size_t share, size_t rank, size_t size) const {
-  if (rank == size) return share;
-  return rules_.waits_for_rank ? share * rank / size : std::min(share, rank);
 }
 
 void Children::handle_ask(Instant now, Peer from, Frame& frame, const Ask& ask) {

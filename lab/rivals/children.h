@@ -25,7 +25,6 @@ class Children {
  private:
   double spares_for(const Stream& stream, const Child& child) const;
   Instant enqueue(Instant now, Parcel parcel);
-  size_t due(size_t share, size_t rank, size_t size) const;
 
   const DeliveryContext& context_;
   const Rules& rules_;

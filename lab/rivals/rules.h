@@ -11,15 +11,14 @@ struct Rules {
   // Whom to ask next.
   std::function<std::optional<Peer>(Stream&, Random&)> choose_parent;
   Duration rest_after_refusal{};
-  size_t parents = 1;           // each sends an equal share of every frame
-  size_t deepest_parent = 1;    // in hops from the source
-  bool replaces_slow = false;   // a receiver that misses frames changes its slowest parent
-  double budget = 1;            // the share of its upload that a parent promises to children
-  double spares = 0;            // symbols for each generation, on average, beyond those needed
-  double spares_if_relay = 0;   // further ones, for a child that has children
-  double spares_if_far = 0;     // and for one that has no time to ask twice
-  bool recodes = false;         // or passes symbols on as they came
-  bool waits_for_rank = false;  // spreads its share over the rise to full rank, or sends it at the start
+  size_t parents = 1;                 // each sends an equal share of every frame
+  size_t deepest_parent = 1;          // in hops from the source
+  bool replaces_slow = false;         // a receiver that misses frames changes its slowest parent
+  double budget = 1;                  // the share of its upload that a parent promises to children
+  double spares = 0;                  // symbols for each generation, on average, beyond those needed
+  double spares_if_relay = 0;         // further ones, for a child that has children
+  double spares_if_far = 0;           // and for one that has no time to ask twice
+  bool recodes = false;               // or passes symbols on as they came
   std::optional<Duration> ask_after;  // how overdue a frame is before repair is asked for; never if none
 };
 

@@ -43,9 +43,9 @@ class StrongestMembers {
 
 Rules server_rules(size_t servers, const DeliveryContext& context) {
   return {.choose_parent = StrongestMembers{context.mesh, servers},
-          .budget = context.tuning.get("sfu.budget", 0.45),
-          .spares_if_relay = context.tuning.get("sfu.source_spares", 2),
-          .ask_after = from_ms(context.tuning.get("sfu.ask_after_ms", 5))};
+          .budget = 0.45,
+          .spares_if_relay = 2,
+          .ask_after = 5ms};
 }
 
 // By the mean square of the round trips to all peers, which weighs the far ones most.
@@ -68,7 +68,7 @@ std::unique_ptr<Delivery> make_sfu(const DeliveryContext& context, Instant now) 
 
 std::unique_ptr<Delivery> make_sfu_rack(const DeliveryContext& context, Instant now) {
   Rules rules = server_rules(kRackServers, context);
-  rules.spares_if_far = context.tuning.get("sfu.far_spares", 1);
+  rules.spares_if_far = 1;
   return std::make_unique<PushDelivery>(context, std::move(rules), now);
 }
 

@@ -9,12 +9,12 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr double kLeastRelays = 12;  // of one stream, where the meeting has so many
+constexpr double kRelayShare = 0.125;  // of all streams, for each member
+constexpr double kLeastRelays = 12;    // of one stream, where the meeting has so many
 
 class RandomParents {
  public:
-  RandomParents(const Mesh& mesh, const Tuning& tuning)
-      : mesh_(mesh), relay_share_(tuning.get("textbook.relay_share", 0.125)) {}
+  explicit RandomParents(const Mesh& mesh) : mesh_(mesh) {}
 
   // A relay tries the source until that is full. Otherwise the odds follow upload, so that all are equally
   // busy.
@@ -39,29 +39,24 @@ class RandomParents {
   // Sources keep their upload for their own.
   bool relays(const Member& member, StreamId stream) const {
     const double share =
-        std::max(relay_share_, kLeastRelays / static_cast<double>(mesh_.members().size() + 1));
+        std::max(kRelayShare, kLeastRelays / static_cast<double>(mesh_.members().size() + 1));
     const uint64_t pair = uint64_t{static_cast<uint32_t>(member.run)} << 32 | static_cast<uint32_t>(stream);
     return !member.camera && member.reach != Reach::symmetric && to_unit(scramble(pair)) < share;
   }
 
   const Mesh& mesh_;
-  double relay_share_;
 };
 
 }  // namespace
 
 std::unique_ptr<Delivery> make_textbook(const DeliveryContext& context, Instant now) {
-  const Tuning& tuning = context.tuning;
-  const double ask_after_ms = tuning.get("textbook.ask_after_ms", 0);
-  Rules rules{.choose_parent = RandomParents{context.mesh, tuning},
-              .parents = static_cast<size_t>(tuning.get("textbook.parents", 3)),
-              .deepest_parent = static_cast<size_t>(tuning.get("textbook.deepest_parent", 2)),
-              .replaces_slow = tuning.get("textbook.replaces_slow", 1) > 0,
-              .budget = tuning.get("textbook.budget", 0.85),
-              .spares = tuning.get("textbook.spares", 1),
-              .recodes = true,
-              .waits_for_rank = tuning.get("textbook.waits_for_rank", 0) > 0};
-  if (ask_after_ms > 0) rules.ask_after = from_ms(ask_after_ms);
+  Rules rules{.choose_parent = RandomParents{context.mesh},
+              .parents = 3,
+              .deepest_parent = 2,
+              .replaces_slow = true,
+              .budget = 0.85,
+              .spares = 1,
+              .recodes = true};
   return std::make_unique<PushDelivery>(context, std::move(rules), now);
 }
 

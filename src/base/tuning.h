@@ -1,24 +1,23 @@
 #pragma once
 
-#include <map>
-#include <string>
-#include <string_view>
+#include <cstddef>
+#include <optional>
 
 namespace tidemesh {
 
-// Named switches by which the lab turns one idea off, or moves one constant, to measure what it is worth
-// (`tidemesh-lab sim --tune NAME=VALUE`). The daemon sets none. Read them once, in a constructor.
-class Tuning {
- public:
-  void set(std::string name, double value) { values_[std::move(name)] = value; }
+// Switches by which the lab turns one idea off, to measure what it is worth: `tidemesh-lab sim --tune
+// NAME=0`, and bench/calls/ablations.toml. The daemon leaves them all as they are here.
+struct Tuning {
+  bool delay_aware = true;        // gateways and relays are chosen by delay as well as by upload
+  bool least_slack_first = true;  // or uplinks send the oldest frame first
+  bool mixes = true;              // viewers with no time to ask get mixes from guardians
+  bool recode = true;             // gateways send fresh combinations, and not only what they were sent
+  bool repair = true;             // subscribers ask for what they lack
+  bool shortcuts = true;          // a far gateway looks for a quicker way than the direct one
+  bool striped = true;            // relays are drawn afresh for each symbol, and not once for a stream
+  bool yield_when_full = true;    // a full gateway hands streams over
 
-  double get(std::string_view name, double usual) const {
-    const auto found = values_.find(name);
-    return found == values_.end() ? usual : found->second;
-  }
-
- private:
-  std::map<std::string, double, std::less<>> values_;
+  std::optional<size_t> last_hop_spares;  // every viewer gets this many with each frame, whatever it needs
 };
 
 }  // namespace tidemesh

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/datagram.h"
-#include "base/tuning.h"
 #include "mesh/peer.h"
 #include "wire/invitation.h"
 
@@ -19,7 +18,6 @@ struct MeshConfig {
   Invitation invitation;
   std::string name;
   std::vector<Address> local_addresses;
-  Tuning tuning;
 };
 
 // Who is in the meeting, and sealed links to those that matter to this node.

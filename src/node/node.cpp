@@ -22,8 +22,7 @@ constexpr Duration kPlayingWithin = 1s;
 struct Node::Parts {
   Parts(NodeConfig from, Instant now)
       : config(std::move(from)),
-        mesh({config.identity, config.entropy, config.invitation, config.name, config.local_addresses,
-              config.tuning},
+        mesh({config.identity, config.entropy, config.invitation, config.name, config.local_addresses},
              counters, now),
         uplink(mesh, counters, config.cap, now),
         playout(events, config.invitation.deadline, now) {

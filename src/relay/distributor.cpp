@@ -61,8 +61,6 @@ Distributor::Distributor(const DeliveryContext& context, Router& router, Mixer& 
       router_(router),
       mixer_(mixer),
       protection_(context.tuning, context.deadline),
-      recodes_(context.tuning.get("recode", 1) != 0),
-      least_slack_first_(context.tuning.get("least_slack_first", 1) != 0),
       random_(context.seed + 1),
       viewers_budget_(kViewersParity),
       trunks_budget_(kTrunksParity) {}
@@ -125,7 +123,7 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
       if (spares_[at] > spare) addressees_.push_back(&route.subscribers[at]);
     }
     if (addressees_.empty()) return;
-    const SharedBytes record = recodes_ || route.own()
+    const SharedBytes record = context_.tuning.recode || route.own()
                                    ? assembly.fresh_symbol(generation, false, random_)
                                    : assembly.plain_symbol(generation, static_cast<uint8_t>(spare % size));
     push(now, route, slot, {record, generation, Parcel::Purpose::parity});
@@ -210,7 +208,7 @@ Instant Distributor::last_playable(const FrameSlot& slot) const {
 
 // Early enough to cross the path, be repaired once over it, and still go on from there.
 Instant Distributor::leave_by(Instant now, Instant due, Duration path, Duration onward, Track track) const {
-  if (!least_slack_first_) return due;
+  if (!context_.tuning.least_slack_first) return due;
   return now + from_ms(kSlackWeight * to_ms(due - now - 3 * path - onward)) -
          (track == Track::speech ? kSpeechLead : Duration{});
 }
@@ -223,7 +221,7 @@ void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, F
   } else if (!subscriber && slot.held_asks.size() < kMaxHeldAsks) {
     // A subscriber gets all that this node gets, unasked. Anybody else has to be remembered.
     slot.held_asks.emplace_back(from, ask);
-  } else if (slot.assembly && recodes_) {
+  } else if (slot.assembly && context_.tuning.recode) {
     // The frame has stalled here too, but what has come of it may be just what the asker lacks.
     if (now - slot.symbol_at > kStalledAfter) repair(now, from, route, slot, ask);
   }

@@ -54,8 +54,6 @@ class Distributor {
   Router& router_;
   Mixer& mixer_;
   const Protection protection_;
-  const bool recodes_;
-  const bool least_slack_first_;
   Random random_;
 
   ParityBudget viewers_budget_;

@@ -85,12 +85,10 @@ size_t cheapest_spares(size_t symbols, double loss, double harm) {
 }
 
 Protection::Protection(const Tuning& tuning, Duration deadline)
-    : usable_(usable(deadline)),
-      tail_age_(tail_age(deadline)),
-      fixed_spares_(static_cast<int>(tuning.get("last_hop_spares", -1))) {}
+    : usable_(usable(deadline)), tail_age_(tail_age(deadline)), fixed_spares_(tuning.last_hop_spares) {}
 
 size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, double weight) const {
-  if (fixed_spares_ >= 0 && !subscriber.terms.trunk) return static_cast<size_t>(fixed_spares_);
+  if (fixed_spares_ && !subscriber.terms.trunk) return *fixed_spares_;
   const double harm = harm_per_spare(frame, subscriber, weight, repaired_at(frame, subscriber));
   const size_t spares = cheapest_spares(frame.symbols, std::min<double>(frame.loss, kMostLoss), harm);
   const bool one_path = subscriber.direct && subscriber.paths == Paths::parity_apart;

@@ -36,8 +36,7 @@ class Protection {
 
   const Duration usable_;  // the deadline, less what receivers take off for their clocks
   const Duration tail_age_;
-
-  const int fixed_spares_;  // negative, except in experiments
+  const std::optional<size_t> fixed_spares_;  // see Tuning
 };
 
 // The number of spares that makes `spares + harm * P(fewer than symbols arrive)` least.

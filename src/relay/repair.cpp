@@ -50,14 +50,14 @@ Ask request_for(StreamId stream, const FrameSlot& slot) {
 
 }  // namespace
 
-Repair::Repair(const DeliveryContext& context)
-    : context_(context), asks_(context.tuning.get("repair", 1) != 0) {}
+Repair::Repair(const DeliveryContext& context) : context_(context) {}
 
 void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
   route.overdue = frames.arrival.beyond(kSureDeviations.bold);
   route.first_ask = first_age(route, frames);
   const Duration last = last_age(route);
-  route.last_ask = asks_ && last >= frames.arrival.beyond(kEarliestDeviations) ? last : Duration{};
+  route.last_ask =
+      context_.tuning.repair && last >= frames.arrival.beyond(kEarliestDeviations) ? last : Duration{};
 }
 
 double Repair::haste() const { return std::lerp(1, kMostHaste, caution_); }

@@ -37,7 +37,6 @@ class Repair {
   std::optional<Peer> second_opinion(const StreamRoute& route) const;
 
   const DeliveryContext& context_;
-  const bool asks_;
   double caution_ = 0;  // 0 to 1: rises while requests prove needless, as they do when relays queue
 };
 

@@ -3,6 +3,7 @@
 #include "base/flat_map.h"
 #include "base/ramp.h"
 #include "base/random.h"
+#include "base/tuning.h"
 #include "mesh/mesh.h"
 #include "route/messages.h"
 #include "route/stream_route.h"

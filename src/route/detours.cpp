@@ -37,12 +37,11 @@ bool has_room_for_all(const Mesh& mesh, const StreamRoute& stream) {
 
 }  // namespace
 
-Detours::Detours(RouteContext& context, const Gateways& gateways)
-    : context_(context), gateways_(gateways), takes_shortcuts_(context.tuning.get("shortcuts", 1) != 0) {}
+Detours::Detours(RouteContext& context, const Gateways& gateways) : context_(context), gateways_(gateways) {}
 
 std::optional<Peer> Detours::shortcut(Instant now, const StreamRoute& stream) {
   const Duration direct = context_.distance(*stream.source) / 2;
-  if (!takes_shortcuts_ || direct < context_.deadline * kFarShare) return std::nullopt;
+  if (!context_.tuning.shortcuts || direct < context_.deadline * kFarShare) return std::nullopt;
   return sibling_within(now, stream, direct - kLeastSaving);
 }
 
@@ -69,7 +68,7 @@ std::optional<Peer> Detours::sibling_within(Instant now, const StreamRoute& stre
 
 std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   const std::optional<Upstream>& upstream = stream.upstream;
-  if (!takes_shortcuts_ || !upstream || upstream->peer == stream.source ||
+  if (!context_.tuning.shortcuts || !upstream || upstream->peer == stream.source ||
       now - upstream->live_since < kBypassAfter) {
     return std::nullopt;
   }

@@ -35,7 +35,6 @@ class Detours {
 
   RouteContext& context_;
   const Gateways& gateways_;
-  const bool takes_shortcuts_;
   std::map<Peer, Instant> measured_at_;
 };
 

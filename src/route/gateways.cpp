@@ -46,7 +46,7 @@ double shared_luck(StreamId stream, RunTag candidate) {
 }  // namespace
 
 Gateways::Gateways(RouteContext& context, const Watchdog& watchdog)
-    : context_(context), watchdog_(watchdog), delay_aware_(context.tuning.get("delay_aware", 1) != 0) {}
+    : context_(context), watchdog_(watchdog) {}
 
 void Gateways::handle_advert(Instant now, Peer from, Advert advert) {
   adverts_[from] = {std::move(advert), now};
@@ -100,7 +100,7 @@ double Gateways::best_remoteness_ms(const StreamRoute& stream) const {
 double Gateways::unfitness(const StreamRoute& stream, const Member& member, double remoteness,
                            double best_ms) const {
   const double excess_ms = std::max(0.0, remoteness - best_ms - kEqualWithinMs);
-  return (delay_aware_ ? excess_ms / kMsPerUnfitness : 0) - log_strength(member) -
+  return (context_.tuning.delay_aware ? excess_ms / kMsPerUnfitness : 0) - log_strength(member) -
          shared_luck(stream.id, member.run);
 }
 

@@ -53,7 +53,6 @@ class Gateways {
 
   RouteContext& context_;
   const Watchdog& watchdog_;
-  const bool delay_aware_;
   std::map<Peer, Heard> adverts_;
 };
 

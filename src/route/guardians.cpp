@@ -61,10 +61,7 @@ constexpr int kMixesToRepair = 2;
 }  // namespace
 
 Guardians::Guardians(RouteContext& context, const Gateways& gateways)
-    : context_(context),
-      gateways_(gateways),
-      enabled_(context.tuning.get("mixes", 1) != 0),
-      margin_(kLeastMargin) {}
+    : context_(context), gateways_(gateways), margin_(kLeastMargin) {}
 
 void Guardians::handle_cover(Instant now, Peer from, const Cover& cover) {
   const auto guardian = std::ranges::find(guardians_, from, &Guardian::peer);
@@ -115,7 +112,8 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const Upstream* upstream = stream.feeding();
   // One stream that does not come would spoil the mixes for all the others.
   const bool flowing = upstream && now - stream.pushed_at < kQuietAfter && stream.layers == kAllLayers;
-  if (!enabled_ || !flowing || !stream.subscribers.empty() || track_of(stream.id) != Track::video) {
+  if (!context_.tuning.mixes || !flowing || !stream.subscribers.empty() ||
+      track_of(stream.id) != Track::video) {
     return false;
   }
   const LinkView& link = context_.mesh.link(upstream->peer);

@@ -41,7 +41,6 @@ class Guardians {
 
   RouteContext& context_;
   const Gateways& gateways_;
-  const bool enabled_;
 
   std::vector<StreamId> seats_;
   size_t seated_ = 0;

@@ -46,11 +46,7 @@ double added_delay_ms(Instant now, const Relay& relay, const Subscriber& subscri
 
 }  // namespace
 
-Spreader::Spreader(RouteContext& context, const RelayPool& pool)
-    : context_(context),
-      pool_(pool),
-      delay_aware_(context.tuning.get("delay_aware", 1) != 0),
-      striped_(context.tuning.get("striped", 1) != 0) {}
+Spreader::Spreader(RouteContext& context, const RelayPool& pool) : context_(context), pool_(pool) {}
 
 const Spreader::Plan& Spreader::plan(Instant now, const Job& job,
                                      std::span<const Subscriber* const> subscribers, FrameSoFar& frame) {
@@ -191,14 +187,15 @@ bool Spreader::serve_as_relay(const Subscriber& subscriber) {
 // By weight, which falls off exponentially with the relay's handicap.
 Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
                             const FrameSoFar& frame) {
-  if (!striped_) return fixed_relay(job, lead);
+  if (!context_.tuning.striped) return fixed_relay(job, lead);
   const double patience_ms = patience_ms_of(lead, job);
   Relay* drawn = nullptr;
   double total = 0;
   for (Relay& relay : pool_.relays()) {
     if (!can_lead_to(relay, lead)) continue;
-    double handicap =
-        delay_aware_ ? added_delay_ms(now, relay, lead, job.packet_bytes * group_size) / patience_ms : 0;
+    double handicap = context_.tuning.delay_aware
+                          ? added_delay_ms(now, relay, lead, job.packet_bytes * group_size) / patience_ms
+                          : 0;
     if (contains(frame.relays_used, relay.peer)) handicap += kReuseInPatiences;
     if (!addressee(relay.peer)) handicap += kWastedCopyInPatiences;
     const double weight = relay.weight * std::exp(-std::clamp(handicap, kLeastHandicap, kMostHandicap));
@@ -276,7 +273,7 @@ bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t q
     best = &group;
     best_ms = *path_ms;
   }
-  if (!best || (delay_aware_ && too_far_round(job, subscriber, *best->relay))) return false;
+  if (!best || (context_.tuning.delay_aware && too_far_round(job, subscriber, *best->relay))) return false;
 
   Send& send = best->send;
   if (send.seats.empty()) {

@@ -80,8 +80,6 @@ class Spreader {
 
   RouteContext& context_;
   const RelayPool& pool_;
-  const bool delay_aware_;
-  const bool striped_;
 
   std::vector<const Subscriber*> addressees_;  // by peer, while a plan is being made
   std::vector<const Subscriber*> direct_;

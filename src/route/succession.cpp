@@ -63,13 +63,13 @@ bool Succession::urgent(float relays_busy) const {
 bool Succession::swamped(float relays_busy) const {
   const float above =
       context_.closed() ? 1 : kSwampedAbove * std::max(relays_busy + kSwampedBeyondRelays, 1.f);
-  return yields_when_full_ && context_.uplink.utilisation > above;
+  return context_.tuning.yield_when_full && context_.uplink.utilisation > above;
 }
 
 void Succession::judge_room(Instant now, float relays_busy) {
   const float utilisation = context_.uplink.utilisation;
-  overloaded_ =
-      yields_when_full_ && utilisation > std::max(kOverloadedAbove, relays_busy + kOverloadedBeyondRelays);
+  overloaded_ = context_.tuning.yield_when_full &&
+                utilisation > std::max(kOverloadedAbove, relays_busy + kOverloadedBeyondRelays);
   if (utilisation > kRoomyBelow) busy_at_ = now;
   if (context_.leaving()) return;
   if (swamped(relays_busy)) {

@@ -11,10 +11,7 @@ namespace tidemesh {
 class Succession {
  public:
   Succession(RouteContext& context, const Gateways& gateways, Audience& audience)
-      : context_(context),
-        gateways_(gateways),
-        audience_(audience),
-        yields_when_full_(context.tuning.get("yield_when_full", 1) != 0) {}
+      : context_(context), gateways_(gateways), audience_(audience) {}
 
   // Call twice a second, and on leaving. `relays_busy` is the utilisation of this node's relays.
   void review(Instant now, float relays_busy);
@@ -41,7 +38,6 @@ class Succession {
   RouteContext& context_;
   const Gateways& gateways_;
   Audience& audience_;
-  const bool yields_when_full_;
   Instant shed_at_ = kLongAgo;
   Instant busy_at_ = kLongAgo;
   bool overloaded_ = false;
