@@ -45,6 +45,7 @@ class Delivery {
   virtual void set_watched(Instant now, std::span<const StreamId> streams) = 0;
   virtual void publish(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame) = 0;
 
+  // `arrived` is when the datagram reached the host, which may be before `now`.
   virtual void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) = 0;
   virtual void handle_gone(Peer peer) = 0;
   virtual void handle_timeout(Instant now) = 0;
@@ -63,6 +64,7 @@ class Delivery {
   virtual std::optional<double> room() const { return std::nullopt; }
   virtual void set_ration(double) {}
 
+  // Starts to hand over whatever others depend on this node for. It can go once handed_over().
   virtual void leave(Instant) {}
   virtual bool handed_over() const { return true; }
 

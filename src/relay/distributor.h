@@ -24,6 +24,7 @@ class Distributor {
   // Sends a new subscriber the frames that it lost with its last upstream, as far as they can still be
   // played.
   void catch_up(Instant now, const Subscriber& subscriber, const StreamRoute& route, StreamFrames& frames);
+  // As a relay: passes another distributor's symbol to the seats that it names.
   void forward(Instant now, Instant arrived, Peer distributor, const Forward& order);
 
   // Call ten times a second.

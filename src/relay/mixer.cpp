@@ -20,10 +20,10 @@ void Mixer::add(Instant now, const FrameSlot& slot) {
     if (!contains(ward.terms.seats, stream)) continue;
     Window& window = windows_[ward.peer];
     const Duration way = context_.mesh.link(ward.peer).rtt / 2 + kArrivalMargin;
-    window.members.push_back({stream, slot.number, slot.sent_at + usable(context_.deadline) - way});
-    std::erase_if(window.members, [&](const Member& member) { return member.expires < now; });
-    if (window.members.size() > kMaxMixParts) window.members.pop_front();
-    if (now < window.due || window.members.empty()) continue;
+    window.entries.push_back({stream, slot.number, slot.sent_at + usable(context_.deadline) - way});
+    std::erase_if(window.entries, [&](const Entry& entry) { return entry.expires < now; });
+    if (window.entries.size() > kMaxMixParts) window.entries.pop_front();
+    if (now < window.due || window.entries.empty()) continue;
     window.due = std::max(window.due, now - ward.interval / 2) + ward.interval;
     if (context_.uplink.backlog() < kLongestBacklog) send(now, ward, window);
   }
@@ -33,12 +33,12 @@ void Mixer::send(Instant now, const Wards::Ward& ward, Window& window) {
   Mix mix{.seed = static_cast<uint16_t>(random_())};
   Bytes sum;
   Instant expires = kLongAgo;
-  for (const Member& member : window.members) {
-    const Assembly* frame = done_frame(streams_, member.stream, member.number);
-    const size_t seat = std::ranges::find(ward.terms.seats, member.stream) - ward.terms.seats.begin();
+  for (const Entry& entry : window.entries) {
+    const Assembly* frame = done_frame(streams_, entry.stream, entry.number);
+    const size_t seat = std::ranges::find(ward.terms.seats, entry.stream) - ward.terms.seats.begin();
     if (!frame || seat == ward.terms.seats.size()) continue;
     add_part(mix, sum, static_cast<uint8_t>(seat), *frame);
-    expires = std::max(expires, member.expires);
+    expires = std::max(expires, entry.expires);
   }
   if (mix.parts.empty()) return;
   mix.sum = sum;

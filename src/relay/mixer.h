@@ -9,8 +9,8 @@
 
 namespace tidemesh {
 
-// A guardian's sliding windows. Each mix holds every frame that its ward could still play, so a frame is in
-// several, and no frame ever waits for another.
+// Makes a guardian's mixes, from a sliding window of frames for each ward. Each mix holds every frame that
+// its ward could still play, so a frame is in several, and no frame ever waits for another.
 class Mixer {
  public:
   Mixer(const DeliveryContext& context, const Wards& wards, const FlatMap<StreamId, StreamFrames>& streams)
@@ -21,13 +21,13 @@ class Mixer {
   void forget(Peer peer) { windows_.erase(peer); }
 
  private:
-  struct Member {
+  struct Entry {
     StreamId stream;
     FrameNumber number;
     Instant expires;
   };
   struct Window {
-    std::deque<Member> members;
+    std::deque<Entry> entries;
     Instant due = kLongAgo;
   };
 

@@ -40,15 +40,15 @@ struct FrameSlot {
   std::optional<Assembly> assembly;  // after the small fields, so that those share one cache line
 
   // As a distributor.
-  std::array<uint8_t, kMaxGenerations> pushed{};
+  std::array<uint8_t, kMaxGenerations> pushed{};  // how many symbols of each generation
   Ledger ledger;
   Spreader::FrameSoFar spread;
   size_t repairs_sent = 0;
   std::vector<std::pair<Peer, Ask>> held_asks;  // to be answered once it is done
 };
 
-// A mean and a mean deviation, as TCP keeps them for its round trip.
-class Spread {
+// How old symbols are when they come: a mean and a mean deviation, as TCP keeps them for its round trip.
+class AgeEstimate {
  public:
   void add(Duration sample) {
     samples_ = std::min(samples_ + 1, kMemory);
@@ -78,7 +78,7 @@ struct StreamFrames {
   FlatMap<FrameNumber, FrameSlot> slots;
   size_t held_bytes = 0;
   std::optional<FrameNumber> newest_done;
-  Spread arrival;  // the age of symbols that come unasked
+  AgeEstimate arrival;  // the age of symbols that come unasked
   Instant next_ask = kNever;
   MissPrice miss_price;
 

@@ -21,8 +21,8 @@ class TailPrice {
   uint8_t symbols() const { return static_cast<uint8_t>(price_); }
 
  private:
-  static constexpr double kAllowance =
-      0.007;  // the share of frames in the tail at which the price holds still
+  // The share of frames in the tail at which the price holds still.
+  static constexpr double kAllowance = 0.007;
   static constexpr double kMost = 200;
 
   const Duration tail_age_;

@@ -14,7 +14,7 @@
 namespace tidemesh {
 
 // Everything that leaves the node goes through this one paced queue: the mesh's datagrams and control
-// records, then parcels, least slack first. That is the min-max rule at the level of packets.
+// records, then parcels, least slack first. So the frame that is nearest to being late is helped first.
 class Uplink {
  public:
   Uplink(Mesh& mesh, Counters& counters, std::optional<Rate> cap, Instant now);
@@ -26,9 +26,10 @@ class Uplink {
   Padding& padding() { return padding_; }
   // Offers others no more than this, however much there is.
   void limit_offer(std::optional<Rate> most) { most_offered_ = most; }
-  // Says what camera some of the load is for.
+  // Notes that so many bytes of the load are for a camera at this rate. Prices need to know.
   void carry(Rate camera, size_t bytes) { load_.on_carried(camera, bytes); }
 
+  // Dropped, and counted, if it has expired or the queue is full.
   void send(Instant now, Parcel parcel);
   // Small records for one peer share a datagram, with a parcel if one leaves within `may_wait`.
   void send_control(Instant now, Peer to, ByteView record, Duration may_wait = {});

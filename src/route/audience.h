@@ -14,6 +14,7 @@ class Audience {
   bool admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms);
   void remove(StreamRoute& stream, Peer peer);
 
+  // Tells one peer, or all subscribers, how the stream stands at this node.
   void send_feed(Instant now, const StreamRoute& stream, Peer to);
   void tell_all(Instant now, StreamRoute& stream);
   // Tells all subscribers if the stream has come alive or gone dead here since they were last told.

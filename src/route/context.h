@@ -19,14 +19,16 @@ struct Letter {
 
 // What the parts of the router share.
 struct RouteContext {
+  // A queue up to this long does not count as distance.
   static constexpr Duration kPassingQueue = 25ms;
   // A gateway that loses 3% more than others is left for one as near, as if it were 12 ms further.
   static constexpr double kMsPerLoss = 400;
   static constexpr float kLossNoiseFactor = 1.5f;
   static constexpr float kLossNoise = 0.01f;
-  // Optional guards are given up over this first part of the pressure on the processor, and parity over the
-  // rest.
+  // As the pressure on the processor rises to this, a viewer gives up the guardians that it can do without.
+  // Beyond it, it gives up parity.
   static constexpr double kLightPressure = 1.0 / 3;
+  // It also gives up parity as the queue on its downlink grows from one of these to the other.
   static constexpr Duration kStrainFrom = 3ms;
   static constexpr Duration kStrainTo = 7ms;
 
@@ -52,6 +54,7 @@ struct RouteContext {
   }
 
   bool leaving() const { return room == Room::leaving; }
+  // To more subscribers.
   bool closed() const { return room >= Room::swamped; }
 
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So

@@ -37,8 +37,8 @@ class Gateways {
   // Nor has it lately failed to get the stream.
   bool usable(const StreamRoute& stream, Peer peer) const { return usable(peer) && !stream.avoids(peer); }
   // Its round trip, less an allowance for strength and plus one for being crowded.
-  double pledged_load(const StreamRoute& stream, Peer peer) const;
   double remoteness_ms(Peer peer) const;
+  // As in its latest Advert; zero if it has sent none.
   float load_of(Peer peer) const;
 
  private:
@@ -48,6 +48,7 @@ class Gateways {
   };
 
   Room room_of(Peer peer) const;
+  double pledged_load(const StreamRoute& stream, Peer peer) const;
   double best_remoteness_ms(const StreamRoute& stream) const;
   double unfitness(const StreamRoute& stream, const Member& member, double remoteness, double best_ms) const;
 

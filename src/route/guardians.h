@@ -5,9 +5,9 @@
 
 namespace tidemesh {
 
-// A viewer with no time to ask for repair needs parity, and parity for each frame costs half as much again.
-// So it becomes the ward of three strong neighbours, who get the same streams and send it mixes of all of
-// them. This is the ward's side: which streams, whom to ask, and how many mixes.
+// A viewer with no time to ask for repair needs parity, but a spare with every frame of two symbols would add
+// half to its load. So it becomes the ward of three strong neighbours, who get the same streams and send it
+// mixes of all of them. This is the ward's side: which streams, whom to ask, and how many mixes.
 class Guardians {
  public:
   Guardians(RouteContext& context, const Gateways& gateways);

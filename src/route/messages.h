@@ -26,21 +26,22 @@ struct Subscribe {
   Duration onward{};            // how long a frame still needs from me to the furthest of them
   Duration first_ask{};         // the age at which I ask for what a frame lacks
   Duration last_ask{};          // and past which no answer would be in time; zero if I cannot ask at all
-  Duration guarded_within{};    // of its arrival, my guardians make up for a small frame's loss; or zero
+  Duration guarded_within{};    // how soon my guardians' mixes make up for a loss; zero if I have none
   Duration to_wards{};          // how long a frame still needs from me, in mixes, to those that I guard
   float parity_room = 1;        // below 1 while my downlink or processor has little room for parity
   uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
-  uint8_t miss_price = 0;       // and that it needs no repair, since I have been missing some
-  Rate price;                   // the most that they can bear; zero for no limit
+  uint8_t miss_price = 0;       // the same, that it needs no repair; above zero while I am missing frames
+  Rate price;                   // the highest camera rate that my dependents can bear; zero for no limit
   uint8_t layers = kAllLayers;  // how many to send, from the base up
-  FrameNumber resume_at =
-      0;  // my last upstream failed, so begin with this frame; zero to begin with the next
+  FrameNumber resume_at = 0;    // after a failure, the frame to begin with; zero to begin with the next
 };
 
+// Subscriber to upstream: stop.
 struct Cancel {
   StreamId stream{};
 };
 
+// What a gateway asks of its subscribers.
 enum class Handover : uint8_t {
   none,
   suggested,  // move to my standby if it is about as near to you as I am
@@ -71,6 +72,7 @@ struct Feed {
   bool source_has_room = false;  // to serve more subscribers from its own uplink
 };
 
+// Whether a gateway can take more subscribers, from best to worst.
 enum class Room : uint8_t {
   free,
   crowded,  // my uplink is full: choose others as gateways, even if they are further away

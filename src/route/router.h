@@ -30,10 +30,13 @@ class Router {
   Router(Mesh& mesh, Counters& counters, const Tuning& tuning, Duration deadline, uint64_t seed, Instant now);
 
   void set_watched(std::span<const StreamId> streams);
+
+  // What the router cannot measure itself: see RouteContext.
   void set_spare(Rate spare) { context_.spare = spare; }
   void set_cpu_pressure(double pressure) { context_.cpu_pressure = pressure; }
-  void count_upload(StreamId stream, size_t bytes) { route(stream)->bytes_pushed += bytes; }
   void set_ration(double share) { context_.ration = share; }
+  void count_upload(StreamId stream, size_t bytes) { route(stream)->bytes_pushed += bytes; }
+
   // What it returns is valid until the next call.
   std::optional<Resumption> handle_message(Instant now, Peer from, Message message);
   void handle_gone(Peer peer);
@@ -47,9 +50,11 @@ class Router {
   // Asks the stream's upstream to send this node nothing more through a relay that gave it a bad symbol.
   void refuse_relay(const StreamRoute& stream, Peer relay);
 
+  // Starts to hand this node's subscribers over to others. It can go once handed_over().
   void leave(Instant now);
   bool handed_over() const;
 
+  // Null unless the stream is this node's own, or is watched or subscribed to here.
   StreamRoute* route(StreamId stream) const { return context_.streams.find(stream); }
   const FlatMap<StreamId, StreamRoute>& routes() const { return context_.streams; }
   Spreader& spreader() { return spreader_; }
@@ -58,6 +63,7 @@ class Router {
   RelayDuty& duty() { return duty_; }
   Guardians& guardians() { return guardians_; }
   const Wards& wards() const { return wards_; }
+  // The caller sends these, and clears it.
   std::vector<Letter>& outbox() { return context_.outbox; }
 
  private:
@@ -83,7 +89,7 @@ class Router {
   Wards wards_{context_};
 
   Periodic quick_;
-  Periodic tenth_;
+  Periodic tenth_;  // these three are parts of a second
   Periodic quarter_;
   Periodic half_;
   Instant hold_choices_until_ = kLongAgo;

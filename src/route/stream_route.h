@@ -34,7 +34,7 @@ struct Subscriber {
   Duration hop{};         // one way, by the direct link
   Duration slack{};       // what a typical frame has to spare after reaching its dependents with one repair
   float loss = 0;         // on the direct link
-  float persistence = 0;  // the chance that one loss there follows another, where they come in runs
+  float persistence = 0;  // the chance that one loss follows another here; zero unless they come in runs
   bool direct = false;    // worth this node's own upload, rather than a relay's
   Paths paths = Paths::one;
   bool hopeless = false;  // no rate would satisfy it
@@ -45,19 +45,19 @@ struct Subscriber {
 // Somebody from whom this node takes a stream.
 struct Upstream {
   Peer peer{};
-  bool trunk = false;
+  bool trunk = false;  // as in Subscribe
   Instant since;
-  Instant asked_at = kLongAgo;
-  Instant answered_at = kLongAgo;
-  Instant live_since = kNever;
-  Instant live_at = kLongAgo;
-  Instant far_since = kNever;  // while it is much further away than another that would do
+  Instant asked_at = kLongAgo;     // of the latest Subscribe
+  Instant answered_at = kLongAgo;  // of the latest Feed
+  Instant live_since = kNever;     // while its Feeds say that it gets the stream
+  Instant live_at = kLongAgo;      // when one last did
+  Instant far_since = kNever;      // while it is much further away than another that would do
   Feed feed;
 
   bool live() const { return live_since != kNever; }
 };
 
-// This node's place in one stream's subgraph.
+// This node's place in the way that one stream takes: where it comes from, and whom it goes to.
 struct StreamRoute {
   StreamRoute(StreamId stream, std::optional<Peer> from) : id(stream), source(from) {}
 
@@ -74,10 +74,10 @@ struct StreamRoute {
     Peer peer;
     Instant until;
   };
-  std::vector<Avoided> avoided;  // they answer, but could not get the stream
-  Instant sought_at = kLongAgo;  // since when this node has been trying for a link to the source
-  Instant seeking_until = kLongAgo;
-  Instant source_lost_at = kLongAgo;  // unless it answers at present, or never has
+  std::vector<Avoided> avoided;       // they answer, but could not get the stream
+  Instant sought_at = kLongAgo;       // since when this node has been trying for a link to the source
+  Instant seeking_until = kLongAgo;   // it counts as still trying until then
+  Instant source_lost_at = kLongAgo;  // when it stopped answering; kLongAgo if it answers, or never has
   bool source_answered = false;
   std::vector<Sibling> siblings;
   bool bypassing = false;  // its upstream was chosen for being quicker than any gateway
@@ -95,17 +95,17 @@ struct StreamRoute {
 
   Rate following;  // this and the range are as the source announces them
   RateRange range;
-  std::optional<Rate> price;
-  float room = 1;
-  Rate going_rate;          // the price at this node's relays, as it alone sees them; zero if it has none
-  size_t bytes_pushed = 0;  // from this node, every copy counted, since prices were last reviewed
+  std::optional<Rate> price;  // the highest rate that this node's dependents can bear
+  float room = 1;             // as in Feed
+  Rate going_rate;            // the price at this node's relays, as it alone sees them; zero if it has none
+  size_t bytes_pushed = 0;    // from this node, every copy counted, since prices were last reviewed
 
   // Kept up to date by the relay layer.
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
   FrameNumber next_frame = 0;    // after the newest that is done
   Duration frame_interval = 33ms;
-  Duration age{};  // of a typical frame when it is complete here
-  uint8_t tail_price = 0;
+  Duration age{};          // of a typical frame when it is complete here
+  uint8_t tail_price = 0;  // this and the next are as in Subscribe
   uint8_t miss_price = 0;
   Duration uncertainty{};  // of the source's clock, which comes off the deadline
   Duration overdue{};      // the age past which a symbol is more likely lost than slow
