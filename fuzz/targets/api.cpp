@@ -1,8 +1,8 @@
 // The local API in both directions: any stream of bytes into a session on a real node, and any notice into a
 // client.
 
+#include "daemon/api_session.h"
 #include "daemon/hub.h"
-#include "daemon/session.h"
 #include "target.h"
 
 namespace tidemesh::fuzz {
@@ -12,7 +12,7 @@ void as_requests(ByteView input) {
   Instant now{1000s};
   Node node{{.cap = Rate::from_kbps(5000)}, now};
   Hub hub{node, {.now = [&] { return now; }, .on_request = [] {}, .leave = [&] { node.leave(now); }}};
-  Session session{hub, [] {}};
+  ApiSession session{hub, [] {}};
   api::Splitter replies{api::kMaxNoticeBytes};
   constexpr size_t kPiece = 23;
   for (Reader in{input}; !in.empty() && !session.ended(); now += 30ms) {

@@ -6,7 +6,7 @@
 #include <boost/asio/write.hpp>
 
 #include "client/client.h"
-#include "daemon/session.h"
+#include "daemon/api_session.h"
 
 namespace tidemesh {
 namespace {
@@ -63,7 +63,7 @@ class ApiServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   Local::socket socket_;
-  std::optional<Session> session_;
+  std::optional<ApiSession> session_;
   std::array<uint8_t, 16 * 1024> input_;
   Bytes output_;
   bool writing_ = false;

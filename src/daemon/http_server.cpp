@@ -10,11 +10,11 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket.hpp>
 
+#include "daemon/api_session.h"
 #include "daemon/hub.h"
 #include "daemon/metrics.h"
 #include "daemon/page_access.h"
 #include "daemon/page_files.h"
-#include "daemon/session.h"
 
 namespace tidemesh {
 namespace {
@@ -158,7 +158,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   boost::beast::flat_buffer head_;
   http::request<http::empty_body> request_;
   Response response_;
-  std::optional<Session> session_;
+  std::optional<ApiSession> session_;
   Bytes input_;
   Bytes output_;
   bool writing_ = false;

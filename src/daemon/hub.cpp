@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "daemon/session.h"
+#include "daemon/api_session.h"
 
 namespace tidemesh {
 namespace {
@@ -16,17 +16,17 @@ constexpr size_t slot(Track track) { return static_cast<size_t>(track); }
 
 void Hub::deliver(const Event& event) {
   if (std::holds_alternative<TargetRate>(event) || std::holds_alternative<KeyFrameWanted>(event)) {
-    if (Session* camera = publishers_[slot(Track::video)]) camera->deliver(event);
+    if (ApiSession* camera = publishers_[slot(Track::video)]) camera->deliver(event);
     return;
   }
-  for (Session* session : sessions_) session->deliver(event);
+  for (ApiSession* session : sessions_) session->deliver(event);
 }
 
 void Hub::flush() {
-  for (Session* session : sessions_) session->flush();
+  for (ApiSession* session : sessions_) session->flush();
 }
 
-void Hub::remove(Session& session) {
+void Hub::remove(ApiSession& session) {
   if (publishes(session, Track::video)) set_camera(session, std::nullopt);
   if (publishes(session, Track::speech)) set_microphone(session, false);
   std::erase(sessions_, &session);
@@ -34,7 +34,7 @@ void Hub::remove(Session& session) {
   host_.on_request();
 }
 
-Result<> Hub::set_camera(Session& session, std::optional<RateRange> range) {
+Result<> Hub::set_camera(ApiSession& session, std::optional<RateRange> range) {
   const bool was_off = !publishers_[slot(Track::video)];
   return claim(session, Track::video, range.has_value()).map([&] {
     node_.set_camera(host_.now(), range);
@@ -44,16 +44,16 @@ Result<> Hub::set_camera(Session& session, std::optional<RateRange> range) {
   });
 }
 
-Result<> Hub::set_microphone(Session& session, bool on) {
+Result<> Hub::set_microphone(ApiSession& session, bool on) {
   return claim(session, Track::speech, on).map([&] { node_.set_microphone(host_.now(), on); });
 }
 
-bool Hub::publishes(const Session& session, Track track) const {
+bool Hub::publishes(const ApiSession& session, Track track) const {
   return publishers_[slot(track)] == &session;
 }
 
-Result<> Hub::claim(Session& session, Track track, bool on) {
-  Session*& publisher = publishers_[slot(track)];
+Result<> Hub::claim(ApiSession& session, Track track, bool on) {
+  ApiSession*& publisher = publishers_[slot(track)];
   if (publisher && publisher != &session) {
     return fail("another application is using this node's {}; stop it first",
                 track == Track::video ? "camera" : "microphone");
@@ -67,7 +67,7 @@ void Hub::merge_watches() {
   Watch merged;
   std::set<PeerId> listed;
   for (size_t rank = 0, longest = 1; rank < longest; ++rank) {
-    for (const Session* session : sessions_) {
+    for (const ApiSession* session : sessions_) {
       if (!session->watch()) continue;
       const auto& [cameras, all_others] = *session->watch();
       merged.all_others |= all_others;

@@ -8,7 +8,7 @@
 
 namespace tidemesh {
 
-class Session;
+class ApiSession;
 
 // Shares one node among several clients: merges their watches, and gives each track to one publisher.
 class Hub {
@@ -26,11 +26,11 @@ class Hub {
   void flush();
 
   // For sessions.
-  void add(Session& session) { sessions_.push_back(&session); }
-  void remove(Session& session);
-  Result<> set_camera(Session& session, std::optional<RateRange> range);
-  Result<> set_microphone(Session& session, bool on);
-  bool publishes(const Session& session, Track track) const;
+  void add(ApiSession& session) { sessions_.push_back(&session); }
+  void remove(ApiSession& session);
+  Result<> set_camera(ApiSession& session, std::optional<RateRange> range);
+  Result<> set_microphone(ApiSession& session, bool on);
+  bool publishes(const ApiSession& session, Track track) const;
   void merge_watches();
 
   Node& node() { return node_; }
@@ -39,12 +39,12 @@ class Hub {
   std::string invitation() const;  // a fresh one, for a person
 
  private:
-  Result<> claim(Session& session, Track track, bool on);
+  Result<> claim(ApiSession& session, Track track, bool on);
 
   Node& node_;
   Host host_;
-  std::vector<Session*> sessions_;
-  std::array<Session*, 2> publishers_{};  // by track
+  std::vector<ApiSession*> sessions_;
+  std::array<ApiSession*, 2> publishers_{};  // by track
   Watch merged_;
 };
 

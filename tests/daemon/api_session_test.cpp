@@ -1,4 +1,4 @@
-#include "daemon/session.h"
+#include "daemon/api_session.h"
 
 #include <gmock/gmock.h>
 
@@ -61,7 +61,7 @@ class Application {
     return numbers;
   }
 
-  Session session;
+  ApiSession session;
 };
 
 MATCHER_P(RefusedFor, words, "") { return testing::Value(arg.reason, HasSubstr(words)); }

@@ -12,13 +12,13 @@ class Hub;
 // One client of the local API, whatever carries its bytes: a Unix socket or a WebSocket. The transport owns
 // the session, feeds it what the client sends, and keeps one write under way while there is output.
 // Destroying it releases the client's tracks and its watch.
-class Session {
+class ApiSession {
  public:
   // `on_output` is called, at most once in a turn of the loop, while there is output to take or the session
   // has ended. It must not destroy the session there and then. The hub must outlive the session.
-  Session(Hub& hub, std::function<void()> on_output);
-  ~Session();
-  Session(const Session&) = delete;
+  ApiSession(Hub& hub, std::function<void()> on_output);
+  ~ApiSession();
+  ApiSession(const ApiSession&) = delete;
 
   // For the transport.
 

@@ -1,4 +1,4 @@
-#include "daemon/session.h"
+#include "daemon/api_session.h"
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
@@ -28,13 +28,14 @@ bool is_utf8(std::string_view text) {
 
 }  // namespace
 
-Session::Session(Hub& hub, std::function<void()> on_output) : hub_(hub), on_output_(std::move(on_output)) {
+ApiSession::ApiSession(Hub& hub, std::function<void()> on_output)
+    : hub_(hub), on_output_(std::move(on_output)) {
   hub_.add(*this);
 }
 
-Session::~Session() { hub_.remove(*this); }
+ApiSession::~ApiSession() { hub_.remove(*this); }
 
-void Session::feed(ByteView bytes) {
+void ApiSession::feed(ByteView bytes) {
   if (ended_) return;
   input_.append(bytes);
   while (const std::optional<ByteView> message = ended_ ? std::nullopt : input_.next())
@@ -44,7 +45,7 @@ void Session::feed(ByteView bytes) {
   hub_.host().on_request();
 }
 
-void Session::handle_message(ByteView message) {
+void ApiSession::handle_message(ByteView message) {
   const api::RequestType type{message[0]};
   if (!greeted_ && type != api::type_of(api::Hello{})) return end(type, "say hello first; see docs/api.md");
 
@@ -56,7 +57,7 @@ void Session::handle_message(ByteView message) {
   if (output_.size() > kMaxOutputBytes) end(type, "too many answers are unread");
 }
 
-Result<> Session::handle(const api::Hello& request) {
+Result<> ApiSession::handle(const api::Hello& request) {
   if (request.version != api::kVersion) {
     return fail("this node speaks version {} of the API, not {}; use a client from the same release",
                 api::kVersion, request.version);
@@ -67,11 +68,13 @@ Result<> Session::handle(const api::Hello& request) {
                             node.own_stream(Track::speech)});
 }
 
-Result<> Session::handle(const api::SetCamera& request) { return hub_.set_camera(*this, request.range); }
+Result<> ApiSession::handle(const api::SetCamera& request) { return hub_.set_camera(*this, request.range); }
 
-Result<> Session::handle(const api::SetMicrophone& request) { return hub_.set_microphone(*this, request.on); }
+Result<> ApiSession::handle(const api::SetMicrophone& request) {
+  return hub_.set_microphone(*this, request.on);
+}
 
-Result<> Session::handle(const api::Publish& request) {
+Result<> ApiSession::handle(const api::Publish& request) {
   if (!hub_.publishes(*this, request.track)) return fail("turn the track on before publishing to it");
   const Instant now = hub_.host().now();
   if (request.handed_at > now + kMaxClockLead)
@@ -85,47 +88,47 @@ Result<> Session::handle(const api::Publish& request) {
       });
 }
 
-Result<> Session::handle(const Watch& request) {
+Result<> ApiSession::handle(const Watch& request) {
   watch_ = request;
   hub_.merge_watches();
   return {};
 }
 
-Result<> Session::handle(const api::RequestKeyFrame& request) {
+Result<> ApiSession::handle(const api::RequestKeyFrame& request) {
   hub_.node().request_key_frame(hub_.host().now(), request.source);
   return {};
 }
 
-Result<> Session::handle(const api::SetCap& request) {
+Result<> ApiSession::handle(const api::SetCap& request) {
   hub_.node().set_cap(hub_.host().now(), request.cap);
   return {};
 }
 
-Result<> Session::handle(const api::SetName& request) {
+Result<> ApiSession::handle(const api::SetName& request) {
   if (!is_utf8(request.name)) return fail("a name must be UTF-8");
   hub_.node().set_name(hub_.host().now(), request.name);
   return {};
 }
 
-Result<> Session::handle(api::GetMembers) { return reply(api::Members{hub_.node().members()}); }
+Result<> ApiSession::handle(api::GetMembers) { return reply(api::Members{hub_.node().members()}); }
 
-Result<> Session::handle(api::GetStatus) { return reply(hub_.status()); }
+Result<> ApiSession::handle(api::GetStatus) { return reply(hub_.status()); }
 
-Result<> Session::handle(api::GetInvitation) { return reply(api::InvitationText{hub_.invitation()}); }
+Result<> ApiSession::handle(api::GetInvitation) { return reply(api::InvitationText{hub_.invitation()}); }
 
-Result<> Session::handle(api::GetClock) { return reply(api::ClockReading{hub_.host().now()}); }
+Result<> ApiSession::handle(api::GetClock) { return reply(api::ClockReading{hub_.host().now()}); }
 
-Result<> Session::handle(api::Leave) {
+Result<> ApiSession::handle(api::Leave) {
   hub_.host().leave();
   return {};
 }
 
-void Session::pass_on(const PlayFrame& frame) {
+void ApiSession::pass_on(const PlayFrame& frame) {
   if (stalled()) return pass_on(MissedFrames{frame.source, frame.stream, frame.number, frame.number});
   if (wants(frame.source, frame.stream)) api::encode_frame(frame, output_);
 }
 
-void Session::pass_on(const MissedFrames& missed) {
+void ApiSession::pass_on(const MissedFrames& missed) {
   if (!wants(missed.source, missed.stream)) return;
   if (!stalled()) return api::encode(missed, output_);
   // Nothing is played while the client is stalled, so one range covers all that a stream loses.
@@ -136,29 +139,29 @@ void Session::pass_on(const MissedFrames& missed) {
     end(api::RequestType::unreadable, "this client stalled for too long");
 }
 
-void Session::pass_on(const auto& news) {
+void ApiSession::pass_on(const auto& news) {
   const api::Notice notice{news};
   if (!stalled()) return api::encode(notice, output_);
   owed_news_.insert_or_assign(notice.index(), notice);
 }
 
-void Session::deliver(const Event& event) {
+void ApiSession::deliver(const Event& event) {
   if (greeted_ && !ended_) std::visit([this](const auto& which) { pass_on(which); }, event);
 }
 
-bool Session::wants(const PeerId& source, StreamId stream) const {
+bool ApiSession::wants(const PeerId& source, StreamId stream) const {
   if (!watch_) return false;
   return track_of(stream) == Track::speech || watch_->all_others ||
          std::ranges::find(watch_->cameras, source) != watch_->cameras.end();
 }
 
-bool Session::stalled() const { return output_.size() >= kStalledBytes; }
+bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
-void Session::flush() {
+void ApiSession::flush() {
   if (ended_ || !output_.empty()) on_output_();
 }
 
-void Session::take_output(Bytes& out) {
+void ApiSession::take_output(Bytes& out) {
   for (const auto& [stream, missed] : std::exchange(owed_misses_, {})) api::encode(missed, output_);
   for (const auto& [type, notice] : std::exchange(owed_news_, {})) api::encode(notice, output_);
   // The two buffers take turns, so nothing is allocated; but one that a stall has swollen is given back.
@@ -167,12 +170,12 @@ void Session::take_output(Bytes& out) {
   out.swap(output_);
 }
 
-Result<> Session::reply(const api::Notice& notice) {
+Result<> ApiSession::reply(const api::Notice& notice) {
   api::encode(notice, output_);
   return {};
 }
 
-void Session::end(api::RequestType request, std::string reason) {
+void ApiSession::end(api::RequestType request, std::string reason) {
   reply(api::Refused{request, std::move(reason)});
   ended_ = true;
 }
