@@ -73,10 +73,10 @@ struct Status {
   size_t members = 0;
   size_t links = 0;
   std::optional<Rate> cap;
-  Rate capacity;  // what the uplink is believed to carry; never above the cap
-  Rate upload;    // over the last second or so
-  Rate target;    // of this node's camera; zero while it is off
-  size_t streams_relayed = 0;
+  Rate capacity;               // what the uplink is believed to carry; never above the cap
+  Rate upload;                 // over the last second or so
+  Rate target;                 // of this node's camera; zero while it is off
+  size_t streams_relayed = 0;  // as their gateway; a relay knows nothing of streams
   std::vector<StreamStatus> streams;
   Counters counters;
 };

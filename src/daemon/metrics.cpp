@@ -58,7 +58,7 @@ std::string render_metrics(const Status& status) {
   text += gauge("members", "Members of the meeting.", status.members);
   text += gauge("links", "Live links to other members.", status.links);
   text += gauge("deadline_seconds", "The meeting's deadline.", to_seconds(status.deadline));
-  text += gauge("streams_relayed", "Streams that this node passes on.", status.streams_relayed);
+  text += gauge("streams_relayed", "Streams for which this node is a gateway.", status.streams_relayed);
   if (status.cap) text += rate_gauge("cap", "The upload cap.", *status.cap);
   text += rate_gauge("capacity", "What the uplink is believed to carry.", status.capacity);
   text += rate_gauge("upload", "Upload over the last second.", status.upload);

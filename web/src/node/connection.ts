@@ -12,7 +12,7 @@ const REFUSAL_SHOWN_MS = 4000;
 const MAX_UNSENT_BYTES = 2_000_000;
 
 const PROBLEMS = {
-  gone: "Tidemesh is not running on this computer. Start it again, and this page will carry on by itself.",
+  gone: "Tidemesh is not running on this computer. Run “tidemesh join” to start it again, and this page will carry on by itself.",
   frozen: "Tidemesh on this computer is not answering. This page will carry on when it does.",
   stranger:
     "This address no longer opens the meeting. Use the one that Tidemesh printed when it last started.",
@@ -168,7 +168,7 @@ export class Connection {
   private noteRefusal(type: number, reason: string): void {
     // Viewers see a refused frame as a lost one, and ask for a key frame if they need it.
     if (type === RequestType.publish) return;
-    this.refused = { reason: `Your node refused: ${reason}`, at: performance.now() };
+    this.refused = { reason: `Tidemesh refused: ${reason}`, at: performance.now() };
     if (type === RequestType.setCamera || type === RequestType.setMicrophone) this.trackRefused.raise();
     // Tidemesh was upgraded under this page, and has a newer one to serve.
     if (type === RequestType.hello) location.reload();

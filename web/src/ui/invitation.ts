@@ -9,7 +9,10 @@ export function showInvitations(node: Connection): void {
       () => true,
       () => false,
     );
-    setText(byId("invitation-note"), `${copied ? "Copied." : "Copy this line."} They run it in a terminal:`);
+    setText(
+      byId("invitation-note"),
+      `${copied ? "Copied." : "Copy this line."} They need Tidemesh installed, and run it in a terminal:`,
+    );
     byId<HTMLTextAreaElement>("invitation-line").value = line;
     const dialog = byId<HTMLDialogElement>("invitation");
     if (!dialog.open) dialog.showModal();

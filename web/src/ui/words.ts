@@ -40,12 +40,12 @@ export function explainStream({ state, track, delayMs }: StreamStatus, deadlineM
     case "too_far":
       return `Too far away: their ${what} takes ${Math.round(delayMs)} ms and the deadline is ${deadlineMs} ms. A meeting hosted with a longer deadline would include them.`;
     case "unreachable":
-      return `No route brings their ${what} to you at present. Your node keeps trying.`;
+      return `No route brings their ${what} to you at present. Tidemesh keeps trying.`;
   }
 }
 
 export function describeConnection({ joined, links, reach }: Status): string {
-  if (!joined) return "Your node has not reached anybody in the meeting yet. It keeps trying.";
+  if (!joined) return "Tidemesh has not reached anybody in the meeting yet. It keeps trying.";
   if (links === 0) return "Nobody else is connected yet.";
   const reachable = {
     unknown: "",
@@ -60,8 +60,8 @@ export function describeUpload({ uploadKbps, capKbps, capacityKbps, streamsRelay
   const cap = capKbps === null ? "with no cap" : `of your ${rate(capKbps)} cap`;
   const relaying =
     streamsRelayed > 0
-      ? `That includes ${count(streamsRelayed, "stream")} that you relay for others.`
-      : "You are not relaying for anybody.";
+      ? `That includes ${count(streamsRelayed, "stream")} that you bring in for people near you.`
+      : "That includes whatever you pass on for others.";
   const slower =
     capKbps !== null && capacityKbps < 0.9 * capKbps
       ? ` Your line seems to carry only ${rate(capacityKbps)}.`
