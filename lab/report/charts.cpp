@@ -102,7 +102,8 @@ Chart on_time_chart(const Record& record, const Detail& detail) {
   trace("c1", [](const Detail::Second& second) { return second.video.scored; });
   trace("c0", [](const Detail::Second& second) { return second.video.eligible; });
   return {"On time",
-          "By second of capture. A red line is a fault, and a dotted one its undoing.",
+          "Frames played, by the second in which they were sent. Each step up is ten times fewer misses. "
+          "A red line is a fault, and a dotted one its end.",
           plot.svg(),
           {{"c0", "eligible video"}, {"c1", "all video"}, {"c2", "eligible speech"}}};
 }
@@ -128,7 +129,9 @@ Chart region_chart(const Record& record, const Detail& detail) {
                                            hue, tally.bad(), tally.all, std::floor(share * 1e4) / 100);
     }
   }
-  return {"Between regions", "Per cent of all scored video played. Each row is a source's region.",
+  return {"Between regions",
+          "Per cent of video frames played, from the cameras in each row's region to the viewers in each "
+          "column's.",
           grid + "</table></div>"};
 }
 
@@ -140,7 +143,7 @@ Chart rate_chart(const Record& record, const Detail& detail) {
     trace_seconds(plot, detail, "c0 faint",
                   [&](const Detail::Second& second) { return second.target_kbps[camera]; });
   }
-  return {"Source rates", "One line for each camera's target.", plot.svg()};
+  return {"Source rates", "One line for each camera: the rate at which it was told to encode.", plot.svg()};
 }
 
 Chart upload_chart(const Record& record, const Detail& detail) {
@@ -159,7 +162,8 @@ Chart upload_chart(const Record& record, const Detail& detail) {
     plot.dot({rank, 100 * busiest}, "grey faint", tooltip);
     plot.dot({rank++, 100 * mean}, colour(spec.group), tooltip);
   }
-  Chart chart{"Upload against cap", "Each peer's mean after warm-up.", plot.svg()};
+  Chart chart{"Upload against cap",
+              "What each peer sent after warm-up, as a share of the upload that it allows.", plot.svg()};
   for (const Group& group : record.scenario.groups)
     chart.legend.push_back({colour(chart.legend.size()), group.name});
   chart.legend.push_back({"grey", "its busiest second"});
@@ -183,7 +187,8 @@ Chart bytes_chart(const Detail& detail) {
     add(kind.substr(0, kind.rfind('_')), detail.counters.*field.member, "c0");
   }
   return {"Where the bytes went",
-          "For each byte of video played.",
+          "For each byte of video played. Symbols are the frames themselves, parity is sent in case of loss, "
+          "and repair on request. Routing and mesh are control traffic.",
           fmt::format(R"(<div class="bars">{}</div>)", bars),
           {{"c2", "counted at the receivers"},
            {"c1", "counted by the network"},

@@ -8,6 +8,13 @@
 namespace tidemesh::lab {
 namespace {
 
+constexpr std::string_view kKey =
+    "<p>A <b>pair</b> is one camera and one of its viewers. It is <b>served</b> if it played 98% of its "
+    "frames "
+    "on time, with the camera at full rate. A frame is <b>eligible</b> if the network had the capacity to "
+    "bring it in time. The first seconds, shaded in the charts, are the <b>warm-up</b>, and are not "
+    "scored.</p>";
+
 std::string outcome(const Record& record, const Verdict& verdict) {
   std::string items;
   for (const auto* lines : {&record.remarks, &verdict.broken_promises, &verdict.missed_expectations}) {
@@ -32,9 +39,9 @@ std::string tiles(const Figures& figures) {
   add("served_pairs", 100, 2, "%", "of all pairs served");
   add("on_time", 100, 3, "%", "of eligible frames on time");
   add("delay_p50_ms", 1, 0, " ms", "median delay");
-  add("delay_p99_ms", 1, 0, " ms", "99th percentile");
-  add("rate_kbps", 1, 0, " kbit/s", "lowest source's rate");
-  add("upload_per_useful", 1, 2, "", "bytes sent per useful byte");
+  add("delay_p99_ms", 1, 0, " ms", "delay that 99% of frames beat");
+  add("rate_kbps", 1, 0, " kbit/s", "slowest camera's rate");
+  add("upload_per_useful", 1, 2, "", "bytes sent for each byte played");
   return fmt::format(R"(<div class="tiles">{}</div>)", markup);
 }
 
@@ -85,7 +92,7 @@ std::string html_report(const Record& record, const Verdict& verdict, const std:
       R"(<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">)"
       "<title>{0}: Tidemesh lab</title><style>{1}</style><body><h1>{0}</h1><p>{2}</p>\n",
       escape_markup(record.scenario.name), kStyleSheet, escape_markup(describe_run(record)));
-  page += outcome(record, verdict) + tiles(verdict.figures) + R"(<div class="charts">)";
+  page += outcome(record, verdict) + tiles(verdict.figures) + std::string{kKey} + R"(<div class="charts">)";
   for (const Chart& chart : make_charts(record, verdict.detail)) page += card(chart) + '\n';
   page += "</div>" + folded(figures_table(verdict));
   for (const Table& table : breakdowns) page += folded(table) + '\n';
