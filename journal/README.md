@@ -2,7 +2,37 @@
 
 Why Tidemesh is as it is. Each entry gives a problem, what was tried with its measured figures, what was chosen, and what we guessed wrong.
 Figures are from the commit of their day; the current ones are in [docs/results](../docs/results/README.md).
-Start with [the job](the-job.md), then [gateways](gateways.md), [spreading](spreading.md), [last-moment](last-moment.md) and [guardians](guardians.md).
+The entries take [the architecture](../docs/architecture.md) and its [words](../docs/glossary.md) as read. Where they speak of *the design study*, that is
+the sketch on paper from which we began, and which is not kept here.
+
+## The story
+
+**The job** is 600 people watching 40 cameras within 150 ms, with no server and 2% loss on every hop. We judge it by [one number](the-job.md) that is hard to
+buy cheaply: the share of camera-and-viewer pairs that are served, which means 98% of frames on time at full rate.
+
+**The obvious designs fail.** [A server](servers.md) on the best member's line serves 0.5% of pairs. [Network coding by the textbook](baseline.md), with parents
+chosen at random, serves 51%: every hop crosses the country, and three bytes in ten tell their receiver nothing. And a live frame is only
+[two datagrams](generation-size.md), so one spare with each costs half as much again.
+
+**So routes follow the map.** Each stream crosses to a region once, through [a gateway](gateways.md) that its viewers agree on without a vote. Inside the region
+[every symbol takes a tree of its own](spreading.md), so there are no standing trees to balance or mend. The first full run served 99.6%.
+
+**Then came the viewers with no time to spare.** [Spares are sent only where they pay](repair.md). We took the remaining misses for a lack of upload, until a trace showed
+that most had [never been asked for](last-moment.md). For those who really cannot ask, [coding across all their streams](guardians.md) worked, though we had dismissed it on paper.
+
+**One mistake kept coming back.** Lateness brings protection, and protection brings lateness. It [buried gateways and relays](overload.md), then
+[downlinks](parity-budget.md), then [processors](late-nodes.md). Each now has a signal that makes protection give way.
+
+**When upload is short,** cameras must slow down without swinging. Of [three rules](rates.md), the two classic ones swung or settled slowly. The one that was kept measures
+what the relays can bear, in a way that hardly depends on what the cameras are sending, so a late encoder cannot unsettle it.
+
+**Never late** is an absolute promise, and there is no common clock. So each link keeps [bounds on its clock offset](time.md), not an estimate of it.
+
+**The simulator was wrong in ways that mattered.** A call that played 99.97% in it played 24.8% [on real processes](real-runs.md), because simulated nodes always woke on time.
+We fixed the node, and then taught the simulator. [Meetings that nobody tuned for](unseen-meetings.md), [random ones](chaos.md) and [an independent audit](audit.md) each found faults
+that the agreed scenarios never showed. Those three entries also say what still falls short.
+
+All the entries follow, by subject.
 
 ## The job, and other ways to do it
 
