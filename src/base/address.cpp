@@ -31,7 +31,8 @@ std::optional<Address> Address::parse(std::string_view text) {
   const std::string host{text.substr(0, colon)};
   if (host.starts_with('[') && host.ends_with(']')) {
     Address address{.port = port};
-    if (inet_pton(AF_INET6, host.substr(1, host.size() - 2).c_str(), address.ip.data()) != 1) return std::nullopt;
+    if (inet_pton(AF_INET6, host.substr(1, host.size() - 2).c_str(), address.ip.data()) != 1)
+      return std::nullopt;
     return address;
   }
   uint32_t ip = 0;
@@ -39,7 +40,9 @@ std::optional<Address> Address::parse(std::string_view text) {
   return v4(ntohl(ip), port);
 }
 
-bool Address::is_v4() const { return std::memcmp(kMappedPrefix.data(), ip.data(), kMappedPrefix.size()) == 0; }
+bool Address::is_v4() const {
+  return std::memcmp(kMappedPrefix.data(), ip.data(), kMappedPrefix.size()) == 0;
+}
 
 uint32_t Address::v4_ip() const { return uint32_t{ip[12]} << 24 | ip[13] << 16 | ip[14] << 8 | ip[15]; }
 

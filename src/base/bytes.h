@@ -14,7 +14,8 @@ using Bytes = std::vector<uint8_t>;
 using ByteView = std::span<const uint8_t>;
 using MutableBytes = std::span<uint8_t>;
 
-// Reads untrusted bytes. Reading past the end gives zeros and clears ok(), so a parser checks once, at its end.
+// Reads untrusted bytes. Reading past the end gives zeros and clears ok(), so a parser checks once, at its
+// end.
 class Reader {
  public:
   explicit Reader(ByteView bytes) : rest_(bytes) {}
