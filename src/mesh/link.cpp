@@ -11,8 +11,8 @@ constexpr Duration kSoonestKeepAlive = 500ms;
 constexpr Duration kLatestKeepAlive = 750ms;
 constexpr Duration kKeepAliveWhileRelearning = 250ms;
 
-// The time between these two holds six questions, so 10% loss each way takes a link down once in 20,000
-// worries.
+// A link that has had no confirmation starts to ask for one, and later goes down. There is time between to
+// ask six times, so at 10% loss each way only one in 20,000 that start to ask goes down by bad luck.
 constexpr Duration kWorryAfter = 1100ms;
 constexpr Duration kDownAfter = 1600ms;
 constexpr Duration kAskEvery = 80ms;

@@ -12,8 +12,8 @@ namespace {
 constexpr double kRoundingMs = 0.2;
 // One or two timings may both have been held up, by a stalled sender say, and so prove only their bounds.
 constexpr uint32_t kTimingsToTrust = 3;
-// A few more have still not found the floor under the jitter. This many times it, over their number, allows
-// for that.
+// A few more have still not found the least delay under the jitter. The allowance for that is this many times
+// the jitter, divided by the number of timings.
 constexpr double kJitterAllowance = 9;
 // While bounds are short-lived the base needs luck both ways at once, which comes only as the square root.
 constexpr double kPairAllowance = 2.2;

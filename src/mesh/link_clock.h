@@ -51,8 +51,8 @@ class LinkClock {
   struct Bound {
     double least_ms = kUnknown;  // the least apparent delay, as of `aged_to_`
     double latest_ms = 0;
-    double lone_ms =
-        0;  // how far it lies below every other timing: the path may have been shorter for an instant
+    // How far it lies below every other timing: the path may have been shorter for an instant.
+    double lone_ms = 0;
     double tightened_ms = 0;    // during the present fall, or else by the latest timing
     Instant met_at = kLongAgo;  // when a timing last came near it
     uint32_t count = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/overloaded.h"
 #include "mesh/introductions.h"
 
 namespace tidemesh {
@@ -9,13 +10,6 @@ namespace {
 
 // An answer later than this is of no use for timing, and its cookie is about to go stale.
 constexpr Duration kAnswerLasts = 2s;
-
-template <typename... Handlers>
-struct Overloaded : Handlers... {
-  using Handlers::operator()...;
-};
-template <typename... Handlers>
-Overloaded(Handlers...) -> Overloaded<Handlers...>;
 
 RunTag draw_run(SecretSource& secrets) {
   return RunTag{static_cast<uint32_t>(1 + secrets.next_u64() % INT32_MAX)};

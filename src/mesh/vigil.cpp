@@ -7,11 +7,11 @@ namespace {
 
 constexpr Duration kWatchEvery = 500ms;
 constexpr Duration kSweepEvery = 2s;
-// Longer than the cuts and pauses that a call rides out. It doubles for a ward that refutes a suspicion,
+// Longer than the cuts and pauses that a call rides out. It doubles for a member that refutes a suspicion,
 // because then only the path between the two is at fault.
 constexpr Duration kPatience = 10s;
 constexpr Duration kMostPatience = 320s;
-// A silent member's own ward is unwatched, so it is taken over.
+// Nobody watches the successor of a silent member, so this node takes that over.
 constexpr Duration kTakeOverAfter = 1500ms;
 constexpr size_t kMaxSuccessors = 12;
 constexpr Duration kSuspectsKept = 15s;
@@ -65,21 +65,21 @@ void Vigil::sweep(Instant now) {
     }
   }
   for (const Peer peer : dead) directory_.remove(now, peer);
-  std::erase_if(wards_, [&](const auto& each) { return now > each.second.watched_at + kMostPatience; });
+  std::erase_if(watched_, [&](const auto& each) { return now > each.second.watched_at + kMostPatience; });
   directory_.forget_old_departures(now);
 }
 
 Duration Vigil::watch(Instant now, Peer peer, bool alive) {
-  Ward& ward = wards_.try_emplace(peer, Ward{now, now, kPatience}).first->second;
+  Watched& watched = watched_.try_emplace(peer, Watched{now, now, kPatience}).first->second;
   // Silence counts only while it was listened for: this node may itself have been paused.
-  if (alive || now > ward.watched_at + 2 * kSweepEvery) ward.alive_at = now;
-  ward.watched_at = now;
-  if (now > ward.alive_at + ward.patience) {
+  if (alive || now > watched.watched_at + 2 * kSweepEvery) watched.alive_at = now;
+  watched.watched_at = now;
+  if (now > watched.alive_at + watched.patience) {
     gossip_.suspect(now, peer);
-    ward.alive_at = now;
-    ward.patience = std::min(2 * ward.patience, kMostPatience);
+    watched.alive_at = now;
+    watched.patience = std::min(2 * watched.patience, kMostPatience);
   }
-  return now - ward.alive_at;
+  return now - watched.alive_at;
 }
 
 bool Vigil::has_living_anchor(const Member& member) const {

@@ -19,12 +19,12 @@ class Vigil {
         gossip_(gossip),
         next_wake_(now) {}
 
-  void forget(Peer peer) { wards_.erase(peer); }
+  void forget(Peer peer) { watched_.erase(peer); }
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_wake_; }
 
  private:
-  struct Ward {
+  struct Watched {
     Instant alive_at;
     Instant watched_at;
     Duration patience;
@@ -41,7 +41,7 @@ class Vigil {
   const Links& links_;
   Dialer& dialer_;
   Gossip& gossip_;
-  std::map<Peer, Ward> wards_;
+  std::map<Peer, Watched> watched_;
   Instant next_wake_;
   Instant sweep_at_ = kLongAgo;
 };
