@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kChildLapse = 4s;
 constexpr Duration kAnswerMayWait = 20ms;  // for a symbol to share a datagram with
-constexpr Duration kOnwardHop =
-    40ms;  // a child that relays is served as if its deadline were this much nearer
+// A child that relays is served as if its deadline were this much nearer.
+constexpr Duration kOnwardHop = 40ms;
 constexpr Duration kAskingDelay = 10ms;  // for a loss to be noticed
 constexpr size_t kDatagramHeaderBytes = 52;
 constexpr double kUsualFrameSymbols = 1.86;  // of video: journal/generation-size.md

@@ -55,8 +55,8 @@ class Inbox {
     }
   };
 
-  alignas(64) std::atomic<Packet*> posted_ =
-      nullptr;                                // a stack, on a cache line that other threads fight over
+  // A stack, on a cache line of its own, since other threads fight over it.
+  alignas(64) std::atomic<Packet*> posted_ = nullptr;
   alignas(64) std::vector<Entry> collected_;  // a heap, soonest first
 };
 

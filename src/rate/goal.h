@@ -8,12 +8,11 @@ namespace tidemesh {
 
 // What a distributor knows of its relays taken together, and of those that it serves through them.
 struct Strain {
-  double lasting = 0;  // utilisation, without the parity and repair that will pass or can yield
-  double present = 0;  // and with all of them
-  double of_full_load =
-      1;                   // the present load as a share of what it would be with every camera at its ceiling
-  Duration queue{};        // that symbols meet at the relays
-  Duration least_slack{};  // what the worst receiver's frames have to spare, after one repair
+  double lasting = 0;       // utilisation, without the parity and repair that will pass or can yield
+  double present = 0;       // and with all of them
+  double of_full_load = 1;  // the load, as a share of what it would be with all cameras at their ceilings
+  Duration queue{};         // that symbols meet at the relays
+  Duration least_slack{};   // what the worst receiver's frames have to spare, after one repair
   Rate typical_relay = Rate::from_kbps(20'000);  // the capacity of the one that a symbol is likely to meet
   bool starting = false;  // routes are still forming, which looks just like an overload
 };

@@ -14,8 +14,8 @@ constexpr double kOverhead = 1.3;
 // low.
 constexpr double kAmple = 1.45;
 constexpr Rate kControl = Rate::from_kbps(250);
-constexpr Rate kSpeech =
-    Rate::from_kbps(120);  // for those who talk at one time, however many microphones are on
+// For those who talk at one time, however many microphones are on.
+constexpr Rate kSpeech = Rate::from_kbps(120);
 constexpr double kBytesRemembered = 400'000;
 
 // What was shed comes back only with this to spare and after this long, so that it does not flap.

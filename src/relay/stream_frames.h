@@ -58,7 +58,6 @@ class AgeEstimate {
     mean_ += (sample - mean_) / samples_;
   }
   Duration mean() const { return mean_; }
-  Duration deviation() const { return deviation_; }
   Duration beyond(double deviations) const { return mean_ + from_ms(deviations * to_ms(deviation_)); }
 
  private:
