@@ -113,7 +113,7 @@ std::string describe_status(const Status& status, const std::vector<MemberStatus
                             std::ranges::count_if(members, &MemberStatus::camera), to_ms(status.deadline))
               : "Meeting   no member answers; still trying\n";
   text += fmt::format("Links     {}\nReach     {}", status.links, describe_reach(status));
-  text += fmt::format("Upload    {} of {} ({}); streams relayed: {}\n", describe(status.upload),
+  text += fmt::format("Upload    {} of {} ({}); streams brought in for others: {}\n", describe(status.upload),
                       describe(status.capacity), status.cap ? "cap " + describe(*status.cap) : "no cap",
                       status.streams_relayed);
   if (status.target > Rate{}) text += fmt::format("Camera    target {}\n", describe(status.target));
