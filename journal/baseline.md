@@ -68,6 +68,6 @@ Since 86facd1 a receiver takes three different parents and drops one that repeat
 ## The tag's own design
 
 The tag also holds an early Tidemesh, with the first fixes against [overload](overload.md) already in, and that is the `baseline` row in
-[the results](../docs/results/README.md). On the daily call it plays *more* frames on time than today's: 99.982% against 99.968%. It also breaks promise 3,
-wastes 5.3% against 4.7%, and has a worst receiver of 137 ms against 135. Since then parity has been cut back to fit under 5%, and clocks claim less, after
+[the results](../docs/results/README.md). On the daily call it plays *more* frames on time than the last version before [guardians](guardians.md) did: 99.982% against 99.968%. It also breaks promise 3,
+wastes 5.3% against 4.7%, and has a worst receiver of 137 ms against 135. In between, parity had been cut back to fit under 5%, and clocks made to claim less, after
 that version was seen to play late frames. We did not work out how much of the difference is due to each.

@@ -74,7 +74,7 @@ ways alone, and wants a saving of 26 ms.
 **Bids for missed frames.** A distributor sends parity when its model says that a repair will not fit. Near that edge the model was wrong, and pairs 30 ms apart
 played 93%. So a viewer that really misses frames now bids for parity (`relay/miss_price.h`). `served_pairs`, by the relays' utilisation up to which bids are heeded:
 
-| `kBidsBelow` in `relay/protection.cpp` | 0 | **0.62** | 0.72 | always |
+| `kBidsBelow`, since replaced by [a budget](parity-budget.md) | 0 | **0.62** | 0.72 | always |
 | --- | --- | --- | --- | --- |
 | nasty/no-clusters | 0.826 | 0.859 | 0.858 | 0.968 |
 | quick/slow-tail | 0.774 | 0.760 | 0.840 | 0.874 |
