@@ -29,14 +29,28 @@ const Table& table_of(uint8_t weight) {
   return tables[weight];
 }
 
+// ISA-L 2.30 leaves the upper halves of the vector registers in use. Until they are cleared, the processor
+// pays for every change between older and newer vector instructions: a seventh of a simulation's time.
+#ifdef __x86_64__
+[[gnu::target("avx")]] void clear_upper_halves() { __builtin_ia32_vzeroupper(); }
+void clean_up_after_isal() {
+  if (__builtin_cpu_supports("avx")) clear_upper_halves();
+}
+#else
+void clean_up_after_isal() {}
+#endif
+
 // ISA-L never writes to its inputs, but does not declare them const.
 uint8_t* as_input(ByteView bytes) { return const_cast<uint8_t*>(bytes.data()); }
 
 }  // namespace
 
-uint8_t multiply(uint8_t a, uint8_t b) { return gf_mul(a, b); }
+// Most symbols are a frame's own, whose weights are 0 and 1, and need no table that has left the cache.
+uint8_t multiply(uint8_t a, uint8_t b) {
+  return a <= 1 || b <= 1 ? static_cast<uint8_t>(a * b) : gf_mul(a, b);
+}
 
-uint8_t inverse(uint8_t a) { return gf_inv(a); }
+uint8_t inverse(uint8_t a) { return a == 1 ? a : gf_inv(a); }
 
 void add_multiple(MutableBytes sum, uint8_t weight, ByteView term) {
   if (weight == 0) return;
@@ -47,6 +61,7 @@ void add_multiple(MutableBytes sum, uint8_t weight, ByteView term) {
   uint8_t* out = sum.data();
   ec_encode_data_update(static_cast<int>(sum.size()), 1, 1, 0, as_input(table_of(weight)), as_input(term),
                         &out);
+  clean_up_after_isal();
 }
 
 void Sum::add(uint8_t weight, ByteView term) {
@@ -68,6 +83,7 @@ void Sum::write(MutableBytes out) {
       std::ranges::copy(table_of(weights_[at]), &tables[at * kTableBytes]);
     uint8_t* sum = out.data();
     ec_encode_data(static_cast<int>(out.size()), count, 1, tables.data(), terms_.data(), &sum);
+    clean_up_after_isal();
   }
 }
 
