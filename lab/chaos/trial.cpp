@@ -4,11 +4,12 @@
 
 namespace tidemesh::lab {
 
-Verdict try_scenario(std::string_view toml) {
+Trial try_scenario(std::string_view toml) {
   const Scenario scenario = parse_scenario(toml).value();
   Record record{scenario, draw_cast(scenario).value()};
-  simulate(record, {});
-  return judge(record, 1);
+  MarginGauge gauge;
+  simulate(record, {.on_frame = std::bind_front(&MarginGauge::add, &gauge)});
+  return {judge(record, 1), gauge.read(record)};
 }
 
 }  // namespace tidemesh::lab

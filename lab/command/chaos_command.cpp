@@ -25,7 +25,7 @@ struct ChaosFlags {
   unsigned threads;
 };
 
-enum Outcome { kHeld, kBrokeTimingOrCaps, kBrokeOrderOrBytes, kCrashed, kOutcomes };
+enum Outcome { kHeld, kBrokeTimingOrCaps, kCouldBeLate, kBrokeOrderOrBytes, kCrashed, kOutcomes };
 // A seed's process exits with this plus its outcome: above the codes that a sanitizer ends a process with.
 constexpr int kFirstOutcomeCode = 100;
 
@@ -42,16 +42,19 @@ void announce(const ChaosFlags& flags, uint64_t seed, std::string summary,
 }
 
 Outcome try_seed(const ChaosFlags& flags, uint64_t seed) {
-  const Verdict verdict = try_scenario(draw_scenario(seed));
-  std::string summary = verdict.broken_promises.empty() ? "held  " : "BROKEN";
+  const Trial trial = try_scenario(draw_scenario(seed));
+  std::string summary = trial.broken_promises.empty() ? "held  " : "BROKEN";
   for (const char* key : {"on_time", "served_pairs", "eligible_share"}) {
-    const auto value = verdict.figures[key];
+    const auto value = trial.figures[key];
     summary += fmt::format("  {} {:<6}", key, value ? fmt::format("{:.4f}", *value) : "-");
   }
-  announce(flags, seed, summary, verdict.broken_promises);
-  return verdict.wrong_or_late             ? kBrokeOrderOrBytes
-         : verdict.broken_promises.empty() ? kHeld
-                                           : kBrokeTimingOrCaps;
+  std::vector<std::string> failures = trial.broken_promises;
+  if (trial.margin) summary += fmt::format("  margin_ms {:<5.2f}", to_ms(trial.margin->least));
+  if (trial.could_be_late()) failures.insert(failures.begin(), "could have been late: " + trial.margin->where);
+  announce(flags, seed, summary, failures);
+  if (trial.wrong_or_late) return kBrokeOrderOrBytes;
+  if (trial.could_be_late()) return kCouldBeLate;
+  return failures.empty() ? kHeld : kBrokeTimingOrCaps;
 }
 
 // Each seed has a process of its own, since a broken invariant aborts.
@@ -94,8 +97,9 @@ Result<int> run_chaos(const ChaosFlags& flags) {
   }
   while (!running.empty()) ++tally[reap(flags, running)];
 
-  fmt::print("{} scenarios: {} held, {} broke only promise 3 or 4, {} broke promise 1 or 2, {} crashed\n",
-             flags.count, tally[kHeld], tally[kBrokeTimingOrCaps], tally[kBrokeOrderOrBytes],
+  fmt::print("{} scenarios: {} held, {} broke only promise 3 or 4, {} could have been late, "
+"{} broke promise 1 or 2, {} crashed\n",
+             flags.count, tally[kHeld], tally[kBrokeTimingOrCaps], tally[kCouldBeLate], tally[kBrokeOrderOrBytes],
              tally[kCrashed]);
   return tally[kHeld] == flags.count ? 0 : 1;
 }

@@ -9,10 +9,14 @@ constexpr size_t kMaxWaitingFrames = 200;
 }  // namespace
 
 Application::Application(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerLog& log,
-                         EncoderHabits encoder)
-    : clock_(cast.peers[peer].clock), log_(log), encoder_lag_(encoder.lag) {
-  if (const auto camera = cast.peers[peer].camera)
-    performer_.emplace(cast.cameras[*camera], scenario.seed, encoder);
+                         const SimOptions& options)
+    : peer_(peer), options_(options), clock_(cast.peers[peer].clock), log_(log) {
+  const std::optional<CameraIndex> camera = cast.peers[peer].camera;
+  if (!camera) return;
+  const EncoderHabits encoder =
+      options.odd_encoders.contains(*camera) ? options.odd_encoders.at(*camera) : options.encoder;
+  performer_.emplace(cast.cameras[*camera], scenario.seed, encoder);
+  encoder_lag_ = encoder.lag;
 }
 
 void Application::watch(Duration now, Watch watch) { ask({now, std::move(watch)}); }
@@ -96,6 +100,7 @@ void Application::publish(Instant now, const CapturedFrame& frame, Node& node) {
 }
 
 void Application::play(Duration now, const PlayFrame& frame) {
+  if (options_.on_frame) options_.on_frame(peer_, frame, clock_.when(frame.play_by));
   // The client library's rule.
   if (clock_.reading(now) > frame.play_by) {
     log_.missed.push_back({now, frame.stream, frame.number, frame.number});

@@ -6,6 +6,7 @@
 #include "director/performer.h"
 #include "node/node.h"
 #include "record/peer_log.h"
+#include "sim/options.h"
 #include "sim/wrong_clock.h"
 
 namespace tidemesh::lab {
@@ -16,7 +17,7 @@ namespace tidemesh::lab {
 class Application {
  public:
   Application(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerLog& log,
-              EncoderHabits encoder);
+              const SimOptions& options);
 
   void watch(Duration now, Watch watch);
   void set_cap(Duration now, Rate cap);
@@ -45,11 +46,13 @@ class Application {
   void publish(Instant now, const CapturedFrame& frame, Node& node);
   void play(Duration now, const PlayFrame& frame);
 
+  const PeerIndex peer_;
+  const SimOptions& options_;
   WrongClock clock_;
   PeerLog& log_;
   std::optional<Performer> performer_;
   std::deque<Request> requests_;
-  const Duration encoder_lag_;
+  Duration encoder_lag_{};
   std::deque<std::pair<Duration, Rate>> coming_targets_;  // and when the encoder takes them up
 };
 

@@ -15,11 +15,6 @@ constexpr Duration kTurnCost = 25us;
 constexpr Duration kReceiveCost = 5us;
 constexpr Duration kSendCost = 9us;
 
-EncoderHabits encoder_of(const PeerSpec& peer, const SimOptions& options) {
-  const bool odd = peer.camera && options.odd_encoders.contains(*peer.camera);
-  return odd ? options.odd_encoders.at(*peer.camera) : options.encoder;
-}
-
 }  // namespace
 
 Seed draw_seed(Random& random) {
@@ -37,7 +32,7 @@ Machine::Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, con
       clock_(spec_.clock),
       random_(scramble(scenario.seed ^ kMachineDraws) + peer),
       line_(scenario, cast, peer, inboxes),
-      application_(scenario, cast, peer, log, encoder_of(spec_, options)) {}
+      application_(scenario, cast, peer, log, options) {}
 
 void Machine::run_until(Duration end) {
   line_.collect();

@@ -32,6 +32,8 @@ struct SimOptions {
   // For each running node, at each of these moments.
   std::set<Duration> status_at;
   std::function<void(Duration now, PeerIndex peer, const Status& status)> on_status;
+  // For each frame that a node gives its application, with `play_by` in true time. Only on one thread.
+  std::function<void(PeerIndex receiver, const PlayFrame& frame, Duration play_by)> on_frame;
 };
 
 }  // namespace tidemesh::lab
