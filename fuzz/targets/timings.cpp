@@ -8,7 +8,7 @@ namespace tidemesh::fuzz {
 void run(ByteView input) {
   Reader in{input};
   Instant now{1000s};
-  LinkMeter meter{Peer{}, Duration{static_cast<int64_t>(in.u64()) >> 8}};
+  LinkMeter meter{now, Peer{}, Duration{static_cast<int64_t>(in.u64()) >> 8}};
   LastMile last_mile{now};
   LinkView view;
   while (in.rest().size() > Session::kTimingBytes) {
@@ -21,7 +21,7 @@ void run(ByteView input) {
     TM_CHECK(view.rtt >= 0s && view.base_rtt >= 0s && view.clock.uncertainty >= 0s);
     TM_CHECK(view.loss_out >= 0 && view.loss_out <= 1);
     Timing reply = meter.report(now);
-    reply.queues = last_mile.queues(now);
+    reply.queues = last_mile.queues(now, now);
     reply.pack();
   }
 }

@@ -50,7 +50,8 @@ Outcome try_seed(const ChaosFlags& flags, uint64_t seed) {
   }
   std::vector<std::string> failures = trial.broken_promises;
   if (trial.margin) summary += fmt::format("  margin_ms {:<5.2f}", to_ms(trial.margin->least));
-  if (trial.could_be_late()) failures.insert(failures.begin(), "could have been late: " + trial.margin->where);
+  if (trial.could_be_late())
+    failures.insert(failures.begin(), "could have been late: " + trial.margin->where);
   announce(flags, seed, summary, failures);
   if (trial.wrong_or_late) return kBrokeOrderOrBytes;
   if (trial.could_be_late()) return kCouldBeLate;
@@ -97,10 +98,11 @@ Result<int> run_chaos(const ChaosFlags& flags) {
   }
   while (!running.empty()) ++tally[reap(flags, running)];
 
-  fmt::print("{} scenarios: {} held, {} broke only promise 3 or 4, {} could have been late, "
-"{} broke promise 1 or 2, {} crashed\n",
-             flags.count, tally[kHeld], tally[kBrokeTimingOrCaps], tally[kCouldBeLate], tally[kBrokeOrderOrBytes],
-             tally[kCrashed]);
+  fmt::print(
+      "{} scenarios: {} held, {} broke only promise 3 or 4, {} could have been late, "
+      "{} broke promise 1 or 2, {} crashed\n",
+      flags.count, tally[kHeld], tally[kBrokeTimingOrCaps], tally[kCouldBeLate], tally[kBrokeOrderOrBytes],
+      tally[kCrashed]);
   return tally[kHeld] == flags.count ? 0 : 1;
 }
 

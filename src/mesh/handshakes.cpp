@@ -9,7 +9,7 @@ constexpr size_t kMaxUnderWay = 512;  // in each role
 constexpr Duration kHandshakeLasts = 3s;
 
 Timing read_departure(Reader& in) {
-  return {.sent_at = read_instant(in), .wanted = true, .queues = Duration{in.u32()}};
+  return {.sent_at = read_instant(in), .wanted = true, .queues = LastMile::kUnknownQueue};
 }
 
 }  // namespace
@@ -43,11 +43,6 @@ bool Handshakes::is_genuine(const Announcement& announcement, RunTag run, const 
          announcement.is_authentic(self_.meeting());
 }
 
-void Handshakes::write_departure(Writer& out, Instant now) const {
-  write_instant(out, now);
-  out.u32(static_cast<uint32_t>(links_.last_mile().queues(now).count()));
-}
-
 void Handshakes::start(const Address& to, const Answer& answer) {
   if (to_start_.size() + started_.size() < kMaxUnderWay) to_start_.push_back({to, answer});
 }
@@ -55,7 +50,7 @@ void Handshakes::start(const Address& to, const Answer& answer) {
 void Handshakes::write_hello(Instant now, const Start& start, Datagram& out) {
   Bytes payload;
   Writer writer{payload};
-  write_departure(writer, now);
+  write_instant(writer, now);
   self_.announced().write(writer);
 
   Hello hello{self_.run(), links_.reserve_slot(), start.answer.cookie};
@@ -88,7 +83,7 @@ bool Handshakes::write_welcome(Instant now, Greeted greeted, Datagram& out) {
   Writer writer{payload};
   writer.u16(static_cast<uint16_t>(session.slot));
   write_instant(writer, session.arrived);
-  write_departure(writer, now);
+  write_instant(writer, now);
   self_.announced().write(writer);
 
   std::optional<Bytes> message = greeted.noise.write_welcome(secrets_.next(), payload);

@@ -48,7 +48,6 @@ class Handshakes {
 
   Noise begin_noise(const Hello& hello) const;
   bool is_genuine(const Announcement& announcement, RunTag run, const Noise& noise) const;
-  void write_departure(Writer& out, Instant now) const;
   void write_hello(Instant now, const Start& start, Datagram& out);
   bool write_welcome(Instant now, Greeted greeted, Datagram& out);
 

@@ -10,11 +10,15 @@ constexpr Duration kShortestPeriod = 100ms;
 constexpr Duration kLongestPeriod = 1s;
 constexpr Duration kQueueRemembered = 3s;
 constexpr int kSamplesPerPeriod = 4;
+constexpr Duration kFirstTimings = 50ms;  // that a new link takes to make a few
 
 constexpr Duration kLongestQueue = 500ms;
 constexpr Duration kFloodBreak = 500ms;
 constexpr uint32_t kFloodDatagrams = 10;
 constexpr float kOverflowLoss = 0.04f;
+// Traffic that is not ours and is older than the node shows only by what it pushes out of a full downlink.
+constexpr float kFewestToJudge = 20;
+constexpr float kLopsidedLoss = 0.2f;
 constexpr float kLossMemory = 8000;
 constexpr float kWeightOfMean = 200;
 // Assumed until something has been measured: unprotected frames cost more than needless parity.
@@ -36,12 +40,18 @@ void LastMile::add_sample(const DelaySample& sample) {
   samples_.push_back(sample);
 }
 
-void LastMile::add_queue(Instant now, DelaySample::Direction direction, Duration queued) {
-  Queue& queue = ways_[static_cast<size_t>(direction)];
-  queue.least = std::min(queue.least, std::max(queued, Duration{}));
-  if (now >= queue.since + (++queue.count >= kSamplesPerPeriod ? kShortestPeriod : kLongestPeriod)) {
-    queue = {.latest = queue.least, .since = now};
-  }
+void LastMile::add_queue(Instant now, Instant link_opened, const DelaySample& sample) {
+  Queue& queue = ways_[static_cast<size_t>(sample.direction)];
+  // With no such link, this one will have to do. A node's first opens before it has sent much.
+  if (now > queue.heard_at + kQueueRemembered) queue.empty_at = std::max(queue.empty_at, link_opened);
+  if (link_opened > queue.empty_at) return;
+  queue.heard_at = now;
+  if (sample.queued <= 0ms) queue.empty_at = std::max(queue.empty_at, sample.at - kFirstTimings);
+  queue.least = std::min(queue.least, std::max(sample.queued, Duration{}));
+  if (now < queue.since + (++queue.count >= kSamplesPerPeriod ? kShortestPeriod : kLongestPeriod)) return;
+  queue.latest = std::exchange(queue.least, Duration::max());
+  queue.since = now;
+  queue.count = 0;
 }
 
 void LastMile::add_junk(Instant now) {
@@ -58,10 +68,13 @@ bool LastMile::may_be_flooded_unseen(Instant now) const {
   return in.expected < kWeightOfMean || in.lost > kOverflowLoss * in.expected;
 }
 
-Duration LastMile::queues(Instant now) const {
+Duration LastMile::queues(Instant now, Instant link_opened) const {
   if (may_be_flooded_unseen(now)) return kLongestQueue;
-  Duration total{};
-  for (const Queue& queue : ways_) total += now < queue.since + kQueueRemembered ? queue.latest : Duration{};
+  Duration total = has_seen_no_overflow_ ? 0ms : kUnknownQueue;
+  for (const Queue& queue : ways_) {
+    total += std::max(now < queue.since + kQueueRemembered ? queue.latest : 0ms,
+                      link_opened > queue.empty_at ? kUnknownQueue : 0ms);
+  }
   // Links that opened behind a queue see none, and a node that started behind one has no others.
   return std::max(total, std::min(busy_.length(now), kLongestQueue));
 }
@@ -75,6 +88,9 @@ std::optional<DelaySample> LastMile::poll_delay_sample() {
 
 void LastMile::add_loss(DelaySample::Direction direction, const LossTally& tally) {
   losses_[static_cast<size_t>(direction)].add(tally, kLossMemory);
+  const auto& [out, in] = losses_;
+  has_seen_no_overflow_ |=
+      in.expected >= kFewestToJudge && in.lost / in.expected < out.lost / (out.expected + 1) + kLopsidedLoss;
 }
 
 float LastMile::loss_of(DelaySample::Direction direction, const LossTally& link) const {

@@ -20,18 +20,22 @@ struct LossTally {
 // What all of this node's links have in common: its own last mile.
 class LastMile {
  public:
+  static constexpr Duration kUnknownQueue = 1ms;  // the least that a timing can tell of
+
   explicit LastMile(Instant now) : started_at_(now) {}
 
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();
 
-  void add_queue(Instant now, DelaySample::Direction direction, Duration queued);
+  // Heeded only from a link that has seen this last mile empty: any other may have opened behind a queue.
+  void add_queue(Instant now, Instant link_opened, const DelaySample& sample);
   // Every datagram, whatever it holds.
   void add_arrival(Instant arrived, size_t bytes) { busy_.add(arrived, bytes); }
   // A datagram that no member can have sent.
   void add_junk(Instant now);
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
-  Duration queues(Instant now) const;
+  // Never zero until both have been seen empty since the link that asks was opened.
+  Duration queues(Instant now, Instant link_opened) const;
   Duration downlink_strain() const { return strain_.usual(); }
 
   void add_loss(DelaySample::Direction direction, const LossTally& tally);
@@ -45,6 +49,8 @@ class LastMile {
     Duration least = Duration::max();  // since `since`
     Instant since = kLongAgo;
     int count = 0;
+    Instant heard_at = kLongAgo;
+    Instant empty_at = kLongAgo;  // links that were open by then have seen it empty
   };
 
   bool may_be_flooded_unseen(Instant now) const;
@@ -53,7 +59,8 @@ class LastMile {
   BusyPeriod busy_;
   DownlinkStrain strain_;
   Instant junk_at_ = kLongAgo;
-  uint32_t junk_since_start_ = 0;  // without a break
+  uint32_t junk_since_start_ = 0;      // without a break
+  bool has_seen_no_overflow_ = false;  // of the downlink
   std::array<Queue, 2> ways_;
   std::deque<DelaySample> samples_;
   std::array<LossTally, 2> losses_;

@@ -16,7 +16,8 @@ struct Channel {
 
 // One link that has keys: its sessions, its address, its measurements, and when it next has to speak.
 struct Link {
-  Link(Peer peer, const Address& address, Duration rough_offset) : path(address), meter(peer, rough_offset) {}
+  Link(Instant now, Peer peer, const Address& address, Duration rough_offset)
+      : path(address), meter(now, peer, rough_offset) {}
 
   // When a timing that asks for an answer must leave, and when one that does not.
   Instant question_due(const LinkView& view) const;

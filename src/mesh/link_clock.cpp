@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/ramp.h"
+#include "mesh/last_mile.h"
 
 namespace tidemesh {
 namespace {
@@ -23,6 +24,12 @@ constexpr double kFirstQueueMs = 300;
 constexpr double kHeavyJitterMs = 2.5;
 constexpr double kHeavyJitterAllowance = 0.25;
 constexpr double kDriftInDoubt = 300e-6;
+// Both ends must tell of empty last miles for this long, since news of a queue lags behind it.
+constexpr Duration kCalmToVouch = 250ms;
+// While there are queues the floor is seldom seen, and may move unnoticed. A share of them allows for that.
+constexpr double kMostUnrestMs = 8;
+constexpr double kUnrestAllowance = 0.25;
+constexpr double kUnrestFadesPerMs = 0.002;
 constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;
@@ -31,8 +38,7 @@ constexpr double kDriftWanderPerMs = 2e-9;
 constexpr double kDriftMargin = 1.25;
 constexpr Duration kShortestDriftSpan = 2s;
 constexpr Duration kLongestMarkSpacing = 30s;
-// News of a queue lags it by up to a keep-alive and the queue itself.
-constexpr Duration kYouth = 2s;
+
 // What is known of a queue is the least of several timings, so it errs low.
 constexpr double kQueueMargin = 1.5;
 // A downlink that has been busy for this long without a break is full, and explains any rise in delay.
@@ -66,14 +72,15 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
     return add(now, way, at, apparent, queues);
   }
 
-  if (queues >= kFullLastMile) full_at_ = now;
   const double queued_ms = apparent_ms - bound.least_ms;
+  note_queues(now, queued_ms, queues);
   if (queued_ms < 2 * kStepMs + fall_ms_ / 5) bound.met_at = now;
   update_jitter(bound, apparent_ms);
   bound.period = {std::min(bound.period.least_ms, queued_ms), bound.period.sum_ms + queued_ms,
                   bound.period.count + 1};
   if (ready()) {
-    update_base(now, kQueueMargin * to_ms(queues));
+    update_base(now);
+
     settle_fall(now);
     update_drift(now);
     notice_step(now);
@@ -82,9 +89,17 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   return from_ms(queued_ms);
 }
 
+void LinkClock::note_queues(Instant now, double queued_ms, Duration queues) {
+  if (queues >= kFullLastMile) full_at_ = now;
+  unrest_ms_ = std::max(unrest_ms_, std::min(to_ms(queues - LastMile::kUnknownQueue), kMostUnrestMs));
+  const bool calm = queues < LastMile::kUnknownQueue && !was_lately_full(now);
+  calm_since_ = calm ? std::min(calm_since_, now) : kNever;
+  vouched_ |= calm && now - calm_since_ >= kCalmToVouch && queued_ms < kStepMs + jitter_ms_;
+}
+
 bool LinkClock::was_lately_full(Instant now) const { return now < full_at_ + kFullRemembered; }
 
-bool LinkClock::is_young(Instant now) const { return now < ready_at_ + kYouth; }
+bool LinkClock::has_lengthened() const { return raised_ms_ >= kStepMs; }
 
 Duration LinkClock::holds_for() const {
   return std::clamp<Duration>(from_ms(kRoundingMs / (std::abs(drift_) + drift_error_)), 100ms, 400ms);
@@ -104,15 +119,15 @@ ClockOffset LinkClock::offset(Instant now) const {
 
 double LinkClock::error_ms(double gap) const {
   const uint32_t timings = std::min(ways_[0].count, ways_[1].count);
-  if (timings < kTimingsToTrust) return std::max(gap, 0.0) / 2 + kRoundingMs;
-  return (std::max(gap - base_ms_, 0.0) + hidden_ms_) / 2 + kRoundingMs +
+  if (timings < kTimingsToTrust || !vouched_) return std::max(gap, 0.0) / 2 + kRoundingMs;
+  return std::max(gap - base_ms_, 0.0) / 2 + kRoundingMs +
          jitter_ms_ * std::max(kJitterAllowance / timings, kPairAllowance / std::sqrt(timings));
 }
 
 // For rare bad luck. The drift is measured without it, or it would keep the drift in doubt and so itself up.
 double LinkClock::caution_ms() const {
   const double timings = std::min(ways_[0].count, ways_[1].count);
-  return kFirstQueueMs / (timings * timings * timings) +
+  return kFirstQueueMs / (timings * timings * timings) + kUnrestAllowance * unrest_ms_ +
          kHeavyJitterAllowance * std::max(jitter_ms_ - kHeavyJitterMs, 0.0) *
              ramp(drift_error_, kDriftInDoubt, 2 * kDriftInDoubt);
 }
@@ -127,6 +142,7 @@ void LinkClock::age(Instant now) {
   const double drift_explains_ms = std::abs(2 * drift_error_ * elapsed_ms);
   crept_ms_ -= std::clamp(crept_ms_, -drift_explains_ms, drift_explains_ms);
   drift_error_ += kDriftWanderPerMs * elapsed_ms;
+  unrest_ms_ = std::max(unrest_ms_ - kUnrestFadesPerMs * elapsed_ms, 0.0);
 }
 
 void LinkClock::tighten(Bound& bound, double apparent_ms) {
@@ -167,7 +183,7 @@ void LinkClock::shift_both(double ms) {
   for (Mark& mark : marks_) mark.gap_ms += 2 * ms;
 }
 
-void LinkClock::update_base(Instant now, double queues_ms) {
+void LinkClock::update_base(Instant now) {
   const double gap = std::max(gap_ms(), 0.0);
   if (ready_at_ == kNever) {
     ready_at_ = now;
@@ -175,12 +191,14 @@ void LinkClock::update_base(Instant now, double queues_ms) {
     base_ms_ = gap;
   }
   if (const double fall = base_ms_ - gap; fall > 0) {
-    const double unexplained = fall - hidden_ms_;
     const double step_ms = 2 * kStepMs + jitter_ms_;
     // The more timings have sought the floor under the jitter, the less a new low can be put down to it.
     const double timings = std::min(ways_[0].count, ways_[1].count);
-    if (unexplained > 2 * kStepMs + jitter_ms_ * std::min(kJitterAllowance / timings, 1.0)) {
-      fall_ms_ = std::max(fall_ms_, unexplained);
+    const bool beyond_jitter = fall > 2 * kStepMs + jitter_ms_ * std::min(kJitterAllowance / timings, 1.0);
+    if (beyond_jitter && !vouched_) {
+      calm_since_ = kNever;
+    } else if (beyond_jitter) {
+      fall_ms_ = std::max(fall_ms_, fall);
       fall_until_ = now + kFallSettles;
     }
     if (fall > step_ms) {
@@ -190,14 +208,8 @@ void LinkClock::update_base(Instant now, double queues_ms) {
       // wrong drift would go on squeezing the bounds together, and look ever better.
       drift_error_ = std::min(drift_error_ + fall / drift_span_ms_, kFirstDriftError + std::abs(drift_));
     }
-    hidden_ms_ = std::max(-unexplained, 0.0);
     base_ms_ = gap;
   }
-  // Queueing that the two ends know of, and that this link does not show, is part of its base.
-  const double shown =
-      gap - base_ms_ + ways_[0].period.least_or_zero_ms() + ways_[1].period.least_or_zero_ms();
-  if (is_young(now)) hidden_ms_ = std::max(hidden_ms_, queues_ms - shown);
-  hidden_ms_ = std::min(hidden_ms_, base_ms_);
 }
 
 // A path that was shorter only for a moment may have been caught at its shortest one way and not the other,
@@ -265,7 +277,6 @@ void LinkClock::review(Instant now, double queues_ms) {
   const double absorbed = std::max(gap_ms() - base_ms_, 0.0) / 2;
   // A queue that has just drained may not have shown on this link yet, so the last review's word counts too.
   const double lately_ms = std::max(queues_ms, std::exchange(reviewed_queues_ms_, queues_ms));
-  if (!was_lately_full(now)) hidden_ms_ = std::min(hidden_ms_, lately_ms);
   if (lately_ms == 0) base_ms_ += kBaseCreep * std::min(2 * absorbed, kStepMs);
   if (absorbed > kStepMs && lately_ms < jitter_ms_) relearn_until_ = now + kRelearning;
 

@@ -11,7 +11,8 @@ namespace tidemesh {
 // No datagram arrives before it is sent, so every timing bounds the offset: from above if it came in, from
 // below if it went out. The tightest bounds are kept, and loosened as time passes by as much as the drift is
 // in doubt. The offset is their middle. Their gap, less the least gap ever seen, is what queues may have
-// added.
+// added. A queue that is older than the link would be inside that least gap. So until both ends have vouched
+// for their last miles being empty, it claims only what the bounds prove.
 class LinkClock {
  public:
   enum class Way : uint8_t { in, out };
@@ -27,13 +28,10 @@ class LinkClock {
   Duration holds_for() const;
   // The path has lately changed, or the jitter is heavy, so that more timings would help.
   bool is_relearning(Instant now) const { return now < relearn_until_; }
-  // It may still learn of a hidden queue.
-  bool is_young(Instant now) const;
   Duration jitter() const { return from_ms(jitter_ms_); }
   Duration base_rtt() const { return from_ms(base_ms_); }
-  // How much of base_rtt() may be a queue that has stood since before the link opened, or two queues, one
-  // each way, that were taken for a longer path.
-  Duration hidden_queue() const { return from_ms(hidden_ms_ + raised_ms_); }
+  // What it took for a longer path may be two queues, one each way, which it would then not show.
+  bool has_lengthened() const;
 
  private:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
@@ -75,7 +73,8 @@ class LinkClock {
   void tighten(Bound& bound, double apparent_ms);
   void update_jitter(Bound& bound, double apparent_ms);
   void shift_both(double ms);
-  void update_base(Instant now, double queues_ms);
+  void note_queues(Instant now, double queued_ms, Duration queues);
+  void update_base(Instant now);
   void settle_fall(Instant now);
   void update_drift(Instant now);
   void notice_step(Instant now);
@@ -85,7 +84,9 @@ class LinkClock {
   Instant aged_to_ = kLongAgo;
   Instant ready_at_ = kNever;
   double base_ms_ = kUnknown;
-  double hidden_ms_ = 0;
+  bool vouched_ = false;  // the base holds no queue
+  Instant calm_since_ = kNever;
+  double unrest_ms_ = 0;   // the queues that the two ends have lately told of, fading
   double jitter_ms_ = 0;   // the mean change from one timing to the next
   double raised_ms_ = 0;   // added to each way because the path seemed to have grown longer
   double crept_ms_ = 0;    // since then, how much more the way in has fallen than the way out

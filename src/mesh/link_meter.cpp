@@ -104,15 +104,13 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
 void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
                             LastMile& last_mile) {
   const auto way = sample.direction == kIn ? LinkClock::Way::in : LinkClock::Way::out;
-  sample.queued = clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now));
+  sample.queued =
+      clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now, opened_at_));
   if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready()) return;
   last_mile.add_sample(sample);
-  // A link that opened behind a queue cannot see it, and must not vouch for its absence.
-  // Nor must one that has yet to find out whether it did.
-  if (clock_.hidden_queue() < kLeastQueue && !clock_.is_young(now)) {
-    last_mile.add_queue(now, sample.direction,
-                        sample.queued - std::clamp(clock_.jitter(), kLeastQueue, kMostJitter));
-  }
+  if (clock_.has_lengthened()) return;
+  sample.queued -= std::clamp(clock_.jitter(), kLeastQueue, kMostJitter);
+  last_mile.add_queue(now, opened_at_, sample);
 }
 
 void LinkMeter::count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view) {

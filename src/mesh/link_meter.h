@@ -10,7 +10,8 @@ namespace tidemesh {
 class LinkMeter {
  public:
   // `rough_offset` need only be right to within a minute.
-  LinkMeter(Peer peer, Duration rough_offset) : peer_(peer), rough_offset_(rough_offset) {}
+  LinkMeter(Instant now, Peer peer, Duration rough_offset)
+      : peer_(peer), opened_at_(now), rough_offset_(rough_offset) {}
 
   void count_sent() { ++out_.datagrams; }
   // `skipped` is how many counters it jumped over, or -1 if it filled such a gap.
@@ -54,6 +55,7 @@ class LinkMeter {
   uint8_t missing_ = 0;
   Peer peer_;
   uint32_t round_trips_ = 0;
+  Instant opened_at_;
   Duration rough_offset_;
   Instant newest_sent_at_ = kLongAgo;  // on the peer's clock
   Instant newest_arrived_ = kLongAgo;

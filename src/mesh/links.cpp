@@ -90,7 +90,7 @@ void Links::attach(Instant now, Peer peer, const NewSession& fresh) {
   if (const Link* old = find(peer); old && now > old->keyed_at + kWantLasts && !view(peer).up) drop(peer);
   Tie& own = tie(peer);
   if (!own.link) {
-    own.link = std::make_unique<Link>(peer, fresh.address, fresh.arrived - fresh.timing.sent_at);
+    own.link = std::make_unique<Link>(now, peer, fresh.address, fresh.arrived - fresh.timing.sent_at);
     alarms_.push_back({now, peer});
     next_wake_ = std::min(next_wake_, now + kWakeSpacing);
   }
@@ -203,7 +203,7 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
     if (timing.answer_now && own.view.heard_at >= link.unanswered_since) link.unanswered_since = now;
     timing.wanted = now < std::max(own.wanted_until, link.used_at + kWantLasts);
     timing.partner = now < own.partner_until;
-    timing.queues = last_mile_.queues(now);
+    timing.queues = last_mile_.queues(now, link.keyed_at);
     packed = timing.pack();
     contents.timing = packed;
     link.timed_at = now;
