@@ -16,9 +16,9 @@ constexpr Duration kLongestQueue = 500ms;
 constexpr Duration kFloodBreak = 500ms;
 constexpr uint32_t kFloodDatagrams = 10;
 constexpr float kOverflowLoss = 0.04f;
-// Traffic that is not ours and is older than the node shows only by what it pushes out of a full downlink.
-constexpr float kFewestToJudge = 20;
-constexpr float kLopsidedLoss = 0.2f;
+constexpr float kRecentLossMemory = 200;
+constexpr float kFullQueueLoses = 0.2f;
+constexpr float kLossesByLuck = 3;
 constexpr float kLossMemory = 8000;
 constexpr float kWeightOfMean = 200;
 // Assumed until something has been measured: unprotected frames cost more than needless parity.
@@ -40,10 +40,18 @@ void LastMile::add_sample(const DelaySample& sample) {
   samples_.push_back(sample);
 }
 
+// With no link that has seen it empty, the eldest will have to do: a node's first opens before it has sent
+// much. But a queue that stands still is a full one, which shows by what it drops, even if others have filled
+// it.
+void LastMile::Queue::trust_eldest(Instant link_opened) {
+  eldest_opened = std::min(eldest_opened, link_opened);
+  if (recent_losses.lost + kLossesByLuck > kFullQueueLoses * recent_losses.expected) return;
+  empty_at = std::max(empty_at, std::exchange(eldest_opened, kNever));
+}
+
 void LastMile::add_queue(Instant now, Instant link_opened, const DelaySample& sample) {
   Queue& queue = ways_[static_cast<size_t>(sample.direction)];
-  // With no such link, this one will have to do. A node's first opens before it has sent much.
-  if (now > queue.heard_at + kQueueRemembered) queue.empty_at = std::max(queue.empty_at, link_opened);
+  if (now > queue.heard_at + kQueueRemembered) queue.trust_eldest(link_opened);
   if (link_opened > queue.empty_at) return;
   queue.heard_at = now;
   if (sample.queued <= 0ms) queue.empty_at = std::max(queue.empty_at, sample.at - kFirstTimings);
@@ -70,7 +78,7 @@ bool LastMile::may_be_flooded_unseen(Instant now) const {
 
 Duration LastMile::queues(Instant now, Instant link_opened) const {
   if (may_be_flooded_unseen(now)) return kLongestQueue;
-  Duration total = has_seen_no_overflow_ ? 0ms : kUnknownQueue;
+  Duration total{};
   for (const Queue& queue : ways_) {
     total += std::max(now < queue.since + kQueueRemembered ? queue.latest : 0ms,
                       link_opened > queue.empty_at ? kUnknownQueue : 0ms);
@@ -88,9 +96,7 @@ std::optional<DelaySample> LastMile::poll_delay_sample() {
 
 void LastMile::add_loss(DelaySample::Direction direction, const LossTally& tally) {
   losses_[static_cast<size_t>(direction)].add(tally, kLossMemory);
-  const auto& [out, in] = losses_;
-  has_seen_no_overflow_ |=
-      in.expected >= kFewestToJudge && in.lost / in.expected < out.lost / (out.expected + 1) + kLopsidedLoss;
+  ways_[static_cast<size_t>(direction)].recent_losses.add(tally, kRecentLossMemory);
 }
 
 float LastMile::loss_of(DelaySample::Direction direction, const LossTally& link) const {

@@ -50,7 +50,11 @@ class LastMile {
     Instant since = kLongAgo;
     int count = 0;
     Instant heard_at = kLongAgo;
-    Instant empty_at = kLongAgo;  // links that were open by then have seen it empty
+    Instant empty_at = kLongAgo;     // links that were open by then have seen it empty
+    Instant eldest_opened = kNever;  // of the others, while none of those is heard
+    LossTally recent_losses;
+
+    void trust_eldest(Instant link_opened);
   };
 
   bool may_be_flooded_unseen(Instant now) const;
@@ -59,8 +63,7 @@ class LastMile {
   BusyPeriod busy_;
   DownlinkStrain strain_;
   Instant junk_at_ = kLongAgo;
-  uint32_t junk_since_start_ = 0;      // without a break
-  bool has_seen_no_overflow_ = false;  // of the downlink
+  uint32_t junk_since_start_ = 0;  // without a break
   std::array<Queue, 2> ways_;
   std::deque<DelaySample> samples_;
   std::array<LossTally, 2> losses_;

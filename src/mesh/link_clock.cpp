@@ -27,9 +27,9 @@ constexpr double kDriftInDoubt = 300e-6;
 // Both ends must tell of empty last miles for this long, since news of a queue lags behind it.
 constexpr Duration kCalmToVouch = 250ms;
 // While there are queues the floor is seldom seen, and may move unnoticed. A share of them allows for that.
-constexpr double kMostUnrestMs = 8;
+constexpr double kMostUnrestMs = 3;
 constexpr double kUnrestAllowance = 0.25;
-constexpr double kUnrestFadesPerMs = 0.002;
+constexpr double kUnrestFadesPerMs = 0.001;
 constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <set>
@@ -24,11 +25,31 @@ TEST(Chaos, SeedsDrawValidScenariosOfEverySizeWithEveryFault) {
   EXPECT_EQ(faults.size(), std::variant_size_v<Action>);
 }
 
+Duration margin_with(std::string_view asymmetry_ms) {
+  return try_scenario(fmt::format(R"(
+duration_s = 12
+warmup_s = 8
+group = [{{ name = "from", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 6, asymmetry_ms = {} }},
+         {{ name = "to", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 6, clock_offset_ms = 900 }}]
+camera = [{{ who = {{ group = "from" }} }}]
+network = {{ regions = ["a"], rtt_ms = [[4]], loss = 0, jitter_ms = 0 }}
+)",
+                                  asymmetry_ms))
+      .margin.value()
+      .least;
+}
+
+TEST(Chaos, TheMarginIsThatOfTheMostLopsidedLastMileWhateverTheRealOne) {
+  EXPECT_NEAR(to_ms(margin_with("0")), 1, 0.5);
+  EXPECT_NEAR(to_ms(margin_with("10")), 1, 0.5);
+}
+
 class ChaosSeed : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(ChaosSeed, PlaysNothingWrongLateOrOutOfOrder) {
-  const Verdict verdict = try_scenario(draw_scenario(GetParam()));
-  EXPECT_FALSE(verdict.wrong_or_late) << testing::PrintToString(verdict.broken_promises);
+  const Trial trial = try_scenario(draw_scenario(GetParam()));
+  EXPECT_FALSE(trial.wrong_or_late) << testing::PrintToString(trial.broken_promises);
+  EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
 }
 
 // The first small ones, everyday and harsh: large ones would take minutes under the sanitizers.

@@ -10,7 +10,7 @@ namespace {
 
 using testing::IsEmpty;
 
-Verdict meeting_of(int people, int seconds, std::string_view events) {
+Trial meeting_of(int people, int seconds, std::string_view events) {
   return try_scenario(fmt::format(R"(
 duration_s = {}
 warmup_s = 8
@@ -46,6 +46,28 @@ TEST(Findings, PeersThatRestartBehindFullDownlinksPlayNothingLate) {
     { at_s = 9, do = "set", who = { role = "relay", count = 8 }, down_kbps = 700 },
     { at_s = 11, do = "crash", who = { role = "relay", count = 6 }, for_s = 0.1, every_s = 3 })");
   EXPECT_FALSE(verdict.wrong_or_late);
+}
+
+TEST(Findings, SourcesThatRestartBehindShrunkenUplinksVouchForNoQueue) {
+  const Trial trial = meeting_of(12, 40, R"(
+    { at_s = 9, do = "set", who = { role = "source" }, up_kbps = 700, told = false },
+    { at_s = 10, do = "crash", who = { count = 9 }, for_s = 0.1, every_s = 2.5 })");
+  EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
+}
+
+TEST(Findings, ALinkThatOpensJustAsAnUplinkFillsWaitsForTheNews) {
+  const Trial trial = meeting_of(10, 40, R"(
+    { at_s = 9, do = "crash", who = { role = "relay", count = 4 }, for_s = 0.5, every_s = 3 },
+    { at_s = 9.55, do = "set", who = { role = "source" }, up_kbps = 1000, told = false, for_s = 1, every_s = 3 })");
+  EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
+}
+
+TEST(Findings, AFloodThatFillsTheDownlinkButStopsAtTheNatMakesNothingLate) {
+  const Trial trial = meeting_of(8, 24, R"(
+    { at_s = 9, do = "set", who = { role = "relay" }, down_kbps = 8000 },
+    { at_s = 9, do = "flood", who = { role = "relay", count = 5 }, pps = 3000 },
+    { at_s = 11, do = "crash", who = { role = "relay", count = 3 }, for_s = 0.1, every_s = 4 })");
+  EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
 }
 
 TEST(Findings, TheLastFramesOfACameraThatIsTurnedOffArePlayed) {
