@@ -3,6 +3,9 @@
 namespace tidemesh {
 namespace {
 
+// More is a new link's, and soon passes. Planning for it bought mixes worth 3% of all bytes for the next 20
+// s.
+constexpr Duration kMostLastingUncertainty = 10ms;
 constexpr size_t kMaxSlots = 256;
 constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 constexpr Duration kFutureTolerance = 100ms;
@@ -94,7 +97,8 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
     return;
   }
   slot.done = true;
-  slot.in_time = now - slot.sent_at <= usable(context_.deadline) - clock.uncertainty;
+  route.uncertainty = std::min(clock.uncertainty, kMostLastingUncertainty);
+  slot.in_time = now - slot.sent_at <= usable(context_.deadline) - route.uncertainty;
   slot.ask_at = kNever;
   if (slot.spoilt) {
     for (const Peer liar : slot.spoilt->liars(*slot.assembly)) accuse(now, route, liar);
@@ -102,7 +106,6 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
 
   frames.bytes_seen += header.sealed_bytes;
   route.age = frames.arrival.beyond(kTypicalDeviations);
-  route.uncertainty = clock.uncertainty;
   route.next_frame = std::max(route.next_frame, header.number + 1);
   repair_.note_ages(route, frames);
   if (frame->since_previous < kLongestInterval) {
