@@ -14,6 +14,8 @@ constexpr Duration kTrainTime = 10ms;
 constexpr double kMostDatagrams = 80;
 // For the error in a link's least delay.
 constexpr Duration kMargin = 500us;
+// That delay also includes a datagram's own time on the link. At 645 kbit/s this proved a tenth too much.
+constexpr double kSmallDatagramBytes = 150;
 // On a young link that error is up to 2 ms, and a tail of 2 ms proved a quarter more than there was.
 constexpr Duration kShortestTail = 4500us;
 
@@ -60,8 +62,9 @@ std::optional<Rate> UplinkProber::poll_proof(Instant now, Rate capacity, bool bu
 
   // The second best, so that one link with a wrong least delay proves nothing.
   std::ranges::sort(tails_);
+  const double bytes = train_bytes_ - kSmallDatagramBytes;
   const Rate proof =
-      tails_.empty() ? Rate{} : Rate::of(train_bytes_, with_margin(tails_[tails_.size() > 1 ? 1 : 0]));
+      tails_.empty() ? Rate{} : Rate::of(bytes, with_margin(tails_[tails_.size() > 1 ? 1 : 0]));
   const bool risen = proof > capacity * kWorthwhileRise;
   // A lone tail may have followed a train that was lost before a narrow downlink, so it must do as well
   // again.
