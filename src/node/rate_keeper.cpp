@@ -13,7 +13,10 @@ constexpr double kOfferPerAllowance = 0.25;
 // The whole meeting hears of a change of strength, so it must be a large one that lasts.
 constexpr double kStrengthChange = 1.5;
 constexpr Duration kStrengthDelay = 2s;
-constexpr Duration kPricesKnownAfter = 2500ms;
+// A camera that starts among many others finds gateways that know their prices already.
+constexpr Duration kPricesKnownAfter = 1s;
+constexpr Duration kPricesKnownInARushAfter = 2500ms;
+constexpr double kRush = 1.5;  // times the cameras that there were
 
 }  // namespace
 
@@ -27,10 +30,13 @@ void RateKeeper::set_camera(Instant now, std::optional<RateRange> range) {
     return;
   }
   if (camera_) {
-    camera_->set_range(*range);
+    camera_->set_range(*range, now);
   } else {
     camera_.emplace(*range, now);
     camera_on_at_ = now;
+    cameras_before_ = std::ranges::count_if(taken_, [&](StreamId stream) {
+      return track_of(stream) == Track::video && delivery_.rate_of(stream);
+    });
   }
   steer_camera(now);
 }
@@ -90,20 +96,21 @@ void RateKeeper::announce_strength(Instant now) {
 }
 
 // Takes this user's appetite for everybody's, with its own camera added.
-std::optional<Rate> RateKeeper::guessed_price() const {
+std::optional<Rate> RateKeeper::guessed_price(Instant now) const {
+  const auto cameras = static_cast<size_t>(std::ranges::count(wanted_, Track::video, track_of));
+  const bool rush = static_cast<double>(cameras) >= kRush * static_cast<double>(cameras_before_);
+  if (now - camera_on_at_ >= (rush ? kPricesKnownInARushAfter : kPricesKnownAfter)) return std::nullopt;
   const Mesh& mesh = context_.mesh;
   Rate upload = mesh.self().strength;
   for (const Peer peer : mesh.members()) upload = upload + mesh.member(peer).strength;
-  const auto cameras = static_cast<size_t>(std::ranges::count(wanted_, Track::video, track_of));
   return guess_price(upload, (cameras + 1) * mesh.members().size(), camera_->range().max);
 }
 
 void RateKeeper::steer_camera(Instant now) {
-  std::optional<Rate> price = delivery_.price();
-  if (now - camera_on_at_ < kPricesKnownAfter) price = lower(price, guessed_price());
+  std::optional<Rate> price = lower(delivery_.price(), guessed_price(now));
   // A camera that everybody has shed hears no price from them. That is no sign of room for it.
   if (ration_.share() < 1 && camera_->target() > Rate{}) price = lower(price, camera_->target());
-  camera_->update(now, price, context_.uplink.spare());
+  camera_->update(now, price, delivery_.has_news(), context_.uplink.spare());
   delivery_.set_camera_rate(camera_->following(), camera_->range());
   if (const std::optional<Rate> target = camera_->poll_target()) events_.emplace_back(TargetRate{*target});
 }

@@ -9,6 +9,8 @@ namespace {
 constexpr double kWorthTelling = 0.01;
 constexpr double kResumeAt = 1.5;  // times the floor
 constexpr Duration kSuspensionDelay = 2s;
+constexpr Duration kLongestWait = 30s;
+constexpr int kWaitGrows = 4;
 // A target at its ceiling says that nobody is short, so an excess harms nobody yet. This lets through an
 // encoder that budgets for half of the frame rate that it gets.
 constexpr double kLeniencyAtCeiling = 1.6;
@@ -20,9 +22,9 @@ CameraRate::CameraRate(RateRange range, Instant now) : range_(range), target_(ra
   meter_.update(now, range.max);
 }
 
-void CameraRate::set_range(RateRange range) {
+void CameraRate::set_range(RateRange range, Instant now) {
   range_ = range;
-  target_.set_range(range);
+  target_.set_range(range, now);
   told_.reset();
 }
 
@@ -37,12 +39,17 @@ bool CameraRate::admit(Instant now, size_t bytes) {
   return true;
 }
 
-void CameraRate::update(Instant now, std::optional<Rate> price, Rate spare) {
-  target_.update(now, price);
+void CameraRate::update(Instant now, std::optional<Rate> price, bool news, Rate spare) {
+  // It hears no price while it is stopped, and must start again gently.
+  target_.update(now, suspended_ ? Rate{} : price, news);
 
   const bool no_room = spare < range_.min * (suspended_ ? kResumeAt : 1);
   in_doubt_since_ = no_room != suspended_ ? std::min(in_doubt_since_, now) : kNever;
-  if (now - in_doubt_since_ >= kSuspensionDelay) suspended_ = no_room;
+  if (now - in_doubt_since_ >= (suspended_ ? resumes_after_ : kSuspensionDelay)) {
+    suspended_ = no_room;
+    // Its viewers cost it control traffic, so there may be room only for as long as it is stopped.
+    if (suspended_) resumes_after_ = std::clamp(resumes_after_ * kWaitGrows, kSuspensionDelay, kLongestWait);
+  }
   meter_.update(now, wanted());
 }
 

@@ -13,13 +13,13 @@ class CameraRate {
  public:
   CameraRate(RateRange range, Instant now);
 
-  void set_range(RateRange range);
+  void set_range(RateRange range, Instant now);
   RateRange range() const { return range_; }
 
   // Whether the frame may be sent.
   bool admit(Instant now, size_t bytes);
   // `spare` is what this node's uplink has for its own tracks. Call about ten times a second.
-  void update(Instant now, std::optional<Rate> price, Rate spare);
+  void update(Instant now, std::optional<Rate> price, bool news, Rate spare);
 
   // The target, each time that it has moved enough to tell the application. Zero: stop for now.
   std::optional<Rate> poll_target();
@@ -37,6 +37,7 @@ class CameraRate {
   Instant refused_at_ = kLongAgo;
   std::optional<Rate> told_;
   bool suspended_ = false;
+  Duration resumes_after_{};         // of room
   Instant in_doubt_since_ = kNever;  // whether it should be
 };
 

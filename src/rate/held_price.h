@@ -4,16 +4,16 @@
 
 namespace tidemesh {
 
-// Holds still a price that rests on one uplink. That wanders by a fifth as gateways, parity and control
+// Holds still a price that rests on one uplink. That moves by a third as gateways, parity and control
 // traffic come and go, where a region's averages out. The uplink's reserve takes up the difference.
 class HeldPrice {
  public:
-  // Call about ten times a second.
-  Rate update(Instant now, Rate price);
+  // Call about ten times a second. `news` is of this uplink: see Upheaval.
+  Rate update(Instant now, Rate price, bool news);
 
  private:
   Rate held_;
-  Instant moved_at_ = kLongAgo;
+  Instant follows_until_ = kLongAgo;
   Instant astray_since_ = kNever;
 };
 

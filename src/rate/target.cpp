@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/ramp.h"
 #include "rate/smoothing.h"
 
 namespace tidemesh {
@@ -21,25 +20,42 @@ constexpr double kLeastFall = 0.08;
 constexpr double kMostShortfall = 0.2;
 constexpr double kProofOfFallS = 0.05;
 constexpr Duration kUntried = 500ms;  // a ceiling that has not held this long needs no disproving
-// A price has risen when it stays this far above the settled one, or above the ceiling, for this long.
-constexpr double kLeastRise = 0.25;
+// A price leaps for a moment whenever a gateway changes hands.
+constexpr double kLeastRise = 0.12;
 constexpr Duration kConfirmation = 400ms;
 // A new camera goes by a low guess at first, and must then catch up with the others in full.
 constexpr Duration kYoung = 4s;
 constexpr double kLeastRiseWhileYoung = 0.03;
 
-// After a move, the average's memory grows with the time since.
-constexpr Duration kShortestMemory = 250ms;
-constexpr Duration kLongestMemory = 8s;
-constexpr Duration kPursuit = 700ms;
-constexpr double kMemoryGrowth = 0.35;
-// Then it all but stops, since a price wanders, and creeps up by a tenth as an overload's handovers end.
-constexpr Duration kRebound = 2s;
-constexpr double kReluctanceAtRest = 10;
-// But it is drawn to within these of the price, so that sources that overshot differently end up together.
-constexpr double kMostBelowPrice = 0.09;
-constexpr double kMostAbovePrice = 0.05;
-constexpr Duration kCatchingUp = 600ms;
+// The first price in an overload is about right. Then gateways hand over, which is load too, and it dips by
+// up to a quarter. With ten times the usual round trips, following that took 6 to 7 s to settle.
+constexpr Duration kDipFrom = 1s;
+constexpr Duration kDipUntil = 3500ms;
+constexpr double kDeepestDip = 0.3;
+constexpr double kDipHeeded = 0.05;
+
+// Between jumps the target is an average whose memory grows with the time since the last.
+constexpr double kMemoryGrowth = 0.7;
+constexpr Duration kWeightOfRest = 1500ms;  // what a rest counts as, however long
+constexpr Duration kShortestMemory = 300ms;
+constexpr Duration kLongestMemory = 4s;
+constexpr Duration kFollowsAfterNews = 3s;
+constexpr Duration kFollowsAfterJump = 5s;
+
+// Some changes make no news, such as a rise in loss. These still end within promise 3's grace, and
+// promise 4's.
+constexpr double kFallThatWakes = 0.17;
+constexpr Duration kFallWakesAfter = 2500ms;
+constexpr double kRiseThatWakes = 0.25;
+constexpr Duration kRiseWakesAfter = 5s;
+
+// A large rise that has to be taken back makes the next wait longer, so no cause can keep a target swinging.
+constexpr double kLargeJump = 0.25;
+constexpr Duration kTakenBackWithin = 6s;
+constexpr Duration kLeastDistrust = 2s;
+constexpr Duration kMostDistrust = 30s;
+constexpr int kDistrustGrows = 3;
+constexpr int kDistrustFades = 8;  // by a second in this many
 
 }  // namespace
 
@@ -48,46 +64,78 @@ Target::Target(RateRange range, Instant now)
       started_at_(now),
       updated_at_(now),
       recent_(std::log(range.max.kbps() * kOverhang)),
-      settled_(recent_) {}
+      settled_(recent_),
+      mean_since_(now),
+      rests_at_(now + kFollowsAfterJump) {}
 
-void Target::update(Instant now, std::optional<Rate> price) {
+void Target::set_range(RateRange range, Instant now) {
+  range_ = range;
+  rests_at_ = now + kFollowsAfterJump;
+}
+
+void Target::update(Instant now, std::optional<Rate> price, bool news) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
   const Rate highest = range_.max * kOverhang;
-  const double latest =
-      std::log(std::clamp(price.value_or(highest), range_.min * (1 / kOverhang), highest).kbps());
+  const double latest = without_dip(
+      now, std::log(std::clamp(price.value_or(highest), range_.min * (1 / kOverhang), highest).kbps()));
   recent_ += (latest - recent_) * weight_of(elapsed, kRecentMemory);
 
-  if (has_fallen(now, elapsed, latest)) {
-    settled_ = recent_ = latest;
-    moved_at_ = now;
-  }
-  if (has_risen(now)) moved_at_ = now;
-  const Duration at_rest = std::max(now - moved_at_ - kPursuit, Duration{});
-  const double resting = ramp(to_ms(at_rest), to_ms(kRebound), to_ms(2 * kRebound));
-  const double reluctance = std::lerp(1, kReluctanceAtRest, resting);
-  const double slowing_ms = std::min(to_ms(at_rest) * kMemoryGrowth, to_ms(kLongestMemory)) * reluctance;
-  settled_ += (recent_ - settled_) * weight_of(elapsed, kShortestMemory + from_ms(slowing_ms));
+  distrust_ = std::max(distrust_ - elapsed / kDistrustFades, Duration{});
+  if (news && now >= rests_at_) mean_since_ = now - kWeightOfRest;
+  if (news) rests_at_ = std::max(rests_at_, now + kFollowsAfterNews);
+  now < rests_at_ ? follow(now, elapsed, latest) : rest(now);
+}
 
-  // Not at once: a price leaps for a moment whenever a gateway changes hands.
-  const double astray = std::clamp(settled_, recent_ - kMostBelowPrice, recent_ + kMostAbovePrice) - settled_;
-  astray_since_ = astray != 0 ? std::min(astray_since_, now) : kNever;
-  if (now - astray_since_ >= kCatchingUp) settled_ += astray * weight_of(elapsed, kCatchingUp);
+double Target::without_dip(Instant now, double latest) const {
+  const bool dip = now - fell_at_ > kDipFrom && now - fell_at_ < kDipUntil && settled_ - latest < kDeepestDip;
+  return dip ? std::max(latest, settled_ - kDipHeeded) : latest;
+}
+
+void Target::follow(Instant now, Duration elapsed, double latest) {
+  if (has_fallen(now, elapsed, latest)) jump(now, latest);
+  const bool above = is_above(now - started_at_ < kYoung ? kLeastRiseWhileYoung : kLeastRise);
+  above_since_ = above ? std::min(above_since_, now) : kNever;
+  if (now - above_since_ >= kConfirmation + distrust_) jump(now, recent_);
+  below_since_ = kNever;
+  const Duration memory =
+      std::clamp(from_ms(to_ms(now - mean_since_) * kMemoryGrowth), kShortestMemory, kLongestMemory);
+  const double step = (recent_ - settled_) * weight_of(elapsed, memory);
+  if (step < 0 || distrust_ == Duration{}) settled_ += step;
+}
+
+void Target::rest(Instant now) {
+  shortfall_s_ = 0;
+  const bool below = std::log(rate().kbps()) - recent_ > kFallThatWakes;
+  below_since_ = below ? std::min(below_since_, now) : kNever;
+  above_since_ = is_above(kRiseThatWakes) ? std::min(above_since_, now) : kNever;
+  if (now - below_since_ >= kFallWakesAfter || now - above_since_ >= kRiseWakesAfter + distrust_)
+    jump(now, recent_);
 }
 
 bool Target::has_fallen(Instant now, Duration elapsed, double latest) {
+  if (rate() == range_.min) return false;
   const double shortfall = std::log(rate().kbps()) - latest - kLeastFall;
   shortfall_s_ = std::max(shortfall_s_ + std::min(shortfall, kMostShortfall) * to_seconds(elapsed), 0.0);
-  if (shortfall_s_ <= (now - started_at_ < kUntried ? 0 : kProofOfFallS)) return false;
-  shortfall_s_ = 0;
-  return true;
+  return shortfall_s_ > (now - started_at_ < kUntried ? 0 : kProofOfFallS);
 }
 
-bool Target::has_risen(Instant now) {
+// Any rise counts that would restore the full rate.
+bool Target::is_above(double by) const {
   const double ceiling = std::log(range_.max.kbps());
-  const double least = now - started_at_ < kYoung ? kLeastRiseWhileYoung : kLeastRise;
-  const bool above = recent_ - settled_ > least || (recent_ > ceiling && settled_ < ceiling);
-  above_since_ = above ? std::min(above_since_, now) : kNever;
-  return now - above_since_ >= kConfirmation;
+  return settled_ < ceiling && (recent_ - settled_ > by || recent_ > ceiling);
+}
+
+void Target::jump(Instant now, double to) {
+  if (to < settled_ && now - started_at_ > kYoung) fell_at_ = now;
+  if (to > settled_ + kLargeJump) leapt_at_ = now;
+  if (to < settled_ - kLargeJump && now - std::exchange(leapt_at_, kLongAgo) < kTakenBackWithin) {
+    distrust_ = std::clamp(distrust_ * kDistrustGrows, kLeastDistrust, kMostDistrust);
+  }
+  settled_ = recent_ = to;
+  shortfall_s_ = 0;
+  above_since_ = below_since_ = kNever;
+  mean_since_ = now;
+  rests_at_ = now + kFollowsAfterJump;
 }
 
 Rate Target::rate() const { return std::clamp(Rate::from_kbps(std::exp(settled_)), range_.min, range_.max); }

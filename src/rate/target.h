@@ -6,21 +6,26 @@
 
 namespace tidemesh {
 
-// Turns a noisy price into a camera's target. It follows a real change within half a second, and then
-// averages over an ever longer time, so that the target comes to rest. It starts at the ceiling.
+// Turns a noisy price into a camera's target. After news of a change it follows the price for a few seconds.
+// Then it rests, and does not move at all unless there is more news, or the price stays far off for seconds.
+// It starts at the ceiling.
 class Target {
  public:
   Target(RateRange range, Instant now);
 
-  void set_range(RateRange range) { range_ = range; }
-  // Call about ten times a second. With no price, nothing holds the camera back.
-  void update(Instant now, std::optional<Rate> price);
+  void set_range(RateRange range, Instant now);
+  // Call about ten times a second. With no price, nothing holds the camera back. See Upheaval for `news`.
+  void update(Instant now, std::optional<Rate> price, bool news);
 
   Rate rate() const;
 
  private:
+  double without_dip(Instant now, double latest) const;
+  void follow(Instant now, Duration elapsed, double latest);
+  void rest(Instant now);
   bool has_fallen(Instant now, Duration elapsed, double latest);
-  bool has_risen(Instant now);
+  bool is_above(double by) const;
+  void jump(Instant now, double to);
 
   RateRange range_;
   Instant started_at_;
@@ -30,8 +35,12 @@ class Target {
   double settled_;
   double shortfall_s_ = 0;  // of the price below the target, summed over time
   Instant above_since_ = kNever;
-  Instant astray_since_ = kNever;
-  Instant moved_at_ = kLongAgo;
+  Instant below_since_ = kNever;
+  Instant mean_since_;
+  Instant rests_at_;
+  Instant fell_at_ = kLongAgo;
+  Instant leapt_at_ = kLongAgo;  // upwards
+  Duration distrust_{};          // how much longer a rise must last
 };
 
 }  // namespace tidemesh

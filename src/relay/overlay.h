@@ -31,6 +31,7 @@ class Overlay : public Delivery {
 
   void set_camera_rate(Rate following, RateRange range) override;
   std::optional<Rate> price() const override { return own_camera().price; }
+  bool has_news() const override { return own_camera().news; }
   std::optional<Rate> rate_of(StreamId stream) const override;
   void set_layers(StreamId stream, uint8_t layers) override;
   std::optional<double> room() const override { return router_.prices().room(); }

@@ -114,7 +114,7 @@ void each(auto& code, auto&... values) { (code(values), ...); }
 
 void fields(auto& code, Is<Subscribe> auto& m) {
   each(code, m.stream, m.trunk, m.dependents, m.onward, m.first_ask, m.last_ask, m.guarded_within, m.to_wards,
-       m.parity_room, m.tail_price, m.miss_price, m.price, m.layers, m.resume_at);
+       m.parity_room, m.tail_price, m.miss_price, m.price, m.news, m.layers, m.resume_at);
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {

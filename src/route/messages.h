@@ -32,6 +32,7 @@ struct Subscribe {
   uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
   uint8_t miss_price = 0;       // the same, that it needs no repair; above zero while I am missing frames
   Rate price;                   // the highest camera rate that my dependents can bear; zero for no limit
+  bool news = false;            // the upload behind that price has just changed, or the number who share it
   uint8_t layers = kAllLayers;  // how many to send, from the base up
   FrameNumber resume_at = 0;    // after a failure, the frame to begin with; zero to begin with the next
 };

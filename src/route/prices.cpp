@@ -29,6 +29,8 @@ constexpr Duration kStartingPeak = 3s;
 // alive.
 constexpr Duration kQuoteDueWithin = 500ms;
 
+constexpr int kReviewsInSlack = 100;
+
 bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.feeds_trunks(); }
 
 // Some relays taken together. Rates are in kbit/s.
@@ -63,10 +65,12 @@ struct OfferSum {
 }  // namespace
 
 void Prices::review(Instant now) {
+  measure_slack();
   local_ = conditions_at_relays(now, Crossing::local);
   walled_ = conditions_at_relays(now, Crossing::walled);
   distributing_since_ = local_ || walled_ ? std::min(distributing_since_, now) : kNever;
   if (now - distributing_since_ < kSettling) local_ = walled_ = std::nullopt;
+  watch_for_news(now);
   trunk_ = measure_own_uplink(now);
   const std::optional<Conditions>& near = local_ ? local_ : walled_;
   for (StreamRoute& stream : context_.streams) {
@@ -75,8 +79,38 @@ void Prices::review(Instant now) {
   }
   lean_on_neighbours();
   for (StreamRoute& stream : context_.streams) {
-    if (track_of(stream.id) == Track::video) stream.price = price_of(now, stream);
+    if (track_of(stream.id) != Track::video) continue;
+    stream.price = price_of(now, stream);
+    stream.news = has_news(now, stream);
   }
+}
+
+void Prices::watch_for_news(Instant now) {
+  const Mesh& mesh = context_.mesh;
+  const auto cameras =
+      std::ranges::count_if(mesh.members(), [&](Peer peer) { return mesh.member(peer).camera; });
+  const auto copies = static_cast<double>((cameras + 1) * (std::ssize(mesh.members()) + 1));
+  if (local_) local_supply_.observe(now, local_->capacity.kbps() / copies);
+  if (walled_) walled_supply_.observe(now, walled_->capacity.kbps() / copies);
+  own_supply_.observe(now, context_.uplink.capacity.kbps() / copies);
+}
+
+bool Prices::has_news(Instant now, const StreamRoute& stream) const {
+  return local_supply_.is_news(now) || walled_supply_.is_news(now) || own_supply_.is_news(now) ||
+         std::ranges::any_of(stream.subscribers, [](const Subscriber& s) { return s.terms.news; });
+}
+
+// It is slow to fall, since an overload takes slack away that the cut will give back.
+void Prices::measure_slack() {
+  Duration least = context_.deadline;
+  for (const StreamRoute& stream : context_.streams) {
+    for (const Subscriber& subscriber : stream.subscribers) {
+      if (!subscriber.terms.trunk) least = std::min(least, subscriber.slack);
+    }
+  }
+  const bool starting = !local_;
+  least_slack_ =
+      least > least_slack_ || starting ? least : least_slack_ + (least - least_slack_) / kReviewsInSlack;
 }
 
 std::optional<Rate> Prices::going_rate() const {
@@ -147,17 +181,15 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
   Strain strain = sum.strain();
   strain.starting = now - distributing_since_ < kStartingPeak;
   const double goal = walled ? kWalledGoal : local_goal(strain, sum.carried.rate());
-  return Conditions{std::min(goal / strain.lasting, kMostHeadroom), sum.carried.rate(), alone};
+  return Conditions{std::min(goal / strain.lasting, kMostHeadroom), sum.carried.rate(),
+                    Rate::from_kbps(sum.capacity), alone};
 }
 
 double Prices::local_goal(Strain strain, Rate carried) const {
-  strain.least_slack = context_.deadline;
+  strain.least_slack = least_slack_;
   CarriedRate at_ceilings;
   for (const StreamRoute& stream : context_.streams) {
     at_ceilings.add(stream.range.max, static_cast<size_t>(stream.range.max.bytes_in(1s)));
-    for (const Subscriber& subscriber : stream.subscribers) {
-      if (!subscriber.terms.trunk) strain.least_slack = std::min(strain.least_slack, subscriber.slack);
-    }
   }
   if (carried > Rate{}) strain.of_full_load = load_ratio(carried, at_ceilings.rate());
   return utilisation_goal(strain);
@@ -180,7 +212,8 @@ std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
   const Rate walled = context_.uplink.capacity * context_.uplink.walled;
   const double headroom = std::max(context_.spare - walled, Rate{}) * kTrunkGoal / trunk_upload_;
   const Rate carried = trunk_carried_.rate();
-  const Rate price = trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)));
+  const Rate price = trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)),
+                                         own_supply_.is_news(now));
   return Conditions{load_ratio(price, carried), carried};
 }
 

@@ -3,6 +3,7 @@
 #include "rate/goal.h"
 #include "rate/held_price.h"
 #include "rate/price.h"
+#include "rate/upheaval.h"
 #include "route/context.h"
 #include "route/relay_pool.h"
 
@@ -30,15 +31,19 @@ class Prices {
   struct Conditions {
     double headroom;  // how many times its load the crossing could take
     Rate carried;
+    Rate capacity;
     bool alone = false;  // this node has no relays there, and speaks only of itself
   };
 
+  void watch_for_news(Instant now);
+  bool has_news(Instant now, const StreamRoute& stream) const;
   Crossing crossing_of(const Subscriber& subscriber) const;
   std::vector<Peer> sample_of(Crossing crossing) const;
   double worth_of(Peer relay) const;
   std::optional<Conditions> conditions_at_relays(Instant now, Crossing crossing) const;
   std::optional<Rate> going_rate() const;
   void lean_on_neighbours();
+  void measure_slack();
   double local_goal(Strain strain, Rate carried) const;
   std::optional<Conditions> measure_own_uplink(Instant now);
   std::optional<Rate> price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const;
@@ -50,6 +55,10 @@ class Prices {
   std::optional<Conditions> walled_;
   std::optional<Conditions> trunk_;
 
+  Upheaval local_supply_;
+  Upheaval walled_supply_;
+  Upheaval own_supply_;
+  Duration least_slack_{};
   Instant distributing_since_ = kNever;
   Instant measured_at_ = kLongAgo;
   Rate trunk_upload_;

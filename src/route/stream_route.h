@@ -95,10 +95,11 @@ struct StreamRoute {
 
   Rate following;  // this and the range are as the source announces them
   RateRange range;
-  std::optional<Rate> price;  // the highest rate that this node's dependents can bear
-  float room = 1;             // as in Feed
-  Rate going_rate;            // the price at this node's relays, as it alone sees them; zero if it has none
-  size_t bytes_pushed = 0;    // from this node, every copy counted, since prices were last reviewed
+  std::optional<Rate> price;
+  bool news = false;        // as in Subscribe  // the highest rate that this node's dependents can bear
+  float room = 1;           // as in Feed
+  Rate going_rate;          // the price at this node's relays, as it alone sees them; zero if it has none
+  size_t bytes_pushed = 0;  // from this node, every copy counted, since prices were last reviewed
 
   // Kept up to date by the relay layer.
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked

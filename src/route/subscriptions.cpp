@@ -171,6 +171,7 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                           .tail_price = with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
                           .miss_price = with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
                           .price = stream.price.value_or(Rate{}),
+                          .news = stream.news,
                           .layers = stream.layers_needed(),
                           .resume_at = resume_at(now, stream)});
 }

@@ -15,13 +15,14 @@ class Camera : public testing::Test {
   std::vector<double> run(Duration time, std::optional<Rate> price, Rate spare = kbps(5000)) {
     std::vector<double> told;
     for (const Instant end = now_ + time; now_ < end; now_ += 100ms) {
-      camera_.update(now_, price, spare);
+      camera_.update(now_, price, news_, spare);
       if (const std::optional<Rate> target = camera_.poll_target()) told.push_back(target->kbps());
     }
     return told;
   }
 
   Instant now_{};
+  bool news_ = true;
   CameraRate camera_{{kbps(100), kbps(400)}, now_};
 };
 
@@ -37,6 +38,40 @@ TEST_F(Camera, FollowsALargeFallWithinAThirdOfASecond) {
 TEST_F(Camera, ReturnsToItsCeilingAsSoonAsThePriceAllows) {
   run(10s, kbps(350));
   EXPECT_EQ(run(2s, kbps(420)).back(), 400);
+}
+
+TEST_F(Camera, AtRestIgnoresAPriceThatWandersOrLeapsForAMoment) {
+  run(2s, kbps(250));
+  news_ = false;
+  run(5s, kbps(250));
+  for (const double price : {215, 310, 225, 300}) EXPECT_THAT(run(10s, kbps(price)), ElementsAre());
+  EXPECT_THAT(run(2s, kbps(100)), ElementsAre());
+  EXPECT_THAT(run(4s, kbps(800)), ElementsAre());
+}
+
+TEST_F(Camera, FollowsALastingChangeThatMadeNoNews) {
+  news_ = false;
+  run(10s, kbps(800));
+  EXPECT_NEAR(run(3s, kbps(250)).back(), 250, 1);
+  run(10s, kbps(250));
+  EXPECT_EQ(run(6s, kbps(800)).back(), 400);
+}
+
+TEST_F(Camera, StopsFollowingAPriceThatKeepsLeapingAndCollapsing) {
+  const auto swing = [&] {
+    const size_t rises = run(3s, kbps(800)).size();
+    run(3s, kbps(150));
+    return rises;
+  };
+  for (int round = 0; round < 3; ++round) swing();
+  EXPECT_EQ(swing(), 0);
+  EXPECT_EQ(run(10s, kbps(800)).back(), 400);
+}
+
+TEST_F(Camera, StartsAgainFromItsFloorAfterAStop) {
+  run(5s, kbps(50), kbps(60));
+  run(5s, std::nullopt, kbps(60));
+  EXPECT_EQ(run(5s, std::nullopt, kbps(300)).front(), 100);
 }
 
 TEST_F(Camera, StopsWhileItsOwnUplinkCannotCarryTheFloor) {

@@ -7,6 +7,7 @@
 #include "rate/price.h"
 #include "rate/smoothing.h"
 #include "rate/target.h"
+#include "rate/upheaval.h"
 
 namespace tidemesh {
 namespace {
@@ -37,6 +38,7 @@ class Meeting {
     Rate room;  // for all of those together
     Rate load;
     CarriedRate carried;
+    Upheaval supply;
   };
 
   std::vector<Bottleneck> bottlenecks;
@@ -65,6 +67,7 @@ class Meeting {
     DelayLine<Rate> encoder;
     DelayLine<Rate> announcements;
     DelayLine<std::optional<Rate>> prices;
+    DelayLine<bool> news;
     Rate output;
     Rate announced;
   };
@@ -79,13 +82,19 @@ class Meeting {
     }
     std::vector<std::vector<Quote>> quotes(cameras_.size());
     for (Bottleneck& bottleneck : bottlenecks) quote(bottleneck, quotes);
+    const bool news =
+        std::ranges::any_of(bottlenecks, [&](const Bottleneck& b) { return b.supply.is_news(now_); });
     for (size_t i = 0; i < cameras_.size(); ++i) {
-      cameras_[i].target.update(now_, cameras_[i].prices.pass(heeded_price(quotes[i], 1), loop_delay));
+      Camera& camera = cameras_[i];
+      camera.target.update(now_, camera.prices.pass(heeded_price(quotes[i], 1), loop_delay),
+                           camera.news.pass(news, loop_delay));
     }
   }
 
   void quote(Bottleneck& bottleneck, std::vector<std::vector<Quote>>& quotes) {
     const size_t end = std::min(bottleneck.end_camera, cameras_.size());
+    bottleneck.supply.observe(now_,
+                              bottleneck.room.kbps() / static_cast<double>(end - bottleneck.first_camera));
     bottleneck.carried.fade(weight_of(kTick, 400ms));
     Rate load;
     for (size_t i = bottleneck.first_camera; i < end; ++i) {
