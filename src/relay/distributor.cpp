@@ -30,7 +30,7 @@ constexpr float kFullerByChoice = 0.1f;
 constexpr ParityBudget::Limits kViewersParity{
     .from = 0.2, .to = 0.95, .ample = 2.4, .least = 0.04, .lavish = 3};
 // A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink.
-constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1};
+constexpr ParityBudget::Limits kTrunksParity{.from = 0.4, .to = 0.9, .ample = 3, .least = 0.1};
 
 Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};

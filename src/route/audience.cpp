@@ -77,6 +77,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   }
   feed.clock.uncertainty += context_.mesh.unseen_queue(now) / 2;
   const Subscriber* subscriber = stream.subscriber(to);
+  if (subscriber && subscriber->terms.trunk) feed.deputy = stream.deputy;
   if (stream.own() || stream.standby == to ||
       (subscriber && (subscriber->terms.trunk || subscriber->terms.dependents > 1)))
     feed.siblings = siblings_of(stream, to);

@@ -29,6 +29,7 @@ constexpr Duration kUsualHopToAnchor = 20ms;
 // Gateways are still changing hands at first.
 constexpr Duration kBypassAfter = 1s;
 constexpr double kBypassersAtOnce = 10;
+constexpr Duration kMostDetourToDeputy = 20ms;  // there and back
 
 bool has_room_for_all(const Mesh& mesh, const StreamRoute& stream) {
   return stream.full_rate() * static_cast<double>(mesh.members().size()) <
@@ -43,6 +44,16 @@ std::optional<Peer> Detours::shortcut(Instant now, const StreamRoute& stream) {
   const Duration direct = context_.distance(*stream.source) / 2;
   if (!context_.tuning.shortcuts || direct < context_.deadline * kFarShare) return std::nullopt;
   return sibling_within(now, stream, direct - kLeastSaving);
+}
+
+std::optional<Peer> Detours::deputy(Instant now, const StreamRoute& stream) {
+  const std::optional<Peer> deputy = stream.deputy ? context_.mesh.find(*stream.deputy) : std::nullopt;
+  if (!deputy || !context_.mesh.could_link(*deputy)) return std::nullopt;
+  context_.mesh.want_link(now, *deputy);
+  if (!is_open(stream, *deputy)) return std::nullopt;
+  const bool near_the_way =
+      context_.distance(*deputy) < context_.distance(*stream.source) + kMostDetourToDeputy;
+  return near_the_way || stream.takes_from(*deputy) ? deputy : std::nullopt;
 }
 
 std::optional<Peer> Detours::straighten(Instant now, const StreamRoute& stream) {

@@ -15,6 +15,8 @@ class Detours {
 
   // Another gateway through which frames would come clearly sooner than from the source.
   std::optional<Peer> shortcut(Instant now, const StreamRoute& stream);
+  // The gateway that a weak source has named, unless that is far out of the way.
+  std::optional<Peer> deputy(Instant now, const StreamRoute& stream);
   // The same, where they already come by a way round. The first way that was found is seldom the best.
   std::optional<Peer> straighten(Instant now, const StreamRoute& stream);
   // The source, or its anchor, if the present way goes far out of the way, and is long or loses frames.

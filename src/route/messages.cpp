@@ -35,6 +35,10 @@ class Encoder {
     (*this)(clock.uncertainty);
     (*this)(clock.wander);
   }
+  void operator()(const std::optional<RunTag>& run) {
+    (*this)(run.has_value());
+    if (run) (*this)(*run);
+  }
   void operator()(const Advert::Entry& entry) {
     (*this)(entry.stream);
     (*this)(entry.dependents);
@@ -72,6 +76,9 @@ class Decoder {
   void operator()(Room& value) { value = static_cast<Room>(bounded(static_cast<uint8_t>(Room::leaving))); }
   void operator()(StreamId& value) { value = StreamId{in_.u32()}; }
   void operator()(RunTag& value) { value = RunTag{in_.u32()}; }
+  void operator()(std::optional<RunTag>& run) {
+    if (bounded(1)) run = RunTag{in_.u32()};
+  }
   void operator()(float& share) { share = static_cast<float>(bounded(kMaxShareUnits)) * kShareUnit; }
   void operator()(Rate& rate) { rate = Rate::from_kbps(static_cast<double>(bounded(kMaxKbps))); }
   void operator()(Duration& time) { time = kTimeUnit * static_cast<int64_t>(bounded(kMaxTimeUnits)); }
@@ -125,7 +132,7 @@ void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {
   each(code, m.stream, m.live, m.source_has_room, m.handover, m.standby, m.clock, m.age, m.length,
-       m.following, m.range.min, m.range.max, m.room, m.going_rate);
+       m.following, m.range.min, m.range.max, m.room, m.going_rate, m.deputy);
   code.list(m.path, kMaxPathLength);
   code.list(m.siblings, kMaxSiblings);
 }

@@ -80,7 +80,8 @@ struct StreamRoute {
   Instant source_lost_at = kLongAgo;  // when it stopped answering; kLongAgo if it answers, or never has
   bool source_answered = false;
   std::vector<Sibling> siblings;
-  bool bypassing = false;  // its upstream was chosen for being quicker than any gateway
+  std::optional<RunTag> deputy;  // as in Feed
+  bool bypassing = false;        // its upstream was chosen for being quicker than any gateway
   SourceClock clock;
 
   std::vector<Subscriber> subscribers;  // least slack first

@@ -68,6 +68,8 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   } else {
     upstream->live_since = kNever;
   }
+  // Only the source knows, and those that take straight from it.
+  if (upstream->trunk) stream->deputy = feed.live && feed.path.size() <= 1 ? feed.deputy : std::nullopt;
   if (!feed.siblings.empty()) stream->siblings = std::exchange(feed.siblings, {});
   upstream->answered_at = now;
   upstream->feed = std::move(feed);

@@ -30,6 +30,10 @@ constexpr float kRoomyBelow = 0.5f;
 constexpr Duration kRoomyFor = 10s;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
+constexpr double kCopiesOfAWeakSource = 6;
+constexpr double kDeputyStrength = 3;  // times the source's
+constexpr Duration kDeputyBeyondNearest = 25ms;
+constexpr double kDeputyLoyaltyMs = 4;
 
 // What serving all of a stream's subscribers directly would take.
 Rate demand(const StreamRoute& stream) {
@@ -41,7 +45,9 @@ Rate demand(const StreamRoute& stream) {
 void Succession::review(Instant now, float relays_busy) {
   judge_room(now, relays_busy);
   const float load = own_load();
+  const std::optional<RunTag> deputy = choose_deputy();
   for (StreamRoute& stream : context_.streams) {
+    if (stream.own()) stream.deputy = deputy;
     const Plan plan = plan_for(now, stream, load);
     const bool changed = plan.handover != stream.handover || plan.standby != stream.standby;
     if (plan.handover != stream.handover) stream.handover_at = now;
@@ -103,6 +109,30 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, fl
     if (overloaded_ || context_.random.chance(kShedChance)) return {standby, asked};
   }
   return {standby, Handover::none};
+}
+
+// Each trunk costs a source parity, repair and control traffic. One that cannot afford them all sends its
+// stream once, to a gateway nearby that serves the others.
+std::optional<RunTag> Succession::choose_deputy() const {
+  const Mesh& mesh = context_.mesh;
+  const StreamRoute& camera = *context_.streams.find(stream_of(mesh.self().run, Track::video));
+  const Rate capacity = context_.uplink.capacity;
+  if (capacity > camera.full_rate() * kCopiesOfAWeakSource) return std::nullopt;
+
+  std::optional<RunTag> best;
+  double least_ms = 0;
+  for (const Subscriber& subscriber : camera.subscribers) {
+    const Member& member = mesh.member(subscriber.peer);
+    const bool fit = subscriber.terms.trunk && member.reach != Reach::symmetric &&
+                     member.strength > capacity * kDeputyStrength && gateways_.usable(subscriber.peer) &&
+                     context_.distance(subscriber.peer) < context_.nearest() + kDeputyBeyondNearest;
+    const double ms =
+        gateways_.remoteness_ms(subscriber.peer) - (member.run == camera.deputy ? kDeputyLoyaltyMs : 0);
+    if (!fit || (best && ms >= least_ms)) continue;
+    least_ms = ms;
+    best = member.run;
+  }
+  return best;
 }
 
 bool Succession::feeds_only_the_walled(const StreamRoute& stream) const {

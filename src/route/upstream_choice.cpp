@@ -160,6 +160,7 @@ std::optional<Choice> UpstreamChoice::from_source(Instant now, StreamRoute& stre
                       member.anchors.front() != context_.mesh.self().run;
   seek_source(now, stream);
   if (hidden || !stream.source_answered) return around_source(now, stream, hidden);
+  if (const std::optional<Peer> deputy = detours_.deputy(now, stream)) return Choice{*deputy, true};
   return Choice{detours_.shortcut(now, stream).value_or(source), true};
 }
 
