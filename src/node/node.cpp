@@ -186,7 +186,7 @@ Result<FrameNumber> Node::publish(Instant now, Instant handed_at, Track track, c
   const Result<OwnTrack::Numbered> accepted = p.track(track).accept(std::min(handed_at, now), info, data);
   if (!accepted) return tl::unexpected{accepted.error()};
   // A refused frame keeps its number, so that those after it still name their references rightly.
-  if (!p.rates->admit(now, track, data.size(), info.key)) {
+  if (!p.rates->admit(now, track, data.size())) {
     return fail("frames are coming much faster than the target allows");
   }
   if (track == Track::video && info.key) p.key_frames.key_frame_sent(now);

@@ -32,7 +32,7 @@ void RateKeeper::set_camera(Instant now, std::optional<RateRange> range) {
   if (camera_) {
     camera_->set_range(*range, now);
   } else {
-    camera_.emplace(*range, context_.deadline, now);
+    camera_.emplace(*range, now);
     camera_on_at_ = now;
     cameras_before_ = std::ranges::count_if(taken_, [&](StreamId stream) {
       return track_of(stream) == Track::video && delivery_.rate_of(stream);
@@ -41,9 +41,9 @@ void RateKeeper::set_camera(Instant now, std::optional<RateRange> range) {
   steer_camera(now);
 }
 
-bool RateKeeper::admit(Instant now, Track track, size_t bytes, bool key) {
+bool RateKeeper::admit(Instant now, Track track, size_t bytes) {
   const bool admitted =
-      track == Track::speech ? speech_.admit(now, bytes, kSpeechRate) : camera_->admit(now, bytes, key);
+      track == Track::speech ? speech_.admit(now, bytes, kSpeechRate) : camera_->admit(now, bytes);
   context_.counters.policed_frames += !admitted;
   return admitted;
 }

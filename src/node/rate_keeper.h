@@ -18,7 +18,7 @@ class RateKeeper {
 
   void set_camera(Instant now, std::optional<RateRange> range);
   // Whether one of this node's own frames may be sent.
-  bool admit(Instant now, Track track, size_t bytes, bool key);
+  bool admit(Instant now, Track track, size_t bytes);
   Rate target() const { return camera_ ? camera_->target() : Rate{}; }
 
   void on_received(Instant now, Instant arrived, size_t packet_bytes);

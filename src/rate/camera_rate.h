@@ -11,13 +11,13 @@ namespace tidemesh {
 // The rate of this node's own camera: sets its target, and holds the application to it.
 class CameraRate {
  public:
-  CameraRate(RateRange range, Duration deadline, Instant now);
+  CameraRate(RateRange range, Instant now);
 
   void set_range(RateRange range, Instant now);
   RateRange range() const { return range_; }
 
   // Whether the frame may be sent.
-  bool admit(Instant now, size_t bytes, bool key);
+  bool admit(Instant now, size_t bytes);
   // `spare` is what this node's uplink has for its own tracks. Call about ten times a second.
   void update(Instant now, std::optional<Rate> price, bool news, Rate spare);
 
@@ -30,11 +30,7 @@ class CameraRate {
  private:
   Rate wanted() const { return suspended_ ? Rate{} : target_.rate(); }
 
-  std::optional<Rate> limit_of_key_frames(Rate spare) const;
-
   RateRange range_;
-  Duration deadline_;
-  Duration key_frame_{};  // how much of the stream a typical one weighs as much as
   Target target_;
   EncoderMeter meter_;
   Policer policer_;

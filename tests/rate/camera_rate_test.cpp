@@ -23,7 +23,7 @@ class Camera : public testing::Test {
 
   Instant now_{};
   bool news_ = true;
-  CameraRate camera_{{kbps(100), kbps(400)}, 150ms, now_};
+  CameraRate camera_{{kbps(100), kbps(400)}, now_};
 };
 
 TEST_F(Camera, StartsAtItsCeilingAndIsToldSoOnce) { EXPECT_THAT(run(10s, std::nullopt), ElementsAre(400)); }
