@@ -8,7 +8,7 @@ namespace tidemesh {
 // traffic come and go, where a region's averages out. The uplink's reserve takes up the difference.
 class HeldPrice {
  public:
-  // Call about ten times a second. `news` is of this uplink: see Upheaval.
+  // Call about ten times a second. See Upheaval for `news`.
   Rate update(Instant now, Rate price, bool news);
 
  private:

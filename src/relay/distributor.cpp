@@ -30,7 +30,7 @@ constexpr float kFullerByChoice = 0.1f;
 constexpr ParityBudget::Limits kViewersParity{
     .from = 0.2, .to = 0.95, .ample = 2.4, .least = 0.04, .lavish = 3};
 // A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink.
-constexpr ParityBudget::Limits kTrunksParity{.from = 0.4, .to = 0.9, .ample = 3, .least = 0.1};
+constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1};
 
 Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
@@ -39,8 +39,8 @@ Duration lag_of(Parcel::Purpose purpose, Duration onward) {
 // How much a copy counts against the camera's rate. Those sent by choice give way to relays. A trunk counts
 // with the parity that it should have, or a weak source would fill its uplink and go without: 6 to 12%
 // missed.
-double weight_in_price(const Spreader::Send& send, bool parity) {
-  const bool by_choice = send.seats.empty() && send.neediest->direct;
+double weight_in_price(const StreamRoute& route, const Spreader::Send& send, bool parity) {
+  const bool by_choice = send.seats.empty() && send.neediest->direct && route.subscribers.size() > 1;
   const double copies = !send.neediest->terms.trunk ? 1 : parity ? 0 : kTrunkCopies;
   return by_choice ? copies / 2 : copies;
 }
@@ -177,8 +177,8 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
       parcel.record = forward_record({due - now, onward, job.parity, seats, route.following}, *record);
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
-    router_.count_upload(
-        route.id, static_cast<size_t>(static_cast<double>(packet_bytes) * weight_in_price(send, job.parity)));
+    router_.count_upload(route.id, static_cast<size_t>(static_cast<double>(packet_bytes) *
+                                                       weight_in_price(route, send, job.parity)));
     context_.uplink.carry(route.following, packet_bytes);
     context_.uplink.send(now, std::move(parcel));
   }

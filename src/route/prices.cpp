@@ -12,8 +12,12 @@ constexpr double kWalledGoal = 0.7;
 // How much of its uplink a source, or one that stands in for it, may fill with streams that it cannot hand
 // over.
 constexpr double kTrunkGoal = 0.75;
+// Of what those behind symmetric NATs leave. Their load is priced apart, and must not starve this node's
+// camera.
+constexpr double kLeastTrunkShare = 0.5;
 // Longer than a relay's, since one camera's key frames do not average out.
 constexpr Duration kTrunkMemory = 2s;
+constexpr Duration kShortestTrunkMemory = 100ms;
 constexpr double kMostHeadroom = 4;
 // A relay further off is used less, so it counts for less: by e for each of these in its round trip.
 constexpr Duration kReach = 32ms;
@@ -197,23 +201,30 @@ double Prices::local_goal(Strain strain, Rate carried) const {
 
 std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
   const Duration elapsed = now - std::exchange(measured_at_, now);
-  const double weight = weight_of(elapsed, kTrunkMemory);
+  // At first it is a plain mean, which does not start from nothing.
+  if (trunk_carried_.rate() == Rate{}) trunk_since_ = now;
+  const double weight =
+      weight_of(elapsed, std::clamp(now - trunk_since_, kShortestTrunkMemory, kTrunkMemory));
   trunk_carried_.fade(weight);
   size_t bytes = 0;
+  bool news = false;
   for (StreamRoute& stream : context_.streams) {
     const size_t pushed = std::exchange(stream.bytes_pushed, 0);
     if (!sets_out_here(stream)) continue;
     bytes += pushed;
+    news = news || has_news(now, stream);
     trunk_carried_.add(stream.following, pushed);
   }
   trunk_upload_ = trunk_upload_ + (Rate::of(static_cast<double>(bytes), elapsed) - trunk_upload_) * weight;
   if (trunk_carried_.rate() == Rate{}) return std::nullopt;
   // A stand-in is open, and can no more hand over those behind symmetric NATs than its trunks.
   const Rate walled = context_.uplink.capacity * context_.uplink.walled;
-  const double headroom = std::max(context_.spare - walled, Rate{}) * kTrunkGoal / trunk_upload_;
+  const Rate allowed =
+      std::max(context_.spare * kTrunkGoal - walled, (context_.spare - walled) * kLeastTrunkShare);
+  const double headroom = std::max(allowed, Rate{}) / trunk_upload_;
   const Rate carried = trunk_carried_.rate();
-  const Rate price = trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)),
-                                         own_supply_.is_news(now));
+  const Rate price =
+      trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)), news);
   return Conditions{load_ratio(price, carried), carried};
 }
 

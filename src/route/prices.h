@@ -61,6 +61,7 @@ class Prices {
   Duration least_slack_{};
   Instant distributing_since_ = kNever;
   Instant measured_at_ = kLongAgo;
+  Instant trunk_since_ = kLongAgo;
   Rate trunk_upload_;
   CarriedRate trunk_carried_;
   HeldPrice trunk_price_;

@@ -33,9 +33,7 @@ TEST_F(OneUplink, ALargeChangeIsFollowedOnlyIfItLasts) {
   EXPECT_EQ(run(10s, 500), 500);
 }
 
-TEST_F(OneUplink, AnyChangeIsFollowedAtOnceIfTheUplinkItselfHasChanged) {
-  EXPECT_EQ(run(100ms, 240, true), 240);
-}
+TEST_F(OneUplink, AnyChangeIsFollowedAtOnceAfterNews) { EXPECT_EQ(run(100ms, 240, true), 240); }
 
 TEST_F(OneUplink, ACollapseIsFollowedAtOnce) { EXPECT_EQ(run(100ms, 80), 80); }
 
