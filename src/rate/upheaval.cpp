@@ -8,7 +8,7 @@
 namespace tidemesh {
 namespace {
 
-// The sum of a region's offers wobbles by 3%.
+// A smaller change fits in the margin that prices leave.
 constexpr double kLeastStep = 0.08;
 constexpr Duration kMemory = 3s;
 constexpr Duration kNewsFor = 1500ms;
@@ -18,7 +18,7 @@ constexpr Duration kNewsFor = 1500ms;
 void Upheaval::observe(Instant now, double supply) {
   const Duration elapsed = now - std::exchange(observed_at_, now);
   if (elapsed > kMemory) usual_ = supply;
-  if (std::abs(std::log(supply / usual_)) > kLeastStep) {
+  if (std::abs(supply - usual_) > kLeastStep) {
     stepped_at_ = now;
     usual_ = supply;
   }

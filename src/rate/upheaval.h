@@ -8,7 +8,7 @@ namespace tidemesh {
 // is for each copy that is wanted. Rates follow their prices only for a few seconds after such news.
 class Upheaval {
  public:
-  // Call about ten times a second. `supply` is above zero, in any unit.
+  // Call about ten times a second. `supply` is the logarithm of that, in any unit.
   void observe(Instant now, double supply);
   bool is_news(Instant now) const;
 

@@ -36,13 +36,20 @@ Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
 }
 
-// How much a copy counts against the camera's rate. Those sent by choice give way to relays. A trunk counts
-// with the parity that it should have, or a weak source would fill its uplink and go without: 6 to 12%
-// missed.
-double weight_in_price(const StreamRoute& route, const Spreader::Send& send, bool parity) {
-  const bool by_choice = send.seats.empty() && send.neediest->direct && route.subscribers.size() > 1;
-  const double copies = !send.neediest->terms.trunk ? 1 : parity ? 0 : kTrunkCopies;
-  return by_choice ? copies / 2 : copies;
+// How many copies of a symbol count against the camera's rate. Those sent by choice give way to relays, so
+// they count for one at most. A trunk counts with the parity that it should have, or a weak source would fill
+// its uplink and go without: 6 to 12% missed.
+double copies_in_price(const Spreader::Plan& plan, bool parity) {
+  double forced = 0, chosen = 0;
+  for (const Spreader::Send& send : plan.sends) {
+    const double copies = !send.neediest->terms.trunk ? 1 : parity ? 0 : kTrunkCopies;
+    if (send.seats.empty() && send.neediest->direct) {
+      chosen = std::max(chosen, copies);
+    } else {
+      forced += copies;
+    }
+  }
+  return std::max(forced, chosen);
 }
 
 SharedBytes forward_record(const Forward& order, const Bytes& symbol_record) {
@@ -165,6 +172,8 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
     slot.ledger.add({subscriber->peer, static_cast<uint8_t>(generation), loss, now + after});
     budget_for(*subscriber).spend(record->size(), job.parity);
   }
+  router_.count_upload(
+      route.id, static_cast<size_t>(static_cast<double>(packet_bytes) * copies_in_price(plan, job.parity)));
   for (const Spreader::Send& send : plan.sends) {
     const Duration onward = send.neediest->terms.onward;
     Parcel parcel{send.to, purpose,
@@ -177,8 +186,6 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
       parcel.record = forward_record({due - now, onward, job.parity, seats, route.following}, *record);
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
-    router_.count_upload(route.id, static_cast<size_t>(static_cast<double>(packet_bytes) *
-                                                       weight_in_price(route, send, job.parity)));
     context_.uplink.carry(route.following, packet_bytes);
     context_.uplink.send(now, std::move(parcel));
   }

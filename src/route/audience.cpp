@@ -62,6 +62,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   feed.source_has_room = has_room_;
   feed.room = stream.room;
   feed.going_rate = stream.going_rate;
+  feed.deputy = stream.deputy;
   if (stream.standby) feed.standby = context_.mesh.member(*stream.standby).run;
   if (stream.own()) {
     // The time that a timing takes on a slow uplink is a lopsided delay too, on top of the last mile's.
@@ -77,7 +78,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   }
   feed.clock.uncertainty += context_.mesh.unseen_queue(now) / 2;
   const Subscriber* subscriber = stream.subscriber(to);
-  if (subscriber && subscriber->terms.trunk) feed.deputy = stream.deputy;
+
   if (stream.own() || stream.standby == to ||
       (subscriber && (subscriber->terms.trunk || subscriber->terms.dependents > 1)))
     feed.siblings = siblings_of(stream, to);

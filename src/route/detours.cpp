@@ -51,9 +51,9 @@ std::optional<Peer> Detours::deputy(Instant now, const StreamRoute& stream) {
   if (!deputy || !context_.mesh.could_link(*deputy)) return std::nullopt;
   context_.mesh.want_link(now, *deputy);
   if (!is_open(stream, *deputy)) return std::nullopt;
-  const bool near_the_way =
-      context_.distance(*deputy) < context_.distance(*stream.source) + kMostDetourToDeputy;
-  return near_the_way || stream.takes_from(*deputy) ? deputy : std::nullopt;
+  const bool far_round = context_.mesh.link(*stream.source).up &&
+                         context_.distance(*deputy) > context_.distance(*stream.source) + kMostDetourToDeputy;
+  return !far_round || stream.takes_from(*deputy) ? deputy : std::nullopt;
 }
 
 std::optional<Peer> Detours::straighten(Instant now, const StreamRoute& stream) {

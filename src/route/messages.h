@@ -71,7 +71,7 @@ struct Feed {
   float room = 0;   // the share of the cameras wanted in these parts that my relays have room for
   Rate going_rate;  // the price at my relays, as I alone see them; zero if I have none
   bool source_has_room = false;  // to serve more subscribers from its own uplink
-  std::optional<RunTag> deputy;  // for gateways: the one that a weak source asks the others to take from
+  std::optional<RunTag> deputy;  // the gateway that a weak source asks the others to take from
 };
 
 // Whether a gateway can take more subscribers, from best to worst.

@@ -1,5 +1,6 @@
 #include "route/prices.h"
 
+#include <cmath>
 #include <utility>
 
 #include "rate/smoothing.h"
@@ -93,14 +94,13 @@ void Prices::watch_for_news(Instant now) {
   const Mesh& mesh = context_.mesh;
   const auto cameras =
       std::ranges::count_if(mesh.members(), [&](Peer peer) { return mesh.member(peer).camera; });
-  const auto copies = static_cast<double>((cameras + 1) * (std::ssize(mesh.members()) + 1));
-  if (local_) local_supply_.observe(now, local_->capacity.kbps() / copies);
-  if (walled_) walled_supply_.observe(now, walled_->capacity.kbps() / copies);
-  own_supply_.observe(now, context_.uplink.capacity.kbps() / copies);
+  const double log_copies = std::log((cameras + 1) * (std::ssize(mesh.members()) + 1));
+  relays_supply_.observe(now, pool_.log_supply() - log_copies);
+  own_supply_.observe(now, std::log(context_.uplink.capacity.kbps()) - log_copies);
 }
 
 bool Prices::has_news(Instant now, const StreamRoute& stream) const {
-  return local_supply_.is_news(now) || walled_supply_.is_news(now) || own_supply_.is_news(now) ||
+  return relays_supply_.is_news(now) || own_supply_.is_news(now) ||
          std::ranges::any_of(stream.subscribers, [](const Subscriber& s) { return s.terms.news; });
 }
 
@@ -185,8 +185,7 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
   Strain strain = sum.strain();
   strain.starting = now - distributing_since_ < kStartingPeak;
   const double goal = walled ? kWalledGoal : local_goal(strain, sum.carried.rate());
-  return Conditions{std::min(goal / strain.lasting, kMostHeadroom), sum.carried.rate(),
-                    Rate::from_kbps(sum.capacity), alone};
+  return Conditions{std::min(goal / strain.lasting, kMostHeadroom), sum.carried.rate(), alone};
 }
 
 double Prices::local_goal(Strain strain, Rate carried) const {

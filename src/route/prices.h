@@ -31,7 +31,6 @@ class Prices {
   struct Conditions {
     double headroom;  // how many times its load the crossing could take
     Rate carried;
-    Rate capacity;
     bool alone = false;  // this node has no relays there, and speaks only of itself
   };
 
@@ -55,8 +54,7 @@ class Prices {
   std::optional<Conditions> walled_;
   std::optional<Conditions> trunk_;
 
-  Upheaval local_supply_;
-  Upheaval walled_supply_;
+  Upheaval relays_supply_;
   Upheaval own_supply_;
   Duration least_slack_{};
   Instant distributing_since_ = kNever;

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <map>
+#include <utility>
 
 namespace tidemesh {
 namespace {
@@ -236,6 +237,18 @@ void RelayPool::review(Instant now) {
     if (auto roster = relay.poll_roster(now, context_.mesh)) context_.send(relay.peer, std::move(*roster));
   }
   queue_ = from_ms(capacity > 0 ? queue_ms / capacity : 0);
+  measure_supply(now);
+}
+
+void RelayPool::measure_supply(Instant now) {
+  Rate before = context_.uplink.capacity, after = before;
+  for (Relay& relay : relays_) {
+    if (relay.offered_at == kLongAgo) continue;
+    const Rate offered = relay.has_offer(now) ? relay.offer.capacity : Rate{};
+    before = before + std::exchange(relay.counted, offered).value_or(offered);
+    after = after + offered;
+  }
+  if (before > Rate{} && after > Rate{}) log_supply_ += std::log(after / before);
 }
 
 Rate RelayPool::typical_capacity() const {

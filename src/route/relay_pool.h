@@ -37,6 +37,7 @@ class Relay {
   double usual_load = 0;  // its utilisation over the last few seconds
   float hop_ms = 0;
   float weight = 0;               // its claim on the next symbol, delay aside; zero while it is silent
+  std::optional<Rate> counted;    // towards the supply, at the last review
   Instant busy_until = kLongAgo;  // with what this node alone has given it
 
  private:
@@ -76,15 +77,20 @@ class RelayPool {
   Duration queue() const { return queue_; }
   // The median capacity of the relays in use.
   Rate typical_capacity() const;
+  // How the relays' upload has grown or shrunk as they change it or fall silent. Recruiting and
+  // dismissing them leaves it alone.
+  double log_supply() const { return log_supply_; }
 
  private:
   std::vector<Peer> local_relays(Instant now, const std::vector<Peer>& receivers);
   std::vector<Peer> hubs() const;
   bool fit(Peer peer) const;
+  void measure_supply(Instant now);
 
   RouteContext& context_;
   FlatMap<Peer, Relay> relays_;
   Duration queue_{};
+  double log_supply_ = 0;
   Instant borrowing_until_ = kLongAgo;
 };
 

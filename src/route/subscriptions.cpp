@@ -68,8 +68,9 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   } else {
     upstream->live_since = kNever;
   }
-  // Only the source knows, and those that take straight from it.
-  if (upstream->trunk) stream->deputy = feed.live && feed.path.size() <= 1 ? feed.deputy : std::nullopt;
+  // A deputy is of use only while it takes the stream straight from the source.
+  const bool lapsed = context_.mesh.member(from).run == feed.deputy && feed.path.size() != 1;
+  stream->deputy = lapsed ? std::nullopt : feed.deputy;
   if (!feed.siblings.empty()) stream->siblings = std::exchange(feed.siblings, {});
   upstream->answered_at = now;
   upstream->feed = std::move(feed);
@@ -80,7 +81,9 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
 void Subscriptions::prepare_for_failure(Instant now, const StreamRoute& stream, Peer gateway,
                                         RunTag standby) {
   Mesh& mesh = context_.mesh;
-  const std::optional<Peer> next = standby == mesh.self().run ? stream.source : mesh.find(standby);
+  const std::optional<Peer> next = standby != mesh.self().run ? mesh.find(standby)
+                                   : stream.deputy            ? mesh.find(*stream.deputy)
+                                                              : stream.source;
   if (next && mesh.could_link(*next)) mesh.want_link(now, *next, gateway);
 }
 

@@ -32,8 +32,9 @@ constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
 constexpr double kCopiesOfAWeakSource = 6;
 constexpr double kDeputyStrength = 3;  // times the source's
-constexpr Duration kDeputyBeyondNearest = 25ms;
-constexpr double kDeputyLoyaltyMs = 4;
+constexpr Duration kDeputyBeyondNearest = 15ms;
+// While one takes over from another the source serves both, and loses frames.
+constexpr double kDeputyLoyalty = 4;
 
 // What serving all of a stream's subscribers directly would take.
 Rate demand(const StreamRoute& stream) {
@@ -120,16 +121,15 @@ std::optional<RunTag> Succession::choose_deputy() const {
   if (capacity > camera.full_rate() * kCopiesOfAWeakSource) return std::nullopt;
 
   std::optional<RunTag> best;
-  double least_ms = 0;
+  Rate strongest;
   for (const Subscriber& subscriber : camera.subscribers) {
     const Member& member = mesh.member(subscriber.peer);
     const bool fit = subscriber.terms.trunk && member.reach != Reach::symmetric &&
                      member.strength > capacity * kDeputyStrength && gateways_.usable(subscriber.peer) &&
                      context_.distance(subscriber.peer) < context_.nearest() + kDeputyBeyondNearest;
-    const double ms =
-        gateways_.remoteness_ms(subscriber.peer) - (member.run == camera.deputy ? kDeputyLoyaltyMs : 0);
-    if (!fit || (best && ms >= least_ms)) continue;
-    least_ms = ms;
+    const Rate strength = member.strength * (member.run == camera.deputy ? kDeputyLoyalty : 1);
+    if (!fit || strength <= strongest) continue;
+    strongest = strength;
     best = member.run;
   }
   return best;

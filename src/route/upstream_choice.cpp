@@ -159,8 +159,9 @@ std::optional<Choice> UpstreamChoice::from_source(Instant now, StreamRoute& stre
   const bool hidden = member.reach == Reach::symmetric && !member.anchors.empty() &&
                       member.anchors.front() != context_.mesh.self().run;
   seek_source(now, stream);
-  if (hidden || !stream.source_answered) return around_source(now, stream, hidden);
   if (const std::optional<Peer> deputy = detours_.deputy(now, stream)) return Choice{*deputy, true};
+  if (hidden || !stream.source_answered) return around_source(now, stream, hidden);
+
   return Choice{detours_.shortcut(now, stream).value_or(source), true};
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <deque>
 
 #include "base/random.h"
@@ -93,8 +94,8 @@ class Meeting {
 
   void quote(Bottleneck& bottleneck, std::vector<std::vector<Quote>>& quotes) {
     const size_t end = std::min(bottleneck.end_camera, cameras_.size());
-    bottleneck.supply.observe(now_,
-                              bottleneck.room.kbps() / static_cast<double>(end - bottleneck.first_camera));
+    bottleneck.supply.observe(
+        now_, std::log(bottleneck.room.kbps() / static_cast<double>(end - bottleneck.first_camera)));
     bottleneck.carried.fade(weight_of(kTick, 400ms));
     Rate load;
     for (size_t i = bottleneck.first_camera; i < end; ++i) {
