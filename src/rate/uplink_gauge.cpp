@@ -32,9 +32,8 @@ constexpr Duration kFollowUpPatience = 1500ms;
 // A host that stalls as it sends looks like a queue, and on an idle link like one that is served very slowly.
 // So a link that carries less than this share is cut below it only if the queue outlasts one cut.
 constexpr double kIdleShare = 0.2;
-// Unless the queue came with a surge in sending: the link may have shrunk long ago, with nothing to show it.
-constexpr double kSurge = 2;
-constexpr Rate kLeastSurge = Rate::from_kbps(500);
+// But a stall's delay never grows. A queue that does is real: the link may have shrunk unseen, long ago.
+constexpr double kFallingBehind = 0.8;  // served, as a share of sent
 // One can look fruitless by chance, and to take a real queue for the path's own length is the worse mistake.
 constexpr int kFruitlessCuts = 2;
 // Behind a shallow buffer, loss this heavy looks much the same after a cut that did not go deep enough.
@@ -122,13 +121,13 @@ bool UplinkGauge::path_grew_longer(const QueueReading& reading) {
 }
 
 void UplinkGauge::cut(Instant now, const QueueReading& reading) {
-  const Rate served = service_rate(reading.from, reading.to).value_or(sent_.rate(reading.from, reading.to));
+  const Rate sent = sent_.rate(reading.from, reading.to);
+  const Rate served = service_rate(reading.from, reading.to).value_or(sent);
   // Behind a full buffer the delay is flat, and says only that the link carries less than was sent.
   const Rate at_most = believed() * (episode_->fruitless_cuts > 0 ? 0.3 : 0.95);
   const Rate idle = believed() * kIdleShare;
-  const Rate before = sent_.rate(reading.from - 1s, reading.from);
-  const bool surge = served > kLeastSurge && sent_.rate(reading.from, now) > before * kSurge;
-  const bool may_be_a_stall = episode_->cuts++ == 0 && sent_.rate(now - 1s, now) < idle && !surge;
+  const bool growing = served < sent * kFallingBehind;
+  const bool may_be_a_stall = episode_->cuts++ == 0 && sent_.rate(now - 1s, now) < idle && !growing;
   const Rate at_least = may_be_a_stall ? std::max(kLeast, idle) : kLeast;
   measured_ = std::max(at_least, std::min(served * (kTrustedShare * (1 - reading.loss)), at_most));
   overrun_at_ = *measured_;

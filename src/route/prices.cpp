@@ -12,7 +12,8 @@ namespace {
 constexpr double kWalledGoal = 0.7;
 // How much of its uplink a source, or one that stands in for it, may fill with streams that it cannot hand
 // over.
-constexpr double kTrunkGoal = 0.75;
+constexpr double kSourceGoal = 0.85;
+constexpr double kStandInGoal = 0.75;
 // Of what those behind symmetric NATs leave. Their load is priced apart, and must not starve this node's
 // camera.
 constexpr double kLeastTrunkShare = 0.5;
@@ -207,10 +208,12 @@ std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
   trunk_carried_.fade(weight);
   size_t bytes = 0;
   bool news = false;
+  bool stands_in = false;
   for (StreamRoute& stream : context_.streams) {
     const size_t pushed = std::exchange(stream.bytes_pushed, 0);
     if (!sets_out_here(stream)) continue;
     bytes += pushed;
+    stands_in = stands_in || !stream.own();
     news = news || has_news(now, stream);
     trunk_carried_.add(stream.following, pushed);
   }
@@ -218,8 +221,8 @@ std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
   if (trunk_carried_.rate() == Rate{}) return std::nullopt;
   // A stand-in is open, and can no more hand over those behind symmetric NATs than its trunks.
   const Rate walled = context_.uplink.capacity * context_.uplink.walled;
-  const Rate allowed =
-      std::max(context_.spare * kTrunkGoal - walled, (context_.spare - walled) * kLeastTrunkShare);
+  const Rate allowed = std::max(context_.spare * (stands_in ? kStandInGoal : kSourceGoal) - walled,
+                                (context_.spare - walled) * kLeastTrunkShare);
   const double headroom = std::max(allowed, Rate{}) / trunk_upload_;
   const Rate carried = trunk_carried_.rate();
   const Rate price =

@@ -33,6 +33,17 @@ TEST(UplinkGauge, AStallOnAnIdleLinkDoesNotStarveIt) {
   }
 }
 
+TEST(UplinkGauge, AnIdleLinkThatShrankUnseenIsNotOverrunOnceItIsNeeded) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(mbps(50), 100, seed);
+    model.demand = mbps(1);
+    model.link = mbps(3);
+    model.run(15s);
+    model.demand = mbps(8);
+    EXPECT_LT(model.run(5s).busiest_second, mbps(3)) << seed;
+  }
+}
+
 class UntoldShrink : public testing::TestWithParam<Shrink> {};
 
 TEST_P(UntoldShrink, IsFoundDrainedRespectedAndUndone) {
