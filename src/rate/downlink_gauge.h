@@ -29,6 +29,7 @@ class DownlinkGauge {
   struct Episode {
     std::optional<Rate> capacity_before;
     QueueReading symptom;
+    Duration longest_queue{};  // since the symptom
     Instant cut_at;
   };
 

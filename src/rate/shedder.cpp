@@ -16,6 +16,8 @@ constexpr double kAmple = 1.45;
 constexpr Rate kControl = Rate::from_kbps(250);
 // For those who talk at one time, however many microphones are on.
 constexpr Rate kSpeech = Rate::from_kbps(120);
+// The allowance may be overdrawn this much to spare a whole camera. On 3,600 kbit/s, eight just did not fit.
+constexpr double kSqueeze = 1.08;
 constexpr double kBytesRemembered = 400'000;
 
 // What was shed comes back only with this to spare and after this long, so that it does not flap.
@@ -61,11 +63,13 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
   if (cameras_.size() > cameras.size()) keep_only(streams);
 
   Rate room = ration < 1 ? wanted * ration : wanted * 2;
+  Rate squeezed = room;
   if (downlink && downlink->capacity < wanted * (kAmple / kOverhead)) {
     room = std::min(room, downlink->allowance - kControl - kSpeech);
+    squeezed = std::min(squeezed, downlink->allowance * kSqueeze - kControl - kSpeech);
   }
-  const std::vector<uint8_t> at_most = plan(cameras, wanted - room);
-  const std::vector<uint8_t> at_least = plan(cameras, wanted - room * kReturnMargin);
+  const std::vector<uint8_t> at_most = plan(cameras, wanted - room, squeezed - room);
+  const std::vector<uint8_t> at_least = plan(cameras, wanted - room * kReturnMargin, {});
 
   const bool may_return = now - shed_at_ >= kReturnDelay;
   bool changed = false;
@@ -79,9 +83,10 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
   return changed;
 }
 
-std::vector<uint8_t> Shedder::plan(std::span<Camera* const> cameras, Rate excess) {
+std::vector<uint8_t> Shedder::plan(std::span<Camera* const> cameras, Rate excess, Rate reserve) {
   std::vector<uint8_t> layers(cameras.size(), kAllLayers);
   for (uint8_t layer = kAllLayers; layer-- > 0;) {
+    if (layer == 0) excess = excess - reserve;
     for (size_t at = cameras.size(); at-- > 0;) {
       if (excess <= Rate{}) return layers;
       if (layer > 0 && cameras[at]->bytes[layer] == 0) continue;

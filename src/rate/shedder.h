@@ -47,7 +47,7 @@ class Shedder {
   };
 
   void keep_only(std::span<const StreamId> streams);
-  static std::vector<uint8_t> plan(std::span<Camera* const> cameras, Rate excess);
+  static std::vector<uint8_t> plan(std::span<Camera* const> cameras, Rate excess, Rate reserve);
 
   FlatMap<StreamId, Camera> cameras_;
   Instant shed_at_ = kLongAgo;
