@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/algorithms.h"
 
@@ -131,11 +132,12 @@ void UplinkGauge::cut(Instant now, const QueueReading& reading) {
   const Rate at_least = may_be_a_stall ? std::max(kLeast, idle) : kLeast;
   measured_ = std::max(at_least, std::min(served * (kTrustedShare * (1 - reading.loss)), at_most));
   overrun_at_ = *measured_;
+  guessed_ = episode_->fruitless_cuts > 0;
   // A full buffer looks just like a longer path until its losses show.
   if (reading.loss > 0) outward_.doubt_accepted_delay();
 
-  // The reading is old by now, and what was sent since has joined the queue, unless that was already full.
-  const Duration growth = measured_->time_for(sent_.between(reading.to, now)) - (now - reading.to);
+  // A growing queue was least at the reading's start. What was sent since has joined it, unless it was full.
+  const Duration growth = measured_->time_for(sent_.between(reading.from, now)) - (now - reading.from);
   const Duration queued = reading.queued + (reading.loss > 0 ? Duration{} : growth);
   episode_->symptom = reading;
   episode_->drained_at = now + from_ms(to_ms(std::clamp(queued + kDrainMargin, kDrainMargin, kLongestQueue)) /
@@ -161,12 +163,16 @@ void UplinkGauge::follow_up(Instant now) {
     if (episode_->fruitless_cuts < (light_loss ? 1 : kFruitlessCuts)) return cut(now, *reading);
     outward_.accept(*reading);
     measured_ = episode_->measured_before;
+    guessed_ = false;
     overrun_at_ = {};
   }
   episode_.reset();
 }
 
 void UplinkGauge::raise(Rate proven) {
+  // A guess that left no queue may still be a hair too high, so the first train takes over from a little
+  // lower.
+  if (std::exchange(guessed_, false) && measured_) measured_ = *measured_ * kTrustedShare;
   if (!measured_ || proven <= *measured_) return;
   measured_ = std::min(proven, cap_.value_or(kMostWithoutCap));
   if (cap_ && proven > *cap_ * kNearCap && proven * kNearCap > overrun_at_) measured_.reset();

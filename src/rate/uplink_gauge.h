@@ -53,6 +53,7 @@ class UplinkGauge {
   std::optional<Rate> cap_;
   std::optional<Rate> measured_;  // nothing while there is no reason to doubt the cap
   Rate overrun_at_;               // what the link carried when it was last overrun
+  bool guessed_ = false;          // the last cut had no measurement to go by
   ByteLog sent_;
   QueueSensor outward_;
   QueueSensor inward_;
