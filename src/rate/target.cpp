@@ -20,9 +20,10 @@ constexpr double kLeastFall = 0.08;
 constexpr double kMostShortfall = 0.2;
 constexpr double kProofOfFallS = 0.05;
 constexpr Duration kUntried = 500ms;  // a ceiling that has not held this long needs no disproving
-// A price leaps for a moment whenever a gateway changes hands.
-constexpr double kLeastRise = 0.12;
-constexpr Duration kConfirmation = 400ms;
+// A small rise is not worth a move of its own: gauges find a little more for 10 s after an untold shrink.
+constexpr double kLeastRise = 0.18;
+constexpr double kLeastRebound = 0.12;
+constexpr Duration kConfirmation = 400ms;  // a price leaps for a moment whenever a gateway changes hands
 // A new camera goes by a low guess at first, and must then catch up with the others in full.
 constexpr Duration kYoung = 4s;
 constexpr double kLeastRiseWhileYoung = 0.03;
@@ -93,14 +94,17 @@ double Target::without_dip(Instant now, double latest) const {
 
 void Target::follow(Instant now, Duration elapsed, double latest) {
   if (has_fallen(now, elapsed, latest)) jump(now, latest);
-  const bool above = is_above(now - started_at_ < kYoung ? kLeastRiseWhileYoung : kLeastRise);
+  const bool just_jumped = now - jumped_at_ < kFollowsAfterJump;
+  const bool above = is_above(now - started_at_ < kYoung ? kLeastRiseWhileYoung
+                              : just_jumped              ? kLeastRebound
+                                                         : kLeastRise);
   above_since_ = above ? std::min(above_since_, now) : kNever;
   if (now - above_since_ >= kConfirmation + distrust_) jump(now, recent_);
   below_since_ = kNever;
   const Duration memory =
       std::clamp(from_ms(to_ms(now - mean_since_) * kMemoryGrowth), kShortestMemory, kLongestMemory);
   const double step = (recent_ - settled_) * weight_of(elapsed, memory);
-  if (step < 0 || distrust_ == Duration{}) settled_ += step;
+  if (step < 0 || (just_jumped && distrust_ == Duration{})) settled_ += step;
 }
 
 void Target::rest(Instant now) {
@@ -134,7 +138,7 @@ void Target::jump(Instant now, double to) {
   settled_ = recent_ = to;
   shortfall_s_ = 0;
   above_since_ = below_since_ = kNever;
-  mean_since_ = now;
+  mean_since_ = jumped_at_ = now;
   rests_at_ = now + kFollowsAfterJump;
 }
 

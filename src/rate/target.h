@@ -38,6 +38,7 @@ class Target {
   Instant below_since_ = kNever;
   Instant mean_since_;
   Instant rests_at_;
+  Instant jumped_at_ = kLongAgo;
   Instant fell_at_ = kLongAgo;
   Instant leapt_at_ = kLongAgo;  // upwards
   Duration distrust_{};          // how much longer a rise must last
