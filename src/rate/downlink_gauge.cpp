@@ -90,16 +90,18 @@ void DownlinkGauge::watch(Instant now, const QueueReading& reading) {
 void DownlinkGauge::cut(Instant now, const QueueReading& reading) {
   capacity_ = received_.rate(now - kConfirmation, now);
   episode_->symptom = reading;
-  episode_->longest_queue = reading.queued;
   episode_->cut_at = now;
   try_at_ = now + patience_;
   overrun_at_ = *capacity_;
 }
 
 void DownlinkGauge::follow_up(Instant now, const QueueReading& reading) {
-  if (!congested(reading)) return episode_.reset();
-  // It goes on growing until the subscriptions have ended.
-  episode_->longest_queue = std::max(episode_->longest_queue, reading.queued);
+  if (!congested(reading)) {
+    // A long queue sets off repair, so draining it takes less than the link can bear. But if the queue has
+    // come back once, the lower share stays.
+    if (!episode_->capacity_before) share_ = kUsualShare;
+    return episode_.reset();
+  }
   if (now - episode_->cut_at < kEffect) return;
 
   const QueueReading& before = episode_->symptom;
@@ -111,7 +113,7 @@ void DownlinkGauge::follow_up(Instant now, const QueueReading& reading) {
     capacity_ = episode_->capacity_before;
     return episode_.reset();
   }
-  if (reading.queued < std::exchange(episode_->longest_queue, reading.queued) - kQueueLimit) {
+  if (reading.queued < before.queued - kQueueLimit) {
     // The cut is working. Measuring a link that has begun to idle would make its next burst look like growth.
     episode_->symptom = reading;
     episode_->cut_at = now;

@@ -29,7 +29,6 @@ class DownlinkGauge {
   struct Episode {
     std::optional<Rate> capacity_before;
     QueueReading symptom;
-    Duration longest_queue{};  // since the symptom
     Instant cut_at;
   };
 

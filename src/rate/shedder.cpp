@@ -16,7 +16,8 @@ constexpr double kAmple = 1.45;
 constexpr Rate kControl = Rate::from_kbps(250);
 // For those who talk at one time, however many microphones are on.
 constexpr Rate kSpeech = Rate::from_kbps(120);
-// The allowance may be overdrawn this much to spare a whole camera. On 3,600 kbit/s, eight just did not fit.
+// The allowance may be overdrawn this much if that keeps every camera. On 3,600 kbit/s, eight just did not
+// fit.
 constexpr double kSqueeze = 1.08;
 constexpr double kBytesRemembered = 400'000;
 
@@ -69,7 +70,7 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
     squeezed = std::min(squeezed, downlink->allowance * kSqueeze - kControl - kSpeech);
   }
   const std::vector<uint8_t> at_most = plan(cameras, wanted - room, squeezed - room);
-  const std::vector<uint8_t> at_least = plan(cameras, wanted - room * kReturnMargin, {});
+  const std::vector<uint8_t> at_least = plan(cameras, wanted - room * kReturnMargin, squeezed - room);
 
   const bool may_return = now - shed_at_ >= kReturnDelay;
   bool changed = false;
@@ -86,7 +87,7 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
 std::vector<uint8_t> Shedder::plan(std::span<Camera* const> cameras, Rate excess, Rate reserve) {
   std::vector<uint8_t> layers(cameras.size(), kAllLayers);
   for (uint8_t layer = kAllLayers; layer-- > 0;) {
-    if (layer == 0) excess = excess - reserve;
+    if (layer == 0 && excess <= reserve) return layers;
     for (size_t at = cameras.size(); at-- > 0;) {
       if (excess <= Rate{}) return layers;
       if (layer > 0 && cameras[at]->bytes[layer] == 0) continue;
