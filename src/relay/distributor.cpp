@@ -15,6 +15,11 @@ constexpr Duration kSpeechLead = 100ms;
 constexpr Duration kGroupLead = 90ms;
 // Whoever asks is already behind.
 constexpr Duration kRepairLead = 20ms;
+// An answer with little time left goes even before groups, unless the uplink is full. A last request can fall
+// on the next frame's burst every time, and then its answer always expired in the queue.
+constexpr Duration kUrgentLead = kGroupLead + kRepairLead;
+constexpr Duration kUrgentWithin = 20ms;
+constexpr double kUrgentBelow = 0.8;
 // A symbol that was due this shortly before a request left has probably crossed it.
 constexpr Duration kCrossingMargin = 2ms;
 // Most parity is never needed, so in a rush a viewer's waits for symbols that are.
@@ -30,7 +35,7 @@ constexpr float kFullerByChoice = 0.1f;
 constexpr ParityBudget::Limits kViewersParity{
     .from = 0.2, .to = 0.95, .ample = 2.4, .least = 0.04, .lavish = 3};
 // A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink.
-constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1};
+constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1, .lavish = 3};
 
 Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
@@ -147,7 +152,8 @@ Protection::Frame Distributor::frame_for(const StreamRoute& route, const FrameSl
           .layer = header.layer,
           .track = track_of(route.id),
           .arrival = sent.last - slot.sent_at,
-          .loss = sent.loss};
+          .loss = sent.loss,
+          .together = sent.together};
 }
 
 void Distributor::address_all(const StreamRoute& route, uint8_t layer) {
@@ -168,8 +174,8 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
                           .lateness = now - slot.sent_at - route.age,
                           .backlog = context_.uplink.backlog()};
   const Spreader::Plan& plan = router_.spreader().plan(now, job, addressees_, slot.spread);
-  for (const auto& [subscriber, after, loss] : plan.arrivals) {
-    slot.ledger.add({subscriber->peer, static_cast<uint8_t>(generation), loss, now + after});
+  for (const auto& [subscriber, first_hop, after, loss] : plan.arrivals) {
+    slot.ledger.add({subscriber->peer, first_hop, static_cast<uint8_t>(generation), loss, now + after});
     budget_for(*subscriber).spend(record->size(), job.parity);
   }
   router_.count_upload(
@@ -271,9 +277,11 @@ void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSl
   const LinkView& link = context_.mesh.link(to);
   const Duration path = link.base_rtt / 2;
   const Instant due = last_playable(slot);
+  const Duration onward = subscriber ? subscriber->terms.onward : Duration{};
+  const bool urgent =
+      due - now - path - onward < kUrgentWithin && context_.uplink.state().utilisation < kUrgentBelow;
   const Instant by =
-      leave_by(now, due, path, subscriber ? subscriber->terms.onward : Duration{}, track_of(route.id)) -
-      kRepairLead;
+      leave_by(now, due, path, onward, track_of(route.id)) - (urgent ? kUrgentLead : kRepairLead);
   const size_t most = assembly.layout().symbols * (route.subscribers.size() + kExtraRepairCopies);
 
   for (size_t at = 0; at < assembly.layout().generations; ++at) {
@@ -281,7 +289,7 @@ void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSl
     for (size_t sent = 0; sent < count && slot.repairs_sent < most; ++sent, ++slot.repairs_sent) {
       context_.uplink.send(
           now, {to, Parcel::Purpose::repair, by, due - path, assembly.fresh_symbol(at, true, random_)});
-      slot.ledger.add({to, static_cast<uint8_t>(at), link.loss_out, now + link.rtt / 2});
+      slot.ledger.add({to, to, static_cast<uint8_t>(at), link.loss_out, now + link.rtt / 2});
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <vector>
 
 #include "mesh/peer.h"
@@ -12,6 +13,7 @@ class Ledger {
  public:
   struct Entry {
     Peer to;
+    Peer first_hop;
     uint8_t generation;
     float loss;  // along its path
     Instant arrives;
@@ -23,14 +25,18 @@ class Ledger {
     size_t symbols = 0;
     float loss = 0;  // their mean
     Instant last = kLongAgo;
+    size_t together = 0;  // at most this many share a path
   };
   Outlook outlook(Peer to, size_t generation, Instant after = kLongAgo) const {
     Outlook outlook;
+    uint64_t first_hops = 0;
     for (const Entry& entry : entries_) {
       if (entry.to != to || entry.generation != generation || entry.arrives <= after) continue;
       outlook.loss += (entry.loss - outlook.loss) / static_cast<float>(++outlook.symbols);
       outlook.last = std::max(outlook.last, entry.arrives);
+      first_hops |= uint64_t{1} << index(entry.first_hop) % 64;
     }
+    outlook.together = outlook.symbols + 1 - static_cast<size_t>(std::popcount(first_hops));
     return outlook;
   }
 

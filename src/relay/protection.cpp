@@ -5,6 +5,7 @@
 #include "base/ramp.h"
 #include "relay/delivery.h"
 #include "relay/records.h"
+#include "relay/spares.h"
 #include "relay/tail_price.h"
 
 namespace tidemesh {
@@ -34,10 +35,14 @@ constexpr Duration kRoundMargin = 4500us;
 constexpr Duration kOnwardMargin = 12ms;
 constexpr Duration kLongRound = 150ms;
 constexpr int64_t kMostFurtherRounds = 3;
-constexpr size_t kLongestLikelyRun = 3;
 // An answer takes the path that has just lost something, and other datagrams have only partly used up the
 // run.
 constexpr double kRunLasts = 0.3;
+
+constexpr size_t kFewDependents = 8;
+// Bids for frames that are really being missed count five times over on idle uplinks. On busy ones that much
+// made more frames late than it saved.
+constexpr double kMissPricePower = 1.5;
 
 // What is left of a harm on a full downlink.
 constexpr double kLeastWeight = 0.01;
@@ -51,10 +56,15 @@ constexpr Duration kTailRamp = 6ms;
 
 Duration round_of(const Subscriber& subscriber) { return 2 * subscriber.hop + kRoundMargin; }
 
-// On a single path, one run of losses takes several of the frame's symbols together.
-size_t spares_against_a_run(size_t spares, size_t symbols) {
-  if (spares == 0) return 0;
-  return std::max(spares, std::min(symbols, kLongestLikelyRun) + (spares > 1));
+// How much more a harm counts where upload is idle. Those with many dependents have parity enough anyway.
+double plenty_for(const Subscriber& subscriber, double weight) {
+  return subscriber.terms.dependents <= kFewDependents ? std::max(weight, 1.0) : 1;
+}
+
+// Whether spares will follow the frame's symbols down the same path.
+bool has_one_path(const Protection::Frame& frame, const Subscriber& subscriber) {
+  if (subscriber.direct) return subscriber.paths == Paths::one;
+  return frame.symbols > 1 && frame.together == frame.symbols;
 }
 
 double weight_of_downlink(const Subscriber& subscriber) {
@@ -64,26 +74,6 @@ double weight_of_downlink(const Subscriber& subscriber) {
 
 }  // namespace
 
-size_t cheapest_spares(size_t symbols, double loss, double harm) {
-  const auto k = static_cast<double>(symbols);
-  if (harm * k * loss <= 1) return 0;
-  // `exactly` is the chance that the last symbol needed arrives with the latest spare.
-  double exactly = std::pow(1 - loss, k);
-  double short_of = 1 - exactly;
-  size_t best = 0;
-  double least = harm * short_of;
-  for (size_t spares = 1; spares <= symbols / 2 + 4 && static_cast<double>(spares) < least; ++spares) {
-    const auto r = static_cast<double>(spares);
-    exactly *= loss * (k + r - 1) / r;
-    short_of -= exactly;
-    if (r + harm * short_of < least) {
-      least = r + harm * short_of;
-      best = spares;
-    }
-  }
-  return best;
-}
-
 Protection::Protection(const Tuning& tuning, Duration deadline)
     : usable_(usable(deadline)), tail_age_(tail_age(deadline)), fixed_spares_(tuning.last_hop_spares) {}
 
@@ -91,8 +81,15 @@ size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, doub
   if (fixed_spares_ && !subscriber.terms.trunk) return *fixed_spares_;
   const double harm = harm_per_spare(frame, subscriber, weight, repaired_at(frame, subscriber));
   const size_t spares = cheapest_spares(frame.symbols, std::min<double>(frame.loss, kMostLoss), harm);
-  const bool one_path = subscriber.direct && subscriber.paths == Paths::parity_apart;
-  return one_path ? spares_against_a_run(spares, frame.symbols) : spares;
+  if (subscriber.persistence == 0) return spares;
+
+  // Spares are poor value against runs, and leave more misses for the same price. So idle upload counts
+  // twice.
+  const size_t against_runs = spares_against_runs(frame.together, frame.loss, subscriber.persistence,
+                                                  harm * plenty_for(subscriber, weight));
+  // By other paths, it is enough to replace all that one run can take.
+  const size_t enough = has_one_path(frame, subscriber) ? against_runs : frame.together + (spares > 1);
+  return std::max(spares, std::min(against_runs, enough));
 }
 
 // Whether the subscriber's guardians have time to make up for a loss.
@@ -105,8 +102,10 @@ bool Protection::guarded(const Frame& frame, const Subscriber& subscriber) const
 double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscriber, double weight,
                                   Duration repaired_at) const {
   const double unguarded = guarded(frame, subscriber) ? kGuardianFails : 1;
-  const double harm = harm_of_shortfall(frame, subscriber, repaired_at, std::max(weight, 1.0)) * unguarded +
-                      subscriber.terms.miss_price;
+  const double plenty = plenty_for(subscriber, weight);
+  const double bid =
+      subscriber.terms.miss_price > 0 ? subscriber.terms.miss_price * std::pow(plenty, kMissPricePower) : 0;
+  const double harm = harm_of_shortfall(frame, subscriber, repaired_at, plenty) * unguarded + bid;
   if (frame.track == Track::video) weight *= weight_of_downlink(subscriber);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
   return harm * std::min(weight, 1.0) / cost;

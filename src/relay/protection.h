@@ -20,6 +20,7 @@ class Protection {
     Track track;
     Duration arrival;  // its age when the last of those symbols should reach the subscriber
     float loss;        // on their way there
+    size_t together;   // how many of them share a path
   };
   // `weight` is that of a ParityBudget.
   size_t spares(const Frame& frame, const Subscriber& subscriber, double weight) const;
@@ -38,8 +39,5 @@ class Protection {
   const Duration tail_age_;
   const std::optional<size_t> fixed_spares_;  // see Tuning
 };
-
-// The number of spares that makes `spares + harm * P(fewer than symbols arrive)` least.
-size_t cheapest_spares(size_t symbols, double loss, double harm);
 
 }  // namespace tidemesh

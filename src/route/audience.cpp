@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kSubscriptionLifetime = 1600ms;  // three renewals, each of them retried
 constexpr Duration kTightBelow = 12ms;
+constexpr Duration kApartMargin = 14ms;  // for the queues at both ends of a detour
+constexpr Duration kNearRelay = 20ms;
 constexpr Duration kPressedBelow = 35ms;
 constexpr double kTimingBytes = 120;  // on the link, with a record or two for company
 constexpr Rate kSlowestUplink = Rate::from_kbps(100);
@@ -27,8 +29,10 @@ Paths paths_against_runs(const Subscriber& subscriber, Duration rtt) {
   const bool has_parity = trunk || subscriber.slack < kTightBelow;
   // Mixes come by other paths anyway.
   if (!has_parity || subscriber.terms.guarded_within > Duration{}) return Paths::one;
+  if (subscriber.detour + kApartMargin > subscriber.leeway()) return Paths::one;
   const bool pressed = trunk ? subscriber.slack < Duration{} : subscriber.slack + rtt < kPressedBelow;
-  return pressed ? Paths::parity_apart : Paths::all_apart;
+  const bool far = subscriber.detour > std::max(subscriber.slack, kNearRelay);
+  return pressed || far ? Paths::parity_apart : Paths::all_apart;
 }
 
 }  // namespace
@@ -105,19 +109,21 @@ void Audience::tell_if_changed(Instant now, StreamRoute& stream) {
   if (stream.announced_live != live(now, stream)) tell_all(now, stream);
 }
 
-void Audience::review(Instant now, Rate typical_relay) {
+void Audience::review(Instant now) {
   for (StreamRoute& stream : context_.streams) {
     std::erase_if(stream.subscribers,
                   [&](const Subscriber& s) { return now - s.renewed_at > kSubscriptionLifetime; });
     for (Subscriber& subscriber : stream.subscribers) measure(stream, subscriber);
     std::ranges::sort(stream.subscribers, {}, [](const Subscriber& s) { return std::pair{s.slack, s.peer}; });
   }
-  share_out_own_upload(typical_relay);
+  share_out_own_upload();
 }
 
 void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const {
   const LinkView& link = context_.mesh.link(subscriber.peer);
   subscriber.hop = link.rtt / 2;
+  const std::optional<Duration> relayed = pool_.quickest_path(subscriber.peer);
+  subscriber.detour = relayed ? *relayed - subscriber.hop : context_.deadline;
   subscriber.loss = link.loss_out;
   subscriber.persistence = context_.mesh.losses_in_runs() ? context_.mesh.loss_persistence() : 0;
   subscriber.slack = context_.deadline - stream.age - subscriber.hop -
@@ -126,8 +132,9 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
 }
 
 // First come repair and one copy for each group, the groups as small as can be afforded. What is left goes
-// on direct copies, which save a hop and halve the loss: to trunks, then to whoever has the least slack.
-void Audience::share_out_own_upload(Rate typical_relay) {
+// on direct copies, which save a hop and halve the loss: to trunks first, and among those to whoever a relay
+// would leave the least slack.
+void Audience::share_out_own_upload() {
   struct Claim {
     Subscriber* subscriber;
     Rate cost;
@@ -144,14 +151,14 @@ void Audience::share_out_own_upload(Rate typical_relay) {
   }
   Rate budget =
       (context_.uplink.capacity - context_.mixing) * kOwnShare - demand * kRepairCopiesPerSubscriber;
-  const double quick = typical_relay.bytes_in(kGroupBurst) / kTypicalPacketBytes;
+  const double quick = pool_.typical_capacity().bytes_in(kGroupBurst) / kTypicalPacketBytes;
   const double affordable = budget > Rate{} ? demand / budget : kLargeGroup;
   context_.group_size =
       static_cast<size_t>(std::clamp(std::max(quick, affordable), kSmallGroup, kLargeGroup) + 0.5);
   budget = budget - demand * (1.0 / static_cast<double>(context_.group_size));
 
   std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
-    return std::pair{!claim.subscriber->terms.trunk, claim.subscriber->slack};
+    return std::pair{!claim.subscriber->terms.trunk, claim.subscriber->slack - claim.subscriber->detour};
   });
   for (const Claim& claim : claims) {
     budget = budget - claim.cost;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "route/context.h"
+#include "route/relay_pool.h"
 
 namespace tidemesh {
 
@@ -8,7 +9,7 @@ namespace tidemesh {
 // which of them it serves from its own uplink.
 class Audience {
  public:
-  explicit Audience(RouteContext& context) : context_(context) {}
+  Audience(RouteContext& context, const RelayPool& pool) : context_(context), pool_(pool) {}
 
   // Returns whether the subscriber is new.
   bool admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms);
@@ -21,15 +22,16 @@ class Audience {
   void tell_if_changed(Instant now, StreamRoute& stream);
 
   // Call ten times a second.
-  void review(Instant now, Rate typical_relay);
+  void review(Instant now);
 
  private:
   bool live(Instant now, const StreamRoute& stream) const;
   std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;
   void measure(const StreamRoute& stream, Subscriber& subscriber) const;
-  void share_out_own_upload(Rate typical_relay);
+  void share_out_own_upload();
 
   RouteContext& context_;
+  const RelayPool& pool_;
   bool has_room_ = false;  // for more direct copies
 };
 

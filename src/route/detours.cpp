@@ -30,6 +30,10 @@ constexpr Duration kUsualHopToAnchor = 20ms;
 constexpr Duration kBypassAfter = 1s;
 constexpr double kBypassersAtOnce = 10;
 constexpr Duration kMostDetourToDeputy = 20ms;  // there and back
+constexpr Duration kLateMargin = 12ms;
+constexpr double kChanceIfLate = 0.4;
+// A source with no room serves a newcomer through a hub. At 16 ms, too many crowded round weak sources.
+constexpr Duration kCostOfAHub = 30ms;
 
 bool has_room_for_all(const Mesh& mesh, const StreamRoute& stream) {
   return stream.full_rate() * static_cast<double>(mesh.members().size()) <
@@ -83,24 +87,31 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
       now - upstream->live_since < kBypassAfter) {
     return std::nullopt;
   }
-  const bool pressed =
+  const bool missing =
       stream.miss_price > 0 && upstream->feed.room > kAmpleRoom && has_room_for_all(context_.mesh, stream);
-  const Duration length = std::max(context_.length_through(*upstream), pressed ? stream.age : Duration{});
-  if (!pressed && length < context_.deadline * kTightShare) return std::nullopt;
+  const bool late = std::max(stream.overdue, stream.age + kLateMargin) + kLateMargin > context_.deadline;
+  const Duration length = std::max(context_.length_through(*upstream), missing ? stream.age : Duration{});
+  if (!missing && length < context_.deadline * kTightShare) return std::nullopt;
+  if (!takes_its_turn(*upstream, late)) return std::nullopt;
 
-  // A few at a time, or a whole meeting with slow last miles would take the source's last room together.
-  if (!upstream->feed.source_has_room ||
-      !context_.random.chance(kBypassersAtOnce / static_cast<double>(context_.mesh.members().size())))
-    return std::nullopt;
   const std::optional<Peer> entry = entry_to(now, stream);
   if (!entry) return std::nullopt;
   context_.mesh.want_link(now, *entry);
   if (!is_open(stream, *entry) || stream.takes_from(*entry) || stream.subscriber(*entry)) return std::nullopt;
-  const Duration bypassed =
-      context_.distance(*entry) / 2 + (entry == stream.source ? 0ms : kUsualHopToAnchor);
-  const bool worth_it = bypassed < length - (pressed ? kLeastSavingIfMissing : kLeastBypassSaving) &&
+  const Duration bypassed = context_.distance(*entry) / 2 +
+                            (entry == stream.source ? 0ms : kUsualHopToAnchor) +
+                            (upstream->feed.source_has_room ? 0ms : kCostOfAHub);
+  const bool worth_it = bypassed < length - (missing || late ? kLeastSavingIfMissing : kLeastBypassSaving) &&
                         bypassed < context_.deadline * kHopelessShare;
   return worth_it ? entry : std::nullopt;
+}
+
+// A few at a time, or a whole meeting with slow last miles would take the source's last room together. Those
+// whose frames are already late do not wait.
+bool Detours::takes_its_turn(const Upstream& upstream, bool late) {
+  const double share = kBypassersAtOnce / static_cast<double>(context_.mesh.members().size());
+  if (late) return context_.random.chance(std::max(share, kChanceIfLate));
+  return upstream.feed.source_has_room && context_.random.chance(share);
 }
 
 // The source, unless it is weak or behind a symmetric NAT. Then its first anchor, or one that is clearly

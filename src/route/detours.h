@@ -31,6 +31,7 @@ class Detours {
   void forget(Peer peer) { measured_at_.erase(peer); }
 
  private:
+  bool takes_its_turn(const Upstream& upstream, bool late);
   std::optional<Peer> entry_to(Instant now, const StreamRoute& stream);
   std::optional<Peer> sibling_within(Instant now, const StreamRoute& stream, Duration length);
   std::optional<Peer> quickest_sibling(const StreamRoute& stream, Duration to_beat) const;

@@ -32,6 +32,7 @@ constexpr double kOffersInUsualLoad = 25;
 constexpr float kLossPerE = 0.025f;
 
 constexpr size_t kHubs = 6;
+constexpr Duration kHubBeyondNearest = 12ms;
 constexpr size_t kFewestRelays = 8;
 constexpr size_t kMostRelaysPerCell = 112;
 // A larger audience is split by hash into cells, the same at every gateway, which bounds a relay's links.
@@ -156,7 +157,7 @@ void RelayPool::recruit(Instant now) {
 
   std::map<Peer, std::vector<Peer>> rosters;
   if (!gateways.empty()) {
-    for (const Peer hub : hubs()) rosters[hub] = gateways;
+    for (const Peer hub : hubs(gateways)) rosters[hub] = gateways;
   }
   const size_t cells = std::bit_ceil(divide_up(receivers.size(), kCellSize));
   const auto cell_of = [&](Peer peer) {
@@ -183,8 +184,9 @@ bool RelayPool::fit(Peer peer) const {
   return context_.mesh.link(peer).up && context_.mesh.member(peer).strength >= kWeakestRelay;
 }
 
-// The relays between this node and far gateways.
-std::vector<Peer> RelayPool::hubs() const {
+// The relays between this node and its trunks: its nearest neighbours, and any near trunk. Neighbours share
+// their nearest, so in one town with eleven cameras six members once relayed everything.
+std::vector<Peer> RelayPool::hubs(const std::vector<Peer>& gateways) const {
   std::vector<Peer> hubs;
   for (const Peer peer : context_.mesh.neighbours()) {
     if (fit(peer)) hubs.push_back(peer);
@@ -193,6 +195,10 @@ std::vector<Peer> RelayPool::hubs() const {
     return context_.distance(peer) - (relays_.find(peer) ? kHubLoyalty : 0ms);
   });
   hubs.resize(std::min(hubs.size(), kHubs));
+  for (const Peer gateway : gateways) {
+    const bool near = context_.distance(gateway) <= context_.nearest() + kHubBeyondNearest;
+    if (near && fit(gateway) && !contains(hubs, gateway)) hubs.push_back(gateway);
+  }
   return hubs;
 }
 
@@ -257,6 +263,15 @@ Rate RelayPool::typical_capacity() const {
     if (relay.weight > 0) capacities.push_back(relay.offer.capacity);
   }
   return median(std::move(capacities)).value_or(Rate{});
+}
+
+std::optional<Duration> RelayPool::quickest_path(Peer subscriber) const {
+  std::optional<float> least_ms;
+  for (const Relay& relay : relays_) {
+    const std::optional<float> path_ms = relay.weight > 0 ? relay.path_ms(subscriber) : std::nullopt;
+    if (path_ms && (!least_ms || *path_ms < *least_ms)) least_ms = path_ms;
+  }
+  return least_ms ? std::optional{from_ms(*least_ms)} : std::nullopt;
 }
 
 float RelayPool::utilisation() const {

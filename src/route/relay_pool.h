@@ -80,10 +80,12 @@ class RelayPool {
   // How the relays' upload has grown or shrunk as they change it or fall silent. Recruiting and
   // dismissing them leaves it alone.
   double log_supply() const { return log_supply_; }
+  // One way to the subscriber through the relay that is quickest for it, queues aside.
+  std::optional<Duration> quickest_path(Peer subscriber) const;
 
  private:
   std::vector<Peer> local_relays(Instant now, const std::vector<Peer>& receivers);
-  std::vector<Peer> hubs() const;
+  std::vector<Peer> hubs(const std::vector<Peer>& gateways) const;
   bool fit(Peer peer) const;
   void measure_supply(Instant now);
 

@@ -123,7 +123,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   const bool tenth = tenth_.due(now);
   if (half) context_.measure_usual_loss();
   if (tenth) {
-    audience_.review(now, pool_.typical_capacity());
+    audience_.review(now);
     prices_.review(now);
     close_unneeded_routes();
     duty_.review(now);

@@ -79,9 +79,9 @@ class Router {
   Watchdog watchdog_{context_};
   Gateways gateways_{context_, watchdog_};
   Subscriptions subscriptions_{context_, watchdog_, gateways_};
-  Audience audience_{context_};
-  Succession succession_{context_, gateways_, audience_};
   RelayPool pool_{context_};
+  Audience audience_{context_, pool_};
+  Succession succession_{context_, gateways_, audience_};
   RelayDuty duty_{context_};
   Spreader spreader_{context_, pool_};
   Prices prices_{context_, pool_};

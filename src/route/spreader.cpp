@@ -1,7 +1,5 @@
 #include "route/spreader.h"
 
-#include <cmath>
-
 namespace tidemesh {
 namespace {
 
@@ -16,19 +14,9 @@ constexpr Duration kUsualBacklog = 6ms;
 constexpr Duration kCloggedAbove = 12ms;
 constexpr size_t kTooFewToRelay = 6;
 
-// A relay's chance falls by e for each "patience" of delay, which is a share of the subscriber's slack.
-constexpr double kPatienceShare = 0.25;
-constexpr double kLeastPatienceMs = 6;
-constexpr double kMostPatienceMs = 16;
 constexpr double kDetourInPatiences = 3;
-// A relay that needs the symbol itself costs no extra copy.
-constexpr double kWastedCopyInPatiences = 4;
-constexpr double kReuseInPatiences = 4;
-// These only keep a weight finite, and above zero.
-constexpr double kLeastHandicap = -50;
-constexpr double kMostHandicap = 500;
-
 constexpr Duration kNearRelayCost = 20ms;
+constexpr Duration kUsualRelayCost = 24ms;
 // A relay that would make a frame late is of no use, unless any would: then one cannot do without.
 constexpr Duration kArrivalMargin = 10ms;
 constexpr Duration kCostOfAnyRelay = 45ms;
@@ -37,16 +25,10 @@ constexpr double kDetourForSparesMs = 30;
 constexpr float kWalledShare = 0.05f;
 constexpr float kBusierBy = 0.05f;
 
-// Beyond the direct path, for a copy half-way down a group.
-double added_delay_ms(Instant now, const Relay& relay, const Subscriber& subscriber, size_t group_bytes) {
-  const Duration wait = std::max(relay.busy_until - now, Duration{}) + relay.offer.queue +
-                        relay.offer.capacity.time_for(static_cast<double>(group_bytes) / 2);
-  return *relay.path_ms(subscriber.peer) + to_ms(wait - subscriber.hop);
-}
-
 }  // namespace
 
-Spreader::Spreader(RouteContext& context, const RelayPool& pool) : context_(context), pool_(pool) {}
+Spreader::Spreader(RouteContext& context, const RelayPool& pool)
+    : context_(context), pool_(pool), draw_(context, pool) {}
 
 const Spreader::Plan& Spreader::plan(Instant now, const Job& job,
                                      std::span<const Subscriber* const> subscribers, FrameSoFar& frame) {
@@ -64,7 +46,8 @@ const Spreader::Plan& Spreader::plan(Instant now, const Job& job,
     if (group.send.neediest) send_group(now, job, group);
   }
   for (const Subscriber* subscriber : direct_) {
-    plan_.arrivals.push_back({subscriber, job.backlog + wait_here(job) + subscriber->hop, subscriber->loss});
+    plan_.arrivals.push_back(
+        {subscriber, subscriber->peer, job.backlog + wait_here(job) + subscriber->hop, subscriber->loss});
     plan_.sends.push_back({subscriber->peer, subscriber, subscriber->hop});
   }
   for (const Subscriber* subscriber : subscribers) addressees_[index(subscriber->peer)] = nullptr;
@@ -81,25 +64,17 @@ void Spreader::send_group(Instant now, const Job& job, Group& group) {
   const Duration to_relay = wait_here(job);
   const float relay_loss = context_.mesh.link(relay.peer).loss_out;
   if (const Subscriber* itself = addressee(relay.peer)) {
-    plan_.arrivals.push_back({itself, to_relay + itself->hop, relay_loss});
+    plan_.arrivals.push_back({itself, relay.peer, to_relay + itself->hop, relay_loss});
   }
   if (!group.seated.empty()) relay.given_work_at = std::min(relay.given_work_at, now);
   for (const Subscriber* subscriber : group.seated) {
     relay.busy_until = std::max(relay.busy_until, now) +
                        relay.offer.capacity.time_for(static_cast<double>(job.packet_bytes));
     const Duration wait = to_relay + relay.offer.queue + (relay.busy_until - now);
-    plan_.arrivals.push_back(
-        {subscriber, wait + from_ms(*relay.path_ms(subscriber->peer)), relay_loss + subscriber->loss});
+    plan_.arrivals.push_back({subscriber, relay.peer, wait + from_ms(*relay.path_ms(subscriber->peer)),
+                              relay_loss + subscriber->loss});
   }
   plan_.sends.push_back(std::move(group.send));
-}
-
-// Reports of queues are a tenth of a second old. Chasing differences smaller than the queues themselves
-// would only herd every distributor onto the same relay.
-double Spreader::patience_ms_of(const Subscriber& subscriber, const Job& job) const {
-  const double by_slack =
-      std::clamp(to_ms(subscriber.slack - job.lateness) * kPatienceShare, kLeastPatienceMs, kMostPatienceMs);
-  return by_slack + to_ms(pool_.queue());
 }
 
 size_t Spreader::copies_in(Duration time, const Job& job) const {
@@ -143,11 +118,13 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
 
 void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
   groups_.clear();
+  taken_.clear();
   if (relayed_.empty()) return;
   const size_t count = group_count(job, relayed_.size());
   const size_t quota = divide_up(relayed_.size(), count);
   for (size_t lead = 0; lead < relayed_.size(); lead += quota)
-    add_group(now, job, *relayed_[lead], quota, frame);
+    add_group(now, job, std::span{relayed_}.subspan(lead, std::min(quota, relayed_.size() - lead)), quota,
+              frame);
 
   const auto served_as_relay = [&](const Subscriber* subscriber) { return serve_as_relay(*subscriber); };
   std::erase_if(direct_, served_as_relay);
@@ -161,17 +138,24 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
     const bool pays = !subscriber->direct && subscriber != relayed_.back();
     if (extra_groups > 0 && (pays || needs_another_path(job, *subscriber))) {
       --extra_groups;
-      add_group(now, job, *subscriber, quota, frame);
+      add_group(now, job, {&subscriber, 1}, quota, frame);
       if (join_group(job, *subscriber, kMaxGroupSize)) continue;
     }
     direct_.push_back(subscriber);
   }
 }
 
-void Spreader::add_group(Instant now, const Job& job, const Subscriber& lead, size_t quota,
+void Spreader::add_group(Instant now, const Job& job, std::span<const Subscriber* const> likely, size_t quota,
                          FrameSoFar& frame) {
-  Relay* relay = draw_relay(now, job, lead, quota, frame);
+  Relay* relay = draw_.draw(now, {.stream = job.stream,
+                                  .group = likely,
+                                  .group_bytes = job.packet_bytes * quota,
+                                  .lateness = job.lateness,
+                                  .taken = taken_,
+                                  .used = {frame.relays_used.data(), frame.relays_used.size()},
+                                  .addressees = addressees_});
   if (!relay) return;
+  taken_.push_back(relay->peer);
   groups_.push_back({relay, {.to = relay->peer}});
   if (frame.relays_used.size() < frame.relays_used.static_capacity) frame.relays_used.push_back(relay->peer);
 }
@@ -182,46 +166,6 @@ bool Spreader::serve_as_relay(const Subscriber& subscriber) {
   if (group == groups_.end()) return false;
   if (!group->send.neediest) group->send = {subscriber.peer, &subscriber, subscriber.hop};
   return true;
-}
-
-// By weight, which falls off exponentially with the relay's handicap.
-Relay* Spreader::draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
-                            const FrameSoFar& frame) {
-  if (!context_.tuning.striped) return fixed_relay(job, lead);
-  const double patience_ms = patience_ms_of(lead, job);
-  Relay* drawn = nullptr;
-  double total = 0;
-  for (Relay& relay : pool_.relays()) {
-    if (!can_lead_to(relay, lead)) continue;
-    double handicap = context_.tuning.delay_aware
-                          ? added_delay_ms(now, relay, lead, job.packet_bytes * group_size) / patience_ms
-                          : 0;
-    if (contains(frame.relays_used, relay.peer)) handicap += kReuseInPatiences;
-    if (!addressee(relay.peer)) handicap += kWastedCopyInPatiences;
-    const double weight = relay.weight * std::exp(-std::clamp(handicap, kLeastHandicap, kMostHandicap));
-    total += weight;
-    if (context_.random.unit() * total <= weight) drawn = &relay;
-  }
-  return drawn;
-}
-
-// One tree for each stream, to measure striping against: the same draw every time.
-Relay* Spreader::fixed_relay(const Job& job, const Subscriber& lead) const {
-  Relay* drawn = nullptr;
-  double best = 0;
-  for (Relay& relay : pool_.relays()) {
-    if (!can_lead_to(relay, lead)) continue;
-    const uint64_t pair = uint64_t{static_cast<uint32_t>(job.stream)} << 16 | index(relay.peer);
-    const double score = relay.offer.capacity.kbps() / -std::log(to_unit(scramble(pair)));
-    if (score <= best) continue;
-    best = score;
-    drawn = &relay;
-  }
-  return drawn;
-}
-
-bool Spreader::can_lead_to(const Relay& relay, const Subscriber& lead) const {
-  return relay.weight != 0 && relay.path_ms(lead.peer) && !contains(groups_, &relay, &Group::relay);
 }
 
 const Subscriber* Spreader::addressee(Peer peer) const {
@@ -239,10 +183,12 @@ bool Spreader::kept_for_the_walled(const Relay& relay) const {
   return relay.offer.walled > kWalledShare && relay.offer.utilisation > pool_.utilisation() + kBusierBy;
 }
 
-// Going through a relay costs at least the round trip to it, and only the rest is a detour. But where the
-// nearest relay is far off and there is upload for direct copies, even that much is not worth paying.
+// Going through a relay costs at least the round trip to it, and only the rest is a detour. But even that
+// much is not worth paying for a far relay when another is near, or there is upload for direct copies.
 double Spreader::fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const {
-  if (!subscriber.direct) return 2 * relay.hop_ms;
+  if (!subscriber.direct) {
+    return std::min<double>(2 * relay.hop_ms, to_ms(std::max(subscriber.detour, kUsualRelayCost)));
+  }
   const Duration all_direct =
       context_.uplink.capacity.time_for(static_cast<double>(job.frame_bytes * relayed_.size()));
   return std::min<double>(2 * relay.hop_ms, to_ms(std::max(job.backlog + all_direct, kNearRelayCost)));
@@ -250,15 +196,14 @@ double Spreader::fair_cost_ms(const Job& job, const Subscriber& subscriber, cons
 
 bool Spreader::too_far_round(const Job& job, const Subscriber& subscriber, const Relay& relay) const {
   const float path_ms = *relay.path_ms(subscriber.peer);
-  const double patience_ms = patience_ms_of(subscriber, job);
+  const double patience_ms = draw_.patience_ms(subscriber, job.lateness);
   const double detour_ms = path_ms - to_ms(subscriber.hop) - fair_cost_ms(job, subscriber, relay);
   const double least_ms = needs_another_path(job, subscriber) ? kDetourForSparesMs : 0;
   if (detour_ms > std::clamp<double>(kDetourInPatiences * patience_ms, least_ms, kFarDetourMs)) {
     return true;
   }
 
-  // With no time for a repair, which its slack allows for.
-  const Duration longest_detour = subscriber.slack + 2 * subscriber.hop - job.lateness - kArrivalMargin;
+  const Duration longest_detour = subscriber.leeway() - job.lateness - kArrivalMargin;
   return from_ms(path_ms) - subscriber.hop > std::max(longest_detour, kCostOfAnyRelay);
 }
 

@@ -3,7 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "route/context.h"
-#include "route/relay_pool.h"
+#include "route/relay_draw.h"
 
 namespace tidemesh {
 
@@ -39,6 +39,7 @@ class Spreader {
 
   struct Arrival {
     const Subscriber* subscriber;
+    Peer first_hop;
     Duration after;  // queues included, as far as they are known
     float loss;
   };
@@ -58,17 +59,13 @@ class Spreader {
     boost::container::static_vector<const Subscriber*, kMaxGroupSize> seated;
   };
 
-  double patience_ms_of(const Subscriber& subscriber, const Job& job) const;
   size_t copies_in(Duration time, const Job& job) const;
   size_t group_count(const Job& job, size_t subscribers) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
-  void add_group(Instant now, const Job& job, const Subscriber& lead, size_t quota, FrameSoFar& frame);
+  void add_group(Instant now, const Job& job, std::span<const Subscriber* const> likely, size_t quota,
+                 FrameSoFar& frame);
   bool serve_as_relay(const Subscriber& subscriber);
-  Relay* draw_relay(Instant now, const Job& job, const Subscriber& lead, size_t group_size,
-                    const FrameSoFar& frame);
-  Relay* fixed_relay(const Job& job, const Subscriber& lead) const;
-  bool can_lead_to(const Relay& relay, const Subscriber& lead) const;
   const Subscriber* addressee(Peer peer) const;
   bool needs_another_path(const Job& job, const Subscriber& subscriber) const;
   bool kept_for_the_walled(const Relay& relay) const;
@@ -80,11 +77,13 @@ class Spreader {
 
   RouteContext& context_;
   const RelayPool& pool_;
+  RelayDraw draw_;
 
   std::vector<const Subscriber*> addressees_;  // by peer, while a plan is being made
   std::vector<const Subscriber*> direct_;
   std::vector<const Subscriber*> relayed_;
   std::vector<Group> groups_;
+  std::vector<Peer> taken_;  // their relays
   Plan plan_;
 };
 

@@ -33,12 +33,15 @@ struct Subscriber {
   // Worked out from the above and the link, ten times a second.
   Duration hop{};         // one way, by the direct link
   Duration slack{};       // what a typical frame has to spare after reaching its dependents with one repair
+  Duration detour{};      // what the quickest relay adds to the hop; a whole deadline if there is none
   float loss = 0;         // on the direct link
   float persistence = 0;  // the chance that one loss follows another here; zero unless they come in runs
   bool direct = false;    // worth this node's own upload, rather than a relay's
   Paths paths = Paths::one;
   bool hopeless = false;  // no rate would satisfy it
 
+  // What a typical frame has to spare if it needs no repair.
+  Duration leeway() const { return slack + 2 * hop; }
   bool takes(uint8_t layer) const { return layer < terms.layers; }
 };
 

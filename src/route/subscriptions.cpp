@@ -15,7 +15,8 @@ constexpr Duration kResumeWithin = 1s;
 constexpr Duration kClockSettles = 2s;
 constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
-constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
+constexpr Duration kLeastLeeway = 8ms;  // what receivers take off the deadline for their clocks
+constexpr Duration kRelayHop = 12ms;    // what going through a relay typically adds
 
 // A wait for repair here is a wait for every subscriber too.
 uint8_t with_subscribers(const StreamRoute& stream, uint8_t own, uint8_t Subscribe::*price) {
@@ -24,9 +25,11 @@ uint8_t with_subscribers(const StreamRoute& stream, uint8_t own, uint8_t Subscri
   return static_cast<uint8_t>(std::min(sum, UINT8_MAX));
 }
 
-Duration onward(const StreamRoute& stream) {
+// To the furthest of those that can be reached in the time that is left.
+Duration onward(const StreamRoute& stream, Duration left) {
   Duration longest{};
   for (const Subscriber& s : stream.subscribers) {
+    if (s.hop + s.terms.onward > left) continue;
     longest = std::max(longest, s.hop + s.terms.onward + (s.direct ? Duration{} : kRelayHop));
   }
   return longest;
@@ -167,7 +170,8 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                 Subscribe{.stream = stream.id,
                           .trunk = upstream.trunk,
                           .dependents = stream.dependents(),
-                          .onward = onward(stream),
+                          .onward = onward(
+                              stream, context_.deadline - kLeastLeeway - context_.length_through(upstream)),
                           .first_ask = stream.first_ask,
                           .last_ask = stream.last_ask,
                           .guarded_within = stream.guarded_within,
