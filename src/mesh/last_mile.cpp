@@ -43,15 +43,16 @@ void LastMile::add_sample(const DelaySample& sample) {
 // With no link that has seen it empty, the eldest will have to do: a node's first opens before it has sent
 // much. But a queue that stands still is a full one, which shows by what it drops, even if others have filled
 // it.
-void LastMile::Queue::trust_eldest(Instant link_opened) {
+void LastMile::Queue::trust_eldest(Instant now, Instant link_opened) {
   eldest_opened = std::min(eldest_opened, link_opened);
   if (recent_losses.lost + kLossesByLuck > kFullQueueLoses * recent_losses.expected) return;
   empty_at = std::max(empty_at, std::exchange(eldest_opened, kNever));
+  heard_at = now;
 }
 
 void LastMile::add_queue(Instant now, Instant link_opened, const DelaySample& sample) {
   Queue& queue = ways_[static_cast<size_t>(sample.direction)];
-  if (now > queue.heard_at + kQueueRemembered) queue.trust_eldest(link_opened);
+  if (now > queue.heard_at + kQueueRemembered) queue.trust_eldest(now, link_opened);
   if (link_opened > queue.empty_at) return;
   queue.heard_at = now;
   if (sample.queued <= 0ms) queue.empty_at = std::max(queue.empty_at, sample.at - kFirstTimings);

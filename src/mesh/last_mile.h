@@ -54,7 +54,7 @@ class LastMile {
     Instant eldest_opened = kNever;  // of the others, while none of those is heard
     LossTally recent_losses;
 
-    void trust_eldest(Instant link_opened);
+    void trust_eldest(Instant now, Instant link_opened);
   };
 
   bool may_be_flooded_unseen(Instant now) const;

@@ -54,6 +54,8 @@ TEST_P(ChaosSeed, PlaysNothingWrongLateOrOutOfOrder) {
 
 // The first small ones, everyday and harsh: large ones would take minutes under the sanitizers.
 INSTANTIATE_TEST_SUITE_P(Small, ChaosSeed, testing::Values(2, 7, 9, 10, 13, 14, 15, 20, 23, 25, 26, 27));
+// It once played frames late.
+INSTANTIATE_TEST_SUITE_P(Found, ChaosSeed, testing::Values(20051));
 
 }  // namespace
 }  // namespace tidemesh::lab
