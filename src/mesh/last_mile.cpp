@@ -12,6 +12,7 @@ constexpr Duration kQueueRemembered = 3s;
 constexpr int kSamplesPerPeriod = 4;
 constexpr Duration kFirstTimings = 50ms;  // that a new link takes to make a few
 
+constexpr Duration kPassingBurst = 30ms;  // a key frame on a slow downlink
 constexpr Duration kLongestQueue = 500ms;
 constexpr Duration kFloodBreak = 500ms;
 constexpr uint32_t kFloodDatagrams = 10;
@@ -81,11 +82,13 @@ Duration LastMile::queues(Instant now, Instant link_opened) const {
   if (may_be_flooded_unseen(now)) return kLongestQueue;
   Duration total{};
   for (const Queue& queue : ways_) {
-    total += std::max(now < queue.since + kQueueRemembered ? queue.latest : 0ms,
-                      link_opened > queue.empty_at ? kUnknownQueue : 0ms);
+    const Duration seen = now < queue.since + kQueueRemembered ? queue.latest : 0ms;
+    const bool watched = now <= queue.heard_at + kQueueRemembered;
+    total += std::max(seen, link_opened <= queue.empty_at ? 0ms : watched ? kLeastQueue : kUnknownQueue);
   }
   // Links that opened behind a queue see none, and a node that started behind one has no others.
-  return std::max(total, std::min(busy_.length(now), kLongestQueue));
+  const Duration busy = busy_.length(now);
+  return busy < kPassingBurst ? total : std::max(total, std::min(busy, kLongestQueue));
 }
 
 std::optional<DelaySample> LastMile::poll_delay_sample() {

@@ -20,7 +20,8 @@ struct LossTally {
 // What all of this node's links have in common: its own last mile.
 class LastMile {
  public:
-  static constexpr Duration kUnknownQueue = 1ms;  // the least that a timing can tell of
+  static constexpr Duration kLeastQueue = 1ms;  // that a timing can tell of
+  static constexpr Duration kUnknownQueue = 100ms;
 
   explicit LastMile(Instant now) : started_at_(now) {}
 

@@ -26,10 +26,11 @@ constexpr double kHeavyJitterAllowance = 0.25;
 constexpr double kDriftInDoubt = 300e-6;
 // Both ends must tell of empty last miles for this long, since news of a queue lags behind it.
 constexpr Duration kCalmToVouch = 250ms;
+constexpr Duration kYouth = 2s;  // by then, at least the size of a queue is known
 // While there are queues the floor is seldom seen, and may move unnoticed. A share of them allows for that.
 constexpr double kMostUnrestMs = 3;
 constexpr double kUnrestAllowance = 0.25;
-constexpr double kUnrestFadesPerMs = 0.001;
+constexpr double kUnrestMemoryMs = 1000;
 constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;
@@ -91,8 +92,8 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
 
 void LinkClock::note_queues(Instant now, double queued_ms, Duration queues) {
   if (queues >= kFullLastMile) full_at_ = now;
-  unrest_ms_ = std::max(unrest_ms_, std::min(to_ms(queues - LastMile::kUnknownQueue), kMostUnrestMs));
-  const bool calm = queues < LastMile::kUnknownQueue && !was_lately_full(now);
+  unrest_ms_ = std::max(unrest_ms_, to_ms(queues));
+  const bool calm = queues < LastMile::kLeastQueue && !was_lately_full(now);
   calm_since_ = calm ? std::min(calm_since_, now) : kNever;
   vouched_ |= calm && now - calm_since_ >= kCalmToVouch && queued_ms < kStepMs + jitter_ms_;
 }
@@ -119,15 +120,22 @@ ClockOffset LinkClock::offset(Instant now) const {
 
 double LinkClock::error_ms(double gap) const {
   const uint32_t timings = std::min(ways_[0].count, ways_[1].count);
-  if (timings < kTimingsToTrust || !vouched_) return std::max(gap, 0.0) / 2 + kRoundingMs;
-  return std::max(gap - base_ms_, 0.0) / 2 + kRoundingMs +
+  if (timings < kTimingsToTrust) return std::max(gap, 0.0) / 2 + kRoundingMs;
+  return (std::max(gap - base_ms_, 0.0) + hidden_ms()) / 2 + kRoundingMs +
          jitter_ms_ * std::max(kJitterAllowance / timings, kPairAllowance / std::sqrt(timings));
+}
+
+// How much of the base may be a queue that is older than the link.
+double LinkClock::hidden_ms() const {
+  if (vouched_) return 0;
+  return aged_to_ - ready_at_ < kYouth ? base_ms_ : std::min(base_ms_, kQueueMargin * unrest_ms_);
 }
 
 // For rare bad luck. The drift is measured without it, or it would keep the drift in doubt and so itself up.
 double LinkClock::caution_ms() const {
   const double timings = std::min(ways_[0].count, ways_[1].count);
-  return kFirstQueueMs / (timings * timings * timings) + kUnrestAllowance * unrest_ms_ +
+  return kFirstQueueMs / (timings * timings * timings) +
+         kUnrestAllowance * std::min(unrest_ms_, kMostUnrestMs) +
          kHeavyJitterAllowance * std::max(jitter_ms_ - kHeavyJitterMs, 0.0) *
              ramp(drift_error_, kDriftInDoubt, 2 * kDriftInDoubt);
 }
@@ -142,7 +150,7 @@ void LinkClock::age(Instant now) {
   const double drift_explains_ms = std::abs(2 * drift_error_ * elapsed_ms);
   crept_ms_ -= std::clamp(crept_ms_, -drift_explains_ms, drift_explains_ms);
   drift_error_ += kDriftWanderPerMs * elapsed_ms;
-  unrest_ms_ = std::max(unrest_ms_ - kUnrestFadesPerMs * elapsed_ms, 0.0);
+  unrest_ms_ /= 1 + std::abs(elapsed_ms) / kUnrestMemoryMs;
 }
 
 void LinkClock::tighten(Bound& bound, double apparent_ms) {

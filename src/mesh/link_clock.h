@@ -66,6 +66,7 @@ class LinkClock {
   double gap_ms() const { return ways_[0].least_ms + ways_[1].least_ms; }
   double middle_ms() const { return (ways_[0].least_ms - ways_[1].least_ms) / 2; }
   double error_ms(double gap) const;
+  double hidden_ms() const;
   double caution_ms() const;
   double loosening(Way way) const;
   bool was_lately_full(Instant now) const;
