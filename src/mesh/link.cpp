@@ -37,6 +37,10 @@ Instant Link::missed_due(const LinkView& view) const {
   return std::max(unanswered_since + view.rtt + kAskEvery, missed_at + kAskEveryWhileDown);
 }
 
+bool Link::is_short_of_timings(Instant now) const {
+  return meter.clock().is_relearning(now) && now > meter.timing_arrived_at() + kKeepAliveWhileRelearning;
+}
+
 Instant Link::keep_alive_due() const {
   if (meter.clock().is_relearning(timed_at)) return timed_at + kKeepAliveWhileRelearning;
   return std::clamp(meter.timing_arrived_at() + kTurnAfter, timed_at + kSoonestKeepAlive,

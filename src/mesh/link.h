@@ -24,6 +24,8 @@ struct Link {
   Instant keep_alive_due() const;
   // When to report the peer as missed, which is done a few times as its silence begins.
   Instant missed_due(const LinkView& view) const;
+  // The clock needs more timings than the peer is sending of its own accord.
+  bool is_short_of_timings(Instant now) const;
   bool is_timing_due(Instant now) const { return must_time || now >= timed_at + kTimingEvery; }
 
   static constexpr Duration kTimingEvery = 100ms;

@@ -28,9 +28,8 @@ constexpr double kDriftInDoubt = 300e-6;
 constexpr Duration kCalmToVouch = 250ms;
 constexpr Duration kYouth = 2s;  // by then, at least the size of a queue is known
 // While there are queues the floor is seldom seen, and may move unnoticed. A share of them allows for that.
-constexpr double kMostUnrestMs = 3;
 constexpr double kUnrestAllowance = 0.25;
-constexpr double kUnrestMemoryMs = 1000;
+constexpr double kMostUnrestMs = 3;
 constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
 constexpr double kStepMs = 1.5;
@@ -63,6 +62,8 @@ bool are_alike_rises(double a_ms, double b_ms, double noise_ms) {
 }  // namespace
 
 Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Duration queues) {
+  // What a link that is about to be vouched for has heard of must not fade before then.
+  if (vouched_ || queues >= LastMile::kLeastQueue) unrest_ms_ /= 1 + to_seconds(abs(now - aged_to_));
   age(now);
   Bound& bound = ways_[static_cast<size_t>(way)];
   const double apparent_ms = to_ms(apparent) + loosening(way) * to_ms(now - at);
@@ -74,7 +75,8 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   }
 
   const double queued_ms = apparent_ms - bound.least_ms;
-  note_queues(now, queued_ms, queues);
+  if (queued_ms < kStepMs + jitter_ms_) bound.unqueued_at = at;
+  note_queues(now, queues);
   if (queued_ms < 2 * kStepMs + fall_ms_ / 5) bound.met_at = now;
   update_jitter(bound, apparent_ms);
   bound.period = {std::min(bound.period.least_ms, queued_ms), bound.period.sum_ms + queued_ms,
@@ -90,12 +92,15 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   return from_ms(queued_ms);
 }
 
-void LinkClock::note_queues(Instant now, double queued_ms, Duration queues) {
+void LinkClock::note_queues(Instant now, Duration queues) {
   if (queues >= kFullLastMile) full_at_ = now;
   unrest_ms_ = std::max(unrest_ms_, to_ms(queues));
   const bool calm = queues < LastMile::kLeastQueue && !was_lately_full(now);
   calm_since_ = calm ? std::min(calm_since_, now) : kNever;
-  vouched_ |= calm && now - calm_since_ >= kCalmToVouch && queued_ms < kStepMs + jitter_ms_;
+  if (vouched_ || !calm || now - calm_since_ < kCalmToVouch) return;
+  if (std::min(ways_[0].unqueued_at, ways_[1].unqueued_at) < calm_since_) return;
+  vouched_ = true;
+  unrest_ms_ = 0;
 }
 
 bool LinkClock::was_lately_full(Instant now) const { return now < full_at_ + kFullRemembered; }
@@ -136,6 +141,7 @@ double LinkClock::caution_ms() const {
   const double timings = std::min(ways_[0].count, ways_[1].count);
   return kFirstQueueMs / (timings * timings * timings) +
          kUnrestAllowance * std::min(unrest_ms_, kMostUnrestMs) +
+
          kHeavyJitterAllowance * std::max(jitter_ms_ - kHeavyJitterMs, 0.0) *
              ramp(drift_error_, kDriftInDoubt, 2 * kDriftInDoubt);
 }
@@ -150,7 +156,6 @@ void LinkClock::age(Instant now) {
   const double drift_explains_ms = std::abs(2 * drift_error_ * elapsed_ms);
   crept_ms_ -= std::clamp(crept_ms_, -drift_explains_ms, drift_explains_ms);
   drift_error_ += kDriftWanderPerMs * elapsed_ms;
-  unrest_ms_ /= 1 + std::abs(elapsed_ms) / kUnrestMemoryMs;
 }
 
 void LinkClock::tighten(Bound& bound, double apparent_ms) {

@@ -51,8 +51,9 @@ class LinkClock {
     double latest_ms = 0;
     // How far it lies below every other timing: the path may have been shorter for an instant.
     double lone_ms = 0;
-    double tightened_ms = 0;    // during the present fall, or else by the latest timing
-    Instant met_at = kLongAgo;  // when a timing last came near it
+    double tightened_ms = 0;         // during the present fall, or else by the latest timing
+    Instant met_at = kLongAgo;       // when a timing last came near it
+    Instant unqueued_at = kLongAgo;  // when one that came within the jitter of it passed this host
     uint32_t count = 0;
     Period period;
   };
@@ -74,7 +75,7 @@ class LinkClock {
   void tighten(Bound& bound, double apparent_ms);
   void update_jitter(Bound& bound, double apparent_ms);
   void shift_both(double ms);
-  void note_queues(Instant now, double queued_ms, Duration queues);
+  void note_queues(Instant now, Duration queues);
   void update_base(Instant now);
   void settle_fall(Instant now);
   void update_drift(Instant now);
