@@ -14,12 +14,15 @@ constexpr Duration kFirstTimings = 50ms;  // that a new link takes to make a few
 
 constexpr Duration kPassingBurst = 30ms;  // a key frame on a slow downlink
 constexpr Duration kLongestQueue = 500ms;
-constexpr Duration kFloodBreak = 500ms;
-constexpr uint32_t kFloodDatagrams = 10;
-constexpr float kOverflowLoss = 0.04f;
-constexpr float kRecentLossMemory = 200;
-constexpr float kFullQueueLoses = 0.2f;
+
+// A last mile that loses more than this may be full. Where much of what comes is junk, less is suspect.
+constexpr float kMostLoss = 0.2f;
+constexpr float kMostLossInAFlood = 0.04f;
 constexpr float kLossesByLuck = 3;
+constexpr float kRecentLossMemory = 400;
+constexpr float kFloodShare = 0.25f;
+constexpr float kJunkMemory = 32;
+
 constexpr float kLossMemory = 8000;
 constexpr float kWeightOfMean = 200;
 // Assumed until something has been measured: unprotected frames cost more than needless parity.
@@ -41,19 +44,16 @@ void LastMile::add_sample(const DelaySample& sample) {
   samples_.push_back(sample);
 }
 
-// With no link that has seen it empty, the eldest will have to do: a node's first opens before it has sent
-// much. But a queue that stands still is a full one, which shows by what it drops, even if others have filled
-// it.
-void LastMile::Queue::trust_eldest(Instant now, Instant link_opened) {
-  eldest_opened = std::min(eldest_opened, link_opened);
-  if (recent_losses.lost + kLossesByLuck > kFullQueueLoses * recent_losses.expected) return;
-  empty_at = std::max(empty_at, std::exchange(eldest_opened, kNever));
-  heard_at = now;
-}
-
 void LastMile::add_queue(Instant now, Instant link_opened, const DelaySample& sample) {
   Queue& queue = ways_[static_cast<size_t>(sample.direction)];
-  if (now > queue.heard_at + kQueueRemembered) queue.trust_eldest(now, link_opened);
+  // With no link that has seen it empty, the eldest will have to do: a node's first opens before it has sent
+  // much.
+  if (now > queue.heard_at + kQueueRemembered) {
+    queue.eldest_opened = std::min(queue.eldest_opened, link_opened);
+    if (may_be_overflowing(sample.direction)) return;
+    queue.empty_at = std::max(queue.empty_at, std::exchange(queue.eldest_opened, kNever));
+    queue.heard_at = now;
+  }
   if (link_opened > queue.empty_at) return;
   queue.heard_at = now;
   if (sample.queued <= 0ms) queue.empty_at = std::max(queue.empty_at, sample.at - kFirstTimings);
@@ -64,22 +64,21 @@ void LastMile::add_queue(Instant now, Instant link_opened, const DelaySample& sa
   queue.count = 0;
 }
 
-void LastMile::add_junk(Instant now) {
-  if (now > std::max(junk_at_, started_at_) + kFloodBreak) return;
-  junk_at_ = now;
-  junk_since_start_ += junk_since_start_ < kFloodDatagrams;
+// A queue that stands still is a full one, and shows by what it drops, even if others have filled it.
+bool LastMile::may_be_overflowing(DelaySample::Direction direction) const {
+  const LossTally& losses = ways_[static_cast<size_t>(direction)].recent_losses;
+  const bool flooded = direction == DelaySample::Direction::in && junk_share_ > kFloodShare;
+  return losses.lost + kLossesByLuck > (flooded ? kMostLossInAFlood : kMostLoss) * losses.expected;
 }
 
-// A flood that is older than the node may have filled its downlink before any link could notice. It is given
-// the benefit of no doubt until enough datagrams have come to show that none are being dropped.
-bool LastMile::may_be_flooded_unseen(Instant now) const {
-  if (junk_since_start_ < kFloodDatagrams || now > junk_at_ + kFloodBreak) return false;
-  const LossTally& in = losses_[static_cast<size_t>(DelaySample::Direction::in)];
-  return in.expected < kWeightOfMean || in.lost > kOverflowLoss * in.expected;
+void LastMile::add_arrival(Instant arrived, size_t bytes) {
+  busy_.add(arrived, bytes);
+  junk_share_ -= junk_share_ / kJunkMemory;
 }
+
+void LastMile::add_junk() { junk_share_ += 1 / kJunkMemory; }
 
 Duration LastMile::queues(Instant now, Instant link_opened) const {
-  if (may_be_flooded_unseen(now)) return kLongestQueue;
   Duration total{};
   for (const Queue& queue : ways_) {
     const Duration seen = now < queue.since + kQueueRemembered ? queue.latest : 0ms;

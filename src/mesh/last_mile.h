@@ -23,17 +23,15 @@ class LastMile {
   static constexpr Duration kLeastQueue = 1ms;  // that a timing can tell of
   static constexpr Duration kUnknownQueue = 100ms;
 
-  explicit LastMile(Instant now) : started_at_(now) {}
-
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();
 
   // Heeded only from a link that has seen this last mile empty: any other may have opened behind a queue.
   void add_queue(Instant now, Instant link_opened, const DelaySample& sample);
   // Every datagram, whatever it holds.
-  void add_arrival(Instant arrived, size_t bytes) { busy_.add(arrived, bytes); }
-  // A datagram that no member can have sent.
-  void add_junk(Instant now);
+  void add_arrival(Instant arrived, size_t bytes);
+  // The latest of them was not a member's, or was a copy.
+  void add_junk();
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
   // Never zero until both have been seen empty since the link that asks was opened.
   Duration queues(Instant now, Instant link_opened) const;
@@ -54,17 +52,13 @@ class LastMile {
     Instant empty_at = kLongAgo;     // links that were open by then have seen it empty
     Instant eldest_opened = kNever;  // of the others, while none of those is heard
     LossTally recent_losses;
-
-    void trust_eldest(Instant now, Instant link_opened);
   };
 
-  bool may_be_flooded_unseen(Instant now) const;
+  bool may_be_overflowing(DelaySample::Direction direction) const;
 
-  Instant started_at_;
   BusyPeriod busy_;
   DownlinkStrain strain_;
-  Instant junk_at_ = kLongAgo;
-  uint32_t junk_since_start_ = 0;  // without a break
+  float junk_share_ = 0;
   std::array<Queue, 2> ways_;
   std::deque<DelaySample> samples_;
   std::array<LossTally, 2> losses_;

@@ -140,7 +140,7 @@ double LinkClock::hidden_ms() const {
 double LinkClock::caution_ms() const {
   const double timings = std::min(ways_[0].count, ways_[1].count);
   return kFirstQueueMs / (timings * timings * timings) +
-         kUnrestAllowance * std::min(unrest_ms_, kMostUnrestMs) +
+         kUnrestAllowance * std::clamp(unrest_ms_ - jitter_ms_, 0.0, kMostUnrestMs) +
 
          kHeavyJitterAllowance * std::max(jitter_ms_ - kHeavyJitterMs, 0.0) *
              ramp(drift_error_, kDriftInDoubt, 2 * kDriftInDoubt);

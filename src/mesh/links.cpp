@@ -132,6 +132,7 @@ std::optional<Links::Arrival> Links::open(Instant now, Instant arrived, const Ad
   if (opened && at_home) link.path.heard_at_home(now);
   if (!opened || opened->order == Session::Order::repeated) {
     ++counters_.bad_datagrams;
+    last_mile_.add_junk();
     return std::nullopt;
   }
 

@@ -31,7 +31,7 @@ std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived
     if (!finished) {
       ++parts.counters.bad_datagrams;
       // Those who knew an earlier run at this address go on sending for a while, but use low slots.
-      if (static_cast<size_t>(slot) > 2 * kMaxMembers) parts.links.last_mile().add_junk(now);
+      if (static_cast<size_t>(slot) > 2 * kMaxMembers) parts.links.last_mile().add_junk();
       return std::nullopt;
     }
   }
