@@ -6,6 +6,8 @@
 #include "node/node.h"
 
 #include <deque>
+#include <map>
+#include <utility>
 
 #include "relay/overlay.h"
 #include "target.h"
@@ -15,10 +17,20 @@ namespace {
 
 constexpr size_t kSource = 0;
 constexpr size_t kAttacker = 1;
-constexpr size_t kNodes = 5;
+
 constexpr Duration kStep = 5ms;
 constexpr size_t kMostOverheard = 256;
 constexpr Duration kLongestCall = 6s;
+
+struct Shape {
+  size_t nodes;
+  size_t cameras;
+  Duration deadline;
+  size_t frames_to_settle;  // of the honest source's, played
+};
+constexpr Shape kRelayedCall{5, 2, 150ms, 20};
+// So many cameras, and so little time to ask, that viewers take guardians and are sent mixes.
+constexpr Shape kGuardedCall{8, 8, 50ms, 120};
 
 // Every node's delivery, so that the attacker hears all that is said and can speak through its own mesh.
 class Tapped : public Overlay {
@@ -31,16 +43,20 @@ class Tapped : public Overlay {
     return std::make_unique<Tapped>(context, now);
   }
   void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) override {
-    // Kept apart by their first record, or media would crowd out all else.
-    std::deque<Bytes>& alike = overheard[payload[0] % overheard.size()];
+    overhear(payload);
+    Overlay::handle_payload(now, arrived, from, payload);
+  }
+
+  // Kept apart by their first record, or media would crowd out all else.
+  static void overhear(ByteView payload) {
+    std::deque<Bytes>& alike = overheard[payload[0]];
     alike.emplace_front(payload.begin(), payload.end());
     if (alike.size() > kMostOverheard) alike.pop_back();
-    Overlay::handle_payload(now, arrived, from, payload);
   }
 
   Mesh& mesh;
   static inline Tapped* newest = nullptr;
-  static inline std::array<std::deque<Bytes>, 13> overheard;
+  static inline std::map<uint8_t, std::deque<Bytes>> overheard;
 };
 
 Bytes honest_frame(FrameNumber number) {
@@ -69,21 +85,23 @@ void alter(Bytes& payload, Reader& in) {
 
 class Call {
  public:
-  Call() {
+  explicit Call(const Shape& shape) : shape_(shape), nodes_(shape.nodes) {
     Tapped::overheard = {};
-    for (uint8_t host = 0; host < kNodes; ++host) {
+    for (uint8_t host = 0; host < nodes_.size(); ++host) {
       const Rate cap = Rate::from_kbps(host == kAttacker ? 20'000 : host == kSource ? 1200 : 3000);
-      Node& node = nodes_[host].emplace(NodeConfig{.identity = {host, 1},
-                                                   .entropy = {host, 2},
-                                                   .invitation = {{1}, 150ms, {Address::v4(kSource, 1)}},
-                                                   .cap = cap,
-                                                   .delivery = Tapped::make},
-                                        now_);
+      Node& node =
+          nodes_[host].emplace(NodeConfig{.identity = {host, 1},
+                                          .entropy = {host, 2},
+                                          .invitation = {{1}, shape.deadline, {Address::v4(kSource, 1)}},
+                                          .cap = cap,
+                                          .delivery = Tapped::make},
+                               now_);
       if (host == kAttacker) attacker_ = Tapped::newest;
-      if (host <= kAttacker) node.set_camera(now_, RateRange{Rate::from_kbps(100), Rate::from_kbps(400)});
+      if (host < shape.cameras) node.set_camera(now_, RateRange{Rate::from_kbps(100), Rate::from_kbps(400)});
       node.watch(now_, {.all_others = true});
     }
-    while (played_ < 20) step();
+    while (played_ < shape.frames_to_settle && !is_over()) step();
+    imagine_rare_records();
   }
 
   void act(Reader& in) {
@@ -101,16 +119,17 @@ class Call {
 
   void step() {
     now_ += kStep;
+    for (auto& [from, datagram] : std::exchange(on_the_way_, {})) deliver(from, datagram);
     if (now_.time_since_epoch() % 40ms == 0ms) {
-      for (const size_t host : {kSource, kAttacker}) {
+      for (size_t host = 0; host < shape_.cameras; ++host) {
         (void)nodes_[host]->publish(now_, now_, Track::video, {.key = true}, honest_frame(frames_));
       }
       ++frames_;
     }
-    for (size_t host = 0; host < kNodes; ++host) {
+    for (size_t host = 0; host < nodes_.size(); ++host) {
       Node& node = *nodes_[host];
       if (node.next_wake() <= now_) node.handle_timeout(now_);
-      for (Datagram out; node.poll_transmit(now_, out);) deliver(host, out);
+      for (Datagram out; node.poll_transmit(now_, out);) on_the_way_.emplace_back(host, out);
       while (const std::optional<Event> event = node.poll_event()) {
         const auto* frame = std::get_if<PlayFrame>(&*event);
         if (!frame || frame->source != nodes_[kSource]->id()) continue;
@@ -123,10 +142,24 @@ class Call {
   bool is_over() const { return now_ > kStart + kLongestCall; }
 
  private:
+  // An honest call sends these seldom, or only behind other records.
+  void imagine_rare_records() const {
+    Guard guard{.interval = kStep};
+    for (const std::optional<Node>& node : nodes_) guard.seats.push_back(node->own_stream(Track::video));
+    std::vector<Message> messages{guard, Cover{guard.seats}};
+    for (const StreamId stream : guard.seats) messages.emplace_back(Refusal{run_of(stream)});
+    for (const Message& message : messages) {
+      Bytes payload;
+      Writer out{payload};
+      write_message(out, message);
+      Tapped::overhear(payload);
+    }
+  }
+
   static Bytes altered_copy(Reader& in) {
-    const std::deque<Bytes>& alike = Tapped::overheard[in.u8() % Tapped::overheard.size()];
+    const std::deque<Bytes>& alike =
+        std::next(Tapped::overheard.begin(), in.u8() % std::ssize(Tapped::overheard))->second;
     const size_t age = in.u8();
-    if (alike.empty()) return {};
     Bytes payload = alike[age % alike.size()];
     for (int edits = in.u8() % 4; edits > 0; --edits) alter(payload, in);
     payload.resize(std::min(payload.size(), kMaxPayloadBytes));
@@ -153,14 +186,16 @@ class Call {
   }
 
   void deliver(size_t from, Datagram& datagram) {
-    if (datagram.to.v4_ip() >= kNodes) return;
+    if (datagram.to.v4_ip() >= nodes_.size()) return;
     nodes_[datagram.to.v4_ip()]->handle_datagram(now_, now_, Address::v4(static_cast<uint32_t>(from), 1),
                                                  {datagram.bytes.data(), datagram.size});
   }
 
   static constexpr Instant kStart{1000s};
   Instant now_ = kStart;
-  std::array<std::optional<Node>, kNodes> nodes_;
+  Shape shape_;
+  std::vector<std::optional<Node>> nodes_;
+  std::vector<std::pair<size_t, Datagram>> on_the_way_;  // for one step
   Tapped* attacker_ = nullptr;
   FrameNumber frames_ = 0;
   size_t played_ = 0;
@@ -169,11 +204,16 @@ class Call {
 }  // namespace
 
 void run(ByteView input) {
-  Call call;
-  for (Reader in{input}; !in.empty() && !call.is_over();) call.act(in);
+  Reader in{input};
+  Call call{in.u8() % 4 == 0 ? kGuardedCall : kRelayedCall};
+  while (!in.empty() && !call.is_over()) call.act(in);
   for (int steps = 0; steps < 40; ++steps) call.step();
 }
 
-std::vector<Bytes> seeds() { return noise(8, 3000); }
+std::vector<Bytes> seeds() {
+  std::vector<Bytes> scripts = noise(8, 3000);
+  for (size_t first = 0; first < scripts.size(); ++first) scripts[first][0] = static_cast<uint8_t>(first);
+  return scripts;
+}
 
 }  // namespace tidemesh::fuzz
