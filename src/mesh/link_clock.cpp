@@ -22,7 +22,7 @@ constexpr double kPairAllowance = 2.2;
 constexpr double kFirstQueueMs = 300;
 // While the drift is in doubt old timings are worth little, and under heavy jitter the new ones are too few.
 constexpr double kHeavyJitterMs = 2.5;
-constexpr double kHeavyJitterAllowance = 0.25;
+constexpr double kHeavyJitterAllowance = 0.1;
 constexpr double kDriftInDoubt = 300e-6;
 // Both ends must tell of empty last miles for this long, since news of a queue lags behind it.
 constexpr Duration kCalmToVouch = 250ms;
