@@ -144,7 +144,7 @@ void Audience::share_out_own_upload() {
   for (StreamRoute& stream : context_.streams) {
     for (Subscriber& subscriber : stream.subscribers) {
       subscriber.direct = false;
-      if (stream.age + subscriber.hop + kLeastRoom > context_.deadline && !subscriber.terms.trunk) continue;
+      if (stream.age + subscriber.hop + kLeastRoom > context_.deadline) continue;
       demand = demand + stream.rate;
       claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
     }

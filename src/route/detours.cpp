@@ -47,6 +47,14 @@ Detours::Detours(RouteContext& context, const Gateways& gateways) : context_(con
 std::optional<Peer> Detours::shortcut(Instant now, const StreamRoute& stream) {
   const Duration direct = context_.distance(*stream.source) / 2;
   if (!context_.tuning.shortcuts || direct < context_.deadline * kFarShare) return std::nullopt;
+  // A sibling leaves itself out of the list that it passes on. Going by that list alone, a gateway swapped
+  // between its two best siblings eight times a second.
+  const std::optional<Upstream>& present = stream.upstream;
+  if (stream.on_trunk() && present->live() && present->feed.path.size() == 1 &&
+      is_open(stream, present->peer)) {
+    const Duration length = context_.length_through(*present) - kLoyalty;
+    if (length < direct - kLeastSaving) return sibling_within(now, stream, length).value_or(present->peer);
+  }
   return sibling_within(now, stream, direct - kLeastSaving);
 }
 
