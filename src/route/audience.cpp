@@ -1,6 +1,9 @@
 #include "route/audience.h"
 
+#include <cmath>
 #include <ranges>
+
+#include "base/ramp.h"
 
 namespace tidemesh {
 namespace {
@@ -15,6 +18,10 @@ constexpr Rate kSlowestUplink = Rate::from_kbps(100);
 constexpr size_t kMaxSubscribers = 1024;
 // The share of its uplink that a distributor spends on its own streams before it turns to relays.
 constexpr double kOwnShare = 0.58;
+// Or more while those are busy too, less what only it can pass on to peers behind symmetric NATs.
+constexpr double kMostOwnShare = 0.95;
+constexpr double kRelaysBusyFrom = 0.6;
+constexpr double kRelaysBusyTo = 0.8;
 // A relay's queue grows with how long each group holds its uplink.
 constexpr Duration kGroupBurst = 1700us;
 constexpr double kTypicalPacketBytes = 950;
@@ -149,8 +156,9 @@ void Audience::share_out_own_upload() {
       claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
     }
   }
-  Rate budget =
-      (context_.uplink.capacity - context_.mixing) * kOwnShare - demand * kRepairCopiesPerSubscriber;
+  const double most = std::max(kMostOwnShare - context_.uplink.walled, kOwnShare);
+  const double share = std::lerp(kOwnShare, most, ramp(pool_.utilisation(), kRelaysBusyFrom, kRelaysBusyTo));
+  Rate budget = (context_.uplink.capacity - context_.mixing) * share - demand * kRepairCopiesPerSubscriber;
   const double quick = pool_.typical_capacity().bytes_in(kGroupBurst) / kTypicalPacketBytes;
   const double affordable = budget > Rate{} ? demand / budget : kLargeGroup;
   context_.group_size =

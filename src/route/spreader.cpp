@@ -1,5 +1,9 @@
 #include "route/spreader.h"
 
+#include <cmath>
+
+#include "base/ramp.h"
+
 namespace tidemesh {
 namespace {
 
@@ -13,6 +17,11 @@ constexpr Duration kUsualBacklog = 6ms;
 // Groups go first, so small ones would starve those whom no relay can reach: phones froze for over a second.
 constexpr Duration kCloggedAbove = 12ms;
 constexpr size_t kTooFewToRelay = 6;
+// Where relays have queues of their own they are that much less of a short cut, and the three times above
+// stretch. In regions of twelve on 5 to 10 Mbit/s, 85% busy, this cut the misses to a third.
+constexpr Duration kIdleRelayQueue = 2ms;
+constexpr Duration kBusyRelayQueue = 6ms;
+constexpr double kMostStretch = 2.2;
 
 constexpr double kDetourInPatiences = 3;
 constexpr Duration kNearRelayCost = 20ms;
@@ -77,6 +86,11 @@ void Spreader::send_group(Instant now, const Job& job, Group& group) {
   plan_.sends.push_back(std::move(group.send));
 }
 
+Duration Spreader::stretched(Duration time) const {
+  const double busy = ramp(to_ms(pool_.queue()), to_ms(kIdleRelayQueue), to_ms(kBusyRelayQueue));
+  return from_ms(to_ms(time) * std::lerp(1, kMostStretch, busy));
+}
+
 size_t Spreader::copies_in(Duration time, const Job& job) const {
   const double copies = context_.uplink.capacity.bytes_in(time) / static_cast<double>(job.frame_bytes);
   return static_cast<size_t>(std::max(copies, 1.0));
@@ -85,7 +99,7 @@ size_t Spreader::copies_in(Duration time, const Job& job) const {
 // A large frame is spread over many relays by its many symbols, and needs few groups for each.
 size_t Spreader::group_count(const Job& job, size_t subscribers) const {
   const size_t affordable =
-      std::max(copies_in(kGroupsBurst, job),
+      std::max(copies_in(stretched(kGroupsBurst), job),
                std::min(divide_up(subscribers, kLargeGroup), copies_in(3 * kGroupsBurst, job)));
   const size_t size = context_.uplink.queue > kCloggedAbove ? std::max(context_.group_size, kLargeGroup)
                                                             : context_.group_size;
@@ -97,7 +111,8 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
   direct_.clear();
   relayed_.clear();
   // A backlog stops direct copies at once, which is what leaves room for a rush of repairs.
-  const size_t copies = copies_in(kDirectBurst - std::max(job.backlog - kUsualBacklog, Duration{}), job);
+  const size_t copies =
+      copies_in(stretched(kDirectBurst) - std::max(job.backlog - stretched(kUsualBacklog), Duration{}), job);
   const size_t groups = subscribers.size() <= copies ? 0 : group_count(job, subscribers.size() - copies);
   const size_t most_direct = std::max(copies - std::min(copies, groups), std::min(copies / 2, kFewestDirect));
   bool vary_paths = false;

@@ -59,6 +59,7 @@ class Spreader {
     boost::container::static_vector<const Subscriber*, kMaxGroupSize> seated;
   };
 
+  Duration stretched(Duration time) const;
   size_t copies_in(Duration time, const Job& job) const;
   size_t group_count(const Job& job, size_t subscribers) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
