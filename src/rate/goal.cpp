@@ -15,19 +15,14 @@ constexpr double kBold = 0.88;
 constexpr double kOverrunFrom = 1.07;
 constexpr double kOverrunBy = 1.11;
 // The goal while rates are cut: where the worst receiver has no slack, and where it has plenty.
-constexpr double kCareful = 0.65;
+constexpr double kCareful = 0.68;
 constexpr double kCarefulWithSlack = 0.72;
 constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;
-// Thin relays queue for longer at the same load. At 4 Mbit/s, 0.65 missed 2% of frames and 0.57 missed 0.15%.
-constexpr double kLessOnThinRelays = 0.12;
-// Nor can they be run as hard for the sake of full rate: on 5 to 10 Mbit/s that missed 1 to 3% of frames.
-constexpr double kLessBoldOnThinRelays = 0.22;
-// Parity is a large part of their load, and comes back with the rate. Without this, rates sawed every 2 to 3
-// s.
-constexpr double kStaysCutOnThinRelays = 0.3;
-constexpr Rate kThinRelay = Rate::from_kbps(4000);
-constexpr Rate kOrdinaryRelay = Rate::from_kbps(11'000);
+// Thin relays queue for longer at the same load: 4 Mbit/s at 0.62 missed as many frames as 8 Mbit/s at 0.69.
+constexpr double kLessOnThinRelays = 0.1;
+constexpr Rate kThinRelay = Rate::from_kbps(3500);
+constexpr Rate kOrdinaryRelay = Rate::from_kbps(7500);
 
 constexpr double kUploadPerUsefulByte = 1.3;
 // Above the bold goal, since a guess must never be what tips a meeting into a cut.
@@ -45,7 +40,7 @@ double utilisation_goal(const Strain& strain) {
   const double slack_ms = to_ms(strain.least_slack);
   const double budget_ms = std::max(slack_ms * kQueuePerSlack, kLeastQueueBudgetMs);
   const double thin = ramp(strain.typical_relay.kbps(), kOrdinaryRelay.kbps(), kThinRelay.kbps());
-  const double bearable = kAlwaysBearable - kLessBoldOnThinRelays * thin;
+  const double bearable = kAlwaysBearable - kLessOnThinRelays * thin;
   const double bold =
       bearable + (kBold - kAlwaysBearable) * ramp(to_ms(strain.queue), budget_ms, budget_ms / 2);
   const double careful =
@@ -56,8 +51,8 @@ double utilisation_goal(const Strain& strain) {
   // rest.
   const double overrun = strain.starting ? 0 : ramp(strain.present / bold, kOverrunFrom, kOverrunBy);
   const double cut_already = std::max(ramp(strain.of_full_load, 0.98, 0.92), overrun);
-  const double returns_below = bearable - kStaysCutOnThinRelays * thin;
-  const double cut_needed = ramp(strain.lasting / strain.of_full_load, returns_below - 0.04, returns_below);
+
+  const double cut_needed = ramp(strain.lasting / strain.of_full_load, bearable - 0.04, bearable);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));
 }
 
