@@ -15,7 +15,7 @@ constexpr double kBold = 0.88;
 constexpr double kOverrunFrom = 1.07;
 constexpr double kOverrunBy = 1.11;
 // The goal while rates are cut: where the worst receiver has no slack, and where it has plenty.
-constexpr double kCareful = 0.68;
+constexpr double kCareful = 0.67;
 constexpr double kCarefulWithSlack = 0.72;
 constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;

@@ -21,8 +21,7 @@ constexpr double kMostShortfall = 0.2;
 constexpr double kProofOfFallS = 0.05;
 constexpr Duration kUntried = 500ms;  // a ceiling that has not held this long needs no disproving
 // A small rise is not worth a move of its own: gauges find a little more for 10 s after an untold shrink.
-constexpr double kLeastRise = 0.18;
-constexpr double kLeastRebound = 0.12;
+constexpr double kLeastRise = 0.12;
 constexpr Duration kConfirmation = 400ms;  // a price leaps for a moment whenever a gateway changes hands
 // A new camera goes by a low guess at first, and must then catch up with the others in full.
 constexpr Duration kYoung = 4s;
@@ -40,7 +39,11 @@ constexpr double kMemoryGrowth = 0.7;
 constexpr Duration kWeightOfRest = 1500ms;  // what a rest counts as, however long
 constexpr Duration kShortestMemory = 300ms;
 constexpr Duration kLongestMemory = 4s;
-constexpr Duration kFollowsAfterNews = 3s;
+
+// News ends a rest only if the price moves with it. It is no occasion to make up for what was overlooked.
+constexpr Duration kNewsShowsWithin = 2s;
+constexpr Duration kUsualMemory = 3s;
+constexpr Duration kFollowsAfterNews = 4s;
 constexpr Duration kFollowsAfterJump = 5s;
 
 // Some changes make no news, such as a rise in loss. These still end within promise 3's grace, and
@@ -66,6 +69,7 @@ Target::Target(RateRange range, Instant now)
       updated_at_(now),
       recent_(std::log(range.max.kbps() * kOverhang)),
       settled_(recent_),
+      usual_(recent_),
       mean_since_(now),
       rests_at_(now + kFollowsAfterJump) {}
 
@@ -82,8 +86,12 @@ void Target::update(Instant now, std::optional<Rate> price, bool news) {
   recent_ += (latest - recent_) * weight_of(elapsed, kRecentMemory);
 
   distrust_ = std::max(distrust_ - elapsed / kDistrustFades, Duration{});
-  if (news && now >= rests_at_) mean_since_ = now - kWeightOfRest;
-  if (news) rests_at_ = std::max(rests_at_, now + kFollowsAfterNews);
+  if (news) news_at_ = now;
+  if (now >= rests_at_ && now - news_at_ < kNewsShowsWithin && has_moved(latest)) {
+    mean_since_ = now - kWeightOfRest;
+    rests_at_ = now + kFollowsAfterNews;
+  }
+  usual_ += (recent_ - usual_) * weight_of(elapsed, kUsualMemory);
   now < rests_at_ ? follow(now, elapsed, latest) : rest(now);
 }
 
@@ -95,9 +103,7 @@ double Target::without_dip(Instant now, double latest) const {
 void Target::follow(Instant now, Duration elapsed, double latest) {
   if (has_fallen(now, elapsed, latest)) jump(now, latest);
   const bool just_jumped = now - jumped_at_ < kFollowsAfterJump;
-  const bool above = is_above(now - started_at_ < kYoung ? kLeastRiseWhileYoung
-                              : just_jumped              ? kLeastRebound
-                                                         : kLeastRise);
+  const bool above = is_above(now - started_at_ < kYoung ? kLeastRiseWhileYoung : kLeastRise);
   above_since_ = above ? std::min(above_since_, now) : kNever;
   if (now - above_since_ >= kConfirmation + distrust_) jump(now, recent_);
   below_since_ = kNever;
@@ -114,6 +120,10 @@ void Target::rest(Instant now) {
   above_since_ = is_above(kRiseThatWakes) ? std::min(above_since_, now) : kNever;
   if (now - below_since_ >= kFallWakesAfter || now - above_since_ >= kRiseWakesAfter + distrust_)
     jump(now, recent_);
+}
+
+bool Target::has_moved(double latest) const {
+  return latest < usual_ - kLeastFall || recent_ > usual_ + kLeastRise || is_above(kRiseThatWakes);
 }
 
 bool Target::has_fallen(Instant now, Duration elapsed, double latest) {
@@ -135,7 +145,7 @@ void Target::jump(Instant now, double to) {
   if (to < settled_ - kLargeJump && now - std::exchange(leapt_at_, kLongAgo) < kTakenBackWithin) {
     distrust_ = std::clamp(distrust_ * kDistrustGrows, kLeastDistrust, kMostDistrust);
   }
-  settled_ = recent_ = to;
+  settled_ = recent_ = usual_ = to;
   shortfall_s_ = 0;
   above_since_ = below_since_ = kNever;
   mean_since_ = jumped_at_ = now;

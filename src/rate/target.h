@@ -23,6 +23,7 @@ class Target {
   double without_dip(Instant now, double latest) const;
   void follow(Instant now, Duration elapsed, double latest);
   void rest(Instant now);
+  bool has_moved(double latest) const;
   bool has_fallen(Instant now, Duration elapsed, double latest);
   bool is_above(double by) const;
   void jump(Instant now, double to);
@@ -33,11 +34,13 @@ class Target {
   // Logarithms of rates, so that a rise and a fall of the same ratio weigh alike.
   double recent_;
   double settled_;
+  double usual_;            // the price over the last few seconds
   double shortfall_s_ = 0;  // of the price below the target, summed over time
   Instant above_since_ = kNever;
   Instant below_since_ = kNever;
   Instant mean_since_;
   Instant rests_at_;
+  Instant news_at_ = kLongAgo;
   Instant jumped_at_ = kLongAgo;
   Instant fell_at_ = kLongAgo;
   Instant leapt_at_ = kLongAgo;  // upwards

@@ -49,6 +49,16 @@ TEST_F(Camera, AtRestIgnoresAPriceThatWandersOrLeapsForAMoment) {
   EXPECT_THAT(run(4s, kbps(800)), ElementsAre());
 }
 
+TEST_F(Camera, NewsThatLeavesThePriceWhereItWasMovesNothing) {
+  run(2s, kbps(250));
+  news_ = false;
+  run(5s, kbps(250));
+  run(10s, kbps(295));
+  news_ = true;
+  EXPECT_THAT(run(5s, kbps(295)), ElementsAre());
+  EXPECT_NEAR(run(1s, kbps(350)).back(), 350, 10);
+}
+
 TEST_F(Camera, FollowsALastingChangeThatMadeNoNews) {
   news_ = false;
   run(10s, kbps(800));
