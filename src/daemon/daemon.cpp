@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "client/clock.h"
+#include "daemon/heap.h"
 #include "daemon/http_server.h"
 #include "daemon/interfaces.h"
 #include "daemon/meeting_keeper.h"
@@ -172,6 +173,7 @@ Result<Invitation> choose_meeting(const NodeOptions& options, const StateFolder&
 }  // namespace
 
 Result<> run_node(const NodeOptions& options) {
+  move_heap_to_huge_pages();
   Result<StateFolder> folder = StateFolder::open(options.state);
   if (!folder) return tl::unexpected{folder.error()};
   const Result<Invitation> meeting = choose_meeting(options, *folder);
