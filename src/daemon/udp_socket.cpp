@@ -26,6 +26,8 @@ Fd bind_to(const Address& address) {
   if (!fd) return fd;
   if (family == AF_INET6) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  // The kernel would otherwise draw a fragment id for every datagram. See allow_fragments().
+  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   // Only root may pass net.core.rmem_max; others get as much as that allows.
   if (!set_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes))
     set_option(fd, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
@@ -135,8 +137,15 @@ void UdpSocket::send(std::span<const Datagram> datagrams) {
   }
   // sendmmsg stops at a datagram that it cannot send. One unreachable peer must not cost the others theirs.
   for (unsigned done = 0; done < count;) {
-    done += static_cast<unsigned>(std::max(sendmmsg(fd(), &headers[done], count - done, 0), 1));
+    const int sent = sendmmsg(fd(), &headers[done], count - done, 0);
+    if (sent < 0 && errno == EMSGSIZE && allow_fragments()) continue;
+    done += static_cast<unsigned>(std::max(sent, 1));
   }
+}
+
+// For good, once some path has proved too narrow for a whole datagram. False if they were allowed already.
+bool UdpSocket::allow_fragments() {
+  return !std::exchange(fragments_, true) && set_option(fd_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
 }
 
 }  // namespace tidemesh

@@ -40,9 +40,11 @@ class UdpSocket {
  private:
   struct Inbox;
   UdpSocket(Fd fd, int family);
+  bool allow_fragments();
 
   Fd fd_;
   int family_;
+  bool fragments_ = false;
   Address bound_;
   ArrivalClock clock_;
   std::unique_ptr<Inbox> inbox_;

@@ -1,7 +1,9 @@
 #include "daemon/udp_socket.h"
 
+#include <netinet/in.h>
+
 #include "daemon/interfaces.h"
-#include "daemon/process.h"
+#include "daemon/namespaces.h"
 
 namespace tidemesh {
 namespace {
@@ -50,6 +52,17 @@ TEST(UdpSocket, AnUnreachablePeerCostsTheRestOfABatchNothing) {
     return received.size() >= 2;
   }));
   EXPECT_EQ(received, (Bytes{1, 4}));
+}
+
+TEST(UdpSocket, AFullDatagramStillCrossesANarrowPath) {
+  if (const Result<> entered = enter_own_namespaces(); !entered) GTEST_SKIP() << entered.error().message;
+  ASSERT_EQ(run("ip link set lo mtu 1280").exit_code, 0);
+  UdpSocket socket = UdpSocket::open(std::nullopt).value();
+  socket.send(std::vector<Datagram>{{Address::v4(INADDR_LOOPBACK, socket.bound().port), kMaxDatagramBytes}});
+  EXPECT_TRUE(eventually([&] {
+    const auto arrivals = socket.receive();
+    return !arrivals.empty() && arrivals.front().bytes.size() == kMaxDatagramBytes;
+  }));
 }
 
 TEST(UdpSocket, ADatagramArrivesWhenTheKernelTookItNotWhenItIsRead) {
