@@ -102,6 +102,7 @@ size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
     line_.send(sent_at, std::move(packet));
     ++sent;
   }
+  if (sent > 0) node.report_send_delay(sent_at - now);
   return sent;
 }
 

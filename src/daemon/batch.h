@@ -6,31 +6,40 @@
 
 namespace tidemesh {
 
-// How long a loaded node waits between turns. Waking is a fifth of its work, so on a machine where it has to
-// queue for a core each time, it wakes half as often.
+// How long a loaded node waits between turns. On a machine that is nearly full it wakes half as often, which
+// saves a seventh of its work.
 class Batch {
  public:
   explicit Batch(Duration usual) : usual_(usual) {}
 
   Duration length() const { return crowded_ ? 2 * usual_ : usual_; }
+  // Even that has not been enough.
+  bool overrun() const { return crowded_ && lateness_ > kFullAbove; }
 
-  // After a wait of length() that nothing cut short, which in fact took `took`.
-  void on_wait(Duration took) {
-    overslept_ms_ += (to_ms(std::min(took - length(), kLongestCounted)) - overslept_ms_) / kMemory;
-    crowded_ = overslept_ms_ > (crowded_ ? kRoomyBelowMs : kCrowdedAboveMs);
+  // For each turn by the metronome, which began this long after its beat.
+  void on_turn(Duration late) {
+    lateness_ += (std::min(to_ms(late) / to_ms(length()), kLongestCounted) - lateness_) / kMemory;
+    since_overrun_ = overrun() ? 0s : since_overrun_ + length();
+    if (crowded_ && since_overrun_ < kOverrunLasts) return;
+    if (crowded_ ? lateness_ >= kRoomyBelow : lateness_ <= kFullAbove) return;
+    crowded_ = !crowded_;
+    lateness_ = (kFullAbove + kRoomyBelow) / 2;  // the new length is judged afresh
   }
 
  private:
-  // Nodes overslept by 0.12 ms on a machine that was 65% busy, and 0.23 at 85%. With 1.5 here, a machine
-  // stayed full.
-  static constexpr double kCrowdedAboveMs = 0.5;
-  static constexpr double kRoomyBelowMs = 0.3;
+  // Nodes that wake together queue for the cores, on average for half of the time that those are busy. That
+  // was 0.28 of a batch on a machine 65% busy, 0.38 at 85%, and 0.53 or more when it could not keep up.
+  static constexpr double kFullAbove = 0.5;
+  static constexpr double kRoomyBelow = 0.36;
+  // The room that follows an overrun was bought with lower rates, which should come back first.
+  static constexpr Duration kOverrunLasts = 10s;
   // With these two, a pause is not taken for a crowd.
-  static constexpr Duration kLongestCounted = 5ms;
+  static constexpr double kLongestCounted = 2;
   static constexpr double kMemory = 128;
 
   Duration usual_;
-  double overslept_ms_ = 0;
+  double lateness_ = 0;  // as a share of the length
+  Duration since_overrun_ = kOverrunLasts;
   bool crowded_ = false;
 };
 

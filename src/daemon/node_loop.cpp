@@ -23,6 +23,7 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
       node_(std::move(config), host_now()),
       hub_(node_, {.now = host_now, .on_request = [this] { turn_soon(); }, .leave = [this] { leave(); }}),
       batch_(batch),
+      metronome_(io, [this](Duration late) { on_beat(late); }),
       readable_(io),
       load_since_(host_now()) {}
 
@@ -32,8 +33,9 @@ void NodeLoop::run() {
   ask_for_short_slices();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
     watch_socket(!batching_);
+    metronome_.set_period(batching_ ? batch_.length() : 0s);
     if (batching_) {
-      wait_out_batch();
+      wait_for_beat();
     } else {
       wait(std::min(node_.next_wake() - host_now(), kLongestWait));
     }
@@ -77,6 +79,7 @@ void NodeLoop::transmit() {
     const Instant now = host_now();
     for (count = 0; count < outbox_.size() && node_.poll_transmit(now, outbox_[count]);) ++count;
     socket_.send(std::span{outbox_}.first(count));
+    if (count > 0) node_.report_send_delay(host_now() - now);
   }
 }
 
@@ -104,10 +107,15 @@ void NodeLoop::watch_socket(bool wanted) {
   });
 }
 
-void NodeLoop::wait_out_batch() {
-  const Instant from = host_now();
-  wait(batch_.length());
-  if (!turn_wanted_) batch_.on_wait(host_now() - from);
+void NodeLoop::on_beat(Duration late) {
+  batch_.on_turn(late);
+  if (batch_.overrun()) node_.report_overrun();
+  turn_soon();
+}
+
+void NodeLoop::wait_for_beat() {
+  if (turn_wanted_) io_.poll();
+  while (!turn_wanted_) io_.run_one();
 }
 
 // This is epoll's own timeout, in whole milliseconds. A timer would cost two more system calls in every turn.

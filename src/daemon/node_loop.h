@@ -7,6 +7,7 @@
 
 #include "daemon/batch.h"
 #include "daemon/hub.h"
+#include "daemon/metronome.h"
 #include "daemon/udp_socket.h"
 
 namespace tidemesh {
@@ -38,7 +39,8 @@ class NodeLoop {
   void transmit();
   void weigh_load(Instant now, size_t datagrams);
   void watch_socket(bool wanted);
-  void wait_out_batch();
+  void on_beat(Duration late);
+  void wait_for_beat();
   void wait(Duration longest);
 
   asio::io_context& io_;
@@ -47,6 +49,7 @@ class NodeLoop {
   Node node_;
   Hub hub_;
   Batch batch_;
+  Metronome metronome_;
   std::vector<Datagram> outbox_{UdpSocket::kBatch};
 
   asio::posix::stream_descriptor readable_;  // holds the socket only while it is watched

@@ -23,7 +23,7 @@ struct NodeOptions {
   bool port_mapping = true;
   std::string name;
   std::optional<Rate> cap;
-  Duration batch = 2ms;
+  Duration batch = 2500us;
 
   bool page = true;
   std::optional<uint16_t> page_port;

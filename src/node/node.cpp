@@ -172,6 +172,8 @@ void Node::handle_timeout(Instant now) {
   if (p.leave_by != kNever) p.go_on_leaving(now);
 }
 
+void Node::report_overrun() { parts_->uplink.cpu().on_overrun(); }
+
 void Node::set_camera(Instant now, std::optional<RateRange> range) {
   Parts& p = *parts_;
   p.switch_track(now, Track::video, range.has_value());
@@ -231,6 +233,8 @@ void Node::leave(Instant now) {
 }
 
 bool Node::poll_transmit(Instant now, Datagram& out) { return parts_->uplink.poll_transmit(now, out); }
+
+void Node::report_send_delay(Duration delay) { parts_->uplink.left_late(delay); }
 
 std::optional<Event> Node::poll_event() {
   Parts& p = *parts_;

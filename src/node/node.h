@@ -39,6 +39,8 @@ class Node {
   // The bytes may be overwritten.
   void handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes);
   void handle_timeout(Instant now);
+  // For each turn that the host takes while its processors cannot keep up. The node then takes on less work.
+  void report_overrun();
 
   // From the application.
   void set_camera(Instant now, std::optional<RateRange> range);  // nothing turns it off
@@ -56,6 +58,9 @@ class Node {
 
   // Fills `out` and returns true while there is something to send that the pace allows.
   bool poll_transmit(Instant now, Datagram& out);
+  // The datagrams polled at the latest `now` were not all out until this long after it. A host that can lose
+  // its core while it sends must say so, for the cap to hold.
+  void report_send_delay(Duration delay);
   std::optional<Event> poll_event();
   Instant next_wake() const;
 

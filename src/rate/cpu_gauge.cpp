@@ -20,6 +20,9 @@ constexpr double kSwampedMs = 7;
 // With these two a single pause, however long, is not enough.
 constexpr double kLongestMs = 20;
 constexpr double kBlend = 0.15;
+// What an overrun counts as. With 11, a machine that was a tenth short played 90 to 95% of frames, not 94 to
+// 96%.
+constexpr double kOverrunMs = 14;
 // Of the ceiling in one update, at the longest wait and at none. With a rise of 5% the meeting's rates swung.
 constexpr double kMostFall = 0.04;
 constexpr double kMostRise = 0.015;
@@ -39,7 +42,8 @@ void CpuGauge::on_datagram(Duration waited) {
 
 void CpuGauge::update(Rate upload, Rate uplink) {
   const double mean_ms = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
-  late_ms_ += (std::min(mean_ms, kLongestMs) - late_ms_) * kBlend;
+  const double least_ms = std::exchange(overrun_, false) ? kOverrunMs : 0;
+  late_ms_ += (std::clamp(mean_ms, least_ms, kLongestMs) - late_ms_) * kBlend;
 
   const double pressed = ramp(late_ms_, kPressedFromMs, kPressedToMs);
   pressure_ = std::max(pressed, pressure_ - kPressureFades);

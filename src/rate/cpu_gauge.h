@@ -11,6 +11,9 @@ namespace tidemesh {
 class CpuGauge {
  public:
   void on_datagram(Duration waited);
+  // The host has seen that its machine cannot keep up. Where many share the shortage, each waits only a
+  // little.
+  void on_overrun() { overrun_ = true; }
   // Call ten times a second, with what the node has lately been sending and what its uplink could carry.
   void update(Rate upload, Rate uplink);
 
@@ -25,6 +28,7 @@ class CpuGauge {
  private:
   Duration waited_{};  // in all, since the last update
   int datagrams_ = 0;
+  bool overrun_ = false;
   double late_ms_ = 0;
   double pressure_ = 0;
   std::optional<Rate> ceiling_;

@@ -34,9 +34,14 @@ class Pacer {
     free_at_ = std::max(free_at_, now - burst) + pace_.time_for(static_cast<double>(packet_bytes)) + 1us;
   }
 
+  // What was last spent on left the host this much later than it was stamped. Without this, it and the burst
+  // that makes up for the same stall could overfill a second between them.
+  void left_late(Duration by) { free_at_ += std::max(by - kHarmlessLateness, Duration{}); }
+
  private:
-  // Covers the burst, a drifting clock, and a host that is up to 10 ms late in sending.
+  // Covers the burst, a drifting clock, and a host that is harmlessly late in sending.
   static constexpr double kShareOfLimit = 0.98;
+  static constexpr Duration kHarmlessLateness = 9ms;
   // Lets a busy host, which wakes late, keep the link full. With 3 ms, waits for a core that averaged 2 ms
   // took a small daily call down to 78% on time, against 98.8% with this.
   static constexpr Duration kMostBurst = 10ms;

@@ -36,6 +36,7 @@ class Uplink {
   void forget(Peer peer);
 
   bool poll_transmit(Instant now, Datagram& out);
+  void left_late(Duration by) { pacer_.left_late(by); }
   Instant next_wake() const;
 
   // Brings the measurements up to date. Call every few tens of milliseconds.

@@ -5,21 +5,33 @@
 namespace tidemesh {
 namespace {
 
-void oversleep(Batch& batch, Duration by, int times) {
-  for (int time = 0; time < times; ++time) batch.on_wait(batch.length() + by);
+void take_turns(Batch& batch, Duration late, int times) {
+  for (int time = 0; time < times; ++time) batch.on_turn(late);
 }
 
 TEST(Batch, DoublesWhileTheNodeQueuesForACoreButNotForOnePause) {
   Batch batch{2ms};
-  oversleep(batch, 100us, 1000);
-  oversleep(batch, 5s, 1);
+  take_turns(batch, 600us, 1000);
+  take_turns(batch, 5s, 1);
   EXPECT_EQ(batch.length(), 2ms);
 
-  oversleep(batch, 3ms, 200);
-  oversleep(batch, 400us, 1000);
+  take_turns(batch, 1600us, 1000);
   EXPECT_EQ(batch.length(), 4ms);
+  EXPECT_FALSE(batch.overrun());
 
-  oversleep(batch, 100us, 500);
+  take_turns(batch, 600us, 500);
+  EXPECT_EQ(batch.length(), 2ms);
+}
+
+TEST(Batch, IsOverrunIfDoublingIsNotEnoughAndThenStaysLongForAWhile) {
+  Batch batch{2ms};
+  take_turns(batch, 3ms, 500);
+  EXPECT_TRUE(batch.overrun());
+
+  take_turns(batch, 600us, 500);
+  EXPECT_FALSE(batch.overrun());
+  EXPECT_EQ(batch.length(), 4ms);
+  take_turns(batch, 600us, 3000);
   EXPECT_EQ(batch.length(), 2ms);
 }
 

@@ -51,6 +51,18 @@ TEST_F(CpuGaugeTest, ABadMomentBeforeAnyLoadIsSoonForgotten) {
   EXPECT_FALSE(gauge.ceiling());
 }
 
+TEST_F(CpuGaugeTest, AFullMachineCutsTheOfferThoughNoWaitIsLong) {
+  run(3s, [&] {
+    gauge.on_overrun();
+    return 4ms;
+  });
+  EXPECT_TRUE(gauge.swamped());
+  EXPECT_LT(upload(), kAskedOfIt * 0.8);
+
+  run_waiting(15s, 1ms);
+  EXPECT_FALSE(gauge.ceiling());
+}
+
 TEST_F(CpuGaugeTest, ANodeThatIsLateWhateverItSendsStillOffersSomething) {
   run_waiting(60s, 50ms);
   EXPECT_GT(upload(), Rate::from_kbps(3000));

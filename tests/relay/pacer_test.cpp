@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "base/random.h"
 
 namespace tidemesh {
@@ -38,6 +40,50 @@ TEST(Pacer, NoSecondHoldsMoreThanTheLimitHoweverTheHostWakes) {
     for (auto first = sent.begin(); first != sent.end(); ++first) {
       const auto packets = static_cast<double>(std::lower_bound(first, sent.end(), *first + 1s) - first);
       ASSERT_LE(Rate::of(packets * 1420, 1s).kbps(), kbps);
+    }
+  }
+}
+
+constexpr size_t kFullPacket = kMaxDatagramBytes + 28;
+
+// A backlogged node that now and then waits for a core, and loses it again between stamping its datagrams and
+// sending them.
+Rate busiest_second(Rate cap, Duration longest_wait, Duration longest_stall) {
+  Random random{1};
+  const auto up_to = [&](Duration most) { return from_ms(random.unit() * to_ms(most)); };
+  Pacer pacer;
+  pacer.set_limit(cap);
+  std::deque<std::pair<Instant, size_t>> last_second;
+  size_t bytes = 0;
+  size_t most = 0;
+  for (Instant now; now < Instant{120s}; now += 200us) {
+    if (!pacer.ready(now)) continue;
+    const bool crowded = random.unit() < pacer.pace().time_for(kFullPacket) / 2.0s;
+    if (crowded) now += up_to(longest_wait);
+    const Duration stall = crowded ? up_to(longest_stall) : 0ms;
+    while (pacer.ready(now)) {
+      const size_t size = random.below(2) ? kFullPacket : 100 + random.below(kFullPacket - 100);
+      pacer.spend(now, size);
+      last_second.emplace_back(now + stall, size);
+      bytes += size;
+    }
+    pacer.left_late(stall);
+    now += stall;
+    for (; last_second.front().first <= now - 1s; last_second.pop_front())
+      bytes -= last_second.front().second;
+    most = std::max(most, bytes);
+  }
+  return Rate::of(static_cast<double>(most), 1s);
+}
+
+TEST(Pacer, AHostThatStallsWhileSendingStaysWithinItsCapAndStillUsesIt) {
+  for (const double kbps : {500, 1'000, 2'200, 5'000, 25'000, 100'000}) {
+    for (const Duration wait : {2ms, 20ms}) {
+      for (const Duration stall : {5ms, 15ms, 40ms}) {
+        const double share = busiest_second(Rate::from_kbps(kbps), wait, stall) / Rate::from_kbps(kbps);
+        EXPECT_LE(share, 1) << kbps << " kbit/s, waits to " << to_ms(wait) << ", stalls to " << to_ms(stall);
+        EXPECT_GE(share, 0.9) << kbps << " kbit/s";
+      }
     }
   }
 }
