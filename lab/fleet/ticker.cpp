@@ -8,10 +8,23 @@
 namespace tidemesh::lab {
 namespace {
 
-// Even a job that overruns lets go for this long, or hold() might never get its turn.
+// Even a job that overruns lets go for this long, or threads that are not real-time might never run.
 constexpr Duration kShortestRest = 20us;
 
+void sleep_until(Duration steady_time) {
+  const timespec until = to_timespec(steady_time);
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+}
+
 }  // namespace
+
+LendingMutex::LendingMutex() {
+  pthread_mutexattr_t kind;
+  pthread_mutexattr_init(&kind);
+  pthread_mutexattr_setprotocol(&kind, PTHREAD_PRIO_INHERIT);
+  if (pthread_mutex_init(&mutex_, &kind) != 0) pthread_mutex_init(&mutex_, nullptr);  // some sandboxes refuse
+  pthread_mutexattr_destroy(&kind);
+}
 
 Ticker::Ticker(const std::string& name, Duration period, std::function<void()> job)
     : thread_([this, name, period, job = std::move(job)](const std::stop_token& stop) {
@@ -19,12 +32,12 @@ Ticker::Ticker(const std::string& name, Duration period, std::function<void()> j
         const sched_param lowest_real_time{1};
         sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);  // if it has the right
         while (!stop.stop_requested()) {
-          const Instant next = host_now() + period;
+          const Duration next = next_multiple(steady_now(), period);
           {
             const auto held = hold();
             job();
           }
-          std::this_thread::sleep_for(std::max(next - host_now(), kShortestRest));
+          sleep_until(std::max(next, steady_now() + kShortestRest));
         }
       }) {}
 

@@ -15,6 +15,15 @@ constexpr Duration kStillFresh = 100ms;
 constexpr Duration kSampleEvery = 1s;
 constexpr Duration kLastAnswers = 100ms;
 
+void append_notes(const PeerLog& notes, PeerLog& log) {
+  const auto append = [](const auto& from, auto& to) { to.insert(to.end(), from.begin(), from.end()); };
+  append(notes.targets, log.targets);
+  append(notes.sent, log.sent);
+  append(notes.played, log.played);
+  append(notes.missed, log.missed);
+  append(notes.counters, log.counters);
+}
+
 }  // namespace
 
 Crew::Crew(Record& record, std::vector<PeerIndex> peers, const TrueClock& clock, Switch& network,
@@ -115,7 +124,9 @@ void Crew::collect() {
   const Duration before = std::exchange(collected_at_, now);
   for (const PeerIndex peer : peers_) {
     PeerLog& log = record_.peers[peer];
-    users_.with(peer, [&](User& user) { user.hand_in(log); });
+    PeerLog notes;
+    users_.with(peer, [&](User& user) { notes = user.take_notes(); });
+    append_notes(notes, log);  // while the user goes on, since fresh memory can take milliseconds
     network_.copy_offered(peer, before - kOfferedSettlesIn, log.offered);
     // Each has its own turn, so that the asking is no burst of load.
     const Duration turn = kSampleEvery * peer / static_cast<int64_t>(record_.peers.size());

@@ -7,12 +7,6 @@ namespace {
 
 constexpr Duration kRedialAfter = 2ms;
 
-template <typename List>
-void move_to_end(List& from, List& to) {
-  to.insert(to.end(), from.begin(), from.end());
-  from.clear();
-}
-
 }  // namespace
 
 User::User(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerClock clock,
@@ -78,14 +72,6 @@ void User::read(Duration since) {
   const Result<> alive = client_->pump();
   while (const std::optional<api::Notice> notice = client_->next()) note(*notice, since);
   if (!alive) disconnect();
-}
-
-void User::hand_in(PeerLog& log) {
-  move_to_end(notes_.targets, log.targets);
-  move_to_end(notes_.sent, log.sent);
-  move_to_end(notes_.played, log.played);
-  move_to_end(notes_.missed, log.missed);
-  move_to_end(notes_.counters, log.counters);
 }
 
 // A failure needs no handling here: the next read finds that the node is gone.

@@ -45,8 +45,8 @@ class User {
   // Nothing was waiting at `since`, so a frame has waited for the lab at most since then.
   void read(Duration since);
 
-  // Moves its notes to the end of `log`.
-  void hand_in(PeerLog& log);
+  // What it has noted since the last call.
+  PeerLog take_notes() { return std::exchange(notes_, {}); }
   const Status& last_status() const { return last_status_; }
 
  private:
