@@ -3,9 +3,6 @@
 namespace tidemesh {
 namespace {
 
-// More is a new link's, and soon passes. Planning for it bought mixes worth 3% of all bytes for the next 20
-// s.
-constexpr Duration kMostLastingUncertainty = 10ms;
 constexpr size_t kMaxSlots = 256;
 constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 constexpr Duration kFutureTolerance = 100ms;
@@ -97,7 +94,8 @@ void Receiver::finish(Instant now, StreamRoute& route, StreamFrames& frames, Fra
     return;
   }
   slot.done = true;
-  route.uncertainty = std::min(clock.uncertainty, kMostLastingUncertainty);
+  // Planning for a new link's doubt bought mixes worth 3% of all bytes, long after it had passed.
+  route.uncertainty = std::min(clock.uncertainty, SourceClock::kMostLastingUncertainty);
   slot.in_time = now - slot.sent_at <= usable(context_.deadline) - route.uncertainty;
   slot.ask_at = kNever;
   if (slot.spoilt) {

@@ -109,11 +109,13 @@ std::vector<Sibling> Audience::siblings_of(const StreamRoute& stream, Peer gatew
 
 void Audience::tell_all(Instant now, StreamRoute& stream) {
   stream.announced_live = live(now, stream);
+  stream.announced_sure = stream.clock.is_sure(now);
   for (const Subscriber& subscriber : stream.subscribers) send_feed(now, stream, subscriber.peer);
 }
 
 void Audience::tell_if_changed(Instant now, StreamRoute& stream) {
-  if (stream.announced_live != live(now, stream)) tell_all(now, stream);
+  const bool grew_sure = !stream.announced_sure && stream.clock.is_sure(now);
+  if (grew_sure || stream.announced_live != live(now, stream)) tell_all(now, stream);
 }
 
 void Audience::review(Instant now) {

@@ -10,6 +10,9 @@ namespace tidemesh {
 // subscriptions, which are long-lived and well measured; the relays' clocks play no part.
 class SourceClock {
  public:
+  // More is a new link's, and soon passes.
+  static constexpr Duration kMostLastingUncertainty = 10ms;
+
   // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true. Nor is the
   // old one kept if it seems too generous: a new link can be too sure of itself.
   void learn(Instant now, ClockOffset reading) {
@@ -27,6 +30,11 @@ class SourceClock {
   bool too_generous(Instant now, const ClockOffset& reading) const {
     const std::optional<ClockOffset> known = at(now);
     return known && known->offset - known->uncertainty > reading.offset;
+  }
+
+  bool is_sure(Instant now) const {
+    const std::optional<ClockOffset> known = at(now);
+    return known && known->uncertainty <= kMostLastingUncertainty;
   }
 
   std::optional<ClockOffset> at(Instant now) const {

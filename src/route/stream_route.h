@@ -92,6 +92,7 @@ struct StreamRoute {
   Handover handover = Handover::none;
   Instant handover_at = kLongAgo;
   bool announced_live = false;
+  bool announced_sure = false;  // of the clock
   Instant key_requested_at = kLongAgo;
 
   Duration guarded_within{};  // this and the next are as in Subscribe

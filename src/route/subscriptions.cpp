@@ -144,11 +144,12 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
   }
 }
 
-// The link may be new, and if it finds that it was wrong, that must not wait for the next answer.
+// The link may be new, and if it grows sure, or finds that it was wrong, that must not wait for the next
+// answer.
 void Subscriptions::check_clock(Instant now, StreamRoute& stream, const Upstream& upstream) const {
   const ClockOffset reading =
       upstream.feed.clock.aged(now - upstream.answered_at) + context_.mesh.link(upstream.peer).clock;
-  if (stream.clock.too_generous(now, reading)) stream.clock.learn(now, reading);
+  if (!stream.clock.is_sure(now) || stream.clock.too_generous(now, reading)) stream.clock.learn(now, reading);
 }
 
 bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {
