@@ -1,5 +1,6 @@
 #include "chaos/trial.h"
 
+#include "chaos/explanation.h"
 #include "sim/simulation.h"
 
 namespace tidemesh::lab {
@@ -9,7 +10,9 @@ Trial try_scenario(std::string_view toml) {
   Record record{scenario, draw_cast(scenario).value()};
   MarginGauge gauge;
   simulate(record, {.on_frame = std::bind_front(&MarginGauge::add, &gauge)});
-  return {judge(record, 1), gauge.read(record)};
+  Trial trial{judge(record, 1), gauge.read(record)};
+  if (!trial.broken_promises.empty()) trial.explanation = explain(record);
+  return trial;
 }
 
 }  // namespace tidemesh::lab

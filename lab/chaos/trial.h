@@ -8,6 +8,7 @@ namespace tidemesh::lab {
 // The judge's verdict, and what only a simulation can add to it.
 struct Trial : Verdict {
   std::optional<Margin> margin;
+  std::optional<std::string> explanation;  // if promises were broken, and no design could have kept them
 
   bool could_be_late() const { return margin && margin->least < 0s; }
 };

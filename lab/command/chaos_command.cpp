@@ -25,7 +25,7 @@ struct ChaosFlags {
   unsigned threads;
 };
 
-enum Outcome { kHeld, kBrokeTimingOrCaps, kCouldBeLate, kBrokeOrderOrBytes, kCrashed, kOutcomes };
+enum Outcome { kHeld, kExplained, kBrokeTimingOrCaps, kCouldBeLate, kBrokeOrderOrBytes, kCrashed, kOutcomes };
 // A seed's process exits with this plus its outcome: above the codes that a sanitizer ends a process with.
 constexpr int kFirstOutcomeCode = 100;
 
@@ -43,18 +43,20 @@ void announce(const ChaosFlags& flags, uint64_t seed, std::string summary,
 
 Outcome try_seed(const ChaosFlags& flags, uint64_t seed) {
   const Trial trial = try_scenario(draw_scenario(seed));
-  std::string summary = trial.broken_promises.empty() ? "held  " : "BROKEN";
+  std::string summary = trial.broken_promises.empty() ? "held  " : trial.explanation ? "no way" : "BROKEN";
   for (const char* key : {"on_time", "served_pairs", "eligible_share"}) {
     const auto value = trial.figures[key];
     summary += fmt::format("  {} {:<6}", key, value ? fmt::format("{:.4f}", *value) : "-");
   }
   std::vector<std::string> failures = trial.broken_promises;
   if (trial.margin) summary += fmt::format("  margin_ms {:<5.2f}", to_ms(trial.margin->least));
+  if (trial.explanation) failures.insert(failures.begin(), *trial.explanation);
   if (trial.could_be_late())
     failures.insert(failures.begin(), "could have been late: " + trial.margin->where);
   announce(flags, seed, summary, failures);
   if (trial.wrong_or_late) return kBrokeOrderOrBytes;
   if (trial.could_be_late()) return kCouldBeLate;
+  if (trial.explanation) return kExplained;
   return failures.empty() ? kHeld : kBrokeTimingOrCaps;
 }
 
@@ -99,10 +101,10 @@ Result<int> run_chaos(const ChaosFlags& flags) {
   while (!running.empty()) ++tally[reap(flags, running)];
 
   fmt::print(
-      "{} scenarios: {} held, {} broke only promise 3 or 4, {} could have been late, "
-      "{} broke promise 1 or 2, {} crashed\n",
-      flags.count, tally[kHeld], tally[kBrokeTimingOrCaps], tally[kCouldBeLate], tally[kBrokeOrderOrBytes],
-      tally[kCrashed]);
+      "{} scenarios: {} held, {} broke promise 3 as any design would, {} broke promise 3 or 4 unexplained, "
+      "{} could have been late, {} broke promise 1 or 2, {} crashed\n",
+      flags.count, tally[kHeld], tally[kExplained], tally[kBrokeTimingOrCaps], tally[kCouldBeLate],
+      tally[kBrokeOrderOrBytes], tally[kCrashed]);
   return tally[kHeld] == flags.count ? 0 : 1;
 }
 

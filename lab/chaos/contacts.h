@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+
+#include "judge/timeline.h"
+
+namespace tidemesh::lab {
+
+// Who could have reached whom, under any design without a server.
+//
+// The judge counts a path wherever datagrams could pass. But a datagram needs an address, and one to a peer
+// behind a NAT needs that peer to know the sender's too. This follows the addresses that each peer can have
+// learnt, and errs towards contact throughout: all that anybody knows spreads at once and is never forgotten,
+// a fresh invitation holds all of it, and every NAT is a cone.
+class Contacts {
+ public:
+  Contacts(const Record& record, const Timeline& timeline);
+
+  // Whether anything could have got from one to the other, through any others, at some moment of `span`.
+  bool could_reach(PeerIndex from, PeerIndex to, Span span) const;
+
+ private:
+  using Set = boost::dynamic_bitset<>;
+
+  // A stretch in which nobody starts, stops, moves or is cut off.
+  struct Stretch {
+    Duration at{};
+    std::vector<Set> reached;  // from each peer
+  };
+
+  std::vector<Stretch> stretches_;
+};
+
+}  // namespace tidemesh::lab
