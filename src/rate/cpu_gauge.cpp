@@ -23,6 +23,11 @@ constexpr double kBlend = 0.15;
 // What an overrun counts as. With 11, a machine that was a tenth short played 90 to 95% of frames, not 94 to
 // 96%.
 constexpr double kOverrunMs = 14;
+// After one it stays swamped for some updates. Otherwise parity came straight back and filled the machine
+// again, every 9 s: 92 to 94% played, against 97% in three runs of four with this.
+constexpr double kWaryMs = 7.5;
+constexpr int kWaryPerOverrun = 10;
+constexpr int kMostWary = 100;
 // Of the ceiling in one update, at the longest wait and at none. With a rise of 5% the meeting's rates swung.
 constexpr double kMostFall = 0.04;
 constexpr double kMostRise = 0.015;
@@ -42,7 +47,8 @@ void CpuGauge::on_datagram(Duration waited) {
 
 void CpuGauge::update(Rate upload, Rate uplink) {
   const double mean_ms = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
-  const double least_ms = std::exchange(overrun_, false) ? kOverrunMs : 0;
+  const double least_ms = overrun_ ? kOverrunMs : wary_for_ > 0 ? kWaryMs : 0;
+  wary_for_ = std::clamp(wary_for_ + (std::exchange(overrun_, false) ? kWaryPerOverrun : -1), 0, kMostWary);
   late_ms_ += (std::clamp(mean_ms, least_ms, kLongestMs) - late_ms_) * kBlend;
 
   const double pressed = ramp(late_ms_, kPressedFromMs, kPressedToMs);

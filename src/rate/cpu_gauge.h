@@ -29,6 +29,7 @@ class CpuGauge {
   Duration waited_{};  // in all, since the last update
   int datagrams_ = 0;
   bool overrun_ = false;
+  int wary_for_ = 0;  // updates
   double late_ms_ = 0;
   double pressure_ = 0;
   std::optional<Rate> ceiling_;

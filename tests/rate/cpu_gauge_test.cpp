@@ -59,6 +59,8 @@ TEST_F(CpuGaugeTest, AFullMachineCutsTheOfferThoughNoWaitIsLong) {
   EXPECT_TRUE(gauge.swamped());
   EXPECT_LT(upload(), kAskedOfIt * 0.8);
 
+  run_waiting(8s, 1ms);
+  EXPECT_TRUE(gauge.swamped());
   run_waiting(15s, 1ms);
   EXPECT_FALSE(gauge.ceiling());
 }
