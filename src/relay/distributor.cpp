@@ -24,6 +24,8 @@ constexpr double kUrgentBelow = 0.8;
 constexpr Duration kCrossingMargin = 2ms;
 // Most parity is never needed, so in a rush a viewer's waits for symbols that are.
 constexpr Duration kParityLag = 8ms;
+// A gateway's waits only for this much. On a phone that is all of the next frame, which it used to make late.
+constexpr double kTrunkParityLagBytes = 15'000;
 // A frame with no new symbol for this long has lost one.
 constexpr Duration kStalledAfter = 8ms;
 constexpr size_t kMaxHeldAsks = 64;
@@ -192,6 +194,8 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
       parcel.record = forward_record({due - now, onward, job.parity, seats, route.following}, *record);
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
+    if (job.parity && onward > Duration{})
+      parcel.leave_by += context_.uplink.capacity().time_for(kTrunkParityLagBytes);
     context_.uplink.carry(route.following, packet_bytes);
     context_.uplink.send(now, std::move(parcel));
   }

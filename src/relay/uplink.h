@@ -42,6 +42,7 @@ class Uplink {
   // Brings the measurements up to date. Call every few tens of milliseconds.
   void measure(Instant now);
   Offer state() const;
+  Rate capacity() const { return capacity_; }
   // What is left for media after control traffic.
   Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
   Rate upload() const { return load_.upload(); }
