@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/algorithms.h"
-#include "network/addresses.h"
+#include "network/nat.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -108,8 +108,10 @@ class Knowledge {
   }
 
   bool can_address(PeerIndex from, PeerIndex to) const {
-    return known_[from][addresses_[to]] &&
-           (record_.cast.peers[to].nat == Nat::none || known_[to][addresses_[from]]);
+    const Nat own = record_.cast.peers[from].nat;
+    const Nat other = record_.cast.peers[to].nat;
+    if (!known_[from][addresses_[to]]) return false;
+    return other == Nat::none || (nats_allow(own, other) && known_[to][addresses_[from]]);
   }
 
   const Record& record_;

@@ -11,7 +11,7 @@ namespace tidemesh::lab {
 // The judge counts a path wherever datagrams could pass. But a datagram needs an address, and one to a peer
 // behind a NAT needs that peer to know the sender's too. This follows the addresses that each peer can have
 // learnt, and errs towards contact throughout: all that anybody knows spreads at once and is never forgotten,
-// a fresh invitation holds all of it, and every NAT is a cone.
+// a fresh invitation holds all of it, and ports are never in doubt.
 class Contacts {
  public:
   Contacts(const Record& record, const Timeline& timeline);

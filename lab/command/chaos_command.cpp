@@ -43,7 +43,7 @@ void announce(const ChaosFlags& flags, uint64_t seed, std::string summary,
 
 Outcome try_seed(const ChaosFlags& flags, uint64_t seed) {
   const Trial trial = try_scenario(draw_scenario(seed));
-  std::string summary = trial.broken_promises.empty() ? "held  " : trial.explanation ? "no way" : "BROKEN";
+  std::string summary = trial.broken_promises.empty() ? "held  " : trial.explanation ? "no-way" : "BROKEN";
   for (const char* key : {"on_time", "served_pairs", "eligible_share"}) {
     const auto value = trial.figures[key];
     summary += fmt::format("  {} {:<6}", key, value ? fmt::format("{:.4f}", *value) : "-");

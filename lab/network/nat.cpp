@@ -2,6 +2,11 @@
 
 namespace tidemesh::lab {
 
+bool nats_allow(Nat a, Nat b) {
+  if (a == Nat::symmetric) return b == Nat::none;
+  return b != Nat::symmetric || a == Nat::none;
+}
+
 NatBox::NatBox(Nat kind, PeerIndex peer, size_t peer_count, AddressPlan plan)
     : kind_(kind),
       peer_(peer),

@@ -7,6 +7,10 @@
 
 namespace tidemesh::lab {
 
+// Whether two peers can ever exchange datagrams. The mappings alone would nearly always keep apart those that
+// cannot, but a plan with few ports reuses them.
+bool nats_allow(Nat a, Nat b);
+
 // What stands between one peer and the network. It decides where the peer is seen and who gets in.
 class NatBox {
  public:

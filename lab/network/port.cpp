@@ -5,12 +5,6 @@ namespace {
 
 constexpr uint64_t kPortDraws = 0x706f7274;
 
-// The mappings alone would nearly always keep these apart, but a plan with few ports reuses them.
-bool nats_allow(Nat a, Nat b) {
-  if (a == Nat::symmetric) return b == Nat::none;
-  return b != Nat::symmetric || a == Nat::none;
-}
-
 }  // namespace
 
 Port::Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPlan plan)
