@@ -9,8 +9,18 @@ constexpr size_t kEnough = 2;  // but a source, whom everybody has to reach, kee
 constexpr size_t kGossipPartners = 2;
 constexpr float kLoyaltyMs = 10;
 constexpr Duration kShortestStay = 4s;
+constexpr Duration kUsualQueues = 25ms;
+constexpr float kSilentMs = 2000;
+constexpr float kLoyaltyOfTheWalledMs = 30;
 
 float handicap_ms(Reach reach) { return reach == Reach::open ? 0 : reach == Reach::unknown ? 100 : 1000; }
+
+// What a link's base round trip does not show yet. Members often fail together, and one whose link is about
+// to go down is no replacement.
+float trouble_ms(Instant now, const LinkView& link) {
+  if (now >= worry_at(link)) return kSilentMs;
+  return static_cast<float>(to_ms(std::max(link.rtt - link.base_rtt - kUsualQueues, Duration{})));
+}
 
 }  // namespace
 
@@ -28,6 +38,7 @@ void Anchors::review(Instant now, Candidates candidates) {
   for (const Candidate& candidate : best) survey_.pursue(now, candidate.peer);
 
   std::erase_if(candidates, [&](const Candidate& each) { return !links_.view(each.peer).up; });
+  for (Candidate& candidate : candidates) candidate.cost_ms += trouble_ms(now, links_.view(candidate.peer));
   keep_cheapest(candidates, candidates.size());
   // A node that has lost every link is probably the one cut off, and its anchors are then still good.
   if (!candidates.empty() && need_changing(now, candidates)) change(now, std::move(candidates));
@@ -46,6 +57,7 @@ bool Anchors::need_changing(Instant now, const Candidates& linked) const {
   const auto is_anchor = [&](const Candidate& each) { return contains(each.peer); };
   if (count(is_anchor) < std::min(linked.size(), is_source(self_.member()) ? kMaxAnchors : kEnough))
     return true;
+  if (first_lets_it_down(linked)) return true;
   if (now < changed_at_ + kShortestStay) return false;
 
   const auto is_open = [](const Candidate& each) { return each.reach == Reach::open; };
@@ -54,10 +66,14 @@ bool Anchors::need_changing(Instant now, const Candidates& linked) const {
          std::ranges::find_if(linked, is_anchor)->cost_ms > linked.front().cost_ms + kLoyaltyMs;
 }
 
+// All that a walled source sends goes through its first anchor, so that cannot wait.
+bool Anchors::first_lets_it_down(const Candidates& linked) const {
+  if (!is_source(self_.member()) || self_.member().reach != Reach::symmetric) return false;
+  const auto first = std::ranges::find(linked, anchors_.front(), &Candidate::peer);
+  return first == linked.end() || first->cost_ms > linked.front().cost_ms + kLoyaltyOfTheWalledMs;
+}
+
 void Anchors::change(Instant now, Candidates linked) {
-  // Members often fail together, and one whose link is about to go down is no replacement.
-  std::ranges::stable_partition(
-      linked, [&](const Candidate& each) { return now < worry_at(links_.view(each.peer)); });
   linked.resize(std::min(linked.size(), kMaxAnchors));
   anchors_.clear();
   std::vector<RunTag> runs;

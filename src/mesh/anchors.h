@@ -20,6 +20,7 @@ class Anchors {
  private:
   // `linked` is in order of cost.
   bool need_changing(Instant now, const Candidates& linked) const;
+  bool first_lets_it_down(const Candidates& linked) const;
   void change(Instant now, Candidates linked);
 
   OwnAnnouncement& self_;

@@ -20,6 +20,7 @@ constexpr Duration kNearGatewayBeyondNearest = 8ms;
 // Time for a link to open through two NATs across an ocean, before other ways are tried.
 constexpr Duration kLinkPatience = 500ms;
 constexpr Duration kAnchorPatience = 250ms;
+constexpr double kLateShare = 0.75;  // of the deadline, for a typical frame
 constexpr Duration kStallPatience = 400ms;
 constexpr Duration kPredecessorFades = 2500ms;
 // Longer than a gauge needs to drain a queue. Without the wait, one untold shrink sent a whole region to one
@@ -177,6 +178,7 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
     return Choice{twin->peer, true};
   if (stream.on_trunk() && stream.upstream->peer != stream.source &&
       gateways_.usable(stream, stream.upstream->peer)) {
+    if (const auto first = hidden ? better_anchor(now, stream) : std::nullopt) return Choice{*first, true};
     if (const auto quicker = detours_.straighten(now, stream)) return Choice{*quicker, true};
     if (!dead_end(now, stream,
                   !hidden && contains(stream.siblings, context_.mesh.member(stream.upstream->peer).run,
@@ -193,6 +195,17 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
   const std::optional<Peer> last_resort =
       stream.source_answered ? stream.source : detours_.through_anyone(stream);
   return last_resort ? std::optional{Choice{*last_resort, true}} : std::nullopt;
+}
+
+// A source puts another anchor first when one fails it, and knows that better than those downstream.
+std::optional<Peer> UpstreamChoice::better_anchor(Instant now, const StreamRoute& stream) {
+  const Upstream& upstream = *stream.upstream;
+  const std::optional<Peer> first = context_.mesh.find(context_.mesh.member(*stream.source).anchors.front());
+  const bool late = upstream.feed.path.size() == 1 && stream.age > context_.deadline * kLateShare;
+  const bool starved = now - std::max(stream.pushed_at, upstream.since) > kAnchorPatience;
+  if (!first || first == upstream.peer || !(late || starved)) return std::nullopt;
+  context_.mesh.want_link(now, *first);
+  return detours_.is_open(stream, *first) ? first : std::nullopt;
 }
 
 std::optional<Choice> UpstreamChoice::from_anchor(Instant now, const StreamRoute& stream) {

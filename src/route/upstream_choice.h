@@ -26,6 +26,7 @@ class UpstreamChoice {
   std::optional<Choice> as_gateway(Instant now, StreamRoute& stream);
   std::optional<Choice> as_receiver(Instant now, StreamRoute& stream);
   std::optional<Choice> from_source(Instant now, StreamRoute& stream);
+  std::optional<Peer> better_anchor(Instant now, const StreamRoute& stream);
   std::optional<Choice> from_anchor(Instant now, const StreamRoute& stream);
   std::optional<Choice> around_source(Instant now, StreamRoute& stream, bool hidden);
 
