@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "mesh/link.h"
+
 namespace tidemesh {
 namespace {
 
@@ -19,6 +21,9 @@ constexpr Duration kFailedProbeInterval = 200ms;
 // A peer whose datagrams keep coming has its answers stuck behind them, unless it has gone deaf.
 constexpr Duration kStillHeard = 20ms;
 constexpr Duration kLongestQueue = 500ms;
+// A peer that has gone deaf may still send its streams, and raise no doubt until its link goes down. So two
+// of the link's own questions, unanswered, count against it too.
+constexpr Duration kWorryAnswered = 120ms;
 constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
 
 // A gateway whose round trip has grown by this share of the deadline makes most of its frames late.
@@ -31,6 +36,7 @@ constexpr Duration kAllSlowPasses = 1s;
 }  // namespace
 
 void Watchdog::check(Instant now) {
+  checked_at_ = now;
   notice_slow_gateways(now);
   notice_quiet_streams(now);
   notice_stirrings(now);
@@ -129,7 +135,8 @@ void Watchdog::notice_stirrings(Instant now) {
 }
 
 bool Watchdog::responsive(Peer peer) const {
-  if (!context_.mesh.link(peer).up) return false;
+  const LinkView& link = context_.mesh.link(peer);
+  if (!link.up || checked_at_ > worry_at(link) + link.rtt + kWorryAnswered) return false;
   const auto doubt = doubts_.find(peer);
   return doubt == doubts_.end() || !doubt->second.failed;
 }

@@ -48,6 +48,7 @@ class Watchdog {
 
   RouteContext& context_;
   std::map<Peer, Doubt> doubts_;
+  Instant checked_at_ = kLongAgo;
   Instant wake_ = kNever;
   std::set<Peer> slow_;
   Instant all_slow_at_ = kLongAgo;

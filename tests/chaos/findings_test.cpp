@@ -70,6 +70,20 @@ TEST(Findings, AFloodThatFillsTheDownlinkButStopsAtTheNatMakesNothingLate) {
   EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
 }
 
+TEST(Findings, AWalledCameraWhoseAnchorsTurnSlowIsSoonSeenThroughAnother) {
+  const Verdict verdict = try_scenario(R"(
+duration_s = 24
+warmup_s = 8
+event = [{ at_s = 10, do = "set", who = { role = "invite", pick = "busiest", count = 2 }, access_ms = 120 }]
+group = [{ name = "cable", count = 12, up_kbps = 20000, down_kbps = 100000, access_ms = 6, nat = "cone" },
+         { name = "walled", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 6, nat = "symmetric" }]
+camera = [{ who = { group = "walled" } }]
+network = { regions = ["a"], rtt_ms = [[4]], loss = 0.01, jitter_ms = 2 }
+)");
+  EXPECT_THAT(verdict.broken_promises, IsEmpty());
+  EXPECT_LT(verdict.figures["freeze_ms"], 1500);
+}
+
 TEST(Findings, TheLastFramesOfACameraThatIsTurnedOffArePlayed) {
   const Verdict verdict = try_scenario(R"(
 duration_s = 14
