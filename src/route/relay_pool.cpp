@@ -42,6 +42,8 @@ constexpr Duration kReceiverRelayBeyondNearest = 30ms;
 constexpr float kBorrowAbove = 0.76f;
 constexpr Duration kBorrowFor = 20s;
 constexpr Rate kWeakestRelay = Rate::from_kbps(900);
+// Offers alone take 60 kbit/s, which a weak source needs for its key frames.
+constexpr Rate kWeakestRelayWithCamera = Rate::from_kbps(1800);
 // A relay in use counts as this much nearer, so that the choice does not flap.
 constexpr Duration kHubLoyalty = 2ms;
 
@@ -181,7 +183,9 @@ void RelayPool::recruit(Instant now) {
 }
 
 bool RelayPool::fit(Peer peer) const {
-  return context_.mesh.link(peer).up && context_.mesh.member(peer).strength >= kWeakestRelay;
+  const Member& member = context_.mesh.member(peer);
+  return context_.mesh.link(peer).up &&
+         member.strength >= (member.camera ? kWeakestRelayWithCamera : kWeakestRelay);
 }
 
 // The relays between this node and its trunks: its nearest neighbours, and any near trunk. Neighbours share
