@@ -30,7 +30,9 @@ constexpr float kRoomyBelow = 0.5f;
 constexpr Duration kRoomyFor = 10s;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
-constexpr double kCopiesOfAWeakSource = 6;
+// Of its ceiling. With one threshold, gateways went back and forth every 2 s.
+constexpr double kCopiesOfAWeakSource = 7;
+constexpr double kCopiesThatEndADeputy = 10;
 constexpr double kDeputyStrength = 3;  // times the source's
 constexpr Duration kDeputyBeyondNearest = 15ms;
 // While one takes over from another the source serves both, and loses frames.
@@ -118,7 +120,8 @@ std::optional<RunTag> Succession::choose_deputy() const {
   const Mesh& mesh = context_.mesh;
   const StreamRoute& camera = *context_.streams.find(stream_of(mesh.self().run, Track::video));
   const Rate capacity = context_.uplink.capacity;
-  if (capacity > camera.full_rate() * kCopiesOfAWeakSource) return std::nullopt;
+  if (capacity > camera.range.max * (camera.deputy ? kCopiesThatEndADeputy : kCopiesOfAWeakSource))
+    return std::nullopt;
 
   std::optional<RunTag> best;
   Rate strongest;
