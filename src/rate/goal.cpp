@@ -14,6 +14,7 @@ constexpr double kBold = 0.88;
 // Parity and repair on top of that are no overload. At 1.02 times it, 99.95% of frames were on time.
 constexpr double kOverrunFrom = 1.07;
 constexpr double kOverrunBy = 1.11;
+
 // The goal while rates are cut: where the worst receiver has no slack, and where it has plenty.
 constexpr double kCareful = 0.67;
 constexpr double kCarefulWithSlack = 0.72;
@@ -23,6 +24,10 @@ constexpr double kAmpleSlackMs = 200;
 constexpr double kLessOnThinRelays = 0.1;
 constexpr Rate kThinRelay = Rate::from_kbps(3500);
 constexpr Rate kOrdinaryRelay = Rate::from_kbps(7500);
+// Short of ample ones, parity and detours come back with the rate. Without this gap, rates sawed every 2 s.
+constexpr double kStaysCutBy = 0.05;
+constexpr Rate kAmpleRelay = Rate::from_kbps(13'000);
+constexpr double kReturnRamp = 0.04;
 
 constexpr double kUploadPerUsefulByte = 1.3;
 // Above the bold goal, since a guess must never be what tips a meeting into a cut.
@@ -32,7 +37,7 @@ constexpr double kAtTheStart = 0.56;
 
 // A mean queue hides single ones many times as long.
 constexpr double kQueuePerSlack = 1.0 / 8;
-constexpr double kLeastQueueBudgetMs = 13;
+constexpr double kLeastQueueBudgetMs = 10;
 
 }  // namespace
 
@@ -52,7 +57,9 @@ double utilisation_goal(const Strain& strain) {
   const double overrun = strain.starting ? 0 : ramp(strain.present / bold, kOverrunFrom, kOverrunBy);
   const double cut_already = std::max(ramp(strain.of_full_load, 0.98, 0.92), overrun);
 
-  const double cut_needed = ramp(strain.lasting / strain.of_full_load, bearable - 0.04, bearable);
+  const double stays_cut =
+      bearable - kStaysCutBy * ramp(strain.typical_relay.kbps(), kAmpleRelay.kbps(), kOrdinaryRelay.kbps());
+  const double cut_needed = ramp(strain.lasting / strain.of_full_load, stays_cut - kReturnRamp, stays_cut);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));
 }
 

@@ -54,7 +54,7 @@ constexpr double kRiseThatWakes = 0.25;
 constexpr Duration kRiseWakesAfter = 5s;
 
 // A large rise that has to be taken back makes the next wait longer, so no cause can keep a target swinging.
-constexpr double kLargeJump = 0.25;
+constexpr double kLargeJump = 0.15;
 constexpr Duration kTakenBackWithin = 6s;
 constexpr Duration kLeastDistrust = 2s;
 constexpr Duration kMostDistrust = 30s;
@@ -70,6 +70,7 @@ Target::Target(RateRange range, Instant now)
       recent_(std::log(range.max.kbps() * kOverhang)),
       settled_(recent_),
       usual_(recent_),
+      lowest_(recent_),
       mean_since_(now),
       rests_at_(now + kFollowsAfterJump) {}
 
@@ -93,6 +94,8 @@ void Target::update(Instant now, std::optional<Rate> price, bool news) {
   }
   usual_ += (recent_ - usual_) * weight_of(elapsed, kUsualMemory);
   now < rests_at_ ? follow(now, elapsed, latest) : rest(now);
+  if (settled_ > lowest_ + kLargeJump) leapt_at_ = now;
+  if (settled_ < lowest_ || leapt_at_ == now) lowest_ = settled_;
 }
 
 double Target::without_dip(Instant now, double latest) const {
@@ -141,7 +144,7 @@ bool Target::is_above(double by) const {
 
 void Target::jump(Instant now, double to) {
   if (to < settled_ && now - started_at_ > kYoung) fell_at_ = now;
-  if (to > settled_ + kLargeJump) leapt_at_ = now;
+
   if (to < settled_ - kLargeJump && now - std::exchange(leapt_at_, kLongAgo) < kTakenBackWithin) {
     distrust_ = std::clamp(distrust_ * kDistrustGrows, kLeastDistrust, kMostDistrust);
   }

@@ -35,6 +35,7 @@ class Target {
   double recent_;
   double settled_;
   double usual_;            // the price over the last few seconds
+  double lowest_;           // since the last large rise
   double shortfall_s_ = 0;  // of the price below the target, summed over time
   Instant above_since_ = kNever;
   Instant below_since_ = kNever;

@@ -8,8 +8,6 @@
 namespace tidemesh {
 namespace {
 
-// How much of the open relays' upload may go to those that nobody else can reach.
-constexpr double kWalledGoal = 0.7;
 // How much of its uplink a source, or one that stands in for it, may fill with streams that it cannot hand
 // over.
 constexpr double kSourceGoal = 0.85;
@@ -21,8 +19,6 @@ constexpr double kLeastTrunkShare = 0.5;
 constexpr Duration kTrunkMemory = 2s;
 constexpr Duration kShortestTrunkMemory = 100ms;
 constexpr double kMostHeadroom = 4;
-// A relay further off is used less, so it counts for less: by e for each of these in its round trip.
-constexpr Duration kReach = 32ms;
 // A relay that is too clogged to be drawn still counts: it is the first sign of a shortage.
 constexpr Duration kOfferCountsFor = 400ms;
 constexpr double kMostLeaning = 1.1;
@@ -157,14 +153,6 @@ std::vector<Peer> Prices::sample_of(Crossing crossing) const {
   return sample;
 }
 
-// By idle round trips, since a queue on the way is no reason to overlook the relay that has it.
-double Prices::worth_of(Peer relay) const {
-  const Mesh& mesh = context_.mesh;
-  if (mesh.neighbours().empty()) return 1;
-  const Duration beyond = mesh.link(relay).base_rtt - mesh.link(mesh.neighbours().front()).base_rtt;
-  return 1 - weight_of(std::max(beyond, Duration{}), kReach);
-}
-
 // All the load over all the capacity. Load that merely moves between these relays leaves that unchanged, so
 // one hot relay among idle ones raises no price.
 std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Crossing crossing) const {
@@ -179,17 +167,18 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
     const bool serves =
         std::ranges::any_of(sample, [&](Peer peer) { return relay.path_ms(peer).has_value(); });
     if (!serves || now - relay.offered_at >= kOfferCountsFor) continue;
-    sum.add(relay.offer, worth_of(relay.peer));
+    sum.add(relay.offer, pool_.worth_of(relay.peer));
     alone = false;
   }
   if (sum.load <= 0) return std::nullopt;
   Strain strain = sum.strain();
   strain.starting = now - distributing_since_ < kStartingPeak;
-  const double goal = walled ? kWalledGoal : local_goal(strain, sum.carried.rate());
+  if (walled) strain.present = strain.lasting;  // which has their parity in it already
+  const double goal = goal_for(strain, sum.carried.rate());
   return Conditions{std::min(goal / strain.lasting, kMostHeadroom), sum.carried.rate(), alone};
 }
 
-double Prices::local_goal(Strain strain, Rate carried) const {
+double Prices::goal_for(Strain strain, Rate carried) const {
   strain.least_slack = least_slack_;
   CarriedRate at_ceilings;
   for (const StreamRoute& stream : context_.streams) {

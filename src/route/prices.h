@@ -38,12 +38,12 @@ class Prices {
   bool has_news(Instant now, const StreamRoute& stream) const;
   Crossing crossing_of(const Subscriber& subscriber) const;
   std::vector<Peer> sample_of(Crossing crossing) const;
-  double worth_of(Peer relay) const;
+
   std::optional<Conditions> conditions_at_relays(Instant now, Crossing crossing) const;
   std::optional<Rate> going_rate() const;
   void lean_on_neighbours();
   void measure_slack();
-  double local_goal(Strain strain, Rate carried) const;
+  double goal_for(Strain strain, Rate carried) const;
   std::optional<Conditions> measure_own_uplink(Instant now);
   std::optional<Rate> price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const;
   std::optional<Rate> price_of(Instant now, StreamRoute& stream) const;

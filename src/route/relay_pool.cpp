@@ -31,6 +31,9 @@ constexpr double kOffersInUsualLoad = 25;
 // A relay's weight falls by e for each of these that it loses beyond the others.
 constexpr float kLossPerE = 0.025f;
 
+// A relay further off is used less, so it counts for less: by e for each of these in its round trip.
+constexpr Duration kReach = 32ms;
+
 constexpr size_t kHubs = 6;
 constexpr Duration kHubBeyondNearest = 12ms;
 constexpr size_t kFewestRelays = 8;
@@ -250,11 +253,19 @@ void RelayPool::review(Instant now) {
   measure_supply(now);
 }
 
+// By idle round trips, since a queue on the way is no reason to overlook the relay that has it.
+double RelayPool::worth_of(Peer relay) const {
+  const Mesh& mesh = context_.mesh;
+  if (mesh.neighbours().empty()) return 1;
+  const Duration beyond = mesh.link(relay).base_rtt - mesh.link(mesh.neighbours().front()).base_rtt;
+  return std::exp(-std::max(to_ms(beyond), 0.0) / to_ms(kReach));
+}
+
 void RelayPool::measure_supply(Instant now) {
   Rate before = context_.uplink.capacity, after = before;
   for (Relay& relay : relays_) {
     if (relay.offered_at == kLongAgo) continue;
-    const Rate offered = relay.has_offer(now) ? relay.offer.capacity : Rate{};
+    const Rate offered = relay.has_offer(now) ? relay.offer.capacity * worth_of(relay.peer) : Rate{};
     before = before + std::exchange(relay.counted, offered).value_or(offered);
     after = after + offered;
   }

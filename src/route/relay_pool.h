@@ -77,7 +77,9 @@ class RelayPool {
   Duration queue() const { return queue_; }
   // The median capacity of the relays in use.
   Rate typical_capacity() const;
-  // How the relays' upload has grown or shrunk as they change it or fall silent. Recruiting and
+  // What a relay's upload counts for: 1 if it is as near as any, and less the further off it is.
+  double worth_of(Peer relay) const;
+  // How the relays' upload has grown or shrunk as they change it, turn slow or fall silent. Recruiting and
   // dismissing them leaves it alone.
   double log_supply() const { return log_supply_; }
   // One way to the subscriber through the relay that is quickest for it, queues aside.
