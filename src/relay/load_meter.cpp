@@ -27,7 +27,7 @@ void LoadMeter::on_queued(const Queued& parcel) {
   const size_t bytes = parcel.bytes + kPacketOverheadBytes;
   tally_.needed += parcel.purpose == Parcel::Purpose::needed ? bytes : 0;
   tally_.repair += parcel.purpose == Parcel::Purpose::repair ? bytes : 0;
-  tally_.walled += parcel.walled ? bytes : 0;
+  tally_.walled += parcel.walled && parcel.purpose == Parcel::Purpose::needed ? bytes : 0;
   tally_.backlog += parcel.backlog;
   ++tally_.parcels;
 }
@@ -61,12 +61,13 @@ void LoadMeter::update(Instant now, const Counters& counters) {
 }
 
 Offer LoadMeter::offer(Rate capacity) const {
+  const double with_overhead = 1 + kLeastParity + usual_repair_;
   const auto share = [&](Rate rate) { return static_cast<float>(rate / capacity); };
   return {.capacity = capacity,
           .utilisation = share(demand_),
           .queue = wait_,
-          .lasting = share(needed_ * (1 + kLeastParity + usual_repair_)),
-          .walled = share(walled_),
+          .lasting = share(needed_ * with_overhead),
+          .walled = share(walled_ * with_overhead),
           .carried = carried_.rate()};
 }
 

@@ -113,7 +113,7 @@ struct Offer {
   float utilisation = 0;  // smoothed; above 1 while more is asked of it than it carries
   Duration queue{};       // the backlog that symbols have lately met
   float lasting = 0;      // the utilisation without the parity and repair that will pass or can yield
-  float walled = 0;       // the part of the utilisation that goes to peers behind symmetric NATs
+  float walled = 0;       // the part of that which goes to peers behind symmetric NATs
   Rate carried;           // the typical rate of the cameras that make up the load
   bool dozing = false;    // my next offer will be later than usual, unless you send me a symbol
 };

@@ -8,13 +8,16 @@
 namespace tidemesh {
 namespace {
 
+// How much of the open relays' upload may go to those that nobody else can reach. It is one figure, since on
+// so few relays a bold goal and a careful one took turns.
+constexpr double kWalledGoal = 0.68;
 // How much of its uplink a source, or one that stands in for it, may fill with streams that it cannot hand
 // over.
 constexpr double kSourceGoal = 0.85;
 constexpr double kStandInGoal = 0.75;
-// Of what those behind symmetric NATs leave. Their load is priced apart, and must not starve this node's
+// However much those behind symmetric NATs take. Their load is priced apart, and must not starve this node's
 // camera.
-constexpr double kLeastTrunkShare = 0.5;
+constexpr double kLeastTrunkShare = 0.2;
 // Longer than a relay's, since one camera's key frames do not average out.
 constexpr Duration kTrunkMemory = 2s;
 constexpr Duration kShortestTrunkMemory = 100ms;
@@ -173,12 +176,12 @@ std::optional<Prices::Conditions> Prices::conditions_at_relays(Instant now, Cros
   if (sum.load <= 0) return std::nullopt;
   Strain strain = sum.strain();
   strain.starting = now - distributing_since_ < kStartingPeak;
-  if (walled) strain.present = strain.lasting;  // which has their parity in it already
-  const double goal = goal_for(strain, sum.carried.rate());
+
+  const double goal = walled ? kWalledGoal : local_goal(strain, sum.carried.rate());
   return Conditions{std::min(goal / strain.lasting, kMostHeadroom), sum.carried.rate(), alone};
 }
 
-double Prices::goal_for(Strain strain, Rate carried) const {
+double Prices::local_goal(Strain strain, Rate carried) const {
   strain.least_slack = least_slack_;
   CarriedRate at_ceilings;
   for (const StreamRoute& stream : context_.streams) {
@@ -211,8 +214,8 @@ std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
   // A stand-in is open, and can no more hand over those behind symmetric NATs than its trunks.
   const Rate walled = context_.uplink.capacity * context_.uplink.walled;
   const Rate allowed = std::max(context_.spare * (stands_in ? kStandInGoal : kSourceGoal) - walled,
-                                (context_.spare - walled) * kLeastTrunkShare);
-  const double headroom = std::max(allowed, Rate{}) / trunk_upload_;
+                                context_.spare * kLeastTrunkShare);
+  const double headroom = allowed / trunk_upload_;
   const Rate carried = trunk_carried_.rate();
   const Rate price =
       trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)), news);

@@ -43,7 +43,7 @@ class Prices {
   std::optional<Rate> going_rate() const;
   void lean_on_neighbours();
   void measure_slack();
-  double goal_for(Strain strain, Rate carried) const;
+  double local_goal(Strain strain, Rate carried) const;
   std::optional<Conditions> measure_own_uplink(Instant now);
   std::optional<Rate> price_at(const std::optional<Conditions>& met, const StreamRoute& stream) const;
   std::optional<Rate> price_of(Instant now, StreamRoute& stream) const;
