@@ -143,7 +143,8 @@ std::optional<Peer> Gateways::standby_for(const StreamRoute& stream, Among among
   double least = kNone;
   for (const Peer peer : context_.mesh.neighbours()) {
     if (!usable(stream, peer) || peer == stream.source) continue;
-    if (among == Among::open && context_.mesh.member(peer).reach != Reach::open) continue;
+    const bool open = context_.mesh.member(peer).reach == Reach::open;
+    if (among != Among::all && open != (among == Among::open)) continue;
     const double score = unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
                          kUnfitnessPerLoad * (load_of(peer) + pledged_load(stream, peer)) +
                          (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +

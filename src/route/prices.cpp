@@ -10,7 +10,7 @@ namespace {
 
 // How much of the open relays' upload may go to those that nobody else can reach. It is one figure, since on
 // so few relays a bold goal and a careful one took turns.
-constexpr double kWalledGoal = 0.68;
+constexpr double kWalledGoal = 0.71;
 // How much of its uplink a source, or one that stands in for it, may fill with streams that it cannot hand
 // over.
 constexpr double kSourceGoal = 0.85;

@@ -30,6 +30,9 @@ constexpr float kRoomyBelow = 0.5f;
 constexpr Duration kRoomyFor = 10s;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
+constexpr float kKeptAbove = 0.4f;
+constexpr float kKeptWhenBusierThan = 0.7f;
+constexpr Duration kKeptShedInterval = 400ms;
 // Of its ceiling. With one threshold, gateways went back and forth every 2 s.
 constexpr double kCopiesOfAWeakSource = 7;
 constexpr double kCopiesThatEndADeputy = 10;
@@ -83,7 +86,7 @@ void Succession::judge_room(Instant now, float relays_busy) {
   if (context_.leaving()) return;
   if (swamped(relays_busy)) {
     context_.room = Room::swamped;
-  } else if (overloaded_ || context_.closed()) {
+  } else if (overloaded_ || context_.closed() || kept_for_the_walled()) {
     context_.room = Room::crowded;
   }
   if (now - busy_at_ > kRoomyFor) context_.room = Room::free;
@@ -104,6 +107,13 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, fl
 
   const std::optional<Peer> standby = gateways_.standby_for(stream);
   if (context_.closed()) return {standby, asked};
+  if (kept_for_the_walled() && !feeds_only_the_walled(stream) && stream.feeding() &&
+      now - shed_at_ > kKeptShedInterval) {
+    if (const auto other = gateways_.standby_for(stream, Gateways::Among::closed)) {
+      shed_at_ = now;
+      return {other, asked};
+    }
+  }
   const bool clogged = overloaded_ && context_.uplink.queue > kCloggedAbove;
   const bool due = now - shed_at_ > (overloaded_ ? Duration{} : kShedInterval) ||
                    (clogged && context_.random.chance(kCloggedShedChance));
@@ -136,6 +146,11 @@ std::optional<RunTag> Succession::choose_deputy() const {
     best = member.run;
   }
   return best;
+}
+
+// Few can serve those behind symmetric NATs, so one that is busy with them leaves other viewers to others.
+bool Succession::kept_for_the_walled() const {
+  return context_.uplink.walled > kKeptAbove && context_.uplink.utilisation > kKeptWhenBusierThan;
 }
 
 bool Succession::feeds_only_the_walled(const StreamRoute& stream) const {

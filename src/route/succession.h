@@ -28,6 +28,7 @@ class Succession {
   void judge_room(Instant now, float relays_busy);
   Plan plan_for(Instant now, const StreamRoute& stream, float load);
   std::optional<RunTag> choose_deputy() const;
+  bool kept_for_the_walled() const;
   bool feeds_only_the_walled(const StreamRoute& stream) const;
   Plan plan_for_the_walled(const StreamRoute& stream, Handover asked);
   std::optional<Peer> senior_twin(const StreamRoute& stream) const;
