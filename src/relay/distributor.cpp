@@ -26,7 +26,6 @@ constexpr Duration kCrossingMargin = 2ms;
 constexpr Duration kParityLag = 8ms;
 // A gateway's waits only for this much. On a phone that is all of the next frame, which it used to make late.
 constexpr double kTrunkParityLagBytes = 15'000;
-constexpr Duration kCatchingUpAbove = 15ms;
 // A frame with no new symbol for this long has lost one.
 constexpr Duration kStalledAfter = 8ms;
 constexpr size_t kMaxHeldAsks = 64;
@@ -123,9 +122,6 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   Assembly& assembly = *slot.assembly;
   const size_t size = assembly.generation(generation).size();
 
-  // Behind a key frame on a thin uplink, spares for each frame would keep the queue from ever draining.
-  const bool catching_up = route.own() && slot.backlog_met > kCatchingUpAbove;
-  if (catching_up) return;
   spares_.clear();
   for (const Subscriber& subscriber : route.subscribers) {
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
@@ -179,7 +175,6 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
                           .parity = purpose == Parcel::Purpose::parity,
                           .lateness = now - slot.sent_at - route.age,
                           .backlog = context_.uplink.backlog()};
-  if (slot.spread.symbols_sent == 0) slot.backlog_met = job.backlog;
   const Spreader::Plan& plan = router_.spreader().plan(now, job, addressees_, slot.spread);
   for (const auto& [subscriber, first_hop, after, loss] : plan.arrivals) {
     slot.ledger.add({subscriber->peer, first_hop, static_cast<uint8_t>(generation), loss, now + after});

@@ -43,7 +43,6 @@ struct FrameSlot {
   std::array<uint8_t, kMaxGenerations> pushed{};  // how many symbols of each generation
   Ledger ledger;
   Spreader::FrameSoFar spread;
-  Duration backlog_met{};  // at the uplink, by its first symbol
   size_t repairs_sent = 0;
   std::vector<std::pair<Peer, Ask>> held_asks;  // to be answered once it is done
 };
