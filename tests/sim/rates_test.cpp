@@ -170,6 +170,16 @@ TEST(Rates, WithNoCapsEachNodeFindsWhatItsLinkCanSpareAndFindsItAgainWhenThatCha
   EXPECT_THAT(meeting.verdict().broken_promises, IsEmpty());
 }
 
+TEST(Rates, ACameraOnAThinUplinkSendsOnceAndKeepsItsFullRate) {
+  const Meeting meeting{1, 30, R"(who = { group = "speakers" }, up_kbps = 1400)"};
+  EXPECT_THAT(meeting.targets(20s, 30s), Each(400));
+  const auto copies = [](const Status& status) {
+    return status.target > Rate{} ? std::optional{status.upload / status.target} : std::nullopt;
+  };
+  EXPECT_THAT(meeting.collect(20s, 30s, copies), Each(Lt(3)));
+  EXPECT_THAT(meeting.verdict().broken_promises, IsEmpty());
+}
+
 TEST(Rates, AnApplicationThatIgnoresItsTargetIsPolicedAtItsOwnNode) {
   const Meeting meeting{1, 5, "loss = 0.01", {.encoder{.overshoot = 5}}};
   EXPECT_GT(std::ranges::max(meeting.collect(39s, 40s, policed)), 500);
