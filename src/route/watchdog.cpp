@@ -26,6 +26,9 @@ constexpr Duration kLongestQueue = 500ms;
 constexpr Duration kWorryAnswered = 120ms;
 constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
 
+// An answer later than this is from a peer that really was away.
+constexpr Duration kLongestLateness = 1s;
+
 // A gateway whose round trip has grown by this share of the deadline makes most of its frames late.
 constexpr double kSlowShare = 0.36;
 constexpr double kNormalShare = 0.12;
@@ -37,12 +40,19 @@ constexpr Duration kAllSlowPasses = 1s;
 
 void Watchdog::check(Instant now) {
   checked_at_ = now;
+  extra_wait_ = patience_.at(now);
   notice_slow_gateways(now);
   notice_quiet_streams(now);
   notice_stirrings(now);
   std::erase_if(doubts_, [&](const auto& entry) {
     const auto& [peer, doubt] = entry;
-    return context_.mesh.link(peer).confirmed_at >= doubt.since || now - doubt.since > kLongestDoubt;
+    const Instant confirmed_at = context_.mesh.link(peer).confirmed_at;
+    // It has answered what was asked before the verdict, so it was only late.
+    if (doubt.failed && confirmed_at >= doubt.since && confirmed_at <= doubt.judged_at &&
+        now - doubt.since < kLongestLateness) {
+      patience_.on_false_verdict(now);
+    }
+    return confirmed_at >= doubt.since || now - doubt.since > kLongestDoubt;
   });
 
   wake_ = kNever;
@@ -59,7 +69,7 @@ Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
   };
   const auto step_due = [&] {
     if (doubt.failed) return doubt.probed_at + kFailedProbeInterval;
-    return doubt.probed_at + (probes_done() ? link.rtt + kAnswerMargin
+    return doubt.probed_at + (probes_done() ? link.rtt + kAnswerMargin + extra_wait_
                               : hasty       ? kHastyProbeInterval
                                             : kProbeInterval);
   };
@@ -72,6 +82,7 @@ Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
     const bool only_queued =
         now - link.heard_at < link.rtt + kAnswerMargin + kStillHeard && now - doubt.since < kLongestQueue;
     doubt.failed = !only_queued;
+    doubt.judged_at = now;
   }
   return hasty && !doubt.failed ? step_due() : kNever;
 }
@@ -106,10 +117,10 @@ void Watchdog::notice_quiet_streams(Instant now) {
     const Upstream& upstream = *stream.upstream;
     const LinkView& link = context_.mesh.link(upstream.peer);
     const Instant quiet_from =
-        std::max(stream.pushed_at, upstream.since) + stream.frame_interval + kQuietMargin;
+        std::max(stream.pushed_at, upstream.since) + stream.frame_interval + kQuietMargin + extra_wait_;
     const bool fell_quiet = now > quiet_from && link.confirmed_at < quiet_from;
     const bool unanswered = upstream.answered_at < upstream.since && link.confirmed_at < upstream.since &&
-                            now > upstream.since + link.rtt + kQuietMargin;
+                            now > upstream.since + link.rtt + kQuietMargin + extra_wait_;
     if (link.up && (fell_quiet || unanswered)) doubts_.try_emplace(upstream.peer, Doubt{.since = now});
   }
 }
@@ -136,7 +147,7 @@ void Watchdog::notice_stirrings(Instant now) {
 
 bool Watchdog::responsive(Peer peer) const {
   const LinkView& link = context_.mesh.link(peer);
-  if (!link.up || checked_at_ > worry_at(link) + link.rtt + kWorryAnswered) return false;
+  if (!link.up || checked_at_ > worry_at(link) + link.rtt + kWorryAnswered + extra_wait_) return false;
   const auto doubt = doubts_.find(peer);
   return doubt == doubts_.end() || !doubt->second.failed;
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "route/context.h"
+#include "route/patience.h"
 
 namespace tidemesh {
 
@@ -39,6 +40,7 @@ class Watchdog {
     Instant stirred_at = kLongAgo;  // when anything last came from this upstream, or through its relays
     int probes_since_stirred = 0;
     bool failed = false;
+    Instant judged_at = kLongAgo;
   };
 
   void notice_slow_gateways(Instant now);
@@ -49,6 +51,8 @@ class Watchdog {
   RouteContext& context_;
   std::map<Peer, Doubt> doubts_;
   Instant checked_at_ = kLongAgo;
+  Patience patience_;
+  Duration extra_wait_{};  // as of the latest check
   Instant wake_ = kNever;
   std::set<Peer> slow_;
   Instant all_slow_at_ = kLongAgo;
