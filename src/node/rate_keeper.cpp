@@ -88,7 +88,7 @@ void RateKeeper::handle_timeout(Instant now) {
 }
 
 void RateKeeper::announce_strength(Instant now) {
-  const Rate offered = context_.uplink.state().capacity;
+  const Rate offered = context_.uplink.strength();
   const Rate announced = context_.mesh.self().strength;
   const bool wrong = offered > announced * kStrengthChange || announced > offered * kStrengthChange;
   strength_in_doubt_since_ = wrong ? std::min(strength_in_doubt_since_, now) : kNever;

@@ -37,6 +37,8 @@ constexpr double kUsualUtilisation = 0.75;
 constexpr double kLongestStep = 0.08;
 // Sending this much takes a tenth of a node's time. One that is still late would gain nothing by less.
 constexpr Rate kLeastCeiling = Rate::from_kbps(5000);
+// Any lower and gateways read as swamped. Where all were, their viewers moved 50 times a second, for good.
+constexpr double kLeastShare = 1.0 / 3;
 
 }  // namespace
 
@@ -58,7 +60,7 @@ void CpuGauge::update(Rate upload, Rate uplink) {
     const Rate before = ceiling_.value_or(uplink);
     const Rate present = std::clamp(upload * (1 / kUsualUtilisation), before * (1 - kLongestStep), before);
     const double fall = kMostFall * (late_ms_ - kBearableMs) / (kLongestMs - kBearableMs);
-    ceiling_ = std::max(present * (1 - fall), kLeastCeiling);
+    ceiling_ = std::max({present * (1 - fall), kLeastCeiling, uplink * kLeastShare});
   } else if (ceiling_) {
     ceiling_ = *ceiling_ * (1 + kMostRise * (1 - late_ms_ / kBearableMs));
   }

@@ -196,8 +196,12 @@ void Uplink::measure(Instant now) {
 
 Offer Uplink::state() const {
   Offer offer = load_.offer(std::min(capacity_, cpu_.ceiling().value_or(capacity_)));
-  if (most_offered_) offer.capacity = std::min(offer.capacity, std::max(kLeastOffer, *most_offered_));
+  offer.capacity = within_limit(offer.capacity);
   return offer;
+}
+
+Rate Uplink::within_limit(Rate capacity) const {
+  return most_offered_ ? std::min(capacity, std::max(kLeastOffer, *most_offered_)) : capacity;
 }
 
 }  // namespace tidemesh

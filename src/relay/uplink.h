@@ -43,6 +43,9 @@ class Uplink {
   void measure(Instant now);
   Offer state() const;
   Rate capacity() const { return capacity_; }
+  // The capacity in that offer, the processor aside. The whole meeting checks a signature for each change of
+  // strength, and picks its gateways anew, which is the last thing that full machines need.
+  Rate strength() const { return within_limit(capacity_); }
   // What is left for media after control traffic.
   Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
   Rate upload() const { return load_.upload(); }
@@ -56,6 +59,7 @@ class Uplink {
   };
   using Reminder = std::pair<Instant, Peer>;
 
+  Rate within_limit(Rate capacity) const;
   void follow_gauge(Instant now);
   bool poll_padding(Instant now, Datagram& out);
   bool poll_mesh_or_control(Instant now, Datagram& out);
