@@ -14,23 +14,23 @@ class Batch {
 
   Duration length() const { return crowded_ ? 2 * usual_ : usual_; }
   // Even that has not been enough.
-  bool overrun() const { return crowded_ && lateness_ > kFullAbove; }
+  bool overrun() const { return crowded_ && lateness_ > kOverrunAbove; }
 
   // For each turn by the metronome, which began this long after its beat.
   void on_turn(Duration late) {
     lateness_ += (std::min(to_ms(late) / to_ms(length()), kLongestCounted) - lateness_) / kMemory;
     since_overrun_ = overrun() ? 0s : since_overrun_ + length();
     if (crowded_ && since_overrun_ < kOverrunLasts) return;
-    if (crowded_ ? lateness_ >= kRoomyBelow : lateness_ <= kFullAbove) return;
+    if (crowded_ ? lateness_ >= kRoomyBelow : lateness_ <= kCrowdedAbove) return;
     crowded_ = !crowded_;
-    lateness_ = (kFullAbove + kRoomyBelow) / 2;  // the new length is judged afresh
+    lateness_ = (kCrowdedAbove + kRoomyBelow) / 2;  // the new length is judged afresh
   }
 
  private:
-  // Nodes that wake together queue for the cores, on average for half of the time that those are busy. That
-  // was 0.28 of a batch on a machine 65% busy, 0.38 at 85%, and 0.53 or more when it could not keep up.
-  static constexpr double kFullAbove = 0.5;
-  static constexpr double kRoomyBelow = 0.36;
+  // Nodes overslept by 0.12 ms on a machine that was 65% busy, and 0.23 at 85%.
+  static constexpr double kCrowdedAbove = 0.2;
+  static constexpr double kRoomyBelow = 0.06;
+  static constexpr double kOverrunAbove = 0.5;
   // The room that follows an overrun was bought with lower rates, which should come back first.
   static constexpr Duration kOverrunLasts = 10s;
   // With these two, a pause is not taken for a crowd.

@@ -15,15 +15,17 @@ Metronome::Metronome(asio::io_context& io, OnBeat on_beat)
 
 void Metronome::set_period(Duration period) {
   if (std::exchange(period_, period) == period) return;
-  const Duration first = period > 0s ? next_multiple(steady_now(), period) : 0s;
-  const itimerspec beats{.it_interval = to_timespec(period), .it_value = to_timespec(first)};
+  next_beat_ = period > 0s ? steady_now() + period : 0s;
+  const itimerspec beats{.it_interval = to_timespec(period), .it_value = to_timespec(next_beat_)};
   TM_CHECK(timerfd_settime(timer_.native_handle(), TFD_TIMER_ABSTIME, &beats, nullptr) == 0);
 }
 
 void Metronome::await_beat() {
   timer_.async_read_some(asio::buffer(&beats_, sizeof beats_), [this](ErrorCode closed, size_t) {
     if (closed) return;
-    if (period_ > 0s) on_beat_(steady_now() % period_ + period_ * static_cast<int64_t>(beats_ - 1));
+    const Duration missed_since =
+        std::exchange(next_beat_, next_beat_ + period_ * static_cast<int64_t>(beats_));
+    if (period_ > 0s) on_beat_(std::max(steady_now() - missed_since, Duration{}));
     await_beat();
   });
 }

@@ -9,8 +9,8 @@
 
 namespace tidemesh {
 
-// Beats at whole multiples of its period on the machine's clock. So all the nodes on a machine wake by one
-// interrupt and run one after another, which is cheaper than waking each by itself (journal/cpu.md).
+// A steady beat, which tells how late the process is for each. Nodes that share a machine keep their own
+// phases: beating together saves interrupts, but loses frames sooner as it fills (journal/cpu.md).
 class Metronome {
  public:
   // `late` is how long the process took to hear it.
@@ -27,7 +27,8 @@ class Metronome {
   asio::posix::stream_descriptor timer_;
   OnBeat on_beat_;
   Duration period_{};
-  uint64_t beats_ = 0;  // since the last that was heard
+  Duration next_beat_{};  // by steady_now()
+  uint64_t beats_ = 0;    // since the last that was heard
 };
 
 }  // namespace tidemesh

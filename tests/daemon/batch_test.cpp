@@ -11,7 +11,7 @@ void take_turns(Batch& batch, Duration late, int times) {
 
 TEST(Batch, DoublesWhileTheNodeQueuesForACoreButNotForOnePause) {
   Batch batch{2ms};
-  take_turns(batch, 600us, 1000);
+  take_turns(batch, 100us, 1000);
   take_turns(batch, 5s, 1);
   EXPECT_EQ(batch.length(), 2ms);
 
@@ -19,7 +19,7 @@ TEST(Batch, DoublesWhileTheNodeQueuesForACoreButNotForOnePause) {
   EXPECT_EQ(batch.length(), 4ms);
   EXPECT_FALSE(batch.overrun());
 
-  take_turns(batch, 600us, 500);
+  take_turns(batch, 100us, 500);
   EXPECT_EQ(batch.length(), 2ms);
 }
 
@@ -28,10 +28,10 @@ TEST(Batch, IsOverrunIfDoublingIsNotEnoughAndThenStaysLongForAWhile) {
   take_turns(batch, 3ms, 500);
   EXPECT_TRUE(batch.overrun());
 
-  take_turns(batch, 600us, 500);
+  take_turns(batch, 100us, 500);
   EXPECT_FALSE(batch.overrun());
   EXPECT_EQ(batch.length(), 4ms);
-  take_turns(batch, 600us, 3000);
+  take_turns(batch, 100us, 3000);
   EXPECT_EQ(batch.length(), 2ms);
 }
 
