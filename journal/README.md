@@ -74,6 +74,7 @@ All the entries follow, by subject.
 - [daemon](daemon.md): the choices made between the protocol and the machine.
 - [cpu](cpu.md): what a node costs to run.
 - [late-nodes](late-nodes.md): when the processor runs short.
+- [false-verdicts](false-verdicts.md): how late answers set off a storm of rerouting, and what stops it.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
@@ -87,5 +88,6 @@ All the entries follow, by subject.
 - [real-runs](real-runs.md): every large real run, the bad ones too.
 - [unseen-meetings](unseen-meetings.md): meetings that nobody tuned for.
 - [chaos](chaos.md): meetings and accidents drawn at random, and the faults that they found.
+- [starved-pairs](starved-pairs.md): eight faults of design that showed once the accidents were taken out.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
