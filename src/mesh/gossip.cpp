@@ -73,7 +73,12 @@ void Gossip::handle(Instant now, Peer from, Announcement announcement) {
     self_.outbid(announcement.version, true);
     return directory_.bury(now, {std::move(announcement)});
   }
-  const bool restarted = !before && directory_.find(announcement.member.id);
+  const std::optional<Peer> namesake = before ? std::nullopt : directory_.find(announcement.member.id);
+  // A run that has only just come has yet to outbid its predecessor, which must not displace it meanwhile.
+  if (namesake && directory_.entry(*namesake).announcement.stage == Stage::arriving &&
+      links_.view(*namesake).up)
+    return links_.gossip(*namesake, encode(announcement));
+  const bool restarted = namesake.has_value();
   const bool pressing =
       (restarted || is_pressing(before, announcement)) && self_.member().strength >= kLeastStrengthToPush;
   if (!directory_.learn(now, announcement)) return;
@@ -147,7 +152,8 @@ void Gossip::link_came_up(Instant now, Peer peer) {
   // This node may have announced itself again while the handshake was under way.
   const Rumour own{self_.run(), self_.announced().version};
   if (self_.published_lately(now)) tell(links_, peer, {&own, 1});
-  if (rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
+  const bool was_alone = links_.up().size() == 1;
+  if (was_alone || rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
 }
 
 void Gossip::ask_after(std::span<const Peer> missed) {
