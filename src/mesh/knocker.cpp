@@ -60,10 +60,9 @@ void Knocker::handle(Instant now, const Address& from, const Knock& knock) {
 
 void Knocker::handle(Instant now, const PassedKnock& passed) {
   if (!passing_.has(now)) return;
-  // One stranger asking for another is from a part of the meeting that knew an earlier run at this address.
-  const bool from_lost_part =
-      passed.hops == 0 && !directory_.find(passed.knock.from) && !directory_.find(passed.knock.to);
-  if (passed.knock.to == self_.run() || from_lost_part) {
+  // A knock for a stranger may be meant for an earlier run at this address, by one who can reach nobody else.
+  const bool for_stranger = passed.hops == 0 && !directory_.find(passed.knock.to);
+  if (passed.knock.to == self_.run() || for_stranger) {
     greeter_.answer(now, passed.knock, passed.seen, passed.hops > 0);
   } else if (const std::optional<Peer> next = next_hop(now, passed)) {
     links_.send(*next, PassedKnock{passed.knock, passed.seen, static_cast<uint8_t>(passed.hops + 1)});

@@ -114,6 +114,18 @@ TEST_F(Meeting, ARestartEndsTheEarlierRunEverywhere) {
   }
 }
 
+TEST_F(Meeting, AWalledMemberSoonFindsTheOthersWhenEveryOpenOneRestarts) {
+  const size_t host = first_behind(Reach::symmetric);
+  network.run_for(10s);
+  size_t anchor = 0;
+  while (network[anchor].mesh->self().run != network[host].mesh->self().anchors.front()) ++anchor;
+  for (size_t other = 0; other < network.size(); ++other) {
+    if (network[other].spec.nat == Reach::open) network.start(other);
+  }
+  const auto linked_again = [&] { return network.link(host, anchor).up; };
+  EXPECT_LT(network.run_until(linked_again, 10s), 1500ms);
+}
+
 TEST_F(Meeting, ANewIdentityBehindTheSameNatIsNotTakenForOpen) {
   for (size_t host = 3, restarted = 0; restarted < 10; ++host) {
     if (network[host].spec.nat != Reach::cone) continue;
