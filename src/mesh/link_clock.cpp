@@ -28,7 +28,7 @@ constexpr double kDriftInDoubt = 300e-6;
 constexpr Duration kCalmToVouch = 250ms;
 constexpr Duration kYouth = 2s;  // by then, at least the size of a queue is known
 // While there are queues the floor is seldom seen, and may move unnoticed. A share of them allows for that.
-constexpr double kUnrestAllowance = 0.25;
+constexpr double kUnrestAllowance = 0.125;
 constexpr double kMostUnrestMs = 3;
 constexpr double kJitterMemory = 16;
 // Changes smaller than this are taken for jitter.
@@ -47,6 +47,9 @@ constexpr Duration kFullRemembered = 2s;
 constexpr Duration kFallSettles = 1500ms;
 constexpr Duration kFallLastsIfMetWithin = 1s;
 constexpr Duration kRelearning = 5s;
+// Of uncertainty that no queue explains. At twice this, the clock's tests missed their limits three times as
+// often over 24 seeds.
+constexpr double kRelearnAboveMs = 0.75;
 constexpr Duration kReviewEvery = 1200ms;
 // While neither end has a queue, the base forgets a low that the link no longer reaches, by this share a
 // review.
@@ -291,7 +294,7 @@ void LinkClock::review(Instant now, double queues_ms) {
   // A queue that has just drained may not have shown on this link yet, so the last review's word counts too.
   const double lately_ms = std::max(queues_ms, std::exchange(reviewed_queues_ms_, queues_ms));
   if (lately_ms == 0) base_ms_ += kBaseCreep * std::min(2 * absorbed, kStepMs);
-  if (absorbed > kStepMs && lately_ms < jitter_ms_) relearn_until_ = now + kRelearning;
+  if (absorbed > kRelearnAboveMs && lately_ms < jitter_ms_) relearn_until_ = now + kRelearning;
 
   const double spread = std::max(in.spread_ms(), out.spread_ms());
   // A few timings may all lie near the top of the jitter, whose range is three times its mean change.
