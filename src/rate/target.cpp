@@ -53,14 +53,6 @@ constexpr Duration kFallWakesAfter = 2500ms;
 constexpr double kRiseThatWakes = 0.25;
 constexpr Duration kRiseWakesAfter = 5s;
 
-// A large rise that has to be taken back makes the next wait longer, so no cause can keep a target swinging.
-constexpr double kLargeJump = 0.15;
-constexpr Duration kTakenBackWithin = 6s;
-constexpr Duration kLeastDistrust = 2s;
-constexpr Duration kMostDistrust = 30s;
-constexpr int kDistrustGrows = 3;
-constexpr int kDistrustFades = 8;  // by a second in this many
-
 }  // namespace
 
 Target::Target(RateRange range, Instant now)
@@ -70,7 +62,7 @@ Target::Target(RateRange range, Instant now)
       recent_(std::log(range.max.kbps() * kOverhang)),
       settled_(recent_),
       usual_(recent_),
-      lowest_(recent_),
+      distrust_(recent_),
       mean_since_(now),
       rests_at_(now + kFollowsAfterJump) {}
 
@@ -86,16 +78,18 @@ void Target::update(Instant now, std::optional<Rate> price, bool news) {
       now, std::log(std::clamp(price.value_or(highest), range_.min * (1 / kOverhang), highest).kbps()));
   recent_ += (latest - recent_) * weight_of(elapsed, kRecentMemory);
 
-  distrust_ = std::max(distrust_ - elapsed / kDistrustFades, Duration{});
   if (news) news_at_ = now;
   if (now >= rests_at_ && now - news_at_ < kNewsShowsWithin && has_moved(latest)) {
     mean_since_ = now - kWeightOfRest;
     rests_at_ = now + kFollowsAfterNews;
   }
   usual_ += (recent_ - usual_) * weight_of(elapsed, kUsualMemory);
-  now < rests_at_ ? follow(now, elapsed, latest) : rest(now);
-  if (settled_ > lowest_ + kLargeJump) leapt_at_ = now;
-  if (settled_ < lowest_ || leapt_at_ == now) lowest_ = settled_;
+  if (now < rests_at_) {
+    follow(now, elapsed, latest);
+  } else {
+    rest(now);
+  }
+  distrust_.observe(now, elapsed, settled_);
 }
 
 double Target::without_dip(Instant now, double latest) const {
@@ -105,15 +99,16 @@ double Target::without_dip(Instant now, double latest) const {
 
 void Target::follow(Instant now, Duration elapsed, double latest) {
   if (has_fallen(now, elapsed, latest)) jump(now, latest);
-  const bool just_jumped = now - jumped_at_ < kFollowsAfterJump;
   const bool above = is_above(now - started_at_ < kYoung ? kLeastRiseWhileYoung : kLeastRise);
   above_since_ = above ? std::min(above_since_, now) : kNever;
-  if (now - above_since_ >= kConfirmation + distrust_) jump(now, recent_);
+  if (now - above_since_ >= kConfirmation + distrust_.wait()) jump(now, recent_);
   below_since_ = kNever;
+
   const Duration memory =
       std::clamp(from_ms(to_ms(now - mean_since_) * kMemoryGrowth), kShortestMemory, kLongestMemory);
   const double step = (recent_ - settled_) * weight_of(elapsed, memory);
-  if (step < 0 || (just_jumped && distrust_ == Duration{})) settled_ += step;
+  const bool may_creep_up = now - jumped_at_ < kFollowsAfterJump && distrust_.wait() == Duration{};
+  if (step < 0 || may_creep_up) settled_ += step;
 }
 
 void Target::rest(Instant now) {
@@ -121,7 +116,7 @@ void Target::rest(Instant now) {
   const bool below = std::log(rate().kbps()) - recent_ > kFallThatWakes;
   below_since_ = below ? std::min(below_since_, now) : kNever;
   above_since_ = is_above(kRiseThatWakes) ? std::min(above_since_, now) : kNever;
-  if (now - below_since_ >= kFallWakesAfter || now - above_since_ >= kRiseWakesAfter + distrust_)
+  if (now - below_since_ >= kFallWakesAfter || now - above_since_ >= kRiseWakesAfter + distrust_.wait())
     jump(now, recent_);
 }
 
@@ -144,10 +139,6 @@ bool Target::is_above(double by) const {
 
 void Target::jump(Instant now, double to) {
   if (to < settled_ && now - started_at_ > kYoung) fell_at_ = now;
-
-  if (to < settled_ - kLargeJump && now - std::exchange(leapt_at_, kLongAgo) < kTakenBackWithin) {
-    distrust_ = std::clamp(distrust_ * kDistrustGrows, kLeastDistrust, kMostDistrust);
-  }
   settled_ = recent_ = usual_ = to;
   shortfall_s_ = 0;
   above_since_ = below_since_ = kNever;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/rate.h"
+#include "rate/distrust.h"
 
 namespace tidemesh {
 
@@ -34,8 +35,8 @@ class Target {
   // Logarithms of rates, so that a rise and a fall of the same ratio weigh alike.
   double recent_;
   double settled_;
-  double usual_;            // the price over the last few seconds
-  double lowest_;           // since the last large rise
+  double usual_;  // the price over the last few seconds
+  Distrust distrust_;
   double shortfall_s_ = 0;  // of the price below the target, summed over time
   Instant above_since_ = kNever;
   Instant below_since_ = kNever;
@@ -44,8 +45,6 @@ class Target {
   Instant news_at_ = kLongAgo;
   Instant jumped_at_ = kLongAgo;
   Instant fell_at_ = kLongAgo;
-  Instant leapt_at_ = kLongAgo;  // upwards
-  Duration distrust_{};          // how much longer a rise must last
 };
 
 }  // namespace tidemesh

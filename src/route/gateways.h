@@ -28,7 +28,7 @@ class Gateways {
   std::optional<Incumbent> incumbent(const StreamRoute& stream) const;
   // The neighbour best fitted to be the stream's gateway. None if that is this node.
   std::optional<Peer> nominee(const StreamRoute& stream) const;
-  enum class Among : uint8_t { all, open, closed };
+  enum class Among : uint8_t { all, open, behind_nats };
   // The neighbour best fitted to take the stream over from this node, given who is already busy.
   std::optional<Peer> standby_for(const StreamRoute& stream, Among among = Among::all) const;
 

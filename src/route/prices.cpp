@@ -34,6 +34,7 @@ constexpr Duration kStartingPeak = 3s;
 // alive.
 constexpr Duration kQuoteDueWithin = 500ms;
 
+// Following it at once lowered the goal by a tenth just after a cut, and took it back 3 s later.
 constexpr int kReviewsInSlack = 100;
 
 bool sets_out_here(const StreamRoute& stream) { return stream.own() || stream.feeds_trunks(); }
@@ -112,9 +113,7 @@ void Prices::measure_slack() {
       if (!subscriber.terms.trunk) least = std::min(least, subscriber.slack);
     }
   }
-  const bool starting = !local_;
-  least_slack_ =
-      least > least_slack_ || starting ? least : least_slack_ + (least - least_slack_) / kReviewsInSlack;
+  least_slack_ = local_ ? std::max(least, least_slack_ + (least - least_slack_) / kReviewsInSlack) : least;
 }
 
 std::optional<Rate> Prices::going_rate() const {

@@ -30,6 +30,7 @@ constexpr float kRoomyBelow = 0.5f;
 constexpr Duration kRoomyFor = 10s;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
+// Open peers that gave 60% to the walled ran at 95% with their other viewers, and at 75% without.
 constexpr float kKeptAbove = 0.4f;
 constexpr float kKeptWhenBusierThan = 0.7f;
 constexpr Duration kKeptShedInterval = 400ms;
@@ -107,13 +108,7 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, fl
 
   const std::optional<Peer> standby = gateways_.standby_for(stream);
   if (context_.closed()) return {standby, asked};
-  if (kept_for_the_walled() && !feeds_only_the_walled(stream) && stream.feeding() &&
-      now - shed_at_ > kKeptShedInterval) {
-    if (const auto other = gateways_.standby_for(stream, Gateways::Among::closed)) {
-      shed_at_ = now;
-      return {other, asked};
-    }
-  }
+  if (const std::optional<Peer> other = make_way_for_the_walled(now, stream)) return {other, asked};
   const bool clogged = overloaded_ && context_.uplink.queue > kCloggedAbove;
   const bool due = now - shed_at_ > (overloaded_ ? Duration{} : kShedInterval) ||
                    (clogged && context_.random.chance(kCloggedShedChance));
@@ -151,6 +146,15 @@ std::optional<RunTag> Succession::choose_deputy() const {
 // Few can serve those behind symmetric NATs, so one that is busy with them leaves other viewers to others.
 bool Succession::kept_for_the_walled() const {
   return context_.uplink.walled > kKeptAbove && context_.uplink.utilisation > kKeptWhenBusierThan;
+}
+
+// Who should take the stream's other viewers, if it is time for that.
+std::optional<Peer> Succession::make_way_for_the_walled(Instant now, const StreamRoute& stream) {
+  const bool due = kept_for_the_walled() && now - shed_at_ > kKeptShedInterval;
+  if (!due || feeds_only_the_walled(stream) || !stream.feeding()) return std::nullopt;
+  const std::optional<Peer> other = gateways_.standby_for(stream, Gateways::Among::behind_nats);
+  if (other) shed_at_ = now;
+  return other;
 }
 
 bool Succession::feeds_only_the_walled(const StreamRoute& stream) const {

@@ -29,6 +29,7 @@ class Succession {
   Plan plan_for(Instant now, const StreamRoute& stream, float load);
   std::optional<RunTag> choose_deputy() const;
   bool kept_for_the_walled() const;
+  std::optional<Peer> make_way_for_the_walled(Instant now, const StreamRoute& stream);
   bool feeds_only_the_walled(const StreamRoute& stream) const;
   Plan plan_for_the_walled(const StreamRoute& stream, Handover asked);
   std::optional<Peer> senior_twin(const StreamRoute& stream) const;
