@@ -130,7 +130,8 @@ void UplinkGauge::cut(Instant now, const QueueReading& reading) {
   const Rate at_most = believed() * (episode_->fruitless_cuts > 0 ? 0.3 : 0.95);
   const Rate idle = believed() * kIdleShare;
   const bool growing = served < sent * kFallingBehind;
-  const bool may_be_a_stall = episode_->cuts++ == 0 && sent_.rate(now - 1s, now) < idle && !growing;
+  const bool was_idle = sent_.rate(now - 1s, now) < idle;
+  const bool may_be_a_stall = episode_->cuts++ == 0 && was_idle && !growing;
   const Rate at_least = may_be_a_stall ? std::max(kLeast, idle) : kLeast;
   measured_ = std::max(at_least, std::min(served * (kTrustedShare * (1 - reading.loss)), at_most));
   overrun_at_ = *measured_;
@@ -138,8 +139,11 @@ void UplinkGauge::cut(Instant now, const QueueReading& reading) {
   // A full buffer looks just like a longer path until its losses show.
   if (reading.loss > 0) outward_.doubt_accepted_delay();
 
-  // A growing queue was least at the reading's start. What was sent since has joined it, unless it was full.
-  const Duration growth = measured_->time_for(sent_.between(reading.from, now)) - (now - reading.from);
+  // The reading is old by now, and what was sent since has joined the queue, unless that was already full.
+  // A link that shrank unseen has no grace, so there it makes up for all that was sent during the reading
+  // too.
+  const Instant since = was_idle ? reading.from : reading.to;
+  const Duration growth = measured_->time_for(sent_.between(since, now)) - (now - since);
   const Duration queued = reading.queued + (reading.loss > 0 ? Duration{} : growth);
   episode_->symptom = reading;
   episode_->drained_at = now + from_ms(to_ms(std::clamp(queued + kDrainMargin, kDrainMargin, kLongestQueue)) /
