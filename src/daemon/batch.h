@@ -30,7 +30,8 @@ class Batch {
   // Nodes overslept by 0.12 ms on a machine that was 65% busy, and 0.23 at 85%.
   static constexpr double kCrowdedAbove = 0.2;
   static constexpr double kRoomyBelow = 0.06;
-  static constexpr double kOverrunAbove = 0.5;
+  // With 0.5, a machine that was 94% busy kept its full rates, and played 77 to 93% of frames.
+  static constexpr double kOverrunAbove = 0.3;
   // The room that follows an overrun was bought with lower rates, which should come back first.
   static constexpr Duration kOverrunLasts = 10s;
   // With these two, a pause is not taken for a crowd.

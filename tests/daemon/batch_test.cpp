@@ -15,7 +15,7 @@ TEST(Batch, DoublesWhileTheNodeQueuesForACoreButNotForOnePause) {
   take_turns(batch, 5s, 1);
   EXPECT_EQ(batch.length(), 2ms);
 
-  take_turns(batch, 1600us, 1000);
+  take_turns(batch, 900us, 1000);
   EXPECT_EQ(batch.length(), 4ms);
   EXPECT_FALSE(batch.overrun());
 
