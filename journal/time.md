@@ -11,13 +11,13 @@ A Kalman filter was considered and not built: a standing queue is not noise, and
 1. Nothing arrives before it is sent. So each timing in bounds the offset from above, and each timing out from below. The tightest two are kept.
 2. They loosen as time passes, by as much as the drift is in doubt. The drift is bounded in turn by comparing readings far apart.
 3. The offset is their middle. Their gap, less the least gap ever seen, is what queues may have added, and half of that is the uncertainty.
-4. A queue that stood before the link opened is inside that least gap, where the link cannot see it. Older links can, so each timing carries what its sender
-   knows of its own last mile, and a young link counts that against itself.
+4. A queue that stood before the link opened is inside that least gap, where the link cannot see it. So a link claims only what its bounds prove, half its
+   round trip, until both ends have [vouched](#guilty-until-vouched-for) that their last miles were empty while it was open.
 5. A lasting rise that is alike both ways is a longer path, and moves the base but never the offset. If it turns out to have been two queues, it is undone.
 
 ## Measured
 One link in the tests' network (2 ms of jitter, 2% loss), 20 seeds of 30 s. Each cell is the median error, the median uncertainty claimed, and the worst
-excess of error over claim, in ms. **Any excess above zero can be a late frame.** The variants were made by switching off one step.
+excess of error over claim, in ms. **Any excess above zero can be a late frame.** The variants were made by switching off one step, in the first form of step 4.
 
 | | drift 100 ppm | drift 2,000 ppm | 300 ms queue, for 30 s | the same, older than the link |
 | --- | --- | --- | --- | --- |
@@ -64,11 +64,41 @@ the full 10 ms lopsided. A negative margin is a frame that could have been late.
 None of that costs an ordinary meeting anything to speak of, and one change gains. A source's clock was aged at the worst drift, 2 ms a second, between two readings. Each reading now
 carries the drift that its links have measured. In `quick/daily-call` at 24 s, a viewer's uncertainty fell from 2.95 to 2.10 ms, and a gateway's from 1.28 to 1.03.
 
+## Guilty until vouched for
+Each thousand chaos seeds had one that played late, and each had been given a patch of its own. The third, 20051, was traced like the others: a source had
+restarted, its uplink then shrank, and a link opened behind 100 ms of queue. The link believed itself after three timings, because nobody had said that there was a queue.
+Nobody could have: only links older than 2 s were asked, and the node was younger than that.
+
+One case in a thousand is too few to design by. So the sharp test became permanent (`chaos/margin.h`), and a throwaway generator drew small meetings of nothing but restarts,
+shrinking links, floods and changing last miles. Of its first 500, 18 had a negative margin, and 4 played late. **Ten of the worst twelve were the same story:** a link a second old at most, and news of the queue that came later or never. The patches had all been ways to find a link guilty sooner. The fault was to presume it innocent.
+
+- A node's links share its last mile. A link that has been open at a moment when that was empty can see any later queue, so only those are heeded (`mesh/last_mile.h`).
+  The chain starts at the node's first link, which opens before it has sent anything much.
+- A timing never says "no queue" until such a link has seen the last mile empty since this link opened. Lateness of the news then costs time, and not truth.
+- A link is vouched for once both ends have said so for 250 ms, and it has a fresh timing each way. That takes about half a second. If a queue still stands after 2 s, only its size is claimed.
+- Others' traffic cannot be seen, but a queue of it that stands still is full, and drops. So no first link is trusted while a fifth is lost, or a twenty-fifth in a flood.
+
+This replaced the hidden queue's own book-keeping, the handshake's queue field and the rule for floods older than the node. `link_clock` is no shorter for it, as I had hoped it would be.
+
+@@STRESS@@
+
+**Considered and not built.** Checking an offset against other paths: the source's uplink is on all of them. A remembered floor for each pair of members: a restart, which
+is the usual case, forgets it. Following each of a new link's timings with one on the eldest link: that bounds the queue exactly, since it is first in, first out, but costs datagrams and a second mechanism.
+
+**What it cost, and what I got wrong.** In `quick/daily-call` a viewer's uncertainty after the start is the same, 1.4 ms at the median. But doubt in the first second reached further than I expected.
+- It was counted as missed frames, and bought mixes worth 3% of all bytes for long after. Planning now goes by at most 10 ms of it.
+- Across an ocean, a new camera's viewers heard that their gateway had grown sure only at their next renewal, and missed half a second (20124, 20590). They are now told at once.
+- On a slow downlink every frame is a short queue, so a link was never vouched for, and a far pair played nothing (20123). Bursts under 30 ms no longer count.
+- I took 20051 for fixed because the small meetings were. It still had a margin of -32 ms: a second link could take the first one's place. It is now a test.
+- Without the rule that a sure reading gives way to a vague one that contradicts it, which I thought needless now, 21 of 1,500 had a negative margin, against 9 to 17 in the builds around it. It stays.
+
+The clock's unit tests pass on their own seed, but over 24 seeds of their network they used to miss a limit on uncertainty 30 times. A link now asks for more timings
+when it grows unsure for no reason, which made that 10, and one claim 0.5 ms or more too small.
+
 ## What is left
 - The bound is tested, not proven. Its allowance for jitter is statistical, and it takes the least round trip ever seen for the path's own.
-- In the last thousand chaos seeds, five had a negative margin, and one of them late frames. Four still do after the last fix: 9545 by 4 ms, 9807 by 18 ms for two frames, and 9869 and 9939
-  by about 1 ms. They were not traced. A new link that meets a passing queue with each of its first few timings is one known way.
-- Last miles that keep changing length can still fool it, no less than before (the last row above): one way is timed on the long path and the other on the short.
-- A queue that is already standing, and steady, when a *node* starts looks just like a lopsided last mile. A flood is recognised by its junk. Somebody else's
-  traffic is not, and can make frames late by half of that queue.
+- The negative margins that remain, where traced, are of two kinds. A last mile changes its length while a queue hides one direction, or under 20 ms of jitter, so that one way is
+  timed on the long path and the other on the short. Or a buffer is so shallow, 10 ms, that a full one passes for jitter.
+- If every link that has seen a node's last mile empty is lost, or takes two full queues for a longer path, the eldest of the others is trusted in their place.
+- Somebody else's traffic that is older than the node, keeps a queue standing and drops less than a fifth looks just like a lopsided last mile. It can make frames late by half of that queue.
 - After a suspend that stops the clock, the offset is stale until the next timing arrives. The daemon uses a clock that keeps counting.

@@ -21,7 +21,7 @@ struct LossTally {
 class LastMile {
  public:
   static constexpr Duration kLeastQueue = 1ms;  // that a timing can tell of
-  static constexpr Duration kUnknownQueue = 100ms;
+  static constexpr Duration kUnknownQueue = 100ms;  // assumed each way while no link can tell
 
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();

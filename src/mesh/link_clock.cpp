@@ -86,7 +86,6 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
                   bound.period.count + 1};
   if (ready()) {
     update_base(now);
-
     settle_fall(now);
     update_drift(now);
     notice_step(now);
