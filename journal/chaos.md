@@ -84,13 +84,45 @@ played 93%. So a viewer that really misses frames now bids for parity (`relay/mi
 The zeros are rate cuts: the extra parity raised prices, although 99.5% or more of frames were on time. I had hoped for more: at 0.62 bids help idle meetings and
 little else. These figures are from before prices learnt to leave out parity that can yield. The constant has since been raised to 0.72.
 
-## The latest thousand
+## A fourth thousand
 Seeds 20001 to 21000, at `rate: on thin relays a cut lasts until there is clearly room`: 815 held, none crashed or played a wrong frame, and 184 broke promise 3 or 4. The first breach listed was a
 starved pair in 127, a slow recovery in 40, an unsteady rate in 16 and a cap in one. These were not explained one by one.
 
-**One broke promise 2, and is not fixed.** Seed 20051 plays six frames up to 6.3 ms late (`tidemesh-lab chaos --seed 20051 --count 1`). At 10% loss, a third of its peers restart, and a second later the
-busiest uplinks shrink to 643 kbit/s untold. Young links opening behind a queue that their node has never seen empty would explain it, but it was not traced. That makes one such seed in each of three thousands,
-and the first two had causes of their own. The clock's bound is tested, not proven.
+One broke promise 2: seed 20051 played six frames up to 6.3 ms late. That made one such seed in each of three thousands, and led to
+[a change of principle](time.md#guilty-until-vouched-for).
+
+## Explained, or not
+`chaos` now does the arithmetic itself, for the one kind of breach that I could prove unavoidable. The judge counts a path wherever datagrams could pass, but a datagram needs an address.
+`chaos/contacts.h` follows what each peer can have learnt, always erring towards contact. A seed is `no-way` only if **no** breach is left once the frames between strangers count as played.
+As a check on the rule, a probe looked for frames that were played although it called them impossible. There were none in the 122 broken seeds below.
+
+Two other excuses were considered and left out. Frames on their way when a relay dies could be saved by sending everything twice, so they are a cost and not an impossibility. And all that is
+certain of a flood's size is 1.4 kbit/s for each datagram a second, which seldom proves a downlink full.
+
+| seeds 30001 to 30800, at `4643133` | held | `no-way` | unexplained | of all, with a negative margin | late, wrong or crashed |
+| --- | --- | --- | --- | --- | --- |
+| everyday | 365 | 7 | 28 | 0 | 0 |
+| harsh | 313 | 1 | 86 | 1 | 0 |
+
+The first breach listed among the unexplained was a starved pair in 79, a slow recovery in 21, an unsteady rate in 12 and a cap in 2. Sixteen of them have no fault at all.
+**So the goal that every breach be fixed or explained is still not met.**
+
+## Outages after faults
+To find these apart from shortages, a throwaway generator drew 900 small meetings with ample links and one or two faults, and listed each one's longest outage. Nearly all
+the long ones that could be avoided had a **source behind a symmetric NAT**, which the agreed scenarios lack.
+
+| what happened | fix | measured |
+| --- | --- | --- |
+| Its first anchor turned slow, or was cut off from it. It changed anchors only when a link went down or all three were bad, and gateways stayed with an anchor that answered. | The first anchor is judged by its present round trip and its silence. Gateways that are starved or late follow the new one. | Two of three anchors turn 114 ms slower: a freeze of 2.45 s, then 0.24 s. Of 600 meetings, outages over 1.5 s fell from 15 to 7. |
+| Every open peer restarted. It knocked for their earlier runs, and they ignored that, since they knew the knocker. | A knock for an unknown run is answered. | linked again after 2.08 s, then 0.93 s |
+| A restarted node heard, by gossip, of the earlier run of a member that had just linked to it, and dropped the living one for it (20768). | The news goes to the new run instead, which outbids it. | that seed, with the fixes above: 97.7% on time, then 99.8% |
+| A node that had been alone learnt of new runs only 1.3 s after it had a link again (20346). | It compares directories with its first link. | that seed holds |
+| A viewer that had gone mute towards its gateway noticed only when the link went down, and then chose another that was about to (20628). | Two unanswered questions of the link's own count against a peer. | that seed holds |
+
+With the three for restarts, 1 of 300 meetings in which open peers and sources restart together broke promise 3, where 5 had.
+
+**Churn was looked at and left.** On seeds 1 to 4 of `quick/churn`, about four fifths of the missed frames are in gaps shorter than 200 ms. That is the cost of
+[an ordinary failover](gateways.md), and not a fault in it. It serves 86 to 93% of pairs, as before.
 
 ## An hour
 `scenarios/hour.toml` has 20 people, and a crash with an empty disk every 10 s, among leaves, pauses, moves, cuts and floods. Every promise holds: 99.90% on
@@ -100,6 +132,7 @@ time, all pairs served, and no freeze over 0.62 s. Before the fixes above it had
 | --- | --- | --- | --- | --- | --- | --- |
 | as first measured | 9.37 | 9.45 | 9.67 | 9.85 | 10.39 | 10.48 |
 | later, without the simulator's spare packets | 9.01 | 8.86 | 9.25 | 9.45 | 9.66 | 9.40 |
+| with guardians, and links that wait to be vouched for | 9.21 | 8.66 | 9.08 | 9.02 | 10.10 | 9.32 |
 
 I had put the first row's 12% down to nodes remembering the departed. But nodes here last only 200 s on average. The simulator keeps as many packets as were ever on their way at once, which can only
-grow, and the test now frees those. What remains goes up and down within 9%. To repeat it: `build/tests/test_sim --gtest_also_run_disabled_tests --gtest_filter='*AnHour*'`.
+grow, and the test now frees those. What remains goes up and down within 9%, and in the last row within 17%. To repeat it: `build/tests/test_sim --gtest_also_run_disabled_tests --gtest_filter='*AnHour*'`.

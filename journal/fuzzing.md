@@ -23,6 +23,14 @@ Ten minutes each with libFuzzer, ASan and UBSan (`./dev fuzz 600`), on a busy ho
 
 Each input to `mesh` and `node` is a script of up to several hundred lies, played in a fresh meeting so that any fault can be replayed from one file.
 
+**Again, with guardians.** The call of five has two cameras, so nobody in it ever took a guardian, and the attacker had no mix to alter. One input in four now gets a call of eight cameras
+with a 50 ms deadline, in which they do. The attacker is also given a guard, a cover and refusals with the call's real names in them. Ten minutes each, at low priority on a busy host, found no fault:
+
+| | `wire` | `records` | `timings` | `mesh` | `node` | `api` | `media` | `scenario` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| inputs | 12,737,457 | 51,016,528 | 4,032,418 | 23,423 | 1,747 | 967,259 | 3,021,713 | 581,202 |
+| edges | 684 | 1,024 | 379 | 5,271 | 12,240 | 4,957 | 643 | 1,826 |
+
 ## What it found
 None was in a parser, and none was a memory error.
 1. Lying timings could make a link's base round trip negative.

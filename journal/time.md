@@ -80,7 +80,13 @@ shrinking links, floods and changing last miles. Of its first 500, 18 had a nega
 
 This replaced the hidden queue's own book-keeping, the handshake's queue field and the rule for floods older than the node. `link_clock` is no shorter for it, as I had hoped it would be.
 
-@@STRESS@@
+| 1,500 of those small meetings, not looked at before | played late | negative margin | below -5 ms | least margin | `served_pairs`, mean |
+| --- | --- | --- | --- | --- | --- |
+| presumed innocent | 25 | 64 | 40 | -112.7 ms | 0.316 |
+| guilty until vouched for | **0** | 17 | **0** | **-2.7 ms** | 0.304 |
+
+The second row has other changes of the same day in it too. Of 800 fresh chaos seeds none played late, and one had a negative margin, of 0.05 ms (30107).
+So the large errors are gone, and the aim of no negative margin at all is not met.
 
 **Considered and not built.** Checking an offset against other paths: the source's uplink is on all of them. A remembered floor for each pair of members: a restart, which
 is the usual case, forgets it. Following each of a new link's timings with one on the eldest link: that bounds the queue exactly, since it is first in, first out, but costs datagrams and a second mechanism.
@@ -97,8 +103,9 @@ when it grows unsure for no reason, which made that 10, and one claim 0.5 ms or 
 
 ## What is left
 - The bound is tested, not proven. Its allowance for jitter is statistical, and it takes the least round trip ever seen for the path's own.
-- The negative margins that remain, where traced, are of two kinds. A last mile changes its length while a queue hides one direction, or under 20 ms of jitter, so that one way is
-  timed on the long path and the other on the short. Or a buffer is so shallow, 10 ms, that a full one passes for jitter.
+- The negative margins that remain, where traced, are of three kinds. A last mile changes its length while a queue hides one direction, or under 20 ms of jitter, so that one way is
+  timed on the long path and the other on the short. Or a buffer is so shallow, 10 ms, that a full one passes for jitter. Or a downlink is so slow that a timing's own time on it
+  is a lopsided delay, for which only a source allows (30107).
 - If every link that has seen a node's last mile empty is lost, or takes two full queues for a longer path, the eldest of the others is trusted in their place.
 - Somebody else's traffic that is older than the node, keeps a queue standing and drops less than a fifth looks just like a lopsided last mile. It can make frames late by half of that queue.
 - After a suspend that stops the clock, the offset is stale until the next timing arrives. The daemon uses a clock that keeps counting.
