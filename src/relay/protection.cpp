@@ -39,6 +39,7 @@ constexpr int64_t kMostFurtherRounds = 3;
 // run.
 constexpr double kRunLasts = 0.3;
 
+constexpr size_t kLongestLikelyRun = 3;
 constexpr size_t kFewDependents = 8;
 // Bids for frames that are really being missed count five times over on idle uplinks. On busy ones that much
 // made more frames late than it saved.
@@ -85,11 +86,16 @@ size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, doub
 
   // Spares are poor value against runs, and leave more misses for the same price. So idle upload counts
   // twice.
-  const size_t against_runs = spares_against_runs(frame.together, frame.loss, subscriber.persistence,
-                                                  harm * plenty_for(subscriber, weight));
+  const size_t worthwhile = spares_against_runs(frame.together, frame.loss, subscriber.persistence,
+                                                harm * plenty_for(subscriber, weight));
   // By other paths, it is enough to replace all that one run can take.
-  const size_t enough = has_one_path(frame, subscriber) ? against_runs : frame.together + (spares > 1);
-  return std::max(spares, std::min(against_runs, enough));
+  const bool one_path = has_one_path(frame, subscriber);
+  const size_t most = one_path ? worthwhile : frame.together + (spares > 1);
+  // By price alone, a viewer with no time to ask and no guardians missed over 2% of frames.
+  const bool exposed = spares > 0 && subscriber.direct && frame.arrival > subscriber.terms.last_ask &&
+                       !guarded(frame, subscriber);
+  const size_t fewest = exposed ? std::min(frame.together, kLongestLikelyRun) + (one_path || spares > 1) : 0;
+  return std::max({spares, fewest, std::min(worthwhile, most)});
 }
 
 // Whether the subscriber's guardians have time to make up for a loss.
