@@ -30,13 +30,17 @@ constexpr double kLargeGroup = 16;
 constexpr double kRepairCopiesPerSubscriber = 0.05;
 // With less time to spare even direct copies come too late, and would be taken from those that they can save.
 constexpr Duration kLeastRoom = 8ms;
+// Against runs of loss a trunk costs more than the budget reckons. Sources that went by the budget alone took
+// on 20 trunks, and had too little left for anybody's parity.
+constexpr double kRoomBelow = 0.5;
 
 Paths paths_against_runs(const Subscriber& subscriber, Duration rtt) {
   const bool trunk = subscriber.terms.trunk;
   const bool has_parity = trunk || subscriber.slack < kTightBelow;
   // Mixes come by other paths anyway.
   if (!has_parity || subscriber.terms.guarded_within > Duration{}) return Paths::one;
-  if (subscriber.detour + kApartMargin > subscriber.leeway()) return Paths::one;
+  // A detour that is too long only for a gateway's furthest dependents still serves the rest.
+  if (subscriber.detour + kApartMargin > subscriber.leeway() + subscriber.terms.onward / 2) return Paths::one;
   const bool pressed = trunk ? subscriber.slack < Duration{} : subscriber.slack + rtt < kPressedBelow;
   const bool far = subscriber.detour > std::max(subscriber.slack, kNearRelay);
   return pressed || far ? Paths::parity_apart : Paths::all_apart;
@@ -159,7 +163,10 @@ void Audience::share_out_own_upload() {
     }
   }
   const double most = std::max(kMostOwnShare - context_.uplink.walled, kOwnShare);
-  const double share = std::lerp(kOwnShare, most, ramp(pool_.utilisation(), kRelaysBusyFrom, kRelaysBusyTo));
+  // Runs of loss call for the room that this would take, and make direct copies worth less.
+  const double busy =
+      context_.mesh.losses_in_runs() ? 0 : ramp(pool_.utilisation(), kRelaysBusyFrom, kRelaysBusyTo);
+  const double share = std::lerp(kOwnShare, most, busy);
   Rate budget = (context_.uplink.capacity - context_.mixing) * share - demand * kRepairCopiesPerSubscriber;
   const double quick = pool_.typical_capacity().bytes_in(kGroupBurst) / kTypicalPacketBytes;
   const double affordable = budget > Rate{} ? demand / budget : kLargeGroup;
@@ -174,7 +181,7 @@ void Audience::share_out_own_upload() {
     budget = budget - claim.cost;
     claim.subscriber->direct = budget >= Rate{};
   }
-  has_room_ = budget > Rate{};
+  has_room_ = budget > Rate{} && context_.uplink.utilisation < kRoomBelow;
 }
 
 }  // namespace tidemesh
