@@ -112,6 +112,10 @@ double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscrib
   const double bid =
       subscriber.terms.miss_price > 0 ? subscriber.terms.miss_price * std::pow(plenty, kMissPricePower) : 0;
   const double harm = harm_of_shortfall(frame, subscriber, repaired_at, plenty) * unguarded + bid;
+  // The promise is to each pair, so on a full uplink a lone trunk is not simply outbid by the gateways.
+  const size_t dependents = std::clamp<size_t>(subscriber.terms.dependents, 1, kFewDependents);
+  if (subscriber.terms.trunk && weight < 1)
+    weight = std::min(weight * static_cast<double>(kFewDependents) / static_cast<double>(dependents), 1.0);
   if (frame.track == Track::video) weight *= weight_of_downlink(subscriber);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
   return harm * std::min(weight, 1.0) / cost;
