@@ -27,6 +27,9 @@ Waiting for four proofs cost honest viewers promise 3 in two of those seeds. And
 Now a viewer tells its upstream at the first proof, which then sends it nothing through that relay. That needs no trust, since a viewer can only bar a relay from itself.
 On the same four seeds, 99.72 to 99.83% of frames are on time and only the liar's own pairs break a promise, which the test now demands.
 
+A refusal covers only the one who sent it, so each new gateway had to find the liar out for itself: one did, 14 s after the lies began. A source now stops using a relay altogether once two of its
+trunks have refused it. A gateway does not, because its viewers may be blaming an honest relay for a lie that the gateway passed on.
+
 ## What it does not do
 
 - It costs each viewer a frame or two for each gateway that uses the liar.

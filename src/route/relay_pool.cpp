@@ -89,6 +89,11 @@ void Relay::bar_from(Peer subscriber) {
   places_[index(subscriber)].delay_ms = kNowhere;
 }
 
+void Relay::hear_witness(Peer witness) {
+  proved_false_ = proved_false_ || (witness_ && *witness_ != witness);
+  witness_ = witness;
+}
+
 void Relay::learn(const SeatDelays& report) {
   if (report.version != version_ || report.delays_ms.size() != seats_.size()) return;
   confirmed_ = true;
@@ -143,7 +148,12 @@ void RelayPool::handle_seat_delays(Peer from, const SeatDelays& report) {
 
 void RelayPool::handle_refusal(Peer from, const Refusal& refusal) {
   const std::optional<Peer> peer = context_.mesh.find(refusal.relay);
-  if (Relay* relay = peer ? relays_.find(*peer) : nullptr) relay->bar_from(from);
+  Relay* relay = peer ? relays_.find(*peer) : nullptr;
+  if (!relay) return;
+  relay->bar_from(from);
+  // A source's own symbols are always right, so its trunks cannot be blaming a relay for another's lie.
+  const StreamRoute* camera = context_.streams.find(stream_of(context_.mesh.self().run, Track::video));
+  if (camera->subscriber(from)) relay->hear_witness(from);
 }
 
 void RelayPool::forget(Peer peer) {
@@ -237,7 +247,7 @@ void RelayPool::review(Instant now) {
   double queue_ms = 0, capacity = 0;
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
-    const bool alive = relay.is_alive(now, link);
+    const bool alive = relay.is_alive(now, link) && !relay.proved_false();
     relay.weight = alive ? weight_of(relay) * std::exp(-context_.excess_loss(relay.peer) / kLossPerE) : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;

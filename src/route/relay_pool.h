@@ -21,6 +21,9 @@ class Relay {
   void unseat(Peer subscriber);
   // For as long as the subscriber keeps its seat, whatever the relay reports.
   void bar_from(Peer subscriber);
+  // One who is sure that this relay spoilt a symbol. Two such prove it, and it gets no more work at all.
+  void hear_witness(Peer witness);
+  bool proved_false() const { return proved_false_; }
   void learn(const SeatDelays& report);
   // The roster, if it is time to send it.
   std::optional<Roster> poll_roster(Instant now, const Mesh& mesh);
@@ -54,6 +57,8 @@ class Relay {
   bool confirmed_ = false;
   bool vacated_ = false;  // a seat, since the roster was sent
   Instant sent_at_ = kLongAgo;
+  std::optional<Peer> witness_;
+  bool proved_false_ = false;
 };
 
 // The relays that this node distributes through: whom it recruits, and for which subscribers.
