@@ -45,6 +45,20 @@ def check_ends(record, verdicts):
         verdicts["honest"].expect(not spoilt, f"{record.when(at)}, node {node} blamed honest members {spoilt} times")
 
 
+def check_statuses(record, verdict):
+    """A node shows the cap that it was last given, believes in no more, and is gateway to no more than there is."""
+    caps = {}
+    for kind, at, *fields in record.story:
+        if kind in ("start", "cap"):
+            caps[fields[0]] = fields[-1]
+        elif kind == "status":
+            node, status, _ = fields
+            cap, capacity, streams = (status[key] for key in ("cap_kbps", "capacity_kbps", "streams_relayed"))
+            where = f"{record.when(at)}, node {node}"
+            verdict.expect(capacity <= cap == caps[node], f"{where}: told {caps[node]}, shows {capacity} of {cap}")
+            verdict.expect(streams <= len(cast.CAMERAS) + len(cast.SPEAKERS), f"{where}: gateway for {streams} streams")
+
+
 def check_wire(record, verdicts):
     for _, kind, sent, answered in of_kind(record.stranger, "flood"):
         verdicts["strangers"].expect(answered <= (sent if kind == "knock" else 0),
@@ -70,4 +84,5 @@ def check_files(folder, verdicts):
 def check(record, verdicts):
     check_starts(record, verdicts)
     check_ends(record, verdicts)
+    check_statuses(record, verdicts["status"])
     check_wire(record, verdicts)

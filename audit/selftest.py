@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Shows that the checker can fail: a small flawless record must pass, and each forgery of it must be caught."""
 import cast
 import check_frames
@@ -42,6 +43,7 @@ class Specimen:
         verdicts, record = new_verdicts(), self.record()
         for check in (check_frames.check, check_timing.check, check_nodes.check_ends, check_nodes.check_wire):
             check(record, verdicts)
+        check_nodes.check_statuses(record, verdicts["status"])
         broken = {name for name, verdict in verdicts.items() if verdict.breaches}
         return broken if check_timing.kept_up(check_timing.own_lag(record)) else broken | {"invalid"}
 
@@ -51,9 +53,10 @@ class Specimen:
     def delay(self, field, beyond_deadline):
         self.frames[100][field] = self.frames[100][6] + cast.DEADLINE + beyond_deadline
 
-    def report(self, at, upload_kbps=0, members=1, corrupt_frames=0):
+    def report(self, at, upload_kbps=0, members=1, corrupt_frames=0, **others):
         status = {"joined": True, "members": members, "upload_kbps": upload_kbps,
-                  "counters": {"corrupt_frames": corrupt_frames, "bad_messages": 0}}
+                  "cap_kbps": 1000, "capacity_kbps": 1000, "streams_relayed": 11,
+                  "counters": {"corrupt_frames": corrupt_frames, "bad_messages": 0}} | others
         self.story.append(["status", at, 11, status, 0])
 
     def recap(self, at, kbps):
@@ -103,6 +106,9 @@ FORGERIES = (
     ({"starved"}, lambda s: s.starve(751)),
     ({"mixes"}, lambda s: s.story.append(["guardians", BEGIN, 32, [], []])),
     ({"honest"}, lambda s: s.report(BEGIN, corrupt_frames=1)),
+    ({"status"}, lambda s: s.report(BEGIN, cap_kbps=1001)),
+    ({"status"}, lambda s: s.report(BEGIN, capacity_kbps=1001)),
+    ({"status"}, lambda s: s.report(BEGIN, streams_relayed=12)),
     ({"members"}, lambda s: (s.story.append(["roll-call", BEGIN]), s.report(BEGIN, members=2))),
     ({"target-range"}, lambda s: s.camera.append(["target", second(1), 401])),
     ({"publish-answered"}, lambda s: s.camera.append(["sent", second(1), 0, "unanswered", 1])),
