@@ -101,6 +101,7 @@ class Call {
       node.watch(now_, {.all_others = true});
     }
     while (played_ < shape.frames_to_settle && !is_over()) step();
+    TM_CHECK(!is_over());
     imagine_rare_records();
   }
 
