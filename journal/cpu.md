@@ -3,8 +3,8 @@
 A member's laptop also decodes 40 videos. The goals under the daily call's load: 0.05 of a core on average, and for the busiest
 relay 0.25 of a core and 60 MB.
 
-**Memory and the busiest relay are within their goals. The mean is at its goal on one kind of machine and half above it on another.**
-This table and the sections after it are from before guardians; [the second attempt](#the-second-attempt) has the later figures.
+**Memory and the busiest relay are within their goals. The mean is at its goal on one kind of machine and well above it on another.**
+This table and the sections after it are from before guardians; [the third attempt](#the-third-attempt) has the latest figures.
 
 | real processes, 40 cameras, 2% loss | mean cores | busiest | most memory |
 | --- | --- | --- | --- |
@@ -123,6 +123,49 @@ ranges overlap, as they did on the busy Xeon (36 peers, five runs each: 0.039-0.
 - **Mixes** took one pass to combine a frame and another to add it, and made their tables each time. Without that, ISA-L's share of a simulation fell from 9.6 to 7.5%.
 - **Waking the busiest senders twice as often** seemed the cheap way to win delay, since most datagrams leave a quarter of the nodes. Simulated on `call-200.toml` it took 0.8 ms off
   the median and nothing off the 99th percentile, for 3% more processor. The loser is "daemon, sim: wake the busiest senders twice as often; charge simulated daemons for their work".
+
+## The third attempt
+
+`call-200.toml` with so many peers. Old is a6c6be9, and took turns with new. The Xeon was busy with other work, and the call had seven of its cores.
+
+| | cores a peer, old | new | p50 / p99 ms, old | new |
+| --- | --- | --- | --- | --- |
+| 60 peers, Xeon | 0.057, 0.052, 0.054 | **0.041, 0.048, 0.044** | 61.7-62.8 / 111.2-112.5 | 61.1-61.6 / 113.1-114.1 |
+| 200 peers, 32-vCPU EPYC | 0.097, 0.091 | **0.089, 0.080** | 62.9-64.2 / 110.4-114.2 | 62.1-63.6 / 111.1-113.1 |
+| ... in a third pair, while that VM waited for its host | 0.087 | 0.079 | 91.0% on time, not valid | 99.6% |
+
+That is a fifth on the Xeon and a tenth on the EPYC, and a node has grown from 16 to 21 MB. **One host still holds 200 peers at full rate, and not 240.**
+Runs of 240 to 300 are valid by the lab's lag, but [shed rate and frames](late-nodes.md#a-machine-that-is-full).
+
+Runs on the Xeon differed by 7%, more than most savings. So variants were dealt out among the nodes of one run, by `--program`, and moved round between runs.
+That tells 2% from nothing. Each figure below is the change in processor time for a datagram.
+
+| change | | kept |
+| --- | --- | --- |
+| clearing the vector registers after ISA-L | -1% and -9%; **-14% of a simulation** | yes |
+| huge pages | -9%, and -5% in a second set | yes |
+| a batch of 4 ms | -14% | only on a full machine |
+| tcmalloc; jemalloc | 4% and 7% dearer than mimalloc on huge pages; level with it on huge pages | no |
+| link-time optimisation, no PLT, a static C++ library | +1% | no |
+| solving mixes on their weights first, taking known frames out only at need, and fetching keys earlier | -1% | no |
+
+- **ISA-L 2.30 has no `vzeroupper`.** The clue was in a profile: the few instructions that wrap `exp` cost nearly as much as `exp`. Plain arithmetic was paying for a change of vector state, far from the cause.
+- **Huge pages** had been refused for the stall of touching one. Now 8 MB are touched before the node joins, and the rest of the heap is ordinary (`daemon/heap.h`).
+- **The beat** is a periodic timer of 2.5 ms, which is about what a wait of 2 ms came to. It tells a node how late it is.
+- **Fragment ids** (1.4%) are no longer drawn. Fragments are forbidden until the kernel says that a path needs them.
+- **Keeping each node, its switch thread and its user on one core** saved the nodes 2 to 8% on the Xeon, and cost the lab as much in threads.
+  On the EPYC the VM got only half of its processors during that trial, which so told nothing.
+- Control traffic was not touched.
+
+### Waking together: cheaper, and taken out
+
+If every node on a machine beats at whole multiples of its period, one interrupt wakes them all. On seven cores, timer interrupts fell from 35,000 to 13,000 a second, and those between cores from 12,000 to 2,600.
+On the EPYC 200 nodes then took 0.070 to 0.073 of a core in four runs, and 0.079 and 0.084 in two, against 0.093 to 0.099 for the old in most.
+
+But they queue behind each other at every beat, so frames were lost with a fifth of the machine idle, and waiting no longer told a full machine from a busy one.
+The run at 0.084 had 26 of 32 cores busy and played 98.2%, where nodes with their own phases played 99.98% at that load. With 50 peers on three cores it was 98.0, 99.6 and 99.8% against 99.9, 99.7 and 99.9%.
+It was also in the code that [collapsed on twelve hosts](false-verdicts.md). And it saves a real member nothing, with one node to a laptop.
+The loser is "daemon, relay, rate: wake on a common beat, shed work on a full machine, and keep the cap through a stall".
 
 ## Why real processes are later than simulated ones
 

@@ -3,7 +3,8 @@
 **Problem.** `thousand.toml` on 96 cores played 39% of its frames on time at full rate. The overlay answered to a full uplink, but a node that
 waited for a core still offered all of its upload. Its lateness bought parity and repair, which took more processor still.
 
-**Where it stands.** A host that is about 90% busy now holds its call. One that is a quarter short of processor is better off than it was, and still bad.
+**Where it stands.** A host that is about 90% busy now holds its call. One that is a fifth short of processor lowers its rates and plays 92 to 97% of frames,
+which is [no longer a cliff](#a-machine-that-is-full), and still breaks promise 3.
 
 ## Teaching the simulator
 `--cores X` gives each daemon that share of a core, and charges it 25 µs for a turn, 5 for a datagram read and 9 for one sent. Those were set by hand from
@@ -58,3 +59,33 @@ At 200 peers that costs about 3 ms of median delay, and 12 to 21% of bytes are u
 **Not solved.** At 250 the earlier doubling made things worse: rates stay up, and frames fall first. I think that each node now waits less than the gauge's
 threshold, while a frame meets five such waits. A lower threshold did not clearly help. The gauge should probably count a frame's whole wait, or the time spent
 queueing for a core. `thousand.toml` was not run again on real hosts for this entry.
+
+## A machine that is full
+
+Where fifty nodes share a shortage, none waits the gauge's 9 ms: with 60 peers on three cores they waited 3 to 6. So the daemon now tells the node when it is late for its beat
+even with a doubled batch (`Batch::overrun`), and the gauge takes that for a long wait. Parity then stays off for up to 10 s, since it came straight back and filled the machine again.
+
+| per cent on time; rate | old, a6c6be9 | new |
+| --- | --- | --- |
+| 60 peers on three cores of a busy Xeon, six runs and two | 75-88; 220-315; none valid | 96.4, 97.4; 154-159 |
+| 60 peers on four, at the edge | 91.3, 99.3, 99.8, 99.9; 400 | 93.8, 96.0, 98.6, 99.9; 266-400 |
+| 240 peers on the 32-vCPU EPYC | 71.5, 72.5, 96.6; 329-400 | 92.1, 95.3, 97.3; 247-400 |
+
+So it helps well past the edge, and not at it. With the threshold at half a batch and not 0.3, on the same VM as that last cell, 240 peers played 68, 75 and 77%.
+Other runs with half a batch played 77 to 93%, and 300 peers 72 to 84%. 300 were not run with 0.3.
+
+**My first version made things worse at 600.** I had tried it on 60 and 300 peers only. It let every ceiling fall to 5 Mbit/s, where a gateway reads as swamped and sends its viewers to another that is no better off.
+It also announced the ceiling as the node's strength, which the whole meeting must check a signature for, and which moves its choice of gateways. That is part of [the storm](false-verdicts.md).
+The ceiling now stops at a third of the uplink, and is not announced.
+
+These gained nothing that showed through the noise, in two to five runs each: batches three and four times as long; longer time slices; giving up parity at a shorter wait;
+switching the uplink's gauge off, in case it took stalls for queues; and a higher priority for the strong nodes.
+
+## A late node could break its cap
+
+One overloaded real run had [a breach that was not traced](real-runs.md). The pacer leaves 2% of the cap, and one datagram, for a burst. But a node that loses its core between stamping a burst and sending it
+puts that burst and the next into one second, and each may end with a datagram too many. A model of such a host offered 1.4% over a cap of 500 kbit/s, and 0.3% over 2,200.
+It needs datagrams of mixed sizes and a host that is punctual afterwards: my first two models, and the simulator with `--hiccup-ms`, found nothing.
+
+Leaving room for a second datagram would cost the slowest uplinks a fifth of what they have. So the host reports how late its sending ended, and the pacer charges what is over 9 ms.
+The model is now a test. Whether this was the breach in that run was not shown.

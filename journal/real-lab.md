@@ -14,6 +14,8 @@ therefore sleep for 0.5 ms at a time and read in batches, and only the wait on t
 - **We guessed 4 µs a datagram, and it is 8 to 12** on these virtual machines, users included. With 25 peers to a thread the threads were
   full and 45 to 115 ms behind. There are now 13 to a thread, and they run in real time where that is allowed. With both, a host with 50
   nodes stays 1 to 7 ms behind at the 99.9th percentile.
+- **Nothing slow happens under a thread's lock.** The record grows outside it, on ordinary pages, and whoever holds a lock inherits the priority of
+  the thread that waits. On three full cores, lag fell from 15-19 ms to under 3 in most runs. On a quiet host with 200 peers, huge pages alone made it 1.6-2.1 ms against 1.1-1.2.
 - **Not built: shared memory between the nodes and the switch.** It would save most of the 37% of a host that goes to the kernel, but the
   nodes would no longer use real sockets, and their CPU figures would mean nothing.
 - **A symmetric NAT gets 126 ports** and uses them in turn, where the simulator's has 20,000. Each is a socket in every thread.
