@@ -59,6 +59,9 @@ All the entries follow, by subject.
 
 - [rates](rates.md): how cameras learn what the meeting can bear.
 - [shortage](shortage.md): the first seconds after upload falls short, narrow crossings, and how full relays may run.
+- [steadiness](steadiness.md): why a target rests, and what wakes it.
+- [weak sources](weak-sources.md): cameras on a megabit send their stream once.
+- [thin relays](thin-relays.md): full rate where relays are no stronger than their gateway, and where few are open.
 - [gauges](gauges.md): how a node finds out what its own links carry.
 
 ## Members, links and time

@@ -13,6 +13,8 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 6 | 82c1e86 | 3 ms | 3,266,644 | 99.915% | **3 broken**: 5 of 2,111 `recovery` windows | `caps`, through the audit's own fault |
 | 7 | b78a635 | 1 ms | 3,262,727 | 99.926% | **3 and 4 broken**: 1 of 2,109 `recovery` windows, 1 of 40 `steady` stretches | none: 32 of 34 passed |
 | 8 | e2082f5 | 1 ms | 3,268,439 | 99.944% | held | **`full-rate`**, in one stretch of four: 33 of 34 passed |
+| 9 | "rate: news ends a rest only if the price moves with it" | 1 ms | 3,263,526 | 99.925% | **3 broken**: 2 of 2,109 `recovery` windows, at 158 s | none: 33 of 34 passed |
+| 10 | 460a8af | 1 ms | 3,261,109 | 99.926% | **3 broken**: 1 of 2,111 `recovery` windows, at 78 s | none: 33 of 34 passed |
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -51,7 +53,9 @@ The phones also make the old chapters harder, by an eighth more watching with ne
    One viewer played 97.5% in the 2 s after the grace, and one camera's target ranged from 375 to 400. The short region ran at 83 to 92% of its caps, and one 30 ms away at about 65%.
    A cut on thin relays was then made to last, and run 8 keeps promises 3 and 4 there, **at the price of full rate**: the cameras stay at about 340, in a meeting that has twice the upload that it needs.
    **So the audit still exits 1.** After those two failed runs docs/rates.md was narrowed, from 1.5 times the demand to 2 or 3 times in a region of thin relays, and by its new words run 8 is within what is promised.
-   The check was not narrowed with it, since that would be easing a test because it failed. Runs 1 to 5 had full rate in that stretch, with four viewers fewer. The cure may be to borrow more from next door.
+   The check was not narrowed with it, since that would be easing a test because it failed. Runs 1 to 5 had full rate in that stretch, with four viewers fewer. We thought that the cure might be to borrow more from next door.
+   It was [to use thin relays less](thin-relays.md). Run 9 has full rate, but was not cut when one more relay turned slow. Run 10 is right in both.
+   It fails elsewhere: while one relay was mute and one deaf, a whole region missed four single frames of one far camera, which left it at 97.9%. Seven simulations of that fault never lost a region more than one frame of a camera, and the cause is not known.
 5. docs/rates.md now says that a late node stops adding parity of its own. That cannot be seen from outside.
 
 ## Tests that were changed after they were written

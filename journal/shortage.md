@@ -5,6 +5,8 @@ causes was the rule. Each was found by printing, for every 200 ms of a 100-peer 
 and requests. "Harsh" means `--wake-ms 2 --stall-ms 0.5`, which is close to real processes. Repair and parity were being rebuilt in the
 same hours, so only figures side by side are of the same code.
 
+Later work is in [steadiness](steadiness.md), [weak sources](weak-sources.md) and [thin relays](thin-relays.md), whose figures replace those below.
+
 ## The first five seconds
 Strong relays shrink from 75 to 25 Mbit/s. A pair may miss 2.1 s of frames in all of rate-swing and still count as served.
 

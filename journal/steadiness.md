@@ -1,0 +1,64 @@
+# A target that rests
+
+**The problem.** Promise 4 asks every target to stay within 5% from 10 s after a change. Of chaos seeds 20001 to 21000, 31 broke that, and `long-loop` took 6 to 7 s to settle.
+The [price rule](rates.md) was stable in all of them. But a target followed its price for ever, ever more reluctantly, and a price has many reasons to move. We printed target and price
+for each second of 27 of those seeds, and found four:
+
+| what moved | why |
+| --- | --- |
+| one uplink's price, by a quarter, 10 to 20 s in | a gateway more or less changes how many copies a weak source must send |
+| any price, for a second | a gateway changed hands |
+| a price between 1 and the ceiling, again and again | the meeting was hopeless, and its viewers came and went |
+| a capacity | the gauge took 10% loss in runs for congestion |
+
+**Decision:** a target *rests*, and is then a constant. A price alone hardly wakes it. What does is **news**: a step of 8% in how much upload there is for each copy wanted. No price can move that, so
+the loop seldom wakes itself. Gateways watch their relays for it, and say so with one bit in the subscription. A change that makes no news, such as more loss, is still followed, after 2.5 s down or 5 s up.
+And a rise that has to be taken back makes the next one wait three times as long.
+
+## What counts as news
+| tried | what happened |
+| --- | --- |
+| The sum of capacities that the price is made from | It moves whenever relays are borrowed or given back. `many-bottlenecks` had news 11 s after its last change, and settled in 14 to 16 s. |
+| **Only steps in each relay's own offer, and its falling silent** | The quick copy then settled in 1.7 to 5.9 s on six seeds. |
+| Any news ends a rest | A target that had rested 18% under its price used the next gauge's small discovery to make up for it, 14 s late. Now the price must move with the news. |
+
+## The dip
+With ten times the round trips, the first price after a shrink (307) was about right (285), and the next was not: for two seconds gateways hand over, which is load, and it dipped to 235. Since the loop is all but open,
+recorded prices can be replayed through other targets for nothing. Three seeds of `quick/long-loop`, replayed:
+
+| target | settles, s | fairness |
+| --- | --- | --- |
+| follows the dip, and jumps back | 5.7 to 6.5 | 0.90 to 0.93 |
+| jumps back sooner | 5.4 to 5.8 | 0.97 to 0.99 |
+| does not jump into it, but averages it in | 3.0 to 3.2 | 0.94 to 0.97, and 0.77 on another recording |
+| **heeds only 5% of it** | **2.3 to 3.0** | **0.96 to 0.98** |
+
+In the closed loop the same seeds then settled in 2.5 to 3.4 s. A camera that starts among many others now goes by its low guess for 1 s, not 2.5.
+
+## Caps
+Three seeds offered more than a link that had shrunk untold could carry, over 10 s later.
+
+- **5329.** At 645 kbit/s a train proved 708. A link's least delay includes a small datagram's own time on it, which there is a tenth of the train's. It is now taken off.
+- **20559.** An idle link is cut only gently at first, in case its host had merely stalled. One that had shrunk unseen was thus overrun once it was needed. But a stall's delay never grows, so a queue that does is now believed at once.
+- **20517 still breaks it.** A node restarts with an empty disk behind such a link, and believes its cap. With 20 ms of jitter the queue takes 0.4 s to show, and by then a second's worth has gone.
+  Only a slow start could prevent that, and it would slow every failover. We did not try it.
+
+## Results
+**We hoped for steadiness by construction, and did not get it.** Of the 27 seeds that we had studied, 13 still broke it. On 450 fresh ones (41001 to 41450) the count went only from 14 to 11, and one
+offered 4% over a cap of 441 kbit/s (41293, not traced), where none had before. All but one of the 11 are harsh seeds, and they serve half of their pairs or fewer. In those that we traced earlier, gauges and links come and go,
+which is news too, or the price stays far off for long enough to be followed. Ignoring that would keep promise 4 by giving up promise 3.
+
+The gain is in meetings that work. Simulated:
+
+| scenario | seeds that exit 0 | settles, s | before |
+| --- | --- | --- | --- |
+| `rate-swing` | 2 of 2 (1 and 4) | 2.1, 1.8 | 3.0, 3.1 |
+| `many-bottlenecks` | 4 of 4 | 2.3 to 5.1 | 1 of 2 |
+| its quick copy | 6 of 7 | 3.3 to 5.8 | unmet |
+| `long-loop` | 1 of 2 | 5.7, 2.4 | 6.0, 6.9 |
+| its quick copy | 4 of 4 | 1.7 to 3.3 | 5.3 to 6.6 |
+| `cameras-together` | 1 of 1 | 2.7 | 2.9 |
+
+- `long-loop` on seed 1 has one pair at 97.0%. That viewer and a gateway hand the stream to each other every 3 s, which we saw and did not cure.
+- It also serves fewer pairs than it did (0.52 against 0.74), since each misses about 2% of its frames in the untold shrink, right at the line. Part of that is a higher first price, now that slack is slow to fall.
+- **Against the best fixed rate,** on three seeds of `quick/cameras-together`: 310, 330 and 290 kbit/s keep promise 3 and 10 more does not. Prices chose 280, 283 and 276, which is 86 to 95%.
