@@ -15,6 +15,10 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 8 | e2082f5 | 1 ms | 3,268,439 | 99.944% | held | **`full-rate`**, in one stretch of four: 33 of 34 passed |
 | 9 | "rate: news ends a rest only if the price moves with it" | 1 ms | 3,263,526 | 99.925% | **3 broken**: 2 of 2,109 `recovery` windows, at 158 s | none: 33 of 34 passed |
 | 10 | 460a8af | 1 ms | 3,261,109 | 99.926% | **3 broken**: 1 of 2,111 `recovery` windows, at 78 s | none: 33 of 34 passed |
+| 11 | e9fe172 | 1 ms | 3,259,213 | 99.917% | **3 broken**: 1 of 2,109 `recovery` windows, at 207 s | none: 34 of 35 passed |
+
+Runs 9 and 10 were a developer's, and both exited 1. In run 9 a camera played 1,694 of 1,740 frames and a viewer 470 of 480; in run 10 a camera played 1,762 of 1,800.
+Their records were judged again independently, with the same result. Run 11 added the check `status`, and left the story as it was.
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -33,6 +37,10 @@ The phones also make the old chapters harder, by an eighth more watching with ne
    ran at 80 to 90% of their caps for half a minute. Targets stayed at 400, and viewers played as little as 96.0% in the 2 s after a grace. When one more relay turned slow,
    targets swung between 290 and 400 every second and a half.
 5. **A starved node goes on sending parity,** by its own counter: about 5% of its upload, as before it was starved. It may all be parity that it relays for others.
+6. **A phone that was frozen for 8.5 s loses frames for 3.5 s after it wakes** (run 11). It played 470 of 480 in the 2 s after the grace, one too few. Nine of the ten were single frames
+   that nobody else missed, from six cameras; the tenth was a key frame that eight others in its region missed too. It missed 20, 12 and 6 frames in successive seconds, and 11, 9, 3 and 13, 11, 1 in runs 9 and 10, which passed there.
+   So it is no accident. The likely cause, read from the code afterwards and not proved: the phone takes its own pause for its guardians' silence and dismisses them for 20 s,
+   while its three earlier ones are still dismissed for a freeze of 0.13 s. Those three are its guardians again once their 20 s are over.
 
 ## What went wrong in the audit itself
 
@@ -97,3 +105,21 @@ The same reading again, commit by commit, so that a test that was written and th
 | `Memory.*` frees the simulator's spare packets before it measures | As strict: they are no node's memory, and the same 10% is now of a smaller heap. |
 | `Batch`: stays doubled at 0.4 ms of oversleep, not 0.8 | Follows the lower threshold; it must still come back at 0.1 ms. |
 | `ARelayThatCorruptsSymbols`, two of `Rates.*` | Stricter: they now also ask that no promise is broken, but for the liar's own pairs. |
+
+### From a6c6be9 on
+
+The agreed scenarios, the judge and the chaos draw did not change, and no fault test was eased. Three unit tests were, each along with a deliberate change of design.
+Their old cases were restored, and **at e9fe172 all four fail.**
+
+| change | verdict |
+| --- | --- |
+| `OneUplink`: the fall that must be followed went from 300-170 to 300-130 | **Eased:** a fall to 170 is no longer followed at all without news. Restored beside the new one. |
+| `Camera.*`: the fixture always reports news | **Eased:** without news a large fall takes 2.5 s, not 0.3, and a return to the ceiling 5 s, not 2. Restored as `...WithoutNews`. The first contradicts `AtRestIgnoresAPrice...`, so one of them must go. |
+| `Batch`: 3 ms and then 0.4 ms of lateness became 0.9 ms | **Eased:** nothing said any longer that it stays doubled at 0.4 ms, and after the old sequence it stays so for 10 s, not 500 turns. Restored beside the new ones. |
+| `PriceLoop.*` pass news | As strict: the real detector makes it from the model's own supply, and it is delayed like the price. Limits, timing and seed are the same. |
+| `ChaosSeed` | Stricter: the same seeds and one more, and no negative margin. |
+| `chaos` counts `no-way` seeds apart | Sound: it errs towards contact, leaves no other breach excused, and such a seed still exits 1. It counts the impossible frames as played rather than leaving them out, which flatters the rest of a pair's share a little. |
+| `fuzz/node`: a second kind of call, and 5 ms on the wire | Wider, but a call that never started would have passed untried. That now fails; it does start. |
+| `Pacer.*`, `Protection.*`, the API's session, the other fuzz targets | Moved or renamed only. |
+| The mesh's tests | One is new, and none changed. |
+| tests/calls/unmet.txt | No floor was lowered, and three scenarios came off. |
