@@ -52,3 +52,6 @@ so that some processes live to the end. They saw a crash every 10 s, and pauses,
 | most, kB | 13,416 | 13,440 | 13,464 | 13,496 | 13,488 |
 
 That is nearly flat but not quite: each grew by 50-200 kB while some 120 members came and went. I did not find out whether that levels off.
+
+The same again at `1c2e8f3`: every promise held, and 99.966% were on time. Six processes lived throughout, at 21,200 to 21,312 kB, and none changed by a single kB from the fifth minute to the
+twentieth. That says less than it seems to, since the heap is now on huge pages and grows 2 MB at a time. The [simulated hour](chaos.md#an-hour) is the finer measure.

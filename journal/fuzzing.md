@@ -31,6 +31,9 @@ with a 50 ms deadline, in which they do. The attacker is also given a guard, a c
 | inputs | 12,737,457 | 51,016,528 | 4,032,418 | 23,423 | 1,747 | 967,259 | 3,021,713 | 581,202 |
 | edges | 684 | 1,024 | 379 | 5,271 | 12,240 | 4,957 | 643 | 1,826 |
 
+That is a thin search of `node`, so it had three more runs of ten minutes at `1c2e8f3` or just after, sharing one corpus: 11,416 inputs, 12,575 edges and no fault. Its coverage shows the
+handlers of guards, covers and refusals reached, and mixes made, taken in and solved.
+
 ## What it found
 None was in a parser, and none was a memory error.
 1. Lying timings could make a link's base round trip negative.

@@ -20,7 +20,7 @@ struct LossTally {
 // What all of this node's links have in common: its own last mile.
 class LastMile {
  public:
-  static constexpr Duration kLeastQueue = 1ms;  // that a timing can tell of
+  static constexpr Duration kLeastQueue = 1ms;      // that a timing can tell of
   static constexpr Duration kUnknownQueue = 100ms;  // assumed each way while no link can tell
 
   void add_sample(const DelaySample& sample);
