@@ -13,17 +13,19 @@ class SourceClock {
   // More is a new link's, and soon passes.
   static constexpr Duration kMostLastingUncertainty = 10ms;
 
-  // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true. Nor is the
-  // old one kept if it seems too generous: a new link can be too sure of itself.
+  // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true. If the old
+  // one seems too generous, it is made less sure until it is not. Taking the new one instead once blanked a
+  // far viewer for 3 s, since a new link may claim nothing better than half its round trip.
   void learn(Instant now, ClockOffset reading) {
-    const std::optional<ClockOffset> known = at(now);
-    heard_at_ = now;
-    if (known && known->uncertainty < reading.uncertainty && !too_generous(now, reading) &&
-        reading.offset - known->offset <= known->uncertainty + reading.uncertainty) {
-      return;
+    std::optional<ClockOffset> known = at(now);
+    if (too_generous(now, reading)) {
+      known->uncertainty = known->offset - reading.offset + kMostLastingUncertainty;
+      keep(now, *known);
     }
-    reading_ = reading;
-    read_at_ = now;
+    heard_at_ = now;
+    const bool agree =
+        known && abs(reading.offset - known->offset) <= known->uncertainty + reading.uncertainty;
+    if (!agree || known->uncertainty >= reading.uncertainty) keep(now, reading);
   }
 
   // Frames would be played late, were that reading exact.
@@ -44,6 +46,11 @@ class SourceClock {
 
  private:
   static constexpr Duration kLifetime = 4s;
+
+  void keep(Instant now, const ClockOffset& reading) {
+    reading_ = reading;
+    read_at_ = now;
+  }
 
   ClockOffset reading_;
   Instant read_at_ = kLongAgo;
