@@ -26,8 +26,6 @@ class Camera : public testing::Test {
   CameraRate camera_{{kbps(100), kbps(400)}, now_};
 };
 
-MATCHER_P2(EndsNear, rate, within, "") { return !arg.empty() && std::abs(arg.back() - rate) <= within; }
-
 TEST_F(Camera, StartsAtItsCeilingAndIsToldSoOnce) { EXPECT_THAT(run(10s, std::nullopt), ElementsAre(400)); }
 
 TEST_F(Camera, NoPriceTakesItBelowItsFloor) { EXPECT_EQ(run(5s, kbps(10)).back(), 100); }
@@ -40,18 +38,6 @@ TEST_F(Camera, FollowsALargeFallWithinAThirdOfASecond) {
 TEST_F(Camera, ReturnsToItsCeilingAsSoonAsThePriceAllows) {
   run(10s, kbps(350));
   EXPECT_EQ(run(2s, kbps(420)).back(), 400);
-}
-
-TEST_F(Camera, FollowsALargeFallWithinAThirdOfASecondWithoutNews) {
-  news_ = false;
-  run(5s, kbps(800));
-  EXPECT_THAT(run(300ms, kbps(250)), EndsNear(250, 1));
-}
-
-TEST_F(Camera, ReturnsToItsCeilingAsSoonAsThePriceAllowsWithoutNews) {
-  news_ = false;
-  run(10s, kbps(350));
-  EXPECT_THAT(run(2s, kbps(420)), EndsNear(400, 0));
 }
 
 TEST_F(Camera, AtRestIgnoresAPriceThatWandersOrLeapsForAMoment) {

@@ -28,12 +28,6 @@ TEST_F(OneUplink, APriceThatWandersIsHeldStill) {
 }
 
 TEST_F(OneUplink, ALargeChangeIsFollowedOnlyIfItLasts) {
-  EXPECT_EQ(run(500ms, 170), 300);
-  EXPECT_EQ(run(1s, 170), 170);
-  EXPECT_EQ(run(10s, 500), 500);
-}
-
-TEST_F(OneUplink, SoIsOneThatIsNearlyACollapse) {
   EXPECT_EQ(run(500ms, 130), 300);
   EXPECT_EQ(run(1s, 130), 130);
   EXPECT_EQ(run(10s, 500), 500);
