@@ -1,6 +1,7 @@
 #include "route/guardians.h"
 
 #include <cmath>
+#include <utility>
 
 #include "base/ramp.h"
 
@@ -82,6 +83,10 @@ void Guardians::count_frame(bool missed) {
 }
 
 void Guardians::review(Instant now) {
+  // This node was frozen, so their silence is not their fault.
+  if (now - std::exchange(reviewed_at_, now) > kRenewal) {
+    for (Guardian& guardian : guardians_) guardian.since = now;
+  }
   const bool changed = assign_seats(now);
   dismiss_the_useless(now);
   if (seated_ > 0) recruit(now);
@@ -172,9 +177,10 @@ void Guardians::dismiss_the_useless(Instant now) {
     const bool had_time = now - guardian.since > kAnswerLifetime;
     const bool covers =
         static_cast<double>(guardian.covered.size()) >= kLeastCover * static_cast<double>(seated_);
-    const bool useless = !gateways_.usable(guardian.peer) ||
-                         (had_time && (now - guardian.answered_at > kAnswerLifetime || !covers));
-    if (useless) dismissed_.push_back({guardian.peer, now + kDismissedFor});
+    // One that is only away is welcome back. Barring those left a viewer that had paused with none for 3 s.
+    const bool away = !gateways_.usable(guardian.peer);
+    const bool useless = away || (had_time && (now - guardian.answered_at > kAnswerLifetime || !covers));
+    if (useless && !away) dismissed_.push_back({guardian.peer, now + kDismissedFor});
     if (useless || seated_ == 0) context_.send(guardian.peer, Guard{});
     return useless || seated_ == 0;
   });

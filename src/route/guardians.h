@@ -47,7 +47,8 @@ class Guardians {
   size_t next_seat_ = 0;
   std::vector<Guardian> guardians_;
   std::vector<StreamRoute::Avoided> dismissed_;
-  double margin_;  // mixes beyond the losses expected, in standard deviations of those
+  double margin_;
+  Instant reviewed_at_ = kLongAgo;  // mixes beyond the losses expected, in standard deviations of those
 };
 
 }  // namespace tidemesh
