@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "mesh/peer.h"
@@ -13,19 +14,23 @@ class SourceClock {
   // More is a new link's, and soon passes.
   static constexpr Duration kMostLastingUncertainty = 10ms;
 
-  // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true. If the old
-  // one seems too generous, it is made less sure until it is not. Taking the new one instead once blanked a
-  // far viewer for 3 s, since a new link may claim nothing better than half its round trip.
+  // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true. Nor is the
+  // old one kept if it seems too generous: a new link can be too sure of itself.
   void learn(Instant now, ClockOffset reading) {
-    std::optional<ClockOffset> known = at(now);
-    if (too_generous(now, reading)) {
-      known->uncertainty = known->offset - reading.offset + kMostLastingUncertainty;
-      keep(now, *known);
-    }
+    const std::optional<ClockOffset> known = at(now);
+    const bool generous = too_generous(now, reading);
     heard_at_ = now;
-    const bool agree =
-        known && abs(reading.offset - known->offset) <= known->uncertainty + reading.uncertainty;
-    if (!agree || known->uncertainty >= reading.uncertainty) keep(now, reading);
+    if (known && known->uncertainty < reading.uncertainty && !generous &&
+        reading.offset - known->offset <= known->uncertainty + reading.uncertainty) {
+      return;
+    }
+    // A new link may claim no better than half its round trip, which blanked a far viewer for 3 s. With an
+    // older reading close above it, so much doubt is not needed.
+    if (generous) {
+      reading.uncertainty = std::min(reading.uncertainty, known->offset - reading.offset + kMostDoubtBeside);
+    }
+    reading_ = reading;
+    read_at_ = now;
   }
 
   // Frames would be played late, were that reading exact.
@@ -46,11 +51,7 @@ class SourceClock {
 
  private:
   static constexpr Duration kLifetime = 4s;
-
-  void keep(Instant now, const ClockOffset& reading) {
-    reading_ = reading;
-    read_at_ = now;
-  }
+  static constexpr Duration kMostDoubtBeside = 25ms;
 
   ClockOffset reading_;
   Instant read_at_ = kLongAgo;
