@@ -16,9 +16,11 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 9 | "rate: news ends a rest only if the price moves with it" | 1 ms | 3,263,526 | 99.925% | **3 broken**: 2 of 2,109 `recovery` windows, at 158 s | none: 33 of 34 passed |
 | 10 | 460a8af | 1 ms | 3,261,109 | 99.926% | **3 broken**: 1 of 2,111 `recovery` windows, at 78 s | none: 33 of 34 passed |
 | 11 | e9fe172 | 1 ms | 3,259,213 | 99.917% | **3 broken**: 1 of 2,109 `recovery` windows, at 207 s | none: 34 of 35 passed |
+| 12 | 9f29b8e | 1 ms | 3,254,917 | 99.902% | **3 broken**: 7 of 2,055 `recovery` windows, at 38, 158, 166 and 223 s | none: 34 of 35 passed |
 
 Runs 9 and 10 were a developer's, and both exited 1. In run 9 a camera played 1,694 of 1,740 frames and a viewer 470 of 480; in run 10 a camera played 1,762 of 1,800.
 Their records were judged again independently, with the same result. Run 11 added the check `status`, and left the story as it was.
+Run 12 followed a change to the source's clock, which was not aimed at what run 11 found.
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -41,6 +43,10 @@ The phones also make the old chapters harder, by an eighth more watching with ne
    that nobody else missed, from six cameras; the tenth was a key frame that eight others in its region missed too. It missed 20, 12 and 6 frames in successive seconds, and 11, 9, 3 and 13, 11, 1 in runs 9 and 10, which passed there.
    So it is no accident. The likely cause, read from the code afterwards and not proved: the phone takes its own pause for its guardians' silence and dismisses them for 20 s,
    while its three earlier ones are still dismissed for a freeze of 0.13 s. Those three are its guardians again once their 20 s are over.
+   Run 12 passes there, with the same tail (13, 11, 3) although it kept its guardians through the short freeze, so that part is not needed. Not fixed.
+7. **Finding 4 is not cured** (run 12). When a thin region's busiest relay turned slow, targets were cut 2.4 s later and were back at 400 a second after that, with the region's relays at 76 to 90% of their caps.
+   Three viewers played 96.5 to 97.1% after the grace, and two of them 97.6 and 97.7% after the undoing's. Two other windows failed too: a viewer played 411 of 420 after three relays were killed under a flood
+   (all nine sent within 0.4 s, 3.5 s after the kill), and another 469 of 480 while its region's busiest relay was starved (the whole region missed five of them). Not fixed.
 
 ## What went wrong in the audit itself
 
@@ -109,7 +115,8 @@ The same reading again, commit by commit, so that a test that was written and th
 ### From a6c6be9 on
 
 The agreed scenarios, the judge and the chaos draw did not change, and no fault test was eased. Three unit tests were, each along with a deliberate change of design.
-Their old cases were restored, and **at e9fe172 all four fail.**
+Their old cases were restored, and **at e9fe172 all four fail.** They were dropped again in 9f29b8e, with the code unchanged, so **the old bounds are not met, and no longer tested.**
+[docs/rates.md](../docs/rates.md) states the new ones for prices and targets.
 
 | change | verdict |
 | --- | --- |
