@@ -164,6 +164,26 @@ Four more runs of `call-200` with the cores limited to five or six played 58 to 
 After the third set of hosts, parity was made to yield to a late processor too, and bids for the tail were all but dropped ([parity-budget](parity-budget.md)). On one host with just enough cores for 100 peers, five runs of five
 then played 99.97% or more. Whether the present code matches the old on hosts that can only just keep up was not settled, and 600 real processes have no valid run on it.
 
+## 600 again, on hosts at their limit
+`daily-call.toml` on twelve 8-core EPYC machines at a 1,500-byte MTU. Each commit had a fresh set of hosts, and their speed varies. All six runs were valid, and **all exit 1**.
+None played a late frame.
+
+| commit | run | lag ms | cores busy, of 8 | on time | lowest rate | p50 ms | changes of route, a node and second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3f5c338 | 60 s | 7.6 | 6.3-7.1 | 29.5% | 82 | missed | |
+| | 24 s, with a profiler on one host | 7.9 | 6.5-7.4 | 10.8% | 86 | missed | 50 |
+| just before 8e23277 | 30 s | 3.9 | 4.2-6.3 | 99.74% | 339 | 66 | 0.4 |
+| 9f29b8e | 60 s | 4.0 | 5.2-6.7 | 94.8% | 214 | 67 | 1.8 |
+| | 60 s, `--batch-ms 4` | 3.3 | 5.1-6.7 | 94.8% | 247 | 73 | 1.9 |
+| | 60 s, one host cut off for 6 s and another killed | 3.4 | 4.7-6.7 | 95.8% | 198 | 65 | 2.0 |
+
+The first two were [a storm of false verdicts](false-verdicts.md), which is mended. In the third, rates were cut from 9 to 21 s, and then the hosts carried full rate.
+The last three show a fault that is **not** mended. Those hosts could not carry full rate, and the meeting swung with a period of 25 s: the [ceiling](late-nodes.md) cut rates to
+150-250 kbit/s, where over 99% of frames were played, then lifted, and for four seconds a fifth to two fifths were missed. A ceiling that has had to come back should rise far more slowly the next time, as a target does.
+Between the last two sets, the threshold for an overrun was also lowered, so their difference is not the hosts' alone.
+
+`storm`, `rate-swing` and `thousand` were not run on these hosts, since they need as much processor time or more.
+
 ## What batching costs
 `call-200.toml` for 30 s at 79b961a, on three sets of 4 hosts side by side. All nine runs were valid, and each broke promise 3 for some pairs.
 

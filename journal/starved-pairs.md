@@ -50,6 +50,12 @@ All 500 seeds without events. The second row also has that day's changes to cloc
 
 These are the seeds that were traced. [chaos.md](chaos.md) has a fresh thousand.
 
+## What it cost `slow-tail`
+Its worst pair fell from 99.1% to 97.7% on seed 1, which broke promise 3, and we saw that only on a full-size run. London's cameras had each taken on about eight lone viewers beside their twelve gateways,
+because [their budget for direct copies had grown](thin-relays.md) and late viewers no longer waited. Under runs of loss those uplinks filled, and the lone viewers were the first to lose their parity. Four changes
+followed: a source claims no room above half of its uplink, that budget does not grow under runs of loss, a viewer with no time to ask gets spares enough for a likely run, and a lone trunk's bid counts as eight.
+Frames on time are back at 99.90%, but the worst pair, at 98.6%, is not.
+
 ## What is left
 Most of the 31 are of three kinds.
 - **A weak source far from its viewers.** A floor counts one hop. A phone or a DSL line can feed two or three viewers, so the rest are two or three hops away, and each hop costs two last miles.
