@@ -4,8 +4,8 @@
 
 namespace tidemesh {
 
-// Each large rise of a target that has to be taken back makes the next one wait longer. So no cause, known
-// or not, can keep a target swinging.
+// Each large rise of a target that has to be taken back makes the next one wait longer. That slows a swing,
+// whatever its cause.
 class Distrust {
  public:
   // Levels are logarithms of rates.

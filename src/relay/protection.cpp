@@ -40,7 +40,7 @@ constexpr int64_t kMostFurtherRounds = 3;
 constexpr double kRunLasts = 0.3;
 
 constexpr size_t kLongestLikelyRun = 3;
-constexpr size_t kFewDependents = 8;
+constexpr uint16_t kFewDependents = 8;
 // Bids for frames that are really being missed count five times over on idle uplinks. On busy ones that much
 // made more frames late than it saved.
 constexpr double kMissPricePower = 1.5;
@@ -73,6 +73,16 @@ double weight_of_downlink(const Subscriber& subscriber) {
   return std::max(left * left, kLeastWeight);
 }
 
+// How much less a harm counts where an uplink or the subscriber's downlink is full.
+double scarcity_for(const Subscriber& subscriber, Track track, double weight) {
+  // The promise is to each pair, so a lone trunk is not simply outbid by the gateways.
+  if (subscriber.terms.trunk && weight < 1) {
+    const double dependents = std::clamp<double>(subscriber.terms.dependents, 1, kFewDependents);
+    weight = std::min(weight * kFewDependents / dependents, 1.0);
+  }
+  return std::min(track == Track::video ? weight * weight_of_downlink(subscriber) : weight, 1.0);
+}
+
 }  // namespace
 
 Protection::Protection(const Tuning& tuning, Duration deadline)
@@ -83,11 +93,15 @@ size_t Protection::spares(const Frame& frame, const Subscriber& subscriber, doub
   const double harm = harm_per_spare(frame, subscriber, weight, repaired_at(frame, subscriber));
   const size_t spares = cheapest_spares(frame.symbols, std::min<double>(frame.loss, kMostLoss), harm);
   if (subscriber.persistence == 0) return spares;
-
   // Spares are poor value against runs, and leave more misses for the same price. So idle upload counts
   // twice.
-  const size_t worthwhile = spares_against_runs(frame.together, frame.loss, subscriber.persistence,
-                                                harm * plenty_for(subscriber, weight));
+  return raised_for_runs(spares, frame, subscriber, harm * plenty_for(subscriber, weight));
+}
+
+// `spares` is what lone losses would call for.
+size_t Protection::raised_for_runs(size_t spares, const Frame& frame, const Subscriber& subscriber,
+                                   double harm) const {
+  const size_t worthwhile = spares_against_runs(frame.together, frame.loss, subscriber.persistence, harm);
   // By other paths, it is enough to replace all that one run can take.
   const bool one_path = has_one_path(frame, subscriber);
   const size_t most = one_path ? worthwhile : frame.together + (spares > 1);
@@ -112,13 +126,8 @@ double Protection::harm_per_spare(const Frame& frame, const Subscriber& subscrib
   const double bid =
       subscriber.terms.miss_price > 0 ? subscriber.terms.miss_price * std::pow(plenty, kMissPricePower) : 0;
   const double harm = harm_of_shortfall(frame, subscriber, repaired_at, plenty) * unguarded + bid;
-  // The promise is to each pair, so on a full uplink a lone trunk is not simply outbid by the gateways.
-  const size_t dependents = std::clamp<size_t>(subscriber.terms.dependents, 1, kFewDependents);
-  if (subscriber.terms.trunk && weight < 1)
-    weight = std::min(weight * static_cast<double>(kFewDependents) / static_cast<double>(dependents), 1.0);
-  if (frame.track == Track::video) weight *= weight_of_downlink(subscriber);
   const double cost = (static_cast<double>(frame.symbol_bytes) + kHeaderBytes) / kTypicalSymbolBytes;
-  return harm * std::min(weight, 1.0) / cost;
+  return harm * scarcity_for(subscriber, frame.track, weight) / cost;
 }
 
 // The age at which the subscriber's dependents would have the frame, had it to ask once.

@@ -28,6 +28,7 @@ class Protection {
   size_t last_spares(const Frame& frame, const Subscriber& subscriber, double weight) const;
 
  private:
+  size_t raised_for_runs(size_t spares, const Frame& frame, const Subscriber& subscriber, double harm) const;
   bool guarded(const Frame& frame, const Subscriber& subscriber) const;
   Duration repaired_at(const Frame& frame, const Subscriber& subscriber) const;
   double harm_per_spare(const Frame& frame, const Subscriber& subscriber, double weight,
