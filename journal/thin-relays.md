@@ -47,6 +47,9 @@ elsewhere it would keep a meeting cut that was fine before a fault tipped it.
 The audit's next run kept full rate there, and every promise. It still failed one window elsewhere: see [audit.md](audit.md). Our copy of that stretch in the simulator is harder, being short, and its farthest
 pairs play 96 to 98% at full rate on about half of the seeds.
 
+A later run broke promise 3 in that stretch again: the cut came, and was undone 1.1 s later. So the room that ends a cut on such relays went from 0.05 to 0.15. On six seeds of our copy,
+the worst pair rose from 95.9-96.9% to 96.3-98.1%, and two seeds stayed cut for long enough to serve nobody, where one had. That is a small gain at a real price, and we took it because the promise comes first.
+
 Where every strong peer is behind a slow last mile, rates are still cut by a third. At full rate such a meeting played 86% of its frames, so the cut is not needless.
 
 ## Many symmetric NATs

@@ -25,7 +25,8 @@ constexpr double kLessOnThinRelays = 0.1;
 constexpr Rate kThinRelay = Rate::from_kbps(3500);
 constexpr Rate kOrdinaryRelay = Rate::from_kbps(7500);
 // Short of ample ones, parity and detours come back with the rate. Without this gap, rates sawed every 2 s.
-constexpr double kStaysCutBy = 0.05;
+// At 0.05 a cut was still undone within a second, and viewers then played 96.5%.
+constexpr double kStaysCutBy = 0.15;
 constexpr Rate kAmpleRelay = Rate::from_kbps(13'000);
 constexpr double kReturnRamp = 0.04;
 
