@@ -17,10 +17,13 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 10 | 460a8af | 1 ms | 3,261,109 | 99.926% | **3 broken**: 1 of 2,111 `recovery` windows, at 78 s | none: 33 of 34 passed |
 | 11 | e9fe172 | 1 ms | 3,259,213 | 99.917% | **3 broken**: 1 of 2,109 `recovery` windows, at 207 s | none: 34 of 35 passed |
 | 12 | 9f29b8e | 1 ms | 3,254,917 | 99.902% | **3 broken**: 7 of 2,055 `recovery` windows, at 38, 158, 166 and 223 s | none: 34 of 35 passed |
+| 13 | 7983df4 | 1 ms | 3,259,163 | 99.926% | held | none: all 35 passed |
 
 Runs 9 and 10 were a developer's, and both exited 1. In run 9 a camera played 1,694 of 1,740 frames and a viewer 470 of 480; in run 10 a camera played 1,762 of 1,800.
 Their records were judged again independently, with the same result. Run 11 added the check `status`, and left the story as it was.
-Run 12 followed a change to the source's clock, which was not aimed at what run 11 found.
+Run 12 followed a change to the source's clock, which was not aimed at what run 11 found. Run 13 followed another, and one to guardians, which was.
+**Its pass does not show that findings 6 and 7 are cured.** The phone still misses 17, 13 and 3 frames in those seconds, so the cause that was guessed is at most a part.
+Nothing was changed for thin relays: this time their cut happened to last. Four of the last five runs broke promise 3, each in different windows but for 158 s.
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
