@@ -101,10 +101,13 @@ is the usual case, forgets it. Following each of a new link's timings with one o
 The clock's unit tests pass on their own seed, but over 24 seeds of their network they used to miss a limit on uncertainty 30 times. A link now asks for more timings
 when it grows unsure for no reason, which made that 10, and one claim 0.5 ms or more too small.
 
-## A doubt that was not needed
+## A doubt that we could not argue away
 That principle broke promise 3 in `slow-tail.toml`, seed 3. A viewer whose last mile had just turned slow opened a link to a far source, and nothing could vouch for it: it claimed 85 ms. Its middle was a little below
-the reading that the viewer already had, so that sure reading gave way, and frames that came in 88 ms could not be played. The new reading is still taken, but its doubt is now at most the gap between the two and 25 ms.
-That is a judgement and no bound: it is wrong if both readings are out by more than that, the same way.
+the reading that the viewer already had, so that sure reading gave way, and frames that came in 88 ms could not be played.
+
+1. *Limit the new reading's doubt* to the gap between the two and 25 ms (7983df4). That cured the seed, and **broke promise 2** in the next thousand: chaos seed 60335, with a margin of -18 ms. It was a judgement and no bound. Taken out.
+2. **Do not move until the new link can be used.** While a new upstream's doubt would leave no frame playable, it does not count as live, and the old one stays. No claim about any clock changes. Both seeds now keep promise 2,
+   and the first keeps promise 3.
 
 ## What is left
 - The bound is tested, not proven. Its allowance for jitter is statistical, and it takes the least round trip ever seen for the path's own.

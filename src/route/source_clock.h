@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 
 #include "mesh/peer.h"
@@ -18,16 +17,10 @@ class SourceClock {
   // old one kept if it seems too generous: a new link can be too sure of itself.
   void learn(Instant now, ClockOffset reading) {
     const std::optional<ClockOffset> known = at(now);
-    const bool generous = too_generous(now, reading);
     heard_at_ = now;
-    if (known && known->uncertainty < reading.uncertainty && !generous &&
+    if (known && known->uncertainty < reading.uncertainty && !too_generous(now, reading) &&
         reading.offset - known->offset <= known->uncertainty + reading.uncertainty) {
       return;
-    }
-    // A new link may claim no better than half its round trip, which blanked a far viewer for 3 s. With an
-    // older reading close above it, so much doubt is not needed.
-    if (generous) {
-      reading.uncertainty = std::min(reading.uncertainty, known->offset - reading.offset + kMostDoubtBeside);
     }
     reading_ = reading;
     read_at_ = now;
@@ -51,7 +44,6 @@ class SourceClock {
 
  private:
   static constexpr Duration kLifetime = 4s;
-  static constexpr Duration kMostDoubtBeside = 25ms;
 
   ClockOffset reading_;
   Instant read_at_ = kLongAgo;

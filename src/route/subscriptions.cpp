@@ -60,7 +60,12 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   // A way must have room for this node's own subscribers too.
   const bool loops =
       contains(feed.path, self) || feed.path.size() + !stream->subscribers.empty() >= kMaxPathLength;
-  if (feed.live && !loops && link.up) {
+  // A new link may know its clock no better than half its round trip. While that would leave no frame
+  // playable, the old upstream stays.
+  const bool blind = !upstream->live() && stream->feeding() &&
+                     stream->age + (feed.clock + link.clock).uncertainty + kLeastLeeway > context_.deadline &&
+                     link.clock.uncertainty > SourceClock::kMostLastingUncertainty;
+  if (feed.live && !loops && !blind && link.up) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
     stream->following = feed.following;

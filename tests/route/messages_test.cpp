@@ -91,15 +91,5 @@ TEST(SourceClock, ASurerReadingGivesWayToOneByWhichItsFramesWouldBeLate) {
   EXPECT_EQ(clock.at(now + 50ms)->offset, 1ms);
 }
 
-TEST(SourceClock, ANewLinksDoubtIsLimitedByAnOlderReadingThatNearlyAgrees) {
-  SourceClock clock;
-  const Instant now{1h};
-  clock.learn(now, {5ms, 2ms});
-  clock.learn(now, {1ms, 85ms});
-  EXPECT_EQ(clock.at(now)->offset, 1ms);
-  EXPECT_GT(clock.at(now)->uncertainty, 20ms);
-  EXPECT_LT(clock.at(now)->uncertainty, 35ms);
-}
-
 }  // namespace
 }  // namespace tidemesh
