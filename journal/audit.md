@@ -18,12 +18,14 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 11 | e9fe172 | 1 ms | 3,259,213 | 99.917% | **3 broken**: 1 of 2,109 `recovery` windows, at 207 s | none: 34 of 35 passed |
 | 12 | 9f29b8e | 1 ms | 3,254,917 | 99.902% | **3 broken**: 7 of 2,055 `recovery` windows, at 38, 158, 166 and 223 s | none: 34 of 35 passed |
 | 13 | 7983df4 | 1 ms | 3,259,163 | 99.926% | held | none: all 35 passed |
+| 14 | 1819b1d | 1 ms | 3,256,807 | 99.892% | **3 broken**: 12 of 2,057 `recovery` windows, at 142, 158, 166 and 223 s | none: 34 of 35 passed |
 
 Runs 9 and 10 were a developer's, and both exited 1. In run 9 a camera played 1,694 of 1,740 frames and a viewer 470 of 480; in run 10 a camera played 1,762 of 1,800.
 Their records were judged again independently, with the same result. Run 11 added the check `status`, and left the story as it was.
 Run 12 followed a change to the source's clock, which was not aimed at what run 11 found. Run 13 followed another, and one to guardians, which was.
 **Its pass does not show that findings 6 and 7 are cured.** The phone still misses 17, 13 and 3 frames in those seconds, so the cause that was guessed is at most a part.
 Nothing was changed for thin relays: this time their cut happened to last. Four of the last five runs broke promise 3, each in different windows but for 158 s.
+Run 14 followed a change that was aimed at thin relays (0e043c9), and one more to the source's clock. It exited 1, with more failed windows than any run before: see finding 8.
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -50,6 +52,11 @@ The phones also make the old chapters harder, by an eighth more watching with ne
 7. **Finding 4 is not cured** (run 12). When a thin region's busiest relay turned slow, targets were cut 2.4 s later and were back at 400 a second after that, with the region's relays at 76 to 90% of their caps.
    Three viewers played 96.5 to 97.1% after the grace, and two of them 97.6 and 97.7% after the undoing's. Two other windows failed too: a viewer played 411 of 420 after three relays were killed under a flood
    (all nine sent within 0.4 s, 3.5 s after the kill), and another 469 of 480 while its region's busiest relay was starved (the whole region missed five of them). Not fixed.
+8. **Nor is it cured by asking for more room before a cut ends** (run 14). Eleven of the twelve failed windows are viewers in one region, after its strong members had left or been capped.
+   At 142 s, after relays 19 and 23 were capped at 600 kbit/s, viewers 5, 20 and 23 played 96.2, 97.1 and 96.9%. At 158 s, with relay 26 slower by 120 ms, viewers 8, 20 and 23 played 96.2, 96.0 and **95.0%**.
+   At 166 s, after that was undone, viewers 8, 20, 23, 26 and the phone 35 played 97.5 to 97.9%. The three cameras that were looked at were cut to between 320 and 340 at 155.6 to 155.8 s,
+   and were back at 400 within 0.7 to 2 s. The twelfth window is at 223 s, while relay 15 was starved: camera 7 had 1,822 of 1,860 frames played, one too few.
+   One run cannot say whether either change made this worse, or run 13 was lucky. Not fixed.
 
 ## What went wrong in the audit itself
 
@@ -133,3 +140,4 @@ Their old cases were restored, and **at e9fe172 all four fail.** They were dropp
 | `Pacer.*`, `Protection.*`, the API's session, the other fuzz targets | Moved or renamed only. |
 | The mesh's tests | One is new, and none changed. |
 | tests/calls/unmet.txt | No floor was lowered, and three scenarios came off. |
+| `SourceClock.ANewLinksDoubt...` was added in 7983df4 and deleted in 1819b1d | It went with the rule that it tested, which broke promise 2 ([time.md](time.md)). No older test changed. What replaced the rule came with no test of its own. |
