@@ -20,14 +20,14 @@ constexpr double kCareful = 0.67;
 constexpr double kCarefulWithSlack = 0.72;
 constexpr double kLittleSlackMs = 40;
 constexpr double kAmpleSlackMs = 200;
-// Thin relays queue for longer at the same load: 4 Mbit/s at 0.62 missed as many frames as 8 Mbit/s at 0.69.
-constexpr double kLessOnThinRelays = 0.1;
-constexpr Rate kThinRelay = Rate::from_kbps(3500);
-constexpr Rate kOrdinaryRelay = Rate::from_kbps(7500);
-// Short of ample ones, parity and detours come back with the rate. Without this gap, rates sawed every 2 s.
-// At 0.05 a cut was still undone within a second, and viewers then played 96.5%.
-constexpr double kStaysCutBy = 0.15;
-constexpr Rate kAmpleRelay = Rate::from_kbps(13'000);
+// Thin relays queue for longer at the same load. At 4 Mbit/s, 0.65 missed 2% of frames and 0.57 missed 0.15%.
+constexpr double kLessOnThinRelays = 0.12;
+// Nor can they be run as hard for the sake of full rate: on 5 to 10 Mbit/s the next fault broke promise 3.
+constexpr double kLessBoldOnThinRelays = 0.22;
+// Parity is a large part of their load, and comes back with the rate. Without this, rates sawed every 2 s.
+constexpr double kStaysCutOnThinRelays = 0.3;
+constexpr Rate kThinRelay = Rate::from_kbps(4000);
+constexpr Rate kOrdinaryRelay = Rate::from_kbps(11'000);
 constexpr double kReturnRamp = 0.04;
 
 constexpr double kUploadPerUsefulByte = 1.3;
@@ -46,7 +46,7 @@ double utilisation_goal(const Strain& strain) {
   const double slack_ms = to_ms(strain.least_slack);
   const double budget_ms = std::max(slack_ms * kQueuePerSlack, kLeastQueueBudgetMs);
   const double thin = ramp(strain.typical_relay.kbps(), kOrdinaryRelay.kbps(), kThinRelay.kbps());
-  const double bearable = kAlwaysBearable - kLessOnThinRelays * thin;
+  const double bearable = kAlwaysBearable - kLessBoldOnThinRelays * thin;
   const double bold =
       bearable + (kBold - kAlwaysBearable) * ramp(to_ms(strain.queue), budget_ms, budget_ms / 2);
   const double careful =
@@ -58,8 +58,7 @@ double utilisation_goal(const Strain& strain) {
   const double overrun = strain.starting ? 0 : ramp(strain.present / bold, kOverrunFrom, kOverrunBy);
   const double cut_already = std::max(ramp(strain.of_full_load, 0.98, 0.92), overrun);
 
-  const double stays_cut =
-      bearable - kStaysCutBy * ramp(strain.typical_relay.kbps(), kAmpleRelay.kbps(), kOrdinaryRelay.kbps());
+  const double stays_cut = bearable - kStaysCutOnThinRelays * thin;
   const double cut_needed = ramp(strain.lasting / strain.of_full_load, stays_cut - kReturnRamp, stays_cut);
   return std::lerp(bold, careful, std::min(cut_already, cut_needed));
 }
