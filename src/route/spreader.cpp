@@ -86,7 +86,9 @@ void Spreader::send_group(Instant now, const Job& job, Group& group) {
   plan_.sends.push_back(std::move(group.send));
 }
 
+// Not under runs of loss, where gateways then looked overloaded, and handed far streams to home lines.
 Duration Spreader::stretched(Duration time) const {
+  if (context_.mesh.losses_in_runs()) return time;
   const double busy = ramp(to_ms(pool_.queue()), to_ms(kIdleRelayQueue), to_ms(kBusyRelayQueue));
   return from_ms(to_ms(time) * std::lerp(1, kMostStretch, busy));
 }
