@@ -19,6 +19,7 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 12 | 9f29b8e | 1 ms | 3,254,917 | 99.902% | **3 broken**: 7 of 2,055 `recovery` windows, at 38, 158, 166 and 223 s | none: 34 of 35 passed |
 | 13 | 7983df4 | 1 ms | 3,259,163 | 99.926% | held | none: all 35 passed |
 | 14 | 1819b1d | 1 ms | 3,256,807 | 99.892% | **3 broken**: 12 of 2,057 `recovery` windows, at 142, 158, 166 and 223 s | none: 34 of 35 passed |
+| 15 | bfd328f | 1 ms | 3,256,266 | 99.926% | **3 broken**: 7 of 2,053 `recovery` windows, at 38 and 142 s | **`full-rate`**, in one stretch of four: 33 of 35 passed |
 
 Runs 9 and 10 were a developer's, and both exited 1. In run 9 a camera played 1,694 of 1,740 frames and a viewer 470 of 480; in run 10 a camera played 1,762 of 1,800.
 Their records were judged again independently, with the same result. Run 11 added the check `status`, and left the story as it was.
@@ -26,6 +27,7 @@ Run 12 followed a change to the source's clock, which was not aimed at what run 
 **Its pass does not show that findings 6 and 7 are cured.** The phone still misses 17, 13 and 3 frames in those seconds, so the cause that was guessed is at most a part.
 Nothing was changed for thin relays: this time their cut happened to last. Four of the last five runs broke promise 3, each in different windows but for 158 s.
 Run 14 followed a change that was aimed at thin relays (0e043c9), and one more to the source's clock. It exited 1, with more failed windows than any run before: see finding 8.
+Run 15 followed a change that cuts rates on thin relays again (39c6247), and one to a gateway's bursts. It exited 1: see finding 9.
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -57,6 +59,12 @@ The phones also make the old chapters harder, by an eighth more watching with ne
    At 166 s, after that was undone, viewers 8, 20, 23, 26 and the phone 35 played 97.5 to 97.9%. The three cameras that were looked at were cut to between 320 and 340 at 155.6 to 155.8 s,
    and were back at 400 within 0.7 to 2 s. The twelfth window is at 223 s, while relay 15 was starved: camera 7 had 1,822 of 1,860 frames played, one too few.
    One run cannot say whether either change made this worse, or run 13 was lucky. Not fixed.
+9. **Cutting rates on thin relays again costs full rate, and promise 3 is still broken** (run 15). At 142 s, after relays 15 and 23 had left and 11 and 19 were capped at 600 kbit/s,
+   four viewers in one region fell short: 20 played 468 of 480, camera 2 played 410 of 420, and 11 and the phone 35 each 470 of 480 (97.5 to 97.9%). Every camera had been cut within a second of the caps.
+   At 38 s, after relays 11, 15 and 19 were killed under a flood, three in another region did: camera 3 played 410 of 420, viewer 12 469 of 480, and the phone 33 470 of 480 (97.6 to 97.9%). Run 12 failed there too.
+   `full-rate` failed for all eight cameras from 147 to 153 s, with mean targets of 357 to 364 against 400, in the stretch where run 8 failed it.
+   The cut now lasts: targets fell to between 313 and 328 after relay 14 turned slow, and were back at 400 only at 170 s, when the upload returned.
+   The windows at 158, 166 and 223 s held, which one run cannot show to be a cure. Not fixed.
 
 ## What went wrong in the audit itself
 
