@@ -17,6 +17,7 @@ constexpr float kLoadWorthEvening = 0.7f;
 // Short of this, a stream does not move to a member with a slower last mile.
 constexpr float kOverload = 2;
 constexpr Duration kEqualBeyondNearest = 5ms;
+constexpr Duration kPressedBelow = 30ms;
 constexpr float kLoadGainWorthMoving = 0.25f;
 // Busier than its relays by this much, a gateway's trouble is its own, and not a shortage all round.
 constexpr float kOverloadedAbove = 0.88f;
@@ -186,6 +187,10 @@ std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
 bool Succession::lighter_at(Peer standby, const StreamRoute& stream, float load) const {
   const Rate strength = context_.mesh.member(standby).strength;
   if (load < kLoadWorthEvening || strength <= Rate{} || track_of(stream.id) != Track::video) return false;
+  // Under runs of loss, viewers with no time to ask cannot afford a gateway with a slower last mile as well.
+  const bool pressed = context_.mesh.losses_in_runs() &&
+                       stream.subscribers[stream.subscribers.size() / 2].slack < kPressedBelow;
+  if (pressed && context_.distance(standby) > context_.nearest() + kEqualBeyondNearest) return false;
   const Duration radius = load > kOverload ? kTwinBeyondNearest : kEqualBeyondNearest;
   const bool near = context_.distance(standby) <= context_.nearest() + radius;
   if (!(near || overloaded_) || stream.subscribers.size() < 2) return false;
