@@ -32,6 +32,9 @@ what the relays can bear, in a way that hardly depends on what the cameras are s
 We fixed the node, and then taught the simulator. [Meetings that nobody tuned for](unseen-meetings.md), [random ones](chaos.md) and [an independent audit](audit.md) each found faults
 that the agreed scenarios never showed. Those three entries also say what still falls short.
 
+**Gains in one place kept costing a promise in another.** Full rate on [thin relays](thin-relays.md) and a [kinder clock](time.md) were both built, measured and taken back. What lasted came from
+[tracing pairs that starved with nothing wrong](starved-pairs.md).
+
 All the entries follow, by subject.
 
 ## The job, and other ways to do it

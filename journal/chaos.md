@@ -107,6 +107,17 @@ certain of a flood's size is 1.4 kbit/s for each datagram a second, which seldom
 The first breach listed among the unexplained was a starved pair in 79, a slow recovery in 21, an unsteady rate in 12 and a cap in 2. Sixteen of them have no fault at all.
 **So the goal that every breach be fixed or explained is still not met.**
 
+## Three more thousands
+Each was fresh when it was run. Seeds 20001 to 21000 had broken a promise in 57 everyday meetings and 128 harsh ones.
+
+| seeds | at | held | `no-way` | unexplained | negative margin only | late frames | broken: everyday, harsh |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 50001-51000 | 9f29b8e | 843 | 2 | 153 | 2 | 0 | 38, 116 |
+| 60001-61000 | 0e043c9 | 847 | 9 | 142 | 1 | **1** (60335) | 40, 104 |
+| 70001-71000 | 1819b1d | 847 | 10 | 141 | 2 | 0 | 35, 107 |
+
+Seed 60335 was [a shortcut of our own](time.md#a-doubt-that-we-could-not-argue-away), and is mended. None crashed or played a wrong frame. No thousand has been run since thin relays got their old goals back.
+
 ## Outages after faults
 To find these apart from shortages, a throwaway generator drew 900 small meetings with ample links and one or two faults, and listed each one's longest outage. Nearly all
 the long ones that could be avoided had a **source behind a symmetric NAT**, which the agreed scenarios lack.

@@ -54,7 +54,9 @@ These are the seeds that were traced. [chaos.md](chaos.md) has a fresh thousand.
 Its worst pair fell from 99.1% to 97.7% on seed 1, which broke promise 3, and we saw that only on a full-size run. London's cameras had each taken on about eight lone viewers beside their twelve gateways,
 because [their budget for direct copies had grown](thin-relays.md) and late viewers no longer waited. Under runs of loss those uplinks filled, and the lone viewers were the first to lose their parity. Four changes
 followed: a source claims no room above half of its uplink, that budget does not grow under runs of loss, a viewer with no time to ask gets spares enough for a likely run, and a lone trunk's bid counts as eight.
-Frames on time are back at 99.90%, but the worst pair, at 98.6%, is not.
+Frames on time were back at 99.90%, but the worst pair, at 98.6%, was not, and seed 1 went on to fail three more times as unrelated changes shook it. When London's best relays turn slow, its other gateways
+are overloaded, and were handing far streams to home lines. Under runs of loss they now keep such streams, and do not lengthen their bursts. All five seeds pass, with worst pairs of 98.5 to 99.0%.
+We stopped when seed 1 passed, so expect some other seeds not to.
 
 ## What is left
 Most of the 31 are of three kinds.

@@ -47,8 +47,18 @@ elsewhere it would keep a meeting cut that was fine before a fault tipped it.
 The audit's next run kept full rate there, and every promise. It still failed one window elsewhere: see [audit.md](audit.md). Our copy of that stretch in the simulator is harder, being short, and its farthest
 pairs play 96 to 98% at full rate on about half of the seeds.
 
-A later run broke promise 3 in that stretch again: the cut came, and was undone 1.1 s later. So the room that ends a cut on such relays went from 0.05 to 0.15. On six seeds of our copy,
-the worst pair rose from 95.9-96.9% to 96.3-98.1%, and two seeds stayed cut for long enough to serve nobody, where one had. That is a small gain at a real price, and we took it because the promise comes first.
+## Taken back
+Four of the audit's next five runs broke promise 3, the worst in 12 windows, mostly in that stretch. The cut came, and was undone a second later. A wider gap before a cut ends (0e043c9) did not make it last.
+So **thin relays have their old, lower goals again**, and the higher ones are in 79a488f. Six seeds of our copy, with real timing:
+
+| goals | worst pair | mean rate of the slowest camera | seeds that serve anybody |
+| --- | --- | --- | --- |
+| higher | 95.9 to 96.9% | 328 to 393 | 5 |
+| higher, with the wider gap | 96.3 to 98.1% | 333 to 382 | 4 |
+| **as before** | **98.2 to 99.1%** | 310 to 338 | 0 |
+
+That gives up the main number in such a meeting for the sake of the promise, and does not quite keep the promise: four of those six still break it somewhere, and so did the audit's next run, in seven windows.
+The larger share and longer bursts stay, except under runs of loss, where they [overloaded London's gateways](starved-pairs.md#what-it-cost-slow-tail).
 
 Where every strong peer is behind a slow last mile, rates are still cut by a third. At full rate such a meeting played 86% of its frames, so the cut is not needless.
 
