@@ -56,8 +56,9 @@ Whatever makes frames late also makes every viewer a ward, and mixes then add to
 The last did not show in any simulation, even with 4 ms stalls, because there one daemon's work does not delay another's. See [real-runs](real-runs.md).
 
 ## Barring the innocent
-A guardian that failed its ward was barred for 20 s. [The audit](audit.md) found a phone that missed 2.1% of frames for some seconds after it had been paused. From the record, it had barred its three
+A guardian that failed its ward was barred for 20 s. [The audit](audit.md) found a phone that missed 2.1% of frames for some seconds after it had been paused. We guessed from the record that it had barred its three
 guardians for its *own* silence, and its other three gateways for a freeze of 0.13 s. Now a guardian that is merely away is dropped but not barred, and a ward that wakes gives each a fresh second.
+**That was not the cause, or not all of it.** In the audit's next run the phone missed 17, 13 and 3 frames in successive seconds, against 20, 12 and 6 before.
 
 ## Where it does not help
 

@@ -177,7 +177,7 @@ void Guardians::dismiss_the_useless(Instant now) {
     const bool had_time = now - guardian.since > kAnswerLifetime;
     const bool covers =
         static_cast<double>(guardian.covered.size()) >= kLeastCover * static_cast<double>(seated_);
-    // One that is only away is welcome back. Barring those left a viewer that had paused with none for 3 s.
+    // One that is only away is welcome back, or a viewer that had paused could be left with none.
     const bool away = !gateways_.usable(guardian.peer);
     const bool useless = away || (had_time && (now - guardian.answered_at > kAnswerLifetime || !covers));
     if (useless && !away) dismissed_.push_back({guardian.peer, now + kDismissedFor});
