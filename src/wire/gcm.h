@@ -7,7 +7,7 @@
 
 namespace tidemesh {
 
-// AES-256-GCM under one key, in place, from one of two libraries that give the same bytes.
+// AES-256-GCM under one key, in place, from any of several makers that give the same bytes.
 class Gcm {
  public:
   using Key = std::array<uint8_t, 32>;
@@ -26,7 +26,7 @@ std::unique_ptr<Gcm> make_ipsec_gcm(const Gcm::Key& key);
 // Runs on any processor.
 std::unique_ptr<Gcm> make_openssl_gcm(const Gcm::Key& key);
 
-// The one that the protocol uses: OpenSSL's, unless the program defines this itself, as the daemon does.
+// The one that the protocol uses: OpenSSL's, unless the program defines this itself, as the daemon and the lab do.
 // Intel's writes to one global variable in every call, which the simulator's threads would fight over.
 std::unique_ptr<Gcm> make_gcm(const Gcm::Key& key);
 
