@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "network/addresses.h"
 
 namespace tidemesh::lab {
@@ -25,6 +26,9 @@ class NatBox {
   // Takes a new outside address and forgets every mapping.
   void move(Place place);
 
+  void expect(PeerIndex far_peer) const {
+    if (far_peer < mappings_.size()) prefetch(mappings_[far_peer]);
+  }
   const Address& outside() const { return outside_; }
 
  private:

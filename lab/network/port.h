@@ -51,6 +51,13 @@ class Port {
   // at about that time. It may flip a bit of `bytes`.
   std::optional<Duration> receive(const Envelope& envelope, MutableBytes bytes);
 
+  // Hints: see base/prefetch.h.
+  void expect_to_send(PeerIndex to) const {
+    prefetch(paths_[to]);
+    nat_.expect(to);
+  }
+  void expect_to_receive(PeerIndex from) const { nat_.expect(from); }
+
   void set_link(const LinkSpec& link) { link_ = link; }
   void move(Place place) { nat_.move(place); }
   // From now on, all that is sent to these peers is lost, and only that.

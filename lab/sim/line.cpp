@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace tidemesh::lab {
 namespace {
 
@@ -27,6 +29,29 @@ void Line::send(Duration now, PacketPtr packet) {
     post(now, copies.envelopes[1], std::move(twin));
   }
   if (copies.count > 0) post(now, copies.envelopes[0], std::move(packet));
+}
+
+void Line::expect_to_send(const Address& to) const {
+  const std::optional<PeerIndex> receiver = peer_seen_at(to);
+  if (!receiver || *receiver >= inboxes_.size()) return;
+  port_.expect_to_send(*receiver);
+  inboxes_[*receiver].expect_post();
+}
+
+void Line::collect(Duration end, Node* node) {
+  for (const Arrival& arrival : socket_) {
+    if (arrival.at >= end || !node) break;
+    prefetch(*arrival.packet);
+  }
+  inbox_.collect();
+  const Duration due_by = end - port_.link().access;
+  inbox_.peek(due_by, [](const Packet& packet, size_t size) {
+    prefetch(&packet, offsetof(Packet, datagram.bytes) + size);
+  });
+  inbox_.peek(due_by, [&](const Packet& packet, size_t) {
+    port_.expect_to_receive(static_cast<PeerIndex>(packet.serial >> kSerialCountBits));
+    if (node) node->expect_datagram(packet.datagram.view());
+  });
 }
 
 void Line::post(Duration now, const Envelope& envelope, PacketPtr packet) {

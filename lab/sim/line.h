@@ -4,6 +4,7 @@
 #include <span>
 
 #include "network/stranger.h"
+#include "node/node.h"
 #include "sim/mail.h"
 
 namespace tidemesh::lab {
@@ -23,9 +24,10 @@ class Line {
   Line(const Scenario& scenario, const Cast& cast, PeerIndex peer, std::span<Inbox> inboxes);
 
   void send(Duration now, PacketPtr packet);
+  void expect_to_send(const Address& to) const;
 
-  // Call this at the start of each window.
-  void collect() { inbox_.collect(); }
+  // Call this at the start of each window. It has the node, if any, expect what will come before `end`.
+  void collect(Duration end, Node* node);
   // No datagram that is still outside the downlink can reach the socket before this.
   Duration next_due() const;
   // Takes the next one through the downlink. If it gets through and `listening`, it joins the socket's

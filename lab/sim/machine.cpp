@@ -35,7 +35,9 @@ Machine::Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, con
       application_(scenario, cast, peer, log, options) {}
 
 void Machine::run_until(Duration end) {
-  line_.collect();
+  prefetch(*this);
+  if (process_) process_->node.expect_turn();
+  line_.collect(end, process_ ? &process_->node : nullptr);
   for (;;) {
     const Duration wake_at = next_wake();
     const Duration due = line_.next_due();
@@ -95,13 +97,15 @@ Duration Machine::rest_after(size_t received, size_t sent) const {
 
 size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
   const Instant reading = clock_.reading(now);
-  size_t sent = 0;
   for (PacketPtr packet = make_packet(); node.poll_transmit(reading, packet->datagram);
        packet = make_packet()) {
     log_.offered.add(sent_at, packet->datagram.packet_bytes());
-    line_.send(sent_at, std::move(packet));
-    ++sent;
+    line_.expect_to_send(packet->datagram.to);
+    outgoing_.push_back(std::move(packet));
   }
+  for (PacketPtr& packet : outgoing_) line_.send(sent_at, std::move(packet));
+  const size_t sent = outgoing_.size();
+  outgoing_.clear();
   if (sent > 0) node.report_send_delay(sent_at - now);
   return sent;
 }

@@ -65,6 +65,7 @@ class Machine {
   WrongClock clock_;
   Random random_;
   Line line_;
+  std::vector<PacketPtr> outgoing_;  // kept from turn to turn only for its room
   Application application_;
   std::optional<Process> process_;
   Duration awake_from_{};  // the daemon is asleep, stopped or not yet started until then

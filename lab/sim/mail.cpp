@@ -1,6 +1,9 @@
 #include "sim/mail.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "base/prefetch.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -9,11 +12,6 @@ namespace {
 constexpr size_t kMaxSparePackets = 4096;
 
 thread_local std::vector<std::unique_ptr<Packet>> spare_packets;
-
-// A packet was written by another core, and is about to be opened in place.
-void prefetch(const Packet& packet, size_t size) {
-  for (size_t at = 0; at < size; at += alignof(Packet)) __builtin_prefetch(&packet.datagram.bytes[at], 1);
-}
 
 }  // namespace
 
@@ -33,17 +31,30 @@ void free_spare_packets() { spare_packets.clear(); }
 
 void Inbox::post(PacketPtr packet) {
   Packet* posted = packet.release();
-  posted->next = posted_.load(std::memory_order_relaxed);
-  while (!posted_.compare_exchange_weak(posted->next, posted, std::memory_order_release,
-                                        std::memory_order_relaxed)) {
+  std::atomic<Packet*>& top = posted_[posted->serial % kStacks];
+  posted->next = top.load(std::memory_order_relaxed);
+  while (!top.compare_exchange_weak(posted->next, posted, std::memory_order_release,
+                                    std::memory_order_relaxed)) {
   }
 }
 
 void Inbox::collect() {
-  for (Packet* packet = posted_.exchange(nullptr, std::memory_order_acquire); packet; packet = packet->next) {
-    __builtin_prefetch(packet->next);
-    collected_.push_back({packet->envelope.due, packet->serial, PacketPtr{packet}, packet->datagram.size});
-    std::ranges::push_heap(collected_, std::greater<>{});
+  constexpr size_t kHeaderBytes = offsetof(Packet, datagram.bytes);
+  std::array<Packet*, kStacks> tops{};
+  for (size_t stack = 0; stack < kStacks; ++stack) {
+    if (!posted_[stack].load(std::memory_order_relaxed)) continue;
+    tops[stack] = posted_[stack].exchange(nullptr, std::memory_order_acquire);
+    prefetch(tops[stack], kHeaderBytes);
+  }
+  for (bool more = true; std::exchange(more, false);) {
+    for (Packet*& top : tops) {
+      if (!top) continue;
+      Packet* const packet = std::exchange(top, top->next);
+      if (top) prefetch(top, kHeaderBytes);
+      collected_.push_back({packet->envelope.due, packet->serial, PacketPtr{packet}, packet->datagram.size});
+      std::ranges::push_heap(collected_, std::greater<>{});
+      more = true;
+    }
   }
 }
 
@@ -51,7 +62,6 @@ PacketPtr Inbox::take_next() {
   std::ranges::pop_heap(collected_, std::greater<>{});
   PacketPtr packet = std::move(collected_.back().packet);
   collected_.pop_back();
-  if (!collected_.empty()) prefetch(*collected_.front().packet, collected_.front().size);
   return packet;
 }
 

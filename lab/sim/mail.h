@@ -37,11 +37,19 @@ class Inbox {
 
   // From any thread, at any time.
   void post(PacketPtr packet);
+  void expect_post() const { __builtin_prefetch(&posted_, 1); }
 
   // The rest is for the thread that runs the peer. collect() takes in all that has been posted so far.
   void collect();
   Duration next_due() const { return collected_.empty() ? Duration::max() : collected_.front().due; }
   PacketPtr take_next();
+  // Calls `visit(packet, size)` for each that is due before `end`, in any order.
+  void peek(Duration end, auto&& visit, size_t at = 0) const {
+    if (at >= collected_.size() || collected_[at].due >= end) return;
+    visit(*collected_[at].packet, collected_[at].size);
+    peek(end, visit, 2 * at + 1);
+    peek(end, visit, 2 * at + 2);
+  }
 
  private:
   struct Entry {
@@ -55,8 +63,10 @@ class Inbox {
     }
   };
 
-  // A stack, on a cache line of its own, since other threads fight over it.
-  alignas(64) std::atomic<Packet*> posted_ = nullptr;
+  // On a cache line of their own, since other threads fight over it. One stack would have to be fetched a
+  // packet at a time.
+  static constexpr size_t kStacks = 8;
+  alignas(64) std::array<std::atomic<Packet*>, kStacks> posted_{};
   alignas(64) std::vector<Entry> collected_;  // a heap, soonest first
 };
 

@@ -67,6 +67,8 @@ class VectorGcm final : public Gcm {
     return std::ranges::equal(due, tag);
   }
 
+  void prefetch_keys() const override { prefetch(*this); }
+
  private:
   // FIPS 197, section 5.2.
   TM_VECTOR void expand(const Key& key) {
@@ -101,7 +103,6 @@ class VectorGcm final : public Gcm {
 
   template <bool kEncrypting>
   TM_VECTOR void transform(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) const {
-    prefetch(*this);
     Blocks hash{};
     for (size_t at = 0; at < associated.size(); at += sizeof(Blocks)) {
       const size_t count = std::min(associated.size() - at, sizeof(Blocks));

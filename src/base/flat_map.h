@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <memory>
-#include <vector>
+
+#include "base/prefetch.h"
 
 namespace tidemesh {
 
@@ -12,7 +14,9 @@ class FlatMap {
  public:
   Value* find(Key key) const {
     const size_t at = position(key);
-    return at < keys_.size() && keys_[at] == key ? values_[at].get() : nullptr;
+    if (at == keys_.size() || keys_[at] != key) return nullptr;
+    prefetch(*values_[at]);
+    return values_[at].get();
   }
 
   // Returns the value at `key`, first making it from `args` if there is none.
@@ -33,6 +37,15 @@ class FlatMap {
     }
   }
 
+  // Hints, for before many look-ups and before a walk.
+  void prefetch_keys() const {
+    prefetch(keys_.data(), size() * sizeof keys_[0]);
+    prefetch(values_.data(), size() * sizeof values_[0]);
+  }
+  void prefetch_values() const {
+    for (const auto& value : values_) prefetch(*value);
+  }
+
   size_t size() const { return keys_.size(); }
   // The value with the `place`th lowest key: for a walk during which higher keys may be added.
   Value& at(size_t place) const { return *values_[place]; }
@@ -48,10 +61,20 @@ class FlatMap {
   Iterator end() const { return {values_.data() + values_.size()}; }
 
  private:
-  size_t position(Key key) const { return std::lower_bound(keys_.begin(), keys_.end(), key) - keys_.begin(); }
+  // As std::lower_bound, whose branches the processor would guess wrong half of the time.
+  size_t position(Key key) const {
+    size_t first = 0;
+    for (size_t left = keys_.size(); left > 0; left /= 2) {
+      first += (keys_[first + left / 2] < key) * (left - left / 2);
+    }
+    return first;
+  }
 
-  std::vector<Key> keys_;
-  std::vector<std::unique_ptr<Value>> values_;
+  // A stream's frames in flight fit in the table itself, which saves two waits for memory.
+  static constexpr size_t kInPlace = 8;
+
+  boost::container::small_vector<Key, kInPlace> keys_;
+  boost::container::small_vector<std::unique_ptr<Value>, kInPlace> values_;
 };
 
 }  // namespace tidemesh

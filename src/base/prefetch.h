@@ -11,6 +11,7 @@ inline void prefetch(const void* start, size_t bytes) {
   const char* const first = static_cast<const char*>(start);
   for (size_t at = 0; at < bytes; at += kCacheLine) __builtin_prefetch(first + at);
   if (bytes > 0) __builtin_prefetch(first + bytes - 1);
+  asm volatile("");  // or GCC finds that a caller which does nothing else has no effect, and drops it
 }
 
 template <typename T>

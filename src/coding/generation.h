@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "base/random.h"
 
 namespace tidemesh {
@@ -42,6 +43,11 @@ class Generation {
 
   // Returns whether it raised the rank. `payload` is symbol_bytes long.
   bool absorb(const Coefficients& coefficients, ByteView payload);
+
+  // A hint. Only a small one's are worth it.
+  void prefetch_rows() const {
+    if (size_ <= 2) prefetch(rows_.data(), rows_.size());
+  }
 
   size_t size() const { return size_; }
   size_t rank() const { return static_cast<size_t>(std::popcount(pivots_)); }

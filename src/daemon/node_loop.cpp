@@ -50,6 +50,7 @@ void NodeLoop::leave() {
 }
 
 void NodeLoop::turn() {
+  node_.expect_turn();
   // Datagrams before timers: after a stall, what waits in the socket shows that the peers were not silent.
   const size_t datagrams = receive();
   const Instant now = host_now();
@@ -67,6 +68,7 @@ size_t NodeLoop::receive() {
   for (bool more = true; more && count < kMaxDatagramsPerTurn;) {
     const std::span<const UdpSocket::Arrival> arrivals = socket_.receive();
     const Instant now = host_now();
+    for (const UdpSocket::Arrival& arrival : arrivals) node_.expect_datagram(arrival.bytes);
     for (const auto& [from, at, bytes] : arrivals) node_.handle_datagram(now, at, from, bytes);
     count += arrivals.size();
     more = arrivals.size() == UdpSocket::kBatch;

@@ -19,7 +19,7 @@ class Dialer {
   void want(Instant now, Peer peer, std::optional<Peer> via = std::nullopt);
   void want_partner(Instant now, Peer peer);
   bool could_link(Peer peer) const {
-    return reaches_allow_link(reachability_.reach(), directory_.member(peer).reach);
+    return reaches_allow_link(reachability_.reach(), directory_.reach(peer));
   }
 
   void link_changed(Instant now, Peer peer);

@@ -77,6 +77,7 @@ std::optional<Peer> Directory::list(Instant now, Entry entry) {
     free_.push_back(static_cast<Peer>(entries_.size()));
     entries_.emplace_back();
     living_.emplace_back();
+    reaches_.emplace_back();
     listed_.push_back(false);
     event_waiting_.push_back(false);
   }
@@ -94,6 +95,9 @@ std::optional<Peer> Directory::list(Instant now, Entry entry) {
 
 void Directory::store(Peer peer, Entry entry) {
   living_[index(peer)] = entry.is_living() ? entry.rumour() : Rumour{};
+  reaches_[index(peer)] = entry.announcement.member.reach;
+  cameras_ += entry.announcement.member.camera;
+  cameras_ -= is_listed(peer) && member(peer).camera;
   entries_[index(peer)] = std::move(entry);
 }
 
@@ -106,6 +110,7 @@ std::vector<Rumour> Directory::living() const {
 void Directory::remove(Instant now, Peer peer) {
   by_run_.erase(member(peer).run);
   by_id_.erase(member(peer).id);
+  cameras_ -= member(peer).camera;
   listed_[index(peer)] = false;
   living_[index(peer)] = {};
   std::erase(members_, peer);

@@ -51,6 +51,8 @@ class Directory {
   bool is_listed(Peer peer) const { return index(peer) < listed_.size() && listed_[index(peer)]; }
   const Entry& entry(Peer peer) const { return entries_[index(peer)]; }
   const Member& member(Peer peer) const { return entry(peer).announcement.member; }
+  Reach reach(Peer peer) const { return reaches_[index(peer)]; }
+  size_t cameras() const { return cameras_; }
   std::span<const Peer> members() const { return members_; }
   const ByRun& by_run() const { return by_run_; }
   // One for each member that is present and not suspected.
@@ -71,6 +73,8 @@ class Directory {
 
   std::deque<Entry> entries_;   // by handle; a deque, so that references outlive its growth
   std::vector<Rumour> living_;  // by handle, without a run if it is not; compact, as digests go through it
+  std::vector<Reach> reaches_;  // by handle; compact, as it is read for every datagram
+  size_t cameras_ = 0;          // among the listed
   std::vector<bool> listed_;
   std::vector<bool> event_waiting_;
   std::vector<Peer> members_;

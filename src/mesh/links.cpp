@@ -122,6 +122,7 @@ void Links::drop(Peer peer) {
 
 std::optional<Links::Arrival> Links::open(Instant now, Instant arrived, const Address& from, Slot slot,
                                           MutableBytes bytes) {
+  if (!to_open_.empty()) fetch_for_opening();
   Channel& channel = *channels_[static_cast<size_t>(slot)];
   Tie& own = ties_[index(channel.peer)];
   Link& link = *own.link;
@@ -186,6 +187,7 @@ void Links::set_up(Peer peer, bool up) {
 }
 
 bool Links::seal(Instant now, Peer to, ByteView payload, Datagram& out) {
+  if (!to_seal_.empty()) fetch_for_sealing();
   Link* link = find(to);
   if (!link) return false;
   link->used_at = now;
@@ -275,6 +277,7 @@ bool Links::poll_transmit(Instant now, Datagram& out) {
 void Links::handle_timeout(Instant now) {
   if (now < next_wake_) return;
   next_wake_ = kNever;
+  fetch_for_tending(now);
   std::vector<Peer> silent;
   for (Alarm& alarm : alarms_) {
     if (alarm.at <= now) {

@@ -45,6 +45,10 @@ class Links {
                               MutableBytes bytes);
   bool seal(Instant now, Peer to, ByteView payload, Datagram& out);
 
+  // Hints, which change nothing but the time that those two take.
+  void expect_to_open(Slot slot);
+  void expect_to_seal(Peer peer);
+
   // These do nothing without keys.
   void send(Peer to, const MeshMessage& message);
   void gossip(Peer to, const Bytes& message);
@@ -97,11 +101,16 @@ class Links {
   // Returns when to tend it again, or nothing if the link is to be dropped.
   std::optional<Instant> tend(Instant now, Peer peer);
   void release(std::unique_ptr<Channel>& channel);
+  void fetch_for_opening();
+  void fetch_for_sealing();
+  void fetch_for_tending(Instant now) const;
 
   Counters& counters_;
   Random random_;
   std::vector<Tie> ties_;
   std::vector<Channel*> channels_{kFirstSlot};  // by slot
+  std::vector<Slot> to_open_;
+  std::vector<Peer> to_seal_;
   std::deque<Slot> free_slots_;
   std::vector<Peer> up_;
   std::vector<Alarm> alarms_;  // one for each link

@@ -1,5 +1,6 @@
 #include "mesh/mesh.h"
 
+#include "base/prefetch.h"
 #include "mesh/doors.h"
 #include "mesh/parts.h"
 
@@ -43,6 +44,15 @@ std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived
   if (arrival->for_mesh || arrival->body.empty()) return std::nullopt;
   return Received{arrival->from, arrival->body};
 }
+
+void Mesh::expect_turn() const {
+  prefetch(parts_->next_wake);
+  prefetch(parts_->directory);
+  prefetch(parts_->links);
+}
+
+void Mesh::expect_datagram(ByteView bytes) { parts_->links.expect_to_open(Slot{Reader{bytes}.u16()}); }
+void Mesh::expect_to_seal(Peer to) { parts_->links.expect_to_seal(to); }
 
 void Mesh::handle_timeout(Instant now) {
   Parts& parts = *parts_;
@@ -100,6 +110,8 @@ void Mesh::shun(Instant now, Peer peer) {
 
 const Member& Mesh::self() const { return parts_->self.member(); }
 const Member& Mesh::member(Peer peer) const { return parts_->directory.member(peer); }
+Reach Mesh::reach(Peer peer) const { return parts_->directory.reach(peer); }
+size_t Mesh::cameras() const { return parts_->directory.cameras(); }
 const LinkView& Mesh::link(Peer peer) const { return parts_->links.view(peer); }
 std::optional<Peer> Mesh::find(RunTag run) const { return parts_->directory.find(run); }
 std::optional<Peer> Mesh::find(const PeerId& id) const { return parts_->directory.find(id); }

@@ -33,6 +33,10 @@ class Mesh {
   // Opens a datagram in place, deals with the mesh's own part, and returns the rest, if any.
   std::optional<Received> handle_datagram(Instant now, Instant arrived, const Address& from,
                                           MutableBytes bytes);
+  // Hints that it will soon be given work, this datagram, or a payload for this peer.
+  void expect_turn() const;
+  void expect_datagram(ByteView bytes);
+  void expect_to_seal(Peer to);
   void handle_timeout(Instant now);
   Instant next_wake() const;
 
@@ -54,6 +58,9 @@ class Mesh {
 
   const Member& self() const;
   const Member& member(Peer peer) const;
+  // The same as the members say, but quicker than to look at each.
+  Reach reach(Peer peer) const;
+  size_t cameras() const;  // of all but this node
   const LinkView& link(Peer peer) const;
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;

@@ -157,6 +157,17 @@ void Node::handle_datagram(Instant now, Instant arrived, const Address& from, Mu
   p.settle(now);
 }
 
+void Node::expect_turn() const {
+  const Parts& p = *parts_;
+  prefetch(p);
+  p.mesh.expect_turn();
+  p.delivery->expect_turn();
+  p.playout.expect_turn();
+  p.rates->expect_turn();
+}
+
+void Node::expect_datagram(ByteView bytes) { parts_->mesh.expect_datagram(bytes); }
+
 void Node::handle_timeout(Instant now) {
   Parts& p = *parts_;
   if (now >= p.mesh.next_wake()) p.mesh.handle_timeout(now);

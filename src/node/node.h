@@ -38,6 +38,10 @@ class Node {
   // From the network. `arrived` is when the host's kernel took the datagram in, at or before `now`.
   // The bytes may be overwritten.
   void handle_datagram(Instant now, Instant arrived, const Address& from, MutableBytes bytes);
+  // Hints, for speed alone. A host that has slept says that it is back, and shows all the datagrams that it
+  // has before it hands in the first.
+  void expect_turn() const;
+  void expect_datagram(ByteView bytes);
   void handle_timeout(Instant now);
   // For each turn that the host takes while its processors cannot keep up. The node then takes on less work.
   void report_overrun();

@@ -24,6 +24,7 @@ class RateKeeper {
   void on_received(Instant now, Instant arrived, size_t packet_bytes);
   void on_delivered(const DeliveredFrame& frame);
   void take_delay_samples();
+  void expect_turn() const { shedder_.expect_turn(); }
 
   // All that the user wants, most important first. The delivery is told to fetch as much of it as fits.
   void set_wanted(Instant now, std::span<const StreamId> streams);

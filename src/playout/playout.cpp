@@ -26,18 +26,18 @@ void Playout::offer(Instant now, PlayFrame frame, Duration since_previous) {
 }
 
 void Playout::skip(Instant now, StreamId stream, FrameNumber number) {
-  const auto run = runs_.find(stream);
-  if (run == runs_.end()) return;
-  Sequencer& sequencer = run->second.sequencer;
+  Run* run = runs_.find(stream);
+  if (!run) return;
+  Sequencer& sequencer = run->sequencer;
   const Instant wake_before = sequencer.next_wake();
   sequencer.skip(now, number);
   if (sequencer.next_wake() != wake_before) update_wake();
 }
 
 void Playout::stop(StreamId stream) {
-  const auto run = runs_.find(stream);
-  if (run == runs_.end()) return;
-  run->second.sequencer.stop();
+  Run* run = runs_.find(stream);
+  if (!run) return;
+  run->sequencer.stop();
   update_wake();
 }
 
@@ -48,42 +48,50 @@ void Playout::handle_timeout(Instant now) {
 }
 
 Playout::Tally Playout::tally(StreamId stream) const {
-  const auto run = runs_.find(stream);
-  return run == runs_.end() ? Tally{} : run->second.sequencer.tally();
+  const Run* run = runs_.find(stream);
+  return run ? run->sequencer.tally() : Tally{};
 }
 
 // Null if playing the frame could break its source's order. That is judged by the earliest that it can
 // have been sent, against times read from this host's own clock, so no error in an offset can fool it.
 Sequencer* Playout::sequencer_for(Instant now, const PlayFrame& frame) {
-  if (const auto run = runs_.find(frame.stream); run != runs_.end()) return &run->second.sequencer;
+  if (Run* run = runs_.find(frame.stream)) return &run->sequencer;
 
   const Instant sent_after = frame.play_by - deadline_;
   if (sent_after < remembers_from_) return nullptr;
-  const auto other_run = std::ranges::find_if(runs_, [&](const auto& entry) {
-    return track_of(entry.first) == track_of(frame.stream) && entry.second.sequencer.source() == frame.source;
-  });
-  if (other_run != runs_.end()) {
+  if (Run* other_run = run_like(frame)) {
     // Runs never overlap, so one frame sent after one of the other's arrived proves this the later run.
-    if (sent_after <= other_run->second.first_offered_at) return nullptr;
-    other_run->second.sequencer.flush(now);
-    forget(other_run);
+    if (sent_after <= other_run->first_offered_at) return nullptr;
+    other_run->sequencer.flush(now);
+    forget(*other_run);
   } else if (runs_.size() == kMaxStreams) {
     forget_stalest();
   }
   update_wake();
-  return &runs_.emplace(frame.stream, Run{Sequencer{events_, frame}, now}).first->second.sequencer;
+  return &runs_.obtain(frame.stream, Run{Sequencer{events_, frame}, now}).sequencer;
+}
+
+Playout::Run* Playout::run_like(const PlayFrame& frame) const {
+  for (Run& run : runs_) {
+    if (track_of(run.sequencer.stream()) == track_of(frame.stream) && run.sequencer.source() == frame.source)
+      return &run;
+  }
+  return nullptr;
 }
 
 void Playout::forget_stalest() {
-  const auto offered_at = [](const auto& entry) { return entry.second.sequencer.tally().offered_at; };
-  const auto stalest = std::ranges::min_element(runs_, {}, offered_at);
+  const auto offered_at = [](const Run& run) { return run.sequencer.tally().offered_at; };
+  const Run* stalest = &runs_.at(0);
+  for (const Run& run : runs_) {
+    if (offered_at(run) < offered_at(*stalest)) stalest = &run;
+  }
   remembers_from_ = std::max(remembers_from_, offered_at(*stalest) + 1us);
-  forget(stalest);
+  forget(*stalest);
 }
 
-void Playout::forget(Runs::iterator run) {
-  std::erase(holding_, &run->second.sequencer);
-  runs_.erase(run);
+void Playout::forget(const Run& run) {
+  std::erase(holding_, &run.sequencer);
+  runs_.erase_if([gone = &run](const Run& each) { return &each == gone; });
 }
 
 void Playout::update_wake() {

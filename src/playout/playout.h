@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
+#include "base/flat_map.h"
 #include "base/frame.h"
 #include "playout/sequencer.h"
 
@@ -26,6 +26,7 @@ class Playout {
   void stop(StreamId stream);
 
   void handle_timeout(Instant now);
+  void expect_turn() const { runs_.prefetch_keys(); }
   Instant next_wake() const { return wake_; }
 
   using Tally = Sequencer::Tally;
@@ -37,18 +38,18 @@ class Playout {
     Instant first_offered_at;  // every frame of an earlier run was sent before this
   };
 
-  using Runs = std::map<StreamId, Run>;
-
   Sequencer* sequencer_for(Instant now, const PlayFrame& frame);
+  // Of the same source and track.
+  Run* run_like(const PlayFrame& frame) const;
   void forget_stalest();
-  void forget(Runs::iterator run);
+  void forget(const Run& run);
   void update_wake();
 
   std::deque<Event>& events_;
   Duration deadline_;
   Instant remembers_from_;  // a frame sent earlier may have been played without this object knowing
   Instant wake_ = kNever;
-  Runs runs_;                        // the latest run of each source and track
+  FlatMap<StreamId, Run> runs_;      // the latest run of each source and track
   std::vector<Sequencer*> holding_;  // the few that hold a frame
 };
 

@@ -38,6 +38,7 @@ class Sequencer {
 
   Instant next_wake() const;
   const PeerId& source() const { return source_; }
+  StreamId stream() const { return stream_; }
   const Tally& tally() const { return tally_; }
 
  private:

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace tidemesh {
 namespace {
 
@@ -46,6 +48,10 @@ void note(std::vector<LeastDelay>& least, const DelaySample& sample) {
 }  // namespace
 
 void QueueSensor::add(const DelaySample& sample) {
+  if (!samples_.empty()) {
+    prefetch(samples_.front());
+    prefetch(samples_.back());
+  }
   if (links_.size() <= index(sample.peer)) links_.resize(index(sample.peer) + 1);
   Link& link = links_[index(sample.peer)];
   link.accepted = std::min(link.accepted, sample.queued);

@@ -25,6 +25,7 @@ class Shedder {
   // What there is to go on: each camera's rate as its source announces it, and how its frames divide.
   void set_rate(StreamId camera, Rate rate);
   void on_frame(StreamId stream, uint8_t layer, size_t bytes);
+  void expect_turn() const { cameras_.prefetch_keys(); }
 
   // `streams` are all that the user wants, most important first. `ration` is
   // the share that the relays have room for. Returns whether any stream's layers have changed.

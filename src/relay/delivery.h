@@ -47,6 +47,8 @@ class Delivery {
 
   // `arrived` is when the datagram reached the host, which may be before `now`.
   virtual void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) = 0;
+  // A hint: see Node::expect_turn().
+  virtual void expect_turn() const {}
   virtual void handle_gone(Peer peer) = 0;
   virtual void handle_timeout(Instant now) = 0;
   virtual Instant next_wake() const = 0;

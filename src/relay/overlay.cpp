@@ -38,6 +38,12 @@ void Overlay::publish(Instant now, StreamId stream, FrameNumber number, const Pl
   distributor_.finish_frame(now, route, slot);
 }
 
+void Overlay::expect_turn() const {
+  prefetch(*this);
+  router_.routes().prefetch_keys();
+  frames_.prefetch_keys();
+}
+
 void Overlay::handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) {
   for (Reader in{payload}; !in.empty();) {
     if (handle_record(now, arrived, from, in)) continue;
@@ -78,6 +84,7 @@ void Overlay::handle_message(Instant now, Peer from, Message message) {
 
 void Overlay::handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded) {
   StreamRoute* route = router_.route(symbol.frame.stream);
+  if (const StreamFrames* frames = frames_.find(symbol.frame.stream)) frames->expect(symbol.frame.number);
   // Passing a symbol on is a use for it only at a relay that will not get the frame anyway.
   bool useful = forwarded && !(route && route->upstream);
   // What passes through on its way to other regions is left alone: the upstream will send its own copy.
@@ -153,9 +160,11 @@ void Overlay::handle_timeout(Instant now) {
 
 void Overlay::ask_for_repairs(Instant now) {
   next_ask_ = kNever;
+  for (const StreamFrames& frames : frames_) prefetch(frames.next_ask);
   for (StreamFrames& frames : frames_) {
     if (frames.next_ask <= now) {
       frames.next_ask = kNever;
+      frames.slots.prefetch_values();
       if (const StreamRoute* route = router_.route(frames.id)) repair_.handle_timeout(now, *route, frames);
     }
     next_ask_ = std::min(next_ask_, frames.next_ask);
@@ -163,6 +172,7 @@ void Overlay::ask_for_repairs(Instant now) {
 }
 
 void Overlay::tidy(Instant now) {
+  frames_.prefetch_values();
   distributor_.measure();
   unmixer_.drop_older_than(now - context_.deadline / 2);
   frames_.erase_if([&](const StreamFrames& frames) { return !router_.route(frames.id); });

@@ -20,6 +20,7 @@ class Overlay : public Delivery {
   void publish(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame) override;
 
   void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) override;
+  void expect_turn() const override;
   void handle_gone(Peer peer) override;
   void handle_timeout(Instant now) override;
   Instant next_wake() const override { return std::min(router_.next_wake(), next_ask_); }

@@ -143,6 +143,7 @@ bool Receiver::may_be_needed(const StreamRoute& route) const {
 }
 
 void Receiver::expire(Instant now, StreamFrames& frames) {
+  frames.slots.prefetch_values();
   frames.slots.erase_if([&](FrameSlot& slot) {
     if (now - slot.sent_at <= context_.deadline + kAsymmetryMargin) return false;
     frames.miss_price.add(!slot.in_time);

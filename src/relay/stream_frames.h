@@ -72,6 +72,13 @@ struct StreamFrames {
   StreamFrames(const Seed& secret, const PeerId& source, StreamId stream)
       : id(stream), seal(secret, source, stream) {}
 
+  // A hint that a symbol of this frame is about to be absorbed.
+  void expect(FrameNumber number) const {
+    const FrameSlot* slot = slots.find(number);
+    seal.prefetch();
+    if (slot && slot->assembly && !slot->done) slot->assembly->generation(0).prefetch_rows();
+  }
+
   const StreamId id;
   FrameSeal seal;
   FlatMap<FrameNumber, FrameSlot> slots;

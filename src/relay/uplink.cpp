@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace tidemesh {
 namespace {
 
@@ -36,7 +38,9 @@ void Uplink::send(Instant now, Parcel parcel) {
     ++counters_.expired_symbols;
     load_.on_dropped(bytes);
   } else {
-    load_.on_queued({bytes, parcel.purpose, mesh_.member(parcel.to).reach == Reach::symmetric, backlog()});
+    load_.on_queued({bytes, parcel.purpose, mesh_.reach(parcel.to) == Reach::symmetric, backlog()});
+    mesh_.expect_to_seal(parcel.to);
+    if (index(parcel.to) < mailboxes_.size()) prefetch(mailboxes_[index(parcel.to)]);
     parcels_.push(std::move(parcel));
   }
 }
@@ -52,6 +56,7 @@ void Uplink::send_control(Instant now, Peer to, ByteView record, Duration may_wa
   if (now + may_wait < mailbox.due) {
     mailbox.due = now + may_wait;
     reminders_.emplace(mailbox.due, to);
+    if (may_wait == 0s) mesh_.expect_to_seal(to);
   }
 }
 

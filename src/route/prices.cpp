@@ -93,9 +93,7 @@ void Prices::review(Instant now) {
 
 void Prices::watch_for_news(Instant now) {
   const Mesh& mesh = context_.mesh;
-  const auto cameras =
-      std::ranges::count_if(mesh.members(), [&](Peer peer) { return mesh.member(peer).camera; });
-  const double log_copies = std::log((cameras + 1) * (std::ssize(mesh.members()) + 1));
+  const double log_copies = std::log((mesh.cameras() + 1) * (mesh.members().size() + 1));
   relays_supply_.observe(now, pool_.log_supply() - log_copies);
   own_supply_.observe(now, std::log(context_.uplink.capacity.kbps()) - log_copies);
 }

@@ -36,6 +36,7 @@ double added_delay_ms(Instant now, const Relay& relay, const Subscriber& subscri
 Relay* RelayDraw::draw(Instant now, const Request& request) {
   if (!context_.tuning.striped) return same_every_time(request);
   find_the_pressed(request);
+  for (const Relay& relay : pool_.relays()) relay.expect_to_serve(request.group.front()->peer);
   Relay* drawn = nullptr;
   double total = 0;
   for (Relay& relay : pool_.relays()) {

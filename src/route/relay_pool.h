@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.h"
 #include "route/context.h"
 
 namespace tidemesh {
@@ -13,6 +14,9 @@ class Relay {
   std::optional<float> path_ms(Peer subscriber) const {
     const uint8_t delay = index(subscriber) < places_.size() ? places_[index(subscriber)].delay_ms : kNowhere;
     return delay == kNowhere ? std::nullopt : std::optional{hop_ms + delay};
+  }
+  void expect_to_serve(Peer subscriber) const {
+    if (index(subscriber) < places_.size()) prefetch(places_[index(subscriber)]);
   }
   uint8_t seat_of(Peer subscriber) const { return places_[index(subscriber)].seat; }
 

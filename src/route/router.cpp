@@ -116,6 +116,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   }
   context_.uplink = uplink;
   const bool quick = quick_.due(now);
+  if (quick) context_.streams.prefetch_values();
   if (quick || now >= watchdog_.next_wake()) follow_up(now);
   if (!quick) return;
 

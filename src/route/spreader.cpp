@@ -225,7 +225,7 @@ bool Spreader::too_far_round(const Job& job, const Subscriber& subscriber, const
 }
 
 bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t quota) {
-  const bool walled = context_.mesh.member(subscriber.peer).reach == Reach::symmetric;
+  const bool walled = context_.mesh.reach(subscriber.peer) == Reach::symmetric;
   Group* best = nullptr;
   float best_ms = 0;
   for (Group& group : groups_) {

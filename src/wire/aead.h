@@ -18,6 +18,7 @@ class Aead {
   void seal(uint64_t nonce, ByteView associated, MutableBytes message);
   // The text, inside `message`. If it is not authentic, `message` is left scrambled.
   std::optional<MutableBytes> open(uint64_t nonce, ByteView associated, MutableBytes message);
+  void prefetch() const { gcm_->prefetch_keys(); }
 
  private:
   std::unique_ptr<Gcm> gcm_;

@@ -30,6 +30,7 @@ class FrameSeal {
   // A layer or a capture lead beyond its range is taken as the nearest within it.
   Bytes seal(FrameNumber number, const PlainFrame& frame);
   std::optional<PlainFrame> open(FrameNumber number, ByteView sealed);
+  void prefetch() const { aead_.prefetch(); }
 
  private:
   Aead aead_;

@@ -18,6 +18,7 @@ class Gcm {
   virtual void encrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) = 0;
   // False if the text is not authentic.
   virtual bool decrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) = 0;
+  virtual void prefetch_keys() const {}
 };
 
 // Intel's IPsec library, which seals a datagram in a quarter of OpenSSL 3's time (journal/cpu.md).
@@ -26,8 +27,9 @@ std::unique_ptr<Gcm> make_ipsec_gcm(const Gcm::Key& key);
 // Runs on any processor.
 std::unique_ptr<Gcm> make_openssl_gcm(const Gcm::Key& key);
 
-// The one that the protocol uses: OpenSSL's, unless the program defines this itself, as the daemon and the lab do.
-// Intel's writes to one global variable in every call, which the simulator's threads would fight over.
+// The one that the protocol uses: OpenSSL's, unless the program defines this itself, as the daemon and the
+// lab do. Intel's writes to one global variable in every call, which the simulator's threads would fight
+// over.
 std::unique_ptr<Gcm> make_gcm(const Gcm::Key& key);
 
 }  // namespace tidemesh

@@ -5,6 +5,8 @@
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
+#include "base/prefetch.h"
+
 namespace tidemesh {
 namespace {
 
@@ -27,14 +29,12 @@ class IpsecGcm final : public Gcm {
   ~IpsecGcm() override { sodium_memzero(&keys_, sizeof keys_); }
 
   void encrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
-    fetch_keys();
     gcm_context_data scratch;
     IMB_AES256_GCM_ENC(functions(), &keys_, &scratch, text.data(), text.data(), text.size(), iv.data(),
                        associated.data(), associated.size(), tag.data(), tag.size());
   }
 
   bool decrypt(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
-    fetch_keys();
     gcm_context_data scratch;
     // Should the library ever refuse its arguments, what is left here does not match.
     std::array<uint8_t, Tag::extent> due{static_cast<uint8_t>(~tag[0])};
@@ -43,14 +43,9 @@ class IpsecGcm final : public Gcm {
     return crypto_verify_16(due.data(), tag.data()) == 0;
   }
 
- private:
-  // A link's turn comes so seldom that its tables have left the cache. Asked for together, they come
-  // together.
-  void fetch_keys() const {
-    for (size_t at = 0; at < sizeof keys_; at += 64)
-      __builtin_prefetch(reinterpret_cast<const char*>(&keys_) + at);
-  }
+  void prefetch_keys() const override { prefetch(keys_); }
 
+ private:
   alignas(64) gcm_key_data keys_;
 };
 

@@ -39,6 +39,10 @@ class Session {
   // Works in place. Nothing if the datagram is not authentic.
   std::optional<Opened> open(MutableBytes datagram);
 
+  // Hints: see base/prefetch.h.
+  void expect_to_seal() const { sending_.prefetch(); }
+  void expect_to_open() const { receiving_.prefetch(); }
+
   const ReplayWindow& received() const { return received_; }
 
  private:
