@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/algorithms.h"
 #include "base/ramp.h"
 
 namespace tidemesh {
@@ -17,7 +18,6 @@ constexpr double kPressedToMs = 5.4;
 constexpr double kPressureFades = 0.01;  // in one update
 // Short of this, parity saves more frames than its datagrams cost.
 constexpr double kSwampedMs = 7;
-// With these two a single pause, however long, is not enough.
 constexpr double kLongestMs = 20;
 constexpr double kBlend = 0.15;
 // What an overrun counts as. With 11, a machine that was a tenth short played 90 to 95% of frames, not 94 to
@@ -48,7 +48,9 @@ void CpuGauge::on_datagram(Duration waited) {
 }
 
 void CpuGauge::update(Rate upload, Rate uplink) {
-  const double mean_ms = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
+  std::shift_right(means_ms_.begin(), means_ms_.end(), 1);
+  means_ms_.front() = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
+  const double mean_ms = *median(std::vector(means_ms_.begin(), means_ms_.end()));
   const double least_ms = overrun_ ? kOverrunMs : wary_for_ > 0 ? kWaryMs : 0;
   wary_for_ = std::clamp(wary_for_ + (std::exchange(overrun_, false) ? kWaryPerOverrun : -1), 0, kMostWary);
   late_ms_ += (std::clamp(mean_ms, least_ms, kLongestMs) - late_ms_) * kBlend;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/rate.h"
@@ -28,6 +29,8 @@ class CpuGauge {
  private:
   Duration waited_{};  // in all, since the last update
   int datagrams_ = 0;
+  // Their median counts. A pause shows in one or two, and used to cost a phone its parity for the next 4 s.
+  std::array<double, 5> means_ms_{};
   bool overrun_ = false;
   int wary_for_ = 0;  // updates
   double late_ms_ = 0;

@@ -32,6 +32,14 @@ TEST_F(CpuGaugeTest, NeitherBatchingNorOneLongPauseSetsACeiling) {
   EXPECT_FALSE(gauge.ceiling());
 }
 
+TEST_F(CpuGaugeTest, WhatWaitedThroughAPauseIsNoPressure) {
+  run_waiting(10s, 1ms);
+  run_waiting(200ms, 8s);
+  EXPECT_EQ(gauge.pressure(), 0);
+  run_waiting(1s, 1ms);
+  EXPECT_EQ(gauge.pressure(), 0);
+}
+
 TEST_F(CpuGaugeTest, AStarvedRelayOffersAboutWhatItCanSendAndAllAgainOnceItHasTheTime) {
   const Rate most = Rate::from_kbps(30'000);
   run(20s, [&] { return from_ms(1 / std::max(1 - upload() / most, 0.01)); });
