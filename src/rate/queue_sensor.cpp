@@ -23,6 +23,7 @@ constexpr size_t kFewestSamples = 3;
 constexpr uint16_t kMostDatagramsPerSample = 16;
 constexpr Duration kLossSpan = 200ms;
 constexpr double kLossDatagrams = 200;
+constexpr double kFewestLossDatagrams = 5;
 constexpr double kLeastUnusualLoss = 0.06;
 // Losses that come in runs of three spread 2.2 times as wide as independent ones.
 constexpr double kLossDeviations = 8;
@@ -30,6 +31,10 @@ constexpr double kUsualLossDatagrams = 20'000;
 constexpr Duration kNoQueue = 10ms;
 // After a silence the first word may come in a new session, and the gap in the old one show a little later.
 constexpr Duration kLossesShowWithin = 500ms;
+
+// The jitter moves this far with its first sample, and then ever less, until it takes 300 to learn 6 ms.
+constexpr Duration kFirstJitterStep = 2ms;
+constexpr int kJitterStepShrinksBy = 100;
 
 struct LeastDelay {
   Peer peer;
@@ -58,6 +63,7 @@ void QueueSensor::add(const DelaySample& sample) {
 
   Sample kept{sample, link.sampled_at};
   kept.queued -= link.accepted;
+  learn_jitter(kept.queued);
   // What was lost during a silence speaks of a cut or a pause, unless there is a queue to explain it.
   if (sample.at - link.sampled_at > kMemory) link.resumed_at = sample.at;
   const bool of_silence =
@@ -85,6 +91,13 @@ void QueueSensor::add(const DelaySample& sample) {
   }
 }
 
+void QueueSensor::learn_jitter(Duration queued) {
+  const Duration difference = std::chrono::abs(queued - std::exchange(last_queued_, queued));
+  jitter_samples_ = std::min(jitter_samples_ + 1, kJitterStepShrinksBy);
+  const Duration step = kFirstJitterStep / jitter_samples_;
+  jitter_ = std::clamp(difference, jitter_ - step, jitter_ + step);
+}
+
 std::optional<QueueReading> QueueSensor::read(Instant since) const {
   if (samples_.empty()) return std::nullopt;
   QueueReading reading{.from = samples_.back().at, .to = samples_.back().at};
@@ -106,11 +119,13 @@ std::optional<QueueReading> QueueSensor::read(Instant since) const {
   const auto quartile = least.begin() + static_cast<ptrdiff_t>((least.size() - 1) / 4);
   std::ranges::nth_element(least, quartile, {}, &LeastDelay::queued);
   reading.queued = quartile->queued;
-  reading.loss = unusual_loss(std::min(reading.from, reading.to - kLossSpan), since);
+  const std::optional<double> loss = unusual_loss(std::min(reading.from, reading.to - kLossSpan), since);
+  reading.loss = loss.value_or(0);
+  reading.loss_is_known = loss.has_value();
   return reading;
 }
 
-double QueueSensor::unusual_loss(Instant from, Instant since) const {
+std::optional<double> QueueSensor::unusual_loss(Instant from, Instant since) const {
   double all = 0;
   double lost = 0;
   for (const Sample& sample : samples_ | std::views::reverse) {
@@ -119,6 +134,7 @@ double QueueSensor::unusual_loss(Instant from, Instant since) const {
     all += sample.arrived + sample.lost;
     lost += sample.lost;
   }
+  if (all < kFewestLossDatagrams) return std::nullopt;
   const double expected = usual_loss_ * all;
   const double excess = lost - expected;
   if (excess <=

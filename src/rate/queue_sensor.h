@@ -14,6 +14,7 @@ struct QueueReading {
   Instant to;         // the newest
   Duration queued{};  // the delay that nearly all links share, so that it must arise on this node's own link
   double loss = 0;    // share lost, beyond the usual; zero unless chance cannot explain it
+  bool loss_is_known = true;
 };
 
 // Separates what all of a node's links have in common, in one direction, from what only some of them suffer.
@@ -29,6 +30,8 @@ class QueueSensor {
   std::optional<QueueReading> read(Instant since) const;
   // Oldest first, less any delay that has been accepted.
   const std::deque<Sample>& samples() const { return samples_; }
+  // The median difference between one sample and the next, which no queue that they share adds to.
+  Duration jitter() const { return jitter_; }
 
   // The reading has proved not to be congestion: its delay and loss count as usual for as long as they last.
   void accept(const QueueReading& reading);
@@ -44,11 +47,15 @@ class QueueSensor {
     Duration accepted{};
   };
 
-  double unusual_loss(Instant from, Instant since) const;
+  void learn_jitter(Duration queued);
+  std::optional<double> unusual_loss(Instant from, Instant since) const;
 
   std::deque<Sample> samples_;
   std::vector<Link> links_;  // by peer
   double usual_loss_ = kRandomLoss;
+  Duration last_queued_{};
+  Duration jitter_{};
+  int jitter_samples_ = 0;
 };
 
 }  // namespace tidemesh

@@ -25,8 +25,14 @@ constexpr double kLeastRiseWithoutCap = 1.1;
 // A train understates, so one that proves this much of the cap restores it.
 constexpr double kNearCap = 0.85;
 
+// A smaller shrink is found in time by the queue that it causes, and a scout might err by that much.
+constexpr double kScoutedShare = 0.7;
+
 // Longer than a train, so that the gauge is not alarmed by its own probing.
 constexpr Duration kQueueLimit = 14ms;
+// A full buffer shows some queue, and a policer goes on dropping. Loss in runs does neither.
+constexpr Duration kShallowestBuffer = 5ms;
+constexpr Duration kConfirmationWithoutQueue = 1s;
 // Whatever joins a long queue arrives too late anyway, so the quickest drain wastes least.
 constexpr double kDrainShare = 0.25;
 constexpr Duration kDrainMargin = 20ms;
@@ -50,7 +56,9 @@ bool alike(double a, double b, double tolerance) { return std::abs(a - b) <= tol
 
 }  // namespace
 
-UplinkGauge::UplinkGauge(std::optional<Rate> cap, uint64_t seed) : prober_(seed) { set_cap(cap); }
+UplinkGauge::UplinkGauge(std::optional<Rate> cap, uint64_t seed) : prober_(seed), scout_(scramble(seed)) {
+  set_cap(cap);
+}
 
 void UplinkGauge::set_cap(std::optional<Rate> cap) {
   if (cap) cap = std::max(*cap, kLeastCap);
@@ -67,6 +75,7 @@ void UplinkGauge::on_sent(Instant now, size_t bytes) { sent_.add(now, bytes); }
 
 void UplinkGauge::on_sample(const DelaySample& sample) {
   if (sample.direction == DelaySample::Direction::in) return inward_.add(sample);
+  if (scout_.on_sample(sample)) return;
   outward_.add(sample);
   prober_.on_sample(sample);
 }
@@ -85,33 +94,37 @@ Rate UplinkGauge::pace(Instant now) const {
 size_t UplinkGauge::poll_train(Instant now) {
   const bool room_above = measured_ && *measured_ < cap_.value_or(kMostWithoutCap);
   // A datagram that left at this same instant, ahead of the train, would be taken for its tail.
-  const bool first = sent_.last_at() < now - UplinkProber::kStampError;
-  return room_above && first && !episode_ ? prober_.poll_train(now, *measured_) : 0;
+  const bool first = sent_.last_at() < now - Train::kStampError;
+  if (!first || episode_ || prober_.under_way()) return 0;
+  if (const size_t datagrams = scout_.poll_train(now, believed(), sent_)) return datagrams;
+  return room_above && !scout_.under_way() ? prober_.poll_train(now, *measured_) : 0;
 }
 
 void UplinkGauge::update(Instant now) {
   if (episode_) return follow_up(now);
   const bool busy = sent_.rate(now - 1s, now) > capacity() * 0.4;
   if (const auto proof = prober_.poll_proof(now, believed(), busy)) raise(*proof);
+  const Rate enough = measured_ ? capacity() : *cap_ * kScoutedShare;
+  if (const auto shrunk = scout_.poll_shrink(now, enough, outward_.jitter())) lower(now, *shrunk);
   watch(now);
 }
 
 bool UplinkGauge::congested(const QueueReading& reading) const {
   // On a slow link, a single datagram is a long queue.
   const Duration unavoidable = believed().time_for(1.5 * kMaxDatagramBytes);
-  return reading.queued > std::max(kQueueLimit, unavoidable) + 2 * jitter_ || reading.loss > 0;
+  return reading.queued > std::max(kQueueLimit, unavoidable) + 2 * outward_.jitter() || reading.loss > 0;
 }
 
 void UplinkGauge::watch(Instant now) {
   const auto reading = outward_.read(std::max(calm_since_, now - ByteLog::kMemory));
   if (!reading) return;
-  if (!congested(*reading)) {
-    // It falls quickly and rises slowly, so that a queue that creeps up is not taken for jitter.
-    jitter_ += (reading->queued - jitter_) / (reading->queued < jitter_ ? 20 : 500);
-  } else if (!path_grew_longer(*reading)) {
-    episode_ = Episode{.measured_before = measured_};
-    cut(now, *reading);
-  }
+  congested_since_ = congested(*reading) ? std::min(congested_since_, now) : kNever;
+  const bool queued = reading->queued > kShallowestBuffer + outward_.jitter();
+  if (now - congested_since_ < (queued ? Duration{} : kConfirmationWithoutQueue)) return;
+  congested_since_ = kNever;
+  if (path_grew_longer(*reading)) return;
+  episode_ = Episode{.measured_before = measured_};
+  cut(now, *reading);
 }
 
 // A slower last mile delays both directions alike. Two queues seldom do, and not for long.
@@ -126,8 +139,9 @@ bool UplinkGauge::path_grew_longer(const QueueReading& reading) {
 void UplinkGauge::cut(Instant now, const QueueReading& reading) {
   const Rate sent = sent_.rate(reading.from, reading.to);
   const Rate served = service_rate(reading.from, reading.to).value_or(sent);
+  guessed_ = episode_->fruitless_cuts > 0 || (episode_->still_full && !reading.loss_is_known);
   // Behind a full buffer the delay is flat, and says only that the link carries less than was sent.
-  const Rate at_most = believed() * (episode_->fruitless_cuts > 0 ? 0.3 : 0.95);
+  const Rate at_most = believed() * (guessed_ ? 0.3 : 0.95);
   const Rate idle = believed() * kIdleShare;
   const bool growing = served < sent * kFallingBehind;
   const bool was_idle = sent_.rate(now - 1s, now) < idle;
@@ -135,7 +149,6 @@ void UplinkGauge::cut(Instant now, const QueueReading& reading) {
   const Rate at_least = may_be_a_stall ? std::max(kLeast, idle) : kLeast;
   measured_ = std::max(at_least, std::min(served * (kTrustedShare * (1 - reading.loss)), at_most));
   overrun_at_ = *measured_;
-  guessed_ = episode_->fruitless_cuts > 0;
   // A full buffer looks just like a longer path until its losses show.
   if (reading.loss > 0) outward_.doubt_accepted_delay();
 
@@ -149,11 +162,12 @@ void UplinkGauge::cut(Instant now, const QueueReading& reading) {
   episode_->drained_at = now + from_ms(to_ms(std::clamp(queued + kDrainMargin, kDrainMargin, kLongestQueue)) /
                                        (1 - kDrainShare));
   prober_.on_congestion(now, episode_->drained_at);
+  scout_.rest(now);
 }
 
 // Sending less cures congestion. What it leaves unchanged was something else.
 void UplinkGauge::follow_up(Instant now) {
-  const auto reading = outward_.read(episode_->drained_at);
+  auto reading = outward_.read(episode_->drained_at);
   // It takes many more datagrams to show that loss has gone than that a queue has.
   const bool only_loss = episode_->symptom.queued <= kQueueLimit;
   const bool clear = reading && (congested(*reading) || !only_loss);
@@ -161,9 +175,12 @@ void UplinkGauge::follow_up(Instant now) {
   calm_since_ = episode_->drained_at;
   if (reading && congested(*reading)) {
     const QueueReading& before = episode_->symptom;
+    // Where nearly all is lost, so are the reports that would say so.
+    if (!reading->loss_is_known && before.queued > kQueueLimit) reading->loss = before.loss;
     const bool same_delay = std::chrono::abs(reading->queued - before.queued) < before.queued / 8 + 3ms;
     const bool same_loss = alike(reading->loss, before.loss, 0.4);
     const bool full_buffer = reading->loss > 0 && reading->queued > kQueueLimit;
+    episode_->still_full = same_delay && full_buffer;
     episode_->fruitless_cuts = same_delay && same_loss && !full_buffer ? episode_->fruitless_cuts + 1 : 0;
     const bool light_loss = only_loss && reading->loss < kHeavyLoss;
     if (episode_->fruitless_cuts < (light_loss ? 1 : kFruitlessCuts)) return cut(now, *reading);
@@ -173,6 +190,12 @@ void UplinkGauge::follow_up(Instant now) {
     overrun_at_ = {};
   }
   episode_.reset();
+}
+
+void UplinkGauge::lower(Instant now, Rate scouted) {
+  measured_ = overrun_at_ = std::max(kLeast, scouted * kTrustedShare);
+  calm_since_ = now;
+  prober_.on_congestion(now, now);
 }
 
 void UplinkGauge::raise(Rate proven) {

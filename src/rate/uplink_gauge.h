@@ -5,6 +5,7 @@
 #include "rate/byte_log.h"
 #include "rate/queue_sensor.h"
 #include "rate/uplink_prober.h"
+#include "rate/uplink_scout.h"
 
 namespace tidemesh {
 
@@ -39,12 +40,14 @@ class UplinkGauge {
     Instant drained_at;
     int cuts = 0;
     int fruitless_cuts = 0;
+    bool still_full = false;  // the buffer, after a cut
   };
 
   bool congested(const QueueReading& reading) const;
   void watch(Instant now);
   void follow_up(Instant now);
   void cut(Instant now, const QueueReading& reading);
+  void lower(Instant now, Rate scouted);
   void raise(Rate proven);
   bool path_grew_longer(const QueueReading& reading);
   std::optional<Rate> service_rate(Instant from, Instant to) const;
@@ -58,9 +61,10 @@ class UplinkGauge {
   QueueSensor outward_;
   QueueSensor inward_;
   UplinkProber prober_;
+  UplinkScout scout_;
   std::optional<Episode> episode_;
   Instant calm_since_ = kLongAgo;
-  Duration jitter_{};  // what a reading shows with no queue
+  Instant congested_since_ = kNever;
 };
 
 }  // namespace tidemesh

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "base/random.h"
-#include "mesh/mesh.h"
+#include "rate/train.h"
 
 namespace tidemesh {
 
@@ -13,9 +12,6 @@ namespace tidemesh {
 // Jitter and other queues only lengthen d, so the proof errs on the low side.
 class UplinkProber {
  public:
-  // By how much the time in a sample may have been rounded down.
-  static constexpr Duration kStampError = 32us;
-
   explicit UplinkProber(uint64_t seed) : random_(seed) {}
 
   // How many full datagrams of padding to send now, back to back; mostly none.
@@ -26,16 +22,13 @@ class UplinkProber {
   std::optional<Rate> poll_proof(Instant now, Rate capacity, bool busy);
   // The link was overrun: forgets any train under way, and checks the new belief once the queue has gone.
   void on_congestion(Instant now, Instant drained_at);
+  bool under_way() const { return train_.has_value(); }
 
  private:
   Random random_;
   Instant next_at_ = kLongAgo;
   Duration pause_{};
-  std::optional<Instant> train_at_;
-  double train_bytes_ = 0;
-  Duration train_time_{};        // at the believed capacity
-  std::vector<Duration> tails_;  // how long each datagram behind the train was queued
-  Instant first_tail_at_ = kNever;
+  std::optional<Train> train_;
   int lone_trains_ = 0;  // in a row, that had one tail and showed a rise
   Rate lone_proof_;      // the least of theirs
   Instant raised_at_ = kLongAgo;

@@ -37,7 +37,8 @@ std::span<const Peer> Padding::candidates() const {
 
 void Padding::start_train(Instant now, size_t datagrams, Rate capacity) {
   // Each train has other peers, in case one of them is what held up the last.
-  const std::span<const Peer> peers = candidates();
+  const std::span<const Peer> peers =
+      mesh_.neighbours().size() < kPeers ? mesh_.linked() : mesh_.neighbours();
   train_peers_.clear();
   while (train_peers_.size() < std::min(kPeers, peers.size())) {
     train_peers_.push_back(peers[turn_++ % peers.size()]);

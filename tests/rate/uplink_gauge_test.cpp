@@ -44,6 +44,32 @@ TEST(UplinkGauge, AnIdleLinkThatShrankUnseenIsNotOverrunOnceItIsNeeded) {
   }
 }
 
+TEST(UplinkGauge, NorIsOneThatShrankToAFiftiethOrHasAShallowBuffer) {
+  for (const auto& [link, buffer] : {std::pair{0.6, 100ms}, {1.0, 500ms}, {7.0, 50ms}, {2.0, 10ms}}) {
+    for (uint64_t seed = 1; seed <= 10; ++seed) {
+      UplinkModel model(mbps(50), 20, seed);
+      model.link = mbps(50);
+      model.demand = mbps(0.2);
+      model.buffer = buffer;
+      model.run(5s);
+      model.link = mbps(link);
+      model.run(10s);
+      model.demand = mbps(30);
+      EXPECT_LT(model.run(5s).busiest_second / model.link, 1) << link << " " << seed;
+    }
+  }
+}
+
+TEST(UplinkGauge, AnIdleLinkWithHeavyJitterAndLossKeepsItsCap) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(mbps(50), 20, seed);
+    model.demand = mbps(1);
+    model.jitter = 20ms;
+    model.loss = 0.1;
+    EXPECT_EQ(model.run(60s).least_capacity, mbps(50)) << seed;
+  }
+}
+
 class UntoldShrink : public testing::TestWithParam<Shrink> {};
 
 TEST_P(UntoldShrink, IsFoundDrainedRespectedAndUndone) {
