@@ -103,7 +103,7 @@ size_t UplinkGauge::poll_train(Instant now) {
 void UplinkGauge::update(Instant now) {
   if (episode_) return follow_up(now);
   const bool busy = sent_.rate(now - 1s, now) > capacity() * 0.4;
-  if (const auto proof = prober_.poll_proof(now, believed(), busy)) raise(*proof);
+  if (const auto proof = prober_.poll_proof(now, believed(), busy, cap_.has_value())) raise(*proof);
   const Rate enough = measured_ ? capacity() : *cap_ * kScoutedShare;
   if (const auto shrunk = scout_.poll_shrink(now, enough, outward_.jitter())) lower(now, *shrunk);
   watch(now);

@@ -36,14 +36,15 @@ void UplinkProber::on_sample(const DelaySample& sample) {
   if (train_) train_->on_sample(sample);
 }
 
-std::optional<Rate> UplinkProber::poll_proof(Instant now, Rate capacity, bool busy) {
+std::optional<Rate> UplinkProber::poll_proof(Instant now, Rate capacity, bool busy, bool capped) {
   if (!train_ || !train_->poll_done(now, 1)) return std::nullopt;
   const Train train = *std::exchange(train_, std::nullopt);
 
-  // The second best, so that one link with a wrong least delay proves nothing.
+  // The second best, so that one link with a wrong least delay proves nothing. The median is safer still,
+  // but with it jitter would keep a link from ever proving its cap.
   const std::vector<Duration>& tails = train.tails();
-  const Rate proof =
-      tails.empty() ? Rate{} : Rate::of(train.bytes(), with_margin(tails[tails.size() > 1 ? 1 : 0]));
+  const size_t rank = std::min(tails.size() / 2, capped ? 1 : tails.size());
+  const Rate proof = tails.empty() ? Rate{} : Rate::of(train.bytes(), with_margin(tails[rank]));
   const bool risen = proof > capacity * kWorthwhileRise;
   // A lone tail may have followed a train that was lost before a narrow downlink, so it must do as well
   // again.

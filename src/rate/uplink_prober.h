@@ -19,7 +19,8 @@ class UplinkProber {
   // Takes every outward sample.
   void on_sample(const DelaySample& sample);
   // What the last train proved, once and when its samples are in. `busy`: more capacity would be used.
-  std::optional<Rate> poll_proof(Instant now, Rate capacity, bool busy);
+  // `capped`: a cap limits the harm of proving too much.
+  std::optional<Rate> poll_proof(Instant now, Rate capacity, bool busy, bool capped);
   // The link was overrun: forgets any train under way, and checks the new belief once the queue has gone.
   void on_congestion(Instant now, Instant drained_at);
   bool under_way() const { return train_.has_value(); }

@@ -10,6 +10,8 @@ namespace {
 
 // Two rounds fit in the 10 s that promise 4 allows. With the length, it costs an idle node 11 kbit/s.
 constexpr Duration kPause = 3500ms;
+// A link that opens behind a train takes its queue for the path's own length.
+constexpr Duration kLinksOpenWithin = 1500ms;
 // That takes 4 ms at 8 Mbit/s, and fits a buffer of 100 ms at 400 kbit/s.
 constexpr size_t kFirstLength = 3;
 constexpr size_t kMostLength = 30;
@@ -68,8 +70,10 @@ size_t UplinkScout::poll_train(Instant now, Rate believed, const ByteLog& sent) 
 }
 
 bool UplinkScout::on_sample(const DelaySample& sample) {
-  if (first_peers_.size() < kLeastTails && !contains(first_peers_, sample.peer))
+  if (first_peers_.size() < kLeastTails && !contains(first_peers_, sample.peer)) {
     first_peers_.push_back(sample.peer);
+    next_at_ = sample.at + kLinksOpenWithin;
+  }
   return train_ && train_->on_sample(sample);
 }
 
