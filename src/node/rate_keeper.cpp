@@ -84,7 +84,14 @@ void RateKeeper::handle_timeout(Instant now) {
   ration_.update(now, delivery_.room());
   delivery_.set_ration(ration_.share());
   fit_wanted(now, false);
+  notice_newcomers(now);
   if (camera_) steer_camera(now);
+}
+
+// Not those that go, since one that has crashed is struck off long afterwards.
+void RateKeeper::notice_newcomers(Instant now) {
+  const size_t crowd = context_.mesh.members().size() + context_.mesh.cameras();
+  if (std::exchange(crowd_, crowd) < crowd && camera_) camera_->on_change(now);
 }
 
 void RateKeeper::announce_strength(Instant now) {

@@ -37,6 +37,7 @@ class RateKeeper {
 
  private:
   void announce_strength(Instant now);
+  void notice_newcomers(Instant now);
   std::optional<Rate> guessed_price(Instant now) const;
   void steer_camera(Instant now);
   void fit_wanted(Instant now, bool changed);
@@ -49,6 +50,7 @@ class RateKeeper {
   std::optional<CameraRate> camera_;
   Instant camera_on_at_;
   ptrdiff_t cameras_before_ = 0;  // that this node was getting by then
+  size_t crowd_ = 0;              // members and cameras
   Policer speech_;
   DownlinkGauge downlink_;
   Ration ration_;

@@ -15,6 +15,7 @@ class CameraRate {
 
   void set_range(RateRange range, Instant now);
   RateRange range() const { return range_; }
+  void on_change(Instant now) { target_.on_change(now); }
 
   // Whether the frame may be sent.
   bool admit(Instant now, size_t bytes);

@@ -46,12 +46,22 @@ constexpr Duration kUsualMemory = 3s;
 constexpr Duration kFollowsAfterNews = 4s;
 constexpr Duration kFollowsAfterJump = 5s;
 
+// Promise 4 allows 10 s from a change, whatever the price does meanwhile. News takes up to 2 s to get here.
+constexpr Duration kStillAfterStart = 9500ms;
+constexpr Duration kStillAfterNews = 8s;
+
 // Some changes make no news, such as a rise in loss. These still end within promise 3's grace, and
 // promise 4's.
 constexpr double kFallThatWakes = 0.17;
 constexpr Duration kFallWakesAfter = 2500ms;
 constexpr double kRiseThatWakes = 0.25;
 constexpr Duration kRiseWakesAfter = 5s;
+// With no sign of a change, a price has mostly just wandered. With 0.17 here, 14 of 61 restless meetings were
+// unsteady, against 11, and they played no more.
+constexpr double kFallThatEndsStillness = 0.3;
+// An undoing puts the price back to within this of where it was. Any other rise can wait.
+constexpr double kAsItWas = 0.1;
+constexpr Duration kRiseEndsStillnessAfter = 30s;
 
 }  // namespace
 
@@ -62,14 +72,19 @@ Target::Target(RateRange range, Instant now)
       recent_(std::log(range.max.kbps() * kOverhang)),
       settled_(recent_),
       usual_(recent_),
+      former_(recent_),
       distrust_(recent_),
       mean_since_(now),
-      rests_at_(now + kFollowsAfterJump) {}
+      rests_at_(now + kFollowsAfterJump),
+      still_at_(now + kStillAfterStart) {}
 
 void Target::set_range(RateRange range, Instant now) {
   range_ = range;
   rests_at_ = now + kFollowsAfterJump;
+  still_at_ = now + kStillAfterStart;
 }
+
+void Target::on_change(Instant now) { still_at_ = std::max(still_at_, now + kStillAfterNews); }
 
 void Target::update(Instant now, std::optional<Rate> price, bool news) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
@@ -79,7 +94,9 @@ void Target::update(Instant now, std::optional<Rate> price, bool news) {
   recent_ += (latest - recent_) * weight_of(elapsed, kRecentMemory);
 
   if (news) news_at_ = now;
-  if (now >= rests_at_ && now - news_at_ < kNewsShowsWithin && has_moved(latest)) {
+  if (now >= rests_at_ && now - news_at_ < kNewsShowsWithin && has_moved(now, latest)) {
+    former_ = level();
+    on_change(now);
     mean_since_ = now - kWeightOfRest;
     rests_at_ = now + kFollowsAfterNews;
   }
@@ -113,20 +130,34 @@ void Target::follow(Instant now, Duration elapsed, double latest) {
 
 void Target::rest(Instant now) {
   shortfall_s_ = 0;
-  const bool below = std::log(rate().kbps()) - recent_ > kFallThatWakes;
+  const bool still = now >= still_at_;
+  const bool below = level() - recent_ > (still ? kFallThatEndsStillness : kFallThatWakes);
   below_since_ = below ? std::min(below_since_, now) : kNever;
   above_since_ = is_above(kRiseThatWakes) ? std::min(above_since_, now) : kNever;
-  if (now - below_since_ >= kFallWakesAfter || now - above_since_ >= kRiseWakesAfter + distrust_.wait())
-    jump(now, recent_);
+  const Duration rise_after = still && !is_undone() ? kRiseEndsStillnessAfter : kRiseWakesAfter;
+  if (now - below_since_ < kFallWakesAfter && now - above_since_ < rise_after + distrust_.wait()) return;
+  if (still) {
+    former_ = level();
+    still_at_ = now + kStillAfterNews - (below ? kFallWakesAfter : kRiseWakesAfter);
+  }
+  jump(now, recent_);
 }
 
-bool Target::has_moved(double latest) const {
-  return latest < usual_ - kLeastFall || recent_ > usual_ + kLeastRise || is_above(kRiseThatWakes);
+bool Target::is_undone() const {
+  return recent_ > std::log(range_.max.kbps()) ||
+         (former_ > settled_ + kAsItWas && recent_ > former_ - kAsItWas);
+}
+
+bool Target::has_moved(Instant now, double latest) const {
+  const bool fell = latest < usual_ - kLeastFall;
+  const bool rose = recent_ > usual_ + kLeastRise;
+  if (now < still_at_) return fell || rose || is_above(kRiseThatWakes);
+  return (fell && latest < level() - kLeastFall) || (rose && is_above(kLeastRise));
 }
 
 bool Target::has_fallen(Instant now, Duration elapsed, double latest) {
   if (rate() == range_.min) return false;
-  const double shortfall = std::log(rate().kbps()) - latest - kLeastFall;
+  const double shortfall = level() - latest - kLeastFall;
   shortfall_s_ = std::max(shortfall_s_ + std::min(shortfall, kMostShortfall) * to_seconds(elapsed), 0.0);
   return shortfall_s_ > (now - started_at_ < kUntried ? 0 : kProofOfFallS);
 }
@@ -143,8 +174,10 @@ void Target::jump(Instant now, double to) {
   shortfall_s_ = 0;
   above_since_ = below_since_ = kNever;
   mean_since_ = jumped_at_ = now;
-  rests_at_ = now + kFollowsAfterJump;
+  rests_at_ = std::min(now + kFollowsAfterJump, still_at_);
 }
+
+double Target::level() const { return std::log(rate().kbps()); }
 
 Rate Target::rate() const { return std::clamp(Rate::from_kbps(std::exp(settled_)), range_.min, range_.max); }
 

@@ -34,6 +34,10 @@ constexpr Duration kStartingPeak = 3s;
 // alive.
 constexpr Duration kQuoteDueWithin = 500ms;
 
+// Gateways of one region differ by up to this much. News lasts for half as long as the other.
+constexpr double kAboutAsLow = 1.1;
+constexpr Duration kBindingFor = 3s;
+
 // Following it at once lowered the goal by a tenth just after a cut, and took it back 3 s later.
 constexpr int kReviewsInSlack = 100;
 
@@ -98,9 +102,16 @@ void Prices::watch_for_news(Instant now) {
   own_supply_.observe(now, std::log(context_.uplink.capacity.kbps()) - log_copies);
 }
 
+// Only from a bottleneck that sets the price, or has just ceased to. Somewhere in a harsh meeting there is
+// always some.
 bool Prices::has_news(Instant now, const StreamRoute& stream) const {
-  return relays_supply_.is_news(now) || own_supply_.is_news(now) ||
-         std::ranges::any_of(stream.subscribers, [](const Subscriber& s) { return s.terms.news; });
+  const bool at_relays = relays_supply_.is_news(now);
+  const auto brings_news = [&](const Subscriber& subscriber) {
+    const bool relayed = crossing_of(subscriber) != Crossing::trunk;
+    return now - subscriber.binding_at < kBindingFor && (subscriber.terms.news || (relayed && at_relays));
+  };
+  return (now - stream.trunk_binding_at < kBindingFor && own_supply_.is_news(now)) ||
+         std::ranges::any_of(stream.subscribers, brings_news);
 }
 
 // It is slow to fall, since an overload takes slack away that the cut will give back.
@@ -196,14 +207,12 @@ std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
       weight_of(elapsed, std::clamp(now - trunk_since_, kShortestTrunkMemory, kTrunkMemory));
   trunk_carried_.fade(weight);
   size_t bytes = 0;
-  bool news = false;
   bool stands_in = false;
   for (StreamRoute& stream : context_.streams) {
     const size_t pushed = std::exchange(stream.bytes_pushed, 0);
     if (!sets_out_here(stream)) continue;
     bytes += pushed;
     stands_in = stands_in || !stream.own();
-    news = news || has_news(now, stream);
     trunk_carried_.add(stream.following, pushed);
   }
   trunk_upload_ = trunk_upload_ + (Rate::of(static_cast<double>(bytes), elapsed) - trunk_upload_) * weight;
@@ -214,8 +223,8 @@ std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
                                 context_.spare * kLeastTrunkShare);
   const double headroom = allowed / trunk_upload_;
   const Rate carried = trunk_carried_.rate();
-  const Rate price =
-      trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)), news);
+  const Rate price = trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)),
+                                         own_supply_.is_news(now));
   return Conditions{load_ratio(price, carried), carried};
 }
 
@@ -230,6 +239,7 @@ std::optional<Rate> Prices::price_of(Instant now, StreamRoute& stream) const {
   const std::optional<Rate> walled = price_at(walled_, stream);
 
   std::vector<Quote> quotes;
+  std::vector<std::pair<Rate, Instant*>> bottlenecks;
   for (Subscriber& subscriber : stream.subscribers) {
     const Crossing crossing = crossing_of(subscriber);
     std::optional<Rate> price = crossing == Crossing::local    ? local
@@ -247,9 +257,15 @@ std::optional<Rate> Prices::price_of(Instant now, StreamRoute& stream) const {
     }
     subscriber.hopeless = is_hopeless(*price, stream.range.min, subscriber.hopeless);
     quotes.push_back({*price, subscriber.terms.dependents, subscriber.hopeless});
+    bottlenecks.emplace_back(*price, &subscriber.binding_at);
   }
-  const std::optional<Rate> heeded = heeded_price(std::move(quotes), stream.dependents());
-  return sets_out_here(stream) ? lower(heeded, price_at(trunk_, stream)) : heeded;
+  const std::optional<Rate> trunk = sets_out_here(stream) ? price_at(trunk_, stream) : std::nullopt;
+  if (trunk) bottlenecks.emplace_back(*trunk, &stream.trunk_binding_at);
+  const std::optional<Rate> heeded = lower(heeded_price(std::move(quotes), stream.dependents()), trunk);
+  for (const auto& [price, binding_at] : bottlenecks) {
+    if (!heeded || price <= *heeded * kAboutAsLow) *binding_at = now;
+  }
+  return heeded;
 }
 
 // The median, so that one troubled gateway sheds nothing.

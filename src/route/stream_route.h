@@ -38,7 +38,8 @@ struct Subscriber {
   float persistence = 0;  // the chance that one loss follows another here; zero unless they come in runs
   bool direct = false;    // worth this node's own upload, rather than a relay's
   Paths paths = Paths::one;
-  bool hopeless = false;  // no rate would satisfy it
+  bool hopeless = false;          // no rate would satisfy it
+  Instant binding_at = kLongAgo;  // when its price was last about the lowest
 
   // What a typical frame has to spare if it needs no repair.
   Duration leeway() const { return slack + 2 * hop; }
@@ -101,8 +102,9 @@ struct StreamRoute {
   Rate following;  // this and the range are as the source announces them
   RateRange range;
   std::optional<Rate> price;
-  bool news = false;        // as in Subscribe  // the highest rate that this node's dependents can bear
-  float room = 1;           // as in Feed
+  bool news = false;                    // as in Subscribe
+  Instant trunk_binding_at = kLongAgo;  // when this node's own uplink last set that price
+  float room = 1;                       // as in Feed
   Rate going_rate;          // the price at this node's relays, as it alone sees them; zero if it has none
   size_t bytes_pushed = 0;  // from this node, every copy counted, since prices were last reviewed
 

@@ -67,6 +67,30 @@ TEST_F(Camera, FollowsALastingChangeThatMadeNoNews) {
   EXPECT_EQ(run(6s, kbps(800)).back(), 400);
 }
 
+TEST_F(Camera, IsStillWithinTenSecondsThoughItsPriceKeepsSliding) {
+  news_ = false;
+  double price = 380;
+  for (int second = 0; second < 10; ++second) run(1s, kbps(price *= 0.94));
+  for (int second = 0; second < 3; ++second) EXPECT_THAT(run(1s, kbps(price *= 0.94)), ElementsAre());
+}
+
+TEST_F(Camera, MakesUpForARiseThatItOverlookedWhenSomebodyJoinsOrElseAfterHalfAMinute) {
+  news_ = false;
+  run(12s, kbps(150));
+  EXPECT_THAT(run(20s, kbps(220)), ElementsAre());
+  camera_.on_change(now_);
+  EXPECT_NEAR(run(10s, kbps(220)).back(), 220, 1);
+  EXPECT_NEAR(run(32s, kbps(320)).back(), 320, 1);
+}
+
+TEST_F(Camera, FollowsAnUndoingThatMadeNoNews) {
+  run(12s, kbps(320));
+  run(2s, kbps(150));
+  news_ = false;
+  run(15s, kbps(150));
+  EXPECT_NEAR(run(6s, kbps(315)).back(), 315, 1);
+}
+
 TEST_F(Camera, StopsFollowingAPriceThatKeepsLeapingAndCollapsing) {
   const auto swing = [&] {
     const size_t rises = run(3s, kbps(800)).size();
