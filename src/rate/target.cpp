@@ -72,7 +72,6 @@ Target::Target(RateRange range, Instant now)
       recent_(std::log(range.max.kbps() * kOverhang)),
       settled_(recent_),
       usual_(recent_),
-      former_(recent_),
       distrust_(recent_),
       mean_since_(now),
       rests_at_(now + kFollowsAfterJump),
@@ -95,7 +94,6 @@ void Target::update(Instant now, std::optional<Rate> price, bool news) {
 
   if (news) news_at_ = now;
   if (now >= rests_at_ && now - news_at_ < kNewsShowsWithin && has_moved(now, latest)) {
-    former_ = level();
     on_change(now);
     mean_since_ = now - kWeightOfRest;
     rests_at_ = now + kFollowsAfterNews;
@@ -130,23 +128,18 @@ void Target::follow(Instant now, Duration elapsed, double latest) {
 
 void Target::rest(Instant now) {
   shortfall_s_ = 0;
+  best_rest_ = std::max(best_rest_, level());
   const bool still = now >= still_at_;
   const bool below = level() - recent_ > (still ? kFallThatEndsStillness : kFallThatWakes);
   below_since_ = below ? std::min(below_since_, now) : kNever;
   above_since_ = is_above(kRiseThatWakes) ? std::min(above_since_, now) : kNever;
   const Duration rise_after = still && !is_undone() ? kRiseEndsStillnessAfter : kRiseWakesAfter;
   if (now - below_since_ < kFallWakesAfter && now - above_since_ < rise_after + distrust_.wait()) return;
-  if (still) {
-    former_ = level();
-    still_at_ = now + kStillAfterNews - (below ? kFallWakesAfter : kRiseWakesAfter);
-  }
+  if (still) still_at_ = now + kStillAfterNews - (below ? kFallWakesAfter : kRiseWakesAfter);
   jump(now, recent_);
 }
 
-bool Target::is_undone() const {
-  return recent_ > std::log(range_.max.kbps()) ||
-         (former_ > settled_ + kAsItWas && recent_ > former_ - kAsItWas);
-}
+bool Target::is_undone() const { return level() < best_rest_ - kAsItWas && recent_ > best_rest_ - kAsItWas; }
 
 bool Target::has_moved(Instant now, double latest) const {
   const bool fell = latest < usual_ - kLeastFall;

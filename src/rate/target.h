@@ -40,8 +40,8 @@ class Target {
   // Logarithms of rates, so that a rise and a fall of the same ratio weigh alike.
   double recent_;
   double settled_;
-  double usual_;   // the price over the last few seconds
-  double former_;  // the target when it was last woken
+  double usual_;          // the price over the last few seconds
+  double best_rest_ = 0;  // the highest that it has rested at
   Distrust distrust_;
   double shortfall_s_ = 0;  // of the price below the target, summed over time
   Instant above_since_ = kNever;

@@ -102,6 +102,11 @@ void Prices::watch_for_news(Instant now) {
   own_supply_.observe(now, std::log(context_.uplink.capacity.kbps()) - log_copies);
 }
 
+// What its relays cannot take, a node must send itself.
+bool Prices::supply_has_stepped(Instant now) const {
+  return own_supply_.is_news(now) || relays_supply_.is_news(now);
+}
+
 // Only from a bottleneck that sets the price, or has just ceased to. Somewhere in a harsh meeting there is
 // always some.
 bool Prices::has_news(Instant now, const StreamRoute& stream) const {
@@ -110,7 +115,7 @@ bool Prices::has_news(Instant now, const StreamRoute& stream) const {
     const bool relayed = crossing_of(subscriber) != Crossing::trunk;
     return now - subscriber.binding_at < kBindingFor && (subscriber.terms.news || (relayed && at_relays));
   };
-  return (now - stream.trunk_binding_at < kBindingFor && own_supply_.is_news(now)) ||
+  return (now - stream.trunk_binding_at < kBindingFor && supply_has_stepped(now)) ||
          std::ranges::any_of(stream.subscribers, brings_news);
 }
 
@@ -224,7 +229,7 @@ std::optional<Prices::Conditions> Prices::measure_own_uplink(Instant now) {
   const double headroom = allowed / trunk_upload_;
   const Rate carried = trunk_carried_.rate();
   const Rate price = trunk_price_.update(now, fair_rate({}, carried, std::min(headroom, kMostHeadroom)),
-                                         own_supply_.is_news(now));
+                                         supply_has_stepped(now));
   return Conditions{load_ratio(price, carried), carried};
 }
 

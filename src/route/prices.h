@@ -35,6 +35,7 @@ class Prices {
   };
 
   void watch_for_news(Instant now);
+  bool supply_has_stepped(Instant now) const;
   bool has_news(Instant now, const StreamRoute& stream) const;
   Crossing crossing_of(const Subscriber& subscriber) const;
   std::vector<Peer> sample_of(Crossing crossing) const;
