@@ -132,7 +132,9 @@ void Receiver::accuse(Instant now, const StreamRoute& route, Peer peer) {
   strikes.count = now - strikes.latest > kStrikesLapse ? 1 : strikes.count + 1;
   strikes.latest = now;
   const bool first_hand = route.on_trunk() && !route.takes_from(peer);
-  if (first_hand || strikes.count >= kStrikesToShun) context_.mesh.shun(now, peer);
+  if (!first_hand && strikes.count < kStrikesToShun) return;
+  router_.denounce(peer);
+  context_.mesh.shun(now, peer);
 }
 
 // For repairs or for mixes, this node's or its guardians'.

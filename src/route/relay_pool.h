@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/prefetch.h"
 #include "route/context.h"
 
@@ -25,9 +27,6 @@ class Relay {
   void unseat(Peer subscriber);
   // For as long as the subscriber keeps its seat, whatever the relay reports.
   void bar_from(Peer subscriber);
-  // One who is sure that this relay spoilt a symbol. Two such prove it, and it gets no more work at all.
-  void hear_witness(Peer witness);
-  bool proved_false() const { return proved_false_; }
   void learn(const SeatDelays& report);
   // The roster, if it is time to send it.
   std::optional<Roster> poll_roster(Instant now, const Mesh& mesh);
@@ -61,8 +60,6 @@ class Relay {
   bool confirmed_ = false;
   bool vacated_ = false;  // a seat, since the roster was sent
   Instant sent_at_ = kLongAgo;
-  std::optional<Peer> witness_;
-  bool proved_false_ = false;
 };
 
 // The relays that this node distributes through: whom it recruits, and for which subscribers.
@@ -95,6 +92,13 @@ class RelayPool {
   std::optional<Duration> quickest_path(Peer subscriber) const;
 
  private:
+  // Against a member that spoils symbols. Two witnesses prove it, and it gets no more work at all.
+  struct Testimony {
+    Peer witness;
+    bool confirmed = false;
+  };
+
+  bool proved_false(Peer relay) const;
   std::vector<Peer> local_relays(Instant now, const std::vector<Peer>& receivers);
   std::vector<Peer> hubs(const std::vector<Peer>& gateways) const;
   bool fit(Peer peer) const;
@@ -105,6 +109,7 @@ class RelayPool {
   Duration queue_{};
   double log_supply_ = 0;
   Instant borrowing_until_ = kLongAgo;
+  std::map<Peer, Testimony> testimonies_;
 };
 
 }  // namespace tidemesh

@@ -184,6 +184,12 @@ void Router::refuse_relay(const StreamRoute& stream, Peer relay) {
   context_.send(stream.upstream->peer, Refusal{context_.mesh.member(relay).run});
 }
 
+void Router::denounce(Peer relay) {
+  for (const StreamRoute& stream : context_.streams) {
+    if (stream.on_trunk()) refuse_relay(stream, relay);
+  }
+}
+
 void Router::leave(Instant now) {
   context_.room = Room::leaving;
   set_watched({});

@@ -49,6 +49,8 @@ class Router {
 
   // Asks the stream's upstream to send this node nothing more through a relay that gave it a bad symbol.
   void refuse_relay(const StreamRoute& stream, Peer relay);
+  // Warns every source that this node is a gateway for, whether or not it has used that relay yet.
+  void denounce(Peer relay);
 
   // Starts to hand this node's subscribers over to others. It can go once handed_over().
   void leave(Instant now);
