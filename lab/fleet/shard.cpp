@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/prefetch.h"
+#include "fleet/parcel.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -54,7 +54,6 @@ void Shard::tick() {
 void Shard::read_sockets() {
   const auto read = [&](uint32_t socket) {
     const std::span<const Received> batch = reader_.read(sockets_[socket]);
-    for (const Received& received : batch) expect(received);
     for (const Received& received : batch) take_in(received, static_cast<uint16_t>(plan_.port + socket));
     return batch.size();
   };
@@ -64,13 +63,6 @@ void Shard::read_sockets() {
   std::array<epoll_event, kBatchSize> ready;
   const int count = epoll_wait(epoll_.get(), ready.data(), ready.size(), 0);
   for (int i = 0; i < count; ++i) read(ready[i].data.u32);
-}
-
-void Shard::expect(const Received& received) const {
-  const std::optional<PeerIndex> sender = peer_bound_at(received.from);
-  const std::optional<PeerIndex> receiver = peer_seen_at(Address::v4(received.to_ip, plan_.port));
-  if (sender && receiver && std::max(*sender, *receiver) < lines_.size() && lines_[*sender])
-    lines_[*sender]->port.expect_to_send(*receiver);
 }
 
 // The journey starts at the kernel's stamp, so the wait for this tick is part of the path's own delay.
@@ -103,7 +95,7 @@ void Shard::empty_mailbox() {
     std::swap(mailbox_, batch_);
   }
   for_each_parcel(batch_, [&](const Envelope& envelope, ByteView datagram) {
-    hold(envelope.due, copy_of(envelope, datagram));
+    hold(envelope.due, std::make_unique<Held>(envelope, Bytes{datagram.begin(), datagram.end()}));
   });
   batch_.clear();
 }
@@ -112,24 +104,11 @@ void Shard::flood(Duration now) {
   for (const PeerIndex victim : flooded_) {
     Line& line = *lines_[victim];
     for (Duration due; (due = line.stranger.next_due()) <= now;) {
-      Bytes forged;
-      const Envelope envelope = line.stranger.forge(line.port.outside(), forged);
-      std::unique_ptr<Held> held = copy_of(envelope, forged);
-      held->forged = true;
+      auto held = std::make_unique<Held>(Held{.forged = true});
+      held->envelope = line.stranger.forge(line.port.outside(), held->datagram);
       hold(due, std::move(held));
     }
   }
-}
-
-std::unique_ptr<Shard::Held> Shard::copy_of(const Envelope& envelope, ByteView datagram) {
-  if (spare_.empty()) spare_.push_back(std::make_unique<Held>());
-  std::unique_ptr<Held> held = std::move(spare_.back());
-  spare_.pop_back();
-  held->envelope = envelope;
-  held->forged = held->past_last_mile = false;
-  held->size = std::min(datagram.size(), held->bytes.size());
-  std::copy_n(datagram.begin(), held->size, held->bytes.begin());
-  return held;
 }
 
 void Shard::hold(Duration until, std::unique_ptr<Held> held) {
@@ -137,22 +116,12 @@ void Shard::hold(Duration until, std::unique_ptr<Held> held) {
   std::push_heap(waiting_.begin(), waiting_.end(), std::greater{});
 }
 
-// Of the heap from `place` down.
-void Shard::prefetch_due(Duration now, size_t place) const {
-  if (place >= waiting_.size() || waiting_[place].until > now) return;
-  prefetch(waiting_[place].held.get(), offsetof(Held, bytes));
-  prefetch_due(now, 2 * place + 1);
-  prefetch_due(now, 2 * place + 2);
-}
-
 void Shard::release(Duration now) {
-  prefetch_due(now, 0);
   while (!waiting_.empty() && waiting_.front().until <= now) {
     std::pop_heap(waiting_.begin(), waiting_.end(), std::greater{});
     Waiting next = std::move(waiting_.back());
     waiting_.pop_back();
     if (next.held->past_last_mile) {
-      prefetch(next.held->bytes.data(), next.held->size);
       due_.push_back(std::move(next));
     } else {
       cross_last_mile(std::move(next.held));
@@ -167,15 +136,14 @@ void Shard::release(Duration now) {
     deliver({first, last});
     first = last;
   }
-  for (Waiting& sent : due_) spare_.push_back(std::move(sent.held));
   due_.clear();
 }
 
 void Shard::cross_last_mile(std::unique_ptr<Held> held) {
   Line& line = *lines_[held->envelope.receiver];
   // Not when it is posted, or its replay would cross an ocean in no time.
-  if (!held->forged) line.stranger.overhear(held->envelope, held->datagram());
-  const auto arrival = line.port.receive(held->envelope, held->datagram());
+  if (!held->forged) line.stranger.overhear(held->envelope, held->datagram);
+  const auto arrival = line.port.receive(held->envelope, held->datagram);
   held->past_last_mile = true;
   if (arrival) hold(*arrival, std::move(held));
 }
@@ -185,8 +153,8 @@ void Shard::deliver(std::span<const Waiting> due) {
   if (socket >= sockets_.size()) return;
   outgoing_.clear();
   for (const Waiting& waiting : due) {
-    Held& held = *waiting.held;
-    outgoing_.push_back({held.envelope.from.v4_ip(), plan_.inside(held.envelope.receiver), held.datagram()});
+    const Held& held = *waiting.held;
+    outgoing_.push_back({held.envelope.from.v4_ip(), plan_.inside(held.envelope.receiver), held.datagram});
   }
   const size_t refused = send_all(sockets_[socket], outgoing_);
   tally_.dropped += refused;

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "director/cue.h"
-#include "fleet/parcel.h"
 #include "fleet/true_clock.h"
 #include "fleet/udp.h"
 #include "network/stranger.h"
@@ -52,12 +51,9 @@ class Shard {
   };
   struct Held {
     Envelope envelope;
+    Bytes datagram;
     bool forged = false;
     bool past_last_mile = false;
-    size_t size = 0;
-    std::array<uint8_t, kMaxCarriedBytes> bytes;
-
-    MutableBytes datagram() { return {bytes.data(), size}; }
   };
   struct Waiting {
     Duration until;
@@ -70,15 +66,12 @@ class Shard {
   };
 
   void read_sockets();
-  void expect(const Received& received) const;
   void take_in(const Received& received, uint16_t to_port);
   void empty_mailbox();
   void flood(Duration now);
-  std::unique_ptr<Held> copy_of(const Envelope& envelope, ByteView datagram);
   void hold(Duration until, std::unique_ptr<Held> held);
   void release(Duration now);
   void cross_last_mile(std::unique_ptr<Held> held);
-  void prefetch_due(Duration now, size_t place) const;
   void deliver(std::span<const Waiting> due);
 
   AddressPlan plan_;
@@ -94,7 +87,6 @@ class Shard {
   SwitchTally tally_;
   // Kept from tick to tick only for their room.
   Bytes batch_;
-  std::vector<std::unique_ptr<Held>> spare_;  // the last has only just been sent, so it is in the cache
   std::vector<Waiting> due_;
   std::vector<Outgoing> outgoing_;
 
