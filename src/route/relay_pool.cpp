@@ -66,7 +66,7 @@ void Relay::seat(const std::vector<Peer>& subscribers) {
   if (!subscribers.empty()) places_.resize(std::max(places_.size(), index(subscribers.back()) + 1));
   for (const Peer subscriber : subscribers) {
     if (subscriber == peer || places_[index(subscriber)].seat != kNowhere) continue;
-    const size_t vacant = std::ranges::find(seats_, std::optional<Peer>{}) - seats_.begin();
+    const size_t vacant = std::ranges::find_if(seats_, std::logical_not{}) - seats_.begin();
     if (vacant == kMaxSeats) return;
     seats_.resize(std::max(seats_.size(), vacant + 1));
     seats_[vacant] = subscriber;

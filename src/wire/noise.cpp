@@ -130,10 +130,10 @@ void Noise::encrypt(ByteView plain, Bytes& message) {
 
 std::optional<Bytes> Noise::decrypt(ByteView sealed) {
   Bytes plain(sealed.begin(), sealed.end());
-  if (!Aead{key_}.open(nonce_++, hash_, plain)) return std::nullopt;
+  const std::optional<MutableBytes> text = Aead{key_}.open(nonce_++, hash_, plain);
+  if (!text) return std::nullopt;
   mix_hash(sealed);
-  plain.resize(plain.size() - Aead::kTagBytes);
-  return plain;
+  return Bytes(text->begin(), text->end());
 }
 
 bool Noise::read_static(Reader& message) {
