@@ -58,13 +58,16 @@ void CpuGauge::update(Rate upload, Rate uplink) {
   const double pressed = ramp(late_ms_, kPressedFromMs, kPressedToMs);
   pressure_ = std::max(pressed, pressure_ - kPressureFades);
 
+  relapses_.update(late_ms_ > kBearableMs,
+                   std::min(upload * (1 / kUsualUtilisation), ceiling_.value_or(uplink)));
   if (late_ms_ > kBearableMs) {
     const Rate before = ceiling_.value_or(uplink);
     const Rate present = std::clamp(upload * (1 / kUsualUtilisation), before * (1 - kLongestStep), before);
     const double fall = kMostFall * (late_ms_ - kBearableMs) / (kLongestMs - kBearableMs);
     ceiling_ = std::max({present * (1 - fall), kLeastCeiling, uplink * kLeastShare});
   } else if (ceiling_) {
-    ceiling_ = *ceiling_ * (1 + kMostRise * (1 - late_ms_ / kBearableMs));
+    const Rate most = std::max(*ceiling_, relapses_.limit().value_or(uplink));
+    ceiling_ = std::min(*ceiling_ * (1 + kMostRise * (1 - late_ms_ / kBearableMs)), most);
   }
   if (ceiling_ >= uplink) ceiling_.reset();
 }

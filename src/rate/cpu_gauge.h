@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/rate.h"
+#include "rate/relapses.h"
 
 namespace tidemesh {
 
@@ -36,6 +37,7 @@ class CpuGauge {
   double late_ms_ = 0;
   double pressure_ = 0;
   std::optional<Rate> ceiling_;
+  Relapses relapses_;
 };
 
 }  // namespace tidemesh

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace tidemesh {
 namespace {
 
@@ -70,6 +72,26 @@ TEST_F(CpuGaugeTest, AFullMachineCutsTheOfferThoughNoWaitIsLong) {
   run_waiting(8s, 1ms);
   EXPECT_TRUE(gauge.swamped());
   run_waiting(15s, 1ms);
+  EXPECT_FALSE(gauge.ceiling());
+}
+
+// Where many share a machine, nothing warns of the edge, and the load follows the offer seconds later.
+TEST_F(CpuGaugeTest, ALoadThatWasTooMuchTwiceIsNotTriedAgainForMinutes) {
+  int overrun_for = 0;
+  int spells = 0;
+  const auto wait = [&] {
+    if (upload() > kAskedOfIt * 0.8) spells += std::exchange(overrun_for, 30) == 0;
+    if (overrun_for > 0 && overrun_for--) gauge.on_overrun();
+    return 3ms;
+  };
+  run(60s, wait);
+  const Rate settled = upload();
+  run(240s, wait);
+  EXPECT_EQ(spells, 2);
+  EXPECT_EQ(upload(), settled);
+  EXPECT_GT(upload(), kAskedOfIt * 0.6);
+
+  run_waiting(120s, 1ms);
   EXPECT_FALSE(gauge.ceiling());
 }
 
