@@ -22,7 +22,10 @@ struct ChaosFlags {
   uint64_t count = 100;
   std::filesystem::path folder = "chaos";
   bool print = false;
+  bool clocks = false;
   unsigned threads;
+
+  std::string draw(uint64_t seed) const { return clocks ? draw_clock_scenario(seed) : draw_scenario(seed); }
 };
 
 enum Outcome { kHeld, kExplained, kBrokeTimingOrCaps, kCouldBeLate, kBrokeOrderOrBytes, kCrashed, kOutcomes };
@@ -34,7 +37,7 @@ void announce(const ChaosFlags& flags, uint64_t seed, std::string summary,
               const std::vector<std::string>& failures) {
   if (!failures.empty()) {
     const std::filesystem::path file = flags.folder / fmt::format("chaos-{}.toml", seed);
-    std::ofstream{file} << fmt::format("# {}\n", fmt::join(failures, "\n# ")) << draw_scenario(seed);
+    std::ofstream{file} << fmt::format("# {}\n", fmt::join(failures, "\n# ")) << flags.draw(seed);
     summary += fmt::format("  {}: {}", file.string(), failures.front());
   }
   fmt::print("seed {:<5} {}\n", seed, summary);
@@ -42,7 +45,7 @@ void announce(const ChaosFlags& flags, uint64_t seed, std::string summary,
 }
 
 Outcome try_seed(const ChaosFlags& flags, uint64_t seed) {
-  const Trial trial = try_scenario(draw_scenario(seed));
+  const Trial trial = try_scenario(flags.draw(seed));
   std::string summary = trial.broken_promises.empty() ? "held  " : trial.explanation ? "no-way" : "BROKEN";
   for (const char* key : {"on_time", "served_pairs", "eligible_share"}) {
     const auto value = trial.figures[key];
@@ -82,7 +85,7 @@ Outcome reap(const ChaosFlags& flags, std::map<pid_t, uint64_t>& running) {
 
 Result<int> run_chaos(const ChaosFlags& flags) {
   if (flags.print) {
-    fmt::print("{}", draw_scenario(flags.first));
+    fmt::print("{}", flags.draw(flags.first));
     return 0;
   }
   std::error_code error;
@@ -122,6 +125,7 @@ Command add_chaos_command(CLI::App& app) {
       ->capture_default_str();
   parser->add_option("--out", flags->folder, "The folder for scenarios that fail")->capture_default_str();
   parser->add_flag("--print", flags->print, "Only print the first seed's scenario");
+  parser->add_flag("--clocks", flags->clocks, "Draw small meetings that are hard on clocks instead");
   add_threads_flag(*parser, flags->threads);
   return {parser, [flags] { return run_chaos(*flags); }};
 }
