@@ -26,9 +26,17 @@ struct Link {
   Instant missed_due(const LinkView& view) const;
   // The clock needs more timings than the peer is sending of its own accord.
   bool is_short_of_timings(Instant now) const;
-  bool is_timing_due(Instant now) const { return must_time || now >= timed_at + kTimingEvery; }
+  // Whether a timing is to ride on a datagram with a body of this size.
+  bool is_timing_due(Instant now, size_t body_bytes) const {
+    return must_time || now >= timed_at + kTimingEvery ||
+           (body_bytes <= kLightBody && now >= lightly_timed_at + kLightTimingEvery);
+  }
 
   static constexpr Duration kTimingEvery = 100ms;
+  // A full datagram takes 10 ms on a line of 1 Mbit/s. If all timings rode on those, that would pass for a
+  // clock's offset.
+  static constexpr size_t kLightBody = 160;
+  static constexpr Duration kLightTimingEvery = 200ms;
 
   // After an outage both ends may shake hands at once, and twice each, and finish in different orders. Each
   // sends in the session that it finished last, which the other must still have.
@@ -36,6 +44,7 @@ struct Link {
   std::array<std::unique_ptr<Channel>, 4> earlier;  // newest first
   const Channel* heard_on = nullptr;
   Instant timed_at = kLongAgo;
+  Instant lightly_timed_at = kLongAgo;
   Instant used_at = kLongAgo;  // by the layers above
   bool must_time = true;
   bool must_ask = false;

@@ -103,13 +103,13 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
 
 void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
                             LastMile& last_mile) {
-  const auto way = sample.direction == kIn ? LinkClock::Way::in : LinkClock::Way::out;
+  const auto way = sample.direction == kIn ? Way::in : Way::out;
   sample.queued =
       clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now, opened_at_));
   if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready()) return;
   last_mile.add_sample(sample);
-  if (clock_.has_lengthened()) return;
-  sample.queued -= std::clamp(clock_.jitter(), kLeastQueue, kMostJitter);
+  if (clock_.floors().has_lengthened()) return;
+  sample.queued -= std::clamp(clock_.floors().jitter(), kLeastQueue, kMostJitter);
   last_mile.add_queue(now, opened_at_, sample);
 }
 
@@ -130,7 +130,7 @@ void LinkMeter::restart_counting_gaps(const ReplayWindow& window) {
 bool LinkMeter::read_clock(Instant now, LinkView& view) const {
   if (!clock_.ready()) return false;
   view.clock = clock_.offset(now);
-  view.base_rtt = clock_.base_rtt();
+  view.base_rtt = clock_.floors().base_rtt();
   return true;
 }
 

@@ -199,7 +199,7 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
   const Tie& own = ties_[index(to)];
   Link& link = *own.link;
   Timing::Packed packed;
-  if (link.is_timing_due(now) &&
+  if (link.is_timing_due(now, contents.body.size()) &&
       contents.body.size() + packed.size() + Session::kOverheadBytes <= kMaxDatagramBytes) {
     Timing timing = link.meter.report(now);
     timing.answer_now = std::exchange(link.must_ask, false);
@@ -211,6 +211,7 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
     packed = timing.pack();
     contents.timing = packed;
     link.timed_at = now;
+    if (contents.body.size() <= Link::kLightBody) link.lightly_timed_at = now;
     link.must_time = false;
   }
   link.meter.count_sent();

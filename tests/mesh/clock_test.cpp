@@ -158,6 +158,32 @@ TEST_P(Clocks, StayHonestWhenTheLastMileShortensOnlyForAMoment) {
   EXPECT_LT(run_honestly(1s), 3ms);
 }
 
+TEST_P(Clocks, StayHonestWhenTheLastMileShortensWhileAQueueHidesOneWay) {
+  start(50e-6);
+  network[1].spec.access += 30ms;
+  run_honestly(10s);
+  network[1].up_queue = 400ms;
+  run_honestly(500ms);
+  network[1].spec.access -= 30ms;
+  run_honestly(900ms);
+  network[1].spec.access += 30ms;
+  run_honestly(500ms);
+  network[1].up_queue = 0ms;
+  run_honestly(20s);
+  EXPECT_LT(run_honestly(3s), 3ms);
+}
+
+TEST_P(Clocks, StayHonestWhileTheLastMileKeepsChanging) {
+  start(50e-6);
+  run_honestly(3s);
+  for (int change = 0; change < 30; ++change) {
+    network[1].spec.access -= 7ms;
+    run_honestly(change % 2 == 0 ? 60ms : 700ms);
+    network[1].spec.access += 7ms;
+    run_honestly(1900ms);
+  }
+}
+
 TEST_P(Clocks, OutlastAPause) {
   start(1000e-6);
   run_honestly(3s);

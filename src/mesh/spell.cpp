@@ -1,0 +1,104 @@
+#include "mesh/spell.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "mesh/delay_floors.h"
+#include "mesh/last_mile.h"
+
+namespace tidemesh {
+namespace {
+
+// The least of n timings lies above the floor by about the jitter over n. This many times that is allowed. At
+// 8, twice as many of the clock meetings had a link 0.6 ms wrong.
+constexpr double kJitterAllowance = 12;
+// A few timings that agree may all have met the same queue: this much, over the cube of their number.
+constexpr double kFirstQueueMs = 200;
+constexpr double kLeastLuckMs = 0.1;
+constexpr double kJitterRange = 3;  // times its mean change
+constexpr double kNearMs = 1.5;     // beyond the jitter, of a timing that reaches its wall
+constexpr double kShorterMs = 0.7;  // than was claimed, which ends a spell; 1.5 let more changes pass
+
+constexpr double kYouthMs = 2000;  // by then, at least the size of a queue is known
+constexpr double kUnrestFadesMs = 1000;
+
+constexpr double kLongerPathMs = 2000;
+// A rise one way only is far more often a queue that nobody has told of than a new route.
+constexpr double kLopsidedPathMs = 10'000;
+constexpr double kLongestSpellMs = 60'000;
+
+}  // namespace
+
+bool Spell::add(const Sample& sample) {
+  all_.add(sample.way, sample.at, sample.apparent);
+  if (all_.round_trip() < claimed_ - kShorterMs) return false;
+
+  take_turn(sample);
+  Visits& visits = ways_[index(sample.way)];
+  const double excess = all_.excess(sample.way, sample.at, sample.apparent);
+  if (excess < kNearMs + sample.jitter) {
+    ++visits.count;
+    visits.met_at = sample.at;
+  }
+  if (excess < kNearMs + kJitterRange * sample.jitter + DelayFloors::kQueueMargin * sample.queues) {
+    visits.explained_at = sample.now;
+  }
+  note_queues(sample);
+  if (all_.round_trip() == OffsetRange::kUnbounded) return true;
+  began_ = std::min(began_, sample.now);
+  luck_ = luck(sample.jitter);
+  claimed_ = std::max(claimed_, all_.round_trip() - luck_);
+  return true;
+}
+
+void Spell::take_turn(const Sample& sample) {
+  witnesses_[turn_].add(sample.way, sample.at, sample.apparent);
+  ways_[index(sample.way)].in_turn = true;
+  if (!ways_[0].in_turn || !ways_[1].in_turn) return;
+  turn_ = 1 - turn_;
+  ways_[0].in_turn = ways_[1].in_turn = false;
+}
+
+void Spell::note_queues(const Sample& sample) {
+  // What a spell that is about to be vouched for has heard of must not fade before then.
+  const double elapsed = sample.now - std::exchange(unrest_at_, sample.now);
+  if (sample.queues >= to_ms(LastMile::kLeastQueue)) unrest_ /= 1 + elapsed / kUnrestFadesMs;
+  unrest_ = std::max(unrest_, sample.queues);
+  calm_since_ = sample.calm ? std::min(calm_since_, sample.now) : kNever;
+  // Both walls must be reached late in the calm: a path that was shorter for a moment has left them behind.
+  vouched_ |= sample.now - calm_since_ >= calm_to_vouch_ &&
+              std::min(ways_[0].met_at, ways_[1].met_at) >= calm_since_ + calm_to_vouch_ / 2;
+}
+
+// By how much all the timings may have missed the floor. Those that were far from it have not sought it.
+double Spell::luck(double jitter) const {
+  const double count = std::min(ways_[0].count, ways_[1].count);
+  return kLeastLuckMs + kJitterAllowance * jitter / count + kFirstQueueMs / (count * count * count);
+}
+
+bool Spell::is_spent(double now) const {
+  if (began_ == kNever) return false;
+  const auto [one_way, both_ways] = std::minmax(ways_[0].explained_at, ways_[1].explained_at);
+  if (!vouched_) return now - one_way > kLongerPathMs;
+  // Its drift is good for about as long as it took to measure, and by then two queues may have drained.
+  return now - both_ways > std::max(kLongerPathMs, age(both_ways)) ||
+         now - one_way > std::max(kLopsidedPathMs, age(one_way)) ||
+         (age(now) > kLongestSpellMs && now - calm_since_ > kLongerPathMs);
+}
+
+OffsetRange Spell::range(const OffsetRange& known) const {
+  const double now = known.at;
+  // A queue that is older than the spell is inside its round trip, where it cannot see it.
+  const double hidden = vouched_ ? 0 : age(now) < kYouthMs ? kNever : DelayFloors::kQueueMargin * unrest_;
+  const OffsetRange proven = all_.range({now}, 0);
+  if (hidden + luck_ == kNever) return proven;
+  const auto range_of = [&](const Corridor& witness) {
+    return witness.range(known, witness.round_trip() == kNever ? 0 : witness.round_trip() - hidden - luck_);
+  };
+  OffsetRange range = range_of(witnesses_[0]).joined(range_of(witnesses_[1]));
+  range.low = std::max(range.low, proven.low);
+  range.high = std::min(range.high, proven.high);
+  return range;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "mesh/corridor.h"
+
+namespace tidemesh {
+
+// A run of a link's timings in which its path has not been seen to change, and what they say of the offset.
+//
+// Given a least round trip, the rest is geometry. But timings only ever show the round trip too long. So all
+// that can be wrong is here: by how much the shortest that was seen may be longer than the path's own.
+class Spell {
+ public:
+  struct Sample {
+    double now;
+    Way way;
+    double at;
+    double apparent;
+    double queues;  // what both ends believe to be waiting on their last miles
+    bool calm;      // that is nothing, and neither has lately been full
+    double jitter;  // the mean change from one timing to the next
+  };
+
+  // It is vouched for once both last miles have been calm for this long.
+  explicit Spell(double calm_to_vouch) : calm_to_vouch_(calm_to_vouch) {}
+
+  // False if the timing proves the path shorter than this spell has claimed. It is then of no more use.
+  bool add(const Sample& sample);
+  // Its walls are no longer reached, and no queue explains that. Or it is so old that the drift may have
+  // moved.
+  bool is_spent(double now) const;
+  // Its round trip holds no queue.
+  bool is_vouched() const { return vouched_; }
+  double age(double now) const { return now - began_; }
+  // `known` is as in Corridor.
+  OffsetRange range(const OffsetRange& known) const;
+
+ private:
+  static constexpr double kNever = OffsetRange::kUnbounded;
+
+  // Of one way.
+  struct Visits {
+    double count = 0;  // of timings that came near the wall
+    double met_at = -kNever;
+    double explained_at = -kNever;  // when one last came within what jitter and queues explain
+    bool in_turn = false;           // the present witness has had one
+  };
+
+  void note_queues(const Sample& sample);
+  void take_turn(const Sample& sample);
+  double luck(double jitter) const;
+
+  Corridor all_;
+  // They take round trips in turn, and the claim must suit both. So no single timing is believed.
+  std::array<Corridor, 2> witnesses_;
+  size_t turn_ = 0;
+  std::array<Visits, 2> ways_;
+  double began_ = kNever;
+  double luck_ = kNever;
+  double claimed_ = -kNever;  // the longest that the least round trip has been taken to be, queues aside
+
+  double calm_to_vouch_;
+  double calm_since_ = kNever;
+  bool vouched_ = false;
+  double unrest_ = 0;  // the queues that the two ends have lately told of, fading
+  double unrest_at_ = 0;
+};
+
+}  // namespace tidemesh
