@@ -1,0 +1,54 @@
+#include "route/subscriptions.h"
+
+#include "route/rig.h"
+
+namespace tidemesh::test {
+namespace {
+
+// The stream is moving to a newcomer, whose link opened behind a queue and so knows little of its clock.
+struct ANewUpstreamBehindAQueue : Rig {
+  ANewUpstreamBehindAQueue() {
+    network[0].up_queue = 300ms;
+    network.run_for(3s);
+    network[0].wants.insert(newcomer = network.add({.clock_offset = 5s}));
+    network.run_for(4s);
+    stream.age = 60ms;
+    stream.upstream = Upstream{.peer = peer(newcomer), .since = now()};
+  }
+
+  void feed_from(size_t host) {
+    const ClockOffset clock{.offset = network.clock(host) - network.clock(1)};
+    subscriptions.handle_feed(now(), peer(host), {.stream = stream.id, .live = true, .clock = clock});
+  }
+
+  size_t newcomer = 0;
+  StreamRoute& stream = route(1, Track::video);
+  Watchdog watchdog{*context};
+  Gateways gateways{*context, watchdog};
+  Subscriptions subscriptions{*context, watchdog, gateways};
+};
+
+TEST_F(ANewUpstreamBehindAQueue, TakesOverOnlyOnceItsClockWouldLetAFrameBePlayed) {
+  stream.previous = Upstream{.peer = peer(2), .since = now()};
+  feed_from(2);
+  feed_from(newcomer);
+  EXPECT_EQ(stream.feeding()->peer, peer(2));
+  EXPECT_TRUE(stream.clock.is_sure(now()));
+
+  network[0].up_queue = 0ms;
+  network.run_for(5s);
+  feed_from(newcomer);
+  EXPECT_EQ(stream.feeding()->peer, peer(newcomer));
+  EXPECT_TRUE(stream.clock.is_sure(now()));
+}
+
+TEST_F(ANewUpstreamBehindAQueue, IsTakenWithAllItsDoubtIfThereIsNoOther) {
+  feed_from(newcomer);
+  ASSERT_TRUE(stream.feeding());
+  const ClockOffset clock = stream.clock.at(now()).value();
+  EXPECT_GE(clock.uncertainty, std::chrono::abs(network.clock(0) - network.clock(1) - clock.offset));
+  EXPECT_GT(clock.uncertainty, 100ms);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
