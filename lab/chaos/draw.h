@@ -10,8 +10,8 @@ namespace tidemesh::lab {
 // heavy loss and overlapping faults. Promise 2's condition, at most 10 ms of asymmetry, holds in all.
 std::string draw_scenario(uint64_t seed);
 
-// The same for a small meeting in which all that happens is hard on clocks: links open as queues fill and last
-// miles change their length. It plays in a fraction of a second.
+// The same for a small meeting in which all that happens is hard on clocks: links open as queues fill and
+// last miles change their length. It plays in a fraction of a second.
 std::string draw_clock_scenario(uint64_t seed);
 
 }  // namespace tidemesh::lab

@@ -146,8 +146,11 @@ void RelayPool::handle_refusal(Peer from, const Refusal& refusal) {
   if (!peer) return;
   if (Relay* relay = relays_.find(*peer)) relay->bar_from(from);
   // A source's own symbols are always right, so its trunks cannot be blaming a relay for another's lie.
-  const StreamRoute* camera = context_.streams.find(stream_of(context_.mesh.self().run, Track::video));
-  if (!camera->subscriber(from)) return;
+  const auto takes = [&](Track track) {
+    const StreamRoute* own = context_.streams.find(stream_of(context_.mesh.self().run, track));
+    return own && own->subscriber(from);
+  };
+  if (!takes(Track::video) && !takes(Track::speech)) return;
   Testimony& testimony = testimonies_.try_emplace(*peer, from).first->second;
   testimony.confirmed = testimony.confirmed || testimony.witness != from;
 }

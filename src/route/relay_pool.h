@@ -70,6 +70,7 @@ class RelayPool {
   void handle_offer(Instant now, Peer from, const Offer& offer);
   void handle_seat_delays(Peer from, const SeatDelays& report);
   void handle_refusal(Peer from, const Refusal& refusal);
+  bool proved_false(Peer relay) const;
   void forget(Peer peer);
 
   // Call when the audience has changed, and twice a second.
@@ -98,7 +99,6 @@ class RelayPool {
     bool confirmed = false;
   };
 
-  bool proved_false(Peer relay) const;
   std::vector<Peer> local_relays(Instant now, const std::vector<Peer>& receivers);
   std::vector<Peer> hubs(const std::vector<Peer>& gateways) const;
   bool fit(Peer peer) const;
