@@ -28,8 +28,6 @@ constexpr double kTypicalPacketBytes = 950;
 constexpr double kSmallGroup = 3;
 constexpr double kLargeGroup = 16;
 constexpr double kRepairCopiesPerSubscriber = 0.05;
-// With less time to spare even direct copies come too late, and would be taken from those that they can save.
-constexpr Duration kLeastRoom = 8ms;
 // Against runs of loss a trunk costs more than the budget reckons. Sources that went by the budget alone took
 // on 20 trunks, and had too little left for anybody's parity.
 constexpr double kRoomBelow = 0.5;
@@ -157,7 +155,8 @@ void Audience::share_out_own_upload() {
   for (StreamRoute& stream : context_.streams) {
     for (Subscriber& subscriber : stream.subscribers) {
       subscriber.direct = false;
-      if (stream.age + subscriber.hop + kLeastRoom > context_.deadline) continue;
+      // Even direct copies would come too late, and be taken from those that they can save.
+      if (stream.age + subscriber.hop + SourceClock::kUsualMargin > context_.deadline) continue;
       demand = demand + stream.rate;
       claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
     }

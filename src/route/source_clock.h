@@ -12,6 +12,8 @@ class SourceClock {
  public:
   // More is a new link's, and soon passes.
   static constexpr Duration kMostLastingUncertainty = 10ms;
+  // What receivers take off the deadline, for their clocks and for lopsided last miles.
+  static constexpr Duration kUsualMargin = 8ms;
 
   // Keeps whichever is the surer, the new reading or the old one, unless they cannot both be true. Nor is the
   // old one kept if it seems too generous: a new link can be too sure of itself.

@@ -15,8 +15,7 @@ constexpr Duration kResumeWithin = 1s;
 constexpr Duration kClockSettles = 2s;
 constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
-constexpr Duration kLeastLeeway = 8ms;  // what receivers take off the deadline for their clocks
-constexpr Duration kRelayHop = 12ms;    // what going through a relay typically adds
+constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
 
 // A wait for repair here is a wait for every subscriber too.
 uint8_t with_subscribers(const StreamRoute& stream, uint8_t own, uint8_t Subscribe::*price) {
@@ -62,9 +61,10 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
       contains(feed.path, self) || feed.path.size() + !stream->subscribers.empty() >= kMaxPathLength;
   // A new link may know its clock no better than half its round trip. While that would leave no frame
   // playable, the old upstream stays.
-  const bool blind = !upstream->live() && stream->feeding() &&
-                     stream->age + (feed.clock + link.clock).uncertainty + kLeastLeeway > context_.deadline &&
-                     link.clock.uncertainty > SourceClock::kMostLastingUncertainty;
+  const bool blind =
+      !upstream->live() && stream->feeding() &&
+      stream->age + (feed.clock + link.clock).uncertainty + SourceClock::kUsualMargin > context_.deadline &&
+      link.clock.uncertainty > SourceClock::kMostLastingUncertainty;
   if (feed.live && !loops && !blind && link.up) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
@@ -176,8 +176,8 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                 Subscribe{.stream = stream.id,
                           .trunk = upstream.trunk,
                           .dependents = stream.dependents(),
-                          .onward = onward(
-                              stream, context_.deadline - kLeastLeeway - context_.length_through(upstream)),
+                          .onward = onward(stream, context_.deadline - SourceClock::kUsualMargin -
+                                                       context_.length_through(upstream)),
                           .first_ask = stream.first_ask,
                           .last_ask = stream.last_ask,
                           .guarded_within = stream.guarded_within,
