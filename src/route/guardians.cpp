@@ -82,11 +82,11 @@ void Guardians::count_frame(bool missed) {
                        std::lerp(kMostMargin, kMostMarginWhenLate, context_.cpu_pressure));
 }
 
+void Guardians::forgive_silence(Instant now) {
+  for (Guardian& guardian : guardians_) guardian.since = now;
+}
+
 void Guardians::review(Instant now) {
-  // This node was frozen, so their silence is not their fault.
-  if (now - std::exchange(reviewed_at_, now) > kRenewal) {
-    for (Guardian& guardian : guardians_) guardian.since = now;
-  }
   const bool changed = assign_seats(now);
   dismiss_the_useless(now);
   if (seated_ > 0) recruit(now);

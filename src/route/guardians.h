@@ -14,6 +14,8 @@ class Guardians {
 
   void handle_cover(Instant now, Peer from, const Cover& cover);
   void forget(Peer peer);
+  // This node was frozen, so it is not their fault.
+  void forgive_silence(Instant now);
   // Call ten times a second.
   void review(Instant now);
 
@@ -47,8 +49,7 @@ class Guardians {
   size_t next_seat_ = 0;
   std::vector<Guardian> guardians_;
   std::vector<StreamRoute::Avoided> dismissed_;
-  double margin_;
-  Instant reviewed_at_ = kLongAgo;  // mixes beyond the losses expected, in standard deviations of those
+  double margin_;  // mixes beyond the losses expected, in standard deviations of those
 };
 
 }  // namespace tidemesh

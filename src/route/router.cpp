@@ -112,6 +112,7 @@ void Router::handle_gone(Peer peer) {
 void Router::handle_timeout(Instant now, const Offer& uplink) {
   if (now - quick_.next() > kFrozenAfter) {
     watchdog_.forget_all();
+    guardians_.forgive_silence(now);
     hold_choices_until_ = now + kThaw;
   }
   context_.uplink = uplink;
