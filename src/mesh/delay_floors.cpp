@@ -43,6 +43,7 @@ std::optional<Duration> DelayFloors::add(Instant now, Way way, Instant at, Durat
   if (ready() && gap_ms() < -kStepMs) return std::nullopt;
 
   const double queued_ms = apparent_ms - floor.least_ms;
+  floor.unmet_ms = std::min(floor.unmet_ms, queued_ms);
   if (queues >= kFullLastMile) full_at_ = now;
   if (queued_ms < 2 * kStepMs + fall_ms_ / 5) floor.met_at = now;
   update_jitter(floor, apparent_ms);
@@ -55,6 +56,22 @@ std::optional<Duration> DelayFloors::add(Instant now, Way way, Instant at, Durat
     review(now, kQueueMargin * to_ms(queues));
   }
   return from_ms(queued_ms);
+}
+
+// If only one way was timed while the path was shorter, its floor lies too low. That would look like a queue
+// for good, on all of a node's links at once. But it also puts the floors' middle where the offset is not.
+void DelayFloors::learn(const OffsetRange& offset) {
+  learn_drift(offset.least_drift, offset.most_drift);
+  if (!ready()) return;
+  const double stray_ms = (ways_[0].least_ms - ways_[1].least_ms) / 2 - offset.middle();
+  if (std::abs(stray_ms) < offset.width() / 2 + kStepMs) return;
+  Floor& lower = ways_[index(stray_ms > 0 ? Way::out : Way::in)];
+  const double rise_ms = std::min(std::exchange(lower.unmet_ms, 0), 2 * std::abs(stray_ms));
+  if (rise_ms < kStepMs) return;
+  lower.least_ms += rise_ms;
+  lower.period = {};
+  base_ms_ += rise_ms;
+  fall_ms_ = 0;
 }
 
 // A new spell knows the drift no better than a new link, so an earlier one's stands until it is contradicted.
@@ -109,7 +126,10 @@ void DelayFloors::update_jitter(Floor& floor, double apparent_ms) {
 }
 
 void DelayFloors::shift_both(double ms) {
-  for (Floor& floor : ways_) floor.least_ms += ms;
+  for (Floor& floor : ways_) {
+    floor.least_ms += ms;
+    floor.unmet_ms = 0;
+  }
   raised_ms_ += ms;
   base_ms_ = std::max(base_ms_ + 2 * ms, 0.0);
 }
@@ -171,7 +191,7 @@ void DelayFloors::review(Instant now, double queues_ms) {
   const Period out = ways_[1].period;
   if (now < review_at_ || std::min(in.count, out.count) < kTimingsPerReview) return;
   review_at_ = now + kReviewEvery;
-  for (Floor& floor : ways_) floor.period = {};
+  for (Floor& floor : ways_) floor.unmet_ms = std::exchange(floor.period, {}).least_ms;
 
   const double absorbed = std::max(gap_ms() - base_ms_, 0.0) / 2;
   // A queue that has just drained may not have shown on this link yet, so the last review's word counts too.

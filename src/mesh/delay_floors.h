@@ -20,7 +20,8 @@ class DelayFloors {
   // impossible, because a clock has jumped: a host was suspended.
   std::optional<Duration> add(Instant now, Way way, Instant at, Duration apparent, Duration queues,
                               bool vouched);
-  void learn_drift(double least, double most);
+  // As of the latest timing.
+  void learn(const OffsetRange& offset);
 
   // There is a timing for each way; all below is then valid.
   bool ready() const { return ways_[0].count > 0 && ways_[1].count > 0; }
@@ -47,12 +48,14 @@ class DelayFloors {
     double latest_ms = 0;
     double tightened_ms = 0;    // during the present fall, or else by the latest timing
     Instant met_at = kLongAgo;  // when a timing last came near it
+    double unmet_ms = 0;        // the least queueing since the last whole period began
     uint32_t count = 0;
     Period period;
   };
 
   double gap_ms() const { return ways_[0].least_ms + ways_[1].least_ms; }
   double loosening(Way way) const;
+  void learn_drift(double least, double most);
   void age(Instant now);
   void tighten(Floor& floor, double apparent_ms);
   void update_jitter(Floor& floor, double apparent_ms);

@@ -47,7 +47,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
       sample.queues < std::max(2 * sample.jitter, to_ms(LastMile::kLeastQueue))) {
     vague_until_ = now + kVagueness;
   }
-  floors_.learn_drift(range_.least_drift, range_.most_drift);
+  floors_.learn(range_);
   return *queued;
 }
 

@@ -1,10 +1,8 @@
 #include "mesh/spell.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "mesh/delay_floors.h"
-#include "mesh/last_mile.h"
 
 namespace tidemesh {
 namespace {
@@ -18,9 +16,6 @@ constexpr double kLeastLuckMs = 0.1;
 constexpr double kJitterRange = 3;  // times its mean change
 constexpr double kNearMs = 1.5;     // beyond the jitter, of a timing that reaches its wall
 constexpr double kShorterMs = 0.7;  // than was claimed, which ends a spell; 1.5 let more changes pass
-
-constexpr double kYouthMs = 2000;  // by then, at least the size of a queue is known
-constexpr double kUnrestFadesMs = 1000;
 
 constexpr double kLongerPathMs = 2000;
 // A rise one way only is far more often a queue that nobody has told of than a new route.
@@ -43,7 +38,7 @@ bool Spell::add(const Sample& sample) {
   if (excess < kNearMs + kJitterRange * sample.jitter + DelayFloors::kQueueMargin * sample.queues) {
     visits.explained_at = sample.now;
   }
-  note_queues(sample);
+  vouch(sample);
   if (all_.round_trip() == OffsetRange::kUnbounded) return true;
   began_ = std::min(began_, sample.now);
   luck_ = luck(sample.jitter);
@@ -59,11 +54,7 @@ void Spell::take_turn(const Sample& sample) {
   ways_[0].in_turn = ways_[1].in_turn = false;
 }
 
-void Spell::note_queues(const Sample& sample) {
-  // What a spell that is about to be vouched for has heard of must not fade before then.
-  const double elapsed = sample.now - std::exchange(unrest_at_, sample.now);
-  if (sample.queues >= to_ms(LastMile::kLeastQueue)) unrest_ /= 1 + elapsed / kUnrestFadesMs;
-  unrest_ = std::max(unrest_, sample.queues);
+void Spell::vouch(const Sample& sample) {
   calm_since_ = sample.calm ? std::min(calm_since_, sample.now) : kNever;
   // Both walls must be reached late in the calm: a path that was shorter for a moment has left them behind.
   vouched_ |= sample.now - calm_since_ >= calm_to_vouch_ &&
@@ -87,13 +78,11 @@ bool Spell::is_spent(double now) const {
 }
 
 OffsetRange Spell::range(const OffsetRange& known) const {
-  const double now = known.at;
+  const OffsetRange proven = all_.range({known.at}, 0);
   // A queue that is older than the spell is inside its round trip, where it cannot see it.
-  const double hidden = vouched_ ? 0 : age(now) < kYouthMs ? kNever : DelayFloors::kQueueMargin * unrest_;
-  const OffsetRange proven = all_.range({now}, 0);
-  if (hidden + luck_ == kNever) return proven;
+  if (!vouched_) return proven;
   const auto range_of = [&](const Corridor& witness) {
-    return witness.range(known, witness.round_trip() == kNever ? 0 : witness.round_trip() - hidden - luck_);
+    return witness.range(known, witness.round_trip() == kNever ? 0 : witness.round_trip() - luck_);
   };
   OffsetRange range = range_of(witnesses_[0]).joined(range_of(witnesses_[1]));
   range.low = std::max(range.low, proven.low);

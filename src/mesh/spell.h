@@ -45,7 +45,7 @@ class Spell {
     bool in_turn = false;           // the present witness has had one
   };
 
-  void note_queues(const Sample& sample);
+  void vouch(const Sample& sample);
   void take_turn(const Sample& sample);
   double luck(double jitter) const;
 
@@ -61,8 +61,6 @@ class Spell {
   double calm_to_vouch_;
   double calm_since_ = kNever;
   bool vouched_ = false;
-  double unrest_ = 0;  // the queues that the two ends have lately told of, fading
-  double unrest_at_ = 0;
 };
 
 }  // namespace tidemesh

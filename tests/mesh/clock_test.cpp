@@ -169,7 +169,7 @@ TEST_P(Clocks, StayHonestWhenTheLastMileShortensWhileAQueueHidesOneWay) {
   network[1].spec.access += 30ms;
   run_honestly(500ms);
   network[1].up_queue = 0ms;
-  run_honestly(20s);
+  run_honestly(10s);
   EXPECT_LT(run_honestly(3s), 3ms);
 }
 
