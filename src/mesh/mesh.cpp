@@ -58,7 +58,9 @@ void Mesh::handle_timeout(Instant now) {
   Parts& parts = *parts_;
   if (now < parts.next_wake) return;
   parts.links.handle_timeout(now);
-  parts.gossip.ask_after(parts.links.take_missed());
+  const std::vector<Peer> missed = parts.links.take_missed();
+  parts.gossip.ask_after(missed);
+  if (self().reach == Reach::symmetric) parts.seeker.knock_after(missed);
   parts.propagate(now);
   parts.handshakes.forget_stale(now);
   parts.reachability.handle_timeout(now);

@@ -6,6 +6,7 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kDoorsAtOnce = 16;
+constexpr size_t kMostMissed = 32;
 constexpr Duration kDoorsWhileAlone = 100ms;
 // Doors that start together may each gather a meeting of their own, so all are tried until their owners are
 // known.
@@ -40,12 +41,24 @@ bool Seeker::is_founder() const {
 void Seeker::handle(Instant now, const Address& from, const Answer& answer) {
   const auto door = std::ranges::find(doors_, from, &Door::address);
   if (door != doors_.end()) door->run = answer.from;
-  if (answer.from == own_run_ || now < hello_again_at_) return;
+  if (answer.from == own_run_) return;
+  if (std::erase(missed_, from) > 0 && !directory_.find(answer.from)) return handshakes_.start(from, answer);
+  if (now < hello_again_at_) return;
   const bool alone = links_.up().empty();
   const bool unknown = !directory_.find(answer.from) && now > started_at_ + kDirectoryFetched;
   if (!unknown && !(alone && door != doors_.end())) return;
   hello_again_at_ = now + (now - answer.knocked_at) + kHelloGrace;
   handshakes_.start(from, answer);
+}
+
+void Seeker::knock_after(std::span<const Peer> missed) {
+  for (const Peer peer : missed) {
+    const std::optional<Address> address = links_.address(peer);
+    if (!address) continue;
+    greeter_.knock(kAnyRun, *address);
+    if (missed_.size() == kMostMissed) missed_.erase(missed_.begin());
+    missed_.push_back(*address);
+  }
 }
 
 void Seeker::handle_timeout(Instant now) {

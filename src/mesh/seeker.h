@@ -12,6 +12,8 @@ class Seeker {
          Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now);
 
   void handle(Instant now, const Address& from, const Answer& answer);
+  // For a node that nobody can knock at: if these have restarted, only it can open the way again.
+  void knock_after(std::span<const Peer> missed);
   void handle_timeout(Instant now);
   Instant next_wake() const { return std::min(doors_at_, departed_at_); }
 
@@ -34,6 +36,7 @@ class Seeker {
   Handshakes& handshakes_;
   Random random_;
   std::vector<Door> doors_;
+  std::vector<Address> missed_;  // knocked at, and yet to answer
   size_t next_door_ = 0;
   Instant started_at_;
   Instant doors_at_;
