@@ -12,6 +12,9 @@ namespace {
 constexpr double kJitterAllowance = 12;
 // A few timings that agree may all have met the same queue: this much, over the cube of their number.
 constexpr double kFirstQueueMs = 200;
+// Only the low end of a range can make a frame late. This halves the links that were wrong there, for 0.05
+// ms.
+constexpr double kLowEndCaution = 1.5;
 constexpr double kLeastLuckMs = 0.1;
 constexpr double kJitterRange = 3;  // times its mean change
 constexpr double kNearMs = 1.5;     // beyond the jitter, of a timing that reaches its wall
@@ -81,11 +84,15 @@ OffsetRange Spell::range(const OffsetRange& known) const {
   const OffsetRange proven = all_.range({known.at}, 0);
   // A queue that is older than the spell is inside its round trip, where it cannot see it.
   if (!vouched_) return proven;
-  const auto range_of = [&](const Corridor& witness) {
-    return witness.range(known, witness.round_trip() == kNever ? 0 : witness.round_trip() - luck_);
+  const auto range_for = [&](double luck) {
+    const auto& [first, second] = witnesses_;
+    return first.range(known, first.round_trip() - luck)
+        .joined(second.range(known, second.round_trip() - luck));
   };
-  OffsetRange range = range_of(witnesses_[0]).joined(range_of(witnesses_[1]));
-  range.low = std::max(range.low, proven.low);
+  OffsetRange range = range_for(luck_);
+  const OffsetRange safer = range_for(kLowEndCaution * luck_);
+  range.low = std::max(safer.low, proven.low);
+  range.least_drift = safer.least_drift;
   range.high = std::min(range.high, proven.high);
   return range;
 }
