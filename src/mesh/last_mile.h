@@ -20,8 +20,9 @@ struct LossTally {
 // What all of this node's links have in common: its own last mile.
 class LastMile {
  public:
-  static constexpr Duration kLeastQueue = 1ms;      // that a timing can tell of
-  static constexpr Duration kUnknownQueue = 100ms;  // assumed each way while no link can tell
+  static constexpr Duration kLeastQueue = 1ms;  // that a timing can tell of
+  // Assumed each way while no link can tell. At 100 ms, those of two new nodes added up to a full last mile.
+  static constexpr Duration kUnknownQueue = 50ms;
 
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();

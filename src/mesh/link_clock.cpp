@@ -43,7 +43,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   reckon(sample.now);
   if (spell_.is_spent(sample.now)) begin_spell();
   // More timings are no help against a queue.
-  if (vouched_ && range_.width() > kVagueMs &&
+  if (range_.width() > kVagueMs &&
       sample.queues < std::max(2 * sample.jitter, to_ms(LastMile::kLeastQueue))) {
     vague_until_ = now + kVagueness;
   }
