@@ -15,6 +15,7 @@ constexpr double kFirstQueueMs = 200;
 // Only the low end of a range can make a frame late. This halves the links that were wrong there, for 0.05
 // ms.
 constexpr double kLowEndCaution = 1.5;
+constexpr double kHighEndCaution = 0.7;
 constexpr double kLeastLuckMs = 0.1;
 constexpr double kJitterRange = 3;  // times its mean change
 constexpr double kNearMs = 1.5;     // beyond the jitter, of a timing that reaches its wall
@@ -89,7 +90,7 @@ OffsetRange Spell::range(const OffsetRange& known) const {
     return first.range(known, first.round_trip() - luck)
         .joined(second.range(known, second.round_trip() - luck));
   };
-  OffsetRange range = range_for(luck_);
+  OffsetRange range = range_for(kHighEndCaution * luck_);
   const OffsetRange safer = range_for(kLowEndCaution * luck_);
   range.low = std::max(safer.low, proven.low);
   range.least_drift = safer.least_drift;
