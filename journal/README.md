@@ -78,7 +78,7 @@ All the entries follow, by subject.
 ## The daemon and the page
 
 - [daemon](daemon.md): the choices made between the protocol and the machine.
-- [cpu](cpu.md): what a node costs to run.
+- [cpu](cpu.md): what a node costs to run, and the tests on two cores.
 - [late-nodes](late-nodes.md): when the processor runs short.
 - [false-verdicts](false-verdicts.md): how late answers set off a storm of rerouting, and what stops it.
 - [bytes](bytes.md): headers, control traffic and packing.

@@ -4,7 +4,7 @@ A member's laptop also decodes 40 videos. The goals under the daily call's load:
 relay 0.25 of a core and 60 MB.
 
 **Memory and the busiest relay are within their goals. The mean is at its goal on one kind of machine and well above it on another.**
-This table and the sections after it are from before guardians; [the third attempt](#the-third-attempt) has the latest figures.
+This table and the sections after it are from before guardians; [the fourth attempt](#the-fourth-attempt) has the latest figures.
 
 | real processes, 40 cameras, 2% loss | mean cores | busiest | most memory |
 | --- | --- | --- | --- |
@@ -166,6 +166,49 @@ But they queue behind each other at every beat, so frames were lost with a fifth
 The run at 0.084 had 26 of 32 cores busy and played 98.2%, where nodes with their own phases played 99.98% at that load. With 50 peers on three cores it was 98.0, 99.6 and 99.8% against 99.9, 99.7 and 99.9%.
 It was also in the code that [collapsed on twelve hosts](false-verdicts.md). And it saves a real member nothing, with one node to a laptop.
 The loser is "daemon, relay, rate: wake on a common beat, shed work on a full machine, and keep the cap through a stall".
+
+## The fourth attempt
+
+Only changes that leave a seed's record the same to the byte. **They made [the simulator](simulator.md#waiting-for-memory) up to a quarter cheaper, and a real node hardly at all.**
+
+On a busy EPYC one miss in the cache cost 190 to 250 ns, and each of 32 at once 8. Nearly every hot line of ours was the first touch of something. So a turn now asks for its links,
+streams and frames together, before it needs them (`base/prefetch.h`, `mesh/links_ahead.cpp`), and playout's tree became a flat table. None of this costs delay.
+
+With old and new dealt out among 30 nodes on four cores of that machine, and swapped between runs, new took 6, 9, 9, 7, 0 and 5% less in six pairs. The pair with no gain ran while the rest
+of the machine was quiet. A node took 0.04 of a core then, and 0.07 otherwise, for the same work: **the neighbours' use of memory matters more than anything that we changed.**
+
+On a whole host the gain does not show. This is `call-200.toml` with so many peers for 25 s, on a 32-vCPU EPYC of an older kind, old (e91b462) and new in turn.
+During the first pair the VM waited for its own host. All 18 runs were valid by the lab's lag, and none played a late frame. Only the last two pairs at 200 exit 0.
+
+| peers | | cores a peer | cores busy | on time, % | lowest rate | p99 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 | old | 0.079, 0.078, 0.066 | 25.0, 23.2, 20.2 | 99.80, 99.98, 99.98 | 400 | 127, 114, 112 |
+| | new | 0.078, 0.084, 0.072 | 23.7, 24.8, 21.6 | 99.81, 99.97, 99.98 | 400 | 123, 115, 112 |
+| 240 | old | 0.072, 0.080, 0.081 | 25.8, 27.7, 28.3 | 98.92, 99.90, 99.97 | 296, 400, 400 | missed, 118, 114 |
+| | new | 0.078, 0.081, 0.082 | 28.0, 28.3, 28.4 | 98.33, 99.87, 99.96 | 334, 400, 400 | missed, 120, 115 |
+| 300 | old | 0.067, 0.067, 0.068 | 29.4, 29.7, 30.3 | 90.1, 80.0, 83.3 | 221, 276, 337 | missed |
+| | new | 0.068, 0.067, 0.065 | 30.1, 29.5, 28.8 | 89.9, 90.0, 93.0 | 253, 256, 295 | missed |
+
+If anything new is the dearer there. The busiest node took at most 0.19 of a core and 22 MB. **Both goals are still missed**: 0.05 of a core on such a processor, and 300 peers.
+
+| also tried | | kept |
+| --- | --- | --- |
+| the lab's switch reusing the buffers that it has just sent, and fetching ahead (in "new" above) | the lab took 6.6-7.2 cores at 200 peers, against 6.3-7.8 | no |
+| a last-in, first-out cache in front of mimalloc | -2% of a simulation, nothing in a node | no |
+| link-time optimisation | -3% of a simulation; the lab then links only as one partition | no |
+| narrower fetches, and no masked stores in the simulator's cipher | -1% of a simulation | no |
+| keeping `Subscriber::detour` instead of scanning the relays; indexing the ledger for `push_parity` | not built: they are 0.8% and 0.2% of a simulation | |
+
+Half of a node is the kernel moving datagrams, as is four fifths of the switch, and nothing in there is large or ours to leave out. What remains is to send fewer datagrams, which is a change of design.
+
+## On two cores
+
+`./dev demo` and `./dev test` at e91b462, in a fresh minimal Debian 12 root, on two cores of a busy machine. No package was missing. Installing and building took under 8 minutes, and the demo played all of its 5,519 frames.
+The tests took 56 minutes more, half of that building: 960 passed, 30 were skipped and one failed.
+
+- **The failure was `npm ci`**, which did not trust the certificate that our network showed it. So the page's other nine tests did not run, and they have still not been tried with Debian's own Node.js.
+- A changed root cannot make namespaces, so the tests of NATs, routers and several hosts were skipped. Outside it, also on two cores, those and the page's all passed.
+- CMake counts the machine's cores and not the ones allowed, so the 600-person call was played too. It passed, in 780 of its 900 s.
 
 ## Why real processes are later than simulated ones
 

@@ -191,6 +191,8 @@ On one 32-core host at 6d38aec, one run each, both exit 0:
 | call-200 | 1.1 | 99.979% | 100% | 61.1 / 115.1 | 1.191 | 4.0% | 0.052 |
 | storm-200 | 0.9 | 99.959% | 100% | 48.6 / 100.1 | 1.196 | 3.6% | 0.037 |
 
+Eighteen short runs of 200 to 300 peers on one host are in [cpu.md](cpu.md#the-fourth-attempt).
+
 ## What batching costs
 `call-200.toml` for 30 s at 79b961a, on three sets of 4 hosts side by side. All nine runs were valid, and each broke promise 3 for some pairs.
 

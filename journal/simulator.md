@@ -38,8 +38,24 @@ few, and is fetched into the cache less often. With that and three hot look-ups 
 checksum in place of AES-GCM: the daily call's first 17 s took 63 s on 3 cores against 93, one run each. OpenSSL had been 22% of the 93, so the part that was kept is the smaller.
 The simulator still seals for real.
 
+### Waiting for memory
+
+Later, the same binary took 24 or 52 CPU seconds according to what the rest of the machine was doing. So each pair below shared one core at one time. They played `call-200.toml` for 10 s, and their records are the same to the byte.
+
+| what | before | after |
+| --- | --- | --- |
+| an AES-GCM of the lab's own, on 512-bit vectors | 60.9 | 51.7 |
+| links, packets and NAT mappings fetched together; small tables in place | 55.7 | 52.4 |
+| the same for streams, frames and the node's own parts | 37.4 | 35.4 |
+| **all three, on `quick/storm.toml` for 32 s** | **50.8** | **37.1** |
+
+- **The cipher** (`lab/sim/vector_gcm.cpp`) keeps 300 bytes for a key, in one place, and takes 220 ns for 850 bytes. libsodium's took 750. A checksum would have been shorter, but the nodes
+  would no longer seal for real. A test holds it to OpenSSL's bytes, and it is not in the daemon. Without those instructions OpenSSL is still used.
+- On a 32-core machine without them, the daily call's first 17 s took 257, 281 and 323 CPU seconds against 326, 307 and 359, in turn.
+- [What gained too little to keep](cpu.md#the-fourth-attempt).
+
 ## What I guessed wrong
 I expected the queues and the barrier to matter, and about 5 µs a datagram. It is nearer 13, and the lab's own share is about a tenth. The rest
 is cache misses spread evenly over the protocol: a node meets each of its hundred links about once in 30 ms, by when 599 other nodes have been through the
-cache. The largest single item is OpenSSL, at 21 to 23%, about twice what its warm speed would explain. The daemon's quicker library cannot
+cache. The largest single item was OpenSSL, at 21 to 23%, about twice what its warm speed would explain. The daemon's quicker library cannot
 be used here, because it writes to one global variable in every call.
