@@ -18,6 +18,9 @@ constexpr ByCaution kPatientShare{0.62, 0.9};
 constexpr ByCaution kMostPatienceDeviations{7, 12};
 // Past this a symbol is likelier lost than slow, even to one who cannot see what is on its way.
 constexpr ByCaution kSureDeviations{2.2, 4};
+// From here on it asks if waiting would leave only the last request, whose answer busy relays often make
+// late. That took a third off their misses. At one deviation, needless answers added to the load.
+constexpr ByCaution kHastyDeviations{1.5, 3};
 // With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
 constexpr double kEarliestDeviations = 0.3;
 
@@ -35,6 +38,9 @@ constexpr Duration kLargeFramePause = 14ms;
 constexpr Duration kAnswerMargin = 4ms;
 constexpr double kRoundTripDoubt = 0.1;
 constexpr Duration kRetryMargin = 4ms;
+// A request may be lost, or be ignored as too early, and a long round trip is too dear a way to find that
+// out. The upstream knows what it has answered, so a reminder costs only itself. 8 and 20 ms did no better.
+constexpr Duration kReminderAfter = 12ms;
 constexpr Duration kWakeMargin = 2ms;
 constexpr int kMostAsks = 5;
 constexpr FrameNumber kMostExpectedAhead = 3;
@@ -71,9 +77,9 @@ void Repair::came_unasked(FrameSlot& slot) {
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
   if (route.last_ask == Duration{} || slot.asked_last) return;
   const bool large = slot.assembly && slot.assembly->layout().symbols >= kLargeFrameSymbols;
-  const Instant at =
-      std::max(slot.sent_at + std::max(route.first_ask, large ? 0ms : route.overdue + route.guarded_within),
-               slot.symbol_at + (large ? kLargeFramePause : kPause));
+  const bool awaits_mixes = route.guarded_within > Duration{} && !large;
+  const Duration age = std::max(route.first_ask, awaits_mixes ? route.overdue + route.guarded_within : 0ms);
+  const Instant at = std::max(slot.sent_at + age, slot.symbol_at + (large ? kLargeFramePause : kPause));
   slot.ask_at = std::min(at, slot.sent_at + route.last_ask);
   frames.next_ask = std::min(frames.next_ask, slot.ask_at);
 }
@@ -94,8 +100,8 @@ Duration Repair::first_age(const StreamRoute& route, const StreamFrames& frames)
   const Duration age = route.subscribers.empty() ? patient_age(frames, rtt) : overdue_age(frames);
   // One request with time for another is cheaper than a last one, which is answered twice.
   const Duration last_but_one = last_age(route) - rtt - kRetryMargin;
-  const bool sure_enough = last_but_one >= frames.arrival.beyond(kSureDeviations.at(caution_));
-  return std::min(age, sure_enough ? last_but_one : last_age(route));
+  const Duration soonest = frames.arrival.beyond(kHastyDeviations.at(caution_));
+  return std::min({age, std::max(last_but_one, soonest), last_age(route)});
 }
 
 // After this a request cannot be answered in time.
@@ -152,12 +158,14 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const Ask request = request_for(route.id, slot);
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;
   const bool answer_due = slot.asks > 0 && now - slot.asked_at < rtt;
+  const bool reminder = answer_due && !slot.asked_last;
   // Losses may come in runs on one path, so the standby is asked too. But only the upstream knows what is
   // still on its way, so it alone hears what may be a false alarm.
   const bool sure = now - slot.sent_at >= frames.arrival.beyond(kSureDeviations.at(caution_));
   const Peer other = sure ? second_opinion(route).value_or(upstream->peer) : upstream->peer;
   const bool doubtful = !answer_due || context_.mesh.losses_in_runs();
-  if (route.on_trunk() || (slot.asked_last && doubtful && route.guarded_within == Duration{})) {
+  const bool twice = route.on_trunk() || (slot.asked_last && doubtful && route.guarded_within == Duration{});
+  if (twice && !reminder) {
     send(now, upstream->peer, request);
     send(now, other, request);
   } else {
@@ -165,9 +173,13 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   }
 
   if (slot.asks == 0) caution_ = std::max(caution_ + kCautionPerAsk * haste(), 0.0);
-  ++slot.asks;
-  slot.asked_at = now;
-  if (!slot.asked_last) slot.ask_at = std::min(now + rtt + kRetryMargin, last);
+  if (!reminder) {
+    ++slot.asks;
+    slot.asked_at = now;
+  }
+  const Instant retry_at = slot.asked_at + rtt + kRetryMargin;
+  const bool time_to_remind = now + kReminderAfter + kRetryMargin < retry_at;
+  if (!slot.asked_last) slot.ask_at = std::min(time_to_remind ? now + kReminderAfter : retry_at, last);
 }
 
 std::optional<Peer> Repair::second_opinion(const StreamRoute& route) const {
