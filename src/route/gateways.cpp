@@ -11,6 +11,10 @@ constexpr Duration kAdvertLifetime = 1300ms;  // outlasts one lost advert
 constexpr double kEqualWithinMs = 6;
 constexpr double kMsPerUnfitness = 1.5;
 constexpr double kMsPerLogStrength = 4;
+// The time that a few copies of a frame take on its uplink counts as distance too. By weight alone, lines of
+// 1.5 Mbit/s became gateways among lines of 10. Half of this was too little, and twice too much.
+constexpr double kBurstBytes = 4000;
+constexpr Rate kLeastStrength = Rate::from_kbps(100);
 // Enough to lose to a home line in the same town, or to a strong peer in the next.
 constexpr double kMsWhenCrowded = 30;
 constexpr double kMsPerDoublingOfDependents = 0.7;
@@ -31,7 +35,8 @@ Rate strength(const Member& member) {
 double log_strength(const Member& member) { return std::log(std::max(strength(member).kbps(), 1.0)); }
 
 double weigh_remoteness_ms(const Member& member, Duration distance, Room room) {
-  return to_ms(distance) - kMsPerLogStrength * log_strength(member) +
+  const Duration burst = std::max(member.strength, kLeastStrength).time_for(kBurstBytes);
+  return to_ms(distance + burst) - kMsPerLogStrength * log_strength(member) +
          (room == Room::free ? 0 : kMsWhenCrowded);
 }
 
