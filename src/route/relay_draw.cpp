@@ -8,7 +8,8 @@ namespace {
 // A subscriber's patience is this share of its slack.
 constexpr double kPatienceShare = 0.25;
 constexpr double kLeastPatienceMs = 6;
-constexpr double kMostPatienceMs = 16;
+// With 16, short regions sent their oldest streams through relays next door, and missed a quarter more.
+constexpr double kMostPatienceMs = 8;
 // A relay that needs the symbol itself costs no extra copy.
 constexpr double kWastedCopyInPatiences = 4;
 constexpr double kReuseInPatiences = 4;
@@ -26,8 +27,7 @@ constexpr size_t kMostPressed = 4;
 
 // Beyond the direct path, for a copy half-way down a group.
 double added_delay_ms(Instant now, const Relay& relay, const Subscriber& subscriber, size_t group_bytes) {
-  const Duration wait = std::max(relay.busy_until - now, Duration{}) + relay.offer.queue +
-                        relay.offer.capacity.time_for(static_cast<double>(group_bytes) / 2);
+  const Duration wait = relay.wait(now) + relay.offer.capacity.time_for(static_cast<double>(group_bytes) / 2);
   return *relay.path_ms(subscriber.peer) + to_ms(wait - subscriber.hop);
 }
 

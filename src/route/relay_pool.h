@@ -22,6 +22,9 @@ class Relay {
   }
   uint8_t seat_of(Peer subscriber) const { return places_[index(subscriber)].seat; }
 
+  // In its queue, for a symbol that this node gave it now.
+  Duration wait(Instant now) const { return offer.queue + std::max(busy_until - now, Duration{}); }
+
   // Makes the roster hold exactly these, sorted, leaving those that stay in their seats.
   void seat(const std::vector<Peer>& subscribers);
   void unseat(Peer subscriber);

@@ -29,6 +29,7 @@ constexpr Duration kUsualRelayCost = 24ms;
 // A relay that would make a frame late is of no use, unless any would: then one cannot do without.
 constexpr Duration kArrivalMargin = 10ms;
 constexpr Duration kCostOfAnyRelay = 45ms;
+constexpr float kFullAbove = 0.9f;
 constexpr float kFarDetourMs = 60;
 constexpr double kDetourForSparesMs = 30;
 constexpr float kWalledShare = 0.05f;
@@ -79,7 +80,7 @@ void Spreader::send_group(Instant now, const Job& job, Group& group) {
   for (const Subscriber* subscriber : group.seated) {
     relay.busy_until = std::max(relay.busy_until, now) +
                        relay.offer.capacity.time_for(static_cast<double>(job.packet_bytes));
-    const Duration wait = to_relay + relay.offer.queue + (relay.busy_until - now);
+    const Duration wait = to_relay + relay.wait(now);
     plan_.arrivals.push_back({subscriber, relay.peer, wait + from_ms(*relay.path_ms(subscriber->peer)),
                               relay_loss + subscriber->loss});
   }
@@ -150,13 +151,14 @@ void Spreader::form_groups(Instant now, const Job& job, FrameSoFar& frame) {
   size_t extra_groups = count;
   for (const Subscriber* subscriber : relayed_) {
     if (served_as_relay(subscriber)) continue;
-    if (join_group(job, *subscriber, quota) || join_group(job, *subscriber, kMaxGroupSize)) continue;
+    if (join_group(now, job, *subscriber, quota) || join_group(now, job, *subscriber, kMaxGroupSize))
+      continue;
     // None of those drawn suits it. Another relay pays only if others are still to be placed.
     const bool pays = !subscriber->direct && subscriber != relayed_.back();
     if (extra_groups > 0 && (pays || needs_another_path(job, *subscriber))) {
       --extra_groups;
       add_group(now, job, {&subscriber, 1}, quota, frame);
-      if (join_group(job, *subscriber, kMaxGroupSize)) continue;
+      if (join_group(now, job, *subscriber, kMaxGroupSize)) continue;
     }
     direct_.push_back(subscriber);
   }
@@ -224,7 +226,15 @@ bool Spreader::too_far_round(const Job& job, const Subscriber& subscriber, const
   return from_ms(path_ms) - subscriber.hop > std::max(longest_detour, kCostOfAnyRelay);
 }
 
-bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t quota) {
+// The frame would be late through the relay's queue, and in time if this node sent it itself, which it can.
+bool Spreader::too_long_a_queue(Instant now, const Job& job, const Subscriber& subscriber,
+                                const Relay& relay) const {
+  const Duration spare = subscriber.leeway() - job.lateness;
+  const Duration added = from_ms(*relay.path_ms(subscriber.peer)) + relay.wait(now) - subscriber.hop;
+  return added > spare && job.backlog + kArrivalMargin < spare && context_.uplink.utilisation < kFullAbove;
+}
+
+bool Spreader::join_group(Instant now, const Job& job, const Subscriber& subscriber, size_t quota) {
   const bool walled = context_.mesh.reach(subscriber.peer) == Reach::symmetric;
   Group* best = nullptr;
   float best_ms = 0;
@@ -235,7 +245,10 @@ bool Spreader::join_group(const Job& job, const Subscriber& subscriber, size_t q
     best = &group;
     best_ms = *path_ms;
   }
-  if (!best || (context_.tuning.delay_aware && too_far_round(job, subscriber, *best->relay))) return false;
+  if (!best) return false;
+  const bool too_slow =
+      too_far_round(job, subscriber, *best->relay) || too_long_a_queue(now, job, subscriber, *best->relay);
+  if (too_slow && context_.tuning.delay_aware) return false;
 
   Send& send = best->send;
   if (send.seats.empty()) {

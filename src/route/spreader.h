@@ -72,7 +72,8 @@ class Spreader {
   bool kept_for_the_walled(const Relay& relay) const;
   double fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool too_far_round(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
-  bool join_group(const Job& job, const Subscriber& subscriber, size_t quota);
+  bool too_long_a_queue(Instant now, const Job& job, const Subscriber& subscriber, const Relay& relay) const;
+  bool join_group(Instant now, const Job& job, const Subscriber& subscriber, size_t quota);
   void send_group(Instant now, const Job& job, Group& group);
   Duration wait_here(const Job& job) const;
 
