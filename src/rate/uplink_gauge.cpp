@@ -20,8 +20,6 @@ constexpr double kUsableShare = 0.96;
 constexpr double kTrustedShare = 0.91;
 // With no cap, the user has not offered the whole link.
 constexpr double kSpareShare = 0.7;
-// And the best of many trains finds the worst of their errors, which came to 15% on young links.
-constexpr double kLeastRiseWithoutCap = 1.1;
 // A train understates, so one that proves this much of the cap restores it.
 constexpr double kNearCap = 0.85;
 
@@ -202,7 +200,7 @@ void UplinkGauge::raise(Rate proven) {
   // A guess that left no queue may still be a hair too high, so the first train takes over from a little
   // lower.
   if (std::exchange(guessed_, false) && measured_) measured_ = *measured_ * kTrustedShare;
-  if (!measured_ || proven <= *measured_ * (cap_ ? 1 : kLeastRiseWithoutCap)) return;
+  if (!measured_ || proven <= *measured_) return;
   measured_ = std::min(proven, cap_.value_or(kMostWithoutCap));
   if (cap_ && proven > *cap_ * kNearCap && proven * kNearCap > overrun_at_) measured_.reset();
 }
