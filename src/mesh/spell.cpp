@@ -95,7 +95,8 @@ OffsetRange Spell::range(const OffsetRange& known) const {
   range.low = std::max(safer.low, proven.low);
   range.least_drift = safer.least_drift;
   range.high = std::min(range.high, proven.high);
-  return range;
+  // Ends that cross show that something assumed is false.
+  return range.low < range.high && range.least_drift < range.most_drift ? range : proven;
 }
 
 }  // namespace tidemesh
