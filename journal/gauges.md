@@ -35,6 +35,32 @@ recovered, 18 were back at their caps, and after two seconds, 22 to 25.
 Every one of the gauge's false alarms was an event that touched all links at once, which is just what it looks for: a
 healed cut, a move, a host that stalls. Its second line of defence is that sending less must help, or the cut is undone.
 
+## A link that shrinks while it is idle
+Chaos broke a cap in two seeds of a thousand, which looked like bad luck. In both, a link had shrunk untold while it carried only control traffic, and load came over 10 s later.
+So we made 179 small meetings in which just that happens: a third of the peers shrink to 0.4-8 Mbit/s, and 11 s later cameras start or relays crash. **51 broke a cap, by up to 21 times.**
+No quicker gauge could help, since a second's worth has gone before the first report is back.
+
+Two designs were weighed. A window of bytes that only recent proof can open would hold by construction. But it stalls every idle relay that is suddenly needed, and traffic that it has smoothed proves
+ever less. We did not build it. **Scouts** cost 11 kbit/s on idle nodes, and never hold a frame back: three datagrams every 3.5 s, and longer and shorter trains if those are slow.
+
+| version | break a cap, of 179 | what it taught |
+| --- | --- | --- |
+| none | 51 | |
+| two trains must agree on a rate | 9 | but it cut healthy links in 19 of 61 harsh meetings: lone tails, jitter, young links |
+| three tails each, and beyond three times the jitter | 12 | no false cut in those 61 |
+| a second train lost whole counts as overflow | 14 | false cuts again, where the true rate overflows a 10 ms buffer too; so only for short trains |
+| waits for distant peers; its tails are kept from the queue sensor | **10** | the gauge had been answering the scout's own queue, with a far worse estimate |
+
+Of those ten, six have buffers of 10 ms, three are over by 2.2% or less, and one by 18%. The first scout had to wait 1.5 s: links that opened behind it cost a clock its margin. So a node that
+restarts behind a shrunken link (seeds 20517 and 41293) is not helped. Upload per useful byte rose by 0.002 in `quick/daily-call` and `quick/uneven-call`, and by 0.008 in `small-call`.
+
+The same set found a link of 440 kbit/s that was sent 23 Mbit/s for good. It lost so much that no report of loss arrived, and its full buffer passed for a longer path. Loss that is unknown is now taken to be as it was.
+
+## False alarms in harsh meetings
+Looking for the source of false [news](steadiness.md), we found fibre links offering a tenth of their upload. In meetings with no event at all, the gauge cut some healthy link in 31 of 44 that had heavy loss in runs,
+and in 30 of 56 that had 20 ms of jitter. Its idea of jitter was the least reading, which is near zero at any jitter; it is now the median step between samples. And loss with no queue must last a second, as on downlinks.
+In 61 of the worst meetings, the lowest rate went from 244 to 258 kbit/s. Some false cuts remain with 10% loss in runs and 20 ms of jitter together.
+
 ## Downlinks
 The first version raised its allowance by 20% a second after signs of room. That never flapped, but cameras took 12 s to
 come back in `short-downlinks.toml`, and promise 3 allows 5. Now the receiver asks for padding, and two bursts that arrive
@@ -51,8 +77,8 @@ during either shrink. No promise broke, and rates were those of a meeting with 7
 
 A whole meeting showed what the model had not: **trains can overstate.** They rest on each link's least delay, and links that open
 while everybody is sending trains set theirs up to 2 ms too high. A 3 ms train "proved" 15.1 Mbit/s on a link of 12. No tail now counts
-as shorter than 4.5 ms, which brought the worst to 14.3. The median tail would cure the rest, but by our arithmetic jitter would then keep
-a recovered link from ever proving its cap. A node that never fills its link also never learns that it has shrunk, which does no harm.
+as shorter than 4.5 ms, which brought the worst to 14.3. A node with no cap now goes by the median tail. One with a cap cannot, since by our arithmetic jitter would then keep
+a recovered link from ever proving it. A node that never fills its link also never learns that it has shrunk, which does no harm.
 
 ## Not tested
 Real shapers with burst allowances, Wi-Fi aggregation, and sharing a link with TCP.

@@ -81,6 +81,19 @@ The ceiling now stops at a third of the uplink, and is not announced.
 These gained nothing that showed through the noise, in two to five runs each: batches three and four times as long; longer time slices; giving up parity at a shorter wait;
 switching the uplink's gauge off, in case it took stalls for queues; and a higher priority for the strong nodes.
 
+## A load that comes back
+
+At 600 peers, hosts that could not carry full rate [swung every 25 s](real-runs.md). 62 real processes on five cores do the same. At cut rates nobody is late, so every ceiling lifts, and nothing warns of the edge.
+Lifting more slowly only lengthens the period. So a node remembers the load at which it became late *again*, and stays a fifth under it. The first spell cannot count, since the rush of joining looks the same.
+
+| pairs of runs, side by side | before: on time; rises taken back | after |
+| --- | --- | --- |
+| 70 peers, 80 s, a hold of 60 s | 93.4%; one | 98.0%; one |
+| 62 peers, 130 s, a hold of 60 s | 96.4%; six | 98.4%; two |
+| 62 peers, 100 s, **a hold of 300 s** | 96.4%; five | 98.5%; one, then 139 kbit/s from 30 s to the end |
+
+That one rise still breaks promise 4, and the mean rate is lower, 135 against 176 kbit/s. It was not run at 600.
+
 ## A late node could break its cap
 
 One overloaded real run had [a breach that was not traced](real-runs.md). The pacer leaves 2% of the cap, and one datagram, for a burst. But a node that loses its core between stamping a burst and sending it

@@ -178,7 +178,7 @@ None played a late frame.
 | | 60 s, one host cut off for 6 s and another killed | 3.4 | 4.7-6.7 | 95.8% | 198 | 65 | 2.0 |
 
 The first two were [a storm of false verdicts](false-verdicts.md), which is mended. In the third, rates were cut from 9 to 21 s, and then the hosts carried full rate.
-The last three show a fault that is **not** mended. Those hosts could not carry full rate, and the meeting swung with a period of 25 s: the [ceiling](late-nodes.md) cut rates to
+The last three show a fault that was [mended later, in part](late-nodes.md#a-load-that-comes-back). Those hosts could not carry full rate, and the meeting swung with a period of 25 s: the [ceiling](late-nodes.md) cut rates to
 150-250 kbit/s, where over 99% of frames were played, then lifted, and for four seconds a fifth to two fifths were missed. A ceiling that has had to come back should rise far more slowly the next time, as a target does.
 Between the last two sets, the threshold for an overrun was also lowered, so their difference is not the hosts' alone.
 

@@ -43,7 +43,7 @@ Three seeds offered more than a link that had shrunk untold could carry, over 10
 - **20517 still breaks it.** A node restarts with an empty disk behind such a link, and believes its cap. With 20 ms of jitter the queue takes 0.4 s to show, and by then a second's worth has gone.
   Only a slow start could prevent that, and it would slow every failover. We did not try it.
 
-## Results
+## Results of resting
 **We hoped for steadiness by construction, and did not get it.** Of the 27 seeds that we had studied, 13 still broke it. On 450 fresh ones (41001 to 41450) the count went only from 14 to 11, and one
 offered 4% over a cap of 441 kbit/s (41293, not traced), where none had before. All but one of the 11 are harsh seeds, and they serve half of their pairs or fewer. In those that we traced earlier, gauges and links come and go,
 which is news too, or the price stays far off for long enough to be followed. Ignoring that would keep promise 4 by giving up promise 3.
@@ -62,3 +62,34 @@ The gain is in meetings that work. Simulated:
 - `long-loop` on seed 1 has one pair at 97.0%. That viewer and a gateway hand the stream to each other every 3 s, which we saw and did not cure.
 - It also serves fewer pairs than it did (0.52 against 0.74), since each misses about 2% of its frames in the untold shrink, right at the line. Part of that is a higher first price, now that slack is slow to fall.
 - **Against the best fixed rate,** on three seeds of `quick/cameras-together`: 310, 330 and 290 kbit/s keep promise 3 and 10 more does not. Prices chose 280, 283 and 276, which is 86 to 95%.
+
+## A target that is still
+Chaos hides the trouble, since most of its seeds are never quiet for 10 s. So we took the 286 smaller seeds from 70001 on that serve under 80% of their pairs, and struck out their events. **61 were unsteady.**
+Their traces showed three causes.
+
+- Each jump began another 5 s of following, so a price that slid was followed for ever. One camera went from 1,500 to 244 kbit/s in 27 s, its load never falling with its rate.
+- News came from anywhere in the stream's tree, and in a harsh meeting there is always some. Much of it was [the gauge's false alarms](gauges.md#false-alarms-in-harsh-meetings).
+- A price that rests on one uplink steps cleanly by half as routes rearrange, and such a step woke the target.
+
+Now news counts only from the bottleneck that sets the price, and 8 s after it the target is *still*. Rises are what we gave up, since no promise needs one. Counted on those 61, which flatters any change a little:
+
+| version | unsteady |
+| --- | --- |
+| only reshuffled, by the first scouts | 49 |
+| the gauge's false alarms cured | 42 |
+| still after 8 s; a fall of a third wakes it, after a wait that grows with the price's past wander | 10 (11 of all 286) |
+| ... with no regard to wander, which is simpler | 12 |
+| ... or a fall of a quarter, or of a sixth | 11, 14 |
+| a fall of a quarter, no wander, and any price over the ceiling wakes it in 5 s | 20 |
+| **only a return to a former rest does, and one uplink's price heeds its relays' news** (nearly as kept) | **15** |
+| ... and a last chance to rise just before it is still | 20: the price depends on the rate after all, and such rises were taken back |
+| ... and one uplink's price follows a fall of 30% in load, not 40% | 24 |
+
+A step of 16% for news, not 8%, changed next to nothing. The return to a former rest is there for a cut that heals, which makes no news if its relays were dismissed meanwhile.
+The relays' news is there for `many-bottlenecks`: when a region shrank, a stand-in's own load rose by half while its price was held, and its cameras missed 2.6%.
+
+**On fresh seeds, 80001 to 81000, 20 are unsteady, where at least 42 were before.** One breaks a cap, by 15%, with a told change on top of an untold one. Of the 206 seeds that we ran both ways, 70 break promise 3, against 68.
+Nine of the 20 followed a large fall that made no news, two stopped a camera for lack of room and started it again, and the rest had news with no change behind it. None serves over 70% of its pairs.
+
+It is still not steadiness by construction, and we think that cannot be had: from inside, a route that doubles an uplink's load looks just like an untold change. For the same reason the old speed without news (0.3 s down, 2 s up) was not restored.
+Quicker waking is just what these counts argue against.
