@@ -37,7 +37,7 @@ healed cut, a move, a host that stalls. Its second line of defence is that sendi
 
 ## A link that shrinks while it is idle
 Chaos broke a cap in two seeds of a thousand, which looked like bad luck. In both, a link had shrunk untold while it carried only control traffic, and load came over 10 s later.
-So we made 179 small meetings in which just that happens: a third of the peers shrink to 0.4-8 Mbit/s, and 11 s later cameras start or relays crash. **51 broke a cap, by up to 21 times.**
+So we made 179 small meetings in which just that happens: a third of the peers shrink to 0.4-8 Mbit/s, and 11 s later cameras start or relays crash. **51 broke a cap, by up to 22 times.**
 No quicker gauge could help, since a second's worth has gone before the first report is back.
 
 Two designs were weighed. A window of bytes that only recent proof can open would hold by construction. But it stalls every idle relay that is suddenly needed, and traffic that it has smoothed proves
@@ -59,7 +59,7 @@ The same set found a link of 440 kbit/s that was sent 23 Mbit/s for good. It los
 ## False alarms in harsh meetings
 Looking for the source of false [news](steadiness.md), we found fibre links offering a tenth of their upload. In meetings with no event at all, the gauge cut some healthy link in 31 of 44 that had heavy loss in runs,
 and in 30 of 56 that had 20 ms of jitter. Its idea of jitter was the least reading, which is near zero at any jitter; it is now the median step between samples. And loss with no queue must last a second, as on downlinks.
-In 61 of the worst meetings, the lowest rate went from 244 to 258 kbit/s. Some false cuts remain with 10% loss in runs and 20 ms of jitter together.
+In 61 of the worst meetings, the lowest rate went from 249 to 258 kbit/s. Some false cuts remain with 10% loss in runs and 20 ms of jitter together.
 
 ## Downlinks
 The first version raised its allowance by 20% a second after signs of room. That never flapped, but cameras took 12 s to

@@ -89,7 +89,7 @@ A step of 16% for news, not 8%, changed next to nothing. The return to a former 
 The relays' news is there for `many-bottlenecks`: when a region shrank, a stand-in's own load rose by half while its price was held, and its cameras missed 2.6%.
 
 **On fresh seeds, 80001 to 81000, 20 are unsteady, where at least 42 were before.** One breaks a cap, by 15%, with a told change on top of an untold one. Of the 206 seeds that we ran both ways, 70 break promise 3, against 68.
-Nine of the 20 followed a large fall that made no news, two stopped a camera for lack of room and started it again, and the rest had news with no change behind it. None serves over 70% of its pairs.
+About nine of the 20 followed a large fall that made no news, two stopped a camera for lack of room and started it again, and the rest had news with no change behind it. None serves over 70% of its pairs.
 
 It is still not steadiness by construction, and we think that cannot be had: from inside, a route that doubles an uplink's load looks just like an untold change. For the same reason the old speed without news (0.3 s down, 2 s up) was not restored.
 Quicker waking is just what these counts argue against.
