@@ -28,7 +28,7 @@ Now a viewer tells its upstream at the first proof, which then sends it nothing 
 On the same four seeds, 99.72 to 99.83% of frames are on time and only the liar's own pairs break a promise, which the test now demands.
 
 A refusal covers only the one who sent it, so each new gateway had to find the liar out for itself: one did, 14 s after the lies began. A source now stops using a relay altogether once two of its
-trunks have refused it. A gateway does not, because its viewers may be blaming an honest relay for a lie that the gateway passed on.
+trunks, of its camera or its speech, have refused it. A gateway does not, because its viewers may be blaming an honest relay for a lie that the gateway passed on.
 
 A source that first chose the liar 12 s late had heard nothing against it, and spoilt more frames. So a gateway that shuns a relay now tells all its sources, and they remember it whether or not they use it yet.
 

@@ -52,6 +52,8 @@ passes within 0.7 s. After three minutes it is within 1.6 s.
   3 to 8 s to be accepted everywhere. The door now tells of earlier runs first, and it takes under 1.5 s.
 - **Always keeping the best three anchors** had nearly everybody announce again 10 s after joining: 30 kbit/s a member for 7 s among 200, against 4.5 now that working anchors stay.
 - **Knocks went ahead of keep-alives.** On a very slow uplink that is a livelock: links lapse, which calls for more knocks. They now take turns, and knocks that can wait do.
+- **A walled member waited for all its links to go down** before it found open members that had restarted, and then greeted one at a time. Its test passed on its own seed, and missed 1.5 s on 9 of 16 others.
+  It now knocks wherever a link falls silent, and greets every stranger who answers there: 0.9 s on average, and one of the 16 at 1.8 s.
 
 ## What is left
 - Joining costs grow with the meeting, as each member must fetch about 130 bytes for each other. Beyond a few thousand the directory should be partial.

@@ -2,12 +2,38 @@
 
 **Decision:** each link keeps *bounds* on its clock offset, not an estimate with a variance, and its uncertainty is whatever the bounds cannot rule out.
 
+[The argument](#the-argument) is the design as it stands. From [The first method](#the-first-method) on, this is the story of how it got there, and of [why that method was replaced](#two-floors-of-different-paths).
+
 ## The problem
 "Never late" is an absolute promise, and a frame's age is known only through clock offsets. Every millisecond of uncertainty comes off the deadline, so it should be about
 1 ms; but it must hold under drift of 2,000 ppm between two clocks, and under a queue of half a second one way, which moves a naive estimate by 250 ms.
 A Kalman filter was considered and not built: a standing queue is not noise, and a filter that sees it for long enough believes it.
 
-## The method (`mesh/link_clock.h`)
+## The argument
+A frame is late only if the low end of its source's offset is too high. That is the sum of the low ends along its chain of links. Lopsided last miles cancel along the chain, but for half the
+difference between the source's and the viewer's: 5 ms at most, which is taken off once. So it is enough that each link's low end is true.
+
+**What is proved** (`mesh/corridor.h`, and its test). Against time the offset is a straight line. Every timing in lies above it and every timing out below it, each by its own delay.
+*If no round trip was shorter than R,* the line keeps R/2 from both. The lines that do so give a range for the offset and the drift. That holds under any queues, any loss and any changes of path, and no estimate is fed back.
+
+**What cannot be.** Only R = 0 is certain. Take any run, make the path x shorter each way, put a standing queue of 2x on the way in, and move one clock by x: every timing reads the same.
+So a proof costs half the round trip. A pair 75 ms apart would lose 75 of its 144 ms and play nothing, while promise 3 wants 98% up to 90 ms. **No design keeps both promises without assuming something.**
+Nor is jitter bounded: n timings all miss the floor by x of its range J with a chance of (1 - x/J)^n, which is never zero.
+
+**What is assumed** (`mesh/spell.h`) is therefore one number, R. It is the shortest round trip seen in a *spell* of unchanged path, less an allowance. Each way in which that can be too long has its guard:
+
+| the shortest round trip holds | guard |
+| --- | --- |
+| a queue older than the spell | R is 0 until both ends have [vouched](#guilty-until-vouched-for) for empty last miles. The size of a queue is never guessed. |
+| a full datagram's time on a slow line | Timings ride on small datagrams too. |
+| jitter | The allowance falls with the number of timings *that came near the floor*. |
+| one way timed on a shorter path than the other | Two witnesses take round trips in turn, and the range must suit both. A round trip shorter than R ends the spell. |
+
+**Between spells** (`mesh/link_clock.h`) the offset cannot jump, so the last range is carried on at its own drift until the new spell is surer. If the two disagree, the claim covers both.
+
+## The first method
+Its least delays live on in `mesh/delay_floors.h`, where they measure queues. No deadline rests on them now.
+
 1. Nothing arrives before it is sent. So each timing in bounds the offset from above, and each timing out from below. The tightest two are kept.
 2. They loosen as time passes, by as much as the drift is in doubt. The drift is bounded in turn by comparing readings far apart.
 3. The offset is their middle. Their gap, less the least gap ever seen, is what queues may have added, and half of that is the uncertainty.
@@ -75,7 +101,7 @@ shrinking links, floods and changing last miles. Of its first 500, 18 had a nega
 - A node's links share its last mile. A link that has been open at a moment when that was empty can see any later queue, so only those are heeded (`mesh/last_mile.h`).
   The chain starts at the node's first link, which opens before it has sent anything much.
 - A timing never says "no queue" until such a link has seen the last mile empty since this link opened. Lateness of the news then costs time, and not truth.
-- A link is vouched for once both ends have said so for 250 ms, and it has a fresh timing each way. That takes about half a second. If a queue still stands after 2 s, only its size is claimed.
+- A link is vouched for once both ends have said so for 250 ms, and it has a fresh timing each way. That takes about half a second. If a queue still stood after 2 s, only its size was claimed, which [proved unsound](#two-floors-of-different-paths).
 - Others' traffic cannot be seen, but a queue of it that stands still is full, and drops. So no first link is trusted while a fifth is lost, or a twenty-fifth in a flood.
 
 This replaced the hidden queue's own book-keeping, the handshake's queue field and the rule for floods older than the node. `link_clock` is no shorter for it, as I had hoped it would be.
@@ -109,11 +135,46 @@ the reading that the viewer already had, so that sure reading gave way, and fram
 2. **Do not move until the new link can be used.** While a new upstream's doubt would leave no frame playable, it does not count as live, and the old one stays. No claim about any clock changes. Both seeds now keep promise 2,
    and the first keeps promise 3.
 
+## Two floors of different paths
+The generator of small meetings was lost, so it was written again and kept: `chaos --clocks`. It is harsher than the old one, and of its first 1,500 seeds 44 had a negative margin, down to -13 ms, and two played late.
+Every timing of those runs was written out with the true offset, 105,000 links in all, so that a variant could be judged in seconds.
+
+**The eight worst were one story.** The least delay in and the least delay out were kept apart, and could come from different moments. If a last mile was shorter for a while and only one way saw it,
+because the other was queued or had no timing just then, their middle was out by half the difference. The rules for undoing that had holes, and the wrong middle then gave a wrong drift, which kept it wrong.
+
+Each row replays the same timings. It counts the runs in which any link, used or not, had its low end too high by that much. A frame has 0.6 ms in hand.
+
+| | over 0.6 ms | over 2 ms | over 5 ms | worst |
+| --- | --- | --- | --- | --- |
+| the first method | 147 | 29 | 12 | 14 ms |
+| keep its last reading that both ways confirmed | 101 | 12 | 1 | 5 ms |
+| run a young copy beside it, to take over on a new path | 292 | 39 | 2 | 12 ms |
+| a corridor, doubted by how far its fourth lowest timing lies | 183 | 46 | 5 | 34 ms |
+| a corridor with two witnesses | 131 | 23 | 2 | 10 ms |
+| *with timings on small datagrams too:* the first method | 99 | 23 | 3 | |
+| two witnesses, counting only timings near the floor, and spells that end when contradicted | 20 | 3 | 0 | 2.7 ms |
+| **and half as much allowance again at the low end** | **9** | **0** | **0** | |
+
+- **Patching kept the fault.** Whatever was built on the first method inherited floors that had been shifted and unshifted, and a drift that fed on itself.
+- **A young copy believes too easily.** It made every link as gullible as a new one, every 3 s.
+- **Doubt from the timings' own spread fails at the newest end.** There a corridor tilts to meet a lone low timing, and all looks well. A second witness has not seen it.
+- **Keeping the surest reading so far picks the unluckiest.** Within a spell the range is now always worked out afresh.
+- **A third of the errors were no queue at all.** Every timing in rode on a full datagram, which takes 10 ms at 1 Mbit/s, and every timing out on a small one.
+- **Claiming only a queue's size was a judgement, like the one above.** Seed 60335 went to -10 ms again: a flooded downlink held 100 ms, of which its links could see 40. Taking it out cost the small meetings 0.3% of `served_pairs`.
+- **Two new nodes waited 3 s to be vouched for.** Their four unknown queues of 100 ms added up to a full last mile, and then they waited for a timing each way that nobody asked for. Two people 71 ms apart,
+  one of whom restarts (seed 90066), broke promise 3 on 9 of 24 seeds, and now on none.
+- **A floor that was too low looked like a queue for good,** on all of a node's links at once. The offset now shows which floor is wrong.
+
+RESULTS
+
+**Tried and left out.** Letting a sure reading of a source's clock stand against a vague one, unless they cannot both be true, changed neither the margins nor `on_time` in 1,500 small meetings. The cautious rule stays.
+Ignoring a timing out while the way in is queued was no safer. A longer wait before trusting a later spell, 2 s for 1, was no safer either.
+
 ## What is left
-- The bound is tested, not proven. Its allowance for jitter is statistical, and it takes the least round trip ever seen for the path's own.
-- The negative margins that remain, where traced, are of three kinds. A last mile changes its length while a queue hides one direction, or under 20 ms of jitter, so that one way is
-  timed on the long path and the other on the short. Or a buffer is so shallow, 10 ms, that a full one passes for jitter. Or a downlink is so slow that a timing's own time on it
-  is a lopsided delay, for which only a source allows (30107).
+- R is an assumption, as it must be. What still gets past it is a path that shortens by less than the drift's doubt, or by less than heavy jitter, while the other way is not timed on it. The errors seen are under 2 ms a link.
+- A downlink so slow that even a small timing's time on it counts is not allowed for. At 300 kbit/s that is 0.9 ms, of the 0.8 ms that a frame and its last link have in hand.
+- A new link whose last mile is never calm for 250 ms stays at half its round trip.
 - If every link that has seen a node's last mile empty is lost, or takes two full queues for a longer path, the eldest of the others is trusted in their place.
 - Somebody else's traffic that is older than the node, keeps a queue standing and drops less than a fifth looks just like a lopsided last mile. It can make frames late by half of that queue.
 - After a suspend that stops the clock, the offset is stale until the next timing arrives. The daemon uses a clock that keeps counting.
+- The clock's unit tests pass on their own seed. Over 24 seeds of their network they miss a limit on uncertainty 19 times, where the first method did 11 times, and the newest of them is 0.5 ms or more too sure twice.

@@ -12,7 +12,7 @@ constexpr double kRoundingMs = 0.2;
 constexpr double kLaterCalmMs = 1000;
 // A spell that contradicts the earlier ones for this long is of a new route, with a lopsidedness of its own.
 constexpr double kOverrulesAfterMs = 10'000;
-// A range this wide calls for more timings. At 2 ms, idle links missed the tests' limits twice as often.
+// A range this wide calls for more timings. At 2 ms, idle links missed the tests' limits more often.
 constexpr double kVagueMs = 1.6;
 constexpr Duration kVagueness = 2s;
 

@@ -12,8 +12,7 @@ namespace {
 constexpr double kJitterAllowance = 12;
 // A few timings that agree may all have met the same queue: this much, over the cube of their number.
 constexpr double kFirstQueueMs = 200;
-// Only the low end of a range can make a frame late. This halves the links that were wrong there, for 0.05
-// ms.
+// Only the low end of a range can make a frame late. Half of the links that were wrong there no longer are.
 constexpr double kLowEndCaution = 1.5;
 constexpr double kHighEndCaution = 0.7;
 constexpr double kLeastLuckMs = 0.1;
