@@ -139,7 +139,7 @@ the reading that the viewer already had, so that sure reading gave way, and fram
 The generator of small meetings was lost, so it was written again and kept: `chaos --clocks`. It is harsher than the old one, and of its first 1,500 seeds 44 had a negative margin, down to -13 ms, and two played late.
 Every timing of those runs was written out with the true offset, 105,000 links in all, so that a variant could be judged in seconds.
 
-**The eight worst were one story.** The least delay in and the least delay out were kept apart, and could come from different moments. If a last mile was shorter for a while and only one way saw it,
+**The worst were one story.** The least delay in and the least delay out were kept apart, and could come from different moments. If a last mile was shorter for a while and only one way saw it,
 because the other was queued or had no timing just then, their middle was out by half the difference. The rules for undoing that had holes, and the wrong middle then gave a wrong drift, which kept it wrong.
 
 Each row replays the same timings. It counts the runs in which any link, used or not, had its low end too high by that much. A frame has 0.6 ms in hand.
@@ -159,19 +159,34 @@ Each row replays the same timings. It counts the runs in which any link, used or
 - **A young copy believes too easily.** It made every link as gullible as a new one, every 3 s.
 - **Doubt from the timings' own spread fails at the newest end.** There a corridor tilts to meet a lone low timing, and all looks well. A second witness has not seen it.
 - **Keeping the surest reading so far picks the unluckiest.** Within a spell the range is now always worked out afresh.
-- **A third of the errors were no queue at all.** Every timing in rode on a full datagram, which takes 10 ms at 1 Mbit/s, and every timing out on a small one.
+- **A third of the errors over 0.6 ms were no queue at all.** Every timing in rode on a full datagram, which takes 10 ms at 1 Mbit/s, and every timing out on a small one.
 - **Claiming only a queue's size was a judgement, like the one above.** Seed 60335 went to -10 ms again: a flooded downlink held 100 ms, of which its links could see 40. Taking it out cost the small meetings 0.3% of `served_pairs`.
 - **Two new nodes waited 3 s to be vouched for.** Their four unknown queues of 100 ms added up to a full last mile, and then they waited for a timing each way that nobody asked for. Two people 71 ms apart,
   one of whom restarts (seed 90066), broke promise 3 on 9 of 24 seeds, and now on none.
 - **A floor that was too low looked like a queue for good,** on all of a node's links at once. The offset now shows which floor is wrong.
 
-RESULTS
+**Whole meetings,** on seeds not looked at before. Each cell is at 8ba723d, then at bbe99de.
+
+| | played late | negative margin | least margin, ms | `served_pairs` | `on_time` | broke promise 3 or 4 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `chaos --clocks`, 10001-12000 | 2, **0** | 43, **0** | -9.18, +0.27 | 0.448, 0.448 | 0.953, 0.950 | 178, 175 |
+| `chaos`, 91001-91200 | 0, 0 | 0, 0 | +0.14, +0.67 | 0.736, 0.743 | 0.971, 0.970 | 24, 25 |
+| all 28 of `quick/` and `nasty/`, seed 2 | 0, 0 | | | 0.925, 0.918 | 0.9966, 0.9964 | 1, 2 |
+| `nasty/lopsided`, seeds 2-6 | 0, 0 | | | 0.860, **0.824** | 0.9941, 0.9934 | 1, 1 |
+| `quick/no-room`, seeds 2-6 | 0, 0 | | | 0.004, 0.003 | 0.973, **0.968** | 0, 0 |
+| `quick/long-loop`, seeds 2-6 | 0, 0 | | | 0.478, 0.511 | 0.980, 0.981 | 0, 1 |
+
+`lopsided` is worse on four of its five seeds, by 2 to 8 points, so that is hardly luck. Why it and `no-room` are was not found. It is not the queue's size: with and without that claim, four seeds of each gave the same figures.
+A settled link of `quick/daily-call` now takes 0.69 ms more than the truth off the deadline at the median, where it took 0.54.
+**Two negative margins are known to remain:** -0.18 ms in one of 1,500 other clock seeds (3313), where 38 had one, and -0.82 ms in chaos seed 70109.
 
 **Tried and left out.** Letting a sure reading of a source's clock stand against a vague one, unless they cannot both be true, changed neither the margins nor `on_time` in 1,500 small meetings. The cautious rule stays.
 Ignoring a timing out while the way in is queued was no safer. A longer wait before trusting a later spell, 2 s for 1, was no safer either.
 
 ## What is left
-- R is an assumption, as it must be. What still gets past it is a path that shortens by less than the drift's doubt, or by less than heavy jitter, while the other way is not timed on it. The errors seen are under 2 ms a link.
+- R is an assumption, as it must be. What still gets past it is a path that shortens by less than the drift's doubt, or by less than heavy jitter, while the other way is not timed on it. The errors seen are under 3 ms a link.
+  In 70109 a last mile turns 6 ms shorter for moments under 20 ms of jitter, and both witnesses time it only on the way out. The spell ends half a second later, but carries that error on.
+  Carrying the range from a second before its end would mend the second half of that, and was not tried.
 - A downlink so slow that even a small timing's time on it counts is not allowed for. At 300 kbit/s that is 0.9 ms, of the 0.8 ms that a frame and its last link have in hand.
 - A new link whose last mile is never calm for 250 ms stays at half its round trip.
 - If every link that has seen a node's last mile empty is lost, or takes two full queues for a longer path, the eldest of the others is trusted in their place.
