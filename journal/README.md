@@ -53,6 +53,7 @@ All the entries follow, by subject.
 - [generation-size](generation-size.md): why a generation is one frame.
 - [repair](repair.md): parity, requests and mixes, and who gets which.
 - [last-moment](last-moment.md): why a late request beats parity, and how a gateway tells a false alarm.
+- [wasted-rounds](wasted-rounds.md): viewers who had time to ask and did not use it, and what else the audit was missing frames to.
 - [guardians](guardians.md): coding across all of a viewer's streams, for those with no time to ask.
 - [parity-budget](parity-budget.md): who gets parity when uplinks or downlinks are short.
 - [overload](overload.md): three ways in which repair ate the network.
