@@ -12,6 +12,7 @@ namespace {
 // A healthy daemon's datagrams wait 1 or 2 ms. With 5 here, hosts that could just keep up had their rates
 // cut, and played 97.5% of frames where they had played 99.9%.
 constexpr double kBearableMs = 9;
+constexpr double kStallingMs = 13;
 // Well before that it gives up what it can do without.
 constexpr double kPressedFromMs = 1.8;
 constexpr double kPressedToMs = 5.4;
@@ -51,6 +52,7 @@ void CpuGauge::update(Rate upload, Rate uplink) {
   std::shift_right(means_ms_.begin(), means_ms_.end(), 1);
   means_ms_.front() = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
   const double mean_ms = *median(std::vector(means_ms_.begin(), means_ms_.end()));
+  stall_ = from_ms(mean_ms * ramp(mean_ms, kBearableMs, kStallingMs));
   const double least_ms = overrun_ ? kOverrunMs : wary_for_ > 0 ? kWaryMs : 0;
   wary_for_ = std::clamp(wary_for_ + (std::exchange(overrun_, false) ? kWaryPerOverrun : -1), 0, kMostWary);
   late_ms_ += (std::clamp(mean_ms, least_ms, kLongestMs) - late_ms_) * kBlend;

@@ -24,6 +24,8 @@ class CpuGauge {
   // From 0 to 1: how far it is towards falling behind. Slow to fall, since work that is shed for it would
   // bring it back.
   double pressure() const { return pressure_; }
+  // What datagrams wait for the processor, once that is more than is bearable. Otherwise zero.
+  Duration stall() const { return stall_; }
   // It is far behind.
   bool swamped() const;
 
@@ -35,6 +37,7 @@ class CpuGauge {
   bool overrun_ = false;
   int wary_for_ = 0;  // updates
   double late_ms_ = 0;
+  Duration stall_{};
   double pressure_ = 0;
   std::optional<Rate> ceiling_;
   Relapses relapses_;

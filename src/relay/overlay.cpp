@@ -150,7 +150,7 @@ void Overlay::handle_timeout(Instant now) {
   if (now >= router_.next_wake()) {
     context_.uplink.measure(now);
     router_.set_spare(context_.uplink.spare());
-    router_.set_cpu_pressure(context_.uplink.cpu().pressure());
+    router_.set_cpu(context_.uplink.cpu().pressure(), context_.uplink.cpu().stall());
     router_.handle_timeout(now, context_.uplink.state());
     if (tidying_.due(now)) tidy(now);
     post_letters(now);

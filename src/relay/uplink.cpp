@@ -202,6 +202,7 @@ void Uplink::measure(Instant now) {
 Offer Uplink::state() const {
   Offer offer = load_.offer(std::min(capacity_, cpu_.ceiling().value_or(capacity_)));
   offer.capacity = within_limit(offer.capacity);
+  offer.queue += cpu_.stall();
   return offer;
 }
 

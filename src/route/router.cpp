@@ -134,8 +134,8 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
   if (quarter_.due(now)) renew(now, half);
-  if (half || (tenth && succession_.urgent(pool_.utilisation()))) {
-    succession_.review(now, pool_.utilisation());
+  if (half || (tenth && succession_.urgent())) {
+    succession_.review(now);
   }
   pool_.review(now);
 }
@@ -194,7 +194,7 @@ void Router::denounce(Peer relay) {
 void Router::leave(Instant now) {
   context_.room = Room::leaving;
   set_watched({});
-  succession_.review(now, pool_.utilisation());
+  succession_.review(now);
   duty_.review(now);
 }
 

@@ -33,7 +33,10 @@ class Router {
 
   // What the router cannot measure itself: see RouteContext.
   void set_spare(Rate spare) { context_.spare = spare; }
-  void set_cpu_pressure(double pressure) { context_.cpu_pressure = pressure; }
+  void set_cpu(double pressure, Duration stall) {
+    context_.cpu_pressure = pressure;
+    context_.cpu_stall = stall;
+  }
   void set_ration(double share) { context_.ration = share; }
   void count_upload(StreamId stream, size_t bytes) { route(stream)->bytes_pushed += bytes; }
 
@@ -83,7 +86,7 @@ class Router {
   Subscriptions subscriptions_{context_, watchdog_, gateways_};
   RelayPool pool_{context_};
   Audience audience_{context_, pool_};
-  Succession succession_{context_, gateways_, audience_};
+  Succession succession_{context_, gateways_, pool_, audience_};
   RelayDuty duty_{context_};
   Spreader spreader_{context_, pool_};
   Prices prices_{context_, pool_};

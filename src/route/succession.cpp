@@ -26,6 +26,9 @@ constexpr float kOverloadedBeyondRelays = 0.15f;
 // receivers onto home lines, and missed more (journal/crowded-gateways.md).
 constexpr float kSwampedAbove = 4;
 constexpr float kSwampedBeyondRelays = 0.3f;
+// So is one that waits for a core this much longer than its relays take. With a share of its streams, its
+// region still missed ten times as many frames as before.
+constexpr Duration kStallBeyondRelays = 8ms;
 // Receivers come back as soon as it has room again, so it must first have had plenty for a long time.
 constexpr float kRoomyBelow = 0.5f;
 constexpr Duration kRoomyFor = 10s;
@@ -50,8 +53,8 @@ Rate demand(const StreamRoute& stream) {
 
 }  // namespace
 
-void Succession::review(Instant now, float relays_busy) {
-  judge_room(now, relays_busy);
+void Succession::review(Instant now) {
+  judge_room(now);
   const float load = own_load();
   const std::optional<RunTag> deputy = choose_deputy();
   for (StreamRoute& stream : context_.streams) {
@@ -70,23 +73,23 @@ void Succession::review(Instant now, float relays_busy) {
   advertise(load);
 }
 
-bool Succession::urgent(float relays_busy) const {
-  return context_.leaving() || (!context_.closed() && swamped(relays_busy));
-}
+bool Succession::urgent() const { return context_.leaving() || (!context_.closed() && swamped()); }
 
-bool Succession::swamped(float relays_busy) const {
+bool Succession::swamped() const {
   const float above =
-      context_.closed() ? 1 : kSwampedAbove * std::max(relays_busy + kSwampedBeyondRelays, 1.f);
-  return context_.tuning.yield_when_full && context_.uplink.utilisation > above;
+      context_.closed() ? 1 : kSwampedAbove * std::max(pool_.utilisation() + kSwampedBeyondRelays, 1.f);
+  const bool stalling = pool_.utilisation() > 0 && context_.cpu_stall > pool_.queue() + kStallBeyondRelays;
+  return context_.tuning.yield_when_full && (context_.uplink.utilisation > above || stalling);
 }
 
-void Succession::judge_room(Instant now, float relays_busy) {
+void Succession::judge_room(Instant now) {
   const float utilisation = context_.uplink.utilisation;
   overloaded_ = context_.tuning.yield_when_full &&
-                utilisation > std::max(kOverloadedAbove, relays_busy + kOverloadedBeyondRelays);
-  if (utilisation > kRoomyBelow) busy_at_ = now;
+                utilisation > std::max(kOverloadedAbove, pool_.utilisation() + kOverloadedBeyondRelays);
+  if (utilisation > kRoomyBelow || (context_.room != Room::free && context_.cpu_stall > Duration{}))
+    busy_at_ = now;
   if (context_.leaving()) return;
-  if (swamped(relays_busy)) {
+  if (swamped()) {
     context_.room = Room::swamped;
   } else if (overloaded_ || context_.closed() || kept_for_the_walled()) {
     context_.room = Room::crowded;

@@ -10,13 +10,13 @@ namespace tidemesh {
 // for each, and hands a stream over to merge with another gateway, to even out load, or to leave.
 class Succession {
  public:
-  Succession(RouteContext& context, const Gateways& gateways, Audience& audience)
-      : context_(context), gateways_(gateways), audience_(audience) {}
+  Succession(RouteContext& context, const Gateways& gateways, const RelayPool& pool, Audience& audience)
+      : context_(context), gateways_(gateways), pool_(pool), audience_(audience) {}
 
-  // Call twice a second, and on leaving. `relays_busy` is the utilisation of this node's relays.
-  void review(Instant now, float relays_busy);
+  // Call twice a second, and on leaving.
+  void review(Instant now);
   // Whether the next review should not wait for its turn.
-  bool urgent(float relays_busy) const;
+  bool urgent() const;
 
  private:
   struct Plan {
@@ -24,8 +24,8 @@ class Succession {
     Handover handover = Handover::none;
   };
 
-  bool swamped(float relays_busy) const;
-  void judge_room(Instant now, float relays_busy);
+  bool swamped() const;
+  void judge_room(Instant now);
   Plan plan_for(Instant now, const StreamRoute& stream, float load);
   std::optional<RunTag> choose_deputy() const;
   bool kept_for_the_walled() const;
@@ -40,6 +40,7 @@ class Succession {
 
   RouteContext& context_;
   const Gateways& gateways_;
+  const RelayPool& pool_;
   Audience& audience_;
   Instant shed_at_ = kLongAgo;
   Instant busy_at_ = kLongAgo;

@@ -42,6 +42,16 @@ TEST_F(CpuGaugeTest, WhatWaitedThroughAPauseIsNoPressure) {
   EXPECT_EQ(gauge.pressure(), 0);
 }
 
+TEST_F(CpuGaugeTest, OnlyWaitsThatAreUnbearableAndLastAreAStall) {
+  run_waiting(5s, 6ms);
+  run_waiting(200ms, 8s);
+  EXPECT_EQ(gauge.stall(), 0ms);
+  run_waiting(1s, 17ms);
+  EXPECT_EQ(gauge.stall(), 17ms);
+  run_waiting(1s, 1ms);
+  EXPECT_EQ(gauge.stall(), 0ms);
+}
+
 TEST_F(CpuGaugeTest, AStarvedRelayOffersAboutWhatItCanSendAndAllAgainOnceItHasTheTime) {
   const Rate most = Rate::from_kbps(30'000);
   run(20s, [&] { return from_ms(1 / std::max(1 - upload() / most, 0.01)); });
