@@ -106,6 +106,7 @@ void DelayFloors::tighten(Floor& floor, double apparent_ms) {
   crept_ms_ = raised_ms_ > 0 ? crept_ms_ + sign * (floor.least_ms - least_ms) : 0;
   if (sign * crept_ms_ > 2 * kStepMs + jitter_ms_) {
     shift_both(-std::min(std::abs(std::exchange(crept_ms_, 0)), raised_ms_));
+    shortened_at_ = aged_to_;
     // The fall is known only to within the jitter. The base takes the safe side of that, which is the lower.
     const double doubt_ms = std::min(kStepMs + jitter_ms_, raised_ms_);
     base_ms_ = std::max(base_ms_ - 2 * (doubt_ms - std::exchange(doubted_ms_, doubt_ms)), 0.0);

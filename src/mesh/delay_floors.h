@@ -31,6 +31,8 @@ class DelayFloors {
   Duration base_rtt() const { return from_ms(base_ms_); }
   // What it took for a longer path may be two queues, one each way, which it would then not show.
   bool has_lengthened() const;
+  // When a longer path last turned out to be over. What set out before then took that path, and met no queue.
+  Instant shortened_at() const { return shortened_at_; }
   bool was_lately_full(Instant now) const;  // either end's last mile
 
  private:
@@ -78,6 +80,7 @@ class DelayFloors {
   Instant fall_until_ = kLongAgo;
   Instant relearn_until_ = kLongAgo;
   Instant full_at_ = kLongAgo;
+  Instant shortened_at_ = kLongAgo;
 
   double drift_ = 0;
   double drift_error_ = OffsetRange::kMostDrift;

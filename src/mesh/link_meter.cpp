@@ -107,7 +107,7 @@ void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, 
   sample.queued =
       clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now, opened_at_));
   if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready()) return;
-  last_mile.add_sample(sample);
+  if (sample.direction == kIn || sample.at >= clock_.floors().shortened_at()) last_mile.add_sample(sample);
   if (clock_.floors().has_lengthened()) return;
   sample.queued -= std::clamp(clock_.floors().jitter(), kLeastQueue, kMostJitter);
   last_mile.add_queue(now, opened_at_, sample);

@@ -219,6 +219,20 @@ TEST_P(Clocks, TellWhichWayTheQueueIs) {
   }
 }
 
+TEST_P(Clocks, DoNotTakeWhatSetOutBeforeALastMileShortenedForAQueue) {
+  start(50e-6);
+  network.run_for(10s);
+  network[0].spec.access += 45ms;
+  network.run_for(10s);
+  network[0].keeps_samples = true;
+  network[0].spec.access -= 45ms;
+  network.run_for(3s);
+  ASSERT_FALSE(network[0].samples.empty());
+  for (const DelaySample& sample : network[0].samples) {
+    if (sample.direction == DelaySample::Direction::out) EXPECT_LT(sample.queued, 10ms);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(OnALink, Clocks, testing::Bool(),
                          [](const auto& busy) { return busy.param ? "Busy" : "Idle"; });
 
