@@ -51,7 +51,7 @@ ever less. We did not build it. **Scouts** cost 11 kbit/s on idle nodes, and nev
 | a second train lost whole counts as overflow | 14 | false cuts again, where the true rate overflows a 10 ms buffer too; so only for short trains |
 | waits for distant peers; its tails are kept from the queue sensor | **10** | the gauge had been answering the scout's own queue, with a far worse estimate |
 
-Of those ten, six have buffers of 10 ms, three are over by 2.2% or less, and one by 18%. The first scout had to wait 1.5 s: links that opened behind it cost a clock its margin. So a node that
+Of those ten, six have buffers of 10 ms, three are over by 2.2% or less, and one by 18%. At cdc6fce it is six, all in meetings with such buffers, and by up to five times. The first scout had to wait 1.5 s: links that opened behind it cost a clock its margin. So a node that
 restarts behind a shrunken link (seeds 20517 and 41293) is not helped. Upload per useful byte rose by 0.002 in `quick/daily-call` and `quick/uneven-call`, and by 0.008 in `small-call`.
 
 The same set found a link of 440 kbit/s that was sent 23 Mbit/s for good. It lost so much that no report of loss arrived, and its full buffer passed for a longer path. Loss that is unknown is now taken to be as it was.

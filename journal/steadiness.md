@@ -88,8 +88,22 @@ Now news counts only from the bottleneck that sets the price, and 8 s after it t
 A step of 16% for news, not 8%, changed next to nothing. The return to a former rest is there for a cut that heals, which makes no news if its relays were dismissed meanwhile.
 The relays' news is there for `many-bottlenecks`: when a region shrank, a stand-in's own load rose by half while its price was held, and its cameras missed 2.6%.
 
+**In the end 26 of the 286 are unsteady** (at cdc6fce), which is well short of the first version's 11. What we took back for simplicity and for `many-bottlenecks` cost more than the 61 had shown, or the new clocks and repair did; we did not tell which.
+
 **On fresh seeds, 80001 to 81000, 20 are unsteady, where at least 42 were before.** One breaks a cap, by 15%, with a told change on top of an untold one. Of the 206 seeds that we ran both ways, 70 break promise 3, against 68.
 About nine of the 20 followed a large fall that made no news, two stopped a camera for lack of room and started it again, and the rest had news with no change behind it. None serves over 70% of its pairs.
 
 It is still not steadiness by construction, and we think that cannot be had: from inside, a route that doubles an uplink's load looks just like an untold change. For the same reason the old speed without news (0.3 s down, 2 s up) was not restored.
 Quicker waking is just what these counts argue against.
+
+Simulated, at cdc6fce but for the first row. Every run exited 0.
+
+| scenario | seeds | settles, s | served | |
+| --- | --- | --- | --- | --- |
+| `rate-swing`, at 5e17238 | 1, 2 | 2.0, 1.8 | 99.99%, 99.73% | lowest rate 285-288 told, 249-251 untold |
+| `rate-swing` | 3 to 5 | 2.1, 2.7, 3.1 | 100% | 287-291 and 241-250; fairness 0.968 or more |
+| `many-bottlenecks` | 1 to 3 | 3.4 to 4.0 | 94 to 95% | at 90a8831, seed 2 exited 1: a camera on about 1 Mbit/s had two pairs at 97.9% |
+| `long-loop` | 1 to 3 | 2.6, 5.5, 5.4 | 36 to 47% | its pairs still sit right at the line |
+| `cameras-together` | 1 | 2.7 | 100% | |
+| `narrow-crossing` | 1 | | 100% | |
+| `short-downlinks` | 1 | 0 | 90% | |
