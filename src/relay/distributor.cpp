@@ -1,5 +1,7 @@
 #include "relay/distributor.h"
 
+#include <cmath>
+
 #include "wire/session.h"
 
 namespace tidemesh {
@@ -36,8 +38,10 @@ constexpr size_t kRoomForHeader = 50;  // of a record, so that writing it alloca
 constexpr float kFullerByChoice = 0.1f;
 constexpr ParityBudget::Limits kViewersParity{
     .from = 0.2, .to = 0.95, .ample = 2.4, .least = 0.04, .lavish = 3};
-// A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink.
+// A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink. What
+// the node forwards does not count, since other relays can take that: whole regions lost frames to it.
 constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1, .lavish = 3};
+constexpr double kForwardingBlend = 0.12;  // about as slow as the utilisation
 
 Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
@@ -81,9 +85,12 @@ Distributor::Distributor(const DeliveryContext& context, Router& router, Mixer& 
 
 void Distributor::measure() {
   // Where the processor cannot keep up, every spare is one more datagram for it, however small.
-  const float own = context_.uplink.cpu().swamped() ? 1 : context_.uplink.state().utilisation;
+  const bool swamped = context_.uplink.cpu().swamped();
+  const float own = swamped ? 1 : context_.uplink.state().utilisation;
+  forwarding_ =
+      std::lerp(forwarding_, static_cast<double>(std::exchange(forwarded_bytes_, 0)), kForwardingBlend);
   viewers_budget_.review(std::max(router_.pool().utilisation(), own - kFullerByChoice));
-  trunks_budget_.review(own);
+  trunks_budget_.review(swamped ? 1 : own - forwarding_ / context_.uplink.capacity().bytes_in(kMeasureEvery));
 }
 
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol) {
@@ -210,6 +217,7 @@ void Distributor::forward(Instant now, Instant arrived, Peer distributor, const 
   const Parcel::Purpose purpose = order.parity ? Parcel::Purpose::parity : Parcel::Purpose::needed;
   const Track track = track_of(order.symbol.frame.stream);
   context_.uplink.carry(order.following, record->size() * order.seats.size());
+  forwarded_bytes_ += record->size() * order.seats.size();
   for (const uint8_t seat : order.seats) {
     if (seat >= seats.size() || !seats[seat]) continue;
     const Duration path = mesh.link(*seats[seat]).base_rtt / 2;

@@ -27,7 +27,7 @@ class Distributor {
   // As a relay: passes another distributor's symbol to the seats that it names.
   void forward(Instant now, Instant arrived, Peer distributor, const Forward& order);
 
-  // Call ten times a second.
+  static constexpr Duration kMeasureEvery = 100ms;
   void measure();
 
  private:
@@ -59,6 +59,8 @@ class Distributor {
 
   ParityBudget viewers_budget_;
   ParityBudget trunks_budget_;
+  size_t forwarded_bytes_ = 0;  // since the last measure()
+  double forwarding_ = 0;       // the usual for that
   std::vector<const Subscriber*> addressees_;
   std::vector<size_t> spares_;
 };
