@@ -18,7 +18,8 @@ constexpr Duration kGroupLead = 90ms;
 // Whoever asks is already behind.
 constexpr Duration kRepairLead = 20ms;
 // An answer with little time left goes even before groups, unless the uplink is full. A last request can fall
-// on the next frame's burst every time, and then its answer always expired in the queue.
+// on the next frame's burst every time, and then its answer always expired in the queue. So does any answer
+// to a trunk: at a busy anchor, a whole region's waited 30 ms.
 constexpr Duration kUrgentLead = kGroupLead + kRepairLead;
 constexpr Duration kUrgentWithin = 20ms;
 constexpr double kUrgentBelow = 0.8;
@@ -290,8 +291,9 @@ void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSl
   const Duration path = link.base_rtt / 2;
   const Instant due = last_playable(slot);
   const Duration onward = subscriber ? subscriber->terms.onward : Duration{};
-  const bool urgent =
-      due - now - path - onward < kUrgentWithin && context_.uplink.state().utilisation < kUrgentBelow;
+  const bool for_a_trunk = subscriber && subscriber->terms.trunk;
+  const bool urgent = for_a_trunk || (due - now - path - onward < kUrgentWithin &&
+                                      context_.uplink.state().utilisation < kUrgentBelow);
   const Instant by =
       leave_by(now, due, path, onward, track_of(route.id)) - (urgent ? kUrgentLead : kRepairLead);
   const size_t most = assembly.layout().symbols * (route.subscribers.size() + kExtraRepairCopies);
