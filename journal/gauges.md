@@ -78,7 +78,15 @@ during either shrink. No promise broke, and rates were those of a meeting with 7
 A whole meeting showed what the model had not: **trains can overstate.** They rest on each link's least delay, and links that open
 while everybody is sending trains set theirs up to 2 ms too high. A 3 ms train "proved" 15.1 Mbit/s on a link of 12. No tail now counts
 as shorter than 4.5 ms, which brought the worst to 14.3. A node with no cap now goes by the median tail. One with a cap cannot, since by our arithmetic jitter would then keep
-a recovered link from ever proving it. A node that never fills its link also never learns that it has shrunk, which does no harm.
+a recovered link from ever proving it.
+With the median, the margin of a tenth that a rise once needed left some node under half of its link on 6 seeds of 14. Without it, all found 55 to 71%.
+
+## A path that gets shorter
+In `slow-tail.toml`, one viewer missed everything for half a second, 1.3 s after its last mile was quick again. We suspected [the new clock](time.md). But its gauge had cut a 100 Mbit/s line to 100 kbit/s,
+and at that pace one datagram held up its subscriptions until they lapsed. A link's floors fall together when a longer path ends, and the timings that were still on their way out then looked like 45 ms of queue.
+In a small copy nearly every such node cut its uplink, about one in eight to under 1 Mbit/s. Timings that set out before the fall are now left out, and none does.
+
+Many still cut it, for about a second, when their path gets *longer*. That is in the grace, and was left.
 
 ## Not tested
 Real shapers with burst allowances, Wi-Fi aggregation, and sharing a link with TCP.

@@ -32,8 +32,19 @@ The last two were chosen for failing, so any change flatters them.
 | and reminders, from 1.5 deviations | 159 | 1 | 47 | 666 | 173 |
 | **and heeding a relay's queue** | **168** | **1** | **42** | **689** | **148** |
 
+Those seven seeds were the ones that we chose by, and they flatter. On the final code, **10 of 21 seeds still break promise 3** in some window, against 12 of 14 before. The copy is harder than the audit.
+
 **Asking sooner made weak sources worse until there were reminders.** [We had met that before](last-moment.md#what-we-guessed-wrong), and had drawn the wrong lesson: it was the ignored request that did harm, and not the early one.
 In half a minute of the daily call, frames on time went from 99.985% to 99.993%, for the same upload.
+
+## Then the audit again
+Each real run after that failed one window of about 2,100, and each time another. Two were traced from their records, and a third fault from a test that the second fix tipped over.
+
+| seen | cause | now | measured |
+| --- | --- | --- | --- |
+| While one relay ran for 5 ms in every 40, its region missed 25 frames a second, for all ten seconds. | It offered less, but kept a stream and a ward. No round trip shows its lateness, since the time that it holds a timing is taken off. | Its wait for a core is part of the queue that it reports. A gateway that stalls 8 ms longer than its relays queue hands over everything. | about one a second, besides its own |
+| Whole regions missed single frames of a camera whose strong neighbours were frozen. | The camera relayed for others up to 85% of its uplink, and its trunks' parity gave way to that. | What a node forwards does not count against its trunks. | 14 seeds of that fault: 856 frames missed, then 456 |
+| A gateway's requests were heard at 80, 92 and 105 ms, and answered at 113. | At a busy anchor the answer queued behind groups, like a lone viewer's. | An answer to a trunk goes first. | `quick/many-bottlenecks` broke a promise on 3 seeds of 8, then 1; the audit's copy did not change |
 
 ## What did not help
 | tried | audit's copy, against | |
