@@ -16,7 +16,7 @@ The last two were chosen for failing, so any change flatters them.
 ## What the traces showed
 | seen | cause | now |
 | --- | --- | --- |
-| Half of a frame came at 58 ms, 12 ms from its gateway. The viewer first asked at 122, and the answer was late. **Nine misses in ten were like this.** | Direct and relayed symbols make the ages spread widely. If the last moment but one was not surely overdue, the viewer waited for the very last. | It asks from 1.5 to 3 deviations past the mean, by its caution. |
+| Half of a frame came at 58 ms, 12 ms from its gateway. The viewer first asked at 122, and the answer was late. **Nine misses in ten were like this.** | Direct and relayed symbols make the ages spread widely. If the last moment but one was not surely overdue, the viewer waited for the very last. | It asks from 1.5 to 4 deviations past the mean, by its caution. |
 | A gateway asked at 38 ms, was ignored, and asked again at 71. | The source's ledger had the symbol due at 36, too near to call lost. Finding that out cost a round trip. | A request is repeated every 12 ms until its answer is due. The ledger holds answers too, so none is sent twice. |
 | A line of 1.5 Mbit/s was the gateway for ten, among lines of 10. | Upload only weighted the draw. | The time that 4 kB takes on an uplink counts as distance. |
 | A frame already 50 ms old went through a relay in the next region. | An idle relay outweighed 40 ms of detour. | The most patience is 8 ms, not 16. |
@@ -45,6 +45,9 @@ Each real run after that failed one window of about 2,100, and each time another
 | While one relay ran for 5 ms in every 40, its region missed 25 frames a second, for all ten seconds. | It offered less, but kept a stream and a ward. No round trip shows its lateness, since the time that it holds a timing is taken off. | Its wait for a core is part of the queue that it reports. A gateway that stalls 8 ms longer than its relays queue hands over everything. | about one a second, besides its own |
 | Whole regions missed single frames of a camera whose strong neighbours were frozen. | The camera relayed for others up to 85% of its uplink, and its trunks' parity gave way to that. | What a node forwards does not count against its trunks. | 14 seeds of that fault: 856 frames missed, then 456 |
 | A gateway's requests were heard at 80, 92 and 105 ms, and answered at 113. | At a busy anchor the answer queued behind groups, like a lone viewer's. | An answer to a trunk goes first. | `quick/many-bottlenecks` broke a promise on 3 seeds of 8, then 1; the audit's copy did not change |
+
+**And one regression of our own.** At first a cautious viewer asked from 3 deviations. `quick/storm` then took 1.2 s to recover, against a limit of 1: in a region that had lost its best relays, a fifth of a gateway's upload
+went on answers. Over six seeds it took 0.43 s on average before this work, 0.62 s with 3, and 0.43 s with 4. The figures above are with 3.
 
 ## What did not help
 | tried | audit's copy, against | |

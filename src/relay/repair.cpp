@@ -19,8 +19,8 @@ constexpr ByCaution kMostPatienceDeviations{7, 12};
 // Past this a symbol is likelier lost than slow, even to one who cannot see what is on its way.
 constexpr ByCaution kSureDeviations{2.2, 4};
 // From here on it asks if waiting would leave only the last request, whose answer busy relays often make
-// late. That took a third off their misses. At one deviation, needless answers added to the load.
-constexpr ByCaution kHastyDeviations{1.5, 3};
+// late. That took a third off their misses. At 3 when cautious, needless answers prolonged an overload.
+constexpr ByCaution kHastyDeviations{1.5, 4};
 // With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
 constexpr double kEarliestDeviations = 0.3;
 
