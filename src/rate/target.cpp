@@ -28,9 +28,10 @@ constexpr Duration kYoung = 4s;
 constexpr double kLeastRiseWhileYoung = 0.03;
 
 // The first price in an overload is about right. Then gateways hand over, which is load too, and it dips by
-// up to a quarter. With ten times the usual round trips, following that took 6 to 7 s to settle.
+// up to a quarter. With ten times the usual round trips, following that took 6 to 7 s to settle. So it
+// still did on two seeds of eight, when the dip was taken to be over after 3.5 s.
 constexpr Duration kDipFrom = 1s;
-constexpr Duration kDipUntil = 3500ms;
+constexpr Duration kDipUntil = 5s;
 constexpr double kDeepestDip = 0.3;
 constexpr double kDipHeeded = 0.05;
 
