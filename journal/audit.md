@@ -20,6 +20,10 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 13 | 7983df4 | 1 ms | 3,259,163 | 99.926% | held | none: all 35 passed |
 | 14 | 1819b1d | 1 ms | 3,256,807 | 99.892% | **3 broken**: 12 of 2,057 `recovery` windows, at 142, 158, 166 and 223 s | none: 34 of 35 passed |
 | 15 | bfd328f | 1 ms | 3,256,266 | 99.926% | **3 broken**: 7 of 2,053 `recovery` windows, at 38 and 142 s | **`full-rate`**, in one stretch of four: 33 of 35 passed |
+| 16 | e91b462 | 5 ms | 3,256,117 | 99.946% | **3 broken**: 1 of 2,109 `recovery` windows, at 207 s | **`full-rate`**, in the same stretch: 33 of 35 passed |
+| 17 | c7d8af0 | 2 ms | 3,252,350 | 99.944% | **3 broken**: 1 of 2,105 `recovery` windows, at 223 s | **`full-rate`**, likewise: 33 of 35 passed |
+| 18 | 83c42f0 | 2 ms | 3,257,566 | 99.952% | **3 broken**: 1 of 2,078 `recovery` windows, at 64 s | **`full-rate`**, likewise: 33 of 35 passed |
+| 19 | 2c18ec6 | 6 ms | 3,255,439 | 99.952% | held | **`full-rate`**, likewise: 34 of 35 passed |
 
 Runs 9 and 10 were a developer's, and both exited 1. In run 9 a camera played 1,694 of 1,740 frames and a viewer 470 of 480; in run 10 a camera played 1,762 of 1,800.
 Their records were judged again independently, with the same result. Run 11 added the check `status`, and left the story as it was.
@@ -28,6 +32,9 @@ Run 12 followed a change to the source's clock, which was not aimed at what run 
 Nothing was changed for thin relays: this time their cut happened to last. Four of the last five runs broke promise 3, each in different windows but for 158 s.
 Run 14 followed a change that was aimed at thin relays (0e043c9), and one more to the source's clock. It exited 1, with more failed windows than any run before: see finding 8.
 Run 15 followed a change that cuts rates on thin relays again (39c6247), and one to a gateway's bursts. It exited 1: see finding 9.
+Runs 16 to 18 were a developer's, and their failed windows were found again independently from the records. Run 17 followed a fix to the processor's gauge, for finding 6,
+and [changes to requests and gateways](wasted-rounds.md). Run 18 followed one for finding 10, and run 19 one for finding 11 and two others. **All four exited 1.**
+Run 19's worst window played 99.2%, but it is the only one of the last six to keep promise 3. One more change to requests (cbede1c) came after it, and has not been audited.
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -50,7 +57,8 @@ The phones also make the old chapters harder, by an eighth more watching with ne
    that nobody else missed, from six cameras; the tenth was a key frame that eight others in its region missed too. It missed 20, 12 and 6 frames in successive seconds, and 11, 9, 3 and 13, 11, 1 in runs 9 and 10, which passed there.
    So it is no accident. The likely cause, read from the code afterwards and not proved: the phone takes its own pause for its guardians' silence and dismisses them for 20 s,
    while its three earlier ones are still dismissed for a freeze of 0.13 s. Those three are its guardians again once their 20 s are over.
-   Run 12 passes there, with the same tail (13, 11, 3) although it kept its guardians through the short freeze, so that part is not needed. Not fixed.
+   Run 12 passes there, with the same tail (13, 11, 3) although it kept its guardians through the short freeze, so that part is not needed. Run 16 failed there again, with 470 of 480.
+   **Fixed:** it was then traced to the processor's gauge, and the tail is gone in runs 17 to 19 (see below).
 7. **Finding 4 is not cured** (run 12). When a thin region's busiest relay turned slow, targets were cut 2.4 s later and were back at 400 a second after that, with the region's relays at 76 to 90% of their caps.
    Three viewers played 96.5 to 97.1% after the grace, and two of them 97.6 and 97.7% after the undoing's. Two other windows failed too: a viewer played 411 of 420 after three relays were killed under a flood
    (all nine sent within 0.4 s, 3.5 s after the kill), and another 469 of 480 while its region's busiest relay was starved (the whole region missed five of them). Not fixed.
@@ -65,6 +73,22 @@ The phones also make the old chapters harder, by an eighth more watching with ne
    `full-rate` failed for all eight cameras from 147 to 153 s, with mean targets of 357 to 364 against 400, in the stretch where run 8 failed it.
    The cut now lasts: targets fell to between 313 and 328 after relay 14 turned slow, and were back at 400 only at 170 s, when the upload returned.
    The windows at 158, 166 and 223 s held, which one run cannot show to be a cure. Not fixed.
+   In runs 16 to 19 the windows at 38, 142, 158 and 166 s all held, at 98.8% or more. `full-rate` failed in each, for all eight cameras, with means of 340 to 359. That cut is [kept on purpose](wasted-rounds.md#what-did-not-help).
+10. **A starved relay's whole region misses frames for as long as it is starved** (run 17). At 223 s the phone 33 played 470 of 480, and nine viewers missed three of those ten. Run 16 passed there with no frame to spare.
+    **Gone after the first second** in runs 18 and 19.
+11. **Whole regions miss single frames of one camera while two relays are frozen** (run 18). At 64 s camera 3 had 1,703 of 1,740 played: three frames, missed by 17, 10 and 10 viewers.
+    Run 19 froze the same two after a change that was aimed at this, and held. Three frames are too few for one run to show a cure.
+
+Video frames missed, from the records, grace or not. The phone is sent 240 a second, and the starved relay's own misses are left out.
+
+| run | the woken phone: first second | the next three | the starved relay's region: first second | the next four | the last five | both other regions, last five |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 98 | 15, 6, 4 | 212 | 120 | 119 | 3 |
+| 17 | 92 | 0, 0, 0 | 220 | 66 | 100 | 2 |
+| 18 | 90 | 2, 0, 0 | 59 | 1 | 7 | 1 |
+| 19 | 113 | 0, 0, 1 | 137 | 16 | 3 | 12 |
+
+Both still lose frames in the first second, which promise 3 does not cover.
 
 ## What went wrong in the audit itself
 
@@ -149,3 +173,18 @@ Their old cases were restored, and **at e9fe172 all four fail.** They were dropp
 | The mesh's tests | One is new, and none changed. |
 | tests/calls/unmet.txt | No floor was lowered, and three scenarios came off. |
 | `SourceClock.ANewLinksDoubt...` was added in 7983df4 and deleted in 1819b1d | It went with the rule that it tested, which broke promise 2 ([time.md](time.md)). No older test changed. What replaced the rule came with no test of its own. |
+
+### From e91b462 on
+
+Up to cbede1c, **no test was eased or deleted.** The scenarios, tests/calls/unmet.txt, the judge, the fuzz targets and the audit's code did not change.
+
+| change | verdict |
+| --- | --- |
+| `Gcm.*`: its body moved to a header, to serve the simulator's cipher too | As strict: the same seed, sizes, forgeries and assertions. |
+| `ChaosSeed` | Stricter: the same seeds and two more. |
+| `Clocks.StayHonestWhenTheLastMileShortensWhileAQueueHidesOneWay`, itself new: 20 s to recover became 10 | Stricter: the same 3 ms must be met sooner. The clock's honesty is watched for 10 s less. |
+| `chaos --clocks` | A second draw beside the old one, which is untouched. Its meetings are judged in the same way. |
+| All else, in the tests of clocks, gauges, targets and routes | New cases only. |
+
+Unchanged is not the same as safe: `nasty/lopsided` failed once meanwhile, and [passes again only because its seed was shaken](wasted-rounds.md#what-is-left).
+The clock's unit tests [miss a limit on other seeds more often than before](time.md), and the two seeds that are known to have a negative margin are in no test.
