@@ -24,6 +24,7 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 17 | c7d8af0 | 2 ms | 3,252,350 | 99.944% | **3 broken**: 1 of 2,105 `recovery` windows, at 223 s | **`full-rate`**, likewise: 33 of 35 passed |
 | 18 | 83c42f0 | 2 ms | 3,257,566 | 99.952% | **3 broken**: 1 of 2,078 `recovery` windows, at 64 s | **`full-rate`**, likewise: 33 of 35 passed |
 | 19 | 2c18ec6 | 6 ms | 3,255,439 | 99.952% | held | **`full-rate`**, likewise: 34 of 35 passed |
+| 20 | 43b6577 | 6 ms | 3,255,679 | 99.956% | held | **`full-rate`**, likewise: 34 of 35 passed |
 
 Runs 9 and 10 were a developer's, and both exited 1. In run 9 a camera played 1,694 of 1,740 frames and a viewer 470 of 480; in run 10 a camera played 1,762 of 1,800.
 Their records were judged again independently, with the same result. Run 11 added the check `status`, and left the story as it was.
@@ -34,7 +35,9 @@ Run 14 followed a change that was aimed at thin relays (0e043c9), and one more t
 Run 15 followed a change that cuts rates on thin relays again (39c6247), and one to a gateway's bursts. It exited 1: see finding 9.
 Runs 16 to 18 were a developer's, and their failed windows were found again independently from the records. Run 17 followed a fix to the processor's gauge, for finding 6,
 and [changes to requests and gateways](wasted-rounds.md). Run 18 followed one for finding 10, and run 19 one for finding 11 and two others. **All four exited 1.**
-Run 19's worst window played 99.2%, but it is the only one of the last six to keep promise 3. One more change to requests (cbede1c) came after it, and has not been audited.
+Run 19's worst window played 99.2%, but it was the first since run 13 to keep promise 3.
+Run 20 followed the last two changes of behaviour, to requests (cbede1c) and to targets (43b6577). **It exited 1** on `full-rate` alone, with means of 330 to 337 for all eight cameras, lower than in runs 15 to 19.
+It kept promise 3 with one frame to spare: at 158 s the phone 35 played 295 of 300 frames of speech (98.3%). The worst window of video played 99.4%.
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -75,7 +78,7 @@ The phones also make the old chapters harder, by an eighth more watching with ne
    The windows at 158, 166 and 223 s held, which one run cannot show to be a cure. Not fixed.
    In runs 16 to 19 the windows at 38, 142, 158 and 166 s all held, at 98.8% or more. `full-rate` failed in each, for all eight cameras, with means of 340 to 359. That cut is [kept on purpose](wasted-rounds.md#what-did-not-help).
 10. **A starved relay's whole region misses frames for as long as it is starved** (run 17). At 223 s the phone 33 played 470 of 480, and nine viewers missed three of those ten. Run 16 passed there with no frame to spare.
-    **Gone after the first second** in runs 18 and 19.
+    **Gone after the first second** in runs 18 and 19, but only after the fifth in run 20, whose windows there held.
 11. **Whole regions miss single frames of one camera while two relays are frozen** (run 18). At 64 s camera 3 had 1,703 of 1,740 played: three frames, missed by 17, 10 and 10 viewers.
     Run 19 froze the same two after a change that was aimed at this, and held. Three frames are too few for one run to show a cure.
 
@@ -87,6 +90,7 @@ Video frames missed, from the records, grace or not. The phone is sent 240 a sec
 | 17 | 92 | 0, 0, 0 | 220 | 66 | 100 | 2 |
 | 18 | 90 | 2, 0, 0 | 59 | 1 | 7 | 1 |
 | 19 | 113 | 0, 0, 1 | 137 | 16 | 3 | 12 |
+| 20 | 111 | 0, 0, 1 | 107 | 69 | 0 | 11 |
 
 Both still lose frames in the first second, which promise 3 does not cover.
 
@@ -176,7 +180,7 @@ Their old cases were restored, and **at e9fe172 all four fail.** They were dropp
 
 ### From e91b462 on
 
-Up to cbede1c, **no test was eased or deleted.** The scenarios, tests/calls/unmet.txt, the judge, the fuzz targets and the audit's code did not change.
+Up to 43b6577, **no test was eased or deleted.** The scenarios, tests/calls/unmet.txt, the judge, the fuzz targets and the audit's code did not change.
 
 | change | verdict |
 | --- | --- |
