@@ -118,6 +118,9 @@ Each was fresh when it was run. Seeds 20001 to 21000 had broken a promise in 57 
 
 Seed 60335 was [a shortcut of our own](time.md#a-doubt-that-we-could-not-argue-away), and is mended. None crashed or played a wrong frame. No thousand has been run since thin relays got their old goals back.
 
+Seeds 90001 to 91000, at 43b6577: 855 held, 4 were `no-way`, and 141 are unexplained, 38 of them everyday ones. None had a negative margin. The first breach listed was a starved pair in 98,
+a slow recovery in 36, an unsteady rate in 5 and a cap in 2. So [the work on requests](wasted-rounds.md) did not lower the count.
+
 ## Outages after faults
 To find these apart from shortages, a throwaway generator drew 900 small meetings with ample links and one or two faults, and listed each one's longest outage. Nearly all
 the long ones that could be avoided had a **source behind a symmetric NAT**, which the agreed scenarios lack.

@@ -191,6 +191,17 @@ On one 32-core host at 6d38aec, one run each, both exit 0:
 | call-200 | 1.1 | 99.979% | 100% | 61.1 / 115.1 | 1.191 | 4.0% | 0.052 |
 | storm-200 | 0.9 | 99.959% | 100% | 48.6 / 100.1 | 1.196 | 3.6% | 0.037 |
 
+On a slower 32-core host at 43b6577, with one run of the code before it for comparison:
+
+| scenario | exit | lag ms | on time | served | p99 ms | upload per useful | useless | cores a peer |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| call-200 at e91b462 | 0 | 1.1 | 99.976% | | 111.7 | 1.201 | 4.7% | 0.096 |
+| call-200 | **1** | 1.2 | 99.979% | 100% | 112.1 | 1.215 | **5.4%** | 0.091 |
+| storm-200, three in a row | 0, 0, 0 | 1.0 | 99.955 to 99.959% | 100% | 100.6 | 1.202 to 1.205 | 3.8 to 4.0% | 0.066 to 0.072 |
+| rate-swing-200, settled in 2.8 s | 0 | 1.0 | 98.777% | 97.5% | missed | 1.283 | 9.1% | 0.090 |
+
+**`call-200` now misses its goal of 5% useless bytes.** The simulator showed no such rise. We suspect [the earlier requests](wasted-rounds.md), since a gateway's ledger does not allow for nodes that wake in batches. That was not tested.
+
 Eighteen short runs of 200 to 300 peers on one host are in [cpu.md](cpu.md#the-fourth-attempt).
 
 ## What batching costs
