@@ -12,6 +12,7 @@ constexpr Duration kCompareEvery = 1s;
 // When news has lately come, other news may have been lost.
 constexpr Duration kCompareAfterNews = 500ms;
 constexpr Duration kNewsIsLateFor = 3s;
+constexpr Duration kAloneAfter = 200ms;  // of silence on every link, though they are not down yet
 // A member weaker than this passes on only rumours, which its partners will mostly have had already.
 constexpr Rate kLeastStrengthToPush = Rate::from_kbps(4000);
 
@@ -152,7 +153,9 @@ void Gossip::link_came_up(Instant now, Peer peer) {
   // This node may have announced itself again while the handshake was under way.
   const Rumour own{self_.run(), self_.announced().version};
   if (self_.published_lately(now)) tell(links_, peer, {&own, 1});
-  const bool was_alone = links_.up().size() == 1;
+  const bool was_alone = std::ranges::none_of(links_.up(), [&](Peer other) {
+    return other != peer && now - links_.view(other).heard_at < kAloneAfter;
+  });
   if (was_alone || rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
 }
 

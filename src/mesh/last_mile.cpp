@@ -11,6 +11,7 @@ constexpr Duration kLongestPeriod = 1s;
 constexpr Duration kQueueRemembered = 3s;
 constexpr int kSamplesPerPeriod = 4;
 constexpr Duration kFirstTimings = 50ms;  // that a new link takes to make a few
+constexpr Duration kMostNoise = 4ms;      // 5 ms of jitter looked like a queue of 2.1 to a new link
 
 constexpr Duration kPassingBurst = 30ms;  // a key frame on a slow downlink
 constexpr Duration kLongestQueue = 500ms;
@@ -62,6 +63,16 @@ void LastMile::add_queue(Instant now, Instant link_opened, const DelaySample& sa
   queue.latest = std::exchange(queue.least, Duration::max());
   queue.since = now;
   queue.count = 0;
+}
+
+// If it was the last that had seen the last mile empty, waiting for word from one would cost a node that has
+// just started or resumed 3 s of all its frames. Only a queue is worth that wait, as it may drain meanwhile.
+void LastMile::on_link_closed(Instant eldest_opened) {
+  for (Queue& queue : ways_) {
+    if (eldest_opened <= queue.empty_at || queue.latest >= kMostNoise) continue;
+    queue.heard_at = kLongAgo;
+    queue.eldest_opened = eldest_opened;
+  }
 }
 
 // A queue that stands still is a full one, and shows by what it drops, even if others have filled it.

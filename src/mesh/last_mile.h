@@ -29,6 +29,8 @@ class LastMile {
 
   // Heeded only from a link that has seen this last mile empty: any other may have opened behind a queue.
   void add_queue(Instant now, Instant link_opened, const DelaySample& sample);
+  // A link has closed, and the eldest of those that are left was opened then.
+  void on_link_closed(Instant eldest_opened);
   // Every datagram, whatever it holds.
   void add_arrival(Instant arrived, size_t bytes);
   // The latest of them was not a member's, or was a copy.

@@ -13,6 +13,8 @@ class LinkMeter {
   LinkMeter(Instant now, Peer peer, Duration rough_offset)
       : peer_(peer), opened_at_(now), rough_offset_(rough_offset) {}
 
+  Instant opened_at() const { return opened_at_; }
+
   void count_sent() { ++out_.datagrams; }
   // `skipped` is how many counters it jumped over, or -1 if it filled such a gap.
   void count_arrived(int64_t skipped) {

@@ -118,6 +118,10 @@ void Links::drop(Peer peer) {
   std::erase_if(alarms_, [&](const Alarm& alarm) { return alarm.peer == peer; });
   set_up(peer, false);
   tie(peer).link.reset();
+  Instant eldest_opened = kNever;
+  for (const Alarm& alarm : alarms_)
+    eldest_opened = std::min(eldest_opened, find(alarm.peer)->meter.opened_at());
+  last_mile_.on_link_closed(eldest_opened);
 }
 
 std::optional<Links::Arrival> Links::open(Instant now, Instant arrived, const Address& from, Slot slot,
@@ -138,6 +142,7 @@ std::optional<Links::Arrival> Links::open(Instant now, Instant arrived, const Ad
   }
 
   own.view.heard_at = std::max(own.view.heard_at, arrived);
+  heard_at_ = now;
   // What an outage swallowed says nothing of congestion. A new session may have the link up again before
   // the old one's gap shows.
   if (arrived - std::exchange(channel.heard_at, arrived) > kOutage) channel.back_at = arrived;
@@ -309,6 +314,7 @@ std::optional<Instant> Links::tend(Instant now, Peer peer) {
   if (now >= link.missed_due(own.view)) {
     link.missed_at = now;
     missed_.push_back(peer);
+    unanswered_since_ = std::max(unanswered_since_, link.unanswered_since);
   }
   const Instant keep_alive = link.must_time ? kNever : link.keep_alive_due();
   return std::min({link.question_due(own.view), link.missed_due(own.view), keep_alive,

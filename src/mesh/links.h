@@ -72,6 +72,8 @@ class Links {
     return index(peer) < ties_.size() ? ties_[index(peer)].view : no_view_;
   }
   std::span<const Peer> up() const { return up_; }
+  // Nothing has come on any link since a question was asked that is now overdue.
+  bool are_all_silent() const { return up_.empty() || heard_at_ <= unanswered_since_; }
   bool is_partner(Instant now, Peer peer) const;
   std::optional<Address> address(Peer peer) const;
   Duration unseen_queue(Instant now) const;
@@ -121,6 +123,8 @@ class Links {
   LastMile last_mile_;
   Duration least_base_rtt_ = Duration::max();  // of any link, ever
   Instant alone_at_ = kLongAgo;                // when no link was last up
+  Instant heard_at_ = kLongAgo;                // on any link
+  Instant unanswered_since_ = kLongAgo;        // the latest question whose answer is overdue
   LinkView no_view_;
 };
 

@@ -112,11 +112,19 @@ void Reachability::choose_witnesses() {
   }
 }
 
+// Which a cone could not be. Witnesses say nothing either if they have died, or their anchors have.
+bool Reachability::is_linked_to_the_walled() const {
+  return std::ranges::any_of(links_.up(), [&](Peer peer) {
+    return directory_.reach(peer) == Reach::symmetric && address_.is_outside(*links_.address(peer));
+  });
+}
+
 void Reachability::test_filter(Instant now) {
   const bool finished = test_rounds_ == kTestRounds;
   // One that was open where it came from gets a second test: its witnesses may have moved along with it.
   const bool failed = finished && !witnesses_.empty() && !proven_open_here_;
-  if (failed && (filter_ != Reach::open || test_pause_ > kFirstTestPause)) set_filter(Reach::cone);
+  if (failed && (filter_ != Reach::open || (test_pause_ > kFirstTestPause && !is_linked_to_the_walled())))
+    set_filter(Reach::cone);
   if (test_rounds_ == 0 && !address_.is_symmetric() && !proven_open_here_) choose_witnesses();
   std::erase_if(witnesses_,
                 [&](Peer peer) { return finished || !directory_.is_listed(peer) || links_.address(peer); });

@@ -38,6 +38,7 @@ class Reachability {
   void ask_where(Instant now);
   void set_filter(Reach filter);
   void choose_witnesses();
+  bool is_linked_to_the_walled() const;
   void test_filter(Instant now);
 
   RunTag own_run_;

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
 constexpr size_t kDoorsAtOnce = 16;
+constexpr ptrdiff_t kOpenAtOnce = 4;
 constexpr size_t kMostMissed = 32;
 constexpr Duration kDoorsWhileAlone = 100ms;
 // Doors that start together may each gather a meeting of their own, so all are tried until their owners are
@@ -46,7 +49,8 @@ void Seeker::handle(Instant now, const Address& from, const Answer& answer) {
   if (now < hello_again_at_) return;
   const bool alone = links_.up().empty();
   const bool unknown = !directory_.find(answer.from) && now > started_at_ + kDirectoryFetched;
-  if (!unknown && !(alone && door != doors_.end())) return;
+  const bool rescuer = links_.are_all_silent() && contains(tried_, answer.from);
+  if (!unknown && !rescuer && !(alone && door != doors_.end())) return;
   hello_again_at_ = now + (now - answer.knocked_at) + kHelloGrace;
   handshakes_.start(from, answer);
 }
@@ -66,6 +70,7 @@ void Seeker::handle_timeout(Instant now) {
   if (now < departed_at_) return;
   departed_at_ = now + kSearchEvery;
   knock_at_departed();
+  if (links_.are_all_silent()) knock_at_open_members(now);
 }
 
 void Seeker::knock_at_doors(Instant now) {
@@ -76,6 +81,23 @@ void Seeker::knock_at_doors(Instant now) {
   for (size_t i = 0; i < std::min(doors_.size(), kDoorsAtOnce); ++i) {
     const Door& door = doors_[next_door_++ % doors_.size()];
     if (door.run != own_run_ && (alone || !directory_.find(door.run))) greeter_.knock(kAnyRun, door.address);
+  }
+}
+
+// Those that it has or wants links to are being asked already.
+void Seeker::knock_at_open_members(Instant now) {
+  std::vector<Peer> open;
+  std::ranges::copy_if(directory_.members(), std::back_inserter(open), [&](Peer peer) {
+    return directory_.reach(peer) == Reach::open && !links_.view(peer).up && !links_.is_wanted(now, peer) &&
+           !directory_.entry(peer).announcement.addresses.empty();
+  });
+  tried_.erase(tried_.begin(), tried_.end() - std::min(std::ssize(tried_), kOpenAtOnce));
+  for (ptrdiff_t i = 0; i < kOpenAtOnce && !open.empty(); ++i) {
+    std::swap(open[random_.below(open.size())], open.back());
+    const Announcement& chosen = directory_.entry(open.back()).announcement;
+    open.pop_back();
+    greeter_.knock(chosen.member.run, chosen.addresses.front());
+    tried_.push_back(chosen.member.run);
   }
 }
 

@@ -4,8 +4,9 @@
 
 namespace tidemesh {
 
-// Looks for parts of the meeting that this node does not know: at the invitation's doors, and where members
-// were before they fell silent. That is how a node joins, and how the sides of a long partition meet again.
+// Looks for parts of the meeting that this node does not know: at the invitation's doors, where members were
+// before they fell silent, and at any open member if all its links have. That is how a node joins, how the
+// sides of a long partition meet again, and how one that has moved together with all its neighbours is found.
 class Seeker {
  public:
   Seeker(const std::vector<Address>& doors, RunTag own_run, const Directory& directory, const Links& links,
@@ -28,6 +29,7 @@ class Seeker {
 
   void knock_at_doors(Instant now);
   void knock_at_departed();
+  void knock_at_open_members(Instant now);
 
   RunTag own_run_;
   const Directory& directory_;
@@ -37,6 +39,7 @@ class Seeker {
   Random random_;
   std::vector<Door> doors_;
   std::vector<Address> missed_;  // knocked at, and yet to answer
+  std::vector<RunTag> tried_;    // open members that were knocked at for want of anybody else
   size_t next_door_ = 0;
   Instant started_at_;
   Instant doors_at_;

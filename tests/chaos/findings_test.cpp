@@ -84,6 +84,38 @@ network = { regions = ["a"], rtt_ms = [[4]], loss = 0.01, jitter_ms = 2 }
   EXPECT_LT(verdict.figures["freeze_ms"], 1500);
 }
 
+TEST(Findings, ACameraPausedForLongerThanItsLinksLastSoonHasItsClockBelievedFarAway) {
+  for (int seed = 1; seed <= 4; ++seed) {
+    const Trial trial = try_scenario(fmt::format("seed = {}", seed) + R"(
+duration_s = 24
+warmup_s = 8
+event = [{ at_s = 9, do = "pause", who = { role = "source" }, for_s = 8.2 }]
+group = [{ name = "cable", count = 10, up_kbps = 20000, down_kbps = 100000, access_ms = 6 }]
+camera = [{ who = { count = 1 }, talking = 1 }]
+network = { regions = ["a", "b"], rtt_ms = [[4, 124], [124, 4]], loss = 0.01, jitter_ms = 2 }
+)");
+    EXPECT_THAT(trial.broken_promises, IsEmpty()) << seed;
+    EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
+  }
+}
+
+TEST(Findings, ThoseWhoMoveWithAllTheirNeighboursTurnToOpenPeersElsewhere) {
+  const Verdict verdict = try_scenario(R"(
+duration_s = 20
+warmup_s = 8
+event = [{ at_s = 9, do = "crash", who = { role = "invite" } },
+         { at_s = 14, do = "move", who = { region = "a" } }]
+group = [
+  { name = "doors", count = 3, regions = { b = 1 }, up_kbps = 20000, down_kbps = 99000, access_ms = 6 },
+  { name = "open", count = 34, regions = { a = 30, b = 4 }, up_kbps = 20000, down_kbps = 99000, access_ms = 6 },
+  { name = "cone", count = 8, regions = { a = 1 }, up_kbps = 20000, down_kbps = 99000, access_ms = 6, nat = "cone" }]
+camera = [{ who = { group = "open", region = "a", count = 1 }, max_kbps = 200, talking = 1 }]
+network = { regions = ["a", "b"], rtt_ms = [[4, 54], [54, 4]], loss = 0.01, jitter_ms = 2 }
+)");
+  EXPECT_THAT(verdict.broken_promises, IsEmpty());
+  EXPECT_LT(verdict.figures["freeze_ms"], 1500);
+}
+
 TEST(Findings, TheLastFramesOfACameraThatIsTurnedOffArePlayed) {
   const Verdict verdict = try_scenario(R"(
 duration_s = 14
