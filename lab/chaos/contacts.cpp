@@ -1,6 +1,7 @@
 #include "chaos/contacts.h"
 
 #include <set>
+#include <utility>
 
 #include "base/algorithms.h"
 #include "network/nat.h"
@@ -50,39 +51,26 @@ std::vector<Set> cuts_at(const Record& record, Duration at) {
   return cuts;
 }
 
-bool loses_disk(const ScenarioEvent& event) {
-  const auto* crash = get_if<Crash>(&event.action);
-  const auto* leave = get_if<Leave>(&event.action);
-  return (crash && crash->disk != Disk::keep) || (leave && leave->disk != Disk::keep);
-}
-
-bool may_be_invited_at(const Record& record, PeerIndex peer, Duration at) {
-  const std::vector<Span>& runs = record.peers[peer].runs;
-  if (!contains(runs, at, &Span::from)) return false;
-  if (at > runs.front().from) return std::ranges::any_of(record.scenario.events, loses_disk);
-  return record.scenario.groups[record.cast.peers[peer].group].start_s.high > 0;
-}
-
 // The addresses that each peer can have learnt so far.
 class Knowledge {
  public:
-  Knowledge(const Record& record, const Timeline& timeline) : record_(record), timeline_(timeline) {
-    Set doors(address_of(static_cast<PeerIndex>(record.peers.size()), 0));
-    for (const PeerIndex door : record.cast.doors) doors.set(address_of(door, 0));
-    known_.assign(record.peers.size(), doors);
+  Knowledge(const Record& record, const Timeline& timeline, std::span<const Entrance> entrances)
+      : record_(record),
+        timeline_(timeline),
+        entrances_(entrances),
+        doors_(address_of(static_cast<PeerIndex>(record.peers.size()), 0)) {
+    for (const PeerIndex door : record.cast.doors) doors_.set(address_of(door, 0));
+    known_.assign(record.peers.size(), doors_);
+    forgotten_ = known_;
   }
 
   // Goes on to a later moment. Returns, for each peer, those to whom it can send.
   std::vector<Set> advance(Duration at) {
     addresses_.clear();
-    for (PeerIndex peer = 0; peer < known_.size(); ++peer) {
+    for (PeerIndex peer = 0; peer < known_.size(); ++peer)
       addresses_.push_back(address_at(record_, peer, at));
-      known_[peer].set(addresses_.back());
-    }
-    for (PeerIndex peer = 0; peer < known_.size(); ++peer) {
-      if (!may_be_invited_at(record_, peer, at)) continue;
-      for (const Set& inviters : known_) known_[peer] |= inviters;
-    }
+    for (; !entrances_.empty() && entrances_.front().at <= at; entrances_ = entrances_.subspan(1))
+      enter(entrances_.front().peer, entrances_.front().how);
     const std::vector<Set> cuts = cuts_at(record_, at);
     std::vector<Set> hears(known_.size(), Set(known_.size()));
     while (tell_all(at, cuts, hears)) continue;
@@ -90,6 +78,11 @@ class Knowledge {
   }
 
  private:
+  void enter(PeerIndex peer, const cue::Start& how) {
+    if (how.disk == Disk::empty) forgotten_[peer] |= std::exchange(known_[peer], doors_);
+    if (how.entry == cue::Entry::fresh_invitation) known_[peer] |= known_[how.inviter];
+  }
+
   // False once nobody has learnt anything.
   bool tell_all(Duration at, const std::vector<Set>& cuts, std::vector<Set>& hears) {
     bool news = false;
@@ -97,11 +90,11 @@ class Knowledge {
       if (!span_at(timeline_.awake[from], at)) continue;
       for (PeerIndex to = 0; to < known_.size(); ++to) {
         // A paused peer's socket still takes datagrams.
-        if (cuts[from][to] || !span_at(record_.peers[to].runs, at) || !can_address(from, to)) continue;
+        if (to == from || cuts[from][to] || !span_at(record_.peers[to].runs, at) || !can_address(from, to))
+          continue;
         hears[from].set(to);
-        if (known_[from].is_subset_of(known_[to])) continue;
-        known_[to] |= known_[from];
-        news = true;
+        news |= !known_[to][addresses_[from]] || !known_[from].is_subset_of(known_[to]);
+        known_[to].set(addresses_[from]) |= known_[from];
       }
     }
     return news;
@@ -111,13 +104,17 @@ class Knowledge {
     const Nat own = record_.cast.peers[from].nat;
     const Nat other = record_.cast.peers[to].nat;
     if (!known_[from][addresses_[to]]) return false;
-    return other == Nat::none || (nats_allow(own, other) && known_[to][addresses_[from]]);
+    const bool expected = known_[to][addresses_[from]] || forgotten_[to][addresses_[from]];
+    return other == Nat::none || (nats_allow(own, other) && expected);
   }
 
   const Record& record_;
   const Timeline& timeline_;
+  std::span<const Entrance> entrances_;  // still to come
+  Set doors_;
   std::vector<size_t> addresses_;
   std::vector<Set> known_;
+  std::vector<Set> forgotten_;  // with a disk, though its NAT may still let them in
 };
 
 std::vector<Set> through_others(std::vector<Set> reached) {
@@ -131,8 +128,8 @@ std::vector<Set> through_others(std::vector<Set> reached) {
 
 }  // namespace
 
-Contacts::Contacts(const Record& record, const Timeline& timeline) {
-  Knowledge knowledge{record, timeline};
+Contacts::Contacts(const Record& record, const Timeline& timeline, std::span<const Entrance> entrances) {
+  Knowledge knowledge{record, timeline, entrances};
   for (const Duration at : turning_points(record, timeline))
     stretches_.push_back({at, through_others(knowledge.advance(at))});
 }

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "chaos/contacts.h"
 #include "judge/caps.h"
 #include "judge/pair.h"
 #include "judge/recovery.h"
@@ -13,8 +12,8 @@ namespace {
 // Holds a record against the promises again, with the frames that had no way to go counted as played.
 class Retrial {
  public:
-  explicit Retrial(const Record& record)
-      : record_(record), evidence_(record, 1), contacts_(record, evidence_.timeline) {
+  Retrial(const Record& record, std::span<const Entrance> entrances)
+      : record_(record), evidence_(record, 1), contacts_(record, evidence_.timeline, entrances) {
     const std::vector<Feed>& feeds = evidence_.feeds.all();
     by_feed_.assign(feeds.size(), FrameSeries{record.scenario.duration});
     for (PeerIndex receiver = 0; receiver < record.peers.size(); ++receiver) try_receiver(receiver);
@@ -26,7 +25,7 @@ class Retrial {
   std::optional<std::string> explanation() const {
     size_t breaches = starved_pairs_;
     for (size_t kind = 0; kind < kBreachKinds; ++kind) breaches += left_.count(static_cast<Breach>(kind));
-    if (breaches > 0 || stranded_.good == 0) return std::nullopt;
+    if (refuted_ || breaches > 0 || stranded_.good == 0) return std::nullopt;
     return fmt::format(
         "{} of {} missed frames, from {:.2f} s to {:.2f} s, had no address to go to, such as {}",
         stranded_.good, stranded_.all, to_seconds(when_.from), to_seconds(when_.to), example_);
@@ -44,6 +43,7 @@ class Retrial {
         const Pair pair{evidence_, feed, receiver, playbacks[index]};
         Tally promised;
         for (const ScoredFrame& frame : pair.frames()) {
+          refuted_ |= frame.delay && is_stranded(feed, receiver, frame.at);
           if (!frame.standing->eligible) continue;
           const Tally one{frame.delay || forgive(feed, receiver, frame.at), 1};
           series.add(frame.at, one);
@@ -56,8 +56,12 @@ class Retrial {
     }
   }
 
+  bool is_stranded(const Feed& feed, PeerIndex receiver, Duration at) const {
+    return !contacts_.could_reach(feed.source, receiver, {at, at + record_.scenario.deadline});
+  }
+
   bool forgive(const Feed& feed, PeerIndex receiver, Duration at) {
-    const bool stranded = !contacts_.could_reach(feed.source, receiver, {at, at + record_.scenario.deadline});
+    const bool stranded = is_stranded(feed, receiver, at);
     stranded_.add(stranded);
     if (!stranded) return false;
     when_ = {std::min(when_.from, at), std::max(when_.to, at)};
@@ -73,13 +77,16 @@ class Retrial {
   std::vector<FrameSeries> by_feed_;
   Breaches left_;
   size_t starved_pairs_ = 0;
-  Tally stranded_;  // of the missed frames
+  bool refuted_ = false;  // by a frame that had no way to go, and was played
+  Tally stranded_;        // of the missed frames
   Span when_{kOpenEnded, 0s};
   std::string example_;
 };
 
 }  // namespace
 
-std::optional<std::string> explain(const Record& record) { return Retrial{record}.explanation(); }
+std::optional<std::string> explain(const Record& record, std::span<const Entrance> entrances) {
+  return Retrial{record, entrances}.explanation();
+}
 
 }  // namespace tidemesh::lab

@@ -9,9 +9,14 @@ Trial try_scenario(std::string_view toml) {
   const Scenario scenario = parse_scenario(toml).value();
   Record record{scenario, draw_cast(scenario).value()};
   MarginGauge gauge;
-  simulate(record, {.on_frame = std::bind_front(&MarginGauge::add, &gauge)});
+  std::vector<Entrance> entrances;
+  SimOptions options{.on_frame = std::bind_front(&MarginGauge::add, &gauge)};
+  options.on_cue = [&](Duration now, const Cue& cue) {
+    if (const auto* start = get_if<cue::Start>(&cue.what)) entrances.push_back({now, cue.peer, *start});
+  };
+  simulate(record, options);
   Trial trial{judge(record, 1), gauge.read(record)};
-  if (!trial.broken_promises.empty()) trial.explanation = explain(record);
+  if (!trial.broken_promises.empty()) trial.explanation = explain(record, entrances);
   return trial;
 }
 

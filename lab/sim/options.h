@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "director/cue.h"
 #include "director/performer.h"
 #include "node/node.h"
 #include "scenario/scenario.h"
@@ -34,6 +35,8 @@ struct SimOptions {
   std::function<void(Duration now, PeerIndex peer, const Status& status)> on_status;
   // For each frame that a node gives its application, with `play_by` in true time. Only on one thread.
   std::function<void(PeerIndex receiver, const PlayFrame& frame, Duration play_by)> on_frame;
+  // Called with each of the director's cues, before it is obeyed.
+  std::function<void(Duration now, const Cue& cue)> on_cue;
 };
 
 }  // namespace tidemesh::lab

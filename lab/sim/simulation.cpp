@@ -89,6 +89,7 @@ class Simulation {
     };
     for (const Cue& cue : director_.advance(recent_bytes)) {
       log_cue(cue, now_, record_.peers[cue.peer]);
+      if (options_.on_cue) options_.on_cue(now_, cue);
       std::visit([&](const auto& what) { obey(machines_[cue.peer], what); }, cue.what);
     }
     measure_delays();

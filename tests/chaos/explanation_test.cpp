@@ -37,6 +37,12 @@ TEST(Explanation, ThoseWhoComeAfterEveryDoorHasDiedCannotJoin) {
   EXPECT_THAT(trial.explanation, Optional(HasSubstr("no address")));
 }
 
+TEST(Explanation, AnInvitationIsOfNoUseIfAllWhomItsGiverKnowsAreBehindNats) {
+  const Trial trial = meeting_with(R"({ at_s = 6, do = "crash", who = { role = "invite" } })", R"(,
+    { name = "late", count = 4, up_kbps = 20000, down_kbps = 100000, access_ms = 6, start_s = 8 })");
+  EXPECT_THAT(trial.explanation, Optional(HasSubstr("no address")));
+}
+
 TEST(Explanation, OneOpenPeerThatStaysIsEnoughForThoseWhoMove) {
   const Trial trial = meeting_with(
       kDoorsMove, R"(, { name = "open", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 6 })");
