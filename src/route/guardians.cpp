@@ -43,15 +43,6 @@ constexpr double kLeastCover = 0.5;
 constexpr double kMsPerLogStrength = 4;
 
 constexpr double kWindowShare = 0.17;  // of the deadline: how long a loss can typically wait for mixes
-constexpr double kLeastMargin = 2;
-constexpr double kMostMargin = 10;
-// A late processor misses frames that no mix could save, and mixes make it later.
-constexpr double kMostMarginWhenLate = 3.5;
-constexpr double kMarginPerMiss = 0.05;
-// The share of misses at which the least margin holds still. It grows with the margin, so that where mixes
-// are scarce they go to those who miss most.
-constexpr double kMissAllowance = 0.0007;
-constexpr double kAllowancePower = 1.5;
 constexpr double kTypicalSymbolBytes = 900;
 constexpr double kLeastLoss = 0.001;
 constexpr double kLeastShareOfMixes = 0.15;  // however full its downlink or processor
@@ -62,7 +53,7 @@ constexpr int kMixesToRepair = 2;
 }  // namespace
 
 Guardians::Guardians(RouteContext& context, const Gateways& gateways)
-    : context_(context), gateways_(gateways), margin_(kLeastMargin) {}
+    : context_(context), gateways_(gateways) {}
 
 void Guardians::handle_cover(Instant now, Peer from, const Cover& cover) {
   const auto guardian = std::ranges::find(guardians_, from, &Guardian::peer);
@@ -76,17 +67,12 @@ void Guardians::forget(Peer peer) {
   std::erase_if(dismissed_, [&](const StreamRoute::Avoided& dismissed) { return dismissed.peer == peer; });
 }
 
-void Guardians::count_frame(bool missed) {
-  const double allowance = kMissAllowance * std::pow(margin_ / kLeastMargin, kAllowancePower);
-  margin_ = std::clamp(margin_ + kMarginPerMiss * (missed - allowance), kLeastMargin,
-                       std::lerp(kMostMargin, kMostMarginWhenLate, context_.cpu_pressure));
-}
-
 void Guardians::forgive_silence(Instant now) {
   for (Guardian& guardian : guardians_) guardian.since = now;
 }
 
 void Guardians::review(Instant now) {
+  margin_.review(now, context_.cpu_pressure);
   const bool changed = assign_seats(now);
   dismiss_the_useless(now);
   if (seated_ > 0) recruit(now);
@@ -166,7 +152,7 @@ Duration Guardians::mix_interval() const {
     losses_per_ms += loss * stream->rate.bytes_in(1ms) / kTypicalSymbolBytes;
   }
   const double window_ms = kWindowShare * to_ms(context_.deadline);
-  const double mixes_per_ms = losses_per_ms + margin_ * std::sqrt(losses_per_ms / window_ms);
+  const double mixes_per_ms = losses_per_ms + margin_.deviations() * std::sqrt(losses_per_ms / window_ms);
   return from_ms(std::min(1 / mixes_per_ms, window_ms) /
                  std::max<double>(context_.parity_room(), kLeastShareOfMixes));
 }

@@ -2,6 +2,7 @@
 
 #include "route/context.h"
 #include "route/gateways.h"
+#include "route/mix_margin.h"
 
 namespace tidemesh {
 
@@ -20,7 +21,7 @@ class Guardians {
   void review(Instant now);
 
   // A guarded frame's deadline has passed.
-  void count_frame(bool missed);
+  void count_frame(bool missed) { margin_.count_frame(missed); }
   // The streams that mixes name by seat. Zero is an empty one.
   std::span<const StreamId> seats() const { return seats_; }
 
@@ -49,7 +50,7 @@ class Guardians {
   size_t next_seat_ = 0;
   std::vector<Guardian> guardians_;
   std::vector<StreamRoute::Avoided> dismissed_;
-  double margin_;  // mixes beyond the losses expected, in standard deviations of those
+  MixMargin margin_;
 };
 
 }  // namespace tidemesh
