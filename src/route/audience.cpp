@@ -84,7 +84,8 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   } else if (feed.live) {
     const Upstream& upstream = *stream.feeding();
     feed.clock = *stream.clock.at(now);
-    feed.source_has_room = upstream.feed.source_has_room;
+    // Going by a phone's own idle uplink, 37 viewers once crowded round its anchor.
+    if (!stream.feeds_trunks()) feed.source_has_room = upstream.feed.source_has_room;
     feed.length = context_.length_through(upstream);
     feed.path = upstream.feed.path;
     feed.path.push_back(context_.mesh.member(upstream.peer).run);

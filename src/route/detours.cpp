@@ -23,7 +23,7 @@ constexpr float kAmpleRoom = 1.5;  // with less, misses are of a shortage, which
 // A way shorter than this share of the deadline is left alone, and one longer than that is not worth taking.
 constexpr double kTightShare = 0.55;
 constexpr double kHopelessShare = 0.9;
-constexpr double kCopiesOfAStrongSource = 10;
+constexpr double kCopiesOfAStrongSource = 12;
 constexpr double kWeakShare = 0.5;  // of this node's own strength
 constexpr Duration kUsualHopToAnchor = 20ms;
 // Gateways are still changing hands at first.
@@ -122,14 +122,25 @@ bool Detours::takes_its_turn(const Upstream& upstream, bool late) {
   return upstream.feed.source_has_room && context_.random.chance(share);
 }
 
-// The source, unless it is weak or behind a symmetric NAT. Then its first anchor, or one that is clearly
-// nearer.
+// The source, unless it is weak or behind a symmetric NAT. Then whoever stands in for it.
 std::optional<Peer> Detours::entry_to(Instant now, const StreamRoute& stream) {
   const Mesh& mesh = context_.mesh;
   const Member& source = mesh.member(*stream.source);
-  const bool spared =
-      source.reach == Reach::symmetric || source.strength < stream.rate * kCopiesOfAStrongSource;
-  if (!spared && mesh.could_link(*stream.source)) return stream.source;
+  const bool walled = source.reach == Reach::symmetric;
+  const bool weak = source.strength < stream.range.max * kCopiesOfAStrongSource;
+  if (!walled && !weak && mesh.could_link(*stream.source)) return stream.source;
+  // Another way in would be another copy on its uplink, and make everybody's frames later.
+  if (stream.deputy || (walled && weak && !source.anchors.empty())) {
+    const std::optional<Peer> entry = mesh.find(stream.deputy ? *stream.deputy : source.anchors.front());
+    return entry && mesh.could_link(*entry) ? entry : std::nullopt;
+  }
+  return nearest_anchor(now, stream);
+}
+
+// The first, or one that is clearly nearer.
+std::optional<Peer> Detours::nearest_anchor(Instant now, const StreamRoute& stream) {
+  const Mesh& mesh = context_.mesh;
+  const Member& source = mesh.member(*stream.source);
   if (contains(source.anchors, mesh.self().run)) return stream.source;
   std::optional<Peer> nearest;
   for (const RunTag run : source.anchors) {

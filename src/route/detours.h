@@ -33,6 +33,7 @@ class Detours {
  private:
   bool takes_its_turn(const Upstream& upstream, bool late);
   std::optional<Peer> entry_to(Instant now, const StreamRoute& stream);
+  std::optional<Peer> nearest_anchor(Instant now, const StreamRoute& stream);
   std::optional<Peer> sibling_within(Instant now, const StreamRoute& stream, Duration length);
   std::optional<Peer> quickest_sibling(const StreamRoute& stream, Duration to_beat) const;
 

@@ -70,7 +70,7 @@ struct Feed {
   RateRange range;                // within which that moves
   float room = 0;   // the share of the cameras wanted in these parts that my relays have room for
   Rate going_rate;  // the price at my relays, as I alone see them; zero if I have none
-  bool source_has_room = false;  // to serve more subscribers from its own uplink
+  bool source_has_room = false;  // for more direct copies; or whoever stands in for it has
   std::optional<RunTag> deputy;  // the gateway that a weak source asks the others to take from
 };
 
