@@ -91,16 +91,19 @@ std::optional<Peer> Detours::sibling_within(Instant now, const StreamRoute& stre
 
 std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   const std::optional<Upstream>& upstream = stream.upstream;
-  if (!context_.tuning.shortcuts || !upstream || upstream->peer == stream.source ||
-      now - upstream->live_since < kBypassAfter) {
+  if (!context_.tuning.shortcuts || !upstream || !upstream->live() || upstream->peer == stream.source)
     return std::nullopt;
-  }
+  // The nearest neighbour of one who is alone in a region may be far on the wrong side. Waiting for its turn
+  // cost such a viewer the first seconds of every camera that it switched to.
+  const bool hopeless = context_.length_through(*upstream) > context_.deadline * kHopelessShare;
+  if (now - upstream->live_since < kBypassAfter && !hopeless) return std::nullopt;
   const bool missing =
       stream.miss_price > 0 && upstream->feed.room > kAmpleRoom && has_room_for_all(context_.mesh, stream);
-  const bool late = std::max(stream.overdue, stream.age + kLateMargin) + kLateMargin > context_.deadline;
+  const bool late =
+      hopeless || std::max(stream.overdue, stream.age + kLateMargin) + kLateMargin > context_.deadline;
   const Duration length = std::max(context_.length_through(*upstream), missing ? stream.age : Duration{});
   if (!missing && length < context_.deadline * kTightShare) return std::nullopt;
-  if (!takes_its_turn(*upstream, late)) return std::nullopt;
+  if (!hopeless && !takes_its_turn(*upstream, late)) return std::nullopt;
 
   const std::optional<Peer> entry = entry_to(now, stream);
   if (!entry) return std::nullopt;
