@@ -22,6 +22,8 @@ constexpr double kOwnShare = 0.58;
 constexpr double kMostOwnShare = 0.95;
 constexpr double kRelaysBusyFrom = 0.6;
 constexpr double kRelaysBusyTo = 0.8;
+// Or part of the way, for those who have no time for a relay. All of it left no room for their parity.
+constexpr double kWayToMostIfNeeded = 0.5;
 // A relay's queue grows with how long each group holds its uplink.
 constexpr Duration kGroupBurst = 1700us;
 constexpr double kTypicalPacketBytes = 950;
@@ -153,12 +155,14 @@ void Audience::share_out_own_upload() {
   };
   std::vector<Claim> claims;
   Rate demand;
+  double need = 0;
   for (StreamRoute& stream : context_.streams) {
     for (Subscriber& subscriber : stream.subscribers) {
       subscriber.direct = false;
       // Even direct copies would come too late, and be taken from those that they can save.
       if (stream.age + subscriber.hop + SourceClock::kUsualMargin > context_.deadline) continue;
       demand = demand + stream.rate;
+      need = std::max(need, subscriber.need_of_direct());
       claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
     }
   }
@@ -166,7 +170,7 @@ void Audience::share_out_own_upload() {
   // Runs of loss call for the room that this would take, and make direct copies worth less.
   const double busy =
       context_.mesh.losses_in_runs() ? 0 : ramp(pool_.utilisation(), kRelaysBusyFrom, kRelaysBusyTo);
-  const double share = std::lerp(kOwnShare, most, busy);
+  const double share = std::lerp(kOwnShare, most, std::max(busy, need * kWayToMostIfNeeded));
   Rate budget = (context_.uplink.capacity - context_.mixing) * share - demand * kRepairCopiesPerSubscriber;
   const double quick = pool_.typical_capacity().bytes_in(kGroupBurst) / kTypicalPacketBytes;
   const double affordable = budget > Rate{} ? demand / budget : kLargeGroup;

@@ -60,6 +60,7 @@ class Spreader {
   };
 
   Duration stretched(Duration time) const;
+  Duration direct_burst(const Job& job, std::span<const Subscriber* const> subscribers) const;
   size_t copies_in(Duration time, const Job& job) const;
   size_t group_count(const Job& job, size_t subscribers) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);

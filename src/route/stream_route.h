@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/algorithms.h"
+#include "base/ramp.h"
 #include "route/messages.h"
 #include "route/source_clock.h"
 
@@ -25,6 +26,9 @@ inline constexpr double kTrunkCopies = 1.7;
 
 // Somebody to whom this node distributes a stream.
 struct Subscriber {
+  static constexpr double kAmpleAfterRelayMs = 55;
+  static constexpr double kScantAfterRelayMs = 25;
+
   Peer peer{};
   Subscribe terms;
   Instant since;
@@ -43,6 +47,10 @@ struct Subscriber {
 
   // What a typical frame has to spare if it needs no repair.
   Duration leeway() const { return slack + 2 * hop; }
+  // From 0 to 1, as the time that even the quickest relay would leave it runs out.
+  double need_of_direct(Duration lateness = {}) const {
+    return ramp(to_ms(leeway() - lateness - detour), kAmpleAfterRelayMs, kScantAfterRelayMs);
+  }
   bool takes(uint8_t layer) const { return layer < terms.layers; }
 };
 
