@@ -64,6 +64,7 @@ struct Upstream {
   Instant live_since = kNever;     // while its Feeds say that it gets the stream
   Instant live_at = kLongAgo;      // when one last did
   Instant far_since = kNever;      // while it is much further away than another that would do
+  bool told_of_asking = false;     // that this node has time to ask for repair
   Feed feed;
 
   bool live() const { return live_since != kNever; }

@@ -143,10 +143,10 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
                                        : now - std::max(upstream.since, upstream.live_at) < kQuickRetriesFor;
   // Each frame counts after a failure, so the first request is repeated without waiting for its answer.
   const bool urgent = upstream.asked_at == upstream.since && resume_at(now, stream) > 0;
-  if (waiting &&
-      now - upstream.asked_at > (urgent ? 0ms : context_.mesh.link(upstream.peer).rtt + kRetryMargin)) {
-    subscribe(now, stream, upstream);
-  }
+  const Duration patience = urgent ? 0ms : context_.mesh.link(upstream.peer).rtt + kRetryMargin;
+  // Until its upstream hears this, every frame comes with parity.
+  const bool can_ask_now = stream.last_ask > Duration{} && !upstream.told_of_asking;
+  if ((waiting && now - upstream.asked_at > patience) || can_ask_now) subscribe(now, stream, upstream);
 }
 
 // The link may be new, and if it grows sure, or finds that it was wrong, that must not wait for the next
@@ -172,6 +172,7 @@ void Subscriptions::renew(Instant now, StreamRoute& stream) {
 void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& upstream) {
   context_.mesh.want_link(now, upstream.peer);
   upstream.asked_at = now;
+  upstream.told_of_asking |= stream.last_ask > Duration{};
   context_.send(upstream.peer,
                 Subscribe{.stream = stream.id,
                           .trunk = upstream.trunk,
