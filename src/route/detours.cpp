@@ -40,6 +40,16 @@ bool has_room_for_all(const Mesh& mesh, const StreamRoute& stream) {
          mesh.member(*stream.source).strength;
 }
 
+bool is_weak(const Member& source, const StreamRoute& stream) {
+  return source.strength < stream.range.max * kCopiesOfAStrongSource;
+}
+
+// Whether the source can take on this node itself.
+bool is_own_entry(const Mesh& mesh, const StreamRoute& stream) {
+  const Member& source = mesh.member(*stream.source);
+  return source.reach != Reach::symmetric && !is_weak(source, stream) && mesh.could_link(*stream.source);
+}
+
 }  // namespace
 
 Detours::Detours(RouteContext& context, const Gateways& gateways) : context_(context), gateways_(gateways) {}
@@ -94,8 +104,9 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   if (!context_.tuning.shortcuts || !upstream || !upstream->live() || upstream->peer == stream.source)
     return std::nullopt;
   // The nearest neighbour of one who is alone in a region may be far on the wrong side. Waiting for its turn
-  // cost such a viewer the first seconds of every camera that it switched to.
-  const bool hopeless = context_.length_through(*upstream) > context_.deadline * kHopelessShare;
+  // cost such a viewer the first seconds of every camera that it switched to. But the way through an anchor is
+  // only a guess.
+  const bool hopeless = is_hopeless(*upstream) && is_own_entry(context_.mesh, stream);
   if (now - upstream->live_since < kBypassAfter && !hopeless) return std::nullopt;
   const bool missing =
       stream.miss_price > 0 && upstream->feed.room > kAmpleRoom && has_room_for_all(context_.mesh, stream);
@@ -117,6 +128,10 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   return worth_it ? entry : std::nullopt;
 }
 
+bool Detours::is_hopeless(const Upstream& upstream) const {
+  return upstream.live() && context_.length_through(upstream) > context_.deadline * kHopelessShare;
+}
+
 // A few at a time, or a whole meeting with slow last miles would take the source's last room together. Those
 // whose frames are already late do not wait.
 bool Detours::takes_its_turn(const Upstream& upstream, bool late) {
@@ -129,11 +144,9 @@ bool Detours::takes_its_turn(const Upstream& upstream, bool late) {
 std::optional<Peer> Detours::entry_to(Instant now, const StreamRoute& stream) {
   const Mesh& mesh = context_.mesh;
   const Member& source = mesh.member(*stream.source);
-  const bool walled = source.reach == Reach::symmetric;
-  const bool weak = source.strength < stream.range.max * kCopiesOfAStrongSource;
-  if (!walled && !weak && mesh.could_link(*stream.source)) return stream.source;
+  if (is_own_entry(mesh, stream)) return stream.source;
   // Another way in would be another copy on its uplink, and make everybody's frames later.
-  if (stream.deputy || (walled && weak && !source.anchors.empty())) {
+  if (stream.deputy || (source.reach == Reach::symmetric && is_weak(source, stream) && !source.anchors.empty())) {
     const std::optional<Peer> entry = mesh.find(stream.deputy ? *stream.deputy : source.anchors.front());
     return entry && mesh.could_link(*entry) ? entry : std::nullopt;
   }

@@ -21,6 +21,8 @@ class Detours {
   std::optional<Peer> straighten(Instant now, const StreamRoute& stream);
   // The source, or its anchor, if the present way goes far out of the way, and is long or loses frames.
   std::optional<Peer> bypass(Instant now, const StreamRoute& stream);
+  // The way is so long that hardly a frame can be in time.
+  bool is_hopeless(const Upstream& upstream) const;
   // The quickest other gateway that has answered since the source was lost.
   std::optional<Peer> through_sibling(Instant now, const StreamRoute& stream);
   // Anybody at all who has answered since then.

@@ -27,6 +27,7 @@ constexpr Duration kPredecessorFades = 2500ms;
 // gateway.
 constexpr Duration kLeaveAfter = 450ms;
 constexpr Duration kLeastStay = 1s;
+constexpr Duration kFarAnchorShunned = 60s;
 constexpr Duration kSeekingLapses = 2s;
 // On 86 small chaos meetings, serving directly took the median delay from 42 to 31 ms and misses to a
 // quarter.
@@ -83,6 +84,11 @@ std::optional<Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
   if (const std::optional<Peer> quicker = detours_.bypass(now, stream)) {
     stream.bypassing = true;
     return Choice{*quicker, true};
+  }
+  if (stream.bypassing && stream.upstream && detours_.is_hopeless(*stream.upstream) &&
+      !stream.takes_from(*stream.source)) {
+    // The anchor has turned out to be far from its source.
+    stream.avoided.push_back({stream.upstream->peer, now + kFarAnchorShunned});
   }
   stream.bypassing = stays_on_bypass(now, stream);
   if (stream.bypassing) return std::nullopt;
