@@ -25,9 +25,6 @@ constexpr double kUnfitnessOfStranger = 2;  // a standby that lacks the stream c
 constexpr double kUnfitnessOfChange = 1.5;
 constexpr double kWalledWorth = 0.02;
 constexpr double kLeastStrengthToStand = 0.6;  // as a share of the best other candidate's
-constexpr double kMuchStronger = 1.6;
-constexpr double kMostPressedLoad = 0.9;
-constexpr Duration kNextDoor = 5ms;
 constexpr double kNone = std::numeric_limits<double>::infinity();
 
 // Few can reach a member behind a symmetric NAT, so its upload is worth little to a gateway.
@@ -159,24 +156,6 @@ std::optional<Peer> Gateways::standby_for(const StreamRoute& stream, Among among
                          (stream.standby == peer ? 0 : kUnfitnessOfChange);
     if (score < least) {
       least = score;
-      best = peer;
-    }
-  }
-  return best;
-}
-
-std::optional<Peer> Gateways::stronger_for(const StreamRoute& stream, Rate demand) const {
-  std::optional<Peer> best;
-  double least = kMostPressedLoad;
-  for (const Peer peer : context_.mesh.neighbours()) {
-    if (!usable(stream, peer) || peer == stream.source || room_of(peer) != Room::free) continue;
-    const Rate upload = strength(context_.mesh.member(peer));
-    if (upload < strength(context_.mesh.self()) * kMuchStronger) continue;
-    if (context_.distance(peer) > context_.nearest() + kNextDoor) continue;
-    const auto heard = adverts_.find(peer);
-    const double load = (heard == adverts_.end() ? 0 : heard->second.advert.pressed_load) + demand / upload;
-    if (load < least) {
-      least = load;
       best = peer;
     }
   }

@@ -31,8 +31,6 @@ class Gateways {
   enum class Among : uint8_t { all, open, behind_nats };
   // The neighbour best fitted to take the stream over from this node, given who is already busy.
   std::optional<Peer> standby_for(const StreamRoute& stream, Among among = Among::all) const;
-  // A much stronger one next door that could serve the stream's viewers itself, which takes `demand`.
-  std::optional<Peer> stronger_for(const StreamRoute& stream, Rate demand) const;
 
   // It answers, and is neither swamped nor leaving.
   bool usable(Peer peer) const;

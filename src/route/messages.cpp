@@ -138,7 +138,7 @@ void fields(auto& code, Is<Feed> auto& m) {
 }
 
 void fields(auto& code, Is<Advert> auto& m) {
-  each(code, m.load, m.pressed_load, m.room);
+  each(code, m.load, m.room);
   code.list(m.streams, kMaxAdvertised);
 }
 

@@ -89,7 +89,6 @@ struct Advert {
     uint16_t dependents = 0;
   };
   float load = 0;  // what serving all my subscribers myself would take, as a share of my upload
-  float pressed_load = 0;  // the part of that for streams that have come far, and have little time left
   Room room = Room::free;
   std::vector<Entry> streams;
 };

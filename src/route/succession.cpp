@@ -18,7 +18,6 @@ constexpr float kLoadWorthEvening = 0.7f;
 constexpr float kOverload = 2;
 constexpr Duration kEqualBeyondNearest = 5ms;
 constexpr Duration kPressedBelow = 30ms;
-constexpr Duration kPressedWithin = 95ms;
 constexpr float kLoadGainWorthMoving = 0.25f;
 // Busier than its relays by this much, a gateway's trouble is its own, and not a shortage all round.
 constexpr float kOverloadedAbove = 0.88f;
@@ -114,13 +113,6 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, fl
   const std::optional<Peer> standby = gateways_.standby_for(stream);
   if (context_.closed()) return {standby, asked};
   if (const std::optional<Peer> other = make_way_for_the_walled(now, stream)) return {other, asked};
-  if (is_pressed(stream) && now - shed_at_ > kShedInterval) {
-    const std::optional<Peer> stronger = gateways_.stronger_for(stream, demand(stream));
-    if (stronger && context_.random.chance(kShedChance)) {
-      shed_at_ = now;
-      return {stronger, asked};
-    }
-  }
   const bool clogged = overloaded_ && context_.uplink.queue > kCloggedAbove;
   const bool due = now - shed_at_ > (overloaded_ ? Duration{} : kShedInterval) ||
                    (clogged && context_.random.chance(kCloggedShedChance));
@@ -198,12 +190,6 @@ std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
 bool Succession::lighter_at(Peer standby, const StreamRoute& stream, float load) const {
   const Rate strength = context_.mesh.member(standby).strength;
   if (load < kLoadWorthEvening || strength <= Rate{} || track_of(stream.id) != Track::video) return false;
-  if (is_pressed(stream)) {
-    const float pressed_load = own_load(true);
-    const bool weaker = strength * 1.6 < context_.mesh.self().strength;
-    if (weaker && pressed_load < 1.3 && !overloaded_) return false;
-    if (load - pressed_load > 0.25 && !overloaded_) return false;
-  }
   // Under runs of loss, viewers with no time to ask cannot afford a gateway with a slower last mile as well.
   const bool pressed = context_.mesh.losses_in_runs() &&
                        stream.subscribers[stream.subscribers.size() / 2].slack < kPressedBelow;
@@ -214,16 +200,9 @@ bool Succession::lighter_at(Peer standby, const StreamRoute& stream, float load)
   return gateways_.load_of(standby) + demand(stream) / strength < load - kLoadGainWorthMoving;
 }
 
-bool Succession::is_pressed(const StreamRoute& stream) const {
-  if (!stream.on_trunk() || !stream.feeding() || track_of(stream.id) != Track::video) return false;
-  return stream.subscribers.size() >= 3 && context_.deadline - context_.length_through(*stream.feeding()) < kPressedWithin;
-}
-
-float Succession::own_load(bool only_pressed) const {
+float Succession::own_load() const {
   Rate total;
-  for (const StreamRoute& stream : context_.streams) {
-    if (!only_pressed || is_pressed(stream)) total = total + demand(stream);
-  }
+  for (const StreamRoute& stream : context_.streams) total = total + demand(stream);
   return static_cast<float>(total / std::max(context_.uplink.capacity, Rate::from_kbps(1)));
 }
 
@@ -237,7 +216,7 @@ bool Succession::open_to_more(const StreamRoute& stream) const {
 }
 
 void Succession::advertise(float load) {
-  Advert advert{.load = load, .pressed_load = own_load(true), .room = context_.room};
+  Advert advert{.load = load, .room = context_.room};
   for (const StreamRoute& stream : context_.streams) {
     if (open_to_more(stream)) advert.streams.push_back({stream.id, stream.dependents()});
   }

@@ -34,8 +34,7 @@ class Succession {
   Plan plan_for_the_walled(const StreamRoute& stream, Handover asked);
   std::optional<Peer> senior_twin(const StreamRoute& stream) const;
   bool lighter_at(Peer standby, const StreamRoute& stream, float load) const;
-  bool is_pressed(const StreamRoute& stream) const;
-  float own_load(bool only_pressed = false) const;
+  float own_load() const;
   bool open_to_more(const StreamRoute& stream) const;
   void advertise(float load);
 
