@@ -42,7 +42,6 @@ constexpr ParityBudget::Limits kViewersParity{
 // A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink. What
 // the node forwards does not count, since other relays can take that: whole regions lost frames to it.
 constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1, .lavish = 3};
-constexpr double kForwardingBlend = 0.12;  // about as slow as the utilisation
 
 Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
@@ -88,10 +87,8 @@ void Distributor::measure() {
   // Where the processor cannot keep up, every spare is one more datagram for it, however small.
   const bool swamped = context_.uplink.cpu().swamped();
   const float own = swamped ? 1 : context_.uplink.state().utilisation;
-  forwarding_ =
-      std::lerp(forwarding_, static_cast<double>(std::exchange(forwarded_bytes_, 0)), kForwardingBlend);
   viewers_budget_.review(std::max(router_.pool().utilisation(), own - kFullerByChoice));
-  trunks_budget_.review(swamped ? 1 : own - forwarding_ / context_.uplink.capacity().bytes_in(kMeasureEvery));
+  trunks_budget_.review(swamped ? 1 : own - context_.uplink.forwarded_share());
 }
 
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol) {
@@ -217,8 +214,7 @@ void Distributor::forward(Instant now, Instant arrived, Peer distributor, const 
   const SharedBytes record = share({order.symbol_record.begin(), order.symbol_record.end()});
   const Parcel::Purpose purpose = order.parity ? Parcel::Purpose::parity : Parcel::Purpose::needed;
   const Track track = track_of(order.symbol.frame.stream);
-  context_.uplink.carry(order.following, record->size() * order.seats.size());
-  forwarded_bytes_ += record->size() * order.seats.size();
+  context_.uplink.forward(order.following, record->size() * order.seats.size());
   for (const uint8_t seat : order.seats) {
     if (seat >= seats.size() || !seats[seat]) continue;
     const Duration path = mesh.link(*seats[seat]).base_rtt / 2;

@@ -59,8 +59,6 @@ class Distributor {
 
   ParityBudget viewers_budget_;
   ParityBudget trunks_budget_;
-  size_t forwarded_bytes_ = 0;  // since the last measure()
-  double forwarding_ = 0;       // the usual for that
   std::vector<const Subscriber*> addressees_;
   std::vector<size_t> spares_;
 };

@@ -49,6 +49,7 @@ void LoadMeter::update(Instant now, const Counters& counters) {
   follow(needed_, tally.needed + new_control_bytes, kQuickMemory);
   follow(walled_, tally.walled, kQuickMemory);
   follow(repair_, tally.repair);
+  follow(forwarded_, tally.forwarded);
   if (needed_ > Rate{}) {
     const double surprise = std::min(repair_ / needed_, 1.0) - usual_repair_;
     usual_repair_ += surprise * weight_of(elapsed, surprise > 0 ? kRepairRisesIn : kRepairFallsIn);

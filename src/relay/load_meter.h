@@ -21,6 +21,7 @@ class LoadMeter {
   void on_queued(const Queued& parcel);
   void on_dropped(size_t bytes) { tally_.dropped += bytes; }
   void on_sent(size_t packet_bytes) { tally_.sent += packet_bytes; }
+  void on_forwarded(size_t bytes) { tally_.forwarded += bytes; }
   void on_carried(Rate camera, size_t bytes) { carried_.add(camera, bytes); }
 
   // Call every few tens of milliseconds.
@@ -29,6 +30,7 @@ class LoadMeter {
   Offer offer(Rate capacity) const;
   Rate upload() const { return upload_; }
   Rate control() const { return control_; }
+  Rate forwarded() const { return forwarded_; }
 
  private:
   // Since the last update.
@@ -38,6 +40,7 @@ class LoadMeter {
     size_t needed = 0;
     size_t repair = 0;
     size_t walled = 0;
+    size_t forwarded = 0;
     int parcels = 0;
     Duration backlog{};  // that those met, in all
   };
@@ -53,6 +56,7 @@ class LoadMeter {
   double usual_repair_ = 0.05;  // as a share of what is needed; near the least that it has lately been
   Rate walled_;
   Rate control_;
+  Rate forwarded_;
   CarriedRate carried_;
   Duration wait_{};
 };

@@ -28,6 +28,11 @@ class Uplink {
   void limit_offer(std::optional<Rate> most) { most_offered_ = most; }
   // Notes that so many bytes of the load are for a camera at this rate. Prices need to know.
   void carry(Rate camera, size_t bytes) { load_.on_carried(camera, bytes); }
+  // The same, for what this node passes on as another's relay.
+  void forward(Rate camera, size_t bytes) {
+    carry(camera, bytes);
+    load_.on_forwarded(bytes);
+  }
 
   // Dropped, and counted, if it has expired or the queue is full.
   void send(Instant now, Parcel parcel);
@@ -49,6 +54,7 @@ class Uplink {
   // What is left for media after control traffic.
   Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
   Rate upload() const { return load_.upload(); }
+  double forwarded_share() const { return load_.forwarded() / capacity_; }
   // How long the parcels now waiting will take to leave.
   Duration backlog() const { return capacity_.time_for(static_cast<double>(parcels_.bytes())); }
 
