@@ -104,8 +104,8 @@ std::optional<Peer> Detours::bypass(Instant now, const StreamRoute& stream) {
   if (!context_.tuning.shortcuts || !upstream || !upstream->live() || upstream->peer == stream.source)
     return std::nullopt;
   // The nearest neighbour of one who is alone in a region may be far on the wrong side. Waiting for its turn
-  // cost such a viewer the first seconds of every camera that it switched to. But the way through an anchor is
-  // only a guess.
+  // cost such a viewer the first seconds of every camera that it switched to. But the way through an anchor
+  // is only a guess.
   const bool hopeless = is_hopeless(*upstream) && is_own_entry(context_.mesh, stream);
   if (now - upstream->live_since < kBypassAfter && !hopeless) return std::nullopt;
   const bool missing =
@@ -146,7 +146,8 @@ std::optional<Peer> Detours::entry_to(Instant now, const StreamRoute& stream) {
   const Member& source = mesh.member(*stream.source);
   if (is_own_entry(mesh, stream)) return stream.source;
   // Another way in would be another copy on its uplink, and make everybody's frames later.
-  if (stream.deputy || (source.reach == Reach::symmetric && is_weak(source, stream) && !source.anchors.empty())) {
+  if (stream.deputy ||
+      (source.reach == Reach::symmetric && is_weak(source, stream) && !source.anchors.empty())) {
     const std::optional<Peer> entry = mesh.find(stream.deputy ? *stream.deputy : source.anchors.front());
     return entry && mesh.could_link(*entry) ? entry : std::nullopt;
   }
