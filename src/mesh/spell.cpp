@@ -12,13 +12,19 @@ namespace {
 constexpr double kJitterAllowance = 12;
 // A few timings that agree may all have met the same queue: this much, over the cube of their number.
 constexpr double kFirstQueueMs = 200;
-// Only the low end of a range can make a frame late. Half of the links that were wrong there no longer are.
-constexpr double kLowEndCaution = 1.5;
+// Only the low end of a range can make a frame late. At 1.5, three links in 140,000 were 0.6 ms wrong there.
+constexpr double kLowEndCaution = 2;
 constexpr double kHighEndCaution = 0.7;
 constexpr double kLeastLuckMs = 0.1;
 constexpr double kJitterRange = 3;  // times its mean change
 constexpr double kNearMs = 1.5;     // beyond the jitter, of a timing that reaches its wall
 constexpr double kShorterMs = 0.7;  // than was claimed, which ends a spell; 1.5 let more changes pass
+
+// A timing out that lies this far under its wall draws the turn out, by a share of the spell's age. With half
+// as much, 70109's links were still 1.2 ms wrong; more was no safer.
+constexpr double kNewLowMs = 0.1;
+constexpr double kTurnShare = 0.2;
+constexpr double kLongestTurnMs = 2000;
 
 constexpr double kLongerPathMs = 2000;
 // A rise one way only is far more often a queue that nobody has told of than a new route.
@@ -28,6 +34,10 @@ constexpr double kLongestSpellMs = 60'000;
 }  // namespace
 
 bool Spell::add(const Sample& sample) {
+  // It may have taken a shorter path, on which the way in has not been timed. If so, the next few have too.
+  if (sample.way == Way::out && all_.excess(sample.way, sample.at, sample.apparent) < -kNewLowMs) {
+    turn_until_ = sample.at + std::min(kTurnShare * age(sample.now), kLongestTurnMs);
+  }
   all_.add(sample.way, sample.at, sample.apparent);
   if (all_.round_trip() < claimed_ - kShorterMs) return false;
 
@@ -52,7 +62,7 @@ bool Spell::add(const Sample& sample) {
 void Spell::take_turn(const Sample& sample) {
   witnesses_[turn_].add(sample.way, sample.at, sample.apparent);
   ways_[index(sample.way)].in_turn = true;
-  if (!ways_[0].in_turn || !ways_[1].in_turn) return;
+  if (!ways_[0].in_turn || !ways_[1].in_turn || sample.at < turn_until_) return;
   turn_ = 1 - turn_;
   ways_[0].in_turn = ways_[1].in_turn = false;
 }

@@ -50,9 +50,11 @@ class Spell {
   double luck(double jitter) const;
 
   Corridor all_;
-  // They take round trips in turn, and the claim must suit both. So no single timing is believed.
+  // They take round trips in turn, and the claim must suit both. So no single timing is believed,
+  // and no single moment: a new low is left to one witness, until the way in has had time to show its cause.
   std::array<Corridor, 2> witnesses_;
   size_t turn_ = 0;
+  double turn_until_ = -kNever;
   std::array<Visits, 2> ways_;
   double began_ = kNever;
   double luck_ = kNever;

@@ -70,6 +70,63 @@ TEST(Findings, AFloodThatFillsTheDownlinkButStopsAtTheNatMakesNothingLate) {
   EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
 }
 
+// One run shows a slightly wrong clock only by luck, so this tries many networks.
+void expect_margins(int seeds, std::string_view scenario) {
+  for (int seed = 1; seed <= seeds; ++seed) {
+    const Trial trial = try_scenario(fmt::format("seed = {}\n{}", seed, scenario));
+    ASSERT_TRUE(trial.margin);
+    EXPECT_FALSE(trial.could_be_late()) << "seed " << seed << ", " << trial.margin->where;
+  }
+}
+
+// From seed 70109.
+TEST(Findings, LastMilesThatShortenByLessThanTheJitterMakeNothingLate) {
+  expect_margins(20, R"(
+duration_s = 24
+warmup_s = 8
+event = [{ at_s = 15, do = "set", who = { count = 2 }, access_ms = 7, every_s = 0.8 }]
+group = [{ name = "dsl", count = 12, up_kbps = 8000, down_kbps = 30000, access_ms = [8, 15], clock_drift_ppm = [-200, 200] }]
+camera = [{ who = { count = 6 }, max_kbps = 100, min_kbps = 50, trace = "constant" }]
+network = { regions = ["a", "b"], rtt_ms = [[4, 30], [30, 4]], loss = 0, jitter_ms = 20 }
+)");
+}
+
+// From the clocks' seed 3313.
+TEST(Findings, ALastMileThatShortensWhileAFloodHidesTheWayInMakesNothingLate) {
+  expect_margins(50, R"(
+duration_s = 26
+warmup_s = 8
+event = [{ at_s = 14.03, do = "flood", who = { count = 2 }, pps = 521, for_s = 0.66, every_s = 1.89 },
+         { at_s = 19.24, do = "set", who = { count = 2 }, access_ms = 1.1, for_s = 0.59, every_s = 2.35 }]
+camera = [{ who = { count = 1 }, talking = 1 }]
+network = { regions = ["a", "b"], rtt_ms = [[4, 17], [17, 4]], loss = 0, jitter_ms = 5 }
+
+[[group]]
+name = "first"
+count = 4
+up_kbps = 1986
+down_kbps = 15716
+access_ms = [15.7, 31.3]
+asymmetry_ms = 10
+buffer_ms = 10
+nat = "cone"
+clock_offset_ms = [-3600000, 3600000]
+clock_drift_ppm = [-200, 200]
+
+[[group]]
+name = "second"
+count = 3
+up_kbps = 12084
+down_kbps = 907
+access_ms = [7.0, 13.9]
+asymmetry_ms = 10
+buffer_ms = 100
+nat = "cone"
+clock_offset_ms = [-3600000, 3600000]
+clock_drift_ppm = [-50, 50]
+)");
+}
+
 TEST(Findings, AWalledCameraWhoseAnchorsTurnSlowIsSoonSeenThroughAnother) {
   const Verdict verdict = try_scenario(R"(
 duration_s = 24

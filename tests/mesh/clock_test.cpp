@@ -229,7 +229,9 @@ TEST_P(Clocks, DoNotTakeWhatSetOutBeforeALastMileShortenedForAQueue) {
   network.run_for(3s);
   ASSERT_FALSE(network[0].samples.empty());
   for (const DelaySample& sample : network[0].samples) {
-    if (sample.direction == DelaySample::Direction::out) EXPECT_LT(sample.queued, 10ms);
+    if (sample.direction == DelaySample::Direction::out) {
+      EXPECT_LT(sample.queued, 10ms);
+    }
   }
 }
 

@@ -1,0 +1,57 @@
+// One link's clock, fed with timings directly. That is cheap enough to see what goes wrong once in a hundred.
+
+#include "mesh/link_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace tidemesh {
+namespace {
+
+// From the link's 15th second.
+struct Shortening {
+  double by_ms;  // each way
+  Duration lasts;
+  double jitter_ms;
+  double queue_in_ms = 0;  // for as long as it lasts
+};
+
+// The most by which the low end of the claim ever lay above the true offset.
+Duration worst_excess(const Shortening& change, uint64_t seed) {
+  Random random{seed};
+  const double drift = random.between(-400e-6, 400e-6);
+  const auto offset_at = [&](Instant at) { return from_ms(drift * to_ms(at - Instant{})); };
+  LinkClock clock;
+  Duration worst = Duration::min();
+  for (Instant now{1s}; now < Instant{22s}; now += 200ms) {
+    const bool shorter = now > Instant{15s} && now <= Instant{15s} + change.lasts;
+    const Duration queue = from_ms(shorter * change.queue_in_ms);
+    const auto delay = [&] {
+      return from_ms(30 - shorter * change.by_ms + random.between(0, change.jitter_ms));
+    };
+    clock.add(now, Way::in, now, delay() + queue + offset_at(now), queue);
+    clock.add(now, Way::out, now - 100ms, delay() - offset_at(now - 100ms), queue);
+    const ClockOffset claim = clock.offset(now);
+    worst = std::max(worst, claim.offset - claim.uncertainty - offset_at(now));
+  }
+  return worst;
+}
+
+void expect_no_late_frame(const Shortening& change) {
+  constexpr Duration kInHand = 600us;  // of kAsymmetryMargin
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    EXPECT_LT(to_ms(worst_excess(change, seed)), to_ms(kInHand)) << change.by_ms << " ms, seed " << seed;
+  }
+}
+
+TEST(LinkClock, IsNotMovedByAPathThatShortensByLessThanTheJitter) {
+  for (const double by_ms : {2, 4, 6, 8}) expect_no_late_frame({by_ms, 7s, 20});
+}
+
+TEST(LinkClock, IsNotMovedByAShorterPathThatAQueueHidesOnTheWayIn) {
+  for (const double by_ms : {1, 2, 3, 4}) expect_no_late_frame({by_ms, 1s, 5, 40});
+}
+
+}  // namespace
+}  // namespace tidemesh
