@@ -8,8 +8,6 @@ namespace {
 
 constexpr double kMostDrift = OffsetRange::kMostDrift;
 
-double slope_of(Way way, double drift) { return way == Way::in ? drift : -drift; }
-
 }  // namespace
 
 OffsetRange OffsetRange::aged_to(double later) const {

@@ -9,6 +9,8 @@ namespace tidemesh {
 
 enum class Way : uint8_t { in, out };
 constexpr size_t index(Way way) { return static_cast<size_t>(way); }
+// How fast that way's apparent delay grows, when the offset drifts like this.
+constexpr double slope_of(Way way, double drift) { return way == Way::in ? drift : -drift; }
 
 // Where a link's clock offset lies at one moment, and how fast it may be moving. As everywhere in a link's
 // clock, times are in milliseconds, and `at` counts from its first timing.

@@ -26,6 +26,8 @@ constexpr Duration kReviewEvery = 1200ms;
 constexpr double kBaseCreep = 0.05;
 constexpr int kTimingsPerReview = 3;
 constexpr int kLopsidedReviewsToRestart = 8;
+// A restart would hide a real queue for good, so a known one explains half as much again as it usually does.
+constexpr double kRestartMargin = 1.5 * DelayFloors::kQueueMargin;
 
 bool are_alike_rises(double a_ms, double b_ms, double noise_ms) {
   const double rise_ms = std::min(a_ms, b_ms);
@@ -53,7 +55,7 @@ std::optional<Duration> DelayFloors::add(Instant now, Way way, Instant at, Durat
     update_base(now, vouched);
     settle_fall(now);
     notice_step(now);
-    review(now, kQueueMargin * to_ms(queues));
+    review(now, to_ms(queues));
   }
   return from_ms(queued_ms);
 }
@@ -86,7 +88,7 @@ bool DelayFloors::was_lately_full(Instant now) const { return now < full_at_ + k
 
 bool DelayFloors::has_lengthened() const { return raised_ms_ >= kStepMs; }
 
-double DelayFloors::loosening(Way way) const { return drift_error_ + (way == Way::in ? drift_ : -drift_); }
+double DelayFloors::loosening(Way way) const { return drift_error_ + slope_of(way, drift_); }
 
 void DelayFloors::age(Instant now) {
   const double elapsed_ms = aged_to_ == kLongAgo ? 0 : to_ms(now - aged_to_);
@@ -207,7 +209,7 @@ void DelayFloors::review(Instant now, double queues_ms) {
     lopsided_reviews_ = 0;
     return;
   }
-  const double unexplained = std::max(in.least_ms, out.least_ms) + absorbed - 1.5 * queues_ms;
+  const double unexplained = std::max(in.least_ms, out.least_ms) + absorbed - kRestartMargin * queues_ms;
   lopsided_reviews_ = unexplained > 2 * noise ? lopsided_reviews_ + 1 : 0;
   if (lopsided_reviews_ < kLopsidedReviewsToRestart) return;
   ways_[0].least_ms += in.least_ms;

@@ -10,6 +10,11 @@ namespace tidemesh {
 //
 // A path can change its length at any moment, but the offset cannot jump. So when a spell ends, what it had
 // found is carried forward, ever vaguer, until the next has found better.
+//
+// The floors and the spell each notice a changed path for themselves, since they must err on opposite sides.
+// A rise both ways is a longer path or two queues. The floors take it for a path within about a second, or
+// the rates would be cut for nothing, and undo that if they were wrong. A spell never shifts or undoes
+// anything: it waits, and then begins afresh. When one estimator did both jobs, frames were played late.
 class LinkClock {
  public:
   // `apparent` is arrival less sending, each on its own host's clock; `at` is when it passed this host.
