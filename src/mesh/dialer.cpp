@@ -92,11 +92,11 @@ void Dialer::knock(Instant now, Peer peer, Dial& waiting) {
   if (target.member.reach == Reach::open && round < 2) return;
   if (waiting.via && links_.view(*waiting.via).up && round % 2 == 0) {
     knocker_.knock_by(*waiting.via, target.member.run);
-  } else if (round % 8 == 7) {
-    knocker_.knock_by_anyone(target.member.run);
   } else {
     knocker_.knock_by_anchor(target.member, round);
   }
+  // As well, and not instead: just after a partition heals, nobody on this side has a way across yet.
+  if (round % 8 == 7) knocker_.knock_by_anyone(target.member.run);
 }
 
 }  // namespace tidemesh
