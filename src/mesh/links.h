@@ -80,6 +80,8 @@ class Links {
   LastMile& last_mile() { return last_mile_; }
 
  private:
+  static constexpr Duration kWantLasts = 4s;
+
   // What is kept for each member, linked or not.
   struct Tie {
     std::unique_ptr<Link> link;
