@@ -55,7 +55,7 @@ TEST_P(ChaosSeed, PlaysNothingWrongLateOrOutOfOrder) {
 // The first small ones, everyday and harsh: large ones would take minutes under the sanitizers.
 INSTANTIATE_TEST_SUITE_P(Small, ChaosSeed, testing::Values(2, 7, 9, 10, 13, 14, 15, 20, 23, 25, 26, 27));
 // They once played frames late, or could have.
-INSTANTIATE_TEST_SUITE_P(Found, ChaosSeed, testing::Values(20051, 60335, 70898));
+INSTANTIATE_TEST_SUITE_P(Found, ChaosSeed, testing::Values(20051, 60335, 70109, 70898));
 
 class ClockSeed : public testing::TestWithParam<uint64_t> {};
 
@@ -67,6 +67,8 @@ TEST_P(ClockSeed, CouldPlayNothingLate) {
 
 // The eight worst of the first 1,500, whose margins were from -13 to -2 ms.
 INSTANTIATE_TEST_SUITE_P(Found, ClockSeed, testing::Values(417, 621, 982, 1062, 1214, 1422, 1455, 1480));
+// Below zero by a fraction of a millisecond, with the second method.
+INSTANTIATE_TEST_SUITE_P(FoundLater, ClockSeed, testing::Values(83, 3313));
 
 }  // namespace
 }  // namespace tidemesh::lab
