@@ -56,6 +56,7 @@ All the entries follow, by subject.
 - [wasted-rounds](wasted-rounds.md): viewers who had time to ask and did not use it, and what else the audit was missing frames to.
 - [guardians](guardians.md): coding across all of a viewer's streams, for those with no time to ask.
 - [parity-budget](parity-budget.md): who gets parity when uplinks or downlinks are short.
+- [far-and-thin](far-and-thin.md): six knobs that gained nothing in thin regions, and four faults of routing that were really there.
 - [overload](overload.md): three ways in which repair ate the network.
 - [corruption](corruption.md): what a relay that lies can do, and for how long.
 
@@ -81,6 +82,7 @@ All the entries follow, by subject.
 - [daemon](daemon.md): the choices made between the protocol and the machine.
 - [cpu](cpu.md): what a node costs to run, and the tests on two cores.
 - [late-nodes](late-nodes.md): when the processor runs short.
+- [first-seconds](first-seconds.md): why real calls sent more parity than simulated ones, for minutes after one bad second.
 - [false-verdicts](false-verdicts.md): how late answers set off a storm of rerouting, and what stops it.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.

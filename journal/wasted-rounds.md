@@ -68,7 +68,7 @@ and useless bytes rose from 16% to 19.5%, so it was left out.
 and needs about 50 before any parity for its viewers. We keep the cut, and the audit's `full-rate` check keeps failing.
 
 ## What is left
-- On real processes, useless bytes in `call-200` [rose from 4.7% to 5.4%](real-runs.md), over its goal.
+- On real processes, useless bytes in `call-200` seemed to rise from 4.7% to 5.4%. [The cause was older](first-seconds.md).
 - `quick/long-loop` starves a pair on 2 seeds of 8. Its slow settling on two seeds was mended, by ignoring a price's dip for 5 s after a cut and not 3.5.
 - A region with runs of loss and no time to ask can fill its relays with mixes and parity: 87% busy, of which prices count 68. Rates are not cut, and one such meeting played 85% for some viewers. Halving guardians' share, or their margin, did not help.
 - A phone behind a symmetric NAT is a hop further from everything. With a weak source that makes four, and its larger frames come a few milliseconds late. `nasty/lopsided` failed that way once during this work, and passes again
