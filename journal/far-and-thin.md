@@ -50,7 +50,8 @@ One way in is *worse* alone, since the whole crowd then meets at one anchor.
 | and 0.6 of the way to the largest share | 0.65 | 58.1% | 124.7 | 12.6% | 131.8 |
 | twice the detour, and all the way | 0.53 | 60.1% | 125.4 | 12.0% | |
 
-We took 1.6 and a half. The last row filled gateways so that their viewers lost their parity, in the two thinnest large meetings.
+We took 1.6 and a half. The last row filled gateways so that their viewers lost their parity, in the two thinnest large meetings. That is a real trade: in the daily call, 0.8 of the way takes the worst receiver
+from 131.9 to 128.8 ms, and the main number comes first. A longer burst alone gives it 1 ms.
 With everything, 8 of the faulty set break a promise, where 11 did, but they serve 94.4% of pairs against 95.0%. `nasty/outposts` broke promise 3 on six seeds of six before, and on none now; `nasty/phone-cameras` on one, and none.
 
 **Going at once first made a test worse.** A phone took its source's anchor, whose own way from the source was 90 ms, and stayed there playing 39%. The way through an anchor is a guess, so that still waits its turn, and is left if it proves hopeless.
