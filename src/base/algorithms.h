@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -25,6 +26,12 @@ std::optional<T> median(std::vector<T> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
   std::ranges::nth_element(values, middle);
   return *middle;
+}
+
+template <typename T, size_t N>
+T median(std::array<T, N> values) {
+  std::ranges::nth_element(values, values.begin() + N / 2);
+  return values[N / 2];
 }
 
 constexpr size_t divide_up(size_t a, size_t b) { return (a + b - 1) / b; }

@@ -51,7 +51,7 @@ void CpuGauge::on_datagram(Duration waited) {
 void CpuGauge::update(Rate upload, Rate uplink) {
   std::shift_right(means_ms_.begin(), means_ms_.end(), 1);
   means_ms_.front() = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
-  const double mean_ms = *median(std::vector(means_ms_.begin(), means_ms_.end()));
+  const double mean_ms = median(means_ms_);
   stall_ = from_ms(mean_ms * ramp(mean_ms, kBearableMs, kStallingMs));
   const double least_ms = overrun_ ? kOverrunMs : wary_for_ > 0 ? kWaryMs : 0;
   wary_for_ = std::clamp(wary_for_ + (std::exchange(overrun_, false) ? kWaryPerOverrun : -1), 0, kMostWary);

@@ -31,18 +31,19 @@ bool Padding::handle_payload(Instant now, Peer from, ByteView payload) {
   return true;
 }
 
-std::span<const Peer> Padding::candidates() const {
-  return mesh_.neighbours().empty() ? mesh_.linked() : mesh_.neighbours();
+// The next `count` in turn, in case one of them is what held up the last train.
+void Padding::take_turns(std::span<const Peer> among, size_t count, std::vector<Peer>& chosen) {
+  chosen.clear();
+  while (chosen.size() < count) chosen.push_back(among[turn_++ % among.size()]);
+}
+
+std::span<const Peer> Padding::candidates(size_t fewest_neighbours) const {
+  return mesh_.neighbours().size() < fewest_neighbours ? mesh_.linked() : mesh_.neighbours();
 }
 
 void Padding::start_train(Instant now, size_t datagrams, Rate capacity) {
-  // Each train has other peers, in case one of them is what held up the last.
-  const std::span<const Peer> peers =
-      mesh_.neighbours().size() < kPeers ? mesh_.linked() : mesh_.neighbours();
-  train_peers_.clear();
-  while (train_peers_.size() < std::min(kPeers, peers.size())) {
-    train_peers_.push_back(peers[turn_++ % peers.size()]);
-  }
+  const std::span<const Peer> peers = candidates(kPeers);
+  take_turns(peers, std::min(kPeers, peers.size()), train_peers_);
   full_left_ = peers.empty() ? 0 : datagrams;
   timed_left_ = train_peers_.size();
   // With one peer the narrow link may be its downlink, and jitter could let the tail reach that first.
@@ -65,11 +66,11 @@ bool Padding::poll_train(Instant now, Datagram& out) {
 }
 
 void Padding::ask_for(size_t datagrams) {
-  const std::span<const Peer> peers = candidates().first(std::min(candidates().size(), 2 * kPeers));
+  const std::span<const Peer> all = candidates(1);
+  const std::span<const Peer> peers = all.first(std::min(all.size(), 2 * kPeers));
   const size_t count = std::min({peers.size(), kPeers, divide_up(datagrams, kUsualRequest)});
   if (count == 0) return;
-  to_ask_.clear();
-  while (to_ask_.size() < count) to_ask_.push_back(peers[turn_++ % peers.size()]);
+  take_turns(peers, count, to_ask_);
   asked_of_each_ = static_cast<uint8_t>(std::min(divide_up(datagrams, count), kLargestRequest));
 }
 

@@ -26,7 +26,8 @@ class Padding {
   bool poll_transmit(Instant now, Datagram& out);
 
  private:
-  std::span<const Peer> candidates() const;
+  std::span<const Peer> candidates(size_t fewest_neighbours) const;
+  void take_turns(std::span<const Peer> among, size_t count, std::vector<Peer>& chosen);
 
   Mesh& mesh_;
   std::vector<Peer> train_peers_;
