@@ -11,6 +11,9 @@ namespace {
 // How much of the open relays' upload may go to those that nobody else can reach. It is one figure, since on
 // so few relays a bold goal and a careful one took turns.
 constexpr double kWalledGoal = 0.71;
+// They also cost trunks, control and the hop from gateway to relay, which no other peer could take over
+// either. Leaving that out broke a promise in 25 of 58 meetings that had mostly such members, and no fault.
+constexpr double kMostWalledOverhead = 1.35;
 // How much of its uplink a source, or one that stands in for it, may fill with streams that it cannot hand
 // over.
 constexpr double kSourceGoal = 0.85;
@@ -48,6 +51,7 @@ struct OfferSum {
   bool only_walled;  // whatever else open relays carry could go elsewhere
   double capacity = 0;
   double load = 0;
+  double whole_load = 0;
   double present = 0;
   // These two are weighted by load, as symbols meet them.
   double queue_ms = 0;
@@ -58,6 +62,7 @@ struct OfferSum {
     const double load_here = worth * offer.capacity.kbps() * (only_walled ? offer.walled : offer.lasting);
     capacity += worth * offer.capacity.kbps();
     load += load_here;
+    whole_load += worth * offer.capacity.kbps() * offer.lasting;
     present += worth * offer.capacity.kbps() * offer.utilisation;
     queue_ms += load_here * to_ms(offer.queue);
     capacity_met += load_here * offer.capacity.kbps();
@@ -65,7 +70,7 @@ struct OfferSum {
   }
 
   Strain strain() const {
-    return {.lasting = load / capacity,
+    return {.lasting = std::min(whole_load, load * kMostWalledOverhead) / capacity,
             .present = present / capacity,
             .queue = from_ms(queue_ms / load),
             .typical_relay = Rate::from_kbps(capacity_met / load)};
