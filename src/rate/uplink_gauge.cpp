@@ -33,6 +33,8 @@ constexpr Duration kShallowestBuffer = 5ms;
 constexpr Duration kConfirmationWithoutQueue = 1s;
 // Whatever joins a long queue arrives too late anyway, so the quickest drain wastes least.
 constexpr double kDrainShare = 0.25;
+// Subscriptions must get out meanwhile. At 25 kbit/s, one full datagram held them up for 0.4 s.
+constexpr Rate kLeastPace = Rate::from_kbps(80);
 constexpr Duration kDrainMargin = 20ms;
 constexpr Duration kLongestQueue = 600ms;
 constexpr Duration kFollowUpPatience = 1500ms;
@@ -72,8 +74,8 @@ void UplinkGauge::set_cap(std::optional<Rate> cap) {
 void UplinkGauge::on_sent(Instant now, size_t bytes) { sent_.add(now, bytes); }
 
 void UplinkGauge::on_sample(const DelaySample& sample) {
-  if (sample.direction == DelaySample::Direction::in) return inward_.add(sample);
-  if (scout_.on_sample(sample)) return;
+  mirror_.add(sample);
+  if (sample.direction == DelaySample::Direction::in || scout_.on_sample(sample)) return;
   outward_.add(sample);
   prober_.on_sample(sample);
 }
@@ -86,7 +88,8 @@ Rate UplinkGauge::capacity() const {
 }
 
 Rate UplinkGauge::pace(Instant now) const {
-  return episode_ && now < episode_->drained_at ? believed() * kDrainShare : capacity();
+  if (!episode_ || now >= episode_->drained_at) return capacity();
+  return std::min(capacity(), std::max(believed() * kDrainShare, kLeastPace));
 }
 
 size_t UplinkGauge::poll_train(Instant now) {
@@ -117,21 +120,14 @@ void UplinkGauge::watch(Instant now) {
   const auto reading = outward_.read(std::max(calm_since_, now - ByteLog::kMemory));
   if (!reading) return;
   congested_since_ = congested(*reading) ? std::min(congested_since_, now) : kNever;
-  const bool queued = reading->queued > kShallowestBuffer + outward_.jitter();
+  const bool queued = reading->queued > kShallowestBuffer + 2 * outward_.jitter();
   if (now - congested_since_ < (queued ? Duration{} : kConfirmationWithoutQueue)) return;
   congested_since_ = kNever;
-  if (path_grew_longer(*reading)) return;
+  if (reading->loss == 0 && mirror_.is_alike_both_ways(*reading, outward_.jitter())) {
+    return outward_.accept(*reading);
+  }
   episode_ = Episode{.measured_before = measured_};
   cut(now, *reading);
-}
-
-// A slower last mile delays both directions alike. Two queues seldom do, and not for long.
-bool UplinkGauge::path_grew_longer(const QueueReading& reading) {
-  const auto inward = inward_.read(reading.from);
-  if (reading.loss > 0 || !inward || !alike(to_ms(inward->queued), to_ms(reading.queued), 0.15)) return false;
-  outward_.accept(reading);
-  inward_.accept(*inward);
-  return true;
 }
 
 void UplinkGauge::cut(Instant now, const QueueReading& reading) {
@@ -141,7 +137,7 @@ void UplinkGauge::cut(Instant now, const QueueReading& reading) {
   // Behind a full buffer the delay is flat, and says only that the link carries less than was sent.
   const Rate at_most = believed() * (guessed_ ? 0.3 : 0.95);
   const Rate idle = believed() * kIdleShare;
-  const bool growing = served < sent * kFallingBehind;
+  const bool growing = sent > kLeast && served < sent * kFallingBehind;
   const bool was_idle = sent_.rate(now - 1s, now) < idle;
   const bool may_be_a_stall = episode_->cuts++ == 0 && was_idle && !growing;
   const Rate at_least = may_be_a_stall ? std::max(kLeast, idle) : kLeast;

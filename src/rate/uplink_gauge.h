@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "rate/byte_log.h"
+#include "rate/mirror.h"
 #include "rate/queue_sensor.h"
 #include "rate/uplink_prober.h"
 #include "rate/uplink_scout.h"
@@ -49,7 +50,6 @@ class UplinkGauge {
   void cut(Instant now, const QueueReading& reading);
   void lower(Instant now, Rate scouted);
   void raise(Rate proven);
-  bool path_grew_longer(const QueueReading& reading);
   std::optional<Rate> service_rate(Instant from, Instant to) const;
   Rate believed() const;
 
@@ -59,7 +59,7 @@ class UplinkGauge {
   bool guessed_ = false;          // the last cut had no measurement to go by
   ByteLog sent_;
   QueueSensor outward_;
-  QueueSensor inward_;
+  Mirror mirror_;
   UplinkProber prober_;
   UplinkScout scout_;
   std::optional<Episode> episode_;

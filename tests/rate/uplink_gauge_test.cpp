@@ -127,6 +127,17 @@ TEST(UplinkGauge, ASlowerLastMileIsNotCongestion) {
   EXPECT_LE(model.run(5s).busiest_second, model.link) << "a real queue still shows on top of it";
 }
 
+TEST(UplinkGauge, NorIsOneThatIsOnlyALittleSlowerThanItsJitter) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(mbps(25), 20, seed);
+    model.demand = mbps(1);
+    model.jitter = 20ms;
+    model.run(5s);
+    model.longer_out = model.longer_in = 25ms;
+    EXPECT_EQ(model.run(5s).least_capacity.kbps(), 25'000) << seed;
+  }
+}
+
 TEST(UplinkGauge, ALongerWayOutCostsOnlyAMoment) {
   UplinkModel model(mbps(75), 100);
   model.run(3s);
