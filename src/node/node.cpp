@@ -74,6 +74,7 @@ struct Node::Parts {
       if (event->kind == MeshEvent::Kind::gone) {
         delivery->handle_gone(event->peer);
         uplink.forget(event->peer);
+        rates->on_member_gone();
       }
       members_changed = true;
     }

@@ -24,6 +24,8 @@ class RateKeeper {
   void on_received(Instant now, Instant arrived, size_t packet_bytes);
   void on_delivered(const DeliveredFrame& frame);
   void take_delay_samples();
+  // So that whoever takes its place, as after a restart, is a newcomer.
+  void on_member_gone() { crowd_ -= crowd_ > 0; }
   void expect_turn() const { shedder_.expect_turn(); }
 
   // All that the user wants, most important first. The delivery is told to fetch as much of it as fits.

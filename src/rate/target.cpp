@@ -49,20 +49,19 @@ constexpr Duration kFollowsAfterJump = 5s;
 
 // Promise 4 allows 10 s from a change, whatever the price does meanwhile. News takes up to 2 s to get here.
 constexpr Duration kStillAfterStart = 9500ms;
-constexpr Duration kStillAfterNews = 8s;
+constexpr Duration kStillAfterChange = 8s;
+constexpr Duration kStillAfterNews = 6500ms;  // which itself lasts for the rest
 
-// Some changes make no news, such as a rise in loss. These still end within promise 3's grace, and
+// Until it is still, it also follows a price that moves by itself. These end within promise 3's grace, and
 // promise 4's.
 constexpr double kFallThatWakes = 0.17;
 constexpr Duration kFallWakesAfter = 2500ms;
 constexpr double kRiseThatWakes = 0.25;
 constexpr Duration kRiseWakesAfter = 5s;
-// With no sign of a change, a price has mostly just wandered. With 0.17 here, 14 of 61 restless meetings were
-// unsteady, against 11, and they played no more.
+// With no sign of a change, a price has just wandered: following it in seconds broke promise 4 in 23 harsh
+// meetings, and saved promise 3 in none. This is only so that no rate stays far wrong for good.
 constexpr double kFallThatEndsStillness = 0.3;
-// An undoing puts the price back to within this of where it was. Any other rise can wait.
-constexpr double kAsItWas = 0.1;
-constexpr Duration kRiseEndsStillnessAfter = 30s;
+constexpr Duration kStillnessEndsAfter = 30s;
 
 }  // namespace
 
@@ -84,7 +83,7 @@ void Target::set_range(RateRange range, Instant now) {
   still_at_ = now + kStillAfterStart;
 }
 
-void Target::on_change(Instant now) { still_at_ = std::max(still_at_, now + kStillAfterNews); }
+void Target::on_change(Instant now) { still_at_ = std::max(still_at_, now + kStillAfterChange); }
 
 void Target::update(Instant now, std::optional<Rate> price, bool news) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
@@ -94,8 +93,8 @@ void Target::update(Instant now, std::optional<Rate> price, bool news) {
   recent_ += (latest - recent_) * weight_of(elapsed, kRecentMemory);
 
   if (news) news_at_ = now;
-  if (now >= rests_at_ && now - news_at_ < kNewsShowsWithin && has_moved(now, latest)) {
-    on_change(now);
+  still_at_ = std::max(still_at_, news_at_ + kStillAfterNews);
+  if (now >= rests_at_ && now - news_at_ < kNewsShowsWithin && has_moved(latest)) {
     mean_since_ = now - kWeightOfRest;
     rests_at_ = now + kFollowsAfterNews;
   }
@@ -129,24 +128,21 @@ void Target::follow(Instant now, Duration elapsed, double latest) {
 
 void Target::rest(Instant now) {
   shortfall_s_ = 0;
-  best_rest_ = std::max(best_rest_, level());
   const bool still = now >= still_at_;
   const bool below = level() - recent_ > (still ? kFallThatEndsStillness : kFallThatWakes);
   below_since_ = below ? std::min(below_since_, now) : kNever;
   above_since_ = is_above(kRiseThatWakes) ? std::min(above_since_, now) : kNever;
-  const Duration rise_after = still && !is_undone() ? kRiseEndsStillnessAfter : kRiseWakesAfter;
-  if (now - below_since_ < kFallWakesAfter && now - above_since_ < rise_after + distrust_.wait()) return;
-  if (still) still_at_ = now + kStillAfterNews - (below ? kFallWakesAfter : kRiseWakesAfter);
+  const bool fell = now - below_since_ >= (still ? kStillnessEndsAfter : kFallWakesAfter);
+  const bool rose = now - above_since_ >= (still ? kStillnessEndsAfter : kRiseWakesAfter) + distrust_.wait();
+  if (!fell && !rose) return;
+  if (still) on_change(now);
   jump(now, recent_);
 }
 
-bool Target::is_undone() const { return level() < best_rest_ - kAsItWas && recent_ > best_rest_ - kAsItWas; }
-
-bool Target::has_moved(Instant now, double latest) const {
+bool Target::has_moved(double latest) const {
   const bool fell = latest < usual_ - kLeastFall;
   const bool rose = recent_ > usual_ + kLeastRise;
-  if (now < still_at_) return fell || rose || is_above(kRiseThatWakes);
-  return (fell && latest < level() - kLeastFall) || (rose && is_above(kLeastRise));
+  return (fell && latest < level() - kLeastFall) || is_above(rose ? kLeastRise : kRiseThatWakes);
 }
 
 bool Target::has_fallen(Instant now, Duration elapsed, double latest) {

@@ -9,7 +9,7 @@ namespace tidemesh {
 
 // Turns a noisy price into a camera's target. After news of a change it follows the price for a few seconds.
 // Then it rests, and does not move at all unless there is more news, or the price stays far off for seconds.
-// Before 10 s have passed it is still, however restless the price, and takes much more waking.
+// Before 10 s have passed it is still, however restless the price, until there is a sign of another change.
 // It starts at the ceiling.
 class Target {
  public:
@@ -27,8 +27,7 @@ class Target {
   double without_dip(Instant now, double latest) const;
   void follow(Instant now, Duration elapsed, double latest);
   void rest(Instant now);
-  bool is_undone() const;
-  bool has_moved(Instant now, double latest) const;
+  bool has_moved(double latest) const;
   bool has_fallen(Instant now, Duration elapsed, double latest);
   bool is_above(double by) const;
   void jump(Instant now, double to);
@@ -40,8 +39,7 @@ class Target {
   // Logarithms of rates, so that a rise and a fall of the same ratio weigh alike.
   double recent_;
   double settled_;
-  double usual_;          // the price over the last few seconds
-  double best_rest_ = 0;  // the highest that it has rested at
+  double usual_;  // the price over the last few seconds
   Distrust distrust_;
   double shortfall_s_ = 0;  // of the price below the target, summed over time
   Instant above_since_ = kNever;

@@ -19,6 +19,8 @@ constexpr Duration kDeafAfter = 450ms;
 constexpr Duration kDoze = 300ms;
 constexpr Duration kCloggedBeyond = 40ms;
 constexpr Duration kOfferLifetime = 600ms;
+// In runs of seven, two of five outlast an offer, and one of 25 this much more.
+constexpr Duration kRunOfLostOffers = 1500ms;
 constexpr Duration kKeepUnchosenFor = 2s;
 // A relay's weight falls as this power of its idle share, which evens out a region's utilisation.
 constexpr double kReluctance = 3.5;
@@ -162,6 +164,7 @@ bool RelayPool::proved_false(Peer relay) const {
 
 void RelayPool::forget(Peer peer) {
   testimonies_.erase(peer);
+  counted_.erase(peer);
   relays_.erase_if([&](const Relay& relay) { return relay.peer == peer; });
   for (Relay& relay : relays_) relay.unseat(peer);
 }
@@ -278,10 +281,11 @@ double RelayPool::worth_of(Peer relay) const {
 
 void RelayPool::measure_supply(Instant now) {
   Rate before = context_.uplink.capacity, after = before;
-  for (Relay& relay : relays_) {
+  const Instant lately = now - (context_.mesh.losses_in_runs() ? kRunOfLostOffers : 0ms);
+  for (const Relay& relay : relays_) {
     if (relay.offered_at == kLongAgo) continue;
-    const Rate offered = relay.has_offer(now) ? relay.offer.capacity * worth_of(relay.peer) : Rate{};
-    before = before + std::exchange(relay.counted, offered).value_or(offered);
+    const Rate offered = relay.has_offer(lately) ? relay.offer.capacity * worth_of(relay.peer) : Rate{};
+    before = before + std::exchange(counted_.try_emplace(relay.peer, offered).first->second, offered);
     after = after + offered;
   }
   if (before > Rate{} && after > Rate{}) log_supply_ += std::log(after / before);

@@ -46,7 +46,6 @@ class Relay {
   double usual_load = 0;  // its utilisation over the last few seconds
   float hop_ms = 0;
   float weight = 0;               // its claim on the next symbol, delay aside; zero while it is silent
-  std::optional<Rate> counted;    // towards the supply, at the last review
   Instant busy_until = kLongAgo;  // with what this node alone has given it
 
  private:
@@ -89,8 +88,8 @@ class RelayPool {
   Rate typical_capacity() const;
   // What a relay's upload counts for: 1 if it is as near as any, and less the further off it is.
   double worth_of(Peer relay) const;
-  // How the relays' upload has grown or shrunk as they change it, turn slow or fall silent. Recruiting and
-  // dismissing them leaves it alone.
+  // How the relays' upload has grown or shrunk as they change it, turn slow, fall silent or come back.
+  // Recruiting and dismissing them leaves it alone.
   double log_supply() const { return log_supply_; }
   // One way to the subscriber through the relay that is quickest for it, queues aside.
   std::optional<Duration> quickest_path(Peer subscriber) const;
@@ -111,6 +110,7 @@ class RelayPool {
   FlatMap<Peer, Relay> relays_;
   Duration queue_{};
   double log_supply_ = 0;
+  std::map<Peer, Rate> counted_;  // towards that, when each was last a relay
   Instant borrowing_until_ = kLongAgo;
   std::map<Peer, Testimony> testimonies_;
 };

@@ -59,12 +59,22 @@ TEST_F(Camera, NewsThatLeavesThePriceWhereItWasMovesNothing) {
   EXPECT_NEAR(run(1s, kbps(350)).back(), 350, 10);
 }
 
-TEST_F(Camera, FollowsALastingChangeThatMadeNoNews) {
+TEST_F(Camera, FollowsALastingChangeThatWasTooSmallForNews) {
   news_ = false;
   run(10s, kbps(800));
+  camera_.on_change(now_);
   EXPECT_NEAR(run(3s, kbps(250)).back(), 250, 1);
   run(10s, kbps(250));
+  camera_.on_change(now_);
   EXPECT_EQ(run(6s, kbps(800)).back(), 400);
+}
+
+TEST_F(Camera, WithNoSignOfAChangeNoPriceMovesItUnlessItLastsHalfAMinute) {
+  run(2s, kbps(250));
+  news_ = false;
+  run(8s, kbps(250));
+  for (const double price : {10, 800, 150, 400}) EXPECT_THAT(run(28s, kbps(price)), ElementsAre());
+  EXPECT_NEAR(run(32s, kbps(150)).back(), 150, 1);
 }
 
 TEST_F(Camera, IsStillWithinTenSecondsThoughItsPriceKeepsSliding) {
@@ -83,11 +93,15 @@ TEST_F(Camera, MakesUpForARiseThatItOverlookedWhenSomebodyJoinsOrElseAfterHalfAM
   EXPECT_NEAR(run(32s, kbps(320)).back(), 320, 1);
 }
 
-TEST_F(Camera, FollowsAnUndoingThatMadeNoNews) {
+TEST_F(Camera, FollowsAnUndoingWhosePriceComesOnlyAfterItsNews) {
   run(12s, kbps(320));
   run(2s, kbps(150));
   news_ = false;
   run(15s, kbps(150));
+  news_ = true;
+  run(1500ms, kbps(150));
+  news_ = false;
+  run(1s, kbps(150));
   EXPECT_NEAR(run(6s, kbps(315)).back(), 315, 1);
 }
 
