@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -29,6 +31,14 @@ bool Mirror::is_alike_both_ways(const QueueReading& reading, Duration jitter) co
     ++(beyond_jitter_ms <= kAlikeWithin * to_ms(std::max(link.out, link.back)) ? alike : unlike);
   }
   return alike > 2 * unlike;
+}
+
+Duration Mirror::delay_back(Instant since) const {
+  std::vector<Duration> delays;
+  for (const Link& link : links_) {
+    if (link.set_out_at >= since) delays.push_back(link.back);
+  }
+  return median(std::move(delays)).value_or(Duration{});
 }
 
 }  // namespace tidemesh

@@ -14,6 +14,8 @@ class Mirror {
   void add(const DelaySample& sample);
   // Of most of the round trips that met the delay of this outward reading.
   bool is_alike_both_ways(const QueueReading& reading, Duration jitter) const;
+  // The median, of the round trips that set out at `since` or later.
+  Duration delay_back(Instant since) const;
 
  private:
   struct Link {

@@ -25,6 +25,7 @@ constexpr double kNearCap = 0.85;
 
 // A smaller shrink is found in time by the queue that it causes, and a scout might err by that much.
 constexpr double kScoutedShare = 0.7;
+constexpr Duration kScoutedWithin = 700ms;  // as long as it waits for a train
 
 // Longer than a train, so that the gauge is not alarmed by its own probing.
 constexpr Duration kQueueLimit = 14ms;
@@ -187,6 +188,8 @@ void UplinkGauge::follow_up(Instant now) {
 }
 
 void UplinkGauge::lower(Instant now, Rate scouted) {
+  // Then the trains were slow because the path has just grown longer.
+  if (mirror_.delay_back(now - kScoutedWithin) > kShallowestBuffer + 3 * outward_.jitter()) return;
   measured_ = overrun_at_ = std::max(kLeast, scouted * kTrustedShare);
   calm_since_ = now;
   prober_.on_congestion(now, now);

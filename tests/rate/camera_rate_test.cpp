@@ -102,7 +102,9 @@ TEST_F(Camera, FollowsAnUndoingWhosePriceComesOnlyAfterItsNews) {
   run(1500ms, kbps(150));
   news_ = false;
   run(1s, kbps(150));
-  EXPECT_NEAR(run(6s, kbps(315)).back(), 315, 1);
+  EXPECT_NEAR(run(1s, kbps(315)).back(), 315, 15);
+  run(5s, kbps(315));
+  EXPECT_NEAR(camera_.target().kbps(), 315, 3) << "a move of under 1% is not told";
 }
 
 TEST_F(Camera, StopsFollowingAPriceThatKeepsLeapingAndCollapsing) {
