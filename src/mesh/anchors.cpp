@@ -38,7 +38,11 @@ void Anchors::review(Instant now, Candidates candidates) {
   for (const Candidate& candidate : best) survey_.pursue(now, candidate.peer);
 
   std::erase_if(candidates, [&](const Candidate& each) { return !links_.view(each.peer).up; });
-  for (Candidate& candidate : candidates) candidate.cost_ms += trouble_ms(now, links_.view(candidate.peer));
+  std::erase_if(lost_at_,
+                [&](const auto& each) { return links_.view(each.first).confirmed_at > each.second; });
+  for (Candidate& candidate : candidates)
+    candidate.cost_ms +=
+        lost_at_.contains(candidate.peer) ? kSilentMs : trouble_ms(now, links_.view(candidate.peer));
   keep_cheapest(candidates, candidates.size());
   // A node that has lost every link is probably the one cut off, and its anchors are then still good.
   if (!candidates.empty() && need_changing(now, candidates)) change(now, std::move(candidates));
@@ -68,7 +72,7 @@ bool Anchors::need_changing(Instant now, const Candidates& linked) const {
 
 // All that a walled source sends goes through its first anchor, so that cannot wait.
 bool Anchors::first_lets_it_down(const Candidates& linked) const {
-  if (!is_source(self_.member()) || self_.member().reach != Reach::symmetric) return false;
+  if (!is_walled_source(self_.member())) return false;
   const auto first = std::ranges::find(linked, anchors_.front(), &Candidate::peer);
   return first == linked.end() || first->cost_ms > linked.front().cost_ms + kLoyaltyOfTheWalledMs;
 }

@@ -12,7 +12,11 @@ class Anchors {
       : self_(self), directory_(directory), links_(links), dialer_(dialer), survey_(survey) {}
 
   void review(Instant now, Candidates candidates);
-  void forget(Peer peer) { std::erase(anchors_, peer); }
+  void note_lost(Instant now, Peer peer) { lost_at_[peer] = now; }
+  void forget(Peer peer) {
+    std::erase(anchors_, peer);
+    lost_at_.erase(peer);
+  }
 
   bool contains(Peer peer) const;
   bool has_open() const;
@@ -29,6 +33,7 @@ class Anchors {
   Dialer& dialer_;
   Survey& survey_;
   std::vector<Peer> anchors_;
+  std::map<Peer, Instant> lost_at_;  // of those that have not answered since
   Instant changed_at_ = kLongAgo;
 };
 

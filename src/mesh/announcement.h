@@ -36,6 +36,10 @@ struct Announcement {
 };
 
 inline bool is_source(const Member& member) { return member.camera || member.microphone; }
+// Nearly all its viewers depend on its anchors.
+inline bool is_walled_source(const Member& member) {
+  return is_source(member) && member.reach == Reach::symmetric;
+}
 
 // The nearest of the steps, half a doubling apart, in which strength is announced.
 Rate coarse_strength(Rate upload);

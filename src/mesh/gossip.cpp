@@ -22,7 +22,8 @@ bool is_pressing(const Directory::Entry* before, const Announcement& after) {
   if (!before || before->rumour().suspected || before->announcement.stage == Stage::arriving)
     return is_source(after.member);
   const Announcement& old = before->announcement;
-  return old.member.camera != after.member.camera || old.member.microphone != after.member.microphone ||
+  return (is_walled_source(after.member) && old.member.anchors != after.member.anchors) ||
+         old.member.camera != after.member.camera || old.member.microphone != after.member.microphone ||
          old.addresses != after.addresses;
 }
 

@@ -104,6 +104,11 @@ void Mesh::want_link(Instant now, Peer peer, std::optional<Peer> via) {
 
 void Mesh::probe(Instant, Peer peer) { parts_->links.probe(peer); }
 
+void Mesh::report_lost(Instant now, Peer peer) {
+  parts_->neighbourhood.note_lost(now, peer);
+  parts_->propagate(now);
+}
+
 void Mesh::shun(Instant now, Peer peer) {
   if (!parts_->directory.is_listed(peer)) return;
   parts_->links.shun(now, peer);

@@ -53,6 +53,8 @@ class Mesh {
   void want_link(Instant now, Peer peer, std::optional<Peer> via = std::nullopt);
   // Asks for an immediate answer, which moves the link's `confirmed_at`.
   void probe(Instant now, Peer peer);
+  // It has left probes unanswered, so it will not do as an anchor until it answers.
+  void report_lost(Instant now, Peer peer);
   // Closes the link and refuses another for a while.
   void shun(Instant now, Peer peer);
 

@@ -49,6 +49,13 @@ void Neighbourhood::link_changed(Instant now, Peer peer) {
   if (links_.view(peer).up) survey_.forgive_silence();
 }
 
+void Neighbourhood::note_lost(Instant now, Peer peer) {
+  // Others can wait for the link to lapse, and are spared an announcement if it was only a stall.
+  if (!is_walled_source(self_.member())) return;
+  anchors_.note_lost(now, peer);
+  if (anchors_.contains(peer)) next_wake_ = now;
+}
+
 void Neighbourhood::forget(Instant now, Peer peer) {
   if (anchors_.contains(peer)) next_wake_ = now;
   anchors_.forget(peer);

@@ -14,6 +14,7 @@ class Neighbourhood {
   // The answer to this node's request for introductions has come.
   void note_introduced(Instant now) { introduced_at_ = std::min(introduced_at_, now); }
   void link_changed(Instant now, Peer peer);
+  void note_lost(Instant now, Peer peer);
   void forget(Instant now, Peer peer);
   // There is nobody to search among.
   void settle();

@@ -1,5 +1,6 @@
 #include "route/subscriptions.h"
 
+#include <ranges>
 #include <utility>
 
 namespace tidemesh {
@@ -46,9 +47,9 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   const RunTag self = context_.mesh.self().run;
   if (!stream) {
     const std::optional<Peer> source = context_.mesh.find(run_of(feed.stream));
-    if (source && feed.standby == self && context_.mesh.could_link(*source)) {
-      context_.mesh.want_link(now, *source);
-    }
+    if (!source || feed.standby != self) return;
+    if (context_.mesh.could_link(*source)) context_.mesh.want_link(now, *source);
+    open_ways_to_anchors(now, *source);
     return;
   }
   std::optional<Upstream>& upstream =
@@ -83,6 +84,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   upstream->answered_at = now;
   upstream->feed = std::move(feed);
   if (!upstream->trunk) prepare_for_failure(now, *stream, from, upstream->feed.standby);
+  if (upstream->trunk && from != stream->source) open_ways_to_anchors(now, *stream->source);
 }
 
 // The links that a failover would need are opened beforehand, so that it costs one round trip.
@@ -93,6 +95,16 @@ void Subscriptions::prepare_for_failure(Instant now, const StreamRoute& stream, 
                                    : stream.deputy            ? mesh.find(*stream.deputy)
                                                               : stream.source;
   if (next && mesh.could_link(*next)) mesh.want_link(now, *next, gateway);
+  if (next == stream.source) open_ways_to_anchors(now, *next);
+}
+
+// A source behind a symmetric NAT is taken from its first anchor, or else from its second.
+void Subscriptions::open_ways_to_anchors(Instant now, Peer source) {
+  Mesh& mesh = context_.mesh;
+  if (mesh.reach(source) != Reach::symmetric) return;
+  for (const RunTag run : mesh.member(source).anchors | std::views::take(2)) {
+    if (const std::optional<Peer> anchor = mesh.find(run)) mesh.want_link(now, *anchor);
+  }
 }
 
 void Subscriptions::reconsider(Instant now, StreamRoute& stream) {

@@ -28,6 +28,7 @@ class Subscriptions {
  private:
   void subscribe(Instant now, const StreamRoute& stream, Upstream& upstream);
   void drop(const StreamRoute& stream, std::optional<Upstream>& upstream);
+  void open_ways_to_anchors(Instant now, Peer source);
   void prepare_for_failure(Instant now, const StreamRoute& stream, Peer gateway, RunTag standby);
   void check_clock(Instant now, StreamRoute& stream, const Upstream& upstream) const;
   bool settled(Instant now, const StreamRoute& stream) const;

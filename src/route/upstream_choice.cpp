@@ -179,7 +179,12 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
   const Duration sought_for = now - stream.sought_at;
   if (linkable && sought_for < kLinkPatience && stream.source_lost_at < stream.sought_at) return std::nullopt;
 
-  const auto twin = linkable && !stream.feeding() ? gateways_.incumbent(stream) : std::nullopt;
+  const bool anchors_lost = hidden && std::ranges::all_of(context_.mesh.member(*stream.source).anchors,
+                                                          [&](RunTag run) { return is_lost(run); });
+  const auto twin =
+      (linkable || (anchors_lost && !context_.mesh.could_link(*stream.source))) && !stream.feeding()
+          ? gateways_.incumbent(stream)
+          : std::nullopt;
   if (twin && detours_.is_open(stream, twin->peer) && !stream.takes_from(twin->peer))
     return Choice{twin->peer, true};
   if (stream.on_trunk() && stream.upstream->peer != stream.source &&
@@ -197,7 +202,7 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
     if (now - stream.source_lost_at < kAnchorPatience) return std::nullopt;
   }
   if (const auto anchor = from_anchor(now, stream)) return anchor;
-  if (sought_for < kLinkPatience + kAnchorPatience) return std::nullopt;
+  if (sought_for < kLinkPatience + kAnchorPatience && !anchors_lost) return std::nullopt;
   const std::optional<Peer> last_resort =
       stream.source_answered ? stream.source : detours_.through_anyone(stream);
   return last_resort ? std::optional{Choice{*last_resort, true}} : std::nullopt;
@@ -217,13 +222,20 @@ std::optional<Peer> UpstreamChoice::better_anchor(Instant now, const StreamRoute
 std::optional<Choice> UpstreamChoice::from_anchor(Instant now, const StreamRoute& stream) {
   const bool patient = now - stream.sought_at < kLinkPatience;
   for (const RunTag run : context_.mesh.member(*stream.source).anchors) {
+    if (run == context_.mesh.self().run && stream.source_answered) return Choice{*stream.source, true};
+    if (is_lost(run)) continue;
     const std::optional<Peer> anchor = context_.mesh.find(run);
-    if (!anchor) continue;
     context_.mesh.want_link(now, *anchor);
     if (detours_.is_open(stream, *anchor)) return Choice{*anchor, true};
     if (patient) break;  // all gateways should settle on the first
   }
   return std::nullopt;
+}
+
+// Unlike one whose link is still opening, it is not worth waiting for.
+bool UpstreamChoice::is_lost(RunTag anchor) const {
+  const std::optional<Peer> peer = context_.mesh.find(anchor);
+  return !peer || (context_.mesh.link(*peer).up && !watchdog_.responsive(*peer));
 }
 
 bool UpstreamChoice::stays_on_bypass(Instant now, const StreamRoute& stream) const {

@@ -30,6 +30,7 @@ class UpstreamChoice {
   std::optional<Choice> from_anchor(Instant now, const StreamRoute& stream);
   std::optional<Choice> around_source(Instant now, StreamRoute& stream, bool hidden);
 
+  bool is_lost(RunTag anchor) const;
   bool stays_on_bypass(Instant now, const StreamRoute& stream) const;
   bool named_successor(const StreamRoute& stream) const;
   std::optional<Peer> standby_of_upstream(const StreamRoute& stream) const;

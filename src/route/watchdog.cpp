@@ -1,6 +1,7 @@
 #include "route/watchdog.h"
 
 #include <functional>
+#include <utility>
 
 #include "mesh/link.h"
 
@@ -26,6 +27,11 @@ constexpr Duration kLongestQueue = 500ms;
 constexpr Duration kWorryAnswered = 120ms;
 constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
 
+// A gateway renews every 250 ms, and each renewal confirms what has reached it.
+constexpr Duration kRenewalOverdue = 320ms;
+// A change of anchors costs everybody a signature check, so a late answer gets this much longer.
+constexpr Duration kLostAfter = 50ms;
+
 // An answer later than this is from a peer that really was away.
 constexpr Duration kLongestLateness = 1s;
 
@@ -43,6 +49,7 @@ void Watchdog::check(Instant now) {
   extra_wait_ = patience_.at(now);
   notice_slow_gateways(now);
   notice_quiet_streams(now);
+  notice_troubled_anchors(now);
   notice_stirrings(now);
   std::erase_if(doubts_, [&](const auto& entry) {
     const auto& [peer, doubt] = entry;
@@ -56,7 +63,11 @@ void Watchdog::check(Instant now) {
   });
 
   wake_ = kNever;
-  for (auto& [peer, doubt] : doubts_) wake_ = std::min(wake_, pursue(now, peer, doubt));
+  for (auto& [peer, doubt] : doubts_) {
+    wake_ = std::min(wake_, pursue(now, peer, doubt));
+    if (doubt.failed && now > doubt.judged_at + kLostAfter && !std::exchange(doubt.reported, true))
+      context_.mesh.report_lost(now, peer);
+  }
 }
 
 // Probes, or gives the verdict. Returns when the next step is due, if that cannot wait for the next check.
@@ -122,6 +133,29 @@ void Watchdog::notice_quiet_streams(Instant now) {
     const bool unanswered = upstream.answered_at < upstream.since && link.confirmed_at < upstream.since &&
                             now > upstream.since + link.rtt + kQuietMargin + extra_wait_;
     if (link.up && (fell_quiet || unanswered)) doubts_.try_emplace(upstream.peer, Doubt{.since = now});
+  }
+}
+
+// A source behind a symmetric NAT would go on naming anchors that have failed it until their links lapse. It
+// asks after them when a trunk is overdue, or a new one comes, which often replaces one that has failed.
+void Watchdog::notice_troubled_anchors(Instant now) {
+  const Mesh& mesh = context_.mesh;
+  if (mesh.self().reach != Reach::symmetric) return;
+  const Instant looked_at = std::exchange(anchors_checked_at_, now);
+  const auto is_sign = [&](const Subscriber& subscriber) {
+    const LinkView& link = mesh.link(subscriber.peer);
+    const bool overdue =
+        subscriber.terms.dependents > 1 && now - link.confirmed_at > link.rtt + kRenewalOverdue;
+    return subscriber.terms.trunk && (overdue || subscriber.since > looked_at);
+  };
+  const auto shows_sign = [&](Track track) {
+    return std::ranges::any_of(context_.streams.find(stream_of(mesh.self().run, track))->subscribers,
+                               is_sign);
+  };
+  if (!shows_sign(Track::video) && !shows_sign(Track::speech)) return;
+  for (const RunTag run : mesh.self().anchors) {
+    const std::optional<Peer> anchor = mesh.find(run);
+    if (anchor && mesh.link(*anchor).up) doubts_.try_emplace(*anchor, Doubt{.since = now});
   }
 }
 

@@ -40,17 +40,20 @@ class Watchdog {
     Instant stirred_at = kLongAgo;  // when anything last came from this upstream, or through its relays
     int probes_since_stirred = 0;
     bool failed = false;
+    bool reported = false;  // to the mesh, as lost
     Instant judged_at = kLongAgo;
   };
 
   void notice_slow_gateways(Instant now);
   void notice_quiet_streams(Instant now);
+  void notice_troubled_anchors(Instant now);
   void notice_stirrings(Instant now);
   Instant pursue(Instant now, Peer peer, Doubt& doubt);
 
   RouteContext& context_;
   std::map<Peer, Doubt> doubts_;
   Instant checked_at_ = kLongAgo;
+  Instant anchors_checked_at_ = kLongAgo;
   Patience patience_;
   Duration extra_wait_{};  // as of the latest check
   Instant wake_ = kNever;

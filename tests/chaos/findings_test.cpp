@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "base/algorithms.h"
 #include "chaos/trial.h"
 
 namespace tidemesh::lab {
@@ -139,6 +140,46 @@ network = { regions = ["a"], rtt_ms = [[4]], loss = 0.01, jitter_ms = 2 }
 )");
   EXPECT_THAT(verdict.broken_promises, IsEmpty());
   EXPECT_LT(verdict.figures["freeze_ms"], 1500);
+}
+
+// The longest freeze of a camera behind a symmetric NAT, in the median of five casts.
+double walled_camera_freeze_ms(std::string_view event) {
+  std::vector<double> freezes;
+  for (int seed = 1; seed <= 5; ++seed) {
+    const Verdict verdict = try_scenario(fmt::format(R"(
+seed = {}
+duration_s = 16
+warmup_s = 8
+event = [{{ at_s = 11, who = {{ role = "relay", pick = "busiest", count = 1 }}, {} }}]
+group = [{{ name = "open", count = 9, up_kbps = 50000, down_kbps = 300000, access_ms = [1, 4] }},
+  {{ name = "cone", count = 21, up_kbps = 20000, down_kbps = 100000, access_ms = [4, 8], nat = "cone" }},
+  {{ name = "walled", count = 1, up_kbps = 8000, down_kbps = 40000, access_ms = 14, nat = "symmetric" }}]
+camera = [{{ who = {{ group = "walled" }} }}]
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 80], [80, 4]], loss = 0.02, jitter_ms = 2 }}
+)",
+                                                     seed, event));
+    freezes.push_back(*verdict.figures["freeze_ms"]);
+  }
+  return *median(freezes);
+}
+
+TEST(Findings, NobodyWaitsForAWalledCamerasDeadAnchor) {
+  EXPECT_LT(walled_camera_freeze_ms(R"(do = "crash")"), 450);
+}
+
+TEST(Findings, AWalledCameraThatIsCutOffFromAllItsAnchorsSoonNamesOthers) {
+  const Verdict verdict = try_scenario(R"(
+duration_s = 16
+warmup_s = 8
+event = [{ at_s = 11, do = "cut", who = { role = "invite" }, from = { group = "walled" } }]
+group = [{ name = "near", count = 3, regions = { a = 1 }, up_kbps = 90000, down_kbps = 300000, access_ms = 2 },
+  { name = "open", count = 4, up_kbps = 20000, down_kbps = 100000, access_ms = 6 },
+  { name = "cone", count = 12, up_kbps = 20000, down_kbps = 100000, access_ms = 6, nat = "cone" },
+  { name = "walled", count = 1, regions = { a = 1 }, up_kbps = 8000, down_kbps = 40000, access_ms = 14, nat = "symmetric" }]
+camera = [{ who = { group = "walled" } }]
+network = { regions = ["a", "b"], rtt_ms = [[4, 54], [54, 4]], loss = 0.02, jitter_ms = 2 }
+)");
+  EXPECT_LT(verdict.figures["freeze_ms"], 1100);
 }
 
 TEST(Findings, ACameraPausedForLongerThanItsLinksLastSoonHasItsClockBelievedFarAway) {
