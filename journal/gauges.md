@@ -86,7 +86,21 @@ In `slow-tail.toml`, one viewer missed everything for half a second, 1.3 s after
 and at that pace one datagram held up its subscriptions until they lapsed. A link's floors fall together when a longer path ends, and the timings that were still on their way out then looked like 45 ms of queue.
 In a small copy nearly every such node cut its uplink, about one in eight to under 1 Mbit/s. Timings that set out before the fall are now left out, and none does.
 
-Many still cut it, for about a second, when their path gets *longer*. That is in the grace, and was left.
+Many still cut it, for about a second, when their path gets *longer*. That is in the grace, and was left at first.
+
+## A path that gets longer
+In 24 small meetings, six last miles turned 12 to 107 ms slower, with jitter of 0 to 20 ms. The gauge cut a healthy link 18 times, five of them to 100 kbit/s. It had compared a reading of each direction.
+But the two covered different moments, the tolerance ignored jitter, and scouts made no comparison at all.
+
+| version | false cuts |
+| --- | --- |
+| a reading each way, alike within 15% | 18 |
+| each link's latest round trip, alike within 15% and twice the jitter, on two links of three | 14: trips that straddled the change were slow only on the way back |
+| ... of those that met the delay on the way out | 7 |
+| **... and a scout proves nothing while the way back is slow** | **1**, as the longer path ended |
+
+So an idle node whose downlink has a standing queue cannot scout. Loss now needs a queue of twice the jitter to be believed at once, and a drain never goes below 80 kbit/s, so that subscriptions get out. Neither was measured alone.
+Loss of a half is still taken for congestion, and is so noisy that cuts seldom look fruitless twice running: in seed 110461 a camera stopped for 6 s.
 
 ## Not tested
 Real shapers with burst allowances, Wi-Fi aggregation, and sharing a link with TCP.

@@ -111,7 +111,7 @@ as did the real-process run and the table below. None has been repeated since.
 
 **Real processes.** `quick/rate-swing.toml` (80 peers, on a loaded host, lag 3.3 ms) broke no promise, served 0.990 and
 settled in 2.9 s. Its lowest rate in the untold shrink was 199, against a goal of 210. `rate-swing-200.toml` needs a quiet
-host of about 30 cores, and has not been run that way.
+host of about 30 cores, and [was run that way later](real-runs.md).
 
 | scenario | exit | what happens |
 | --- | --- | --- |

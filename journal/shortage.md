@@ -103,3 +103,18 @@ promise 3 when forty start together. A half-size copy of `cameras-together`, wit
 | `short-downlinks`, `no-room` | 1 of 1 each | speech 99.95% on time or better |
 | `many-bottlenecks` | 1 of 2 | a weak camera's worst pair played 97.2%; its quick copy is listed as unmet |
 | `long-loop` | 1 of 2 | promises hold, but it settles in 6.0 and 6.9 s: the price rebounds by a third some 4 s after the cut |
+
+## Against the best fixed rate, again
+`rate-swing-200.toml` for 35 s, with its strong relays at 25 Mbit/s and all 40 cameras on from the start. For the fixed rates, prices and shedding were off. This is the 200-peer version only, at about commit a7d1738.
+
+| rate, kbit/s | seeds | on time | worst pair | promise 3 |
+| --- | --- | --- | --- | --- |
+| **by price: 293 and 290**, for the lowest source | 1, 2 | 99.99% | 99.2% | kept |
+| 320 | 1, 2 | 99.99% | 99.3% | kept |
+| 340 | 1, 2 | 99.98% | 99.2% | kept |
+| **360** | 1, 2 | 99.98% | 99.2% | kept |
+| 380 | 1 | 96.4% | 65% | broken, worst for phones |
+| 400 | 1 | 91.4% | 41% | broken |
+
+**The ratio is 81%, and as little as 77% if the true limit is just under 380. The aim of 90% is missed, by more than before.** Relaying has grown cheaper and the best fixed rate has risen with it, while the goal after a cut stayed at 67 to 72%.
+That margin drains the queues after a change, and the cliff is steep: a twentieth more rate takes the worst pair from 99% to 65%. A higher goal may now be safe. We did not try one.

@@ -61,7 +61,7 @@ The gain is in meetings that work. Simulated:
 
 - `long-loop` on seed 1 has one pair at 97.0%. That viewer and a gateway hand the stream to each other every 3 s, which we saw and did not cure.
 - It also serves fewer pairs than it did (0.52 against 0.74), since each misses about 2% of its frames in the untold shrink, right at the line. Part of that is a higher first price, now that slack is slow to fall.
-- **Against the best fixed rate,** on three seeds of `quick/cameras-together`: 310, 330 and 290 kbit/s keep promise 3 and 10 more does not. Prices chose 280, 283 and 276, which is 86 to 95%.
+- **Against the best fixed rate,** on three seeds of `quick/cameras-together`: 310, 330 and 290 kbit/s keep promise 3 and 10 more does not. Prices chose 280, 283 and 276, which is 86 to 95%. It is [less now](shortage.md#against-the-best-fixed-rate-again).
 
 ## A target that is still
 Chaos hides the trouble, since most of its seeds are never quiet for 10 s. So we took the 286 smaller seeds from 70001 on that serve under 80% of their pairs, and struck out their events. **61 were unsteady.**
@@ -93,7 +93,7 @@ The relays' news is there for `many-bottlenecks`: when a region shrank, a stand-
 **On fresh seeds, 80001 to 81000, 20 are unsteady, where at least 42 were before.** One breaks a cap, by 15%, with a told change on top of an untold one. Of the 206 seeds that we ran both ways, 70 break promise 3, against 68.
 About nine of the 20 followed a large fall that made no news, two stopped a camera for lack of room and started it again, and the rest had news with no change behind it. None serves over 70% of its pairs.
 
-It is still not steadiness by construction, and we think that cannot be had: from inside, a route that doubles an uplink's load looks just like an untold change. For the same reason the old speed without news (0.3 s down, 2 s up) was not restored.
+[We later changed our minds](#no-sign-no-move) about part of what follows. It is still not steadiness by construction, and we think that cannot be had: from inside, a route that doubles an uplink's load looks just like an untold change. For the same reason the old speed without news (0.3 s down, 2 s up) was not restored.
 Quicker waking is just what these counts argue against.
 
 Simulated, at cdc6fce but for the first row. Every run exited 0.
@@ -107,3 +107,68 @@ Simulated, at cdc6fce but for the first row. Every run exited 0.
 | `cameras-together` | 1 | 2.7 | 100% | |
 | `narrow-crossing` | 1 | | 100% | |
 | `short-downlinks` | 1 | 0 | 90% | |
+
+## No sign, no move
+**We had weighed it wrongly above.** We kept a still target's two quick exits, a large fall and a return to a former rest, for fear of promise 3, and had never counted what they saved.
+So we shut both, and changed nothing else. "Fresh" are the 542 smaller seeds of 110001 to 110560. "Known" are 39 meetings that had broken promise 4 at some time, over half with their events struck out.
+
+| | break promise 4: before | after | promise 3 newly broken |
+| --- | --- | --- | --- |
+| known | 38 | 18 | 0 |
+| fresh | 7 | 4 | 0 |
+| 21 nearly full meetings of 30, each with one change that alters no upload | 5 | 0 | 0 |
+
+A meeting whose price collapses with no sign has nearly always lost promise 3 already, or has no eligible pair. The exits did save frames there: one played 98% with them and 86% without. We chose the promise.
+
+**Decision:** a still target moves only after a sign of a change, or when its price has been a quarter off for 30 s. That last breaks promise 4 knowingly, since a call of an hour must not stay at its floor.
+Few chaos meetings are quiet for long enough to show it, so these counts flatter it. Two unit tests that asked for the quick exits were replaced.
+
+It follows that real changes need signs. The end of a pause or a cut had none, because its relays had been dismissed meanwhile. On 36 nearly full meetings with a cut, a pause or short downlinks, and its undoing:
+
+| a relay that is recruited again | break promise 3 or 4 | unsteady | what else |
+| --- | --- | --- | --- |
+| the old code, with its quick exits | 17 | 14 | |
+| is no news | 14 | 1 | after a pause rates stayed at 139 to 151, where 320 or more fitted; after a cut they stayed too high |
+| is news if it had fallen silent | 9 | 2 | rates stayed a fifth low after short downlinks recovered |
+| **is compared with what it last offered** | **9** | **3** | rates return in both; a late recruit is sometimes late news |
+
+A member that restarts now counts as a newcomer. Where loss comes in runs, a relay must be silent for 1.5 s longer to be news. Any news ends stillness, even if the price moves only later.
+A last chance to rise just before stillness was tried again, and gained nothing in 139 meetings.
+
+### Most of the wandering had one cause
+Many of the unsteady seeds had most members behind symmetric NATs. So we drew 118 such meetings, with no fault at all and open peers 40 to 85% full. **47 broke promise 3, and 33 were unsteady.**
+Their price counted only the last hop to the walled. The hop from gateway to relay, the trunks and the control traffic can go nowhere else either. So open peers ran at 90% while their price saw 60%, and tipped over 10 to 20 s in.
+Then a stand-in's own price collapsed. The same showed that the cameras at their floors "with ample upload" in seeds 90814, 90035, 90767 and 90479 had very few open peers. No gauge had cut in three of them.
+
+On the first 58, with the old target:
+
+| the load that is priced | broken | unsteady | served |
+| --- | --- | --- | --- |
+| the last hop | 25 | 19 | 0.57 |
+| all on the open relays, which [had failed before](rates.md#what-the-load-is) where the walled are few | 10 | 6 | 0.45 |
+| ... with parity too, and a goal of 0.8 | 15 | 10 | 0.49 |
+| **the last hop times 1.35, or all if that is less** | **13** | **7** | **0.47** |
+| ... with a goal of 0.67, not 0.71 | 9 | 4 | 0.44 |
+
+A ramp by the walled's share of the load, in place of the factor, broke promise 3 in 28 of the 118 against 25. Counting far open relays in full broke it in 36 against 29, on later code.
+The main number pays for this: overloaded meetings used to serve some pairs at full rate, and now serve all a little below it. Those that serve over 95% and keep every promise went from 51 to 48.
+
+### Results
+The later column also has that day's work on routes and clocks in it.
+
+| | before | after |
+| --- | --- | --- |
+| 118 walled meetings: unsteady, break promise 3, mean served | 33, 47, 0.56 | 0, 29, 0.49 |
+| 39 known: unsteady, over a cap | 34, 4 | 7, 2 |
+| 542 fresh: unsteady, over a cap, any promise broken | 6, 2, 71 | 4, 1, 63 |
+| `quick/long-loop`, 8 seeds: break promise 3; slowest settling | 2; 3.6 s | 2; 6.0 s, and one fairness of 0.897 |
+| `quick/many-bottlenecks`, 8 seeds: break promise 3 | 1 | 1 |
+| `rate-swing`, seed 2 | serves 98.5% | the same; settles in 1.8 s |
+
+The fresh seeds were looked at while we chose, and their counts are too small to prove much. The two worse seeds of `long-loop` had parted from the old runs before the shrink, so chance may explain them.
+**Promise 4 still does not always hold.** Of the seven known, at least three are cameras on uplinks under 1 Mbit/s that stop and start for lack of room. The others that we traced, and the fresh ones, had false or late news.
+
+`nasty/mostly-walled` failed on all of eight seeds before. It now keeps every promise on 16, but on seed 1 its lowest rate is 189 against a goal of 200: most walled viewers sit at one region's open peers until the target is still. That is not cured.
+
+**Caps, traced and not cured.** 90621 is another restart behind a shrunken link, like 20517. In 90743 the first measurement of a 922 kbit/s link was 18% high, and in 90303 an idle node behind a cut had not scouted its shrink.
+Those two pass now, by chance for all we know.
