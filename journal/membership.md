@@ -44,6 +44,8 @@ SWIM's random probes need a way to every member, which behind NATs means punchin
 up. These links also make the gossip graph connected. Routing never waits for any of it, so it can afford 10 s of patience, and a short cut causes no suspicion at all.
 A dead source stays listed for 85 s. That leaves a tile marked unreachable for that long, but its viewers go on knocking, and after a minute's partition the first payload
 passes within 0.7 s. After three minutes it is within 1.6 s.
+Every eighth knock used to go through a random neighbour *instead* of an anchor, and just after a partition no neighbour has a way across. That lost a round, and the 0.7 s on one network in 30.
+It now goes as well, and the slowest of those 30 takes 0.45 s.
 
 ## What I got wrong
 - **Unsalted 16-bit digests.** On the very first run with 200 members, the hashes of the four members in one part cancelled out, and a newcomer never heard of them. I had reckoned the odds

@@ -27,7 +27,7 @@ Nor is jitter bounded: n timings all miss the floor by x of its range J with a c
 | a queue older than the spell | R is 0 until both ends have [vouched](#guilty-until-vouched-for) for empty last miles. The size of a queue is never guessed. |
 | a full datagram's time on a slow line | Timings ride on small datagrams too. |
 | jitter | The allowance falls with the number of timings *that came near the floor*. |
-| one way timed on a shorter path than the other | Two witnesses take round trips in turn, and the range must suit both. A round trip shorter than R ends the spell. |
+| one way timed on a shorter path than the other | Two witnesses take round trips in turn, and the range must suit both. [A new low on the way out draws the turn out.](#two-witnesses-of-one-moment) A round trip shorter than R ends the spell. |
 
 **Between spells** (`mesh/link_clock.h`) the offset cannot jump, so the last range is carried on at its own drift until the new spell is surer. If the two disagree, the claim covers both.
 
@@ -176,20 +176,67 @@ Each row replays the same timings. It counts the runs in which any link, used or
 | `quick/no-room`, seeds 2-6 | 0, 0 | | | 0.004, 0.003 | 0.973, **0.968** | 0, 0 |
 | `quick/long-loop`, seeds 2-6 | 0, 0 | | | 0.478, 0.511 | 0.980, 0.981 | 0, 1 |
 
-`lopsided` is worse on four of its five seeds, by 2 to 8 points, so that is hardly luck. Why it and `no-room` are was not found. It is not the queue's size: with and without that claim, four seeds of each gave the same figures.
+`lopsided` is worse on four of its five seeds, by 2 to 8 points, which [proved to be luck after all](#what-the-clock-does-not-cost). Why `no-room` is was not found. It is not the queue's size: with and without that claim, four seeds of each gave the same figures.
 A settled link of `quick/daily-call` now takes 0.69 ms more than the truth off the deadline at the median, where it took 0.54.
-**Two negative margins are known to remain:** -0.18 ms in one of 1,500 other clock seeds (3313), where 38 had one, and -0.82 ms in chaos seed 70109.
+**Two negative margins remained,** and are the subject of the next section: -0.18 ms in one of 1,500 other clock seeds (3313), where 38 had one, and -0.82 ms in chaos seed 70109.
 
 **Tried and left out.** Letting a sure reading of a source's clock stand against a vague one, unless they cannot both be true, changed neither the margins nor `on_time` in 1,500 small meetings. The cautious rule stays.
 Ignoring a timing out while the way in is queued was no safer. A longer wait before trusting a later spell, 2 s for 1, was no safer either.
 
+## Two witnesses of one moment
+70109 and 3313 were one story, and so were most of the worst links in the recorded timings. A last mile turned shorter, and two timings out in a row showed it, while the way in did not:
+in 70109 it met 20 ms of jitter, and in 3313 a flood. Turns changed with each round trip, so **each witness had one of the two.** They agreed, tilted their corridors to meet them, and the round trip hardly fell, so the spell went on.
+
+Chaos made that look rare. A meeting of twelve made for it, with heavy jitter and last miles that shorten by up to 8 ms, had **a negative margin on 13 of 150 seeds.**
+The timings of 300 such meetings were replayed beside those of 1,500 clock meetings. The first two columns count what had its low end too high: runs of the clock meetings, then links of the new ones. The worst link was 3.8 ms wrong.
+
+| | over 0.3 ms | over 0.6 ms | a settled link of `daily-call` takes off, ms |
+| --- | --- | --- | --- |
+| as it was | 19, 100 | 9, 46 | 0.69 |
+| after a new low out, the turn lasts a fifth of the spell's age, up to 2 s | 10, 6 | 2, 1 | 0.70 |
+| the low end may rise only 1.5 s late | 2, 2 | 0, 0 | 0.81, and 3313 is still 0.8 ms wrong |
+| the longer turn, and the low end 0.7 s late | 1, 0 | 0, 0 | 0.76 |
+| **the longer turn, and twice the allowance at the low end, for 1.5 times** | **3, 0** | **0, 0** | **0.79** |
+
+The longer turn is the cure, and is nearly free, since new lows are rare in an old spell and turns are short in a young one. Either addition mends the rest. The allowance was chosen because it is a constant and not a mechanism,
+and because holding the low end back costs most where doubt is already high: 3.5 ms at `daily-call`'s 99th percentile, against 2.8. Under 20 ms of jitter the whole change costs a link 1.3 ms.
+
+**No better, and left out:** giving every timing in to both witnesses; ending a turn only once the way in has met its wall; turns of up to 3 s; and never again believing a carried range that a spell has contradicted.
+
+| whole meetings, least margin in ms and seeds below zero | before | after |
+| --- | --- | --- |
+| the meeting of twelve, 150 seeds | -1.45, 13 | +1.04, 0 |
+| 3313's meeting on 150 other networks | -0.63, 1 | +1.02, 0 |
+| `chaos --clocks` 40001-41500, not looked at before | -1.29, 4 | +0.56, 0 |
+| 6,500 more: 20001-21500, 30001-33000 and 50001-52000 | | +0.42, 0 |
+| `chaos`, 151 seeds from 95001 | | +0.82, 0 |
+
+**It is not free.** Over 40001-41500, which are harsh, `on_time` fell from 0.9561 to 0.9547 and `served_pairs` from 0.454 to 0.452. In one seed of `quick/daily-call`, vaguer links asked for 4% more of the mesh's own bytes, which is 0.2 kB/s a peer.
+
+Both meetings are among the `Findings` tests, and `tests/mesh/link_clock_test.cpp` tells both stories to one link 1,200 times. It fails without either half of the change.
+
+## What the clock does not cost
+**`lopsided`'s lost pairs.** In two seeds, not one frame that was decoded too late would have been played with 2.5 ms of uncertainty, and 999 in 1,000 had under 3.2 ms. The pairs go a whole source at a time, 5.5 points each.
+A source whose uplink shrinks untold from 15 to 3 Mbit/s is dark for 0.3 to 1.3 s, and may miss 0.58 s, so five seeds are a few tosses of a coin. At 20e10ad seeds 2-6 serve 0.836, from 0.71 to 0.95.
+On 24 seeds of the same meeting at half the size, the sources lost 81 ± 6 frames a run with the first method and 75 ± 6 with the second, and 53 were over the line with each.
+
+The darkness is the uplink gauge's. It wants 60 ms of sending to show a queue, and behind one that grows three times as fast as time passes, those take 0.3 s to come back. By then the buffer is full.
+Counting the 60 ms by when datagrams left the queue saved 4% of the frames and no source (18 seeds), and was left out.
+
+**A new link's doubt.** A link is vouched for after 0.7 s at the median and 1.1 s at the 90th percentile, and its doubt then falls at once from half its round trip to under 5 ms.
+Both ends are calm after 0.2 s; the rest is the 250 ms, and the wait for a keep-alive to be echoed. Failovers mostly use links that were opened beforehand.
+
+| frames decoded, but too late only for uncertainty above 2.5 ms | `half-leave` | `moves` | `quick/churn` | `quick/storm` |
+| --- | --- | --- | --- | --- |
+| of 0.8 to 2.8 million | 0 | 0 | 135 | 889, of which 880 as a 6 s partition heals |
+
+Letting a link in use ask every 80 ms until it is vouched for gave a quarter fewer frames a vague clock, in nine seeds of a healing partition. But it saved only 34 of the 457 that were lost to it, which is within luck. Left out.
+
 ## What is left
-- R is an assumption, as it must be. What still gets past it is a path that shortens by less than the drift's doubt, or by less than heavy jitter, while the other way is not timed on it. The errors seen are under 3 ms a link.
-  In 70109 a last mile turns 6 ms shorter for moments under 20 ms of jitter, and both witnesses time it only on the way out. The spell ends half a second later, but carries that error on.
-  Carrying the range from a second before its end would mend the second half of that, and was not tried.
+- R is an assumption, as it must be. What still gets past it is a path that is shorter for over 2 s, or twice, while only the way out is timed on it. The worst link of 40001-41500 was 0.58 ms wrong, of the 0.6 that a frame has in hand.
 - A downlink so slow that even a small timing's time on it counts is not allowed for. At 300 kbit/s that is 0.9 ms, of the 0.8 ms that a frame and its last link have in hand.
 - A new link whose last mile is never calm for 250 ms stays at half its round trip.
 - If every link that has seen a node's last mile empty is lost, or takes two full queues for a longer path, the eldest of the others is trusted in their place.
 - Somebody else's traffic that is older than the node, keeps a queue standing and drops less than a fifth looks just like a lopsided last mile. It can make frames late by half of that queue.
 - After a suspend that stops the clock, the offset is stale until the next timing arrives. The daemon uses a clock that keeps counting.
-- The clock's unit tests pass on their own seed. Over 24 seeds of their network they miss a limit on uncertainty 19 times, where the first method did 11 times, and the newest of them is 0.5 ms or more too sure twice.
+- The clock's unit tests pass on their own seed. Before the low end's allowance was raised, over 24 seeds of their network they missed a limit on uncertainty 19 times, where the first method did 11 times, and the newest of them was 0.5 ms or more too sure twice. That was not counted again.
