@@ -1,7 +1,8 @@
 """Simulates one scenario, which must keep every promise and meet every expectation.
 
 One that unmet.txt owns up to is reported as skipped, never as passed, while it falls short. Even then it fails on
-a wrong, misordered, late or unreported frame, on a breached cap, or on playing less than unmet.txt allows.
+a wrong, misordered, late or unreported frame, on a breached cap, on playing less than unmet.txt allows, or on
+any broken promise if unmet.txt says that it keeps them.
 """
 
 import json
@@ -15,10 +16,10 @@ SKIPPED = 77
 ALWAYS_ZERO = ["wrong_frames", "misordered_frames", "late_frames", "unreported_misses", "cap_breaches"]
 
 
-def least_on_time(scenario):
-    """None unless the scenario is listed."""
+def owned_up_to(scenario):
+    """Its least on_time, and whether it keeps the promises. None unless it is listed."""
     rows = [line.split() for line in (HERE / "unmet.txt").read_text().splitlines()]
-    return next((float(row[1]) for row in rows if row[:1] == [scenario]), None)
+    return next(((float(row[1]), row[2] == "kept") for row in rows if row[:1] == [scenario]), None)
 
 
 def main(lab, scenario, threads):
@@ -26,11 +27,14 @@ def main(lab, scenario, threads):
         report = Path(folder, "report.json")
         file = HERE.parents[1] / "scenarios" / f"{scenario}.toml"
         status = subprocess.run([lab, "sim", file, "--threads", threads, "--json", report]).returncode
-        least = least_on_time(scenario)
-        if status != 1 or least is None:
+        unmet = owned_up_to(scenario)
+        if status != 1 or unmet is None:
             return status
-        figures = json.loads(report.read_text())["figures"]
-    return 1 if any(figures[key] for key in ALWAYS_ZERO) or figures["on_time"] < least else SKIPPED
+        verdict = json.loads(report.read_text())
+    least_on_time, keeps_promises = unmet
+    figures = verdict["figures"]
+    worse = any(figures[key] for key in ALWAYS_ZERO) or figures["on_time"] < least_on_time
+    return 1 if worse or (keeps_promises and verdict["broken_promises"]) else SKIPPED
 
 
 if __name__ == "__main__":
