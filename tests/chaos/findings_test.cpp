@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "base/algorithms.h"
 #include "chaos/trial.h"
 
 namespace tidemesh::lab {
@@ -142,29 +141,20 @@ network = { regions = ["a"], rtt_ms = [[4]], loss = 0.01, jitter_ms = 2 }
   EXPECT_LT(verdict.figures["freeze_ms"], 1500);
 }
 
-// The longest freeze of a camera behind a symmetric NAT, in the median of five casts.
-double walled_camera_freeze_ms(std::string_view event) {
-  std::vector<double> freezes;
+TEST(Findings, NobodyWaitsForAWalledCamerasDeadAnchor) {
   for (int seed = 1; seed <= 5; ++seed) {
-    const Verdict verdict = try_scenario(fmt::format(R"(
-seed = {}
+    const Verdict verdict = try_scenario(fmt::format("seed = {}", seed) + R"(
 duration_s = 16
 warmup_s = 8
-event = [{{ at_s = 11, who = {{ role = "relay", pick = "busiest", count = 1 }}, {} }}]
-group = [{{ name = "open", count = 9, up_kbps = 50000, down_kbps = 300000, access_ms = [1, 4] }},
-  {{ name = "cone", count = 21, up_kbps = 20000, down_kbps = 100000, access_ms = [4, 8], nat = "cone" }},
-  {{ name = "walled", count = 1, up_kbps = 8000, down_kbps = 40000, access_ms = 14, nat = "symmetric" }}]
-camera = [{{ who = {{ group = "walled" }} }}]
-network = {{ regions = ["a", "b"], rtt_ms = [[4, 80], [80, 4]], loss = 0.02, jitter_ms = 2 }}
-)",
-                                                     seed, event));
-    freezes.push_back(*verdict.figures["freeze_ms"]);
+event = [{ at_s = 11, who = { role = "relay", pick = "busiest", count = 1 }, do = "crash" }]
+group = [{ name = "open", count = 9, up_kbps = 50000, down_kbps = 300000, access_ms = [1, 4] },
+  { name = "cone", count = 21, up_kbps = 20000, down_kbps = 100000, access_ms = [4, 8], nat = "cone" },
+  { name = "walled", count = 1, up_kbps = 8000, down_kbps = 40000, access_ms = 14, nat = "symmetric" }]
+camera = [{ who = { group = "walled" } }]
+network = { regions = ["a", "b"], rtt_ms = [[4, 80], [80, 4]], loss = 0.02, jitter_ms = 2 }
+)");
+    EXPECT_LT(verdict.figures["freeze_ms"], 450) << seed;
   }
-  return *median(freezes);
-}
-
-TEST(Findings, NobodyWaitsForAWalledCamerasDeadAnchor) {
-  EXPECT_LT(walled_camera_freeze_ms(R"(do = "crash")"), 450);
 }
 
 TEST(Findings, AWalledCameraThatIsCutOffFromAllItsAnchorsSoonNamesOthers) {
