@@ -138,6 +138,46 @@ With the three for restarts, 1 of 300 meetings in which open peers and sources r
 **Churn was looked at and left.** On seeds 1 to 4 of `quick/churn`, about four fifths of the missed frames are in gaps shorter than 200 ms. That is the cost of
 [an ordinary failover](gateways.md), and not a fault in it. It serves 86 to 93% of pairs, as before.
 
+## Outages that were still there
+The breaches of seeds 90001 to 91000 that faults cause were traced, and 450 fresh seeds were searched for their longest outages.
+
+| what happened | fix | measured |
+| --- | --- | --- |
+| A node that had restarted, or been paused for over 8 s, lost the only links that had seen its last mile empty, and waited 3 s to hear from them. Until then no clock of its own was believed (90418, 90982, 90427). | When the last such link closes, and it saw no queue, the eldest of the rest takes over at once. | A source paused for 8.2 s: a freeze of 1.7 to 2.1 s on four casts of eight, then none over 0.13 s. Of 1,000 `--clocks` seeds the same one has a negative margin, of 0.33 ms. |
+| A cone moved with all its neighbours (90688), and an open member took itself for a cone (90329). | [Both in the mesh](reachability.md#moving). | |
+| Whoever took over from a walled source's dead anchor waited 500 ms for that same anchor, so that all gateways should settle on it. | Nobody waits for an anchor that has failed. Gateways and standbys keep a link to the second. | below |
+| A walled source learnt that it was cut off from its anchors only as their links lapsed. | It asks after them when a trunk is overdue or new, and announces others as pressing news. | below |
+
+| 42 people, 3 walled cameras, 16 casts: what befalls the busiest relays | pairs served, before | after | longest freeze in the median cast, before | after |
+| --- | --- | --- | --- | --- |
+| one crashes | 90.5% | 99.9% | 642 ms | 256 |
+| four crash | 48.0% | 91.5% | 968 | 436 |
+| two go mute | 78.1% | 96.1% | 695 | 369 |
+| three are cut off from the sources | 75.3% | 90.9% | 1,207 | 442 |
+| two turn 120 ms slow | 71.5% | 88.4% | 920 | 692 |
+
+A cut that loses only what the source sends still freezes it for about 1 s, since an anchor that is heard passes for one with a queue.
+
+**Tried and dropped.**
+- *Asking all neighbours at once when two have failed together.* It took the freeze after a region's move from about 800 ms to 550, served no more pairs, and did nothing for crashes. It would also add probes where full processors cause false verdicts.
+- *Every source dropping trunks that do not answer,* and naming a new deputy at once. Weak sources' worst freezes fell from 1.8 s to 1.0, but after a partial cut they served 57% of pairs instead of 61%, and the longest freeze in `quick/storm` grew on seven seeds of eight.
+
+### What can be proved, and what cannot
+`contacts` now knows who gave each invitation, that an empty disk forgets, and that nobody is told its own address. Every explanation checks itself: one played frame that the rule calls impossible voids it.
+Other excuses were looked for, and none is a proof.
+
+| excuse | why not |
+| --- | --- |
+| A source's uplink is below its floor rate, or the open peers cannot carry the walled at floor rates. | Eligibility already leaves nearly all such pairs out. Where open peers were overloaded in the seeds traced, a lower rate was open to them. |
+| The frame was on its way when its gateway died or its receiver moved. | It could have been sent by two ways. The judge already leaves out frames whose every path is about to end. |
+| Contact came back before the frame's deadline, but only just. | A design that sent everything blindly to every old address would have played it. |
+| A newcomer had only milliseconds with a door before that was cut off (90566, 90301). | One datagram would have done. A handshake needs two round trips, by choice. |
+| A flood fills a downlink. | A full queue still passes a share, and enough parity would get through. |
+
+At aa7bb87, which has other changes too, 26 of those 141 seeds hold, one is `no-way`, and **114 are still unexplained**, 28 of them everyday ones. Seeds that were chosen for failing
+flatter any change, since a mere reshuffle passes some. No played frame contradicted the rule. In 11 of the 114 no breach is left without the frames that were captured within one deadline
+before an event or its undoing, which no grace covers. That is a sorting, and no proof. In 90717 a restarted member is given a fresh invitation and never gets in; that was not traced.
+
 ## An hour
 `scenarios/hour.toml` has 20 people, and a crash with an empty disk every 10 s, among leaves, pauses, moves, cuts and floods. Every promise holds: 99.90% on
 time, all pairs served, and no freeze over 0.62 s. Before the fixes above it had freezes of 17 s.

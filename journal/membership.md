@@ -29,7 +29,7 @@ The alternatives, at 600 members, each made by changing one condition:
 | **push only what is pressing** | 2.0 s | 481 kB | 51 kbit/s | 130 ms |
 | the same, but timing every member to find neighbours | 1.6 s | 622 kB | 64 kbit/s | 120 ms |
 
-Pressing means a camera or microphone, a move, a restart or a goodbye. A newcomer announces itself only once it knows its NAT and anchors, which saves everybody checking a version that would be stale within a second.
+Pressing means a camera or microphone, a move, a restart, a goodbye, or new anchors of a source behind a symmetric NAT. A newcomer announces itself only once it knows its NAT and anchors, which saves everybody checking a version that would be stale within a second.
 
 ## Finding neighbours
 Meridian asks each nearer member whom *it* knows, a round trip a step. Here the directory already holds the answers, since every announcement names its

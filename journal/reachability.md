@@ -33,7 +33,16 @@ A member that moves learns so from the first open peer's path check, and announc
 That fails when a member's gossip partners are among those who moved, since the news is then sent to nobody who can pass it in. Its links lapsed and were dialled afresh, and
 the longest freeze on three seeds was 1,976, 773 and 457 ms. A node whose questions go unanswered now asks whoever spoke last for news of that peer: 483, 416 and 411 ms.
 
+It also fails for a cone that moves together with all its neighbours: nobody that it has a link to can be heard. It used to wait for every link to lapse, and then tried only
+the doors. Now, as soon as a question is overdue and nothing at all has come since, it knocks at open members elsewhere. With 38 of 42 members moving and the doors dead, on eight casts, the longest freeze
+was 3.9 s on five and 0.9 to 1.4 on the rest. It is now 0.8 to 1.1 s on all.
+
+The opposite mistake, taking an open member for a cone, happened to restarted doors whose witnesses had died (chaos seed 90329). The walled then left them, and the meeting was dark to its end:
+8,389 frames missed. A member that is open and has a link to a walled one now stays open, and 55 are missed. Two attempts at a small meeting that shows this failed, so only that seed tests it.
+
 ## What is left
+- A member behind a NAT that restarts when no open member is left is found only if its neighbours are still knocking for it, which they are not after a goodbye (90053). Its disk could name
+  neighbours behind cones, whose NATs let it in for 30 s more. That was not built: a restarted cone would take such a knock for proof that it is open.
 - In a meeting of about five or fewer, everybody has already sent to everybody, and reach stays unknown. Links are then simply tried.
 - A cone and a symmetric NAT are never linked, although guessing ports sometimes works in the field. Routing goes around.
 - A node that moves when no open member is left cannot be found again.
