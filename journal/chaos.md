@@ -178,6 +178,10 @@ At aa7bb87, which has other changes too, 26 of those 141 seeds hold, one is `no-
 flatter any change, since a mere reshuffle passes some. No played frame contradicted the rule. In 11 of the 114 no breach is left without the frames that were captured within one deadline
 before an event or its undoing, which no grace covers. That is a sorting, and no proof. In 90717 a restarted member is given a fresh invitation and never gets in; that was not traced.
 
+## The latest thousand
+Seeds 120001 to 121000, fresh, at 1148763: 862 held, 11 were `no-way`, and **127 are unexplained**, 33 of them everyday ones. The first breach listed was a starved pair in 86, a slow recovery in 35,
+an unsteady rate in 5 and a cap in one. None played a wrong, misordered or late frame, and the least margin was 0.58 ms. The thousand before had 141, and a difference of 14 could be chance.
+
 ## An hour
 `scenarios/hour.toml` has 20 people, and a crash with an empty disk every 10 s, among leaves, pauses, moves, cuts and floods. Every promise holds: 99.90% on
 time, all pairs served, and no freeze over 0.62 s. Before the fixes above it had freezes of 17 s.
@@ -187,6 +191,7 @@ time, all pairs served, and no freeze over 0.62 s. Before the fixes above it had
 | as first measured | 9.37 | 9.45 | 9.67 | 9.85 | 10.39 | 10.48 |
 | later, without the simulator's spare packets | 9.01 | 8.86 | 9.25 | 9.45 | 9.66 | 9.40 |
 | with guardians, and links that wait to be vouched for | 9.21 | 8.66 | 9.08 | 9.02 | 10.10 | 9.32 |
+| at aa7bb87 | 9.82 | 9.52 | 9.67 | 9.74 | 10.02 | 9.83 |
 
 I had put the first row's 12% down to nodes remembering the departed. But nodes here last only 200 s on average. The simulator keeps as many packets as were ever on their way at once, which can only
-grow, and the test now frees those. What remains goes up and down within 9%, and in the last row within 17%. To repeat it: `build/tests/test_sim --gtest_also_run_disabled_tests --gtest_filter='*AnHour*'`.
+grow, and the test now frees those. What remains goes up and down within 9%, and in the third row within 17%. To repeat it: `build/tests/test_sim --gtest_also_run_disabled_tests --gtest_filter='*AnHour*'`.

@@ -5,7 +5,7 @@ In those, a frame that reached a gateway at 80 ms typically reached its viewers 
 
 **Method.** Four sets, each scored by the geometric mean of its runs' missed frames:
 
-- **steady:** 13 of those meetings, the worst, without their faults;
+- **steady:** 13 of the worst of those meetings, without their faults;
 - **faulty:** nearly the same 13, with them;
 - **phones:** the 8 with two cameras on phones behind symmetric NATs;
 - **small:** 20 everyday [chaos](chaos.md) seeds that break a promise with no fault at all.
@@ -57,6 +57,6 @@ With everything, 8 of the faulty set break a promise, where 11 did, but they ser
 **Going at once first made a test worse.** A phone took its source's anchor, whose own way from the source was 90 ms, and stayed there playing 39%. The way through an anchor is a guess, so that still waits its turn, and is left if it proves hopeless.
 
 ## What is left
-- **A stand-in can cut a whole meeting.** On 2 of 13 seeds of `nasty/detours`, one office is the shortcut for 14 cameras, fills up, and its price holds them all near 270 kbit/s. Those trunks could have gone elsewhere.
+- **A stand-in can cut a whole meeting.** On 2 of 13 seeds of `nasty/detours`, and on one at 1148763, rates are cut with upload to spare. In the seed that we traced, one office is the shortcut for 14 cameras, fills up, and its price holds them all near 270 kbit/s. Those trunks could have gone elsewhere.
 - **Too few open peers.** The idle relays that cannot reach a walled viewer hide from its gateway how full the others are, so parity is not rationed there.
 - **Large frames on home lines,** three or four hops from their viewers, still come a few milliseconds late.

@@ -3,7 +3,7 @@
 **The problem.** On real processes, `call-200.toml` had 5.4% useless bytes against a goal of 5%, and the simulator said 3.7%. Real runs had [always been worse](real-runs.md), by up to two points,
 and nobody knew why. We blamed [the latest change to requests](wasted-rounds.md), on the strength of one run of each version.
 
-**That was wrong.** Taking turns, the version before it gave 5.3 and 5.5%, and the new one 5.5, 6.1 and 6.3%. Repair was 0.03 of a useful byte in every run. What varied was parity, from 0.07 to 0.09,
+**That was wrong.** Taking turns, the version before it gave 5.3 and 5.5%, and the new one 5.5, 6.1 and 6.3%. One run without reminders gave 4.9%, and we would have believed that too. Repair was 0.03 of a useful byte in every run. What varied was parity, from 0.07 to 0.09,
 against 0.057 simulated. So we had each node write down, every 2 s, what its parity was for.
 
 | MB a second, all 200 nodes | spares for viewers | mixes | wards' margin | pressure on the processor |
@@ -25,7 +25,7 @@ It was a chain of two faults, and the simulator had only the first link.
 - The margin (`route/mix_margin`) ignores a tenth of a second in which over 12% of frames are missed, and the second after it. Of any other it counts two misses at most. It moves twice as fast, both ways.
 
 With the second change alone, the margin peaked at 2.6, and two runs of 30 s had 4.5 and 5.0%. They played 99.97% on time, not 99.98: the needless mixes had been buying something.
-[real-runs.md](real-runs.md) has the runs with both. On 13 simulated meetings with faults, the new margin made no difference that shows through the noise.
+With both, [three whole runs](real-runs.md) had 4.1 to 4.4%, played 99.98%, and took 0.085 of a core a node where they had taken 0.091. On 13 simulated meetings with faults, the new margin made no difference that shows through the noise.
 
 ## What we should have seen
 Viewers' bids [had exactly this fault](parity-budget.md#the-first-four-seconds), and were mended for it. We did not look at the margin then.

@@ -34,6 +34,8 @@ with a 50 ms deadline, in which they do. The attacker is also given a guard, a c
 That is a thin search of `node`, so it had three more runs of ten minutes at `1c2e8f3` or just after, sharing one corpus: 11,416 inputs, 12,575 edges and no fault. Its coverage shows the
 handlers of guards, covers and refusals reached, and mixes made, taken in and solved.
 
+At aa7bb87 all eight had ten minutes more, and found no fault: from 3,275 inputs and 13,128 edges for `node` to 73 million inputs for `records`.
+
 ## What it found
 None was in a parser, and none was a memory error.
 1. Lying timings could make a link's base round trip negative.

@@ -200,7 +200,26 @@ On a slower 32-core host at 43b6577, with one run of the code before it for comp
 | storm-200, three in a row | 0, 0, 0 | 1.0 | 99.955 to 99.959% | 100% | 100.6 | 1.202 to 1.205 | 3.8 to 4.0% | 0.066 to 0.072 |
 | rate-swing-200, settled in 2.8 s | 0 | 1.0 | 98.777% | 97.5% | missed | 1.283 | 9.1% | 0.090 |
 
-**`call-200` now misses its goal of 5% useless bytes.** The simulator showed no such rise. We suspect [the earlier requests](wasted-rounds.md), since a gateway's ledger does not allow for nodes that wake in batches. That was not tested.
+`call-200` missed its goal of 5% useless bytes there. We blamed the wrong change: [the cause](first-seconds.md) was in the call's first seconds. That entry has the runs of 30 s that found it.
+
+On the same host at 1148763, with that mended. All seven exit 0, and each served every pair but the last, which served 99.0%:
+
+| scenario | lag ms | on time | p50 / p99 ms | upload per useful | useless | cores a peer | busiest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| call-200, three in a row | 1.3 to 1.5 | 99.978 to 99.980% | 61.6 / 111.9 to 113.1 | 1.194 to 1.197 | 4.1 to 4.4% | 0.084 to 0.086 | 0.19 |
+| storm-200, three in a row | 1.1 to 1.3 | 99.952 to 99.955% | 48.1 / 100.6 | 1.193 to 1.194 | 3.1% | 0.063 to 0.068 | 0.14 |
+| rate-swing-200, settled in 2.4 s | 1.3 | 98.882% | 58.6 / missed | 1.263 | 7.9% | 0.086 | 0.13 |
+
+**600 once more, at 1148763: valid, and exit 1.** This was one run of `daily-call.toml` on twelve 8-core hosts at a 1,500-byte MTU. No frame was wrong or late, and no cap was breached.
+
+| | lag ms | cores busy, of 8 | memory | on time | served | lowest rate | p50 ms | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| real | 6.7 | 4.9 to 7.5 | 0.9 to 2.0 GB | 94.8% | 0 | 157 | 60 | 3: about 4,490 pairs; 4: all 40 cameras |
+| simulated | | | | 99.993% | 100% | 400 | 62 | none |
+
+One host had 7.5 of its 8 cores busy even at two fifths of full rate. Its region, Boston, played 61% of frames. The other regions played 97.5 to 98.2%, and the worst pairs were of Boston's cameras.
+Rates fell within 5 s of the start, and wandered between 125 and 186 from then on. The other hosts were 61 to 80% busy at that rate, so they would probably not have carried full rate either.
+**Twelve such hosts are too few for this code.** It also shows that one region without enough processor holds down everybody's rate, although the lower rate does not save it.
 
 Eighteen short runs of 200 to 300 peers on one host are in [cpu.md](cpu.md#the-fourth-attempt).
 
