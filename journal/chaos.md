@@ -4,7 +4,9 @@
 scenarios from a seed ([docs/lab.md](../docs/lab.md#chaos)): even seeds are everyday meetings, odd ones are harsh. One takes about 4 CPU seconds.
 
 ## Where it stands
-Three thousands of seeds, each fresh when it was run:
+In [the latest thousand](#the-latest-thousand) no frame was wrong or late, and 127 meetings broke promise 3 or 4 without a proof that they had to. The rest of this entry is in order of time.
+
+The first three thousands, each fresh when it was run:
 
 | seeds | at | crashed, or wrong frames | late frames | broke promise 3 or 4: everyday, harsh | `on_time`, median: everyday, harsh |
 | --- | --- | --- | --- | --- | --- |
