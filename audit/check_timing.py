@@ -120,6 +120,7 @@ def check_targets(record, timeline, verdicts):
             mean, where = statistics.fmean(samples), f"{record.when(begin)} to {record.when(end)}, camera {node}"
             verdicts["steady"].expect(0.95 * mean <= min(seconds) and max(seconds) <= 1.05 * mean,
                                       f"{where}: target from {min(seconds):.0f} to {max(seconds):.0f}, mean {mean:.0f}")
+            verdicts["still"].expect(min(samples) == max(samples), f"{where}: from {min(samples)} to {max(samples)}")
             if within(timeline.shortages, begin):
                 scarce[begin].append(round(mean))
             else:
@@ -149,6 +150,16 @@ def check_starved(record, verdict):
         verdict.expect(after <= 0.75 * before, f"{record.when(end)}, node {node}: {before} kbit/s became {after}")
 
 
+def check_longer_path(record, verdict):
+    """Compares what a node believes while its line is slower both ways with its last status before that."""
+    statuses = of_kind(record.story, "status")
+    for begin, node, _ in of_kind(record.story, "slow")[::2]:
+        before = [status["capacity_kbps"] for at, other, status, _ in statuses if other == node and at < begin][-1]
+        for at, other, kbps in of_kind(record.story, "capacity"):
+            if other == node:
+                verdict.expect(kbps >= before, f"{record.when(at)}, node {node}: {before} kbit/s became {kbps}")
+
+
 def check(record, verdicts):
     """Returns the share of covered frames that were played."""
     timeline = Timeline(record)
@@ -157,4 +168,5 @@ def check(record, verdicts):
     check_rate_cuts(record, timeline, verdicts["rate-cut"])
     check_mixes(record, verdicts["mixes"])
     check_starved(record, verdicts["starved"])
+    check_longer_path(record, verdicts["longer-path"])
     return check_on_time(record, timeline, verdicts)

@@ -103,6 +103,13 @@ class Meeting:
         statuses = self.survey()
         return sorted(set(cast.PLAIN) & set(statuses), key=lambda node: -statuses[node]["upload_kbps"])[:count]
 
+    def follow_capacity(self, node, seconds):
+        until = now() + seconds * SECOND
+        with self.connect(node) as link:
+            while now() < until:
+                self.log.write("capacity", node, link.status()["capacity_kbps"])
+                time.sleep(0.25)
+
     def roll_call(self):
         self.log.write("roll-call")
         self.survey()

@@ -69,6 +69,11 @@ class Specimen:
         self.report(second(1), 1000)
         self.report(second(3), upload_kbps)
 
+    def lengthen(self, capacity_kbps):
+        self.report(second(1))
+        self.story += [["slow", second(2), 11, 120], ["capacity", second(3), 11, capacity_kbps],
+                       ["slow", second(4), 11, 0]]
+
     def run_short(self, cut_at, other_kbps):
         self.story.append(["shortage", second(10), True])
         self.camera.append(["target", cut_at, 300])
@@ -97,7 +102,10 @@ FORGERIES = (
     (set(), lambda s: s.recap(second(5), 1500)),
     ({"caps"}, lambda s: s.recap(second(5), 1499)),
     ({"caps"}, lambda s: s.recap(second(5) + 2 * BIN, 1500)),
-    ({"steady"}, lambda s: s.camera.append(["target", second(29), 370])),
+    ({"steady", "still"}, lambda s: s.camera.append(["target", second(29), 370])),
+    ({"still"}, lambda s: s.camera.append(["target", second(29), 399])),
+    (set(), lambda s: s.lengthen(1000)),
+    ({"longer-path"}, lambda s: s.lengthen(999)),
     ({"full-rate"}, lambda s: s.camera.append(["target", second(1), 370])),
     (set(), lambda s: s.run_short(second(11), 280)),
     ({"rate-cut"}, lambda s: s.run_short(second(12), 280)),

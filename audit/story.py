@@ -90,6 +90,7 @@ def leave_and_return(meeting):
     meeting.at(153, "the busiest relay's line turns 120 ms slower each way")
     [relay] = meeting.busiest(1)
     meeting.slow(relay, 120)
+    meeting.follow_capacity(relay, 7.5)
     meeting.at(161, "and is quick again")
     meeting.slow(relay, 0)
     meeting.at(169, "those who left come back, and the two caps are lifted")

@@ -3,7 +3,8 @@
 ALWAYS = ("exact", "order", "never-late", "play-by", "skips-reported", "only-watched", "publish-answered", "clock",
           "stalled-client", "identity", "rejoins", "no-crash", "leave", "strangers", "wire", "permissions", "secrets",
           "members", "target-range", "memory", "bad-requests", "messages", "disk", "page", "honest", "status")
-TIMING = ("on-time", "recovery", "caps", "steady", "full-rate", "rate-cut", "fair", "mixes", "starved")
+TIMING = ("on-time", "recovery", "caps", "steady", "full-rate", "rate-cut", "fair", "mixes", "starved", "still",
+          "longer-path")
 
 
 class Verdict:
