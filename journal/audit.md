@@ -25,6 +25,7 @@ All were on a 32-core machine, which other work kept busy (load 20 to 80) until 
 | 18 | 83c42f0 | 2 ms | 3,257,566 | 99.952% | **3 broken**: 1 of 2,078 `recovery` windows, at 64 s | **`full-rate`**, likewise: 33 of 35 passed |
 | 19 | 2c18ec6 | 6 ms | 3,255,439 | 99.952% | held | **`full-rate`**, likewise: 34 of 35 passed |
 | 20 | 43b6577 | 6 ms | 3,255,679 | 99.956% | held | **`full-rate`**, likewise: 34 of 35 passed |
+| 21 | 58a699c | 2 ms | 3,262,095 | 99.953% | held | **`full-rate`**, likewise: 36 of 37 passed |
 
 Runs 9 and 10 were a developer's, and both exited 1. In run 9 a camera played 1,694 of 1,740 frames and a viewer 470 of 480; in run 10 a camera played 1,762 of 1,800.
 Their records were judged again independently, with the same result. Run 11 added the check `status`, and left the story as it was.
