@@ -39,6 +39,9 @@ and [changes to requests and gateways](wasted-rounds.md). Run 18 followed one fo
 Run 19's worst window played 99.2%, but it was the first since run 13 to keep promise 3.
 Run 20 followed the last two changes of behaviour, to requests (cbede1c) and to targets (43b6577). **It exited 1** on `full-rate` alone, with means of 330 to 337 for all eight cameras, lower than in runs 15 to 19.
 It kept promise 3 with one frame to spare: at 158 s the phone 35 played 295 of 300 frames of speech (98.3%). The worst window of video played 99.4%.
+Run 21 followed changes to targets, gauges, clocks and routes. **It exited 1** on `full-rate` alone, with means of 341 to 346 for all eight cameras from 147 to 153 s.
+Its worst window played 99.4%, and its worst pair 99.5%. Two checks were added before it, for new sentences in docs/rates.md, and both held: `still` and `longer-path`.
+For the second, the slow relay is asked for its status four times a second; the story is otherwise the same. The audit had eight cores to itself, while simulations filled twenty others.
 
 Run 3 added two things, and took nothing away: a clock of its own for each node, and a last chapter in which a relay turns slow.
 
@@ -192,4 +195,22 @@ Up to 43b6577, **no test was eased or deleted.** The scenarios, tests/calls/unme
 | All else, in the tests of clocks, gauges, targets and routes | New cases only. |
 
 Unchanged is not the same as safe: `nasty/lopsided` failed once meanwhile, and [passes again only because its seed was shaken](wasted-rounds.md#what-is-left).
-The clock's unit tests [miss a limit on other seeds more often than before](time.md), and the two seeds that are known to have a negative margin are in no test.
+The clock's unit tests [miss a limit on other seeds more often than before](time.md). The two seeds that were known to have a negative margin were then in no test; they are now.
+
+### From 7a046de on
+
+Up to 58a699c, no older scenario, seed or floor changed, nor did the judge. **Two unit tests were eased with a change of design, and one new scenario's failure became a skip.**
+
+| change | verdict |
+| --- | --- |
+| `Camera.FollowsALastingChangeThatMadeNoNews` became `...ThatWasTooSmallForNews` | **Not as strict.** The figures are the same, but the camera is now told of a change before each step, as only a newcomer makes a node do. The old test fails: the target does not move. A fall within 3 s and a return to the ceiling within 6 s, with no sign at all, are **no longer met or tested.** |
+| `Camera.FollowsAnUndoingThatMadeNoNews` became `...WhosePriceComesOnlyAfterItsNews` | **Not as strict.** The undoing now comes with news. The old test fails in the same way, so a return within 6 s without news is **no longer met or tested.** |
+| That replacement, in a7d1738: within 1 kbit/s of 315 became within 3 | **Eased,** in a commit about something else. Its first form fails, at 313.4. The miss is harmless, and it gained a bound of 15 kbit/s after 1 s, but the old 1 is not met. |
+| `Camera.WithNoSignOfAChange...`, new | Stricter the other way: no price may move a still target for 28 s, and a lasting fall must within 32 s. It states the new design, and does not stand in for the two above. By [docs/rates.md](../docs/rates.md), that wait has cost 8 to 14% of frames. No test that was changed here bounds that cost. |
+| `nasty/mostly-walled`, new, was put in tests/calls/unmet.txt after it failed | **Eased: a failure became a skip, and the system was not fixed.** Its file and seed are untouched. It keeps every promise and plays 99.996%, at 189 kbit/s against 200. A broken promise, or under 99.5% on time, still fails it. **Its rate now has no bound at all:** 100 kbit/s would be the same skip. |
+| The column `kept` in tests/calls/unmet.txt | Stricter than the list was, for that one row. The four older rows have the same floors and the same treatment. |
+| `ChaosSeed`, `ClockSeed` | Stricter: the same seeds and three more. Two of them are those that had a negative margin, 70109 and 3313. |
+| tests/mesh/clock_test.cpp | As strict: braces only. |
+| `Findings.NobodyWaitsForAWalledCamerasDeadAnchor`, itself new | Stricter: the same 450 ms for each of five casts, not for their median. |
+| `chaos` counts `no-way` seeds by a finer rule | **It excuses more,** since it now knows who gave each invitation and what an empty disk forgets. One played frame that it calls impossible refutes it, and such a seed still exits 1. Counts of `no-way` from before and after are not comparable. |
+| All else | New cases and scenarios only. |
