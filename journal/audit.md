@@ -207,7 +207,7 @@ Up to 58a699c, no older scenario, seed or floor changed, nor did the judge. **Tw
 | `Camera.FollowsAnUndoingThatMadeNoNews` became `...WhosePriceComesOnlyAfterItsNews` | **Not as strict.** The undoing now comes with news. The old test fails in the same way, so a return within 6 s without news is **no longer met or tested.** |
 | That replacement, in a7d1738: within 1 kbit/s of 315 became within 3 | **Eased,** in a commit about something else. Its first form fails, at 313.4. The miss is harmless, and it gained a bound of 15 kbit/s after 1 s, but the old 1 is not met. |
 | `Camera.WithNoSignOfAChange...`, new | Stricter the other way: no price may move a still target for 28 s, and a lasting fall must within 32 s. It states the new design, and does not stand in for the two above. By [docs/rates.md](../docs/rates.md), that wait has cost 8 to 14% of frames. No test that was changed here bounds that cost. |
-| `nasty/mostly-walled`, new, was put in tests/calls/unmet.txt after it failed | **Eased: a failure became a skip, and the system was not fixed.** Its file and seed are untouched. It keeps every promise and plays 99.996%, at 189 kbit/s against 200. A broken promise, or under 99.5% on time, still fails it. **Its rate now has no bound at all:** 100 kbit/s would be the same skip. |
+| `nasty/mostly-walled`, new, was put in tests/calls/unmet.txt after it failed | **Eased: a failure became a skip, and the system was not fixed.** Its file and seed are untouched. It keeps every promise and plays 99.996%, at 189 kbit/s against 200. A broken promise, or under 99.5% on time, still fails it. **Its rate now has no bound at all:** 100 kbit/s would be the same skip. (After this review it was given a floor of 185. It is still a skip.) |
 | The column `kept` in tests/calls/unmet.txt | Stricter than the list was, for that one row. The four older rows have the same floors and the same treatment. |
 | `ChaosSeed`, `ClockSeed` | Stricter: the same seeds and three more. Two of them are those that had a negative margin, 70109 and 3313. |
 | tests/mesh/clock_test.cpp | As strict: braces only. |

@@ -182,7 +182,7 @@ before an event or its undoing, which no grace covers. That is a sorting, and no
 
 ## The latest thousand
 Seeds 120001 to 121000, fresh, at 1148763: 862 held, 11 were `no-way`, and **127 are unexplained**, 33 of them everyday ones. The first breach listed was a starved pair in 86, a slow recovery in 35,
-an unsteady rate in 5 and a cap in one. None played a wrong, misordered or late frame, and the least margin was 0.58 ms. The thousand before had 141, and a difference of 14 could be chance.
+an unsteady rate in 5 and a cap in one. None played a wrong, misordered or late frame, and the least margin was 0.58 ms. The thousand before had 141, and a difference of 14 could be chance. The rule for `no-way` has also grown wider since: it had excused 4.
 
 ## An hour
 `scenarios/hour.toml` has 20 people, and a crash with an empty disk every 10 s, among leaves, pauses, moves, cuts and floods. Every promise holds: 99.90% on

@@ -1,8 +1,8 @@
 """Simulates one scenario, which must keep every promise and meet every expectation.
 
 One that unmet.txt owns up to is reported as skipped, never as passed, while it falls short. Even then it fails on
-a wrong, misordered, late or unreported frame, on a breached cap, on playing less than unmet.txt allows, or on
-any broken promise if unmet.txt says that it keeps them.
+a wrong, misordered, late or unreported frame, on a breached cap, on fewer frames or a lower rate than unmet.txt
+allows, or on any broken promise if unmet.txt says that it keeps them.
 """
 
 import json
@@ -17,9 +17,9 @@ ALWAYS_ZERO = ["wrong_frames", "misordered_frames", "late_frames", "unreported_m
 
 
 def owned_up_to(scenario):
-    """Its least on_time, and whether it keeps the promises. None unless it is listed."""
+    """Its least on_time and rate, and whether it keeps the promises. None unless it is listed."""
     rows = [line.split() for line in (HERE / "unmet.txt").read_text().splitlines()]
-    return next(((float(row[1]), row[2] == "kept") for row in rows if row[:1] == [scenario]), None)
+    return next(((float(row[1]), float(row[2]), row[3] == "kept") for row in rows if row[:1] == [scenario]), None)
 
 
 def main(lab, scenario, threads):
@@ -31,10 +31,11 @@ def main(lab, scenario, threads):
         if status != 1 or unmet is None:
             return status
         verdict = json.loads(report.read_text())
-    least_on_time, keeps_promises = unmet
+    least_on_time, least_kbps, keeps_promises = unmet
     figures = verdict["figures"]
-    worse = any(figures[key] for key in ALWAYS_ZERO) or figures["on_time"] < least_on_time
-    return 1 if worse or (keeps_promises and verdict["broken_promises"]) else SKIPPED
+    worse = figures["on_time"] < least_on_time or figures["rate_kbps"] < least_kbps
+    broken = any(figures[key] for key in ALWAYS_ZERO) or (keeps_promises and verdict["broken_promises"])
+    return 1 if worse or broken else SKIPPED
 
 
 if __name__ == "__main__":
