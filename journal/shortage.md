@@ -117,4 +117,14 @@ promise 3 when forty start together. A half-size copy of `cameras-together`, wit
 | 400 | 1 | 91.4% | 41% | broken |
 
 **The ratio is 81%, and as little as 77% if the true limit is just under 380. The aim of 90% is missed, by more than before.** Relaying has grown cheaper and the best fixed rate has risen with it, while the goal after a cut stayed at 67 to 72%.
-That margin drains the queues after a change, and the cliff is steep: a twentieth more rate takes the worst pair from 99% to 65%. A higher goal may now be safe. We did not try one.
+That margin drains the queues after a change, and the cliff is steep: a twentieth more rate takes the worst pair from 99% to 65%.
+
+Higher goals were then tried on the whole of `rate-swing-200.toml`, three seeds each, at 1148763. All nine runs exit 0.
+
+| goal while cut, with no slack | lowest rate in the first dip | of 360 | on time, worst | pairs served, worst | slowest settling |
+| --- | --- | --- | --- | --- | --- |
+| **0.67, as it is** | 294 to 296 | 82% | 99.38% | 100% | 1.9 s |
+| 0.72 | 317 to 322 | 88% | 99.23% | 98.3% | 2.2 s |
+| 0.76 | 336 to 339 | 93% | 99.24% | 97.6% | 2.2 s |
+
+So the aim can be met there, at a cost in the main number. It was not adopted: it has not been tried at full size, nor on thin relays, where [higher goals broke promise 3 before](thin-relays.md#taken-back).
