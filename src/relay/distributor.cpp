@@ -1,7 +1,5 @@
 #include "relay/distributor.h"
 
-#include <cmath>
-
 #include "wire/session.h"
 
 namespace tidemesh {

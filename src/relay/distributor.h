@@ -27,7 +27,7 @@ class Distributor {
   // As a relay: passes another distributor's symbol to the seats that it names.
   void forward(Instant now, Instant arrived, Peer distributor, const Forward& order);
 
-  static constexpr Duration kMeasureEvery = 100ms;
+  // Call ten times a second.
   void measure();
 
  private:

@@ -5,7 +5,7 @@
 namespace tidemesh {
 namespace {
 
-constexpr Duration kTidyInterval = Distributor::kMeasureEvery;
+constexpr Duration kTidyInterval = 100ms;
 constexpr double kRateBlend = 0.08;
 constexpr size_t kOverheadBytesPerFrame = 110;  // the headers of a typical frame's symbols
 constexpr Duration kUnreachableAfter = 3s;
