@@ -181,12 +181,12 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
 
   const bool anchors_lost = hidden && std::ranges::all_of(context_.mesh.member(*stream.source).anchors,
                                                           [&](RunTag run) { return is_lost(run); });
-  const auto twin =
-      (linkable || (anchors_lost && !context_.mesh.could_link(*stream.source))) && !stream.feeding()
-          ? gateways_.incumbent(stream)
-          : std::nullopt;
-  if (twin && detours_.is_open(stream, twin->peer) && !stream.takes_from(twin->peer))
-    return Choice{twin->peer, true};
+  const bool no_way_in = anchors_lost && !context_.mesh.could_link(*stream.source);
+  if ((linkable || no_way_in) && !stream.feeding()) {
+    const auto twin = gateways_.incumbent(stream);
+    if (twin && detours_.is_open(stream, twin->peer) && !stream.takes_from(twin->peer))
+      return Choice{twin->peer, true};
+  }
   if (stream.on_trunk() && stream.upstream->peer != stream.source &&
       gateways_.usable(stream, stream.upstream->peer)) {
     if (const auto first = hidden ? better_anchor(now, stream) : std::nullopt) return Choice{*first, true};
