@@ -22,6 +22,10 @@ network = {{ regions = ["a", "b"], rtt_ms = [[4, 54], [54, 4]], loss = 0.02, jit
                                   seconds, events, people));
 }
 
+Trial try_on_seed(int seed, std::string_view scenario) {
+  return try_scenario(fmt::format("seed = {}\n{}", seed, scenario));
+}
+
 TEST(Findings, TwoPeopleWhoShakeHandsAtOnceAfterEachShortCutHearEachOtherAgain) {
   const Verdict verdict =
       meeting_of(2, 200, R"({ at_s = 10, do = "cut", who = { count = 1 }, for_s = 1.7, every_s = 7.013 })");
@@ -73,7 +77,7 @@ TEST(Findings, AFloodThatFillsTheDownlinkButStopsAtTheNatMakesNothingLate) {
 // One run shows a slightly wrong clock only by luck, so this tries many networks.
 void expect_margins(int seeds, std::string_view scenario) {
   for (int seed = 1; seed <= seeds; ++seed) {
-    const Trial trial = try_scenario(fmt::format("seed = {}\n{}", seed, scenario));
+    const Trial trial = try_on_seed(seed, scenario);
     ASSERT_TRUE(trial.margin);
     EXPECT_FALSE(trial.could_be_late()) << "seed " << seed << ", " << trial.margin->where;
   }
@@ -143,7 +147,7 @@ network = { regions = ["a"], rtt_ms = [[4]], loss = 0.01, jitter_ms = 2 }
 
 TEST(Findings, NobodyWaitsForAWalledCamerasDeadAnchor) {
   for (int seed = 1; seed <= 5; ++seed) {
-    const Verdict verdict = try_scenario(fmt::format("seed = {}", seed) + R"(
+    const Verdict verdict = try_on_seed(seed, R"(
 duration_s = 16
 warmup_s = 8
 event = [{ at_s = 11, who = { role = "relay", pick = "busiest", count = 1 }, do = "crash" }]
@@ -174,7 +178,7 @@ network = { regions = ["a", "b"], rtt_ms = [[4, 54], [54, 4]], loss = 0.02, jitt
 
 TEST(Findings, ACameraPausedForLongerThanItsLinksLastSoonHasItsClockBelievedFarAway) {
   for (int seed = 1; seed <= 4; ++seed) {
-    const Trial trial = try_scenario(fmt::format("seed = {}", seed) + R"(
+    const Trial trial = try_on_seed(seed, R"(
 duration_s = 24
 warmup_s = 8
 event = [{ at_s = 9, do = "pause", who = { role = "source" }, for_s = 8.2 }]
