@@ -35,7 +35,10 @@ tidemesh_module(hosts tm_fleet)
 tidemesh_module(run tm_hosts)
 
 find_package(CLI11 REQUIRED)
-tidemesh_module(sim tm_director tm_node Threads::Threads)
+# A hostile member runs a program of its own making, so nothing in its node is private to it.
+tidemesh_module(cheats tm_node)
+target_compile_options(tm_cheats PRIVATE -fno-access-control)
+tidemesh_module(sim tm_director tm_cheats Threads::Threads)
 if(TARGET test_sim)
   target_link_libraries(test_sim PRIVATE tm_judge)
 endif()

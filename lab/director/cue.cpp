@@ -11,7 +11,8 @@ void close(std::vector<Span>& spans, Duration at) {
 
 void log_cue(const Cue& cue, Duration at, PeerLog& log) {
   const Cue::What& what = cue.what;
-  const bool ends_run = holds_alternative<cue::Kill>(what) || holds_alternative<cue::Quit>(what);
+  const bool ends_run = holds_alternative<cue::Kill>(what) || holds_alternative<cue::Quit>(what) ||
+                        holds_alternative<cue::TurnCheat>(what);
   if (holds_alternative<cue::Start>(what)) log.runs.push_back({at});
   if (ends_run) close(log.runs, at);
   if (holds_alternative<cue::CameraOn>(what)) log.cameras.push_back({at});

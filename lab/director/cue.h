@@ -27,9 +27,13 @@ struct Start {
   Disk disk = Disk::empty;
   Rate cap;
 };
-// These two end the camera as well, with no CameraOff.
+// These three end the run and the camera, with no CameraOff.
 struct Kill {};
 struct Quit {};
+// The node goes on, but nothing more is recorded of it.
+struct TurnCheat {
+  std::string how;
+};
 
 struct Freeze {};
 struct Thaw {};
@@ -71,9 +75,9 @@ struct Flooding {
 }  // namespace cue
 
 struct Cue {
-  using What =
-      std::variant<cue::Start, cue::Kill, cue::Quit, cue::Freeze, cue::Thaw, cue::CameraOn, cue::CameraOff,
-                   cue::Watching, cue::Link, cue::CutOff, cue::MoveTo, cue::WallClock, cue::Flooding>;
+  using What = std::variant<cue::Start, cue::Kill, cue::Quit, cue::TurnCheat, cue::Freeze, cue::Thaw,
+                            cue::CameraOn, cue::CameraOff, cue::Watching, cue::Link, cue::CutOff, cue::MoveTo,
+                            cue::WallClock, cue::Flooding>;
   PeerIndex peer = 0;
   What what;
 };

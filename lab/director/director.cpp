@@ -95,6 +95,9 @@ void Director::fire(size_t event, const RecentBytes& recent_bytes) {
     case FaultKind::leave:
       for (const PeerIndex peer : fault.who) stop(peer, cue::Quit{});
       return;
+    case FaultKind::cheat:
+      for (const PeerIndex peer : fault.who) stop(peer, cue::TurnCheat{get<TurnCheat>(what.action).how});
+      return;
     case FaultKind::pause:
       for (const PeerIndex peer : fault.who) set_frozen(peer, true);
       return;

@@ -11,7 +11,7 @@
 namespace tidemesh::lab {
 
 // In the order of Action's alternatives, so `FaultKind(action.index())` converts.
-enum class FaultKind : uint8_t { crash, leave, pause, cut, set, move, step_clock, flood };
+enum class FaultKind : uint8_t { crash, leave, pause, cut, set, move, step_clock, flood, cheat };
 
 // The word after `do =`.
 std::string_view name_of(FaultKind kind);

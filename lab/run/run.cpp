@@ -157,6 +157,10 @@ class Production {
 }  // namespace
 
 Result<> run_scenario(Record& record, const RunOptions& options) {
+  for (const ScenarioEvent& event : record.scenario.events) {
+    if (!holds_alternative<TurnCheat>(event.action)) continue;
+    return fail("{}: event[{}].do: only `sim` can play \"cheat\"", record.scenario.file, event.entry);
+  }
   record.real_processes = true;
   const Interrupts interrupts;
   // On a thread of its own, so that its raised priority ends with it.

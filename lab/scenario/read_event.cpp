@@ -8,8 +8,8 @@ namespace {
 constexpr size_t kMaxRepeats = 100'000;
 
 // In the order of Action's alternatives.
-const std::vector<std::string> kActionNames{"crash", "leave", "pause",      "cut",
-                                            "set",   "move",  "step_clock", "flood"};
+const std::vector<std::string> kActionNames{"crash", "leave",      "pause", "cut",  "set",
+                                            "move",  "step_clock", "flood", "cheat"};
 
 std::vector<uint32_t> read_indexes(Fields& fields, std::string_view key,
                                    const std::vector<std::string>& known) {
@@ -55,6 +55,11 @@ Action read_action(Fields& fields, const Scenario& scenario) {
   if (name == "step_clock") {
     fields.require({"by_ms"});
     return StepClock{fields.range("by_ms", kClockError).value_or(Range{})};
+  }
+  if (name == "cheat") {
+    fields.require({"how"});
+    if (fields.has("for_s")) fields.reject("for_s", "\"cheat\" cannot be undone");
+    return TurnCheat{kWaysToCheat[fields.choice("how", kWaysToCheat).value_or(0)]};
   }
   fields.require({"pps"});
   return Flood{fields.range("pps", {1, 1e6}).value_or(Range{})};

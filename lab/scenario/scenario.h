@@ -107,7 +107,14 @@ struct StepClock {
 struct Flood {
   Range pps;
 };
-using Action = std::variant<Crash, Leave, Pause, Cut, SetLink, Move, StepClock, Flood>;
+// Each is played by the file of its name in lab/cheats/.
+inline const std::vector<std::string> kWaysToCheat{
+    "swallow",
+};
+struct TurnCheat {
+  std::string how;  // one of those
+};
+using Action = std::variant<Crash, Leave, Pause, Cut, SetLink, Move, StepClock, Flood, TurnCheat>;
 
 // The word after `do =`.
 std::string_view name_of(const Action& action);

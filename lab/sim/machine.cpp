@@ -67,9 +67,10 @@ void Machine::wake(Duration now) {
   }
   application_.hand_over(now, node);
   if (node.next_wake() <= reading) node.handle_timeout(reading);
+  if (process_->cheat) process_->cheat->take_turn(reading, line_.port().link().up);
   const Duration resumed = now + draw_hiccup(now);
   const size_t sent = transmit(now, resumed, node);
-  if (process_->leaving) {
+  if (!process_->scored()) {
     while (node.poll_event()) continue;
   } else {
     application_.take_events(resumed, node);
@@ -78,6 +79,7 @@ void Machine::wake(Duration now) {
   awake_from_ = std::max(now + rest_after(received, sent), resumed);
   if (options_.stall > 0s) awake_from_ += from_ms(-std::log(random_.unit()) * to_ms(options_.stall));
   process_->timer = clock_.when(node.next_wake());
+  if (process_->cheat) process_->timer = now;  // it is never idle
   if (process_->leaving && node.has_left()) kill(now);
 }
 
@@ -97,9 +99,12 @@ Duration Machine::rest_after(size_t received, size_t sent) const {
 
 size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
   const Instant reading = clock_.reading(now);
-  for (PacketPtr packet = make_packet(); node.poll_transmit(reading, packet->datagram);
-       packet = make_packet()) {
-    log_.offered.add(sent_at, packet->datagram.packet_bytes());
+  Cheat* cheat = process_->cheat.get();
+  const auto poll = [&](Datagram& out) {
+    return node.poll_transmit(reading, out) || (cheat && cheat->poll_transmit(reading, out));
+  };
+  for (PacketPtr packet = make_packet(); poll(packet->datagram); packet = make_packet()) {
+    if (!cheat) log_.offered.add(sent_at, packet->datagram.packet_bytes());
     line_.expect_to_send(packet->datagram.to);
     outgoing_.push_back(std::move(packet));
   }
@@ -111,7 +116,7 @@ size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
 }
 
 void Machine::keep_books(Duration now) {
-  if (!process_ || process_->leaving) return;
+  if (!process_ || !process_->scored()) return;
   sample_counters(now);
   if (!process_->frozen && now >= process_->save_at) save(now);
 }
@@ -140,7 +145,7 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
 }
 
 void Machine::kill(Duration now) {
-  if (process_ && !process_->leaving) sample_counters(now);
+  if (process_ && process_->scored()) sample_counters(now);
   process_.reset();
   application_.disconnect();
   line_.close_socket();
@@ -153,6 +158,14 @@ void Machine::quit(Duration now) {
   process_->node.leave(clock_.reading(now));
   process_->leaving = true;
   process_->timer = now;
+}
+
+void Machine::turn_cheat(Duration now, const std::string& how) {
+  sample_counters(now);
+  application_.disconnect();
+  process_->cheat = make_cheat(how, process_->node.insides(), clock_.reading(now));
+  process_->timer = now;
+  awake_from_ = std::max(awake_from_, now);
 }
 
 void Machine::set_frozen(Duration now, bool frozen) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cheats/cheat.h"
 #include "director/cue.h"
 #include "sim/application.h"
 #include "sim/line.h"
@@ -25,6 +26,7 @@ class Machine {
   void start(Duration now, const cue::Start& start, const std::optional<Invitation>& invitation);
   void kill(Duration now);
   void quit(Duration now);
+  void turn_cheat(Duration now, const std::string& how);
   void set_frozen(Duration now, bool frozen);
   void set_link(Duration now, const cue::Link& link);
 
@@ -42,8 +44,12 @@ class Machine {
   struct Process {
     Process(NodeConfig config, Instant now) : cap(config.cap), node(std::move(config), now) {}
 
+    // Whether what it does is still recorded.
+    bool scored() const { return !leaving && !cheat; }
+
     std::optional<Rate> cap;
     Node node;
+    std::unique_ptr<Cheat> cheat;
     Duration timer{};
     Duration save_at{};
     bool frozen = false;

@@ -98,6 +98,7 @@ class Simulation {
   void obey(Machine& machine, const cue::Start& start) { machine.start(now_, start, invitation_for(start)); }
   void obey(Machine& machine, cue::Kill) { machine.kill(now_); }
   void obey(Machine& machine, cue::Quit) { machine.quit(now_); }
+  void obey(Machine& machine, const cue::TurnCheat& turn) { machine.turn_cheat(now_, turn.how); }
   void obey(Machine& machine, cue::Freeze) { machine.set_frozen(now_, true); }
   void obey(Machine& machine, cue::Thaw) { machine.set_frozen(now_, false); }
   void obey(Machine& machine, cue::CameraOn) { machine.application().set_camera(now_, true); }

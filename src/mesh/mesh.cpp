@@ -42,6 +42,7 @@ std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived
   if (arrival->for_mesh) parts.handle_messages(now, arrival->from, from, arrival->body);
   if ((arrival->for_mesh && !arrival->body.empty()) || parts.links.has_change()) parts.propagate(now);
   if (arrival->for_mesh || arrival->body.empty()) return std::nullopt;
+  if (tap_) tap_->opened(now, arrival->from, arrival->body);
   return Received{arrival->from, arrival->body};
 }
 
@@ -76,6 +77,10 @@ void Mesh::handle_timeout(Instant now) {
 Instant Mesh::next_wake() const { return parts_->next_wake; }
 
 bool Mesh::seal(Instant now, Peer to, ByteView payload, Datagram& out) {
+  if (tap_) [[unlikely]] {
+    payload = tap_->sealing(now, to, payload);
+    if (payload.empty()) return false;
+  }
   return parts_->links.seal(now, to, payload, out);
 }
 

@@ -20,6 +20,15 @@ struct MeshConfig {
   std::vector<Address> local_addresses;
 };
 
+// Sees the payloads of the layers above while they are not sealed. For tests and the lab.
+class PayloadTap {
+ public:
+  virtual ~PayloadTap() = default;
+  virtual void opened(Instant now, Peer from, ByteView payload) = 0;
+  // Returns what to send in its place, valid until the next call. Nothing is sent for an empty one.
+  virtual ByteView sealing(Instant now, Peer to, ByteView payload) = 0;
+};
+
 // Who is in the meeting, and sealed links to those that matter to this node.
 class Mesh {
  public:
@@ -89,6 +98,8 @@ class Mesh {
   void set_local_addresses(Instant now, std::vector<Address> addresses);
   void leave(Instant now);
 
+  void set_tap(PayloadTap* tap) { tap_ = tap; }
+
   bool joined() const;
   std::optional<Address> seen_at() const;
   Invitation invitation(size_t doors) const;
@@ -96,6 +107,7 @@ class Mesh {
  private:
   struct Parts;
   std::unique_ptr<Parts> parts_;
+  PayloadTap* tap_ = nullptr;
 };
 
 }  // namespace tidemesh

@@ -13,6 +13,8 @@
 namespace tidemesh {
 
 class Delivery;
+class Mesh;
+class Uplink;
 struct DeliveryContext;
 using DeliveryFactory = std::unique_ptr<Delivery> (*)(const DeliveryContext&, Instant now);
 
@@ -76,6 +78,15 @@ class Node {
   // A fresh invitation with up to `doors` members that are up and easy to reach. Three suit a person.
   // A host stores one with many, and starts from it after a restart.
   Invitation invitation(size_t doors) const;
+
+  // For tests and the lab, which play members that do not keep to the protocol.
+  struct Insides {
+    const NodeConfig& config;
+    Mesh& mesh;
+    Uplink& uplink;
+    Delivery& delivery;
+  };
+  Insides insides();
 
  private:
   struct Parts;

@@ -54,6 +54,8 @@ TEST(Scenario, AMistakeNamesTheFileAndTheKey) {
       {event + "do = 'crash'\nwho = { role = 'source' }", "event[1].who: matches nobody"},
       {event + "do = 'cut'\nfrom = { group = 'x' }", "event[1].from.group: there is no group"},
       {event + "do = 'pause'\ndisk = 'old'", "event[1].disk: unknown key"},
+      {event + "do = 'cheat'", "event[1].how: is missing"},
+      {event + "do = 'cheat'\nhow = 'swallow'\nfor_s = 1", "event[1].for_s: \"cheat\" cannot be undone"},
       {event + "do = 'flood'", "event[1].pps: is missing"},
       {kCall + "[[expect]]\nat_least = { ontime = 1 }", "expect[1].at_least.ontime: unknown key"},
       {"duration_s = = 1", "line 1"}};

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "node/node.h"
+#include "relay/overlay.h"
+
+namespace tidemesh::lab {
+
+// A member that has turned hostile. Its honest node keeps running, and the cheat works beside it: it reads
+// all that the node knows, changes or drops what the node sends, and sends what it likes.
+//
+// To add a way to cheat, derive from this in a file of its own, and name it in make_cheat() and in
+// kWaysToCheat (scenario/scenario.h). This folder is compiled without access control, so private members such
+// as `overlay()->router_` and `mesh().parts_` are within reach.
+class Cheat : PayloadTap {
+ public:
+  Cheat(Node::Insides node, Instant now);
+  ~Cheat() override;
+
+  // For the host: after each of the node's turns, about every millisecond, and then to drain.
+  void take_turn(Instant now, Rate line);
+  bool poll_transmit(Instant now, Datagram& out);
+
+ protected:
+  // Called on every turn.
+  virtual void act(Instant) {}
+  // Each record that comes in, before the node sees it.
+  virtual void hear(Instant, Peer /*from*/, const Message&) {}
+  virtual void hear(Instant, Peer /*from*/, const MediaRecord&) {}
+  // Each record that the honest node sends. They may change it, and return whether it is to go.
+  virtual bool pass(Instant, Peer /*to*/, Message&) { return true; }
+  virtual bool pass(Instant, Peer /*to*/, const MediaRecord&, MutableBytes /*as_written*/) { return true; }
+
+  // These go round the node's queue and its cap, each in a datagram of its own.
+  void send(Peer to, Bytes payload);
+  void send(Peer to, const Message& message);
+  // Whether the line has carried all that was sent so far. A cheat that floods sends while this holds.
+  bool has_room() const { return room_bytes_ > 0; }
+  // Counts against that room what was sent some other way, as through the mesh's own parts.
+  void spend(size_t packet_bytes) { room_bytes_ -= static_cast<double>(packet_bytes); }
+
+  const NodeConfig& config() const { return node_.config; }
+  Mesh& mesh() const { return node_.mesh; }
+  Uplink& uplink() const { return node_.uplink; }
+  // Null under a rival design.
+  Overlay* overlay() const { return dynamic_cast<Overlay*>(&node_.delivery); }
+  Random& random() { return random_; }
+
+ private:
+  void opened(Instant now, Peer from, ByteView payload) final;
+  ByteView sealing(Instant now, Peer to, ByteView payload) final;
+
+  Node::Insides node_;
+  Random random_;
+  Instant turn_at_;
+  double room_bytes_ = 0;
+  std::deque<std::pair<Peer, Bytes>> outbox_;
+  Bytes passed_;
+};
+
+// `how` is one of kWaysToCheat.
+std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, Instant now);
+
+std::unique_ptr<Cheat> make_swallow(Node::Insides node, Instant now);
+
+}  // namespace tidemesh::lab
