@@ -20,7 +20,7 @@ struct SimFlags {
   unsigned threads;
   std::string design = "tidemesh";
   std::vector<std::string> tunes;
-  double wake_ms = to_ms(SimOptions{}.wake_gap);
+  double batch_ms = to_ms(kUsualBatch);
   std::optional<double> cores;
   double stall_ms = 0;
   double hiccup_ms = 0;
@@ -108,7 +108,7 @@ Result<int> run_sim(const SimFlags& flags) {
       .threads = flags.threads,
       .design = design.delivery,
       .tuning = *tuning,
-      .wake_gap = from_ms(flags.wake_ms),
+      .batch = from_ms(flags.batch_ms),
       .cores = flags.cores,
       .stall = from_ms(flags.stall_ms),
       .hiccup = from_ms(flags.hiccup_ms),
@@ -138,12 +138,12 @@ Command add_sim_command(CLI::App& app) {
   parser
       ->add_option("--tune", flags->tunes, "NAME=0: turn one idea off, as listed in docs/lab.md; repeatable")
       ->allow_extra_args(false);
-  parser->add_option("--wake-ms", flags->wake_ms, "The least time between two wake-ups of one daemon")
-      ->check(CLI::Range(0.01, 100.0))
+  parser->add_option("--batch-ms", flags->batch_ms, "How often a daemon wakes under load, as its own flag")
+      ->check(CLI::Range(0.0, 100.0))
       ->capture_default_str();
   parser->add_option("--cores", flags->cores, "The share of a core that each daemon may have")
       ->check(CLI::Range(0.001, 1.0));
-  parser->add_option("--stall-ms", flags->stall_ms, "A daemon's mean wait for a core, on top of --wake-ms")
+  parser->add_option("--stall-ms", flags->stall_ms, "A daemon's mean wait for a core after each turn")
       ->check(CLI::Range(0.0, 100.0));
   parser
       ->add_option("--hiccup-ms", flags->hiccup_ms,

@@ -10,6 +10,7 @@ constexpr uint64_t kMachineDraws = 0x6d6163;
 // As the daemon does it.
 constexpr size_t kSavedDoors = 32;
 constexpr Duration kSaveEvery = 5s;
+constexpr Duration kLongestWait = 250ms;
 // What a real daemon's work takes of a core: see journal/cpu.md.
 constexpr Duration kTurnCost = 25us;
 constexpr Duration kReceiveCost = 5us;
@@ -52,8 +53,8 @@ void Machine::run_until(Duration end) {
 
 Duration Machine::next_wake() const {
   if (!process_ || process_->frozen) return Duration::max();
-  return std::max(awake_from_,
-                  std::min({process_->timer, line_.next_arrival(), application_.next_request()}));
+  const Duration datagram = process_->wake_rule.batching() ? Duration::max() : line_.next_arrival();
+  return std::max(awake_from_, std::min({process_->timer, datagram, application_.next_request()}));
 }
 
 void Machine::wake(Duration now) {
@@ -78,9 +79,23 @@ void Machine::wake(Duration now) {
 
   awake_from_ = std::max(now + rest_after(received, sent), resumed);
   if (options_.stall > 0s) awake_from_ += from_ms(-std::log(random_.unit()) * to_ms(options_.stall));
-  process_->timer = clock_.when(node.next_wake());
-  if (process_->cheat) process_->timer = now;  // it is never idle
+  set_timer(now, received);
+  if (process_->cheat) process_->timer = now + 1ms;  // it is never idle
   if (process_->leaving && node.has_left()) kill(now);
+}
+
+// As the daemon's loop does: it keeps a steady beat under load, and otherwise sleeps for whole milliseconds.
+void Machine::set_timer(Duration now, size_t received) {
+  WakeRule& rule = process_->wake_rule;
+  Duration& timer = process_->timer;
+  if (!rule.batching()) timer = now;
+  rule.on_turn(clock_.reading(now), received, options_.batch);
+  if (!rule.batching()) {
+    const Duration wait = std::clamp(clock_.when(process_->node.next_wake()) - now, Duration{}, kLongestWait);
+    timer = now + std::chrono::ceil<std::chrono::milliseconds>(wait);
+  } else if (timer <= now) {
+    timer += options_.batch * ((now - timer) / options_.batch + 1);
+  }
 }
 
 Duration Machine::draw_hiccup(Duration now) {
@@ -91,10 +106,10 @@ Duration Machine::draw_hiccup(Duration now) {
 
 // From the start of a turn until the daemon can take another.
 Duration Machine::rest_after(size_t received, size_t sent) const {
-  if (!options_.cores) return options_.wake_gap;
+  if (!options_.cores) return kTurnCost;
   const Duration work =
       kTurnCost + kReceiveCost * static_cast<int64_t>(received) + kSendCost * static_cast<int64_t>(sent);
-  return std::max(options_.wake_gap, from_ms(to_ms(work) / *options_.cores));
+  return from_ms(to_ms(work) / *options_.cores);
 }
 
 size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {

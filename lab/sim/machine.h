@@ -42,7 +42,7 @@ class Machine {
     Invitation invitation;
   };
   struct Process {
-    Process(NodeConfig config, Instant now) : cap(config.cap), node(std::move(config), now) {}
+    Process(NodeConfig config, Instant now) : cap(config.cap), node(std::move(config), now), wake_rule(now) {}
 
     // Whether what it does is still recorded.
     bool scored() const { return !leaving && !cheat; }
@@ -50,7 +50,8 @@ class Machine {
     std::optional<Rate> cap;
     Node node;
     std::unique_ptr<Cheat> cheat;
-    Duration timer{};
+    WakeRule wake_rule;
+    Duration timer{};  // or while it batches, the next beat
     Duration save_at{};
     bool frozen = false;
     bool leaving = false;
@@ -58,6 +59,7 @@ class Machine {
 
   Duration next_wake() const;
   void wake(Duration now);
+  void set_timer(Duration now, size_t received);
   Duration draw_hiccup(Duration now);
   Duration rest_after(size_t received, size_t sent) const;
   size_t transmit(Duration now, Duration sent_at, Node& node);

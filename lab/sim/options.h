@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/wake_rule.h"
 #include "director/cue.h"
 #include "director/performer.h"
 #include "node/node.h"
@@ -15,8 +16,8 @@ struct SimOptions {
   unsigned threads = 1;              // changes nothing but the speed
   DeliveryFactory design = nullptr;  // null for Tidemesh's own
   Tuning tuning;
-  // A daemon under load batches its work: after waking, it does not wake again for this long. Above zero.
-  Duration wake_gap = 1ms;
+  // A daemon under load wakes this often, and for its clients. Zero: for every datagram, always.
+  Duration batch = kUsualBatch;
   // The share of a core that each daemon may have. Without one, its work takes no time.
   std::optional<double> cores;
   // On a busy machine it then waits for a core as well: this long on average, exponentially distributed.

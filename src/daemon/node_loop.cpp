@@ -6,9 +6,6 @@
 namespace tidemesh {
 namespace {
 
-constexpr Duration kLoadWindow = 100ms;
-// Batching begins where it at least halves the wake-ups.
-constexpr int kWakesPerBatch = 2;
 // A flood must not keep timers and clients waiting.
 constexpr size_t kMaxDatagramsPerTurn = 512;
 constexpr Duration kLeavePatience = 2s;
@@ -25,16 +22,17 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
       batch_(batch),
       metronome_(io, [this](Duration late) { on_beat(late); }),
       readable_(io),
-      load_since_(host_now()) {}
+      wake_rule_(host_now()) {}
 
 NodeLoop::~NodeLoop() { watch_socket(false); }
 
 void NodeLoop::run() {
   ask_for_short_slices();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
-    watch_socket(!batching_);
-    metronome_.set_period(batching_ ? batch_.length() : 0s);
-    if (batching_) {
+    const bool batching = wake_rule_.batching();
+    watch_socket(!batching);
+    metronome_.set_period(batching ? batch_.length() : 0s);
+    if (batching) {
       wait_for_beat();
     } else {
       wait(std::min(node_.next_wake() - host_now(), kLongestWait));
@@ -60,7 +58,7 @@ void NodeLoop::turn() {
   hub_.flush();
 
   turn_wanted_ = datagrams >= kMaxDatagramsPerTurn;
-  weigh_load(now, datagrams);
+  wake_rule_.on_turn(now, datagrams, batch_.length());
 }
 
 size_t NodeLoop::receive() {
@@ -83,14 +81,6 @@ void NodeLoop::transmit() {
     socket_.send(std::span{outbox_}.first(count));
     if (count > 0) node_.report_send_delay(host_now() - now);
   }
-}
-
-void NodeLoop::weigh_load(Instant now, size_t datagrams) {
-  load_wakes_ += std::max<size_t>(datagrams, 1);
-  if (now - load_since_ < kLoadWindow) return;
-  batching_ = batch_.length() * static_cast<int64_t>(load_wakes_) > (now - load_since_) * kWakesPerBatch;
-  load_since_ = now;
-  load_wakes_ = 0;
 }
 
 // Asio keeps a descriptor in its epoll set, where every datagram wakes it, until the descriptor is released.

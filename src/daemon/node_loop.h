@@ -5,6 +5,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
+#include "base/wake_rule.h"
 #include "daemon/batch.h"
 #include "daemon/hub.h"
 #include "daemon/metronome.h"
@@ -37,7 +38,6 @@ class NodeLoop {
   void turn();
   size_t receive();
   void transmit();
-  void weigh_load(Instant now, size_t datagrams);
   void watch_socket(bool wanted);
   void on_beat(Duration late);
   void wait_for_beat();
@@ -57,9 +57,7 @@ class NodeLoop {
   bool turn_wanted_ = false;
   Instant give_up_at_ = kNever;  // set while leaving
 
-  Instant load_since_;
-  size_t load_wakes_ = 0;  // the wake-ups since then that there would have been without batching
-  bool batching_ = false;
+  WakeRule wake_rule_;
 };
 
 }  // namespace tidemesh

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/rate.h"
+#include "base/wake_rule.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -23,7 +24,7 @@ struct NodeOptions {
   bool port_mapping = true;
   std::string name;
   std::optional<Rate> cap;
-  Duration batch = 2500us;
+  Duration batch = kUsualBatch;
 
   bool page = true;
   std::optional<uint16_t> page_port;
