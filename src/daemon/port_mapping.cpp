@@ -1,5 +1,6 @@
 #include "daemon/port_mapping.h"
 
+#include <arpa/inet.h>
 #include <miniupnpc/miniupnpc.h>
 #include <miniupnpc/upnpcommands.h>
 #include <natpmp.h>
@@ -7,6 +8,7 @@
 
 #include <condition_variable>
 #include <memory>
+#include <utility>
 
 #include "base/time.h"
 
@@ -27,6 +29,13 @@ class NatPmp {
   NatPmp() : open_(initnatpmp(&client_, 0, 0) == 0) {}
   NatPmp(const NatPmp&) = delete;
   ~NatPmp() { closenatpmp(&client_); }
+
+  // The default gateway's IP address, which is the only one that the library takes answers from.
+  std::optional<std::string> router() const {
+    char ip[INET_ADDRSTRLEN];
+    if (!open_ || !inet_ntop(AF_INET, &client_.gateway, ip, sizeof ip)) return std::nullopt;
+    return ip;
+  }
 
   // A lease of zero removes the mapping.
   std::optional<Address> map(uint16_t port, std::chrono::seconds lease) {
@@ -55,12 +64,29 @@ class NatPmp {
   bool open_;
 };
 
+bool is_at(const char* url, const std::string& host) {
+  const std::string_view text = url ? url : "";
+  const std::string start = "http://" + host;
+  return text.starts_with(start + ":") || text.starts_with(start + "/");
+}
+
+// Any device on the network can answer a search, so only what the router itself serves is believed.
 class Upnp {
  public:
-  Upnp() {
+  explicit Upnp(const std::string& router) {
     int error = 0;
     UPNPDev* devices = upnpDiscover(kUpnpDiscoveryMs, nullptr, nullptr, UPNP_LOCAL_PORT_ANY, 0, 2, &error);
-    found_ = devices && UPNP_GetValidIGD(devices, &urls_, &gateway_, inside_, sizeof inside_) > 0;
+    for (UPNPDev** next = &devices; *next;) {
+      if (is_at((*next)->descURL, router)) {
+        next = &(*next)->pNext;
+      } else {
+        UPNPDev* impostor = std::exchange(*next, (*next)->pNext);
+        impostor->pNext = nullptr;
+        freeUPNPDevlist(impostor);
+      }
+    }
+    found_ = devices && UPNP_GetValidIGD(devices, &urls_, &gateway_, inside_, sizeof inside_) > 0 &&
+             is_at(urls_.controlURL, router);
     freeUPNPDevlist(devices);
   }
   Upnp(const Upnp&) = delete;
@@ -104,10 +130,13 @@ struct Attempt {
 
 // The router is looked for afresh each time, since a laptop may have moved to another network.
 Attempt attempt(uint16_t port) {
-  if (const auto outside = NatPmp{}.map(port, kLease)) {
+  NatPmp nat_pmp;
+  const std::optional<std::string> router = nat_pmp.router();
+  if (!router) return {};
+  if (const auto outside = nat_pmp.map(port, kLease)) {
     return {PortMapping{*outside, "NAT-PMP"}, [port] { NatPmp{}.map(port, 0s); }};
   }
-  const auto upnp = std::make_shared<Upnp>();
+  const auto upnp = std::make_shared<Upnp>(*router);
   if (const auto outside = upnp->map(port)) {
     return {PortMapping{*outside, "UPnP"}, [upnp, outside] { upnp->unmap(outside->port); }};
   }

@@ -82,6 +82,15 @@ TEST_F(NatTest, AHostBehindASilentRouterIsToldThatNobodyCanReachIt) {
   EXPECT_THAT(home.out(), HasSubstr("forward UDP port 7400"));
 }
 
+TEST_F(NatTest, ADeviceThatIsNotTheDefaultGatewayIsNotTakenForTheRouter) {
+  build("home_machine home 2; ip -n home-gw address add 192.168.1.11/24 dev lan");
+  const Process device{"ip netns exec home-gw python3 " TIDEMESH_SOURCE_DIR
+                       "/tests/daemon/false_router.py 192.168.1.11"};
+  ASSERT_TRUE(eventually([&] { return !device.out().empty(); })) << device.err();
+  EXPECT_THAT(run("ip netns exec home tidemesh netcheck").out, HasSubstr("opens no port"));
+  EXPECT_THAT(device.out(), HasSubstr("asked"));
+}
+
 class PortMappingTest : public NatTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(PortMappingTest, AHostAtHomeHasItsRouterLetOthersInUntilItLeaves) {
