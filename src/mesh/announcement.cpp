@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/text.h"
 #include "wire/fields.h"
 
 namespace tidemesh {
@@ -74,6 +75,7 @@ Announcement Announcement::read(Reader& in) {
   member.strength = strength_at(static_cast<uint8_t>(read_up_to(in, kTopStrengthStep)));
   const ByteView name = in.bytes(read_up_to(in, kMaxNameBytes));
   member.name.assign(name.begin(), name.end());
+  if (member.name != printable(member.name)) in.reject();
   member.anchors.resize(read_up_to(in, kMaxAnchors));
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
   result.addresses.resize(read_up_to(in, kMaxAddresses));

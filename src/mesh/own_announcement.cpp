@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace tidemesh {
 namespace {
 
@@ -14,7 +16,8 @@ constexpr Version kLeadOverEarlierRun = 64;
 // Strength is announced again only when it is out by more than a whole step.
 constexpr double kStrengthTolerance = 1.5;
 
-std::string shortened(std::string name) {
+std::string presentable(std::string_view given) {
+  const std::string name = printable(given);
   if (name.size() <= kMaxNameBytes) return name;
   size_t size = kMaxNameBytes;
   while (size > 0 && (name[size] & 0xc0) == 0x80) --size;  // not in the middle of a UTF-8 character
@@ -26,7 +29,7 @@ std::string shortened(std::string name) {
 OwnAnnouncement::OwnAnnouncement(const Seed& identity, RunTag run, const Seed& meeting_secret,
                                  std::string name)
     : identity_(identity), meeting_(derive_key(meeting_secret, "tidemesh 1 announcement")) {
-  draft_.member = {.id = identity_.id(), .run = run, .name = shortened(std::move(name))};
+  draft_.member = {.id = identity_.id(), .run = run, .name = presentable(name)};
   announced_ = draft_;
   announced_.sign(identity_, meeting_);
 }
@@ -39,7 +42,7 @@ void OwnAnnouncement::change(T& field, T value, Haste haste) {
 }
 
 void OwnAnnouncement::set_name(std::string name) {
-  change(draft_.member.name, shortened(std::move(name)), Haste::prompt);
+  change(draft_.member.name, presentable(name), Haste::prompt);
 }
 
 void OwnAnnouncement::set_strength(Rate upload) {
