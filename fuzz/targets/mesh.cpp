@@ -47,8 +47,8 @@ class Meeting {
  public:
   Meeting() {
     for (uint8_t host = 0; host < kVictims; ++host) {
-      victims_[host].emplace(MeshConfig{{host, 1}, {host, 2}, {kSecret, 150ms, {address_of(0)}}}, counters_,
-                             now_);
+      victims_[host].emplace(MeshConfig{{host, 1}, Seed{host, 2}, {kSecret, 150ms, {address_of(0)}}},
+                             counters_, now_);
       attacker_.greeter.knock(kAnyRun, address_of(host));
     }
     for (int i = 0; i < 6; ++i) wait(120ms);

@@ -91,7 +91,7 @@ class Call {
       const Rate cap = Rate::from_kbps(host == kAttacker ? 20'000 : host == kSource ? 1200 : 3000);
       Node& node =
           nodes_[host].emplace(NodeConfig{.identity = {host, 1},
-                                          .entropy = {host, 2},
+                                          .entropy = Seed{host, 2},
                                           .invitation = {{1}, shape.deadline, {Address::v4(kSource, 1)}},
                                           .cap = cap,
                                           .delivery = Tapped::make},

@@ -2,11 +2,29 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 
 namespace tidemesh {
 
 // Secret randomness from the host, from which keys are derived.
 using Seed = std::array<uint8_t, 32>;
+
+// A seed that leaves no copy where it has been. Every key that is thrown away could be made again from it.
+class Entropy {
+ public:
+  Entropy(const Seed& seed = {}) : seed_(seed) {}
+  Entropy(const Entropy&) = default;
+  Entropy(Entropy&& other) noexcept : seed_(other.seed_) { other.wipe(); }
+  Entropy& operator=(const Entropy&) = default;
+  ~Entropy() { wipe(); }
+
+  const Seed& seed() const { return seed_; }
+
+ private:
+  void wipe() { explicit_bzero(seed_.data(), seed_.size()); }
+
+  Seed seed_;
+};
 
 // SplitMix64's finaliser: nearby inputs give unrelated outputs.
 constexpr uint64_t scramble(uint64_t x) {

@@ -14,7 +14,14 @@ constexpr uint32_t kCookieLastsMs = 3000;
 // other addresses get through.
 constexpr Duration kCopySpacing = 100ms;
 
-uint32_t wrapping_ms(Instant at) { return static_cast<uint32_t>(at.time_since_epoch() / 1ms); }
+// For so long one key is shown in all answers, so that a knock costs no public-key work.
+using Epochs = std::chrono::duration<int64_t, std::ratio<10>>;
+
+int64_t epoch_of(Instant at) { return std::chrono::floor<Epochs>(at.time_since_epoch()).count(); }
+
+uint32_t wrapping_ms(Instant at) {
+  return static_cast<uint32_t>(std::chrono::floor<std::chrono::milliseconds>(at.time_since_epoch()).count());
+}
 
 uint64_t hash_of(const Address& address) {
   Reader in{address.ip};
@@ -35,8 +42,12 @@ bool Greeter::Seen::insert(uint64_t fingerprint) {
   return is_new;
 }
 
-Greeter::Greeter(const Seed& meeting_secret, RunTag run, const Key& cookie_key, Counters& counters)
-    : seal_(meeting_secret), run_(run), cookie_key_(cookie_key), counters_(counters) {}
+Greeter::Greeter(const Seed& meeting_secret, RunTag run, const Key& entropy, Counters& counters)
+    : seal_(meeting_secret),
+      run_(run),
+      secrets_(entropy),
+      cookie_key_(secrets_.next()),
+      counters_(counters) {}
 
 std::optional<Greeter::Arrival> Greeter::open(Instant now, const Address& from, ByteView datagram) {
   std::optional<GreetingSeal::Opened> opened = seal_.open(datagram);
@@ -80,11 +91,28 @@ bool Greeter::is_fresh(Instant now, const Address& from, const Hello& hello) con
          same_secret(hello.cookie, cookie_for(issued_ms, hello.from, from));
 }
 
+const ExchangeKeys& Greeter::door_keys_at(Instant at) {
+  const auto [found, is_new] = door_keys_.try_emplace(epoch_of(at));
+  if (is_new) found->second = ExchangeKeys::from_secret(secrets_.next());
+  return found->second;
+}
+
+const ExchangeKeys& Greeter::door_keys_for(Instant now, const Hello& hello) {
+  return door_keys_at(now - 1ms * (wrapping_ms(now) - Reader{hello.cookie}.u32()));
+}
+
+void Greeter::forget_old_keys(Instant now) {
+  while (!door_keys_.empty() && door_keys_.begin()->first < epoch_of(now - 1ms * kCookieLastsMs)) {
+    explicit_bzero(door_keys_.begin()->second.secret.data(), sizeof(Key));
+    door_keys_.erase(door_keys_.begin());
+  }
+}
+
 void Greeter::knock(RunTag run, const Address& address) { enqueue({Knock{run_, run}, address}); }
 
 void Greeter::answer(Instant now, const Knock& knock, const Address& seen, bool passed_on) {
   enqueue({Answer{run_, knock.from, knock.sent_at, passed_on, seen,
-                  cookie_for(wrapping_ms(now), knock.from, seen)},
+                  cookie_for(wrapping_ms(now), knock.from, seen), door_keys_at(now).shown},
            seen});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/status.h"
 #include "mesh/allowance.h"
@@ -12,7 +13,7 @@ namespace tidemesh {
 // answers. All that a stranger can make it touch is of a fixed size.
 class Greeter {
  public:
-  Greeter(const Seed& meeting_secret, RunTag run, const Key& cookie_key, Counters& counters);
+  Greeter(const Seed& meeting_secret, RunTag run, const Key& entropy, Counters& counters);
 
   struct Arrival {
     Greeting greeting;
@@ -25,6 +26,10 @@ class Greeter {
 
   void knock(RunTag run, const Address& address);
   void answer(Instant now, const Knock& knock, const Address& seen, bool passed_on);
+
+  // The key pair that was shown in the answer which this hello follows. `open` must have passed the hello.
+  const ExchangeKeys& door_keys_for(Instant now, const Hello& hello);
+  void forget_old_keys(Instant now);
 
   // The uplink is not keeping up, so knocks that can wait should.
   bool is_backed_up() const;
@@ -48,11 +53,14 @@ class Greeter {
   std::optional<Arrival> admit(Instant now, const Address& from, GreetingSeal::Opened opened);
   bool is_fresh(Instant now, const Address& from, const Hello& hello) const;
   Cookie cookie_for(uint32_t issued_ms, RunTag run, const Address& address) const;
+  const ExchangeKeys& door_keys_at(Instant at);
   void enqueue(Waiting waiting);
 
   GreetingSeal seal_;
   RunTag run_;
+  SecretSource secrets_;
   Key cookie_key_;
+  std::map<int64_t, ExchangeKeys> door_keys_;  // by epoch
   Counters& counters_;
   uint16_t salt_ = 0;
   Seen seen_;

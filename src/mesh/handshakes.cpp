@@ -23,12 +23,13 @@ Handshakes::Handshakes(const Seed& meeting_secret, const Key& entropy, const Own
       greeter_(greeter),
       links_(links) {}
 
-Noise Handshakes::begin_noise(const Hello& hello) const {
+Noise Handshakes::begin_noise(const Hello& hello, const Key& agreed) const {
   Bytes prologue;
   Writer out{prologue};
   out.u16(static_cast<uint16_t>(hello.slot));
   out.bytes(hello.cookie);
-  return Noise{pre_shared_, prologue, self_.identity().exchange_keys()};
+  const std::string_view purpose{reinterpret_cast<const char*>(agreed.data()), agreed.size()};
+  return Noise{derive_key(pre_shared_, purpose), prologue, self_.identity().exchange_keys()};
 }
 
 bool Handshakes::is_genuine(const Announcement& announcement, RunTag run, const Noise& noise) const {
@@ -47,22 +48,30 @@ void Handshakes::start(const Address& to, const Answer& answer) {
   if (to_start_.size() + started_.size() < kMaxUnderWay) to_start_.push_back({to, answer});
 }
 
-void Handshakes::write_hello(Instant now, const Start& start, Datagram& out) {
+bool Handshakes::write_hello(Instant now, const Start& start, Datagram& out) {
+  const ExchangeKeys ephemeral{.secret = secrets_.next()};
+  const std::optional<Key> agreed = ephemeral.agree(start.answer.door_key);
+  if (!agreed) return false;
+
   Bytes payload;
   Writer writer{payload};
   write_instant(writer, now);
   self_.announced().write(writer);
 
   Hello hello{self_.run(), links_.reserve_slot(), start.answer.cookie};
-  Noise noise = begin_noise(hello);
-  hello.noise = noise.write_hello(secrets_.next(), payload);
+  Noise noise = begin_noise(hello, *agreed);
+  hello.noise = noise.write_hello(ephemeral.secret, payload);
   started_.emplace(hello.slot, Started{noise, start.to, start.answer.from, now});
   greeter_.seal(hello, start.to, out);
+  return true;
 }
 
-bool Handshakes::handle(Instant arrived, const Address& from, const Hello& hello) {
+bool Handshakes::handle(Instant now, Instant arrived, const Address& from, const Hello& hello) {
   if (to_welcome_.size() + welcomed_.size() >= kMaxUnderWay) return false;
-  Noise noise = begin_noise(hello);
+  const std::optional<Key> agreed =
+      greeter_.door_keys_for(now, hello).agree(Noise::ephemeral_of(hello.noise));
+  if (!agreed) return false;
+  Noise noise = begin_noise(hello, *agreed);
   const std::optional<Bytes> payload = noise.read_hello(hello.noise);
   if (!payload) return false;
   Reader in{*payload};
@@ -141,10 +150,12 @@ bool Handshakes::poll_transmit(Instant now, Datagram& out) {
     to_welcome_.pop_front();
     if (written) return true;
   }
-  if (to_start_.empty()) return false;
-  write_hello(now, to_start_.front(), out);
-  to_start_.pop_front();
-  return true;
+  while (!to_start_.empty()) {
+    const bool written = write_hello(now, to_start_.front(), out);
+    to_start_.pop_front();
+    if (written) return true;
+  }
+  return false;
 }
 
 }  // namespace tidemesh

@@ -8,7 +8,8 @@ namespace tidemesh {
 
 // The Noise handshakes that are under way. Each half carries its sender's announcement, which binds the
 // session to an identity and a run, and its sender's time, so that the link is measured from its first
-// moment.
+// moment. The hello is hidden under a key agreed with the responder's door key, as well as under the
+// meeting's secret, so whoever gets that secret later cannot read who called.
 class Handshakes {
  public:
   struct Finished {
@@ -21,7 +22,7 @@ class Handshakes {
 
   void start(const Address& to, const Answer& answer);
   // False if it makes no sense, or too many are under way.
-  bool handle(Instant arrived, const Address& from, const Hello& hello);
+  bool handle(Instant now, Instant arrived, const Address& from, const Hello& hello);
   std::optional<Finished> handle(Instant arrived, const Welcome& welcome);
   // A handshake that this node answered is finished by the first datagram sealed with its keys.
   std::optional<Finished> confirm(Slot slot, ByteView datagram);
@@ -46,9 +47,9 @@ class Handshakes {
     Finished finished;
   };
 
-  Noise begin_noise(const Hello& hello) const;
+  Noise begin_noise(const Hello& hello, const Key& agreed) const;
   bool is_genuine(const Announcement& announcement, RunTag run, const Noise& noise) const;
-  void write_hello(Instant now, const Start& start, Datagram& out);
+  bool write_hello(Instant now, const Start& start, Datagram& out);
   bool write_welcome(Instant now, Greeted greeted, Datagram& out);
 
   Key pre_shared_;

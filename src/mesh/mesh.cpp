@@ -63,6 +63,7 @@ void Mesh::handle_timeout(Instant now) {
   parts.gossip.ask_after(missed);
   if (self().reach == Reach::symmetric) parts.seeker.knock_after(missed);
   parts.propagate(now);
+  parts.greeter.forget_old_keys(now);
   parts.handshakes.forget_stale(now);
   parts.reachability.handle_timeout(now);
   parts.seeker.handle_timeout(now);

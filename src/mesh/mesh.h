@@ -14,7 +14,7 @@ inline constexpr size_t kMaxPayloadBytes = kMaxDatagramBytes - 24;
 
 struct MeshConfig {
   Seed identity{};
-  Seed entropy{};
+  Entropy entropy;
   Invitation invitation;
   std::string name;
   std::vector<Address> local_addresses;

@@ -20,7 +20,7 @@ RunTag draw_run(SecretSource& secrets) {
 Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
     : counters(all_counters),
       invitation(std::move(config.invitation)),
-      secrets(derive_key(config.entropy, "tidemesh 1 mesh")),
+      secrets(derive_key(config.entropy.seed(), "tidemesh 1 mesh")),
       self(config.identity, draw_run(secrets), invitation.secret, std::move(config.name)),
       random(secrets.next_u64()),
       links(counters, secrets.next_u64()),
@@ -54,7 +54,7 @@ void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& f
   };
   const bool made_sense = std::visit(
       Overloaded{on_knock, on_answer,
-                 [&](const Hello& hello) { return handshakes.handle(arrived, from, hello); },
+                 [&](const Hello& hello) { return handshakes.handle(now, arrived, from, hello); },
                  [&](const Welcome& welcome) { return finish(now, handshakes.handle(arrived, welcome)); }},
       arrival->greeting);
   counters.bad_datagrams += !made_sense;

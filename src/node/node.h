@@ -20,7 +20,7 @@ using DeliveryFactory = std::unique_ptr<Delivery> (*)(const DeliveryContext&, In
 
 struct NodeConfig {
   Seed identity{};  // the secret behind the PeerId; kept in the state folder
-  Seed entropy{};   // fresh from the host at every start, and never stored
+  Entropy entropy;  // fresh from the host at every start, and never stored
   Invitation invitation;
   std::string name;
   std::optional<Rate> cap;

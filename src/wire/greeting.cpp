@@ -9,7 +9,7 @@ namespace {
 static_assert(std::variant_size_v<Greeting> == kFirstSlot);
 
 // What an answer to an IPv6 address holds beyond a knock's fields. Padding knocks by it rules out amplifying.
-constexpr size_t kKnockPaddingBytes = 1 + 19 + sizeof(Cookie);
+constexpr size_t kKnockPaddingBytes = 1 + 19 + sizeof(Cookie) + sizeof(Key);
 
 void write(Writer& out, const Knock& knock) {
   write_knock(out, knock);
@@ -21,6 +21,7 @@ void write(Writer& out, const Answer& answer) {
   out.u8(answer.passed_on);
   write_address(out, answer.seen);
   out.bytes(answer.cookie);
+  out.bytes(answer.door_key);
 }
 
 void write(Writer& out, const Hello& hello) {
@@ -50,8 +51,11 @@ Greeting read(uint16_t kind, Reader& in) {
   if (kind == 2) return Hello{RunTag{in.u32()}, Slot{in.u16()}, read_cookie(in), read_rest(in)};
   if (kind == 3) return Welcome{Slot{in.u16()}, read_rest(in)};
   const Knock knock = read_knock(in);
-  if (kind == 1)
-    return Answer{knock.from, knock.to, knock.sent_at, in.u8() != 0, read_address(in), read_cookie(in)};
+  if (kind == 1) {
+    Answer answer{knock.from, knock.to, knock.sent_at, in.u8() != 0, read_address(in), read_cookie(in)};
+    in.fill(answer.door_key);
+    return answer;
+  }
   in.bytes(kKnockPaddingBytes);
   return knock;
 }

@@ -33,6 +33,7 @@ struct Answer {
   bool passed_on = false;  // the knock came by way of another member
   Address seen;            // where the knock came from
   Cookie cookie{};
+  Key door_key{};  // an X25519 key that its sender throws away within seconds, to hide a hello under
 };
 
 struct Hello {

@@ -53,6 +53,12 @@ Bytes Noise::write_hello(const Key& ephemeral_secret, ByteView payload) {
   return message;
 }
 
+Key Noise::ephemeral_of(ByteView hello) {
+  Key key{};
+  Reader{hello}.fill(key);
+  return key;
+}
+
 std::optional<Bytes> Noise::read_hello(ByteView message) {
   Reader in{message};
   read_ephemeral(in);

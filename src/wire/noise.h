@@ -26,6 +26,9 @@ class Noise {
   std::optional<Bytes> write_welcome(const Key& ephemeral_secret, ByteView payload);
   std::optional<Bytes> read_welcome(ByteView message);
 
+  // The initiator's ephemeral key, with which a hello begins.
+  static Key ephemeral_of(ByteView hello);
+
   const Key& remote_static() const { return remote_static_; }
   // Only after the welcome.
   LinkKeys keys() const;

@@ -69,7 +69,7 @@ MATCHER_P(RefusedFor, words, "") { return testing::Value(arg.reason, HasSubstr(w
 class SessionTest : public testing::Test {
  protected:
   Instant now{10s};
-  Node node{{.identity = {1}, .entropy = {2}, .cap = Rate::from_kbps(10000)}, now};
+  Node node{{.identity = {1}, .entropy = Seed{2}, .cap = Rate::from_kbps(10000)}, now};
   Hub hub{node, {.now = [this] { return now; }, .on_request = [] {}, .leave = [] {}}};
 };
 

@@ -2,6 +2,7 @@
 
 #include "mesh/network.h"
 #include "wire/greeting.h"
+#include "wire/noise.h"
 
 namespace tidemesh::test {
 namespace {
@@ -125,6 +126,23 @@ TEST_F(Stranger, CannotJoinWithAnotherSecret) {
   network.run_for(3s);
   EXPECT_FALSE(network[host].mesh->joined());
   EXPECT_EQ(network[0].mesh->members().size(), 11u);
+}
+
+TEST_F(Stranger, CannotReadRecordedHellosWithTheInvitation) {
+  const Key pre_shared = derive_key(network.invitation.secret, "tidemesh 1 handshake");
+  int hellos = 0;
+  for (const Network::Packet& packet : overheard) {
+    const auto opened = GreetingSeal{network.invitation.secret}.open(packet.bytes);
+    const Hello* hello = opened ? std::get_if<Hello>(&opened->greeting) : nullptr;
+    if (!hello) continue;
+    ++hellos;
+    Bytes prologue;
+    Writer out{prologue};
+    out.u16(static_cast<uint16_t>(hello->slot));
+    out.bytes(hello->cookie);
+    EXPECT_FALSE(Noise(pre_shared, prologue, {}).read_hello(hello->noise));
+  }
+  EXPECT_GT(hellos, 5);
 }
 
 }  // namespace
