@@ -13,6 +13,7 @@ namespace {
 
 constexpr double kWarmupS = 10;
 constexpr double kMaxPeers = 120;
+constexpr uint64_t kLineDice = 1ull << 60;  // even, so both dice are harsh or neither
 
 struct LinkClass {
   const char* name;
@@ -28,8 +29,9 @@ constexpr LinkClass kPoor{"poor", {200, 1'000}, {1'000, 8'000}, {10, 60}};
 
 class Author {
  public:
-  Author(Dice& dice, uint64_t seed)
+  Author(Dice& dice, uint64_t seed, bool real_lines)
       : dice_(dice),
+        line_dice_(real_lines ? std::optional{Dice{seed + kLineDice}} : std::nullopt),
         peers_(static_cast<size_t>(dice_.scale(2, kMaxPeers + 1))),
         duration_s_(static_cast<double>(dice_.count(25, 45))) {
     line("name = \"chaos-{0}\"\nseed = {0}", seed);
@@ -39,6 +41,7 @@ class Author {
     write_groups();
     write_cameras();
     for (size_t events = dice_.count(0, dice_.harsh() ? 10 : 3); events > 0; --events) write_event();
+    if (line_dice_) write_transfers(*line_dice_);
   }
 
   const std::string& text() const { return text_; }
@@ -101,6 +104,30 @@ class Author {
       if (dice_.chance(0.6)) line("rewatch_s = {}", dice_.one_of({dice_.harsh() ? 0.5 : 3.0, 5.0, 10.0}));
     }
     if (!first && dice_.chance(0.15)) range("start_s", {kWarmupS, kWarmupS + dice_.one_of({0.1, 8.0})});
+    if (line_dice_) write_real_line(*line_dice_);
+  }
+
+  void write_real_line(Dice& dice) {
+    if (dice.chance(0.7)) line("cap = {}", dice.chance(0.8) ? "\"none\"" : "[1000, 10000]");
+    if (dice.chance(0.3)) range("site", {2, dice.harsh() ? 20.0 : 8.0});
+    if (dice.chance(0.4)) range("burst_kb", {0, dice.harsh() ? 256.0 : 64.0});
+    if (dice.chance(0.3)) range("mtu", {1280, dice.one_of({1280.0, 1500.0})});
+    if (dice.chance(0.3)) line("loss_burst = {}", dice.count(2, 6));
+    if (dice.chance(0.3)) {
+      range("stall_ms", {0, dice.harsh() ? 150.0 : 70.0});
+      line("stall_every_s = {}", dice.harsh() ? 1 : 5);
+    }
+    if (dice.chance(0.4)) range("hiccup_ms", {0, dice.harsh() ? 100.0 : 15.0});
+  }
+
+  void write_transfers(Dice& dice) {
+    for (size_t left = dice.count(0, 2); left > 0; --left) {
+      line("\n[[event]]\nat_s = {:.2f}\ndo = \"bulk\"",
+           dice.chance(0.3) ? 0 : dice.between(5, duration_s_ - 5));
+      line("direction = \"{}\"", dice.one_of({"up", "down"}));
+      line("who = {{ count = {} }}", dice.count(1, std::max<size_t>(1, peers_ / (dice.harsh() ? 4 : 15))));
+      if (dice.chance(0.6)) line("for_s = {:.2f}", dice.scale(1, 20));
+    }
   }
 
   void write_cameras() {
@@ -116,6 +143,8 @@ class Author {
       line("talking = {}", dice_.count(0, std::min<size_t>(count, 3)));
       if (!first && dice_.chance(0.4)) range("start_s", {5, 18});
       if (!first && dice_.chance(0.3)) range("stop_s", {20, duration_s_});
+      if (line_dice_ && line_dice_->chance(0.5)) range("lag_ms", {0, 1'000});
+      if (line_dice_ && line_dice_->harsh_chance(0.3)) range("overshoot", {1, 1.2});
     }
   }
 
@@ -160,6 +189,7 @@ class Author {
   }
 
   Dice& dice_;
+  std::optional<Dice> line_dice_;
   size_t peers_;
   double duration_s_;
   size_t regions_ = 0;
@@ -169,10 +199,10 @@ class Author {
 
 }  // namespace
 
-std::string draw_scenario(uint64_t seed) {
+std::string draw_scenario(uint64_t seed, bool real_lines) {
   // A selector may turn out to match nobody. Then the story is told again, with the same dice thrown on.
   for (Dice dice{seed};;) {
-    const std::string text = Author{dice, seed}.text();
+    const std::string text = Author{dice, seed, real_lines}.text();
     const Result<Scenario> scenario = parse_scenario(text);
     TM_CHECK(scenario.has_value());
     if (draw_cast(*scenario)) return text;

@@ -8,7 +8,8 @@ namespace tidemesh::lab {
 // A whole scenario, as the text of its file: the map, the people, their links and NATs, the cameras and the
 // accidents. Even seeds give meetings that could happen any day. Odd seeds give harsh ones, with short links,
 // heavy loss and overlapping faults. Promise 2's condition, at most 10 ms of asymmetry, holds in all.
-std::string draw_scenario(uint64_t seed);
+// With `real_lines` it is the same meeting, on lines that are shared, bursty, stalling, narrow or busy.
+std::string draw_scenario(uint64_t seed, bool real_lines = false);
 
 // The same for a small meeting in which all that happens is hard on clocks: links open as queues fill and
 // last miles change their length. It plays in a fraction of a second.

@@ -23,9 +23,12 @@ struct ChaosFlags {
   std::filesystem::path folder = "chaos";
   bool print = false;
   bool clocks = false;
+  bool lines = false;
   unsigned threads;
 
-  std::string draw(uint64_t seed) const { return clocks ? draw_clock_scenario(seed) : draw_scenario(seed); }
+  std::string draw(uint64_t seed) const {
+    return clocks ? draw_clock_scenario(seed) : draw_scenario(seed, lines);
+  }
 };
 
 enum Outcome { kHeld, kExplained, kBrokeTimingOrCaps, kCouldBeLate, kBrokeOrderOrBytes, kCrashed, kOutcomes };
@@ -126,6 +129,9 @@ Command add_chaos_command(CLI::App& app) {
   parser->add_option("--out", flags->folder, "The folder for scenarios that fail")->capture_default_str();
   parser->add_flag("--print", flags->print, "Only print the first seed's scenario");
   parser->add_flag("--clocks", flags->clocks, "Draw small meetings that are hard on clocks instead");
+  parser
+      ->add_flag("--lines", flags->lines, "Put each meeting on real lines: sites, Wi-Fi, transfers, no caps")
+      ->excludes("--clocks");
   add_threads_flag(*parser, flags->threads);
   return {parser, [flags] { return run_chaos(*flags); }};
 }

@@ -88,6 +88,7 @@ nlohmann::json status_line(const Record& record, Duration now, PeerIndex peer, c
           {"access_ms", to_ms(spec.link.access)},
           {"up_kbps", spec.link.up.kbps()},
           {"nat", kNatNames[static_cast<size_t>(spec.nat)]},
+          {"site", spec.site ? nlohmann::json(*spec.site) : nlohmann::json{}},
           {"source", spec.camera.has_value()},
           {"status", nlohmann::json::parse(api::status_to_json(status))}};
 }

@@ -6,8 +6,11 @@ namespace tidemesh::lab {
 
 void Conditions::impose(size_t number, const Fault& fault, const Action& action, Random& random,
                         std::vector<Cue>& cues) {
-  for (const PeerIndex peer : fault.who)
-    peers_[peer].effects[number] = draw_effect(peer, fault, action, random);
+  for (const PeerIndex peer : fault.who) {
+    const PeerIndex first = hits_whole_line(fault.kind) ? cast_.first_on_line_of(peer) : peer;
+    peers_[peer].effects[number] =
+        first == peer ? draw_effect(peer, fault, action, random) : peers_[first].effects[number];
+  }
   if (!fault.one_way) {
     for (const PeerIndex peer : fault.from) peers_[peer].effects[number] = {.cut_off = fault.who};
   }
@@ -42,6 +45,7 @@ Conditions::Effect Conditions::draw_effect(PeerIndex peer, const Fault& fault, c
     effect.place = static_cast<Place>(1 + peers_[peer].moves++ % (kPlaces - 1));
   if (const auto* step = get_if<StepClock>(&action)) effect.clock_step = from_ms(draw(step->by_ms, random));
   if (const auto* flood = get_if<Flood>(&action)) effect.flood_per_second = draw(flood->pps, random);
+  if (const auto* bulk = get_if<Bulk>(&action)) effect.bulk = *bulk;
   return effect;
 }
 
@@ -70,14 +74,16 @@ Cue::What Conditions::sum_up(PeerIndex peer, FaultKind kind) const {
 }
 
 cue::Link Conditions::link_of(PeerIndex peer) const {
-  LinkSpec link = cast_.peers[peer].link;
-  Rate cap = link.up;
+  const PeerSpec& spec = cast_.peers[peer];
+  LinkSpec link = spec.link;
+  std::optional<Rate> cap = spec.first_cap();
   for (const auto& [number, effect] : peers_[peer].effects) {
     link.up = effect.up.value_or(link.up);
     link.down = effect.down.value_or(link.down);
     link.access = effect.access.value_or(link.access);
     link.loss = effect.loss.value_or(link.loss);
-    if (effect.told) cap = effect.up.value_or(cap);
+    if (effect.bulk) ++(effect.bulk->up ? link.bulk_up : link.bulk_down);
+    if (effect.told && effect.up && spec.cap == Cap::line) cap = effect.up;
   }
   return {link, cap};
 }

@@ -8,8 +8,8 @@
 
 namespace tidemesh::lab {
 
-// The events that can overlap on one peer (cut, set, move, step_clock and flood), and what they add up to.
-// Each is known by its place in the list of faults, so a later one has a higher number.
+// The events that can overlap on one peer (cut, set, move, step_clock, flood and bulk), and what they add up
+// to. Each is known by its place in the list of faults, so a later one has a higher number.
 class Conditions {
  public:
   explicit Conditions(const Cast& cast) : cast_(cast), peers_(cast.peers.size()) {}
@@ -18,7 +18,7 @@ class Conditions {
               std::vector<Cue>& cues);
   void lift(size_t number, const Fault& fault, std::vector<Cue>& cues);
 
-  Rate told_cap(PeerIndex peer) const { return link_of(peer).told_cap; }
+  std::optional<Rate> told_cap(PeerIndex peer) const { return link_of(peer).told_cap; }
   // In either direction.
   bool is_cut(PeerIndex a, PeerIndex b) const;
 
@@ -31,6 +31,7 @@ class Conditions {
     std::optional<Duration> access;
     std::optional<double> loss;
     bool told = true;
+    std::optional<Bulk> bulk;
     std::optional<Place> place;
     Duration clock_step{};
     double flood_per_second = 0;

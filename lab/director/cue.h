@@ -25,7 +25,7 @@ struct Start {
   Entry entry = Entry::first_invitation;
   PeerIndex inviter = 0;
   Disk disk = Disk::empty;
-  Rate cap;
+  std::optional<Rate> cap;
 };
 // These three end the run and the camera, with no CameraOff.
 struct Kill {};
@@ -53,7 +53,7 @@ struct Watching {
 // For Port::set_link. Tell a running node `told_cap` if it differs from what it was last told.
 struct Link {
   LinkSpec link;
-  Rate told_cap;
+  std::optional<Rate> told_cap;
 };
 // For Port::cut_off.
 struct CutOff {

@@ -1,6 +1,7 @@
 #include "director/director.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace tidemesh::lab {
@@ -15,6 +16,12 @@ constexpr Duration kSettlesIn = 3s;
 Disk disk_after(const Action& action) {
   const auto* crash = get_if<Crash>(&action);
   return crash ? crash->disk : get<Leave>(action).disk;
+}
+
+std::vector<PeerIndex> with_their_sites(const std::vector<PeerIndex>& peers, const Cast& cast) {
+  std::set<PeerIndex> all;
+  for (const PeerIndex peer : peers) std::ranges::copy(cast.on_line_of(peer), std::inserter(all, all.end()));
+  return {all.begin(), all.end()};
 }
 
 }  // namespace
@@ -108,9 +115,14 @@ void Director::fire(size_t event, const RecentBytes& recent_bytes) {
 
 Fault Director::aim(const ScenarioEvent& event, Random& random, const RecentBytes& recent_bytes) const {
   std::vector<PeerIndex> up = peers_up();
+  if (holds_alternative<Bulk>(event.action) && now_ == 0s) {
+    up.resize(peers_.size());
+    std::iota(up.begin(), up.end(), 0);
+  }
   Fault fault{static_cast<FaultKind>(event.action.index()),
               {now_},
               select_peers(event.who, cast_, up, random, recent_bytes)};
+  if (hits_whole_line(fault.kind)) fault.who = with_their_sites(fault.who, cast_);
   const auto* cut = get_if<Cut>(&event.action);
   if (!cut) return fault;
 

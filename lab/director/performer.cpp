@@ -20,6 +20,7 @@ void Performer::start(Duration now) {
   on_ = true;
   has_reference_ = false;
   target_ = camera_.rates.min;
+  coming_targets_.clear();
   // Cameras that are switched on together still do not tick together.
   first_video_at_ = now + from_seconds(random_.unit() / camera_.fps);
   video_ticks_ = 0;
@@ -28,8 +29,10 @@ void Performer::start(Duration now) {
 
 void Performer::stop() { on_ = false; }
 
-void Performer::set_target(Rate target) {
-  target_ = target > Rate{} ? std::clamp(target, camera_.rates.min, camera_.rates.max) : Rate{};
+void Performer::set_target(Duration now, Rate target) {
+  coming_targets_.emplace_back(
+      now + camera_.lag + habits_.lag,
+      target > Rate{} ? std::clamp(target, camera_.rates.min, camera_.rates.max) : Rate{});
 }
 
 Duration Performer::next_at() const {
@@ -43,8 +46,10 @@ std::optional<CapturedFrame> Performer::capture() {
     return CapturedFrame{at, Track::speech, {}, noise(kSpeechFrameBytes)};
   }
   ++video_ticks_;
+  for (; !coming_targets_.empty() && coming_targets_.front().first <= at; coming_targets_.pop_front())
+    target_ = coming_targets_.front().second;
   if (target_ == Rate{}) return std::nullopt;
-  const TraceFrame frame = camera_.trace->at(position_++, target_ * habits_.overshoot);
+  const TraceFrame frame = camera_.trace->at(position_++, target_ * camera_.overshoot * habits_.overshoot);
   return CapturedFrame{at, Track::video, describe(frame.key), noise(frame.bytes)};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "base/frame.h"
@@ -14,7 +15,7 @@ struct CapturedFrame {
   Bytes data;
 };
 
-// How an encoder differs from the ideal one that scenarios assume.
+// How an encoder differs from the one that its scenario describes.
 struct EncoderHabits {
   Duration lag{};        // before it takes up a new target
   double overshoot = 1;  // what it then produces, over that target
@@ -32,7 +33,7 @@ class Performer {
   void start(Duration now);
   void stop();
   // Zero: no video, though speech goes on. Anything else is kept within the camera's range.
-  void set_target(Rate target);
+  void set_target(Duration now, Rate target);
 
   // Duration::max() while stopped.
   Duration next_at() const;
@@ -50,7 +51,8 @@ class Performer {
   const EncoderHabits habits_;
   Random random_;
   Rate target_;
-  size_t position_;  // in the trace
+  std::deque<std::pair<Duration, Rate>> coming_targets_;  // and when the encoder takes them up
+  size_t position_;                                       // in the trace
   bool on_ = false;
   bool has_reference_ = false;
   uint64_t since_key_ = 0;

@@ -94,15 +94,18 @@ Invocation Fleet::invocation_for(PeerIndex peer, const Launch& launch) const {
   const PeerSpec& spec = cast_.peers[peer];
   Invocation invocation{
       .words = {program_, launch.founds ? "host" : "join", "--state", folder_of(peer) / "state", "--listen",
-                plan_.inside(peer).to_string(), "--cap-kbps",
-                fmt::format("{:.0f}", std::floor(launch.cap.kbps())), "--name",
-                launch.name.empty() ? spec.name : launch.name, "--no-port-mapping"},
+                plan_.inside(peer).to_string(), "--name", launch.name.empty() ? spec.name : launch.name,
+                "--no-port-mapping"},
       .variables = {fmt::format("LD_PRELOAD=/proc/self/fd/{}", shim_.get()),
                     fmt::format("{}={}", kClockErrorVariable, (folder_of(peer) / "clock").string()),
                     "ASAN_OPTIONS=verify_asan_link_order=0",
                     // Keeps the settings of whoever runs the lab out of it.
                     fmt::format("XDG_CONFIG_HOME={}", folder_.string())},
       .log = log(peer)};
+  if (launch.cap)
+    invocation.words.push_back(fmt::format("--cap-kbps={:.0f}", std::floor(launch.cap->kbps())));
+  // The LAN leads through the switch too, so the node must name an address there as its own.
+  if (spec.site) invocation.words.push_back("--advertise=" + plan_.on_lan(peer).to_string());
   if (launch.founds) {
     invocation.words.push_back(fmt::format("--deadline-ms={:.0f}", std::floor(to_ms(scenario_.deadline))));
   }

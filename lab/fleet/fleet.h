@@ -14,7 +14,7 @@ struct Launch {
   bool founds = false;
   std::string invitation;  // none to found the meeting, or to come back from a kept disk
   Disk disk = Disk::empty;
-  Rate cap;
+  std::optional<Rate> cap;
   std::string name;  // by default the cast's
   std::vector<std::string> flags{"--no-page"};
 };

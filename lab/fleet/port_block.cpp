@@ -26,14 +26,19 @@ Fd claim(uint16_t first_port) {
 }
 
 // shard_of(), worked out by the kernel from the last two bytes of a datagram's source address.
-bool steer_by_sender(const Fd& socket, size_t shards) {
-  sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF + 14)),
-                         BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kGoldenRatio),
-                         BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 16),
-                         BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, static_cast<uint32_t>(shards)),
-                         BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 16),
-                         BPF_STMT(BPF_RET | BPF_A, 0)};
-  const sock_fprog program{std::size(steps), steps};
+bool steer_by_sender(const Fd& socket, const PortRequest& request) {
+  std::vector<sock_filter> steps{BPF_STMT(BPF_LD | BPF_H | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF + 14))};
+  for (const std::vector<PeerIndex>& site : request.sites) {
+    for (const PeerIndex peer : site) {
+      steps.insert(steps.end(), {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, peer + 1, 0, 1),
+                                 BPF_STMT(BPF_LD | BPF_IMM, site.front() + 1)});
+    }
+  }
+  steps.insert(steps.end(),
+               {BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kGoldenRatio), BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 16),
+                BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, static_cast<uint32_t>(request.shards)),
+                BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 16), BPF_STMT(BPF_RET | BPF_A, 0)});
+  const sock_fprog program{static_cast<uint16_t>(steps.size()), steps.data()};
   return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
 }
 
@@ -46,14 +51,15 @@ Result<PortBlock> take_block(uint16_t number, const PortRequest& request) {
   if (!block.claim)
     return fail("another run on this machine has the ports from {}; wait for it to end", first);
 
-  const int last_port = block.plan.port + (request.symmetric_nats ? block.plan.nat_ports : 0);
-  for (uint16_t port = block.plan.port; port <= last_port; ++port) {
+  size_t ports = request.symmetric_nats ? 1 + block.plan.nat_ports : 1;
+  for (const std::vector<PeerIndex>& site : request.sites) ports = std::max(ports, site.size());
+  for (uint16_t port = block.plan.port; port < block.plan.port + ports; ++port) {
     for (std::vector<Fd>& sockets : block.sockets) {
       Result<Fd> socket = open_udp(port, true);
       if (!socket) return tl::unexpected{socket.error()};
       sockets.push_back(std::move(*socket));
     }
-    if (!steer_by_sender(block.sockets.front().back(), request.shards)) {
+    if (!steer_by_sender(block.sockets.front().back(), request)) {
       return fail("this kernel cannot share a UDP port between threads ({}); use Linux 4.5 or later",
                   errno_text());
     }

@@ -31,8 +31,10 @@ Shard::Shard(const Scenario& scenario, const Cast& cast, std::span<const PeerInd
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       lines_(cast.peers.size()) {
   for (const PeerIndex peer : peers) {
-    lines_[peer] =
-        std::make_unique<Line>(Port{scenario, cast, peer, plan}, Stranger{scenario.seed, peer, plan});
+    const std::unique_ptr<Line>& first = lines_[cast.first_on_line_of(peer)];
+    lines_[peer] = std::make_unique<Line>(Port{scenario, cast, peer, plan, first ? &first->port : nullptr},
+                                          Stranger{scenario.seed, peer, plan});
+    lines_[peer]->in_site = cast.peers[peer].site.has_value();
   }
   // The first socket is read at every tick anyway, and watching it would tax each sender.
   for (uint32_t i = 1; i < sockets_.size(); ++i) {
@@ -72,12 +74,19 @@ void Shard::take_in(const Received& received, uint16_t to_port) {
     return;
   Line& line = *lines_[*sender];
   const Duration sent_at = std::max(clock_.at(received.at), Duration{});
-  line.offered.add(sent_at, received.bytes.size() + kPacketHeaderBytes);
+  const Address to = Address::v4(received.to_ip, to_port);
+  if (line.port.leaves_site(to)) line.offered.add(sent_at, received.bytes.size() + kPacketHeaderBytes);
   if (received.bytes.size() > kMaxCarriedBytes) return;
-  for (const Envelope& envelope :
-       line.port.send(sent_at, Address::v4(received.to_ip, to_port), received.bytes.size())) {
-    append_parcel(envelope, received.bytes, batch_);
-  }
+  const Duration on_air = line.port.on_air_at(sent_at);
+  if (on_air == sent_at) return put_on_air(*sender, sent_at, to, received.bytes);
+  hold(on_air, std::make_unique<Held>(Held{.envelope{.to = to},
+                                           .datagram{received.bytes.begin(), received.bytes.end()},
+                                           .stalled_at = sender}));
+}
+
+void Shard::put_on_air(PeerIndex sender, Duration now, const Address& to, ByteView datagram) {
+  for (const Envelope& envelope : lines_[sender]->port.send(now, to, datagram.size()))
+    append_parcel(envelope, datagram, batch_);
 }
 
 void Shard::post(const Envelope& envelope, ByteView datagram) {
@@ -121,7 +130,9 @@ void Shard::release(Duration now) {
     std::pop_heap(waiting_.begin(), waiting_.end(), std::greater{});
     Waiting next = std::move(waiting_.back());
     waiting_.pop_back();
-    if (next.held->past_last_mile) {
+    if (const Held& held = *next.held; held.stalled_at) {
+      put_on_air(*held.stalled_at, next.until, held.envelope.to, held.datagram);  // for the next tick
+    } else if (held.past_last_mile) {
       due_.push_back(std::move(next));
     } else {
       cross_last_mile(std::move(next.held));
@@ -143,6 +154,8 @@ void Shard::cross_last_mile(std::unique_ptr<Held> held) {
   Line& line = *lines_[held->envelope.receiver];
   // Not when it is posted, or its replay would cross an ocean in no time.
   if (!held->forged) line.stranger.overhear(held->envelope, held->datagram);
+  if (line.in_site && !held->envelope.is_on_lan())
+    line.inbound.add(held->envelope.due, held->datagram.size() + kPacketHeaderBytes);
   const auto arrival = line.port.receive(held->envelope, held->datagram);
   held->past_last_mile = true;
   if (arrival) hold(*arrival, std::move(held));
@@ -165,7 +178,7 @@ void Shard::deliver(std::span<const Waiting> due) {
 
 void Shard::apply(const Cue& cue) {
   Line& line = *lines_[cue.peer];
-  if (const auto* link = get_if<cue::Link>(&cue.what)) line.port.set_link(link->link);
+  if (const auto* link = get_if<cue::Link>(&cue.what)) line.port.set_link(clock_.now(), link->link);
   if (const auto* cut = get_if<cue::CutOff>(&cue.what)) line.port.cut_off(cut->peers);
   if (const auto* move = get_if<cue::MoveTo>(&cue.what)) line.port.move(move->place);
   if (const auto* flooding = get_if<cue::Flooding>(&cue.what)) {

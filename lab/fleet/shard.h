@@ -25,7 +25,7 @@ struct SwitchTally {
   void merge(const SwitchTally& other);
 };
 
-// One thread's share of the switch: some peers' ports, and the datagrams on their way to those peers.
+// One thread's share of the switch: some lines' ports, and the datagrams on their way to those peers.
 // Only post() may be called while another thread is inside.
 class Shard {
  public:
@@ -41,6 +41,7 @@ class Shard {
 
   void apply(const Cue& cue);
   const OfferedBytes& offered(PeerIndex peer) const { return lines_[peer]->offered; }
+  const OfferedBytes& inbound(PeerIndex peer) const { return lines_[peer]->inbound; }
   SwitchTally tally() const;
 
  private:
@@ -48,12 +49,15 @@ class Shard {
     Port port;
     Stranger stranger;
     OfferedBytes offered;
+    OfferedBytes inbound;
+    bool in_site = false;
   };
   struct Held {
     Envelope envelope;
     Bytes datagram;
     bool forged = false;
     bool past_last_mile = false;
+    std::optional<PeerIndex> stalled_at;  // its sender, which it has yet to leave
   };
   struct Waiting {
     Duration until;
@@ -67,6 +71,7 @@ class Shard {
 
   void read_sockets();
   void take_in(const Received& received, uint16_t to_port);
+  void put_on_air(PeerIndex sender, Duration now, const Address& to, ByteView datagram);
   void empty_mailbox();
   void flood(Duration now);
   void hold(Duration until, std::unique_ptr<Held> held);

@@ -13,6 +13,12 @@ constexpr Duration kTick = 500us;
 // In the daily call that is 35,000 datagrams a second, which took 0.4 of a core on the slowest hosts tried.
 constexpr size_t kPeersPerShard = 13;
 
+void copy_since(Duration from, const OfferedBytes& all, OfferedBytes& log) {
+  const size_t first = std::min<size_t>(std::max(from, Duration{}) / OfferedBytes::kSlot, log.slots.size());
+  log.slots.resize(first);
+  log.slots.insert(log.slots.end(), all.slots.begin() + static_cast<ptrdiff_t>(first), all.slots.end());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Switch>> Switch::start(const Scenario& scenario, const Cast& cast,
@@ -25,10 +31,11 @@ Result<std::unique_ptr<Switch>> Switch::start(const Scenario& scenario, const Ca
   Result<PortBlock> block =
       take_port_block({.shards = shards,
                        .symmetric_nats = std::ranges::count(cast.peers, Nat::symmetric, &PeerSpec::nat) > 0,
+                       .sites = cast.sites,
                        .same_on_all_hosts = part.has_value()});
   if (!block) return tl::unexpected{block.error()};
 
-  std::unique_ptr<Switch> self{new Switch};
+  std::unique_ptr<Switch> self{new Switch{cast}};
   self->claim_ = std::move(block->claim);
   self->plan_ = block->plan;
   self->here_.resize(cast.peers.size());
@@ -36,7 +43,7 @@ Result<std::unique_ptr<Switch>> Switch::start(const Scenario& scenario, const Ca
   std::vector<std::vector<PeerIndex>> shares(shards);
   for (const PeerIndex peer : peers) {
     self->here_[peer] = true;
-    shares[shard_of(peer, shards)].push_back(peer);
+    shares[shard_of(cast.first_on_line_of(peer), shards)].push_back(peer);
   }
   for (size_t i = 0; i < shards; ++i) {
     self->shards_.push_back(std::make_unique<Shard>(scenario, cast, shares[i], block->plan,
@@ -70,12 +77,10 @@ void Switch::stop() {
   for (const auto& ticker : tickers_) ticker->stop();
 }
 
-void Switch::copy_offered(PeerIndex peer, Duration from, OfferedBytes& log) {
+void Switch::copy_offered(PeerIndex peer, Duration from, PeerLog& log) {
   const auto held = tickers_[shard_for(peer)]->hold();
-  const std::vector<uint32_t>& slots = shards_[shard_for(peer)]->offered(peer).slots;
-  const size_t first = std::min<size_t>(std::max(from, Duration{}) / OfferedBytes::kSlot, log.slots.size());
-  log.slots.resize(first);
-  log.slots.insert(log.slots.end(), slots.begin() + static_cast<ptrdiff_t>(first), slots.end());
+  copy_since(from, shards_[shard_for(peer)]->offered(peer), log.offered);
+  copy_since(from, shards_[shard_for(peer)]->inbound(peer), log.inbound);
 }
 
 SwitchTally Switch::tally() {

@@ -28,16 +28,17 @@ class Switch {
   void accept(ByteView batch);
   void stop();
 
-  // Brings `log` up to date with what the peer has offered since `from`.
-  void copy_offered(PeerIndex peer, Duration from, OfferedBytes& log);
+  // Brings `log` up to date with what the peer has offered, and been sent, since `from`.
+  void copy_offered(PeerIndex peer, Duration from, PeerLog& log);
   SwitchTally tally();
 
  private:
-  Switch() = default;
+  explicit Switch(const Cast& cast) : cast_(cast) {}
   void dispatch(ByteView batch);
   bool is_here(PeerIndex peer) const { return peer < here_.size() && here_[peer]; }
-  size_t shard_for(PeerIndex peer) const { return shard_of(peer, shards_.size()); }
+  size_t shard_for(PeerIndex peer) const { return shard_of(cast_.first_on_line_of(peer), shards_.size()); }
 
+  const Cast& cast_;
   Fd claim_;
   AddressPlan plan_;
   std::vector<bool> here_;

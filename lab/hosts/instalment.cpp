@@ -25,6 +25,7 @@ void for_each_list(auto& log, const auto& visit) {
   visit(log.runs, 1);
   visit(log.cameras, 1);
   visit(log.offered.slots, kOfferedSettlesIn / OfferedBytes::kSlot);
+  visit(log.inbound.slots, kOfferedSettlesIn / OfferedBytes::kSlot);
   std::apply([&](auto&... list) { (visit(list, 0), ...); },
              std::tie(log.watches, log.links, log.targets, log.sent, log.missed, log.counters, log.process));
 }

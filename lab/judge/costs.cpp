@@ -4,6 +4,7 @@
 
 #include "judge/scores.h"
 #include "judge/spans.h"
+#include "judge/timeline.h"
 #include "record/counters.h"
 
 namespace tidemesh::lab {
@@ -40,6 +41,27 @@ uint64_t offered_bytes(const Record& record, Span window) {
   uint64_t bytes = 0;
   for (const PeerLog& log : record.peers) bytes += log.offered.total(window);
   return bytes;
+}
+
+std::optional<double> site_copies(const Record& record, Span window) {
+  std::optional<double> most;
+  for (const std::vector<PeerIndex>& site : record.cast.sites) {
+    double needed = 0;
+    for (const Camera& camera : record.cast.cameras) {
+      if (record.cast.share_a_site(camera.peer, site.front())) continue;
+      for (const SentFrame& frame : during(record.peers[camera.peer].sent, window)) {
+        const auto wants = [&](PeerIndex peer) {
+          const WatchChange* watch = in_force(record.peers[peer].watches, frame.at);
+          return watch && (track_of(frame.stream) == Track::speech || includes(*watch, camera.peer));
+        };
+        if (std::ranges::any_of(site, wants)) needed += frame.bytes;
+      }
+    }
+    double sent = 0;
+    for (const PeerIndex peer : site) sent += static_cast<double>(record.peers[peer].inbound.total(window));
+    if (needed > 0) keep_highest(most, {sent / needed});
+  }
+  return most;
 }
 
 Duration running_time(const PeerLog& log, Span window) {

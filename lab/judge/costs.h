@@ -9,6 +9,8 @@
 namespace tidemesh::lab {
 
 uint64_t offered_bytes(const Record& record, Span window);
+// For the site where it is highest: the bytes sent to its line, over those of the frames that it needed.
+std::optional<double> site_copies(const Record& record, Span window);
 // How long a peer's node ran.
 Duration running_time(const PeerLog& log, Span window);
 // Between two samples, a counter is taken to have risen evenly.

@@ -30,7 +30,7 @@ bool nats_allow(Nat a, Nat b) {
 
 // What relaying through a peer costs: delay first, then loss.
 std::pair<Duration, double> transit(const LinkSpec& link) {
-  return {2 * link.access + link.asymmetry, link.loss};
+  return {2 * link.access + link.asymmetry + standing_queue(link), link.loss};
 }
 
 // The rates of the cameras that a watch takes in, of those for which `counts` holds.
@@ -57,12 +57,12 @@ Epoch::Epoch(const Record& record, const Timeline& timeline, Span span) : record
   for (PeerIndex peer = 0; peer < record.peers.size(); ++peer) {
     seats_.push_back({.link = &link_at(record, peer, span.from)});
   }
-  find_sites(timeline);
+  find_cohorts(timeline);
   find_islands();
   find_capacity(timeline);
 }
 
-void Epoch::find_sites(const Timeline& timeline) {
+void Epoch::find_cohorts(const Timeline& timeline) {
   std::vector<const Fault*> cuts;
   for (const Fault& fault : record_->faults) {
     if (fault.kind == FaultKind::cut && fault.span.contains(span_.from)) cuts.push_back(&fault);
@@ -73,30 +73,31 @@ void Epoch::find_sites(const Timeline& timeline) {
     for (const PeerIndex peer : cuts[i]->from) sides[peer][i].from = true;
   }
 
-  std::map<std::tuple<RegionIndex, Nat, Sides>, SiteIndex> known;
+  std::map<std::tuple<RegionIndex, Nat, Sides>, CohortIndex> known;
   for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
     if (!span_at(timeline.awake[peer], span_.from)) continue;
     const PeerSpec& spec = record_->cast.peers[peer];
-    const auto [entry, fresh] = known.try_emplace({spec.region, spec.nat, sides[peer]}, sites_.size());
-    if (fresh) sites_.push_back({.region = spec.region, .nat = spec.nat, .relay = peer});
-    Site& site = sites_[entry->second];
-    if (transit(link(peer)) < transit(link(site.relay))) site.relay = peer;
-    seats_[peer].site = entry->second;
+    const auto [entry, fresh] = known.try_emplace({spec.region, spec.nat, sides[peer]}, cohorts_.size());
+    if (fresh) cohorts_.push_back({.region = spec.region, .nat = spec.nat, .relay = peer});
+    Cohort& cohort = cohorts_[entry->second];
+    if (transit(link(peer)) < transit(link(cohort.relay))) cohort.relay = peer;
+    seats_[peer].cohort = entry->second;
   }
 
-  for (const Site& from : sites_) {
-    for (const Site& to : sites_) {
-      passes_.push_back(nats_allow(from.nat, to.nat) && !severed(cuts, sides[from.relay], sides[to.relay]));
+  for (const Cohort& from : cohorts_) {
+    for (const Cohort& to : cohorts_) {
+      uncut_.push_back(!severed(cuts, sides[from.relay], sides[to.relay]));
+      passes_.push_back(nats_allow(from.nat, to.nat) && uncut_.back());
     }
   }
 }
 
-std::vector<bool> Epoch::reached_from(SiteIndex start, bool backwards) const {
-  std::vector<bool> reached(sites_.size());
-  for (std::vector<SiteIndex> open{start}; !open.empty();) {
-    const SiteIndex here = open.back();
+std::vector<bool> Epoch::reached_from(CohortIndex start, bool backwards) const {
+  std::vector<bool> reached(cohorts_.size());
+  for (std::vector<CohortIndex> open{start}; !open.empty();) {
+    const CohortIndex here = open.back();
     open.pop_back();
-    for (SiteIndex there = 0; there < sites_.size(); ++there) {
+    for (CohortIndex there = 0; there < cohorts_.size(); ++there) {
       if (reached[there] || !(backwards ? passes(there, here) : passes(here, there))) continue;
       reached[there] = true;
       open.push_back(there);
@@ -106,46 +107,60 @@ std::vector<bool> Epoch::reached_from(SiteIndex start, bool backwards) const {
 }
 
 void Epoch::find_islands() {
-  for (SiteIndex first = 0; first < sites_.size(); ++first) {
-    if (sites_[first].island) continue;
+  for (CohortIndex first = 0; first < cohorts_.size(); ++first) {
+    if (cohorts_[first].island) continue;
     const std::vector<bool> out = reached_from(first, false);
     const std::vector<bool> back = reached_from(first, true);
-    for (SiteIndex site = 0; site < sites_.size(); ++site) {
-      if (out[site] && back[site]) sites_[site].island = first;
+    for (CohortIndex cohort = 0; cohort < cohorts_.size(); ++cohort) {
+      if (out[cohort] && back[cohort]) cohorts_[cohort].island = first;
     }
   }
 }
 
-std::optional<Epoch::SiteIndex> Epoch::island_of(PeerIndex peer) const {
-  const auto site = seats_[peer].site;
-  return site ? sites_[*site].island : std::nullopt;
+std::optional<Epoch::CohortIndex> Epoch::island_of(PeerIndex peer) const {
+  const auto cohort = seats_[peer].cohort;
+  return cohort ? cohorts_[*cohort].island : std::nullopt;
+}
+
+Epoch::Demand Epoch::demand_on(std::span<const PeerIndex> line, const Timeline& timeline) const {
+  const Cast& cast = record_->cast;
+  Demand demand;
+  for (CameraIndex index = 0; index < cast.cameras.size(); ++index) {
+    const Camera& camera = cast.cameras[index];
+    if (std::ranges::count(line, camera.peer) > 0 || island_of(camera.peer) != island_of(line.front()) ||
+        !span_at(timeline.sending[index], span_.from)) {
+      continue;
+    }
+    const bool watched = std::ranges::any_of(line, [&](PeerIndex peer) {
+      const WatchChange* watch = in_force(record_->peers[peer].watches, span_.from);
+      return watch && includes(*watch, camera.peer);
+    });
+    if (watched) demand.video = {demand.video.min + camera.rates.min, demand.video.max + camera.rates.max};
+    if (camera.talking) demand.speech = demand.speech + Rate::of(kSpeechFrameBytes, kSpeechInterval);
+  }
+  return demand;
 }
 
 void Epoch::find_capacity(const Timeline& timeline) {
   const Cast& cast = record_->cast;
-  std::vector<Budget> everyone(sites_.size());
-  std::vector<Budget> open_for_symmetric(sites_.size());
+  std::vector<Budget> everyone(cohorts_.size());
+  std::vector<Budget> open_for_symmetric(cohorts_.size());
   for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
     const auto island = island_of(peer);
     if (!island) continue;
-    const auto arrives = [&](CameraIndex camera) {
-      const PeerIndex source = cast.cameras[camera].peer;
-      return source != peer && island_of(source) == island && span_at(timeline.sending[camera], span_.from);
-    };
-    const WatchChange* watch = in_force(record_->peers[peer].watches, span_.from);
-    const RateRange video = watch ? watched_rates(cast, *watch, arrives) : RateRange{};
-    Rate speech;
-    for (CameraIndex camera = 0; camera < cast.cameras.size(); ++camera) {
-      if (cast.cameras[camera].talking && arrives(camera)) {
-        speech = speech + Rate::of(kSpeechFrameBytes, kSpeechInterval);
-      }
-    }
-    seats_[peer].has_capacity = link(peer).down >= (video.max + speech) * rules::kDownlinkMargin;
+    std::vector<PeerIndex> line = cast.on_line_of(peer);
+    std::erase_if(line, [&](PeerIndex sharer) { return island_of(sharer) != island; });
+    if (line.front() != peer) continue;
 
+    const auto [video, speech] = demand_on(line, timeline);
+    for (const PeerIndex sharer : line)
+      seats_[sharer].has_capacity = link(peer).down >= (video.max + speech) * rules::kDownlinkMargin;
+
+    const Rate upload = link(peer).has_bulk() ? Rate{} : link(peer).up;
     Budget& all = everyone[*island];
-    all = {all.upload + link(peer).up, all.needed + video.min};
+    all = {all.upload + upload, all.needed + video.min};
     Budget& open = open_for_symmetric[*island];
-    if (cast.peers[peer].nat == Nat::none) open.upload = open.upload + link(peer).up;
+    if (cast.peers[peer].nat == Nat::none) open.upload = open.upload + upload;
     if (cast.peers[peer].nat == Nat::symmetric) open.needed = open.needed + video.min;
   }
   for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
@@ -160,23 +175,23 @@ std::vector<std::optional<Path>> Epoch::paths_from(PeerIndex source) const {
   if (!island_of(source)) return paths;
   const NetworkSpec& network = record_->scenario.network;
 
-  // A datagram at the core of a site's region, with one last mile to go.
+  // A datagram at the core of a cohort's region, with one last mile to go.
   struct Approach {
     Path so_far{.delay = kOpenEnded};
     double sender_loss = 0;
     bool settled = false;
   };
-  std::vector<Approach> approaches(sites_.size());
+  std::vector<Approach> approaches(cohorts_.size());
   const auto arrive = [&](PeerIndex peer) {
-    const Approach& approach = approaches[*seats_[peer].site];
+    const Approach& approach = approaches[*seats_[peer].cohort];
     const double loss = 1 - (1 - approach.sender_loss) * (1 - network.loss) * (1 - link(peer).loss);
     return Path{approach.so_far.delay + link(peer).access, std::max(approach.so_far.worst_hop_loss, loss)};
   };
   const auto depart = [&](PeerIndex peer, Path path) {
-    const SiteIndex here = *seats_[peer].site;
-    for (SiteIndex there = 0; there < sites_.size(); ++there) {
+    const CohortIndex here = *seats_[peer].cohort;
+    for (CohortIndex there = 0; there < cohorts_.size(); ++there) {
       const Duration delay = path.delay + link(peer).access + link(peer).asymmetry +
-                             network.rtt[sites_[here].region][sites_[there].region] / 2;
+                             network.rtt[cohorts_[here].region][cohorts_[there].region] / 2;
       if (!passes(here, there) || delay >= approaches[there].so_far.delay) continue;
       approaches[there] = {{delay, path.worst_hop_loss}, link(peer).loss};
     }
@@ -188,11 +203,16 @@ std::vector<std::optional<Path>> Epoch::paths_from(PeerIndex source) const {
         approaches, {}, [](const Approach& a) { return a.settled ? kOpenEnded : a.so_far.delay; });
     if (nearest->settled || nearest->so_far.delay == kOpenEnded) break;
     nearest->settled = true;
-    const PeerIndex relay = sites_[nearest - approaches.begin()].relay;
-    depart(relay, arrive(relay));
+    const PeerIndex relay = cohorts_[nearest - approaches.begin()].relay;
+    Path path = arrive(relay);
+    if (relay != source) path.delay += standing_queue(link(relay));
+    depart(relay, path);
   }
   for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
-    if (peer != source && island_of(peer) == island_of(source)) paths[peer] = arrive(peer);
+    if (peer == source || island_of(peer) != island_of(source)) continue;
+    const bool on_lan = record_->cast.share_a_site(source, peer) &&
+                        uncut_[*seats_[source].cohort * cohorts_.size() + *seats_[peer].cohort];
+    paths[peer] = on_lan ? Path{.delay = kLanDelay, .on_lan = true} : arrive(peer);
   }
   return paths;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "judge/timeline.h"
 
@@ -10,13 +11,17 @@ namespace tidemesh::lab {
 struct Path {
   Duration delay{};
   double worst_hop_loss = 0;
+  bool on_lan = false;
 };
+
+// What a file transfer adds to the time across a line.
+inline Duration standing_queue(const LinkSpec& link) { return link.has_bulk() ? link.buffer : Duration{}; }
 
 // The network during a stretch of time in which nothing about it changes.
 //
-// Peers with the same region, NAT and side of every cut form a site. They can all exchange datagrams with the
-// same peers, so only the one with the quickest last mile is worth relaying through, and paths are searched
-// among a few dozen sites instead of thousands of peers.
+// Peers with the same region, NAT and side of every cut form a cohort. They can all exchange datagrams with
+// the same peers, so only the one with the quickest last mile is worth relaying through, and paths are
+// searched among a few dozen cohorts instead of thousands of peers.
 class Epoch {
  public:
   Epoch(const Record& record, const Timeline& timeline, Span span);
@@ -29,33 +34,41 @@ class Epoch {
   std::vector<std::optional<Path>> paths_from(PeerIndex source) const;
 
  private:
-  using SiteIndex = uint32_t;
+  using CohortIndex = uint32_t;
 
-  struct Site {
+  struct Cohort {
     RegionIndex region = 0;
     Nat nat = Nat::none;
     PeerIndex relay = 0;
-    // Sites that reach each other both ways share an island. A site that cannot even reach itself has none.
-    std::optional<SiteIndex> island;
+    // Cohorts that reach each other both ways share an island. A cohort that cannot even reach itself has
+    // none.
+    std::optional<CohortIndex> island;
+  };
+  // What must come down one line.
+  struct Demand {
+    RateRange video;
+    Rate speech;
   };
   struct Seat {
     const LinkSpec* link = nullptr;
-    std::optional<SiteIndex> site;  // nothing unless awake
+    std::optional<CohortIndex> cohort;  // nothing unless awake
     bool has_capacity = false;
   };
 
-  void find_sites(const Timeline& timeline);
+  void find_cohorts(const Timeline& timeline);
   void find_islands();
+  Demand demand_on(std::span<const PeerIndex> line, const Timeline& timeline) const;
   void find_capacity(const Timeline& timeline);
-  std::vector<bool> reached_from(SiteIndex start, bool backwards) const;
-  bool passes(SiteIndex from, SiteIndex to) const { return passes_[from * sites_.size() + to]; }
-  std::optional<SiteIndex> island_of(PeerIndex peer) const;
+  std::vector<bool> reached_from(CohortIndex start, bool backwards) const;
+  bool passes(CohortIndex from, CohortIndex to) const { return passes_[from * cohorts_.size() + to]; }
+  std::optional<CohortIndex> island_of(PeerIndex peer) const;
 
   const Record* record_;
   Span span_;
   std::vector<Seat> seats_;
-  std::vector<Site> sites_;
+  std::vector<Cohort> cohorts_;
   std::vector<bool> passes_;
+  std::vector<bool> uncut_;  // the same, but for NATs
 };
 
 // The epochs that scoring depends on, in order, up to the end of the run.

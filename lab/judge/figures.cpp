@@ -71,6 +71,7 @@ Figures make_figures(const Evidence& evidence, Span window, const WindowScore& s
       {"max_cores", process.max_cores},
       {"max_rss_mb", process.max_rss_mb},
       {"lab_lag_ms", in_units(record.lag.near_worst(), to_ms)},
+      {"site_copies", site_copies(record, window)},
   }};
 }
 

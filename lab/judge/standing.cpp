@@ -22,6 +22,8 @@ void extend(std::vector<Standing>& standings, const Standing& next) {
   standings.push_back(next);
 }
 
+Duration longest_hold(const PeerSpec& peer) { return peer.stall + peer.hiccup; }
+
 std::vector<std::vector<Standing>> standings_of(const Camera& camera, const Record& record,
                                                 const std::vector<std::optional<Epoch>>& epochs) {
   const Scenario& scenario = record.scenario;
@@ -35,8 +37,13 @@ std::vector<std::vector<Standing>> standings_of(const Camera& camera, const Reco
     for (PeerIndex receiver = 0; receiver < paths.size(); ++receiver) {
       const auto& path = paths[receiver];
       if (!path) continue;
-      const Duration floor = path->delay + epoch->link(camera.peer).up.time_for(largest_frame) +
-                             epoch->link(receiver).down.time_for(largest_frame);
+      const LinkSpec& out = epoch->link(camera.peer);
+      const LinkSpec& in = epoch->link(receiver);
+      const Duration on_lines = path->on_lan ? kLanRate.time_for(largest_frame)
+                                             : out.up.time_for(largest_frame) + standing_queue(out) +
+                                                   in.down.time_for(largest_frame) + standing_queue(in);
+      const Duration floor = path->delay + on_lines + longest_hold(record.cast.peers[camera.peer]) +
+                             longest_hold(record.cast.peers[receiver]);
       const bool eligible = floor <= highest_floor && epoch->has_capacity(receiver) &&
                             path->worst_hop_loss <= rules::kMostHopLoss + kRounding;
       extend(by_receiver[receiver], {epoch->span(), path->delay, floor, eligible});

@@ -9,7 +9,7 @@ namespace {
 
 Duration grace_of(FaultKind kind) {
   if (kind == FaultKind::step_clock || kind == FaultKind::flood) return {};
-  return kind == FaultKind::set ? rules::kGraceAfterSet : rules::kGrace;
+  return kind == FaultKind::set || kind == FaultKind::bulk ? rules::kGraceAfterSet : rules::kGrace;
 }
 
 std::vector<Spans> find_awake(const Record& record) {

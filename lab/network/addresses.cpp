@@ -6,6 +6,7 @@ namespace {
 constexpr uint32_t kLoopback = 127;
 constexpr uint32_t kInsideNet = 1;
 constexpr uint32_t kFirstOutsideNet = 2;
+constexpr uint32_t kLanNet = 253;
 constexpr uint32_t kStrangerNet = 254;
 
 Address make(uint32_t net, PeerIndex peer, uint16_t port) {
@@ -27,11 +28,13 @@ Address AddressPlan::inside(PeerIndex peer) const { return make(kInsideNet, peer
 Address AddressPlan::outside(PeerIndex peer, Place place) const {
   return make(kFirstOutsideNet + place, peer, port);
 }
+Address AddressPlan::on_lan(PeerIndex peer) const { return make(kLanNet, peer, port); }
 Address AddressPlan::stranger() const { return make(kStrangerNet, 0, port); }
 
 std::optional<PeerIndex> peer_seen_at(const Address& address) {
   return peer_in(address, kFirstOutsideNet, kPlaces);
 }
 std::optional<PeerIndex> peer_bound_at(const Address& address) { return peer_in(address, kInsideNet, 1); }
+std::optional<PeerIndex> peer_on_lan_at(const Address& address) { return peer_in(address, kLanNet, 1); }
 
 }  // namespace tidemesh::lab

@@ -8,7 +8,9 @@
 // The lab's addresses. They all lie in 127/8, so that real processes can use them without any rights.
 //   127.1.H.L        where peer H.L - 1 binds its socket; nobody else can reach this
 //   127.(2+P).H.L    where others see that peer while it is at place P
+//   127.253.H.L      that peer on its site's LAN, if it is in one
 //   127.254.0.1      the stranger who floods
+// The peers of a site are all seen at the IP address of its first, and take turns at its ports.
 namespace tidemesh::lab {
 
 // Where a peer is connected. It starts at 0, and each `move` takes it to another.
@@ -24,11 +26,13 @@ struct AddressPlan {
 
   Address inside(PeerIndex peer) const;
   Address outside(PeerIndex peer, Place place = 0) const;
+  Address on_lan(PeerIndex peer) const;
   Address stranger() const;
 };
 
-// The peer whose outside address this is or was, if the cast is large enough to have it.
+// The first peer on the line whose address this is or was, if the cast is large enough to have it.
 std::optional<PeerIndex> peer_seen_at(const Address& address);
 std::optional<PeerIndex> peer_bound_at(const Address& address);
+std::optional<PeerIndex> peer_on_lan_at(const Address& address);
 
 }  // namespace tidemesh::lab

@@ -1,5 +1,7 @@
 #include "network/nat.h"
 
+#include <algorithm>
+
 namespace tidemesh::lab {
 
 bool nats_allow(Nat a, Nat b) {
@@ -7,12 +9,14 @@ bool nats_allow(Nat a, Nat b) {
   return b != Nat::symmetric || a == Nat::none;
 }
 
-NatBox::NatBox(Nat kind, PeerIndex peer, size_t peer_count, AddressPlan plan)
-    : kind_(kind),
-      peer_(peer),
-      plan_(plan),
-      outside_(plan.outside(peer)),
-      mappings_(kind == Nat::none ? 0 : peer_count) {}
+NatBox::NatBox(const Cast& cast, PeerIndex peer, AddressPlan plan)
+    : kind_(cast.peers[peer].nat), plan_(plan), mappings_(kind_ == Nat::none ? 0 : cast.peers.size()) {
+  const std::vector<PeerIndex> sharers = cast.on_line_of(peer);
+  line_ = sharers.front();
+  sharers_ = static_cast<uint16_t>(sharers.size());
+  outside_ = plan.outside(line_);
+  outside_.port += static_cast<uint16_t>(std::ranges::find(sharers, peer) - sharers.begin());
+}
 
 Address NatBox::leave(Duration now, PeerIndex to_peer, const Address& to) {
   if (kind_ == Nat::none) return outside_;
@@ -39,7 +43,7 @@ bool NatBox::admits(Duration now, const Address& from, const Address& to) {
 }
 
 void NatBox::move(Place place) {
-  outside_ = plan_.outside(peer_, place);
+  outside_.ip = plan_.outside(line_, place).ip;
   for (Mappings& known : mappings_) known.clear();
 }
 
@@ -54,8 +58,9 @@ NatBox::Mapping* NatBox::find(Duration now, PeerIndex far_peer, const Address& f
 }
 
 uint16_t NatBox::next_port() {
-  if (kind_ == Nat::cone) return plan_.port;
-  return static_cast<uint16_t>(plan_.port + 1 + ports_taken_++ % plan_.nat_ports);
+  if (kind_ == Nat::cone) return outside_.port;
+  const uint32_t turns = (plan_.nat_ports + 1) / sharers_ - 1;
+  return static_cast<uint16_t>(outside_.port + sharers_ * (1 + ports_taken_++ % turns));
 }
 
 }  // namespace tidemesh::lab

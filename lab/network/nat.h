@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "network/addresses.h"
+#include "scenario/cast.h"
 
 namespace tidemesh::lab {
 
@@ -12,14 +13,15 @@ namespace tidemesh::lab {
 // cannot, but a plan with few ports reuses them.
 bool nats_allow(Nat a, Nat b);
 
-// What stands between one peer and the network. It decides where the peer is seen and who gets in.
+// What stands between one peer and the network, or that peer's part of its site's NAT. It decides where the
+// peer is seen and who gets in.
 class NatBox {
  public:
   static constexpr Duration kForgetsAfter = 30s;
 
-  NatBox(Nat kind, PeerIndex peer, size_t peer_count, AddressPlan plan);
+  NatBox(const Cast& cast, PeerIndex peer, AddressPlan plan);
 
-  // The address that a datagram to `to`, which is at `to_peer`, appears to come from.
+  // The address that a datagram to `to`, which is on the line of `to_peer`, appears to come from.
   Address leave(Duration now, PeerIndex to_peer, const Address& to);
   // Whether a datagram from `from`, addressed to `to`, gets through to the peer.
   bool admits(Duration now, const Address& from, const Address& to);
@@ -46,11 +48,12 @@ class NatBox {
   uint16_t next_port();
 
   Nat kind_;
-  PeerIndex peer_;
+  PeerIndex line_;    // its first peer
+  uint16_t sharers_;  // who take turns at its ports
   AddressPlan plan_;
   Address outside_;
   uint32_t ports_taken_ = 0;
-  std::vector<Mappings> mappings_;  // by the far peer
+  std::vector<Mappings> mappings_;  // by the far line
 };
 
 }  // namespace tidemesh::lab

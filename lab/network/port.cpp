@@ -4,33 +4,63 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr uint64_t kPortDraws = 0x706f7274;
+constexpr uint64_t kStallDraws = 0x77696669;
 
 }  // namespace
 
-Port::Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPlan plan)
+Port::Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPlan plan,
+           const Port* first_on_line)
     : network_(scenario.network),
+      cast_(cast),
+      peer_(peer),
+      site_(cast.peers[peer].site),
+      plan_(plan),
       link_(cast.peers[peer].link),
       random_(scramble(scenario.seed ^ kPortDraws) + peer),
-      nat_(cast.peers[peer].nat, peer, cast.peers.size(), plan) {
+      nat_(cast, peer, plan),
+      line_(first_on_line ? first_on_line->line_ : std::make_shared<AccessLine>()),
+      stalls_(cast.peers[peer], scenario.duration, Random{scramble(scenario.seed ^ kStallDraws) + peer}) {
+  line_->set(0s, link_);
   const PeerSpec& self = cast.peers[peer];
   paths_.reserve(cast.peers.size());
   for (const PeerSpec& other : cast.peers) {
     const Duration one_way = network_.rtt[self.region][other.region] / 2;
-    paths_.push_back(
-        {.one_way_us = static_cast<int32_t>(one_way.count()), .nats_allow = nats_allow(self.nat, other.nat)});
+    paths_.push_back({.one_way_us = static_cast<int32_t>(one_way.count()),
+                      .nats_allow = nats_allow(self.nat, other.nat),
+                      .to_site = other.site.has_value()});
   }
+}
+
+std::optional<PeerIndex> Port::colleague_at(const Address& address) const {
+  const auto peer = site_ ? peer_on_lan_at(address) : std::nullopt;
+  return peer && *peer < paths_.size() && cast_.share_a_site(peer_, *peer) ? peer : std::nullopt;
+}
+
+bool Port::leaves_site(const Address& to) const {
+  return !site_ || !(colleague_at(to) || peer_seen_at(to) == cast_.sites[*site_].front());
 }
 
 Copies Port::send(Duration now, const Address& to, size_t size) {
   Copies copies;
+  if (!leaves_site(to)) {
+    const auto colleague = colleague_at(to);
+    const auto sent = lan_.pass(now, size + kPacketHeaderBytes, {kLanRate, link_.buffer});
+    if (sent && colleague && !paths_[*colleague].cut)
+      copies.envelopes[copies.count++] = {*sent + kLanDelay, *colleague, own_address(), to};
+    return copies;
+  }
   // Even a datagram to nowhere takes its turn on the uplink.
-  const auto sent = uplink_.pass(now, size + kPacketHeaderBytes, link_.up, link_.buffer);
-  const auto receiver = peer_seen_at(to);
+  const auto sent = line_->up.pass(now, size + kPacketHeaderBytes);
+  auto receiver = peer_seen_at(to);
   if (!receiver || *receiver >= paths_.size()) return copies;
   const Address from = nat_.leave(now, *receiver, to);
+  if (paths_[*receiver].to_site) {
+    const std::vector<PeerIndex>& sharers = cast_.sites[*cast_.peers[*receiver].site];
+    receiver = sharers[static_cast<uint16_t>(to.port - plan_.port) % sharers.size()];
+  }
 
   Path& path = paths_[*receiver];
-  if (!sent || path.cut || !path.nats_allow || happens(link_.loss)) return copies;
+  if (!sent || path.cut || !path.nats_allow || line_->up.loses(*sent, random_)) return copies;
   if (path.loss.loses(*sent, network_.loss, network_.loss_burst, random_)) return copies;
 
   const Duration due = *sent + link_.access + link_.asymmetry + Duration{path.one_way_us};
@@ -40,15 +70,20 @@ Copies Port::send(Duration now, const Address& to, size_t size) {
 }
 
 std::optional<Duration> Port::receive(const Envelope& envelope, MutableBytes bytes) {
-  if (!envelope.to.has_ip_of(nat_.outside()) || happens(link_.loss)) return std::nullopt;
-  const auto passed =
-      downlink_.pass(envelope.due, bytes.size() + kPacketHeaderBytes, link_.down, link_.buffer);
+  if (site_ && envelope.is_on_lan()) return stalls_.release(envelope.due);
+  if (!envelope.to.has_ip_of(nat_.outside()) || line_->down.loses(envelope.due, random_)) return std::nullopt;
+  const auto passed = line_->down.pass(envelope.due, bytes.size() + kPacketHeaderBytes);
   if (!passed || !nat_.admits(envelope.due, envelope.from, envelope.to)) return std::nullopt;
   if (!bytes.empty() && happens(network_.corrupt)) {
     const uint64_t bit = random_.below(bytes.size() * 8);
     bytes[bit / 8] ^= static_cast<uint8_t>(1 << bit % 8);
   }
-  return *passed + link_.access;
+  return stalls_.release(*passed + link_.access);
+}
+
+void Port::set_link(Duration now, const LinkSpec& link) {
+  link_ = link;
+  line_->set(now, link);
 }
 
 void Port::cut_off(std::span<const PeerIndex> peers) {

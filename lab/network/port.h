@@ -1,21 +1,23 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "base/bytes.h"
-#include "network/drop_tail.h"
+#include "network/access_line.h"
 #include "network/nat.h"
 #include "network/path_loss.h"
+#include "network/stalls.h"
 #include "scenario/cast.h"
 
 // The link model of docs/scenarios.md. A datagram's journey has two halves, and each touches the state of one
-// peer only, so peers can be spread over threads or hosts without a lock:
+// line only, so lines can be spread over threads or hosts without a lock:
 //
 //   sender's Port::send       NAT, uplink queue, last mile, cuts, loss, the path's delay, jitter, duplicates
-//   receiver's Port::receive  loss, downlink queue, last mile, NAT, corruption
+//   receiver's Port::receive  loss, downlink queue, last mile, NAT, corruption, stalls
 //
 // Every moment is true time since the start of the run.
 namespace tidemesh::lab {
@@ -28,6 +30,8 @@ struct Envelope {
   PeerIndex receiver = 0;
   Address from;  // as the receiver will see it
   Address to;
+
+  bool is_on_lan() const { return peer_on_lan_at(to).has_value(); }
 };
 
 // What became of one datagram: no envelope if it was lost, two if it was duplicated.
@@ -42,10 +46,16 @@ struct Copies {
 // One peer's attachment to the network. It lasts through the peer's crashes, as a router would.
 class Port {
  public:
-  // The scenario and the cast must outlive it.
-  Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPlan plan = {});
+  // The scenario and the cast must outlive it. All but the first peer of a site are given that one's port,
+  // whose line they share. They must then be used on one thread, and in the order of time.
+  Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPlan plan = {},
+       const Port* first_on_line = nullptr);
 
-  // The peer offers a datagram of `size` bytes to its uplink.
+  // When a datagram that the node sends at `now` gets past its Wi-Fi. Call send() then.
+  Duration on_air_at(Duration now) const { return stalls_.release(now); }
+  // Whether a datagram to there is offered to the uplink. Otherwise the LAN has it, or the NAT drops it.
+  bool leaves_site(const Address& to) const;
+  // The peer offers a datagram of `size` bytes to the network.
   Copies send(Duration now, const Address& to, size_t size);
   // When the datagram reaches the peer's socket, or nothing if it never does. Call it in the order of `due`,
   // at about that time. It may flip a bit of `bytes`.
@@ -58,13 +68,15 @@ class Port {
   }
   void expect_to_receive(PeerIndex from) const { nat_.expect(from); }
 
-  void set_link(const LinkSpec& link) { link_ = link; }
+  void set_link(Duration now, const LinkSpec& link);
   void move(Place place) { nat_.move(place); }
   // From now on, all that is sent to these peers is lost, and only that.
   void cut_off(std::span<const PeerIndex> peers);
 
   const LinkSpec& link() const { return link_; }
   const Address& outside() const { return nat_.outside(); }
+  // Where its node believes that it is.
+  Address own_address() const { return site_ ? plan_.on_lan(peer_) : plan_.inside(peer_); }
 
  private:
   struct Path {
@@ -72,17 +84,24 @@ class Port {
     int32_t one_way_us = 0;  // between the regions' cores
     bool nats_allow = true;
     bool cut = false;
+    bool to_site = false;
   };
 
+  std::optional<PeerIndex> colleague_at(const Address& address) const;
   bool happens(double probability) { return probability > 0 && random_.chance(probability); }
   Duration draw_jitter();
 
   const NetworkSpec& network_;
+  const Cast& cast_;
+  PeerIndex peer_;
+  std::optional<SiteIndex> site_;
+  AddressPlan plan_;
   LinkSpec link_;
   Random random_;
   NatBox nat_;
-  DropTail uplink_;
-  DropTail downlink_;
+  std::shared_ptr<AccessLine> line_;
+  DropTail lan_;
+  Stalls stalls_;
   std::vector<Path> paths_;  // by receiver
 };
 

@@ -22,7 +22,7 @@ void Stranger::set_rate(Duration now, double datagrams_per_second) {
 }
 
 void Stranger::overhear(const Envelope& envelope, ByteView bytes) {
-  if (per_second_ <= 0 || bytes.empty()) return;
+  if (per_second_ <= 0 || bytes.empty() || envelope.is_on_lan()) return;
   Overheard& slot = overheard_.size() < kMaxOverheard ? overheard_.emplace_back()
                                                       : overheard_[random_.below(kMaxOverheard)];
   slot.envelope = envelope;

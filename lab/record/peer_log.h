@@ -76,11 +76,12 @@ struct WatchChange {
 };
 
 // The last mile in force from `at`, and the cap that the node has been told, or will be when it next starts.
-// Record one whenever a `set` or its undoing touches the peer. Before the first, the cast's values hold.
+// Record one whenever a `set`, a `bulk` or its undoing touches the peer. Before the first, the cast's values
+// hold.
 struct LinkChange {
   Duration at{};
   LinkSpec link;
-  Rate told_cap;
+  std::optional<Rate> told_cap;
 };
 
 // The node's own totals since its run began: the only thing here that is taken on its word. Sample about
@@ -127,7 +128,8 @@ struct PeerLog {
   std::vector<SentFrame> sent;     // video and speech
   std::deque<PlayedFrame> played;  // tens of millions in all, so it must grow without copying
   std::vector<MissedRange> missed;
-  OfferedBytes offered;
+  OfferedBytes offered;  // but for those that stay in its site
+  OfferedBytes inbound;  // for a peer in a site: what was offered to the downlink for it
   std::vector<CounterSample> counters;
   std::vector<ProcessSample> process;
 };

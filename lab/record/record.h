@@ -11,10 +11,13 @@
 namespace tidemesh::lab {
 
 // In the order of Action's alternatives, so `FaultKind(action.index())` converts.
-enum class FaultKind : uint8_t { crash, leave, pause, cut, set, move, step_clock, flood, cheat };
+enum class FaultKind : uint8_t { crash, leave, pause, cut, set, move, step_clock, flood, bulk, cheat };
 
 // The word after `do =`.
 std::string_view name_of(FaultKind kind);
+
+// Whether it falls on all the peers of a site, if on one.
+inline bool hits_whole_line(FaultKind kind) { return kind == FaultKind::set || kind == FaultKind::bulk; }
 
 // One firing of a scenario's event, as it fell on actual peers.
 struct Fault {

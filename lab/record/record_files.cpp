@@ -11,7 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
 static_assert(sizeof(PlayedFrame) == 24 && std::has_unique_object_representations_v<PlayedFrame>,
               "played frames are written as they lie in memory");
 
@@ -90,6 +90,15 @@ void check_shape(const Record& record) {
   for (const PeerSpec& peer : record.cast.peers) {
     require(peer.region < regions && peer.group < scenario.groups.size(),
             "a peer's region or group is unknown");
+  }
+  for (PeerIndex peer = 0; peer < record.peers.size(); ++peer) {
+    const auto site = record.cast.peers[peer].site;
+    require(!site ||
+                (*site < record.cast.sites.size() && std::ranges::count(record.cast.sites[*site], peer) == 1),
+            "a peer is not in its site");
+  }
+  for (const std::vector<PeerIndex>& site : record.cast.sites) {
+    require(!site.empty() && std::ranges::max(site) < record.peers.size(), "a site names an unknown peer");
   }
   for (const Camera& camera : record.cast.cameras) {
     require(camera.peer < record.peers.size() && !camera.trace->frames.empty(),

@@ -67,6 +67,8 @@ namespace tidemesh::lab {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Nat, {{Nat::none, "none"}, {Nat::cone, "cone"}, {Nat::symmetric, "symmetric"}})
 
+NLOHMANN_JSON_SERIALIZE_ENUM(Cap, {{Cap::line, "line"}, {Cap::none, "none"}, {Cap::fixed, "fixed"}})
+
 inline void to_json(nlohmann::json& out, FaultKind kind) { out = name_of(kind); }
 inline void from_json(const nlohmann::json& in, FaultKind& kind) {
   for (size_t i = 0; i < std::variant_size_v<Action>; ++i) {
@@ -83,13 +85,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Expectation, from, to, at_least, at_most)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Scenario, file, name, seed, duration, warmup, deadline, network, groups,
                                    expectations)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkSpec, up, down, access, asymmetry, buffer, loss)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkSpec, up, down, access, asymmetry, buffer, loss, loss_burst,
+                                   burst_bytes, mtu, bulk_up, bulk_down)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockSpec, offset, drift_ppm)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerSpec, name, group, region, link, nat, clock, door, camera)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerSpec, name, group, region, link, nat, clock, door, camera, cap,
+                                   fixed_cap, site, stall, stall_every, hiccup)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TraceFrame, bytes, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trace, name, frames)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Camera, peer, rates, fps, trace, talking)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cast, peers, cameras)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cast, peers, cameras, sites)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Span, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, kind, span, who, from, one_way)
@@ -107,6 +111,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLinks, clock_uncertainty, delay, received
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLog, name, usage, links)
 // Played frames are too many for JSON, and have a file of their own.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerLog, runs, cameras, watches, links, targets, sent, missed, offered,
-                                   counters, process)
+                                   inbound, counters, process)
 
 }  // namespace tidemesh::lab

@@ -34,7 +34,8 @@ Crew::Crew(Record& record, std::vector<PeerIndex> peers, const TrueClock& clock,
       network_(network),
       fleet_(fleet),
       node_flags_(node_flags),
-      users_(record.scenario, record.cast, peers_, fleet, clock) {}
+      users_(record.scenario, record.cast, peers_, fleet, clock),
+      hiccups_(record.scenario, record.cast, peers_) {}
 
 void Crew::perform(const Cue& cue, Duration at) {
   const auto* start = get_if<cue::Start>(&cue.what);
@@ -55,6 +56,7 @@ void Crew::signal(PeerIndex peer, const Cue::What& what) {
   if (holds_alternative<cue::Kill>(what) || holds_alternative<cue::Quit>(what)) {
     sample(peer);
     fleet_.signal(peer, holds_alternative<cue::Kill>(what) ? SIGKILL : SIGTERM);
+    if (awake_.contains(peer)) fleet_.signal(peer, SIGCONT);  // it may be in a hiccup
     waiting_.erase(peer);
     awake_.erase(peer);
   } else if (holds_alternative<cue::Freeze>(what)) {
@@ -127,7 +129,7 @@ void Crew::collect() {
     PeerLog notes;
     users_.with(peer, [&](User& user) { notes = user.take_notes(); });
     append_notes(notes, log);  // while the user goes on, since fresh memory can take milliseconds
-    network_.copy_offered(peer, before - kOfferedSettlesIn, log.offered);
+    network_.copy_offered(peer, before - kOfferedSettlesIn, log);
     // Each has its own turn, so that the asking is no burst of load.
     const Duration turn = kSampleEvery * peer / static_cast<int64_t>(record_.peers.size());
     if ((before + turn) / kSampleEvery != (now + turn) / kSampleEvery) sample(peer);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "fleet/switch.h"
+#include "run/hiccups.h"
 #include "run/users.h"
 
 namespace tidemesh::lab {
@@ -22,6 +23,8 @@ class Crew {
   std::vector<Fact> take_news() { return users_.take_news(); }
   // Starts the nodes whose invitations have come.
   Result<> launch_waiting();
+  Duration next_hiccup() const { return hiccups_.next_at(); }
+  void hiccup() { hiccups_.tend(clock_.now(), fleet_, awake_); }
 
   // Brings the peers' logs up to date.
   void collect();
@@ -56,6 +59,7 @@ class Crew {
   Fleet& fleet_;
   std::vector<std::string> node_flags_;
   Users users_;
+  Hiccups hiccups_;
 
   std::map<PeerIndex, Waiting> waiting_;
   std::set<PeerIndex> awake_;

@@ -75,12 +75,14 @@ class Production {
     for (const Fact& fact : crew_->take_news()) share(fact);
     if (hosts_) std::ranges::for_each(hosts_->exchange(), std::bind_front(&Production::learn, this));
     direct(now);
+    crew_->hiccup();
     if (const Result<> launched = crew_->launch_waiting(); !launched) return launched;
     if (now >= collected_at_ + kCollectEvery) collect(now);
     if (!record_.deaths.empty() && !crew_->has_a_meeting()) return fail("{}", record_.deaths.front());
 
-    std::this_thread::sleep_for(
-        std::clamp<Duration>(std::min(director_.next_at(), now + kTurn) - clock_.now(), kTurn / 10, kTurn));
+    std::this_thread::sleep_for(std::clamp<Duration>(
+        std::min({director_.next_at(), crew_->next_hiccup(), now + kTurn}) - clock_.now(), kTurn / 10,
+        kTurn));
     return Interrupts::check();
   }
 

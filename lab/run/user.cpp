@@ -15,7 +15,7 @@ User::User(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerClock
       clock_(std::move(clock)),
       socket_(std::move(socket)),
       desk_(desk),
-      cap_(cast.peers[peer].link.up) {
+      cap_(cast.peers[peer].first_cap()) {
   if (const auto camera = cast.peers[peer].camera) performer_.emplace(cast.cameras[*camera], scenario.seed);
 }
 
@@ -30,7 +30,7 @@ void User::apply(const Cue::What& cue) {
     renew_watch();
   } else if (const auto* link = get_if<cue::Link>(&cue); link && link->told_cap != cap_) {
     cap_ = link->told_cap;
-    send(api::SetCap{Rate::from_kbps(std::floor(cap_.kbps()))});
+    tell_cap();
   }
 }
 
@@ -82,10 +82,14 @@ void User::send(const api::Request& request) {
 void User::greet(const api::Welcome& welcome) {
   welcome_ = welcome;
   desk_.news.push_back(fact::Identity{peer_, welcome.id});
-  send(api::SetCap{Rate::from_kbps(std::floor(cap_.kbps()))});  // in case it changed during the start
+  tell_cap();  // in case it changed during the start
   renew_watch();
   if (filming_) switch_camera();
   if (invitation_wanted_) ask_for_invitation();
+}
+
+void User::tell_cap() {
+  if (cap_) send(api::SetCap{Rate::from_kbps(std::floor(cap_->kbps()))});
 }
 
 void User::switch_camera() {
@@ -135,7 +139,7 @@ void User::note(const api::Notice& notice, Duration since) {
     if (refused->request == api::type_of(api::Publish{})) settle_oldest(std::nullopt);
   } else if (const auto* target = get_if<TargetRate>(&notice); target && filming_) {
     notes_.targets.push_back({now, target->rate});
-    performer_->set_target(target->rate);
+    performer_->set_target(now, target->rate);
   } else if (const auto* status = get_if<Status>(&notice)) {
     notes_.counters.push_back({now, status->counters});
     last_status_ = *status;

@@ -52,6 +52,7 @@ class User {
  private:
   void send(const api::Request& request);
   void greet(const api::Welcome& welcome);
+  void tell_cap();
   void switch_camera();
   void publish(const CapturedFrame& frame);
   void settle_oldest(std::optional<FrameNumber> number);
@@ -67,7 +68,7 @@ class User {
 
   bool filming_ = false;
   bool invitation_wanted_ = false;
-  Rate cap_;
+  std::optional<Rate> cap_;
   cue::Watching watching_;
 
   std::optional<Duration> dial_at_;

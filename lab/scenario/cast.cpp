@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <span>
 
 #include "scenario/selector.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr uint32_t kDoors = 3;
 constexpr Duration kDoorGap = 50ms;
 constexpr Range kUsualStartSeconds{0.25, 5};
+// Real lines have dice of their own, so that a scenario without them draws the cast that it always did.
+constexpr uint64_t kRealLineDraws = 0x6c696e65;
 
 // The numbers 0 to count - 1 in a random order. std::shuffle's order differs between standard libraries.
 std::vector<uint32_t> permutation(size_t count, Random& random) {
@@ -87,6 +90,43 @@ void add_peers(const Scenario& scenario, Cast& cast, Random& random) {
   }
 }
 
+void draw_real_line(const Group& group, PeerSpec& peer, Random& random) {
+  peer.link.loss_burst = draw(group.loss_burst, random);
+  peer.link.burst_bytes = 1000 * draw(group.burst_kb, random);
+  peer.link.mtu = static_cast<uint32_t>(draw(group.mtu, random));
+  peer.cap = group.cap;
+  peer.fixed_cap = Rate::from_kbps(draw(group.cap_kbps, random));
+  peer.stall = from_ms(draw(group.stall_ms, random));
+  peer.stall_every = from_seconds(draw(group.stall_every_s, random));
+  peer.hiccup = from_ms(draw(group.hiccup_ms, random));
+}
+
+// Each site has the line that its first peer drew.
+void add_sites(Range size, std::span<const PeerIndex> peers, Cast& cast, Random& random) {
+  while (!peers.empty()) {
+    const auto drawn = static_cast<size_t>(draw({std::floor(size.low), std::floor(size.high) + 1}, random));
+    const auto site = peers.first(std::min(drawn, peers.size()));
+    peers = peers.subspan(site.size());
+    if (site.size() == 1) continue;
+    for (const PeerIndex peer : site) {
+      cast.peers[peer].site = static_cast<SiteIndex>(cast.sites.size());
+      cast.peers[peer].link = cast.peers[site.front()].link;
+    }
+    cast.sites.emplace_back(site.begin(), site.end());
+  }
+}
+
+void add_real_lines(const Scenario& scenario, Cast& cast, Random& random) {
+  std::map<std::pair<GroupIndex, RegionIndex>, std::vector<PeerIndex>> colleagues;
+  for (PeerIndex index = 0; index < cast.peers.size(); ++index) {
+    PeerSpec& peer = cast.peers[index];
+    draw_real_line(scenario.groups[peer.group], peer, random);
+    if (!peer.door) colleagues[{peer.group, peer.region}].push_back(index);
+  }
+  for (const auto& [where, peers] : colleagues)
+    add_sites(scenario.groups[where.first].site, peers, cast, random);
+}
+
 Camera draw_camera(const CameraSpec& spec, PeerIndex peer, Random& random) {
   const Rate max = Rate::from_kbps(draw(spec.max_kbps, random));
   Camera camera{.peer = peer,
@@ -100,7 +140,7 @@ Camera draw_camera(const CameraSpec& spec, PeerIndex peer, Random& random) {
 }
 
 // False if the selector matches nobody.
-bool add_cameras(const CameraSpec& spec, Cast& cast, Random& random) {
+bool add_cameras(const CameraSpec& spec, Cast& cast, Random& random, Random& habits) {
   std::vector<PeerIndex> not_sources;
   for (PeerIndex peer = 0; peer < cast.peers.size(); ++peer) {
     if (!cast.peers[peer].camera) not_sources.push_back(peer);
@@ -109,7 +149,10 @@ bool add_cameras(const CameraSpec& spec, Cast& cast, Random& random) {
   const std::vector<uint32_t> turn_to_talk = permutation(chosen.size(), random);
   for (size_t i = 0; i < chosen.size(); ++i) {
     cast.peers[chosen[i]].camera = static_cast<CameraIndex>(cast.cameras.size());
-    cast.cameras.emplace_back(draw_camera(spec, chosen[i], random)).talking = turn_to_talk[i] < spec.talking;
+    Camera& camera = cast.cameras.emplace_back(draw_camera(spec, chosen[i], random));
+    camera.talking = turn_to_talk[i] < spec.talking;
+    camera.lag = from_ms(draw(spec.lag_ms, habits));
+    camera.overshoot = draw(spec.overshoot, habits);
   }
   return !chosen.empty();
 }
@@ -135,8 +178,10 @@ Result<Cast> draw_cast(const Scenario& scenario) {
   Random random{scenario.seed};
   Cast cast;
   add_peers(scenario, cast, random);
+  Random real_lines{scenario.seed ^ kRealLineDraws};
+  add_real_lines(scenario, cast, real_lines);
   for (size_t i = 0; i < scenario.cameras.size(); ++i) {
-    if (!add_cameras(scenario.cameras[i], cast, random)) {
+    if (!add_cameras(scenario.cameras[i], cast, random, real_lines)) {
       return fail("{}: camera[{}].who: matches nobody who is not a source already", scenario.file, i + 1);
     }
   }

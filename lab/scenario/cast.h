@@ -11,19 +11,31 @@
 namespace tidemesh::lab {
 
 using CameraIndex = uint32_t;  // into Cast::cameras
+using SiteIndex = uint32_t;    // into Cast::sites
 
 inline constexpr size_t kSpeechFrameBytes = 80;
 inline constexpr Duration kSpeechInterval = 20ms;
 
-// A peer's last mile.
+// A peer's last mile, or the one that the peers of a site share.
 struct LinkSpec {
-  Rate up;  // also the cap that the node is told
+  Rate up;
   Rate down;
   Duration access{};     // one way
   Duration asymmetry{};  // added on the way out only
   Duration buffer{};     // of the queue in each direction
   double loss = 0;
+  double loss_burst = 1;
+  double burst_bytes = 0;  // the depth of the token bucket in each direction
+  uint32_t mtu = 1500;
+  uint32_t bulk_up = 0;  // how many file transfers share it
+  uint32_t bulk_down = 0;
+
+  bool has_bulk() const { return bulk_up + bulk_down > 0; }
 };
+
+// The LAN of a site.
+inline constexpr Rate kLanRate = Rate::from_kbps(1e6);
+inline constexpr Duration kLanDelay = 300us;
 
 // How wrong a peer's clocks are: they read `offset + t * (1 + drift_ppm / 1e6)` at t into the run.
 struct ClockSpec {
@@ -43,6 +55,17 @@ struct PeerSpec {
   std::optional<uint32_t> watch;  // how many cameras; none means all
   Duration rewatch{};             // zero: never
   std::optional<CameraIndex> camera;
+  Cap cap = Cap::line;
+  Rate fixed_cap;
+  std::optional<SiteIndex> site;  // nothing if it has its line to itself
+  Duration stall{};               // the longest
+  Duration stall_every = 5s;
+  Duration hiccup{};  // the longest
+
+  // What its node is told when it starts.
+  std::optional<Rate> first_cap() const {
+    return cap == Cap::none ? std::nullopt : std::optional{cap == Cap::line ? link.up : fixed_cap};
+  }
 };
 
 struct Camera {
@@ -55,6 +78,8 @@ struct Camera {
   Duration start{};  // as the scenario says, even if its peer starts later
   Duration stop{};
   uint32_t rank = 0;  // in popularity, from 0: its Zipf weight is 1 / (rank + 1)
+  Duration lag{};     // before its encoder takes up a new target
+  double overshoot = 1;
 };
 
 struct Cast {
@@ -63,6 +88,19 @@ struct Cast {
   // The first three peers of the first group, or all of it if it is smaller. Peer 0 starts at time zero and
   // founds the meeting; the other doors follow 50 ms apart, and nobody else starts before 250 ms.
   std::vector<PeerIndex> doors;
+  // The peers of each, in order: two or more.
+  std::vector<std::vector<PeerIndex>> sites;
+
+  // Those who share the peer's line, itself among them. A line is known by the first of these.
+  std::vector<PeerIndex> on_line_of(PeerIndex peer) const {
+    return peers[peer].site ? sites[*peers[peer].site] : std::vector{peer};
+  }
+  PeerIndex first_on_line_of(PeerIndex peer) const {
+    return peers[peer].site ? sites[*peers[peer].site].front() : peer;
+  }
+  bool share_a_site(PeerIndex a, PeerIndex b) const {
+    return peers[a].site && peers[a].site == peers[b].site;
+  }
 };
 
 // Fails if a camera's or an event's selector matches nobody.

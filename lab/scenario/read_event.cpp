@@ -9,7 +9,7 @@ constexpr size_t kMaxRepeats = 100'000;
 
 // In the order of Action's alternatives.
 const std::vector<std::string> kActionNames{"crash", "leave",      "pause", "cut",  "set",
-                                            "move",  "step_clock", "flood", "cheat"};
+                                            "move",  "step_clock", "flood", "bulk", "cheat"};
 
 std::vector<uint32_t> read_indexes(Fields& fields, std::string_view key,
                                    const std::vector<std::string>& known) {
@@ -52,6 +52,10 @@ Action read_action(Fields& fields, const Scenario& scenario) {
   if (name == "cut") return read_cut(fields, scenario);
   if (name == "set") return read_set(fields);
   if (name == "move") return Move{};
+  if (name == "bulk") {
+    fields.require({"direction"});
+    return Bulk{fields.choice("direction", {"up", "down"}) == 0};
+  }
   if (name == "step_clock") {
     fields.require({"by_ms"});
     return StepClock{fields.range("by_ms", kClockError).value_or(Range{})};

@@ -10,6 +10,8 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr Limits kCameraRate{1, 100'000};  // kbit/s
+// Behind a symmetric NAT, each needs two of a real run's ports.
+constexpr Limits kSiteSize{1, 60};
 
 // clang-format off
 constexpr std::string_view kFigures[] = {
@@ -17,7 +19,7 @@ constexpr std::string_view kFigures[] = {
     "watchable", "freeze_ms", "delay_p50_ms", "delay_p99_ms", "worst_receiver_p99_ms", "excess_p99_ms",
     "upload_per_useful", "useless_share", "recovery_s", "settle_s", "join_s", "wrong_frames",
     "misordered_frames", "late_frames", "unreported_misses", "cap_breaches", "cores_per_peer", "max_cores",
-    "max_rss_mb", "lab_lag_ms"};
+    "max_rss_mb", "lab_lag_ms", "site_copies"};
 // clang-format on
 
 std::vector<double> read_region_weights(Fields& group, const std::vector<std::string>& regions) {
@@ -34,6 +36,25 @@ std::optional<Range> read_watch(Fields& fields) {
   if (!fields.has_text("watch")) return fields.range("watch", {0, kPeerCount.max});
   fields.choice("watch", {"all"});
   return std::nullopt;
+}
+
+void read_real_line(Fields& fields, Group& group) {
+  if (fields.has_text("cap")) {
+    group.cap = static_cast<Cap>(fields.choice("cap", {"line", "none"}).value_or(0));
+  } else if (const auto kbps = fields.range("cap", kLinkRate)) {
+    group.cap = Cap::fixed;
+    group.cap_kbps = *kbps;
+  }
+  const auto read = [&](std::string_view key, Limits limits, Range& value) {
+    value = fields.range(key, limits).value_or(value);
+  };
+  read("loss_burst", {1, 1e6}, group.loss_burst);
+  read("site", kSiteSize, group.site);
+  read("burst_kb", {0, 1e6}, group.burst_kb);
+  read("mtu", {68, UINT16_MAX}, group.mtu);
+  read("stall_ms", kDelay, group.stall_ms);
+  read("stall_every_s", {0.1, kPeriod.max}, group.stall_every_s);
+  read("hiccup_ms", {0, 1000}, group.hiccup_ms);
 }
 
 Group read_group(Fields fields, const Scenario& scenario) {
@@ -56,6 +77,7 @@ Group read_group(Fields fields, const Scenario& scenario) {
               .rewatch_s = or_zero("rewatch_s", kMoment),
               .start_s = or_zero("start_s", {0, to_seconds(scenario.duration)})};
   group.buffer_ms = fields.range("buffer_ms", kDelay).value_or(group.buffer_ms);
+  read_real_line(fields, group);
   if (std::ranges::count(scenario.groups, group.name, &Group::name) > 0)
     fields.reject("name", "is used twice");
   fields.finish();
@@ -76,6 +98,8 @@ CameraSpec read_camera(Fields fields, const Scenario& scenario, const std::files
   camera.start_s = fields.range("start_s", {0, end_s}).value_or(camera.start_s);
   camera.stop_s = fields.range("stop_s", kMoment).value_or(Range{end_s, end_s});
   if (camera.stop_s.low <= camera.start_s.high) fields.reject("stop_s", "must be after start_s");
+  camera.lag_ms = fields.range("lag_ms", {0, 60'000}).value_or(camera.lag_ms);
+  camera.overshoot = fields.range("overshoot", {0.1, 10}).value_or(camera.overshoot);
 
   const double fps = std::midpoint(camera.fps.low, camera.fps.high);
   const auto traces = find_traces(fields.text("trace").value_or("mixed"), folder, fps);

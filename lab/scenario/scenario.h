@@ -38,6 +38,9 @@ struct NetworkSpec {
   double corrupt = 0;
 };
 
+// What a node is told of its upload: its line's rate, nothing, or a number.
+enum class Cap : uint8_t { line, none, fixed };
+
 struct Group {
   std::string name;
   uint32_t count = 0;
@@ -54,6 +57,15 @@ struct Group {
   std::optional<Range> watch;  // how many cameras; none means all
   Range rewatch_s;
   Range start_s;
+  Range loss_burst{1, 1};
+  Cap cap = Cap::line;
+  Range cap_kbps;  // if it is fixed
+  Range site{1, 1};
+  Range burst_kb;
+  Range mtu{1500, 1500};
+  Range stall_ms;
+  Range stall_every_s{5, 5};
+  Range hiccup_ms;
 };
 
 enum class Role : uint8_t { any, source, relay, invite };
@@ -77,6 +89,8 @@ struct CameraSpec {
   uint32_t talking = 0;
   Range start_s{5, 5};
   Range stop_s;
+  Range lag_ms;
+  Range overshoot{1, 1};
 };
 
 enum class Disk : uint8_t { keep, empty, old };
@@ -114,7 +128,11 @@ inline const std::vector<std::string> kWaysToCheat{
 struct TurnCheat {
   std::string how;  // one of those
 };
-using Action = std::variant<Crash, Leave, Pause, Cut, SetLink, Move, StepClock, Flood, TurnCheat>;
+// Somebody's file transfer, on the line of each peer that it hits.
+struct Bulk {
+  bool up = true;
+};
+using Action = std::variant<Crash, Leave, Pause, Cut, SetLink, Move, StepClock, Flood, Bulk, TurnCheat>;
 
 // The word after `do =`.
 std::string_view name_of(const Action& action);

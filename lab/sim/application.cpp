@@ -16,7 +16,6 @@ Application::Application(const Scenario& scenario, const Cast& cast, PeerIndex p
   const EncoderHabits encoder =
       options.odd_encoders.contains(*camera) ? options.odd_encoders.at(*camera) : options.encoder;
   performer_.emplace(cast.cameras[*camera], scenario.seed, encoder);
-  encoder_lag_ = encoder.lag;
 }
 
 void Application::watch(Duration now, Watch watch) { ask({now, std::move(watch)}); }
@@ -27,7 +26,6 @@ void Application::set_camera(Duration now, bool on) {
   ask({now, CameraSwitch{on}});
   if (!on) return performer_->stop();
   performer_->start(now);
-  coming_targets_.clear();
   log_.targets.push_back({now, performer_->camera().rates.min});
 }
 
@@ -67,7 +65,7 @@ void Application::take_events(Duration now, Node& node) {
       log_.missed.push_back({now, missed->stream, missed->first, missed->last});
     } else if (const auto* target = get_if<TargetRate>(&*event); target && performer_) {
       log_.targets.push_back({now, target->rate});
-      coming_targets_.emplace_back(now + encoder_lag_, target->rate);
+      performer_->set_target(now, target->rate);
     }
   }
 }
@@ -79,10 +77,6 @@ void Application::ask(Request request) {
 
 void Application::capture_until(Duration now) {
   while (performer_ && performer_->next_at() <= now) {
-    for (; !coming_targets_.empty() && coming_targets_.front().first <= performer_->next_at();
-         coming_targets_.pop_front()) {
-      performer_->set_target(coming_targets_.front().second);
-    }
     std::optional<CapturedFrame> frame = performer_->capture();
     if (frame && requests_.size() < kMaxWaitingFrames) requests_.push_back({frame->at, std::move(*frame)});
   }

@@ -52,8 +52,6 @@ class Application {
   PeerLog& log_;
   std::optional<Performer> performer_;
   std::deque<Request> requests_;
-  Duration encoder_lag_{};
-  std::deque<std::pair<Duration, Rate>> coming_targets_;  // and when the encoder takes them up
 };
 
 }  // namespace tidemesh::lab

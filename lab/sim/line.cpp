@@ -14,14 +14,27 @@ constexpr int kSerialCountBits = 44;
 
 }  // namespace
 
-Line::Line(const Scenario& scenario, const Cast& cast, PeerIndex peer, std::span<Inbox> inboxes)
-    : port_(scenario, cast, peer),
+Line::Line(const Scenario& scenario, const Cast& cast, PeerIndex peer, Network& network, PeerLog& log)
+    : port_(
+          scenario, cast, peer, {},
+          cast.first_on_line_of(peer) == peer ? nullptr : &network.lines[cast.first_on_line_of(peer)]->port_),
       stranger_(scenario.seed, peer),
-      inboxes_(inboxes),
-      inbox_(inboxes[peer]),
-      next_serial_(uint64_t{peer} << kSerialCountBits) {}
+      inboxes_(network.inboxes),
+      lines_(network.lines),
+      log_(log),
+      in_site_(cast.peers[peer].site),
+      inbox_(network.inboxes[peer]),
+      next_serial_(uint64_t{peer} << kSerialCountBits) {
+  lines_[peer] = this;
+}
 
-void Line::send(Duration now, PacketPtr packet) {
+void Line::send(Duration now, Duration at, PacketPtr packet) {
+  const Duration on_air = port_.on_air_at(at);
+  if (on_air == now && held_.empty()) return put_on_air(now, std::move(packet));
+  held_.push_back({on_air, std::move(packet)});
+}
+
+void Line::put_on_air(Duration now, PacketPtr packet) {
   const Copies copies = port_.send(now, packet->datagram.to, packet->datagram.size);
   if (copies.count == 2) {
     PacketPtr twin = make_packet();
@@ -57,19 +70,39 @@ void Line::collect(Duration end, Node* node) {
 void Line::post(Duration now, const Envelope& envelope, PacketPtr packet) {
   packet->serial = next_serial_++;
   packet->envelope = envelope;
+  // The peers of a site take their turns together, on one thread.
+  if (in_site_ && envelope.is_on_lan()) return lines_[envelope.receiver]->admit(std::move(packet));
   packet->envelope.due = std::max(envelope.due, now + kLeastDelay);
   inboxes_[envelope.receiver].post(std::move(packet));
 }
 
-Duration Line::next_due() const {
+Duration Line::next_inbound() const {
   const Duration due = std::min(inbox_.next_due(), stranger_.next_due());
   return due == Duration::max() ? due : due + port_.link().access;
 }
 
-void Line::admit_next(bool listening) {
+void Line::step() {
+  if (!held_.empty() && next_held() <= next_inbound()) {
+    Arrival next = std::move(held_.front());
+    held_.pop_front();
+    return put_on_air(next.at, std::move(next.packet));
+  }
   PacketPtr packet = next_from_outside();
+  if (in_site_) log_.inbound.add(packet->envelope.due, packet->datagram.size + kPacketHeaderBytes);
+  admit(std::move(packet));
+}
+
+void Line::admit(PacketPtr packet) {
   const auto at = port_.receive(packet->envelope, packet->bytes());
-  if (at && listening && socket_.size() < kSocketDatagrams) socket_.push_back({*at, std::move(packet)});
+  if (!at || !listening_ || socket_.size() >= kSocketDatagrams) return;
+  // Only what comes over a LAN can pass what waits in the downlink.
+  if (!in_site_) return socket_.push_back({*at, std::move(packet)});
+  socket_.insert(std::ranges::upper_bound(socket_, *at, {}, &Arrival::at), {*at, std::move(packet)});
+}
+
+void Line::close_socket() {
+  listening_ = false;
+  socket_.clear();
 }
 
 PacketPtr Line::next_from_outside() {

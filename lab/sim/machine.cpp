@@ -25,31 +25,36 @@ Seed draw_seed(Random& random) {
 }
 
 Machine::Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, const SimOptions& options,
-                 std::span<Inbox> inboxes, PeerLog& log)
+                 Line::Network& network, PeerLog& log)
     : spec_(cast.peers[peer]),
       peer_(peer),
       options_(options),
       log_(log),
       clock_(spec_.clock),
       random_(scramble(scenario.seed ^ kMachineDraws) + peer),
-      line_(scenario, cast, peer, inboxes),
+      line_(scenario, cast, peer, network, log),
       application_(scenario, cast, peer, log, options) {}
 
-void Machine::run_until(Duration end) {
-  prefetch(*this);
-  if (process_) process_->node.expect_turn();
-  line_.collect(end, process_ ? &process_->node : nullptr);
+void Machine::run_until(std::span<Machine* const> machines, Duration end) {
+  for (Machine* machine : machines) {
+    prefetch(*machine);
+    Node* node = machine->process_ ? &machine->process_->node : nullptr;
+    if (node) node->expect_turn();
+    machine->line_.collect(end, node);
+  }
   for (;;) {
-    const Duration wake_at = next_wake();
-    const Duration due = line_.next_due();
-    if (std::min(wake_at, due) >= end) return;
-    if (due <= wake_at) {
-      line_.admit_next(process_.has_value());
-    } else {
-      wake(wake_at);
+    Machine* next = nullptr;
+    Duration next_at = end;
+    for (Machine* machine : machines) {
+      if (const Duration at = machine->next_step(); at < next_at)
+        std::tie(next, next_at) = std::pair{machine, at};
     }
+    if (!next) return;
+    next->step(next_at);
   }
 }
+
+void Machine::step(Duration now) { line_.next_due() == now ? line_.step() : wake(now); }
 
 Duration Machine::next_wake() const {
   if (!process_ || process_->frozen) return Duration::max();
@@ -99,9 +104,10 @@ void Machine::set_timer(Duration now, size_t received) {
 }
 
 Duration Machine::draw_hiccup(Duration now) {
-  if (options_.hiccup == 0s || now < next_hiccup_) return {};
+  const Duration longest = std::max(options_.hiccup, spec_.hiccup);
+  if (longest == 0s || now < next_hiccup_) return {};
   next_hiccup_ = now + from_seconds(random_.between(0, 2));
-  return from_ms(random_.unit() * to_ms(options_.hiccup));
+  return from_ms(random_.unit() * to_ms(longest));
 }
 
 // From the start of a turn until the daemon can take another.
@@ -119,11 +125,12 @@ size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
     return node.poll_transmit(reading, out) || (cheat && cheat->poll_transmit(reading, out));
   };
   for (PacketPtr packet = make_packet(); poll(packet->datagram); packet = make_packet()) {
-    if (!cheat) log_.offered.add(sent_at, packet->datagram.packet_bytes());
+    if (!cheat && line_.port().leaves_site(packet->datagram.to))
+      log_.offered.add(sent_at, packet->datagram.packet_bytes());
     line_.expect_to_send(packet->datagram.to);
     outgoing_.push_back(std::move(packet));
   }
-  for (PacketPtr& packet : outgoing_) line_.send(sent_at, std::move(packet));
+  for (PacketPtr& packet : outgoing_) line_.send(now, sent_at, std::move(packet));
   const size_t sent = outgoing_.size();
   outgoing_.clear();
   if (sent > 0) node.report_send_delay(sent_at - now);
@@ -151,12 +158,13 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
                               .entropy = draw_seed(random_),
                               .invitation = disk_.invitation,
                               .name = spec_.name,
-                              .cap = options_.caps_told ? std::optional{start.cap} : std::nullopt,
-                              .local_addresses = {AddressPlan{}.inside(peer_)},
+                              .cap = start.cap,
+                              .local_addresses = {line_.port().own_address()},
                               .delivery = options_.design,
                               .tuning = options_.tuning},
                    clock_.reading(now));
   awake_from_ = now;
+  line_.open_socket();
 }
 
 void Machine::kill(Duration now) {
@@ -189,12 +197,11 @@ void Machine::set_frozen(Duration now, bool frozen) {
 }
 
 void Machine::set_link(Duration now, const cue::Link& link) {
-  line_.port().set_link(link.link);
+  line_.port().set_link(now, link.link);
   // A last mile that shrinks makes datagrams on it due in the past.
   awake_from_ = std::max(awake_from_, now);
-  if (!options_.caps_told) return;
   if (process_ && !process_->leaving && std::exchange(process_->cap, link.told_cap) != link.told_cap) {
-    application_.set_cap(now, link.told_cap);
+    application_.set_cap(now, *link.told_cap);
   }
 }
 

@@ -11,14 +11,15 @@
 namespace tidemesh::lab {
 
 // One peer's computer: a clock, a disk, a line, and the daemon's loop around a Node while one is running.
-// While windows run it touches nothing of any other machine but their inboxes.
+// While windows run it touches nothing of any machine on another line but their inboxes.
 class Machine {
  public:
   Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, const SimOptions& options,
-          std::span<Inbox> inboxes, PeerLog& log);
+          Line::Network& network, PeerLog& log);
 
-  // Does all that happens before `end`. Every packet that could arrive by then must have been posted.
-  void run_until(Duration end);
+  // Does all that happens before `end` on the machines of one line. Every packet that could arrive by then
+  // must have been posted.
+  static void run_until(std::span<Machine* const> machines, Duration end);
   // Samples the node's counters, and lets it save its state if that is due.
   void keep_books(Duration now);
 
@@ -57,6 +58,8 @@ class Machine {
     bool leaving = false;
   };
 
+  Duration next_step() const { return std::min(next_wake(), line_.next_due()); }
+  void step(Duration now);
   Duration next_wake() const;
   void wake(Duration now);
   void set_timer(Duration now, size_t received);

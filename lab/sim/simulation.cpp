@@ -1,5 +1,6 @@
 #include "sim/simulation.h"
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 
 #include "director/director.h"
@@ -20,11 +21,17 @@ class Simulation {
         scenario_(record.scenario),
         options_(options),
         director_(record.scenario, record.cast),
-        inboxes_(record.cast.peers.size()),
-        leeways_(record.cast.peers.size()) {
-    for (PeerIndex peer = 0; peer < inboxes_.size(); ++peer) {
-      machines_.emplace_back(scenario_, record.cast, peer, options, inboxes_, record.peers[peer]);
+        network_{std::vector<Inbox>(record.peers.size()), std::vector<Line*>(record.peers.size())} {
+    for (PeerIndex peer = 0; peer < record.peers.size(); ++peer) {
+      machines_.emplace_back(scenario_, record.cast, peer, options, network_, record.peers[peer]);
     }
+    for (PeerIndex peer = 0; peer < record.peers.size(); ++peer) {
+      if (record.cast.first_on_line_of(peer) != peer) continue;
+      Task& task = tasks_.emplace_back(Task{.first = peer});
+      for (const PeerIndex sharer : record.cast.on_line_of(peer)) task.machines.push_back(&machines_[sharer]);
+    }
+    // The largest first, so that no thread is left with one at the end of a round.
+    std::ranges::stable_sort(tasks_, std::greater{}, [](const Task& task) { return task.machines.size(); });
     Random random{scenario_.seed ^ kSecretDraws};
     first_invitation_ = {draw_seed(random), scenario_.deadline};
     for (const PeerIndex door : record.cast.doors)
@@ -34,27 +41,29 @@ class Simulation {
 
   void run() {
     run_rounds(
-        options_.threads, machines_.size(), [this] { return open_window(); },
-        [this](size_t peer) { take_turn(peer); });
+        options_.threads, tasks_.size(), [this] { return open_window(); },
+        [this](size_t task) { take_turn(tasks_[task]); });
     record_.faults = director_.faults();
   }
 
  private:
-  // A peer with a longer last mile than the quickest in its region hears later and is heard later. So it may
-  // run ahead of the window and then sit out the next few, and is fetched into the cache that much less
-  // often.
-  struct alignas(64) Leeway {
+  // The machines on one line. A line with a longer last mile than the quickest in its region hears later and
+  // is heard later. So it may run ahead of the window and then sit out the next few, and is fetched into the
+  // cache that much less often.
+  struct alignas(64) Task {
+    PeerIndex first = 0;
+    boost::container::small_vector<Machine*, 1> machines;
     Duration ahead{};
     Duration behind{};
     Duration reached{};
   };
 
-  void take_turn(size_t peer) {
-    Leeway& leeway = leeways_[peer];
-    if (end_ < halt_at_ && leeway.reached + leeway.behind >= end_) return;
-    leeway.reached = std::min(end_ + leeway.ahead, halt_at_);
-    machines_[peer].run_until(leeway.reached);
-    if (books_due_) machines_[peer].keep_books(end_);
+  void take_turn(Task& task) {
+    if (end_ < halt_at_ && task.reached + task.behind >= end_) return;
+    task.reached = std::min(end_ + task.ahead, halt_at_);
+    Machine::run_until({task.machines.data(), task.machines.size()}, task.reached);
+    if (!books_due_) return;
+    for (Machine* machine : task.machines) machine->keep_books(end_);
   }
 
   bool open_window() {
@@ -148,11 +157,11 @@ class Simulation {
         least = std::min(least, out[from] + rtt[from][to] / 2 + in[to]);
     }
     lookahead_ = std::max(least, kLeastDelay);
-    for (PeerIndex peer = 0; peer < machines_.size(); ++peer) {
-      const RegionIndex region = record_.cast.peers[peer].region;
-      const LinkSpec& link = machines_[peer].line().port().link();
-      leeways_[peer].ahead = link.access - in[region];
-      leeways_[peer].behind = std::max(link.access + link.asymmetry - out[region] - kLeastDelay, Duration{});
+    for (Task& task : tasks_) {
+      const RegionIndex region = record_.cast.peers[task.first].region;
+      const LinkSpec& link = machines_[task.first].line().port().link();
+      task.ahead = link.access - in[region];
+      task.behind = std::max(link.access + link.asymmetry - out[region] - kLeastDelay, Duration{});
     }
   }
 
@@ -160,8 +169,8 @@ class Simulation {
   const Scenario& scenario_;
   const SimOptions& options_;
   Director director_;
-  std::vector<Inbox> inboxes_;
-  std::vector<Leeway> leeways_;
+  Line::Network network_;
+  std::vector<Task> tasks_;
   std::deque<Machine> machines_;
   Invitation first_invitation_;
   Duration lookahead_{};
@@ -173,6 +182,11 @@ class Simulation {
 
 }  // namespace
 
-void simulate(Record& record, const SimOptions& options) { Simulation{record, options}.run(); }
+void simulate(Record& record, const SimOptions& options) {
+  for (PeerSpec& peer : record.cast.peers) {
+    if (!options.caps_told) peer.cap = Cap::none;
+  }
+  Simulation{record, options}.run();
+}
 
 }  // namespace tidemesh::lab

@@ -128,7 +128,7 @@ TEST_F(DirectorTest, TheLaterOfTwoSetsHoldsWhileItLastsAndAnUntoldOneLeavesTheCa
       "[[event]]\nat_s = 25\ndo = 'set'\nwho = {}\nup_kbps = 1000\ntold = false\nfor_s = 5");
   std::vector<std::pair<double, double>> up_and_cap;
   for (const LinkChange& change : logs[7].links)
-    up_and_cap.emplace_back(change.link.up.kbps(), change.told_cap.kbps());
+    up_and_cap.emplace_back(change.link.up.kbps(), change.told_cap->kbps());
   EXPECT_EQ(up_and_cap, (decltype(up_and_cap){{5000, 5000}, {1000, 5000}, {5000, 5000}, {10000, 10000}}));
 }
 
@@ -154,10 +154,42 @@ TEST_F(DirectorTest, APerformerFollowsItsTargetAndKeepsTalkingWhenThereIsNoRoomF
     return bytes;
   };
   EXPECT_NEAR(bytes_until(10s)[Track::video], 100 * 1250, 500);
-  performer.set_target(Rate::from_kbps(9'000));
+  performer.set_target(0s, Rate::from_kbps(9'000));
   EXPECT_NEAR(bytes_until(20s)[Track::video], 400 * 1250, 500);
-  performer.set_target(Rate{});
+  performer.set_target(0s, Rate{});
   EXPECT_EQ(bytes_until(30s), (std::map<Track, double>{{Track::speech, 500 * 80}}));
+}
+
+TEST_F(DirectorTest, ASetOrATransferHitsAWholeSiteAndTellsNobodyWhoHasNoCap) {
+  direct(
+      "[[group]]\nname = 'office'\ncount = 4\nregions = { east = 1 }\nup_kbps = [5000, 9000]\ndown_kbps = "
+      "50000\n"
+      "site = 4\ncap = 'none'\n"
+      "[[event]]\nat_s = 0\ndo = 'bulk'\nwho = { group = 'office', count = 1 }\ndirection = 'down'\nfor_s = "
+      "30\n"
+      "[[event]]\nat_s = 20\ndo = 'set'\nwho = { group = 'office', count = 1 }\nup_kbps = [1000, 2000]");
+  for (PeerIndex peer = 20; peer < 24; ++peer) {
+    const std::vector<LinkChange>& links = logs[peer].links;
+    ASSERT_EQ(links.size(), 3u);
+    EXPECT_EQ(links[0].link.bulk_down, 1u);
+    EXPECT_EQ(links[1].link.up, logs[20].links[1].link.up);
+    EXPECT_FALSE(links[1].told_cap);
+    EXPECT_FALSE(links[2].link.has_bulk());
+  }
+}
+
+TEST_F(DirectorTest, AnEncoderTakesUpItsTargetLateAndOvershootsIt) {
+  direct("lag_ms = 1000\novershoot = 1.5");
+  Performer performer(cast.cameras[0], 1);
+  performer.start(0s);
+  performer.set_target(0s, Rate::from_kbps(400));
+  std::map<int64_t, double> bytes;
+  while (performer.next_at() < 2s) {
+    const CapturedFrame frame = performer.capture().value();
+    if (frame.track == Track::video) bytes[frame.at / 1s] += static_cast<double>(frame.data.size());
+  }
+  EXPECT_NEAR(bytes[0], 150 * 125, 100);
+  EXPECT_NEAR(bytes[1], 600 * 125, 100);
 }
 
 }  // namespace

@@ -59,9 +59,9 @@ TEST_F(SwitchTest, EveryPeerIsHeardFromItsOutsideAddressAndNeverEarly) {
     ASSERT_EQ(listener.receive(), std::pair(plan.outside(peer), uint8_t{7}));
     EXPECT_GE(clock.now() - sent_at, 20ms);
 
-    OfferedBytes offered;
-    network->copy_offered(peer, 0s, offered);
-    EXPECT_EQ(offered.total({}), 29u);
+    PeerLog log;
+    network->copy_offered(peer, 0s, log);
+    EXPECT_EQ(log.offered.total({}), 29u);
   }
 }
 

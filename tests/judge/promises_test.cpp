@@ -168,5 +168,20 @@ TEST_F(Promises, ASlowHostVoidsTheTimingButNotAWrongFrame) {
   EXPECT_EQ(judge(record, 2).exit_code(), 1);
 }
 
+TEST_F(Promises, ASitesLineCapsTheSumOfItsPeersOnceTheyHaveHadTimeToFindIt) {
+  record.cast.sites = {{4, 5, 6}};
+  for (const PeerIndex peer : record.cast.sites[0]) record.cast.peers[peer].site = 0;
+  expect_only("over cap", "the site of home-1 offered 12000 kbit");
+  go_quiet(6, 10s);
+  expect_kept();
+}
+
+TEST_F(Promises, ACapThatIsANumberBindsFromTheStart) {
+  record.cast.peers[4].cap = Cap::fixed;
+  record.cast.peers[4].fixed_cap = Rate::from_kbps(3'000);
+  go_quiet(4, 2s);
+  expect_only("over cap", "over its cap of 3000");
+}
+
 }  // namespace
 }  // namespace tidemesh::lab

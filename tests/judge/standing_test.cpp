@@ -137,5 +137,27 @@ TEST_F(APair, PathsAmongSitesAreThoseAmongAllPeers) {
   }
 }
 
+TEST_F(APair, TheFloorCountsStallsHiccupsAndTheQueueOfATransfer) {
+  const Duration quiet = first().floor;
+  receiver().stall = 30ms;
+  record.cast.peers[source()].hiccup = 10ms;
+  EXPECT_EQ(first().floor, quiet + 40ms);
+  receiver().link.bulk_down = 1;
+  EXPECT_EQ(first().floor, quiet + 140ms);
+  EXPECT_FALSE(first().eligible);
+}
+
+TEST_F(APair, ASitesLineCountsOnceAsSupplyAndAsNeed) {
+  record.cast.sites = {{3, 4, 5, 6, 7, 8, 9}};
+  for (PeerSpec& peer : record.cast.peers) peer.link.up = Rate::from_kbps(450);
+  for (const PeerIndex peer : record.cast.sites[0]) {
+    record.cast.peers[peer].site = 0;
+    record.cast.peers[peer].link.down = Rate::from_kbps(1.5 * (3 * 400 + 32));
+  }
+  EXPECT_TRUE(first().eligible);  // four lines, and nine streams to come down them
+  record.cast.peers[3].link.up = Rate::from_kbps(449);
+  EXPECT_FALSE(first().eligible);
+}
+
 }  // namespace
 }  // namespace tidemesh::lab

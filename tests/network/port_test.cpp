@@ -28,7 +28,7 @@ class NetworkTest : public testing::Test {
   void change_link(PeerIndex peer, auto change) {
     LinkSpec link = ports[peer].link();
     change(link);
-    ports[peer].set_link(link);
+    ports[peer].set_link(0s, link);
   }
 
   std::optional<Duration> send(Duration now, PeerIndex from, const Address& to) {

@@ -18,6 +18,7 @@ event = [
   { at_s = 10, do = "leave", who = { count = 1 }, for_s = 0.5 },
   { at_s = 11, do = "set", who = { count = 4 }, access_ms = 0, for_s = 1 },
   { at_s = 12, do = "cut", who = { region = "west" }, for_s = 1 },
+  { at_s = 12, do = "bulk", who = { group = "office", count = 1 }, direction = "up", for_s = 2 },
 ]
 [network]
 regions = ["east", "west"]
@@ -35,6 +36,18 @@ access_ms = [1, 8]
 nat = "cone"
 clock_offset_ms = [-2000, 2000]
 clock_drift_ppm = [-50, 50]
+[[group]]
+name = "office"
+count = 6
+site = 3
+up_kbps = 10000
+down_kbps = 20000
+access_ms = [1, 8]
+nat = "cone"
+cap = "none"
+stall_ms = 50
+stall_every_s = 1
+hiccup_ms = 20
 [[camera]]
 who = { count = 3 }
 max_kbps = 400

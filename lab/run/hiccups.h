@@ -1,0 +1,33 @@
+#pragma once
+
+#include <set>
+
+#include "fleet/fleet.h"
+
+namespace tidemesh::lab {
+
+// Takes the core from each node that has `hiccup_ms`, about once a second.
+class Hiccups {
+ public:
+  Hiccups(const Scenario& scenario, const Cast& cast, std::span<const PeerIndex> peers);
+
+  Duration next_at() const { return agenda_.empty() ? Duration::max() : agenda_.begin()->at; }
+  // Stops and continues those whose time has come. It leaves alone any that is not `awake`.
+  void tend(Duration now, Fleet& fleet, const std::set<PeerIndex>& awake);
+
+ private:
+  struct Entry {
+    Duration at;
+    PeerIndex peer;
+    bool stops;
+    auto operator<=>(const Entry&) const = default;
+  };
+
+  void plan_next(PeerIndex peer, Duration now);
+
+  const Cast& cast_;
+  Random random_;
+  std::set<Entry> agenda_;
+};
+
+}  // namespace tidemesh::lab
