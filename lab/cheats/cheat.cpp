@@ -31,6 +31,7 @@ ByteView for_each_record(ByteView payload, const auto& on_message, const auto& o
 
 std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, Instant now) {
   static const std::map<std::string, decltype(&make_swallow)> makers{
+      {"crowd", make_crowd},
       {"swallow", make_swallow},
   };
   return makers.at(how)(node, now);
@@ -70,7 +71,7 @@ bool Cheat::poll_transmit(Instant now, Datagram& out) {
     sealed = payload.size() <= kMaxPayloadBytes && mesh().seal(now, to, payload, out);
   }
   mesh().set_tap(this);
-  return sealed;
+  return sealed || poll_own(out);
 }
 
 void Cheat::opened(Instant now, Peer from, ByteView payload) {

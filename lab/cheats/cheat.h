@@ -32,6 +32,9 @@ class Cheat : PayloadTap {
   virtual bool pass(Instant, Peer /*to*/, Message&) { return true; }
   virtual bool pass(Instant, Peer /*to*/, const MediaRecord&, MutableBytes /*as_written*/) { return true; }
 
+  // Datagrams that it has sealed itself.
+  virtual bool poll_own(Datagram&) { return false; }
+
   // These go round the node's queue and its cap, each in a datagram of its own.
   void send(Peer to, Bytes payload);
   void send(Peer to, const Message& message);
@@ -62,6 +65,7 @@ class Cheat : PayloadTap {
 // `how` is one of kWaysToCheat.
 std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, Instant now);
 
+std::unique_ptr<Cheat> make_crowd(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_swallow(Node::Insides node, Instant now);
 
 }  // namespace tidemesh::lab

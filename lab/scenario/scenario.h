@@ -123,6 +123,7 @@ struct Flood {
 };
 // Each is played by the file of its name in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
+    "crowd",
     "swallow",
 };
 struct TurnCheat {
