@@ -118,6 +118,11 @@ void Directory::remove(Instant now, Peer peer) {
   changes_.push_back({MeshEvent::Kind::gone, peer});
 }
 
+void Directory::strike_off(Instant now, Peer peer) {
+  entries_[index(peer)].struck_off = true;
+  remove(now, peer);
+}
+
 void Directory::bury(Instant now, Entry entry) {
   if (departed_.size() == kMaxDeparted) {
     departed_.erase(

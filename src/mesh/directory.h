@@ -27,6 +27,7 @@ class Directory {
   struct Entry {
     Announcement announcement;
     Instant suspected_at = kNever;
+    bool struck_off = false;  // it was taken for made up
     bool is_living() const {
       return announcement.stage == Announcement::Stage::present && suspected_at == kNever;
     }
@@ -44,6 +45,7 @@ class Directory {
   // False if that is nothing new.
   bool suspect(Instant now, RunTag run, Version version);
   void remove(Instant now, Peer peer);
+  void strike_off(Instant now, Peer peer);
   // Records a run that is not listed as having gone.
   void bury(Instant now, Entry entry);
   void forget_old_departures(Instant now);

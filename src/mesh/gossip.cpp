@@ -1,6 +1,7 @@
 #include "mesh/gossip.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidemesh {
 namespace {
@@ -12,6 +13,7 @@ constexpr Duration kCompareEvery = 1s;
 // When news has lately come, other news may have been lost.
 constexpr Duration kCompareAfterNews = 500ms;
 constexpr Duration kNewsIsLateFor = 3s;
+constexpr size_t kSparePlaces = 256;
 constexpr Duration kAloneAfter = 200ms;  // of silence on every link, though they are not down yet
 // A member weaker than this passes on only rumours, which its partners will mostly have had already.
 constexpr Rate kLeastStrengthToPush = Rate::from_kbps(4000);
@@ -52,11 +54,12 @@ void tell(Links& links, Peer peer, std::span<const Rumour> rumours) {
   }
 }
 
-Gossip::Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Counters& counters, uint64_t seed,
-               Instant now)
+Gossip::Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Vetting& vetting,
+               Counters& counters, uint64_t seed, Instant now)
     : self_(self),
       directory_(directory),
       links_(links),
+      vetting_(vetting),
       counters_(counters),
       random_(seed),
       wishes_(links),
@@ -67,10 +70,47 @@ void Gossip::handle(Instant now, Peer from, Announcement announcement) {
   wishes_.fulfil(run, announcement.version);
   const Directory::Entry* before = directory_.recall(run);
   if (run == self_.run() || (before && before->announcement.version >= announcement.version)) return;
+  if ((before && !before->struck_off) || announcement.member.id == self_.member().id)
+    return learn(now, from, std::move(announcement));
+  vetting_.add(now, from, std::move(announcement));
+  follow_vetting(now);
+}
+
+void Gossip::follow_vetting(Instant now) {
+  while (std::optional<Vetting::Applicant> believed = vetting_.poll_believed()) {
+    make_room(now);
+    learn(now, believed->from, std::move(believed->announcement));
+  }
+  while (const std::optional<RunTag> run = vetting_.poll_struck_off()) {
+    const std::optional<Peer> peer = directory_.find(*run);
+    if (!peer || links_.address(*peer)) continue;
+    // If it is real after all, it hears of this and announces itself again.
+    suspect(now, *peer);
+    directory_.strike_off(now, *peer);
+  }
+}
+
+// The last to have come gives way, unless it is linked, so a full directory keeps out nobody new and loses
+// nobody old. A place is free only once the layers above have heard, so a few are kept spare.
+void Gossip::make_room(Instant now) {
+  if (directory_.members().size() < kMaxMembers - kSparePlaces) return;
+  for (const Peer peer : directory_.members() | std::views::reverse) {
+    if (!links_.view(peer).up) return directory_.strike_off(now, peer);
+  }
+}
+
+void Gossip::learn(Instant now, Peer from, Announcement announcement) {
+  const RunTag run = announcement.member.run;
+  const Directory::Entry* before = directory_.recall(run);
+  if (before && before->announcement.version >= announcement.version) return;
+  // Every change costs every member a signature check, whichever link it comes by.
+  Allowance& changes = changes_[scramble(static_cast<uint32_t>(run) + salt_) % changes_.size()];
+  if (before && !changes.has(now)) return;
   if (announcement.stage == Stage::arriving || !announcement.is_authentic(self_.meeting())) {
     ++counters_.bad_messages;
     return;
   }
+  if (before) changes.spend(now, OwnAnnouncement::kAtOnceSpacing);
   if (announcement.member.id == self_.member().id) {
     self_.outbid(announcement.version, true);
     return directory_.bury(now, {std::move(announcement)});
@@ -94,7 +134,7 @@ void Gossip::handle(Instant now, Peer from, const Have& have) {
     if (const std::optional<Rumour> better = weigh(now, from, rumour)) corrections.push_back(*better);
   }
   tell(links_, from, corrections);
-  wishes_.ask(now);
+  if (!wishes_.is_crowded()) wishes_.ask(now);
   if (!wishes_.empty()) flush_at_ = std::min(flush_at_, now + kFlushEvery);
 }
 
@@ -107,21 +147,23 @@ std::optional<Rumour> Gossip::weigh(Instant now, Peer from, const Rumour& rumour
   }
   const Directory::Entry* known = directory_.recall(rumour.run);
   if (!known || known->announcement.version < rumour.version) {
-    if (known || !rumour.suspected) wishes_.add(rumour, from);
+    if ((known || !rumour.suspected) && !vetting_.also_told_by(from, rumour)) wishes_.add(rumour, from);
     return std::nullopt;
   }
   if (known->rumour() > rumour) return known->rumour();
-  if (rumour.suspected && directory_.suspect(now, rumour.run, rumour.version))
+  if (rumour.suspected && directory_.suspect(now, rumour.run, rumour.version)) {
     spread_rumour(now, rumour, from);
+    vetting_.note_suspected(rumour.run);
+  }
   return std::nullopt;
 }
 
 void Gossip::handle(Peer from, const Want& want) {
   for (const RunTag run : want.runs) {
     const Directory::Entry* entry = directory_.recall(run);
-    const Announcement* held = run == self_.run() ? &self_.announced()
-                               : entry            ? &entry->announcement
-                                                  : nullptr;
+    const Announcement* held = run == self_.run()            ? &self_.announced()
+                               : entry && !entry->struck_off ? &entry->announcement
+                                                             : nullptr;
     if (held && held->stage != Stage::arriving) links_.gossip(from, encode(*held));
   }
 }
@@ -142,6 +184,7 @@ std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
   const Directory::Entry* before = directory_.recall(announcement.member.run);
   const bool is_news = announcement.stage == Stage::present &&
                        (!before || before->announcement.version < announcement.version);
+  make_room(now);
   const std::optional<Peer> peer = directory_.admit(now, std::move(announcement));
   if (peer && is_news) spread_rumour(now, directory_.entry(*peer).rumour(), peer);
   return peer;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/own_announcement.h"
+#include "mesh/vetting.h"
 #include "mesh/wishes.h"
 
 namespace tidemesh {
@@ -13,14 +14,16 @@ void tell(Links& links, Peer peer, std::span<const Rumour> rumours);
 // lost.
 class Gossip {
  public:
-  Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Counters& counters, uint64_t seed,
-         Instant now);
+  Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Vetting& vetting, Counters& counters,
+         uint64_t seed, Instant now);
 
   void handle(Instant now, Peer from, Announcement announcement);
   void handle(Instant now, Peer from, const Have& have);
   void handle(Peer from, const Want& want);
   void handle(Peer from, const Digest& digest);
 
+  // Takes in whom vetting has believed, and removes whom it has struck off.
+  void follow_vetting(Instant now);
   // For a peer that has shown itself in a handshake. Returns its handle, unless it is refused.
   std::optional<Peer> admit(Instant now, Announcement announcement);
   void link_came_up(Instant now, Peer peer);
@@ -40,6 +43,8 @@ class Gossip {
     std::optional<Peer> from;
   };
 
+  void learn(Instant now, Peer from, Announcement announcement);
+  void make_room(Instant now);
   void spread(Instant now, const Announcement& announcement, bool pressing, std::optional<Peer> from);
   void spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer> from);
   // Returns what this node knows better, if anything.
@@ -53,9 +58,12 @@ class Gossip {
   OwnAnnouncement& self_;
   Directory& directory_;
   Links& links_;
+  Vetting& vetting_;
   Counters& counters_;
   Random random_;
   Wishes wishes_;
+  uint64_t salt_ = random_();
+  std::array<Allowance, 512> changes_;  // by a hash of the run
   std::vector<News> news_;
   Instant flush_at_ = kNever;
   Instant compare_at_;

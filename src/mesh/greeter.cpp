@@ -32,7 +32,7 @@ uint64_t hash_of(const Address& address) {
 }  // namespace
 
 bool Greeter::Seen::insert(uint64_t fingerprint) {
-  auto& set = sets_[fingerprint % sets_.size()];
+  auto& set = sets_[scramble(fingerprint ^ seed_) % sets_.size()];
   const auto mark = static_cast<uint32_t>(fingerprint >> 32);
   const auto found = std::ranges::find(set, mark);
   const bool is_new = found == set.end();

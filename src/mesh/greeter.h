@@ -40,9 +40,12 @@ class Greeter {
   // Remembers nearly all of the last few thousand fingerprints.
   class Seen {
    public:
+    // The seed is secret, or a stranger could pick a few that keep pushing each other out.
+    explicit Seen(uint64_t seed) : seed_(seed) {}
     bool insert(uint64_t fingerprint);
 
    private:
+    uint64_t seed_;
     std::array<std::array<uint32_t, 4>, 1024> sets_{};
   };
   struct Waiting {
@@ -63,7 +66,7 @@ class Greeter {
   std::map<int64_t, ExchangeKeys> door_keys_;  // by epoch
   Counters& counters_;
   uint16_t salt_ = 0;
-  Seen seen_;
+  Seen seen_{secrets_.next_u64()};
   Allowance copies_;
   std::deque<Waiting> waiting_;
 };

@@ -5,10 +5,6 @@
 namespace tidemesh {
 namespace {
 
-// A stranger can replay one knock to every anchor, so passing them on has a budget.
-constexpr double kUploadShareForPassing = 0.02;
-constexpr double kPassedKnockBytes = 80;
-constexpr Rate kLeastAssumedUpload = Rate::from_kbps(2000);
 constexpr uint8_t kMaxHops = 8;
 
 }  // namespace
@@ -59,18 +55,13 @@ void Knocker::handle(Instant now, const Address& from, const Knock& knock) {
 }
 
 void Knocker::handle(Instant now, const PassedKnock& passed) {
-  if (!passing_.has(now)) return;
   // A knock for a stranger may be meant for an earlier run at this address, by one who can reach nobody else.
   const bool for_stranger = passed.hops == 0 && !directory_.find(passed.knock.to);
   if (passed.knock.to == self_.run() || for_stranger) {
     greeter_.answer(now, passed.knock, passed.seen, passed.hops > 0);
   } else if (const std::optional<Peer> next = next_hop(now, passed)) {
     links_.send(*next, PassedKnock{passed.knock, passed.seen, static_cast<uint8_t>(passed.hops + 1)});
-  } else {
-    return;
   }
-  const Rate budget = std::max(self_.member().strength, kLeastAssumedUpload) * kUploadShareForPassing;
-  passing_.spend(now, budget.time_for(kPassedKnockBytes));
 }
 
 std::optional<Peer> Knocker::next_hop(Instant now, const PassedKnock& passed) {

@@ -37,7 +37,6 @@ class Knocker {
   Greeter& greeter_;
   Links& links_;
   Random random_;
-  Allowance passing_;
 };
 
 }  // namespace tidemesh

@@ -71,6 +71,7 @@ void Mesh::handle_timeout(Instant now) {
   parts.propagate(now);
   parts.neighbourhood.handle_timeout(now);
   parts.dialer.handle_timeout(now);
+  parts.vetting.handle_timeout(now);
   parts.gossip.handle_timeout(now);
   parts.propagate(now);
 }
@@ -121,6 +122,9 @@ void Mesh::shun(Instant now, Peer peer) {
   parts_->propagate(now);
 }
 
+void Mesh::vouch_for(Peer peer) { parts_->vetting.vouch_for(member(peer).run); }
+Budgets& Mesh::budgets() { return parts_->budgets; }
+
 const Member& Mesh::self() const { return parts_->self.member(); }
 const Member& Mesh::member(Peer peer) const { return parts_->directory.member(peer); }
 Reach Mesh::reach(Peer peer) const { return parts_->directory.reach(peer); }
@@ -140,6 +144,7 @@ Duration Mesh::unseen_queue(Instant now) const { return parts_->links.unseen_que
 
 void Mesh::set_strength(Instant now, Rate upload) {
   parts_->self.set_strength(upload);
+  parts_->budgets.set_upload(upload);
   parts_->propagate(now);
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/datagram.h"
-#include "mesh/peer.h"
+#include "mesh/budgets.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -66,6 +66,11 @@ class Mesh {
   void report_lost(Instant now, Peer peer);
   // Closes the link and refuses another for a while.
   void shun(Instant now, Peer peer);
+
+  // A frame of its has been played, so it is not made up.
+  void vouch_for(Peer peer);
+  // For the control records of the layers above.
+  Budgets& budgets();
 
   const Member& self() const;
   const Member& member(Peer peer) const;

@@ -11,10 +11,12 @@ constexpr size_t kMaxGossipDatagramsEach = 64;
 }  // namespace
 
 void Outbox::push_pressing(Letter letter) {
+  pushed_bytes_ += letter.body.size() + kPacketOverheadBytes;
   if (pressing_.size() < kMaxPressing) pressing_.push_back(std::move(letter));
 }
 
 void Outbox::push_gossip(Peer to, const Bytes& message) {
+  pushed_bytes_ += message.size();
   if (gossip_datagrams_ == kMaxGossipDatagrams) return;
   std::deque<Bytes>& bodies = gossip_[to];
   if (bodies.empty()) turns_.push_back(to);

@@ -25,6 +25,8 @@ class Outbox {
   void push_gossip(Peer to, const Bytes& message);
   void forget(Peer peer);
 
+  // Of all that was ever pushed, dropped or not.
+  uint64_t pushed_bytes() const { return pushed_bytes_; }
   bool empty() const { return pressing_.empty() && turns_.empty(); }
   std::optional<Letter> pop();
 
@@ -33,6 +35,7 @@ class Outbox {
   std::map<Peer, std::deque<Bytes>> gossip_;
   std::deque<Peer> turns_;
   size_t gossip_datagrams_ = 0;
+  uint64_t pushed_bytes_ = 0;
 };
 
 }  // namespace tidemesh

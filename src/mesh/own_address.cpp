@@ -1,6 +1,7 @@
 #include "mesh/own_address.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace tidemesh {
 namespace {
@@ -22,6 +23,7 @@ bool is_private(const Address& address) {
 void OwnAddress::set_local(std::vector<Address> local) {
   local_ = std::move(local);
   observations_.clear();
+  claim_.reset();
 }
 
 bool OwnAddress::is_local(const Address& address) const { return std::ranges::count(local_, address) > 0; }
@@ -33,22 +35,33 @@ bool OwnAddress::is_side_view(Instant now, const Address& seen) const {
   return is_local(seen) && (!is_private(*seen_at_) || is_private(seen));
 }
 
-bool OwnAddress::observe(Instant now, RunTag observer, const Address& seen, size_t observers) {
+bool OwnAddress::observe(Instant now, const Report& report, size_t observers) {
+  const Address& seen = report.seen;
   if (is_side_view(now, seen)) return false;
-  const auto earlier = std::ranges::find(observations_, observer, &Observation::observer);
+  // An answer can name any run as its sender.
+  const auto is_by_same = [&](const Report& each) {
+    return each.observer == report.observer || each.from == report.from;
+  };
+  const auto earlier = std::ranges::find_if(observations_, is_by_same);
   const bool remapped = earlier != observations_.end() && earlier->seen != seen && !symmetric_;
-  const bool new_ip =
-      std::ranges::none_of(observations_, [&](const Observation& each) { return each.seen.ip == seen.ip; });
-  if (earlier != observations_.end()) observations_.erase(earlier);
+  std::erase_if(observations_, is_by_same);
 
-  const bool moved = !seen_at_ || (seen != seen_at_ && (new_ip || remapped) &&
+  const bool new_ip = !seen_at_ || !seen.has_ip_of(*seen_at_);
+  const auto agrees = [&](const Report& each) {
+    return new_ip ? each.seen.has_ip_of(seen) : each.seen == seen;
+  };
+  const bool borne_out = std::ranges::any_of(observations_, agrees);
+  const bool claimed = seen != seen_at_ &&
+                       (new_ip || remapped || (borne_out && !symmetric_) || (claim_ && claim_->seen == seen));
+  const bool moved = !seen_at_ || (claimed && (borne_out || observers < 2) &&
                                    (now >= moved_at_ + kShortestStay || is_local(*seen_at_)));
+  claim_ = claimed && !moved ? std::optional{report} : std::nullopt;
   if (moved) {
     moved_at_ = seen_at_ ? now : kLongAgo;
     seen_at_ = seen;
-    observations_.clear();
+    std::erase_if(observations_, std::not_fn(agrees));
   }
-  observations_.push_back({observer, seen, now});
+  observations_.push_back({report, now});
   if (observations_.size() > kObservations) observations_.pop_front();
 
   if (std::ranges::count(observations_, seen, &Observation::seen) > 1 || (observers < 2 && remapped)) {

@@ -11,14 +11,23 @@
 namespace tidemesh {
 
 // Where others see this node, going by the last few who have said. If each sees it somewhere else, it is
-// behind a symmetric NAT.
+// behind a symmetric NAT. Anybody can lie, so it takes two to change the address.
 class OwnAddress {
  public:
+  struct Report {
+    RunTag observer;
+    Address from;
+    Address seen;
+  };
+
   explicit OwnAddress(std::vector<Address> local) : local_(std::move(local)) {}
 
   void set_local(std::vector<Address> local);
-  // True if this shows that the node has moved. `observers` is how many could be asked.
-  bool observe(Instant now, RunTag observer, const Address& seen, size_t observers);
+  // True if this shows that the node has moved. `observers` is how many could be asked: if there is only
+  // one, its word has to do.
+  bool observe(Instant now, const Report& report, size_t observers);
+  // The latest report, if it is of a move that nobody else has borne out.
+  const std::optional<Report>& claim() const { return claim_; }
 
   const std::optional<Address>& seen_at() const { return seen_at_; }
   const std::vector<Address>& local() const { return local_; }
@@ -30,9 +39,7 @@ class OwnAddress {
   bool is_outside(const Address& from) const;
 
  private:
-  struct Observation {
-    RunTag observer;
-    Address seen;
+  struct Observation : Report {
     Instant at;
   };
 
@@ -42,6 +49,7 @@ class OwnAddress {
   std::vector<Address> local_;
   std::optional<Address> seen_at_;
   std::deque<Observation> observations_;  // each by another observer, newest last
+  std::optional<Report> claim_;
   Instant moved_at_ = kLongAgo;
   bool symmetric_ = false;
 };

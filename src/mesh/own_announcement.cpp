@@ -8,7 +8,6 @@ namespace tidemesh {
 namespace {
 
 // Every announcement costs every member a signature check, so each kind of change waits for the last one.
-constexpr Duration kAtOnceSpacing = 50ms;
 constexpr Duration kPromptSpacing = 400ms;
 constexpr Duration kLeisurelySpacing = 10s;
 // An earlier run may have announced again after the version that this one got to see.

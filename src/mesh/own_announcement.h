@@ -7,6 +7,9 @@ namespace tidemesh {
 // What this node says about itself, and when it says it anew.
 class OwnAnnouncement {
  public:
+  // No honest member announces itself more often.
+  static constexpr Duration kAtOnceSpacing = 50ms;
+
   OwnAnnouncement(const Seed& identity, RunTag run, const Seed& meeting_secret, std::string name);
 
   const Identity& identity() const { return identity_; }

@@ -10,9 +10,19 @@ namespace {
 
 // An answer later than this is of no use for timing, and its cookie is about to go stale.
 constexpr Duration kAnswerLasts = 2s;
+constexpr size_t kAnswerBytes = 132;  // with its IP and UDP headers
 
 RunTag draw_run(SecretSource& secrets) {
   return RunTag{static_cast<uint32_t>(1 + secrets.next_u64() % INT32_MAX)};
+}
+
+Errand errand_of(const MeshMessage& message) {
+  return std::visit(
+      Overloaded{[](const AskIntroductions&) { return Errand::introductions; },
+                 [](const Announcement&) { return Errand::announcement; },
+                 [](const Have&) { return Errand::rumours; }, [](const Want&) { return Errand::lookup; },
+                 [](const Digest&) { return Errand::lookup; }, [](const auto&) { return Errand::path; }},
+      message);
 }
 
 }  // namespace
@@ -23,6 +33,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       secrets(derive_key(config.entropy.seed(), "tidemesh 1 mesh")),
       self(config.identity, draw_run(secrets), invitation.secret, std::move(config.name)),
       random(secrets.next_u64()),
+      budgets(secrets.next_u64()),
       links(counters, secrets.next_u64()),
       greeter(invitation.secret, self.run(), secrets.next(), counters),
       handshakes(invitation.secret, secrets.next(), self, directory, greeter, links),
@@ -31,7 +42,8 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
                    secrets.next_u64(), now),
       dialer(directory, links, knocker, handshakes, reachability),
       seeker(invitation.doors, self.run(), directory, links, greeter, handshakes, secrets.next_u64(), now),
-      gossip(self, directory, links, counters, secrets.next_u64(), now),
+      vetting(self, directory, links, knocker, reachability),
+      gossip(self, directory, links, vetting, counters, secrets.next_u64(), now),
       vigil(self.run(), directory, links, dialer, gossip, now),
       survey(self.run(), directory, links, knocker, dialer, reachability),
       neighbourhood(self, directory, links, dialer, survey, secrets.next_u64(), now) {
@@ -42,6 +54,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
 void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& from, ByteView bytes) {
   const std::optional<Greeter::Arrival> arrival = greeter.open(now, from, bytes);
   if (!arrival) return;
+  const size_t reply_bytes = bytes.size() + kIpv4UdpBytes;  // a reply is about as long as its greeting
   const auto on_answer = [&](const Answer& answer) {
     return (!arrival->is_copy || could_come_from(answer.from, from)) &&
            handle_answer(now, arrived, from, answer);
@@ -49,12 +62,16 @@ void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& f
   const auto on_knock = [&](const Knock& knock) {
     if (knock.from != self.run() && (knock.to == self.run() || knock.to == kAnyRun))
       reachability.note_greeted(now, from);
+    if (!budgets.admit(now, from, Errand::knock, reply_bytes)) return false;
     if (!self.has_left()) knocker.handle(now, from, knock);
     return true;
   };
+  const auto on_hello = [&](const Hello& hello) {
+    return budgets.admit(now, from, Errand::hello, reply_bytes) &&
+           handshakes.handle(now, arrived, from, hello);
+  };
   const bool made_sense = std::visit(
-      Overloaded{on_knock, on_answer,
-                 [&](const Hello& hello) { return handshakes.handle(now, arrived, from, hello); },
+      Overloaded{on_knock, on_answer, on_hello,
                  [&](const Welcome& welcome) { return finish(now, handshakes.handle(arrived, welcome)); }},
       arrival->greeting);
   counters.bad_datagrams += !made_sense;
@@ -74,7 +91,8 @@ bool Mesh::Parts::handle_answer(Instant now, Instant arrived, const Address& fro
     return false;
   if (answer.from != self.run()) {
     if (answer.passed_on) reachability.note_greeted(now, from);
-    if (!answer.passed_on) reachability.observe(now, answer.from, answer.seen);
+    if (!answer.passed_on) reachability.observe(now, {answer.from, from, answer.seen});
+    vetting.handle(now, from, answer);
   }
   seeker.handle(now, from, answer);
   if (seeker.is_founder()) neighbourhood.settle();
@@ -103,7 +121,18 @@ void Mesh::Parts::handle_messages(Instant now, Peer peer, const Address& from, B
       ++counters.bad_messages;
       return;
     }
+    const Errand errand = errand_of(*message);
+    if (!budgets.allows(now, peer, errand)) {
+      ++counters.bad_messages;
+      continue;
+    }
+    // What is passed on to others is not charged, or the best connected would be the first to be ignored.
+    const uint64_t before = links.pushed_bytes();
     handle_message(now, peer, from, *message);
+    const size_t sent = errand == Errand::announcement             ? 0
+                        : holds_alternative<PassedKnock>(*message) ? kAnswerBytes
+                                                                   : links.pushed_bytes() - before;
+    budgets.charge(now, peer, errand, sent);
   }
 }
 
@@ -112,7 +141,7 @@ void Mesh::Parts::handle_message(Instant now, Peer peer, const Address& from, Me
                  [&](Close&) { links.drop(peer); },
                  [&](PathCheck& check) {
                    links.handle(peer, from, check);
-                   reachability.observe(now, directory.member(peer).run, check.sent_to);
+                   reachability.observe(now, {directory.member(peer).run, from, check.sent_to});
                  },
                  [&](PathReply& reply) { links.handle(peer, from, reply); },
                  [&](PassedKnock& passed) { knocker.handle(now, passed); },
@@ -147,6 +176,7 @@ bool Mesh::Parts::poll_in_turn(Instant now, Datagram& out) {
 
 // Tells each part of what has changed in the others.
 void Mesh::Parts::propagate(Instant now) {
+  gossip.follow_vetting(now);
   while (const std::optional<MeshEvent> change = directory.poll_change()) {
     if (change->kind == MeshEvent::Kind::gone) member_gone(now, change->peer);
     if (directory.is_listed(change->peer)) member_changed(now, change->peer);
@@ -159,7 +189,7 @@ void Mesh::Parts::propagate(Instant now) {
   if (reachability.take_change()) self.set_reach(reachability.reach(), reachability.address().all());
   next_wake = std::max(
       now, std::min({links.next_wake(), reachability.next_wake(), dialer.next_wake(), seeker.next_wake(),
-                     gossip.next_wake(), vigil.next_wake(), neighbourhood.next_wake()}));
+                     vetting.next_wake(), gossip.next_wake(), vigil.next_wake(), neighbourhood.next_wake()}));
 }
 
 void Mesh::Parts::member_changed(Instant now, Peer peer) {
@@ -176,6 +206,8 @@ void Mesh::Parts::member_changed(Instant now, Peer peer) {
 
 void Mesh::Parts::member_gone(Instant now, Peer peer) {
   links.forget(peer);
+  budgets.forget(peer);
+  vetting.forget(peer);
   dialer.forget(peer);
   vigil.forget(peer);
   survey.forget(peer);

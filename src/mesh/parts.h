@@ -29,6 +29,7 @@ struct Mesh::Parts {
   SecretSource secrets;
   OwnAnnouncement self;
   Random random;
+  Budgets budgets;
   Directory directory;
   Links links;
   Greeter greeter;
@@ -37,6 +38,7 @@ struct Mesh::Parts {
   Reachability reachability;
   Dialer dialer;
   Seeker seeker;
+  Vetting vetting;
   Gossip gossip;
   Vigil vigil;
   Survey survey;

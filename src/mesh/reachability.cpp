@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kAskWhileUnsure = 200ms;
 constexpr Duration kAskWhileSure = 10s;
 constexpr Duration kAskOnlyPeer = 1s;  // a second may come at any time, and tell more
+constexpr int kKnocksAtEach = 3;       // against loss
+constexpr Duration kAnswerGrace = 50ms;
 
 constexpr size_t kMaxContacted = 16384;
 constexpr Duration kNatMemory = 35s;
@@ -44,9 +46,43 @@ void Reachability::set_local_addresses(Instant now, std::vector<Address> local) 
   ask_at_ = now;
 }
 
-void Reachability::observe(Instant now, RunTag observer, const Address& seen) {
+void Reachability::observe(Instant now, const OwnAddress::Report& report) {
+  observe(now, report, links_.up().size());
+  if (report.seen == address_.seen_at()) upheld_at_ = now;
+  if (address_.claim() && weigh_claim_at_ == kNever) check_claim(now);
+}
+
+// Open members first, since only they can hear a node that has moved.
+void Reachability::check_claim(Instant now) {
+  std::vector<Peer> others{links_.up().begin(), links_.up().end()};
+  std::erase(others, directory_.find(address_.claim()->observer));
+  std::ranges::sort(others, {}, [&](Peer peer) {
+    return std::tuple{directory_.reach(peer) != Reach::open, links_.view(peer).rtt, peer};
+  });
+  others.resize(std::min(others.size(), kWitnesses));
+  Duration longest{};
+  for (const Peer peer : others) {
+    longest = std::max(longest, links_.view(peer).rtt);
+    for (int copy = 0; copy < kKnocksAtEach; ++copy) knocker_.knock_by(peer, directory_.member(peer).run);
+  }
+  claimed_at_ = now;
+  weigh_claim_at_ = now + 2 * longest + kAnswerGrace;
+}
+
+// If nobody else gets through any more, the one who does is all that there is to go by.
+void Reachability::weigh_claim(Instant now) {
+  weigh_claim_at_ = kNever;
+  const std::optional<OwnAddress::Report> claim = address_.claim();
+  if (!claim) return;
+  const bool others_are_heard = std::ranges::any_of(links_.up(), [&](Peer peer) {
+    return directory_.member(peer).run != claim->observer && links_.view(peer).heard_at > claimed_at_;
+  });
+  if (!others_are_heard && upheld_at_ < claimed_at_) observe(now, *claim, 1);
+}
+
+void Reachability::observe(Instant now, const OwnAddress::Report& report, size_t observers) {
   changed_ = true;
-  if (address_.observe(now, observer, seen, links_.up().size())) {
+  if (address_.observe(now, report, observers)) {
     // What was known of the old place is kept until the new one has been tested.
     ask_at_ = test_at_ = now;
     test_pause_ = kFirstTestPause;
@@ -85,6 +121,7 @@ void Reachability::set_filter(Reach filter) {
 bool Reachability::is_witness(Peer peer) const { return std::ranges::count(witnesses_, peer) > 0; }
 
 void Reachability::handle_timeout(Instant now) {
+  if (now >= weigh_claim_at_) weigh_claim(now);
   if (now >= ask_at_) ask_where(now);
   if (now >= test_at_) test_filter(now);
 }

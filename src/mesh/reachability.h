@@ -17,7 +17,7 @@ class Reachability {
                Knocker& knocker, uint64_t seed, Instant now);
 
   void set_local_addresses(Instant now, std::vector<Address> local);
-  void observe(Instant now, RunTag observer, const Address& seen);
+  void observe(Instant now, const OwnAddress::Report& report);
   // Every address that is sent anything, and every one that a greeting for this run comes from.
   void note_sent(const Address& to);
   void note_greeted(Instant now, const Address& from);
@@ -25,7 +25,7 @@ class Reachability {
   void note_announcement(Instant now, const Announcement& other);
 
   void handle_timeout(Instant now);
-  Instant next_wake() const { return std::min(test_at_, ask_at_); }
+  Instant next_wake() const { return std::min({test_at_, ask_at_, weigh_claim_at_}); }
 
   // True once after reach() or address() may have changed.
   bool take_change() { return std::exchange(changed_, false); }
@@ -35,6 +35,9 @@ class Reachability {
   bool is_witness(Peer peer) const;
 
  private:
+  void observe(Instant now, const OwnAddress::Report& report, size_t observers);
+  void check_claim(Instant now);
+  void weigh_claim(Instant now);
   void ask_where(Instant now);
   void set_filter(Reach filter);
   void choose_witnesses();
@@ -51,6 +54,9 @@ class Reachability {
 
   OwnAddress address_;
   Instant ask_at_;
+  Instant claimed_at_ = kLongAgo;
+  Instant upheld_at_ = kLongAgo;  // the address as it stands
+  Instant weigh_claim_at_ = kNever;
 
   std::set<Address> contacted_;
   Reach filter_ = Reach::unknown;

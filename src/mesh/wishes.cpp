@@ -7,17 +7,22 @@ namespace {
 
 // Their answers come as one burst of about 17 kB.
 constexpr ptrdiff_t kMaxAskedAtOnce = kMaxListed;
+// However much is wished of others, so that one who tells of members that it never sends holds up nobody
+// else.
+constexpr size_t kOwnAsks = 16;
+constexpr size_t kOwnWishes = kMaxListed;
 constexpr int kMaxTries = 4;
 constexpr Duration kAnswerGrace = 80ms;
 
 }  // namespace
 
 void Wishes::add(const Rumour& rumour, Peer holder) {
-  if (wishes_.size() == kMaxMembers) return;
+  if (wishes_.size() >= kMaxMembers && ++holders_[holder].wishes > kOwnWishes) return;
   const auto [found, is_new] = wishes_.try_emplace(rumour.run);
   Wish& wish = found->second;
   const bool better = wish.tries > 0 || links_.view(holder).rtt < links_.view(wish.holder).rtt;
-  if (is_new || rumour.version > wish.version || (rumour.version == wish.version && better)) {
+  const bool let_down = wish.tries > 1 && holder != wish.holder;
+  if (is_new || let_down || rumour.version > wish.version || (rumour.version == wish.version && better)) {
     wish.version = rumour.version;
     wish.holder = holder;
     wish.tries = std::min(wish.tries, 1);
@@ -34,12 +39,21 @@ void Wishes::ask(Instant now) {
     return now >= each.second.overdue_at &&
            (each.second.tries == kMaxTries || !links_.address(each.second.holder));
   });
-  ptrdiff_t asked =
-      std::ranges::count_if(wishes_, [&](const auto& each) { return now < each.second.overdue_at; });
+  holders_.clear();
+  ptrdiff_t asked = 0;
+  for (const auto& [run, wish] : wishes_) {
+    Holder& holder = holders_[wish.holder];
+    ++holder.wishes;
+    holder.asks += now < wish.overdue_at;
+    asked += now < wish.overdue_at;
+  }
   std::map<Peer, Want> wants;
   for (auto& [run, wish] : wishes_) {
     if (now < wish.overdue_at) continue;
-    if (asked++ >= kMaxAskedAtOnce) break;
+    size_t& asks = holders_[wish.holder].asks;
+    if (asked >= kMaxAskedAtOnce && asks >= kOwnAsks) continue;
+    ++asked;
+    ++asks;
     wish.overdue_at = now + (links_.view(wish.holder).rtt + kAnswerGrace) * ++wish.tries;
     wants[wish.holder].runs.push_back(run);
   }

@@ -13,6 +13,8 @@ class Wishes {
   void fulfil(RunTag run, Version version);
   // Asks for those not yet asked for, and again for those overdue.
   void ask(Instant now);
+  // So many that they are worth going through only now and then.
+  bool is_crowded() const { return wishes_.size() > kMaxMembers / 2; }
   bool empty() const { return wishes_.empty(); }
 
  private:
@@ -23,7 +25,13 @@ class Wishes {
     int tries = 0;
   };
 
+  struct Holder {
+    size_t wishes = 0;
+    size_t asks = 0;
+  };
+
   Links& links_;
+  boost::container::flat_map<Peer, Holder> holders_;  // as of the last ask()
   std::map<RunTag, Wish> wishes_;
 };
 

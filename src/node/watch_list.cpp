@@ -1,7 +1,6 @@
 #include "node/watch_list.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/algorithms.h"
@@ -28,29 +27,57 @@ void WatchList::handle(const MeshEvent& event) {
   if (!sends && known != sources_.end()) sources_.erase(known);
 }
 
+bool WatchList::note_played(Instant now, StreamId stream) {
+  const auto found = played_at_.find(stream);
+  if (found == played_at_.end()) return contains(streams_, stream) && played_at_.emplace(stream, now).second;
+  found->second = now;
+  return false;
+}
+
+// Anybody can announce a stream, so those that have played are kept first, the latest foremost. The rest are
+// taken from both ends in turn: a crowd can push out neither those who were there before it nor those who
+// come after. A quarter of the places is kept for them, or nobody new could ever be heard.
+void WatchList::keep_likeliest(std::vector<StreamId>& streams, size_t most) const {
+  if (streams.size() <= most) return;
+  std::vector<StreamId> kept;
+  std::ranges::copy_if(streams, std::back_inserter(kept),
+                       [&](StreamId each) { return played_at_.contains(each); });
+  std::ranges::stable_sort(kept, std::greater{}, [&](StreamId each) { return played_at_.at(each); });
+  kept.resize(std::min(kept.size(), most - most / 4));
+  std::erase_if(streams, [&](StreamId each) { return contains(kept, each); });
+  for (size_t i = 0; kept.size() < most; ++i)
+    kept.push_back(streams[i % 2 == 0 ? streams.size() - 1 - i / 2 : i / 2]);
+  streams = std::move(kept);
+}
+
 std::optional<std::vector<StreamId>> WatchList::refresh() {
   if (!std::exchange(stale_, false)) return std::nullopt;
   std::vector<StreamId> streams;
-  // Should there be too many microphones, those turned on last are the likeliest to be spoken into.
-  for (const Peer source : sources_ | std::views::reverse) {
-    if (streams.size() == kMaxMicrophones) break;
-    const Member& member = mesh_.member(source);
-    if (member.microphone) streams.push_back(stream_of(member.run, Track::speech));
-  }
-
-  std::vector<std::pair<size_t, StreamId>> cameras;
+  std::vector<std::pair<size_t, StreamId>> chosen;
+  std::vector<StreamId> others;
   for (const Peer source : sources_) {
     const Member& member = mesh_.member(source);
+    if (member.microphone) streams.push_back(stream_of(member.run, Track::speech));
+    if (!member.camera) continue;
     const size_t place = std::ranges::find(watch_.cameras, member.id) - watch_.cameras.begin();
-    const bool wanted = place < watch_.cameras.size() || watch_.all_others;
-    if (member.camera && wanted) cameras.emplace_back(place, stream_of(member.run, Track::video));
+    if (place < watch_.cameras.size()) {
+      chosen.emplace_back(place, stream_of(member.run, Track::video));
+    } else if (watch_.all_others) {
+      others.push_back(stream_of(member.run, Track::video));
+    }
   }
-  std::ranges::sort(cameras);
-  cameras.resize(std::min(cameras.size(), kMaxCameras));
-  for (const auto& [place, stream] : cameras) streams.push_back(stream);
+  keep_likeliest(streams, kMaxMicrophones);
+
+  std::ranges::sort(chosen);
+  chosen.resize(std::min(chosen.size(), kMaxCameras));
+  for (const auto& [place, stream] : chosen) streams.push_back(stream);
+  keep_likeliest(others, kMaxCameras - chosen.size());
+  std::ranges::sort(others);
+  streams.insert(streams.end(), others.begin(), others.end());
 
   std::vector<StreamId> dropped = std::exchange(streams_, std::move(streams));
   std::erase_if(dropped, [&](StreamId stream) { return contains(streams_, stream); });
+  for (const StreamId stream : dropped) played_at_.erase(stream);
   return dropped;
 }
 

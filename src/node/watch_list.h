@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <vector>
 
 #include "base/frame.h"
@@ -14,6 +15,8 @@ class WatchList {
 
   void set(Watch watch);
   void handle(const MeshEvent& event);
+  // True the first time for that stream.
+  bool note_played(Instant now, StreamId stream);
 
   // If anything has changed, brings streams() up to date and returns those that have dropped out of it.
   std::optional<std::vector<StreamId>> refresh();
@@ -21,10 +24,14 @@ class WatchList {
   const std::vector<StreamId>& streams() const { return streams_; }
 
  private:
+  // `streams` are in the order in which they became known.
+  void keep_likeliest(std::vector<StreamId>& streams, size_t most) const;
+
   const Mesh& mesh_;
   Watch watch_;
   std::vector<Peer> sources_;  // in the order in which they became known
   std::vector<StreamId> streams_;
+  boost::container::flat_map<StreamId, Instant> played_at_;  // of those in streams_
   bool stale_ = false;
 };
 

@@ -39,6 +39,17 @@ class Uplink {
   // Small records for one peer share a datagram, with a parcel if one leaves within `may_wait`.
   void send_control(Instant now, Peer to, ByteView record, Duration may_wait = {});
   void forget(Peer peer);
+  // Does a member's errand if its budget allows, and charges it with whatever that hands in to be sent.
+  void run_errand(Instant now, Peer from, Errand errand, const auto& run) {
+    Budgets& budgets = mesh_.budgets();
+    if (!budgets.allows(now, from, errand)) {
+      ++counters_.bad_messages;
+      return;
+    }
+    const uint64_t before = handed_bytes_;
+    run();
+    budgets.charge(now, from, errand, handed_bytes_ - before);
+  }
 
   bool poll_transmit(Instant now, Datagram& out);
   void left_late(Duration by) { pacer_.left_late(by); }
@@ -69,6 +80,7 @@ class Uplink {
   void follow_gauge(Instant now);
   bool poll_padding(Instant now, Datagram& out);
   bool poll_mesh_or_control(Instant now, Datagram& out);
+  bool poll_mesh(Instant now, Datagram& out);
   bool poll_control(Instant now, Datagram& out);
   bool poll_parcel(Instant now, Datagram& out);
   bool seal_with_company(Instant now, const Parcel& parcel, Datagram& out);
@@ -91,6 +103,8 @@ class Uplink {
   std::queue<std::pair<Peer, Bytes>> full_mailboxes_;
   Bytes payload_;
   bool mesh_went_last_ = false;
+  Allowance mesh_precedence_;
+  uint64_t handed_bytes_ = 0;
 
   LoadMeter load_;
 };

@@ -72,6 +72,42 @@ TEST_F(Stranger, GetsATrickleForAFloodOfReplays) {
   expect_undisturbed();
 }
 
+Bytes knock_number(const Network& network, uint32_t number) {
+  Datagram out;
+  GreetingSeal{network.invitation.secret}.seal(Knock{RunTag{7}, kAnyRun, Instant{1us * number}}, 0, out);
+  return {out.view().begin(), out.view().end()};
+}
+
+TEST_F(Stranger, CannotPickKnocksThatPushEachOtherOutOfMemory) {
+  std::vector<Bytes> alike;
+  for (uint32_t number = 0; alike.size() < 5; ++number) {
+    const Bytes knock = knock_number(network, number);
+    if (Reader{ByteView{knock}.last(sizeof(Mac))}.u64() % 1024 == 0) alike.push_back(knock);
+  }
+  size_t turn = 0;
+  flood_for_a_second([&] {
+    return Network::Packet{kLair, network[0].address, alike[turn++ % alike.size()]};
+  });
+  EXPECT_LT(bytes_to_lair, 2000u);
+  expect_undisturbed();
+}
+
+TEST_F(Stranger, WithMoreKnocksThanAnybodyRemembersGetsASmallShareAndKeepsNobodyOut) {
+  const Rate upload = Rate::from_kbps(2000);
+  network[0].mesh->set_strength(network.clock(0), upload);
+  uint32_t number = 0;
+  const auto replay = [&] {
+    return Network::Packet{kLair, network[0].address, knock_number(network, ++number)};
+  };
+  flood_for_a_second(replay);
+  bytes_to_lair = 0;
+  network.invitation.doors.resize(1);
+  const size_t host = network.add({.nat = Reach::cone});
+  flood_for_a_second(replay);
+  EXPECT_LT(Rate::of(bytes_to_lair, 1s) / upload, 0.07);
+  EXPECT_TRUE(network[host].mesh->settled());
+}
+
 TEST_F(Stranger, ChangesNothingByReplayingFromTheTrueAddresses) {
   flood_for_a_second([&] { return any_overheard(); });
   EXPECT_GE(network[0].counters.bad_datagrams, 4950u);

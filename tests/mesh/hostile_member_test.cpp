@@ -1,0 +1,170 @@
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "mesh/network.h"
+#include "mesh/parts.h"
+
+namespace tidemesh::test {
+namespace {
+
+constexpr size_t kMembers = 30;
+constexpr size_t kLiar = kMembers;
+
+// The liar is open and strong, so many take it for an anchor, and it has a link to everybody.
+struct HostileMember : testing::Test {
+  void SetUp() override {
+    gather(network, kMembers, 3, 1s);
+    network.add({.access = 1ms, .upload = Rate::from_kbps(100'000)});
+    for (size_t host = 0; host < kMembers; ++host) network[kLiar].wants.insert(host);
+    network.run_for(12s);
+    ASSERT_TRUE(network.everyone_knows_everyone());
+  }
+
+  Mesh::Parts& liar() { return *network[kLiar].mesh->parts_; }
+  void say(size_t host, const MeshMessage& message) {
+    liar().links.gossip(network.peer(kLiar, host).value(), encode(message));
+  }
+  void every(Duration step, Duration lasting, const std::function<void()>& act) {
+    for (Duration spent{}; spent < lasting; spent += step) {
+      act();
+      network.run_for(step);
+    }
+  }
+
+  RunTag any_run() { return RunTag{static_cast<uint32_t>(1 + random.below(INT32_MAX - 1))}; }
+  Announcement made_up(Reach reach) {
+    Seed seed;
+    for (uint8_t& byte : seed) byte = static_cast<uint8_t>(random());
+    const Identity identity{seed};
+    Announcement result{.member = {identity.id(), any_run(), "x", reach, {}, true, true, {liar().self.run()}},
+                        .version = 1,
+                        .stage = Announcement::Stage::present,
+                        .addresses = {network[kLiar].address}};
+    result.sign(identity, liar().self.meeting());
+    return result;
+  }
+  // 3,000 a second, if called every tenth.
+  void invent(std::optional<Reach> reach = std::nullopt) {
+    for (size_t i = 0; i < 300; ++i)
+      say(i % kMembers, made_up(reach.value_or(static_cast<Reach>(random.below(4)))));
+  }
+
+  // The honest among them.
+  testing::AssertionResult all_know_each_other() const {
+    for (size_t host = 0; host < network.size(); ++host) {
+      for (size_t other = 0; other < network.size(); ++other) {
+        if (host != other && host != kLiar && !network.peer(host, other))
+          return testing::AssertionFailure() << host << " does not know " << other;
+      }
+    }
+    return testing::AssertionSuccess();
+  }
+  size_t most_made_up() {
+    size_t most = 0;
+    for (size_t host = 0; host < kMembers; ++host) {
+      const Mesh& mesh = *network[host].mesh;
+      const auto is_made_up = [&](Peer peer) { return mesh.member(peer).name == "x"; };
+      most = std::max<size_t>(most, std::ranges::count_if(mesh.members(), is_made_up));
+    }
+    return most;
+  }
+  double share_of_upload_in(size_t host, Duration lasting, const std::function<void()>& each_tenth) {
+    const uint64_t before = network[host].counters.sent_mesh_bytes;
+    every(100ms, lasting, each_tenth);
+    return Rate::of(network[host].counters.sent_mesh_bytes - before, lasting) / network[host].spec.upload;
+  }
+
+  Network network;
+  Random random{2};  // not the network's seed, from which the real identities come
+};
+
+TEST_F(HostileMember, ACrowdThatItMakesUpIsSoonGoneAndKeepsNoNewcomerOut) {
+  every(100ms, 4s, [&] { invent(); });
+  EXPECT_EQ(most_made_up(), 0u);
+  for (const Reach nat : {Reach::open, Reach::cone, Reach::cone, Reach::cone, Reach::symmetric}) {
+    network.add({.nat = nat});
+    every(100ms, 400ms, [&] { invent(); });
+  }
+  every(100ms, 2s, [&] { invent(); });
+  EXPECT_TRUE(all_know_each_other());
+}
+
+TEST_F(HostileMember, ACrowdBehindNatsThatFewCouldKnockAtFaresNoBetter) {
+  every(100ms, 5s, [&] { invent(Reach::symmetric); });
+  EXPECT_EQ(most_made_up(), 0u);
+  EXPECT_TRUE(all_know_each_other());
+}
+
+TEST_F(HostileMember, AnsweringForItsCrowdFromOneAddressGainsLittle) {
+  const GreetingSeal seal{network.invitation.secret};
+  network.tap = [&](const Network::Packet& packet) {
+    const auto opened = packet.to == network[kLiar].address ? seal.open(packet.bytes) : std::nullopt;
+    const Knock* knock = opened ? std::get_if<Knock>(&opened->greeting) : nullptr;
+    if (!knock || knock->to == liar().self.run()) return;
+    Datagram answer;
+    seal.seal(Answer{knock->to, knock->from, knock->sent_at, false, packet.from}, 0, answer);
+    network.inject({packet.to, packet.from, {answer.view().begin(), answer.view().end()}}, 20ms);
+  };
+  every(100ms, 5s, [&] { invent(Reach::open); });
+  EXPECT_LE(most_made_up(), kMembers);
+}
+
+TEST_F(HostileMember, RumoursOfMembersThatItNeverSendsHoldUpNoRealNews) {
+  const auto spread = [&] {
+    for (size_t i = 0; i < 10 * kMembers; ++i) {
+      Have have;
+      while (have.rumours.size() < kMaxListed) have.rumours.push_back({any_run(), 1});
+      say(i % kMembers, have);
+    }
+  };
+  every(100ms, 1s, spread);
+  network.add({.nat = Reach::cone});
+  every(100ms, 2s, spread);
+  EXPECT_TRUE(all_know_each_other());
+}
+
+TEST_F(HostileMember, EndlessRequestsCostAFewHundredthsOfAnUplink) {
+  Want everybody;
+  for (size_t host = 0; host < kMembers; ++host) everybody.runs.push_back(network[host].mesh->self().run);
+  const PassedKnock knock{{any_run(), network[0].mesh->self().run}, Address::v4(0xcb007101, 666), 1};
+  for (const MeshMessage& request : {MeshMessage{AskIntroductions{true}}, {everybody}, {Digest{}}, {knock}}) {
+    const auto ask = [&] {
+      for (int i = 0; i < 500; ++i) say(0, request);
+    };
+    every(100ms, 1s, ask);
+    EXPECT_LT(share_of_upload_in(0, 2s, ask), 0.04) << request.index();
+  }
+  EXPECT_TRUE(all_know_each_other());
+}
+
+TEST_F(HostileMember, AnnouncingItselfWithoutEndCostsTheOthersLittle) {
+  const auto flicker = [&] {
+    for (size_t i = 0; i < 100; ++i) {
+      liar().self.set_tracks(i % 2 == 0, false);
+      liar().self.publish(network.clock(kLiar));
+      say(1, liar().self.announced());
+    }
+  };
+  // As much as an honest member may cause: 20 a second, to each of about 15 partners.
+  EXPECT_LT(share_of_upload_in(1, 3s, flicker), 0.02);
+}
+
+TEST_F(HostileMember, ItsWordAloneChangesNobodysAddress) {
+  uint32_t lies = 0;
+  for (const bool keeps_ip : {false, true}) {
+    every(100ms, 4s, [&] {
+      for (size_t host = 0; host < kMembers; ++host) {
+        const Mesh& mesh = *network[host].mesh;
+        ASSERT_TRUE(mesh.seen_at()->has_ip_of(network[host].address)) << host;
+        ASSERT_NE(mesh.seen_at()->port, 6666) << host;
+        ASSERT_EQ(mesh.self().reach, network[host].spec.nat) << host;
+        say(host, PathCheck{1, keeps_ip ? Address{network[host].address.ip, 6666}
+                                        : Address::v4(0xcb007101 + lies++ / 600, 6666)});
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::test
