@@ -92,6 +92,7 @@ All the entries follow, by subject.
 
 - [judge](judge.md): a judge that is hard to flatter.
 - [lab-network](lab-network.md): one model of links, loss and NATs for both kinds of run.
+- [real-lines-lab](real-lines-lab.md): sites, shapers, Wi-Fi and file transfers in the lab, checked against the kernel.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
 - [real-lab](real-lab.md): the same scenarios on real processes.
 - [real-runs](real-runs.md): every large real run, the bad ones too.
