@@ -22,6 +22,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"sent_routing_bytes", &Counters::sent_routing_bytes},
     {"sent_mesh_bytes", &Counters::sent_mesh_bytes},
     {"sent_header_bytes", &Counters::sent_header_bytes},
+    {"meeting_bytes_sent", &Counters::meeting_bytes_sent},
     {"media_bytes_received", &Counters::media_bytes_received},
     {"useless_bytes_received", &Counters::useless_bytes_received},
     {"datagrams_sent", &Counters::datagrams_sent},

@@ -24,6 +24,7 @@ struct Counters {
   uint64_t sent_mesh_bytes = 0;     // handshakes, membership, keep-alives and probes
   uint64_t sent_header_bytes = 0;   // IP, UDP and sealing around symbols and routing
 
+  uint64_t meeting_bytes_sent = 0;      // the part of sent_mesh_bytes that is orders, chat and attendance
   uint64_t media_bytes_received = 0;    // every symbol, of any kind
   uint64_t useless_bytes_received = 0;  // those that raised no rank here
   uint64_t datagrams_sent = 0;

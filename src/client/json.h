@@ -33,6 +33,8 @@ inline constexpr CounterField kCounterFields[] = {
      "Upload spent on subscriptions, requests and prices."},
     {"sent_mesh_bytes", &Counters::sent_mesh_bytes, "Upload spent on handshakes, membership and probes."},
     {"sent_header_bytes", &Counters::sent_header_bytes, "Upload spent on IP, UDP and sealing."},
+    {"meeting_bytes_sent", &Counters::meeting_bytes_sent,
+     "The part of sent_mesh_bytes that is orders, chat and attendance."},
     {"media_bytes_received", &Counters::media_bytes_received, "Symbols received, of any kind."},
     {"useless_bytes_received", &Counters::useless_bytes_received, "Symbols received that were of no use."},
     {"datagrams_sent", &Counters::datagrams_sent, "Datagrams sent."},

@@ -17,6 +17,7 @@ enum class Errand : uint8_t {
   announcement,
   rumours,
   lookup,  // of announcements, and of differences between two directories
+  letter,
   routing,
   repair,
 };

@@ -14,7 +14,7 @@ std::vector<Address> choose_doors(size_t count, const Directory& directory, cons
     for (const Peer peer : peers) {
       const Directory::Entry& entry = directory.entry(peer);
       const Announcement& announcement = entry.announcement;
-      if (announcement.member.reach == reach && !entry.rumour().suspected &&
+      if (announcement.member.reach == reach && !entry.rumour().suspected && !links.is_outsider(peer) &&
           !announcement.addresses.empty()) {
         add(announcement.addresses.front());
       }

@@ -34,6 +34,8 @@ class Gossip {
   // Signs and sends this node's own announcement. handle_timeout() does so whenever one is due.
   void publish(Instant now);
 
+  std::vector<Peer> partners(Instant now) const;
+
   void handle_timeout(Instant now);
   Instant next_wake() const { return std::min({flush_at_, compare_at_, self_.next_wake()}); }
 
@@ -51,7 +53,6 @@ class Gossip {
   std::optional<Rumour> weigh(Instant now, Peer from, const Rumour& rumour);
   void flush(Instant now);
   void compare_with(Peer peer);
-  std::vector<Peer> partners(Instant now) const;
   // One for each member that is present and not suspected, this node among them.
   std::vector<Rumour> living() const;
 

@@ -48,7 +48,8 @@ bool Links::is_shunned(Instant now, Peer peer) const {
 }
 
 bool Links::is_partner(Instant now, Peer peer) const {
-  return view(peer).up && (now < ties_[index(peer)].partner_until || find(peer)->peer_gossips);
+  return view(peer).up && !is_outsider(peer) &&
+         (now < ties_[index(peer)].partner_until || find(peer)->peer_gossips);
 }
 
 std::optional<Address> Links::address(Peer peer) const {

@@ -29,6 +29,9 @@ class Links {
   void forget(Peer peer);
   bool is_wanted(Instant now, Peer peer) const;
   bool is_shunned(Instant now, Peer peer) const;
+  // One that is not admitted to the meeting is sent no gossip, and is nobody's partner.
+  void set_outsider(Peer peer, bool outside) { tie(peer).outsider = outside; }
+  bool is_outsider(Peer peer) const { return index(peer) < ties_.size() && ties_[index(peer)].outsider; }
 
   Slot reserve_slot();
   void release_slot(Slot slot);
@@ -90,6 +93,7 @@ class Links {
     Instant wanted_until = kLongAgo;
     Instant partner_until = kLongAgo;
     Instant shunned_until = kLongAgo;
+    bool outsider = false;
   };
   struct Alarm {
     Instant at;

@@ -94,7 +94,7 @@ void Links::send(Peer to, const MeshMessage& message) {
 }
 
 void Links::gossip(Peer to, const Bytes& message) {
-  if (find(to)) outbox_.push_gossip(to, message);
+  if (find(to) && !is_outsider(to)) outbox_.push_gossip(to, message);
 }
 
 void Links::probe(Peer peer) {

@@ -10,6 +10,8 @@ namespace {
 // Most of what the mesh sends, and never the first thing to go to an address.
 constexpr size_t kKeepAliveBytes = Session::kOverheadBytes + Session::kTimingBytes;
 
+const LinkView kNoLink;
+
 }  // namespace
 
 Mesh::Mesh(MeshConfig config, Counters& counters, Instant now)
@@ -42,6 +44,7 @@ std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived
   if (arrival->for_mesh) parts.handle_messages(now, arrival->from, from, arrival->body);
   if ((arrival->for_mesh && !arrival->body.empty()) || parts.links.has_change()) parts.propagate(now);
   if (arrival->for_mesh || arrival->body.empty()) return std::nullopt;
+  if (!parts.serving || is_outsider(arrival->from)) return std::nullopt;
   if (tap_) tap_->opened(now, arrival->from, arrival->body);
   return Received{arrival->from, arrival->body};
 }
@@ -79,6 +82,7 @@ void Mesh::handle_timeout(Instant now) {
 Instant Mesh::next_wake() const { return parts_->next_wake; }
 
 bool Mesh::seal(Instant now, Peer to, ByteView payload, Datagram& out) {
+  if (!parts_->serving || is_outsider(to)) return false;
   if (tap_) [[unlikely]] {
     payload = tap_->sealing(now, to, payload);
     if (payload.empty()) return false;
@@ -99,12 +103,12 @@ bool Mesh::poll_transmit(Instant now, Datagram& out) {
   return true;
 }
 
-std::optional<MeshEvent> Mesh::poll_event() { return parts_->directory.poll_event(); }
+std::optional<MeshEvent> Mesh::poll_event() { return parts_->gate.poll_event(); }
 
 std::optional<DelaySample> Mesh::poll_delay_sample() { return parts_->links.last_mile().poll_delay_sample(); }
 
 void Mesh::want_link(Instant now, Peer peer, std::optional<Peer> via) {
-  if (!parts_->directory.is_listed(peer)) return;
+  if (!parts_->directory.is_listed(peer) || is_outsider(peer)) return;
   parts_->dialer.want(now, peer, via);
   parts_->next_wake = std::min(parts_->next_wake, parts_->dialer.next_wake());
 }
@@ -128,13 +132,15 @@ Budgets& Mesh::budgets() { return parts_->budgets; }
 const Member& Mesh::self() const { return parts_->self.member(); }
 const Member& Mesh::member(Peer peer) const { return parts_->directory.member(peer); }
 Reach Mesh::reach(Peer peer) const { return parts_->directory.reach(peer); }
-size_t Mesh::cameras() const { return parts_->directory.cameras(); }
-const LinkView& Mesh::link(Peer peer) const { return parts_->links.view(peer); }
-std::optional<Peer> Mesh::find(RunTag run) const { return parts_->directory.find(run); }
-std::optional<Peer> Mesh::find(const PeerId& id) const { return parts_->directory.find(id); }
+size_t Mesh::cameras() const { return parts_->gate.cameras(); }
+const LinkView& Mesh::link(Peer peer) const { return is_outsider(peer) ? kNoLink : parts_->links.view(peer); }
+std::optional<Peer> Mesh::find(RunTag run) const { return parts_->gate.hide(parts_->directory.find(run)); }
+std::optional<Peer> Mesh::find(const PeerId& id) const {
+  return parts_->gate.hide(parts_->directory.find(id));
+}
 bool Mesh::could_link(Peer peer) const { return parts_->dialer.could_link(peer); }
-std::span<const Peer> Mesh::members() const { return parts_->directory.members(); }
-std::span<const Peer> Mesh::linked() const { return parts_->links.up(); }
+std::span<const Peer> Mesh::members() const { return parts_->gate.members(); }
+std::span<const Peer> Mesh::linked() const { return parts_->gate.linked(); }
 std::span<const Peer> Mesh::neighbours() const { return parts_->neighbourhood.neighbours(); }
 bool Mesh::settled() const { return parts_->neighbourhood.settled(); }
 Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downlink_strain(); }
@@ -169,7 +175,38 @@ void Mesh::leave(Instant now) {
   parts_->propagate(now);
 }
 
-bool Mesh::joined() const { return !linked().empty() || parts_->seeker.is_founder(); }
+void Mesh::set_admission(Instant now, std::function<bool(const PeerId&)> admits) {
+  parts_->gate.set_rule(std::move(admits));
+  for (const Peer peer : parts_->directory.members()) parts_->review_admission(now, peer);
+  parts_->gate.relist();
+  parts_->propagate(now);
+}
+
+void Mesh::set_serving(bool serving) { parts_->serving = serving; }
+std::span<const Peer> Mesh::outsiders() const { return parts_->gate.outsiders(); }
+bool Mesh::is_outsider(Peer peer) const { return parts_->gate.is_outsider(peer); }
+uint64_t Mesh::outsider_changes() const { return parts_->gate.changes(); }
+
+void Mesh::post(Peer to, Bytes letter) { parts_->links.send(to, MeetingLetter{std::move(letter)}); }
+
+std::optional<Mesh::Letter> Mesh::poll_letter() {
+  while (!parts_->letters.empty()) {
+    Letter letter = std::move(parts_->letters.front());
+    parts_->letters.pop_front();
+    if (parts_->directory.is_listed(letter.from)) return letter;
+  }
+  return std::nullopt;
+}
+
+bool Mesh::has_link(Peer peer) const { return parts_->links.view(peer).up; }
+std::vector<Peer> Mesh::partners(Instant now) const { return parts_->gossip.partners(now); }
+
+void Mesh::set_named_doors(Instant now, const std::vector<Address>& addresses) {
+  parts_->seeker.set_named_doors(now, addresses);
+  parts_->propagate(now);
+}
+
+bool Mesh::joined() const { return !parts_->links.up().empty() || parts_->seeker.is_founder(); }
 
 std::optional<Address> Mesh::seen_at() const { return parts_->reachability.address().seen_at(); }
 

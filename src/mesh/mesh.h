@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -11,6 +12,7 @@ namespace tidemesh {
 
 // The most that the layers above can put in one datagram.
 inline constexpr size_t kMaxPayloadBytes = kMaxDatagramBytes - 24;
+inline constexpr size_t kMaxLetterBytes = kMaxPayloadBytes - 1;
 
 struct MeshConfig {
   Seed identity{};
@@ -104,6 +106,29 @@ class Mesh {
   void leave(Instant now);
 
   void set_tap(PayloadTap* tap) { tap_ = tap; }
+
+  // Admission. Those whom the rule refuses are outsiders: all of the above treats them as if they had gone.
+  // It is asked about every member now, and about each that comes or changes.
+  void set_admission(Instant now, std::function<bool(const PeerId&)> admits);
+  // While not, no payload is sealed or opened.
+  void set_serving(bool serving);
+  std::span<const Peer> outsiders() const;
+  bool is_outsider(Peer peer) const;
+  uint64_t outsider_changes() const;
+
+  // Letters are for the meeting's shared state. They pass on any link, an outsider's too, serving or not.
+  struct Letter {
+    Peer from;
+    Bytes bytes;
+  };
+  void post(Peer to, Bytes letter);
+  std::optional<Letter> poll_letter();
+  bool has_link(Peer peer) const;
+  // The linked members that this node gossips with. Together they join up the whole meeting.
+  std::vector<Peer> partners(Instant now) const;
+
+  // What the invitation's names stand for at present.
+  void set_named_doors(Instant now, const std::vector<Address>& addresses);
 
   bool joined() const;
   std::optional<Address> seen_at() const;

@@ -74,6 +74,12 @@ void read(Reader& in, Digest& digest) {
   digest.is_reply = in.u8() != 0;
 }
 
+void write(Writer& out, const MeetingLetter& letter) { out.bytes(letter.bytes); }
+void read(Reader& in, MeetingLetter& letter) {
+  const ByteView rest = in.bytes(in.rest().size());
+  letter.bytes.assign(rest.begin(), rest.end());
+}
+
 template <size_t kKind = 0>
 std::optional<MeshMessage> blank_message(size_t kind) {
   if constexpr (kKind == std::variant_size_v<MeshMessage>) {

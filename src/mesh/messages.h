@@ -49,8 +49,13 @@ struct Digest {
   bool is_reply = false;
 };
 
+// For the meeting's shared state, which must also reach those who are not admitted.
+struct MeetingLetter {
+  Bytes bytes;
+};
+
 using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement,
-                                 Have, Want, Digest>;
+                                 Have, Want, Digest, MeetingLetter>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

@@ -142,7 +142,8 @@ void Neighbourhood::choose_far(Instant now) {
     const Directory::Entry& entry = directory_.entry(peer);
     const bool suits =
         entry.announcement.member.reach == Reach::open || (!has_open_anchor && dialer_.could_link(peer));
-    if (suits && !entry.rumour().suspected && !contains(chosen_, peer) && !contains(far_, peer)) {
+    if (suits && !links_.is_outsider(peer) && !entry.rumour().suspected && !contains(chosen_, peer) &&
+        !contains(far_, peer)) {
       far_.push_back(peer);
     }
   }

@@ -11,6 +11,7 @@ namespace {
 // An answer later than this is of no use for timing, and its cookie is about to go stale.
 constexpr Duration kAnswerLasts = 2s;
 constexpr size_t kAnswerBytes = 132;  // with its IP and UDP headers
+constexpr size_t kMostLetters = 16;   // a node takes each as it comes
 
 RunTag draw_run(SecretSource& secrets) {
   return RunTag{static_cast<uint32_t>(1 + secrets.next_u64() % INT32_MAX)};
@@ -21,8 +22,18 @@ Errand errand_of(const MeshMessage& message) {
       Overloaded{[](const AskIntroductions&) { return Errand::introductions; },
                  [](const Announcement&) { return Errand::announcement; },
                  [](const Have&) { return Errand::rumours; }, [](const Want&) { return Errand::lookup; },
-                 [](const Digest&) { return Errand::lookup; }, [](const auto&) { return Errand::path; }},
+                 [](const Digest&) { return Errand::lookup; },
+                 [](const MeetingLetter&) { return Errand::letter; },
+                 [](const auto&) { return Errand::path; }},
       message);
+}
+
+// Somebody who is not admitted may keep a link, say who they are, and ask to come in.
+bool is_open_to_outsiders(const MeshMessage& message, const Member& sender) {
+  if (const auto* announcement = std::get_if<Announcement>(&message))
+    return announcement->member.run == sender.run;
+  return std::holds_alternative<Close>(message) || std::holds_alternative<PathCheck>(message) ||
+         std::holds_alternative<PathReply>(message) || std::holds_alternative<MeetingLetter>(message);
 }
 
 }  // namespace
@@ -41,7 +52,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       reachability(self.run(), std::move(config.local_addresses), directory, links, knocker,
                    secrets.next_u64(), now),
       dialer(directory, links, knocker, handshakes, reachability),
-      seeker(invitation.doors, self.run(), directory, links, greeter, handshakes, secrets.next_u64(), now),
+      seeker(invitation, self.run(), directory, links, greeter, handshakes, secrets.next_u64(), now),
       vetting(self, directory, links, knocker, reachability),
       gossip(self, directory, links, vetting, counters, secrets.next_u64(), now),
       vigil(self.run(), directory, links, dialer, gossip, now),
@@ -121,6 +132,7 @@ void Mesh::Parts::handle_messages(Instant now, Peer peer, const Address& from, B
       ++counters.bad_messages;
       return;
     }
+    if (links.is_outsider(peer) && !is_open_to_outsiders(*message, directory.member(peer))) continue;
     const Errand errand = errand_of(*message);
     if (!budgets.allows(now, peer, errand)) {
       ++counters.bad_messages;
@@ -156,6 +168,9 @@ void Mesh::Parts::handle_message(Instant now, Peer peer, const Address& from, Me
                    gossip.handle(now, peer, have);
                    neighbourhood.note_introduced(now);
                  },
+                 [&](MeetingLetter& letter) {
+                   if (letters.size() < kMostLetters) letters.push_back({peer, std::move(letter.bytes)});
+                 },
                  [&](auto& other) { gossip.handle(peer, other); },
              },
              message);
@@ -177,10 +192,13 @@ bool Mesh::Parts::poll_in_turn(Instant now, Datagram& out) {
 // Tells each part of what has changed in the others.
 void Mesh::Parts::propagate(Instant now) {
   gossip.follow_vetting(now);
+  bool relist = links.has_change();
   while (const std::optional<MeshEvent> change = directory.poll_change()) {
     if (change->kind == MeshEvent::Kind::gone) member_gone(now, change->peer);
     if (directory.is_listed(change->peer)) member_changed(now, change->peer);
+    relist = true;
   }
+  if (relist) gate.relist();
   while (const std::optional<Peer> peer = links.poll_change()) {
     dialer.link_changed(now, *peer);
     neighbourhood.link_changed(now, *peer);
@@ -194,6 +212,7 @@ void Mesh::Parts::propagate(Instant now) {
 
 void Mesh::Parts::member_changed(Instant now, Peer peer) {
   const Announcement& announcement = directory.entry(peer).announcement;
+  review_admission(now, peer);
   survey.member_changed(peer);
   dialer.member_changed(now, peer);
   // If it has moved, this opens this node's NAT to its new address.
@@ -204,7 +223,14 @@ void Mesh::Parts::member_changed(Instant now, Peer peer) {
   }
 }
 
+void Mesh::Parts::review_admission(Instant now, Peer peer) {
+  if (!gate.review(peer)) return;
+  survey.member_changed(peer);
+  if (links.is_outsider(peer)) neighbourhood.forget(now, peer);
+}
+
 void Mesh::Parts::member_gone(Instant now, Peer peer) {
+  gate.forget(peer);
   links.forget(peer);
   budgets.forget(peer);
   vetting.forget(peer);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/gate.h"
 #include "mesh/mesh.h"
 #include "mesh/neighbourhood.h"
 #include "mesh/seeker.h"
@@ -21,6 +22,7 @@ struct Mesh::Parts {
   void handle_message(Instant now, Peer peer, const Address& from, MeshMessage& message);
   void propagate(Instant now);
   void member_changed(Instant now, Peer peer);
+  void review_admission(Instant now, Peer peer);
   void member_gone(Instant now, Peer peer);
 
   Counters& counters;
@@ -32,6 +34,7 @@ struct Mesh::Parts {
   Budgets budgets;
   Directory directory;
   Links links;
+  Gate gate{directory, links};
   Greeter greeter;
   Handshakes handshakes;
   Knocker knocker;
@@ -43,6 +46,8 @@ struct Mesh::Parts {
   Vigil vigil;
   Survey survey;
   Neighbourhood neighbourhood;
+  std::deque<Mesh::Letter> letters;
+  bool serving = true;
   int turn = 0;  // of the three that send
 };
 

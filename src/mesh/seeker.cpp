@@ -23,21 +23,32 @@ constexpr Duration kDirectoryFetched = 1s;
 
 }  // namespace
 
-Seeker::Seeker(const std::vector<Address>& doors, RunTag own_run, const Directory& directory,
-               const Links& links, Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now)
+Seeker::Seeker(const Invitation& invitation, RunTag own_run, const Directory& directory, const Links& links,
+               Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now)
     : own_run_(own_run),
       directory_(directory),
       links_(links),
       greeter_(greeter),
       handshakes_(handshakes),
       random_(seed),
+      has_names_(!invitation.names.empty()),
       started_at_(now),
       doors_at_(now),
       departed_at_(now) {
-  for (const Address& address : doors) doors_.push_back({address});
+  for (const Address& address : invitation.doors) doors_.push_back({address});
+}
+
+void Seeker::set_named_doors(Instant now, const std::vector<Address>& addresses) {
+  std::erase_if(doors_, [&](const Door& door) { return door.named && !contains(addresses, door.address); });
+  for (const Address& address : addresses) {
+    if (contains(doors_, address, &Door::address)) continue;
+    doors_.push_back({.address = address, .named = true});
+    doors_at_ = now;
+  }
 }
 
 bool Seeker::is_founder() const {
+  if (has_names_ && doors_.empty()) return false;
   return std::ranges::all_of(doors_, [&](const Door& door) { return door.run == own_run_; });
 }
 

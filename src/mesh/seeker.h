@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/dialer.h"
+#include "wire/invitation.h"
 
 namespace tidemesh {
 
@@ -9,9 +10,11 @@ namespace tidemesh {
 // sides of a long partition meet again, and how one that has moved together with all its neighbours is found.
 class Seeker {
  public:
-  Seeker(const std::vector<Address>& doors, RunTag own_run, const Directory& directory, const Links& links,
+  Seeker(const Invitation& invitation, RunTag own_run, const Directory& directory, const Links& links,
          Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now);
 
+  // The addresses that the invitation's names stand for at present.
+  void set_named_doors(Instant now, const std::vector<Address>& addresses);
   void handle(Instant now, const Address& from, const Answer& answer);
   // For a node that nobody can knock at: if these have restarted, only it can open the way again.
   void knock_after(std::span<const Peer> missed);
@@ -25,6 +28,7 @@ class Seeker {
   struct Door {
     Address address;
     RunTag run = kAnyRun;  // who last answered there
+    bool named = false;
   };
 
   void knock_at_doors(Instant now);
@@ -38,6 +42,7 @@ class Seeker {
   Handshakes& handshakes_;
   Random random_;
   std::vector<Door> doors_;
+  bool has_names_;
   std::vector<Address> missed_;  // knocked at, and yet to answer
   std::vector<RunTag> tried_;    // open members that were knocked at for want of anybody else
   size_t next_door_ = 0;

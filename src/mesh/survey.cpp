@@ -34,7 +34,7 @@ void Survey::member_changed(Peer peer) {
   record.bonus_ms =
       kBonusPerDoublingMs * static_cast<float>(std::log2(1 + announcement.member.strength.kbps() / 1000));
   record.reach = announcement.member.reach;
-  record.present = announcement.stage == Announcement::Stage::present;
+  record.present = announcement.stage == Announcement::Stage::present && !links_.is_outsider(peer);
   if (std::exchange(record.unanswered, 0) > 0) record.knock_again_at = kLongAgo;
   find_anchor(peer);
 }

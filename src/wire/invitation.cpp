@@ -2,6 +2,9 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+#include <charconv>
+
 #include "wire/fields.h"
 #include "wire/keys.h"
 
@@ -12,6 +15,24 @@ constexpr std::string_view kPrefix = "tidemesh1_";
 constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 constexpr size_t kChecksumBytes = 4;
 constexpr uint64_t kLongestDeadlineUs = 60'000'000;
+// In place of an address's length.
+constexpr uint8_t kTicketTag = 1;
+constexpr uint8_t kNameTag = 2;
+
+bool is_host_name(std::string_view text) {
+  const auto fits = [](uint8_t c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
+  return !text.empty() && text.size() <= 253 && std::ranges::all_of(text, fits);
+}
+
+void read_door_or_ticket(Reader& in, Invitation& invitation) {
+  const uint8_t tag = in.rest().front();
+  if (tag != kTicketTag && tag != kNameTag) return invitation.doors.push_back(read_address(in));
+  in.u8();
+  if (tag == kTicketTag) return in.fill(invitation.ticket.emplace());
+  const ByteView host = in.bytes(in.u8());
+  const DoorName& name = invitation.names.emplace_back(DoorName{{host.begin(), host.end()}, in.u16()});
+  if (!is_host_name(name.host) || invitation.names.size() > DoorName::kMostInLink) in.reject();
+}
 
 Mac checksum_of(ByteView body) { return mac_of(derive_key({}, "invitation"), body); }
 
@@ -41,12 +62,31 @@ std::optional<Bytes> checked_body(std::string_view text) {
 
 }  // namespace
 
+std::optional<DoorName> DoorName::parse(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  if (colon == text.npos) return std::nullopt;
+  DoorName name{std::string{text.substr(0, colon)}};
+  const auto [end, error] = std::from_chars(text.data() + colon + 1, text.data() + text.size(), name.port);
+  const bool good = error == std::errc{} && end == text.data() + text.size() && name.port != 0;
+  return good && is_host_name(name.host) ? std::optional{name} : std::nullopt;
+}
+
 std::string Invitation::to_string() const {
   Bytes bytes;
   Writer out{bytes};
   out.bytes(secret);
   out.varint(static_cast<uint64_t>(deadline.count()));
   for (const Address& door : doors) write_address(out, door);
+  for (const DoorName& name : names) {
+    out.u8(kNameTag);
+    out.u8(static_cast<uint8_t>(name.host.size()));
+    out.bytes({reinterpret_cast<const uint8_t*>(name.host.data()), name.host.size()});
+    out.u16(name.port);
+  }
+  if (ticket) {
+    out.u8(kTicketTag);
+    out.bytes(*ticket);
+  }
   const Mac checksum = checksum_of(bytes);
   out.bytes({checksum.data(), kChecksumBytes});
 
@@ -71,7 +111,7 @@ Result<Invitation> Invitation::parse(std::string_view text) {
   Reader in{*body};
   in.fill(invitation.secret);
   const uint64_t deadline_us = in.varint();
-  while (!in.empty()) invitation.doors.push_back(read_address(in));
+  while (!in.empty()) read_door_or_ticket(in, invitation);
   if (!in.ok() || deadline_us == 0 || deadline_us > kLongestDeadlineUs) {
     return fail("the invitation makes no sense: ask a member for a fresh one");
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,11 +12,25 @@
 
 namespace tidemesh {
 
+// A door that is looked up in the DNS, and so can move.
+struct DoorName {
+  static constexpr size_t kMostInLink = 8;
+
+  std::string host;
+  uint16_t port = 0;
+
+  bool operator==(const DoorName&) const = default;
+  // "call.example.org:7400". An IP address will do for the name.
+  static std::optional<DoorName> parse(std::string_view text);
+};
+
 // All that a newcomer needs: the meeting's secret and settings, and some members to knock at.
 struct Invitation {
   Seed secret{};
   Duration deadline = 150ms;
   std::vector<Address> doors;  // none for the founder
+  std::vector<DoorName> names;
+  std::optional<Seed> ticket;  // a key that only links made since the first was replaced carry
 
   std::string to_string() const;  // one shell-safe word, with a checksum
   static Result<Invitation> parse(std::string_view text);
