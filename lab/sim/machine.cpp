@@ -10,6 +10,8 @@ constexpr uint64_t kMachineDraws = 0x6d6163;
 // As the daemon does it.
 constexpr size_t kSavedDoors = 32;
 constexpr Duration kSaveEvery = 5s;
+constexpr Duration kLogWrite = 20ms;
+constexpr meeting::Date kFirstDate = 1'800'000'000'000;
 constexpr Duration kLongestWait = 250ms;
 // What a real daemon's work takes of a core: see journal/cpu.md.
 constexpr Duration kTurnCost = 25us;
@@ -72,6 +74,8 @@ void Machine::wake(Duration now) {
                          arrival.packet->bytes());
   }
   application_.hand_over(now, node);
+  if (options_.on_turn && process_->scored()) options_.on_turn(now, peer_, node, reading);
+  write_log(now);
   if (node.next_wake() <= reading) node.handle_timeout(reading);
   if (process_->cheat) process_->cheat->take_turn(reading, line_.port().link().up);
   const Duration resumed = now + draw_hiccup(now);
@@ -146,6 +150,7 @@ void Machine::keep_books(Duration now) {
 void Machine::start(Duration now, const cue::Start& start, const std::optional<Invitation>& invitation) {
   kill(now);
   if (start.disk == Disk::empty) disk_ = {draw_seed(random_)};
+  if (start.disk == Disk::empty && start.entry != cue::Entry::founds) organiser_key_.reset();
   if (start.disk == Disk::old) disk_ = old_disk_.value_or(disk_);
   if (invitation) {
     const std::vector<Address> known = std::exchange(disk_.invitation, *invitation).doors;
@@ -154,6 +159,7 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
       if (doors.size() < kSavedDoors && std::ranges::find(doors, door) == doors.end()) doors.push_back(door);
     }
   }
+  const meeting::Date date = kFirstDate + static_cast<meeting::Date>((now + spec_.clock.offset) / 1ms);
   process_.emplace(NodeConfig{.identity = disk_.identity,
                               .entropy = draw_seed(random_),
                               .invitation = disk_.invitation,
@@ -161,7 +167,8 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
                               .cap = start.cap,
                               .local_addresses = {line_.port().own_address()},
                               .delivery = options_.design,
-                              .tuning = options_.tuning},
+                              .tuning = options_.tuning,
+                              .meeting = {date, disk_.log, organiser_key_}},
                    clock_.reading(now));
   awake_from_ = now;
   line_.open_socket();
@@ -211,6 +218,18 @@ std::optional<Status> Machine::status(Duration now) const {
 }
 
 void Machine::sample_counters(Duration now) { log_.counters.push_back({now, status(now)->counters}); }
+
+void Machine::write_log(Duration now) {
+  if (now < process_->written_at) return;
+  meeting::Meeting& meeting = process_->node.meeting();
+  if (const auto written = std::exchange(process_->writing, std::nullopt)) {
+    Writer{disk_.log}.bytes(written->records);
+    meeting.confirm_saved(written->version);
+  }
+  if (!meeting.has_unsaved()) return;
+  process_->writing = meeting.take_unsaved();
+  process_->written_at = now + kLogWrite;
+}
 
 void Machine::save(Duration now) {
   Invitation fresh = process_->node.invitation(kSavedDoors);

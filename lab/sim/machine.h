@@ -4,6 +4,7 @@
 
 #include "cheats/cheat.h"
 #include "director/cue.h"
+#include "meeting/meeting.h"
 #include "sim/application.h"
 #include "sim/line.h"
 #include "sim/options.h"
@@ -25,6 +26,7 @@ class Machine {
 
   // Between windows. Without an invitation, the node has only what its disk holds.
   void start(Duration now, const cue::Start& start, const std::optional<Invitation>& invitation);
+  void keep_organiser_key(const Seed& key) { organiser_key_ = key; }
   void kill(Duration now);
   void quit(Duration now);
   void turn_cheat(Duration now, const std::string& how);
@@ -41,6 +43,7 @@ class Machine {
   struct StateFolder {
     Seed identity{};
     Invitation invitation;
+    Bytes log;
   };
   struct Process {
     Process(NodeConfig config, Instant now) : cap(config.cap), node(std::move(config), now), wake_rule(now) {}
@@ -54,6 +57,8 @@ class Machine {
     WakeRule wake_rule;
     Duration timer{};  // or while it batches, the next beat
     Duration save_at{};
+    std::optional<meeting::Meeting::Unsaved> writing;  // lost in a crash
+    Duration written_at{};
     bool frozen = false;
     bool leaving = false;
   };
@@ -68,6 +73,7 @@ class Machine {
   size_t transmit(Duration now, Duration sent_at, Node& node);
   void sample_counters(Duration now);
   void save(Duration now);
+  void write_log(Duration now);
 
   const PeerSpec& spec_;
   const PeerIndex peer_;
@@ -83,6 +89,7 @@ class Machine {
   Duration next_hiccup_{};
   StateFolder disk_;
   std::optional<StateFolder> old_disk_;
+  std::optional<Seed> organiser_key_;
 };
 
 Seed draw_seed(Random& random);

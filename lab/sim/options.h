@@ -36,6 +36,8 @@ struct SimOptions {
   std::function<void(Duration now, PeerIndex peer, const Status& status)> on_status;
   // For each frame that a node gives its application, with `play_by` in true time. Only on one thread.
   std::function<void(PeerIndex receiver, const PlayFrame& frame, Duration play_by)> on_frame;
+  // In each turn of each node, which it may act on. Called for different peers at once.
+  std::function<void(Duration now, PeerIndex peer, Node& node, Instant reading)> on_turn;
   // Called with each of the director's cues, before it is obeyed.
   std::function<void(Duration now, const Cue& cue)> on_cue;
 };

@@ -33,7 +33,8 @@ class Simulation {
     // The largest first, so that no thread is left with one at the end of a round.
     std::ranges::stable_sort(tasks_, std::greater{}, [](const Task& task) { return task.machines.size(); });
     Random random{scenario_.seed ^ kSecretDraws};
-    first_invitation_ = {draw_seed(random), scenario_.deadline};
+    organiser_key_ = draw_seed(random);
+    first_invitation_ = {meeting::secret_of(organiser_key_), scenario_.deadline};
     for (const PeerIndex door : record.cast.doors)
       first_invitation_.doors.push_back(AddressPlan{}.outside(door));
     measure_delays();
@@ -104,7 +105,10 @@ class Simulation {
     measure_delays();
   }
 
-  void obey(Machine& machine, const cue::Start& start) { machine.start(now_, start, invitation_for(start)); }
+  void obey(Machine& machine, const cue::Start& start) {
+    if (start.entry == cue::Entry::founds) machine.keep_organiser_key(organiser_key_);
+    machine.start(now_, start, invitation_for(start));
+  }
   void obey(Machine& machine, cue::Kill) { machine.kill(now_); }
   void obey(Machine& machine, cue::Quit) { machine.quit(now_); }
   void obey(Machine& machine, const cue::TurnCheat& turn) { machine.turn_cheat(now_, turn.how); }
@@ -118,7 +122,8 @@ class Simulation {
   void obey(Machine& machine, cue::Flooding flood) {
     machine.line().stranger().set_rate(now_, flood.per_second);
   }
-  // A node is never shown a wall clock. Only real processes can tell whether the daemon keeps it that way.
+  // No frame's timing rests on a wall clock. Only real processes can tell whether the daemon keeps it that
+  // way.
   void obey(Machine&, cue::WallClock) {}
 
   void obey(Machine& machine, const cue::Watching& watching) {
@@ -172,6 +177,7 @@ class Simulation {
   Line::Network network_;
   std::vector<Task> tasks_;
   std::deque<Machine> machines_;
+  Seed organiser_key_;
   Invitation first_invitation_;
   Duration lookahead_{};
   Duration now_{};      // the present window, from here

@@ -8,10 +8,14 @@
 #include "base/result.h"
 #include "base/status.h"
 #include "base/tuning.h"
+#include "meeting/config.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
 
+namespace meeting {
+class Meeting;
+}
 class Delivery;
 class Mesh;
 class Uplink;
@@ -27,6 +31,8 @@ struct NodeConfig {
   std::vector<Address> local_addresses;  // where the socket is bound, and any mapped port
   DeliveryFactory delivery = nullptr;    // a rival design, for the lab; null for Tidemesh's own
   Tuning tuning;
+  meeting::Config meeting;
+  bool hosts = false;  // it is in the meeting even if nobody else is, and others come in at its address
 };
 
 // One participant, as a value with no clock, socket or thread. After feeding it anything, the host
@@ -59,6 +65,12 @@ class Node {
   void set_cap(Instant now, std::optional<Rate> cap);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);
+  // What the invitation's names stand for at present.
+  void set_named_doors(Instant now, const std::vector<Address>& addresses);
+  // Who chairs, orders, chat and attendance. What is done to it takes effect here at the next
+  // handle_timeout().
+  meeting::Meeting& meeting();
+  const meeting::Meeting& meeting() const;
   // Hands its duties over and says goodbye. The host keeps it running until has_left(), under a second.
   void leave(Instant now);
 

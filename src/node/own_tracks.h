@@ -18,6 +18,7 @@ class OwnTrack {
   Result<Numbered> accept(Instant handed_at, const FrameInfo& info, ByteView data);
 
   bool on = false;
+  bool sent = false;  // it is on, and the meeting allows it
 
  private:
   FrameNumber next_number_ = 0;

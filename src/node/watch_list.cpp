@@ -57,8 +57,9 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
   std::vector<StreamId> others;
   for (const Peer source : sources_) {
     const Member& member = mesh_.member(source);
-    if (member.microphone) streams.push_back(stream_of(member.run, Track::speech));
-    if (!member.camera) continue;
+    if (member.microphone && may_send_(member, Track::speech))
+      streams.push_back(stream_of(member.run, Track::speech));
+    if (!member.camera || !may_send_(member, Track::video)) continue;
     const size_t place = std::ranges::find(watch_.cameras, member.id) - watch_.cameras.begin();
     if (place < watch_.cameras.size()) {
       chosen.emplace_back(place, stream_of(member.run, Track::video));

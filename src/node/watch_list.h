@@ -11,12 +11,17 @@ namespace tidemesh {
 // Turns what the user wants, and who has a camera or a microphone on, into a list of streams.
 class WatchList {
  public:
-  explicit WatchList(const Mesh& mesh) : mesh_(mesh) {}
+  using MaySend = std::function<bool(const Member&, Track)>;
+  explicit WatchList(
+      const Mesh& mesh, MaySend may_send = [](const Member&, Track) { return true; })
+      : mesh_(mesh), may_send_(std::move(may_send)) {}
 
   void set(Watch watch);
   void handle(const MeshEvent& event);
   // True the first time for that stream.
   bool note_played(Instant now, StreamId stream);
+  // Who may speak or be seen has changed.
+  void invalidate() { stale_ = true; }
 
   // If anything has changed, brings streams() up to date and returns those that have dropped out of it.
   std::optional<std::vector<StreamId>> refresh();
@@ -28,6 +33,7 @@ class WatchList {
   void keep_likeliest(std::vector<StreamId>& streams, size_t most) const;
 
   const Mesh& mesh_;
+  MaySend may_send_;
   Watch watch_;
   std::vector<Peer> sources_;  // in the order in which they became known
   std::vector<StreamId> streams_;

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "meeting/entry.h"
+
+namespace tidemesh::meeting {
+
+// What a user asks of the meeting. docs/api.md says which verb takes which fields.
+struct Action {
+  enum class Verb : uint8_t {
+    say,
+    hand,
+    // For chairs.
+    mute,
+    unmute,
+    lower_hand,
+    spotlight,
+    camera,
+    places,
+    door,
+    admit,
+    remove,
+    new_link,
+    title,
+    // For the organiser.
+    appoint,
+    dismiss,
+  };
+
+  Verb verb = Verb::say;
+  std::string who;  // an id, or the start of one or a name that fits only one person
+  bool all = false;
+  bool on = true;
+  std::string text;  // a message, a title, or a name to vouch for
+  int64_t count = 0;
+  int64_t days = 30;
+  Place place = Place::line;
+  DoorMode door = DoorMode::open;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,98 @@
+#include "meeting/admission.h"
+
+#include <algorithm>
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// The latest order of that kind whose page of the roll speaks for this member.
+template <typename Order>
+const Entry* page_for(const Log& log, const PeerId& id) {
+  const Fingerprint member = fingerprint_of(id);
+  const Entry* latest = nullptr;
+  for (const Entry& entry : log.all<Order>()) {
+    const RollPage& roll = entry.as<Order>()->roll;
+    if (RollPage::page_of(member, roll.pages) == roll.page && (!latest || entry.order() > latest->order()))
+      latest = &entry;
+  }
+  return latest;
+}
+
+// The order that this member has to meet, unless it is on its roll.
+template <typename Order>
+const Order* hurdle_for(const Log& log, const PeerId& id) {
+  const Entry* page = page_for<Order>(log, id);
+  return page && !contains(page->as<Order>()->roll.listed, fingerprint_of(id)) ? page->as<Order>() : nullptr;
+}
+
+template <typename Order>
+const Order* latest(const Log& log) {
+  const auto pages = log.all<Order>();
+  const auto found = std::ranges::max_element(pages, {}, &Entry::order);
+  return found == pages.end() ? nullptr : (*found).template as<Order>();
+}
+
+}  // namespace
+
+Standing standing_of(const Log& log, const PeerId& id, Date today) {
+  if (log.is_chair(id) || certificate_of(log, id, today)) return Standing::admitted;
+  const Entry* membership = log.find({kTopic<Certificate>, id});
+  if (membership && membership->as<Removal>()) return Standing::removed;
+
+  const Door* door = hurdle_for<Door>(log, id);
+  if (door && door->mode == DoorMode::locked) return Standing::locked_out;
+  if (door && door->mode == DoorMode::waiting_room) return Standing::waiting;
+  const NewLink* link = hurdle_for<NewLink>(log, id);
+  const Ticket* ticket = link ? log.find<Ticket>(id) : nullptr;
+  return !link || (ticket && ticket->key == link->ticket) ? Standing::admitted : Standing::waiting;
+}
+
+const Certificate* certificate_of(const Log& log, const PeerId& id, Date today) {
+  const Certificate* certificate = log.find<Certificate>(id);
+  return certificate && today < certificate->until ? certificate : nullptr;
+}
+
+std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id) {
+  std::vector<const Entry*> grounds;
+  const auto add = [&](const Entry* entry) {
+    if (entry && !contains(grounds, entry)) grounds.push_back(entry);
+  };
+  add(log.find({kTopic<Founding>}));
+  add(log.find({kTopic<Appointment>, id}));
+  for (const Entry* order : {log.find({kTopic<Certificate>, id}), page_for<Door>(log, id),
+                             page_for<NewLink>(log, id), log.find({kTopic<Title>})}) {
+    if (order) add(log.find({kTopic<Appointment>, order->author}));
+    add(order);
+  }
+  add(log.find({kTopic<Ticket>, id}));
+  return grounds;
+}
+
+DoorMode door_mode(const Log& log) {
+  const Door* door = latest<Door>(log);
+  return door ? door->mode : DoorMode::open;
+}
+
+std::optional<PeerId> current_ticket(const Log& log) {
+  const NewLink* link = latest<NewLink>(log);
+  return link ? std::optional{link->ticket} : std::nullopt;
+}
+
+std::vector<RollPage> make_roll(const std::vector<Fingerprint>& members) {
+  for (uint64_t pages = 1;; pages *= 2) {
+    std::vector<RollPage> roll;
+    for (uint64_t page = 0; page < pages; ++page) roll.push_back({pages, page});
+    bool fits = true;
+    for (const Fingerprint& member : members) {
+      std::vector<Fingerprint>& listed = roll[RollPage::page_of(member, pages)].listed;
+      if (contains(listed, member)) continue;
+      fits = fits && listed.size() < RollPage::kMostListed;
+      if (listed.size() < RollPage::kMostListed) listed.push_back(member);
+    }
+    if (fits || pages == RollPage::kMostPages) return roll;
+  }
+}
+
+}  // namespace tidemesh::meeting

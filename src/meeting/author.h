@@ -1,0 +1,76 @@
+#pragma once
+
+#include "meeting/orders.h"
+#include "meeting/replicator.h"
+
+namespace tidemesh::meeting {
+
+// Writes this node's own entries: what its user says and orders, and what it has to say about itself.
+class Author {
+ public:
+  Author(const Seed& identity, std::optional<Seed> ticket, const Log& log, const Mesh& mesh,
+         Replicator& replicator)
+      : seed_(identity),
+        identity_(identity),
+        ticket_(ticket),
+        log_(log),
+        mesh_(mesh),
+        replicator_(replicator) {}
+
+  // What every entry is written at.
+  struct Moment {
+    Instant now;
+    Date today;
+  };
+
+  Result<EntryId> say(Moment at, const std::string& text);
+  Result<> raise_hand(Moment at, bool up);
+  Result<> give_orders(Moment at, Present present, Present outside, const Action& action);
+  // So that a dismissal cannot let anybody back in, whoever gave it and whatever they had yet to hear of.
+  void keep_removals(Moment at, const std::vector<Entry>& voided);
+
+  // Takes effect at the next restate().
+  void set_signal(Signal::Kind kind, bool on) { signals_[static_cast<size_t>(kind)] = on; }
+  // Writes whatever the log does not yet say of this run. Its visit begins once it is `admitted`.
+  void restate(Moment at, bool admitted);
+  void witness(Moment at, const Member& gone);
+  void leave(Moment at);
+
+  // The key must be this meeting's. Its holder becomes a chair, unless it has been dismissed and `insist` is
+  // not set.
+  void take_organiser_key(Moment at, const Seed& key, bool insist);
+  void forget_organiser_key() { organiser_key_.reset(); }
+  const std::optional<Seed>& organiser_key() const { return organiser_key_; }
+  const std::optional<Seed>& ticket() const { return ticket_; }
+
+ private:
+  // Lets through a burst, and then one in each `spacing`.
+  struct Limit {
+    int burst;
+    Duration spacing;
+    Allowance allowance;
+    bool take(Instant now);
+  };
+
+  EntryId write(Moment at, Body body, Stamp after = 0);
+  void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);
+  void adopt_orders_of(Moment at, const PeerId& chair);
+
+  Seed seed_;
+  Identity identity_;
+  std::optional<Seed> ticket_;
+  std::optional<Seed> organiser_key_;
+  const Log& log_;
+  const Mesh& mesh_;
+  Replicator& replicator_;
+
+  std::array<bool, Signal::kKinds> signals_{};
+  std::optional<Ticket> own_ticket_;
+  Date arrived_ = 0;
+  bool left_ = false;
+  Limit chat_{20, 500ms};
+  Limit orders_{100, 50ms};
+  Limit own_news_{20, 250ms};
+};
+
+}  // namespace tidemesh::meeting

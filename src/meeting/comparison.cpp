@@ -1,0 +1,67 @@
+#include "meeting/comparison.h"
+
+#include "base/algorithms.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+auto entries_in(const Log& log, const Range& range) {
+  const Log::ById& all = log.by_id(range.section);
+  return std::ranges::subrange{all.lower_bound(range.first), all.upper_bound(range.last())};
+}
+
+// Up to one more than a listing can hold.
+std::vector<EntryId> first_ids_in(const Log& log, const Range& range) {
+  std::vector<EntryId> ids;
+  for (const auto& [id, entry] : entries_in(log, range) | std::views::take(kMostIds + 1)) ids.push_back(id);
+  return ids;
+}
+
+Branches branches_of(const Log& log, const Range& range) {
+  Branches branches{range};
+  for (const auto& [id, entry] : entries_in(log, range)) branches.hashes[range.branch_of(id)] += id;
+  return branches;
+}
+
+}  // namespace
+
+Message describe(const Log& log, const Range& range) {
+  std::vector<EntryId> ids = first_ids_in(log, range);
+  if (ids.size() > kMostIds) return branches_of(log, range);
+  return Listing{range, std::move(ids)};
+}
+
+std::vector<Message> answer(const Log& log, const Branches& theirs) {
+  const Branches own = branches_of(log, theirs.range);
+  std::vector<Message> messages;
+  for (size_t digit = 0; digit < Range::kBranches; ++digit) {
+    if (own.hashes[digit] != theirs.hashes[digit])
+      messages.push_back(describe(log, theirs.range.branch(digit)));
+  }
+  return messages;
+}
+
+std::vector<Message> answer(const Log& log, const Listing& theirs) {
+  std::vector<const Entry*> lacking;
+  // No order can be checked without these, wherever they lie.
+  if (theirs.range.section == Section::orders && theirs.range.digits == 0) {
+    for (const Entry& entry : log.between({kTopic<Founding>}, {kTopic<Title>})) lacking.push_back(&entry);
+    std::erase_if(lacking, [&](const Entry* entry) { return contains(theirs.ids, entry->id); });
+  }
+  for (const auto& [id, entry] : entries_in(log, theirs.range)) {
+    if (lacking.size() >= kMostIds) break;
+    if (!contains(theirs.ids, id) && !contains(lacking, entry)) lacking.push_back(entry);
+  }
+  std::vector<Message> messages;
+  for (const Entry* entry : lacking) messages.push_back(Fetched{*entry});
+
+  const Log::ById& held = log.by_id(theirs.range.section);
+  if (theirs.is_reply || std::ranges::all_of(theirs.ids, [&](EntryId id) { return held.contains(id); }))
+    return messages;
+  Listing reply{theirs.range, theirs.ids, true};
+  std::erase_if(reply.ids, [&](EntryId id) { return !held.contains(id); });
+  messages.push_back(std::move(reply));
+  return messages;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "meeting/log.h"
+#include "meeting/outbox.h"
+
+namespace tidemesh::meeting {
+
+enum class ChatState : uint8_t { received, sending, delivered, sent };
+
+// Asks other members whether they have this node's chat messages on their disks, until three have each.
+class Custody {
+ public:
+  static constexpr size_t kCopies = 3;
+
+  Custody(const Log& log, const Mesh& mesh, Outbox& outbox)
+      : log_(log), mesh_(mesh), outbox_(outbox), random_(~static_cast<uint32_t>(mesh.self().run)) {}
+
+  void add(Instant now, EntryId message);
+  void handle(Peer from, const AskReceipts& ask);
+  void handle(Peer from, const Receipts& receipts);
+  void tick(Instant now);
+
+  // Of one of this node's own messages.
+  ChatState state_of(EntryId message) const;
+  uint64_t version() const { return version_; }
+  // The messages that have become safe since the last call.
+  std::vector<EntryId> take_sent() { return std::exchange(sent_, {}); }
+
+ private:
+  const Log& log_;
+  const Mesh& mesh_;
+  Outbox& outbox_;
+  Random random_;
+  std::map<EntryId, std::set<PeerId>> holders_;  // of those that are not safe yet
+  std::vector<EntryId> sent_;
+  Instant ask_at_ = kLongAgo;
+  Duration gap_{};
+  uint64_t version_ = 0;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,170 @@
+#include "meeting/entry.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "base/text.h"
+#include "meeting/fields.h"
+
+namespace tidemesh::meeting {
+
+template <typename Coder, typename M>
+void fields(Coder& code, M& m) {
+  // clang-format off
+  if constexpr (Is<M, RollPage>)          code(m.pages, m.page, m.listed);
+  else if constexpr (Is<M, Founding>)     code(m.salt);
+  else if constexpr (Is<M, Appointment>)  code(m.who, m.chair, m.since);
+  else if constexpr (Is<M, Title>)        code(m.text);
+  else if constexpr (Is<M, Certificate>)  code(m.who, m.name, m.until);
+  else if constexpr (Is<M, Removal>)      code(m.who, m.name);
+  else if constexpr (Is<M, Door>)         code(m.mode, m.roll);
+  else if constexpr (Is<M, NewLink>)      code(m.ticket, m.roll);
+  else if constexpr (Is<M, Mute>)         code(m.who, m.on);
+  else if constexpr (Is<M, LowerHand>)    code(m.who);
+  else if constexpr (Is<M, Spotlight>)    code(m.who);
+  else if constexpr (Is<M, CameraOrder>)  code(m.who, m.place);
+  else if constexpr (Is<M, Places>)       code(m.count);
+  else if constexpr (Is<M, Signal>)       code(m.kind, m.run, m.on);
+  else if constexpr (Is<M, Ticket>)       code(m.key, m.proof);
+  else if constexpr (Is<M, Chat>)         code(m.time, m.name, m.text);
+  else if constexpr (Is<M, Visit>)        code(m.run, m.name, m.arrived, m.left);
+  else if constexpr (Is<M, Departure>)    code(m.who, m.run, m.time);
+  else static_assert(sizeof(M) == 0, "list this entry's fields");
+  // clang-format on
+}
+
+namespace {
+
+constexpr Date kLatestDate = 253'402'300'799'000;  // the end of the year 9999
+
+bool is_label(const std::string& text) { return text.size() <= kMaxLabelBytes && is_plain_text(text); }
+
+bool in_range(const RollPage& roll) {
+  return std::has_single_bit(roll.pages) && roll.pages <= RollPage::kMostPages && roll.page < roll.pages &&
+         roll.listed.size() <= RollPage::kMostListed;
+}
+
+bool in_range(const Body& body) {
+  return std::visit(
+      Overloaded{
+          [](const Title& m) { return is_label(m.text); },
+          [](const Certificate& m) { return is_label(m.name) && m.until <= kLatestDate; },
+          [](const Removal& m) { return is_label(m.name); },
+          [](const Door& m) { return m.mode <= DoorMode::locked && in_range(m.roll); },
+          [](const NewLink& m) { return in_range(m.roll); },
+          [](const CameraOrder& m) { return m.place <= Place::barred; },
+          [](const Places& m) { return m.count >= 1 && m.count <= kMaxPlaces; },
+          [](const Signal& m) { return static_cast<size_t>(m.kind) < Signal::kKinds; },
+          [](const Chat& m) {
+            return m.time <= kLatestDate && is_label(m.name) && m.text.size() <= kMaxChatBytes &&
+                   is_plain_text(m.text, true);
+          },
+          [](const Visit& m) { return is_label(m.name) && std::max(m.arrived, m.left) <= kLatestDate; },
+          [](const Departure& m) { return m.time <= kLatestDate; }, [](const auto&) { return true; }},
+      body);
+}
+
+Bytes signed_part(const Entry& entry, const Key& meeting) {
+  Bytes bytes;
+  Writer out{bytes};
+  Packer{out}(meeting, entry.author, entry.stamp, entry.body);
+  return bytes;
+}
+
+// The signature is left out: whoever holds a key can sign the same words in many ways.
+EntryId id_of(const Entry& entry) {
+  const Mac hash = mac_of({}, signed_part(entry, {}));
+  return Reader{hash}.u64();
+}
+
+}  // namespace
+
+Fingerprint fingerprint_of(const PeerId& id) {
+  Fingerprint fingerprint;
+  Reader{id.key}.fill(fingerprint);
+  return fingerprint;
+}
+
+uint64_t RollPage::page_of(const Fingerprint& member, uint64_t pages) { return Reader{member}.u64() % pages; }
+
+Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body body) {
+  Entry entry{author.id(), std::min(stamp, kLatestStamp), std::move(body)};
+  entry.signature = author.sign(signed_part(entry, meeting));
+  entry.id = id_of(entry);
+  return entry;
+}
+
+bool Entry::is_authentic(const Key& meeting) const {
+  const Ticket* ticket = as<Ticket>();
+  return is_signed_by(author, signed_part(*this, meeting), signature) &&
+         (!ticket || is_signed_by(ticket->key, author.key, ticket->proof));
+}
+
+void Entry::write(Writer& out) const { Packer{out}(author, stamp, body, signature); }
+
+Entry Entry::read(Reader& in) {
+  Entry entry;
+  Unpacker{in}(entry.author, entry.stamp, entry.body, entry.signature);
+  if (entry.stamp > kLatestStamp || !in_range(entry.body)) in.reject();
+  entry.id = id_of(entry);
+  return entry;
+}
+
+Section Entry::section() const {
+  if (as<Signal>() || as<Ticket>()) return Section::signals;
+  if (as<Visit>() || as<Departure>()) return Section::visits;
+  return as<Chat>() ? Section::chat : Section::orders;
+}
+
+Subject Entry::subject() const {
+  const size_t topic = body.index();
+  return std::visit(Overloaded{[&](const Removal& m) {
+                                 return Subject{kTopic<Certificate>, m.who};
+                               },
+                               [&](const Spotlight&) { return Subject{topic}; },
+                               [&](const Signal& m) {
+                                 return Subject{topic, author, static_cast<uint64_t>(m.kind)};
+                               },
+                               [&](const Ticket&) {
+                                 return Subject{topic, author};
+                               },
+                               [&](const Chat&) {
+                                 return Subject{topic, author, id};
+                               },
+                               [&](const Visit& m) {
+                                 return Subject{topic, author, static_cast<uint64_t>(m.run)};
+                               },
+                               [&](const Departure& m) {
+                                 return Subject{topic, author, static_cast<uint64_t>(m.run)};
+                               },
+                               [&](const auto& m) {
+                                 Subject subject{topic};
+                                 if constexpr (requires { m.who; }) subject.who = m.who;
+                                 if constexpr (requires { m.roll; })
+                                   subject.which = m.roll.pages + m.roll.page;
+                                 return subject;
+                               }},
+                    body);
+}
+
+Founding founding_of(const Seed& organiser_key) { return {derive_key(organiser_key, "tidemesh 1 founding")}; }
+
+Seed secret_of(const PeerId& organiser, const Founding& founding) {
+  return derive_key(founding.salt, "tidemesh 1 meeting of " + organiser.to_string());
+}
+
+Seed secret_of(const Seed& organiser_key) {
+  return secret_of(Identity{organiser_key}.id(), founding_of(organiser_key));
+}
+
+Ticket make_ticket(const Seed& ticket_key, const PeerId& holder) {
+  const Identity ticket{ticket_key};
+  return {ticket.id(), ticket.sign(holder.key)};
+}
+
+bool is_plain_text(std::string text, bool several_lines) {
+  if (several_lines) std::ranges::replace(text, '\n', ' ');
+  return printable(text) == text;
+}
+
+}  // namespace tidemesh::meeting

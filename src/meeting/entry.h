@@ -1,0 +1,187 @@
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "wire/keys.h"
+
+// What a meeting remembers is a set of signed entries. docs/protocol.md gives their bytes.
+namespace tidemesh::meeting {
+
+// Milliseconds since 1970, by somebody's wall clock.
+using Date = uint64_t;
+// A hybrid logical clock: a date, moved on where needed to come after what its author had seen.
+using Stamp = uint64_t;
+inline constexpr Stamp kLatestStamp = uint64_t{1} << 52;
+inline constexpr Date kHour = 3'600'000;
+inline constexpr Date kDay = 24 * kHour;
+
+// The start of an entry's hash.
+using EntryId = uint64_t;
+
+inline constexpr size_t kMaxChatBytes = 1000;
+inline constexpr size_t kMaxLabelBytes = 64;  // names and titles
+inline constexpr uint64_t kMaxPlaces = 256;
+// Stands for all in an order to mute or lower hands, and for nobody in the spotlight.
+inline constexpr PeerId kEverybody{};
+
+// The first half of a member's key.
+using Fingerprint = std::array<uint8_t, 16>;
+Fingerprint fingerprint_of(const PeerId& id);
+
+// Part of a list of members that is too long for a datagram. A page speaks for every key that falls on it,
+// listed or not, so it can be obeyed before the others have come.
+struct RollPage {
+  static constexpr size_t kMostListed = 60;
+  static constexpr uint64_t kMostPages = 512;
+  static uint64_t page_of(const Fingerprint& member, uint64_t pages);
+
+  uint64_t pages = 1;  // a power of two
+  uint64_t page = 0;
+  std::vector<Fingerprint> listed;
+};
+
+enum class DoorMode : uint8_t { open, waiting_room, locked };
+enum class Place : uint8_t { line, presenter, barred };
+
+// Signed by the organiser's key.
+
+// Shows whose meeting it is: the meeting's secret is a hash of the salt and of this entry's author.
+struct Founding {
+  Seed salt{};
+};
+struct Appointment {
+  PeerId who;
+  bool chair = true;
+  Stamp since = 0;  // its last dismissal: orders from before then stay void
+};
+
+// Orders, signed by a chair or the organiser's key.
+
+struct Title {
+  std::string text;
+};
+struct Certificate {
+  PeerId who;
+  std::string name;
+  Date until = 0;
+};
+struct Removal {
+  PeerId who;
+  std::string name;
+};
+struct Door {
+  DoorMode mode = DoorMode::open;
+  RollPage roll;  // those who were in already
+};
+struct NewLink {
+  PeerId ticket;  // the public half of the key that the new link carries
+  RollPage roll;  // those who need none
+};
+struct Mute {
+  PeerId who;
+  bool on = true;
+};
+struct LowerHand {
+  PeerId who;
+};
+struct Spotlight {
+  PeerId who;
+};
+struct CameraOrder {
+  PeerId who;
+  Place place = Place::line;
+};
+struct Places {
+  uint64_t count = 0;
+};
+
+// Signed by any member, about itself.
+
+// Holds only for as long as that run is present.
+struct Signal {
+  enum class Kind : uint8_t { hand, camera, present, screen, screen_only, recording };
+  static constexpr size_t kKinds = 6;
+  Kind kind = Kind::hand;
+  RunTag run{};
+  bool on = true;
+};
+// Shows that its author has the new link.
+struct Ticket {
+  PeerId key;
+  Signature proof{};  // by that key, over the author's
+};
+struct Chat {
+  Date time = 0;
+  std::string name;
+  std::string text;
+};
+struct Visit {
+  RunTag run{};
+  std::string name;
+  Date arrived = 0;
+  Date left = 0;  // zero until it leaves
+};
+// A witness's word for when a visit ended, in case its owner could not say so.
+struct Departure {
+  PeerId who;
+  RunTag run{};
+  Date time = 0;
+};
+
+// An entry's type on the wire is its place in this list. Only ever append.
+using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
+                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure>;
+
+// Each is bounded and compared with other nodes' by itself, so that chat cannot hold up or push out an order.
+enum class Section : uint8_t { orders, signals, chat, visits };
+inline constexpr size_t kSections = 4;
+
+// What an entry is about. Of those about the same thing, only the latest is kept.
+struct Subject {
+  size_t topic = 0;
+  PeerId who;
+  uint64_t which = 0;
+
+  auto operator<=>(const Subject&) const = default;
+};
+
+template <typename T>
+inline const size_t kTopic = Body{T{}}.index();
+
+struct Entry {
+  PeerId author;
+  Stamp stamp = 0;
+  Body body;
+  Signature signature{};
+  EntryId id = 0;  // not sent
+
+  // `meeting` keeps an entry from being carried to another meeting.
+  static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body);
+  bool is_authentic(const Key& meeting) const;
+
+  void write(Writer& out) const;
+  // Checks every range, but not the signature.
+  static Entry read(Reader& in);
+
+  Section section() const;
+  Subject subject() const;
+  // The one order in which everybody sees entries.
+  std::pair<Stamp, EntryId> order() const { return {stamp, id}; }
+  template <typename T>
+  const T* as() const {
+    return std::get_if<T>(&body);
+  }
+};
+
+// The organiser's key decides the meeting's secret, so a link need not carry it.
+Founding founding_of(const Seed& organiser_key);
+Seed secret_of(const PeerId& organiser, const Founding& founding);
+Seed secret_of(const Seed& organiser_key);
+
+Ticket make_ticket(const Seed& ticket_key, const PeerId& holder);
+
+// Valid UTF-8, with no control characters.
+bool is_plain_text(std::string text, bool several_lines = false);
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "meeting/entry.h"
+
+namespace tidemesh::meeting {
+
+// The entries that this node holds. What it ends up with depends on which entries it has been offered, and
+// not on their order or on repeats, so nodes that exchange theirs end with the same.
+class Log {
+ public:
+  explicit Log(const Seed& meeting_secret);
+
+  enum class Verdict : uint8_t {
+    wanted,
+    stale,    // it is held already, or something later is
+    refused,  // its author may not say that, as far as this node knows yet
+  };
+  // Does not check the signature, which costs far more.
+  Verdict weigh(const Entry& entry, Date today) const;
+  // The entry must be wanted. Returns the orders that it has made void, if it dismisses a chair.
+  std::vector<Entry> add(Entry entry);
+
+  const Entry* find(const Subject& subject) const;
+  template <typename T>
+  const T* find(const PeerId& who = {}, uint64_t which = 0) const {
+    const Entry* entry = find({kTopic<T>, who, which});
+    return entry ? entry->as<T>() : nullptr;
+  }
+  // All from `first` up to `end`, in the order of their subjects.
+  auto between(const Subject& first, const Subject& end) const {
+    return std::ranges::subrange{entries_.lower_bound(first), entries_.lower_bound(end)} | std::views::values;
+  }
+  template <typename T>
+  auto all() const {
+    return between({kTopic<T>}, {kTopic<T> + 1});
+  }
+
+  using ById = std::map<EntryId, const Entry*>;
+  const ById& by_id(Section section) const { return shelf(section).by_id; }
+  // The same wherever the section holds the same entries.
+  uint64_t hash(Section section) const { return shelf(section).hash; }
+  // Later than all in that section, unless they come from a clock that is far ahead.
+  Stamp next_stamp(Section section, Date today) const;
+  // Goes up with every change.
+  uint64_t version() const { return version_; }
+
+  const Key& key() const { return key_; }
+  std::optional<PeerId> organiser() const;
+  bool is_chair(const PeerId& id) const;
+
+  // The entries added since the last call, oldest first. They are on the disk once confirm_saved() has been
+  // given the version at that call.
+  std::vector<const Entry*> take_unsaved();
+  void confirm_saved(uint64_t version) { saved_through_ = std::max(saved_through_, version); }
+  bool is_saved(Section section, EntryId id) const;
+
+ private:
+  struct Held : Entry {
+    uint64_t version;
+  };
+  struct Shelf {
+    ById by_id;
+    std::set<std::pair<Stamp, EntryId>> by_age;
+    uint64_t hash = 0;
+  };
+
+  const Shelf& shelf(Section section) const { return shelves_[static_cast<size_t>(section)]; }
+  bool may_say(const Entry& entry) const;
+  Stamp newest_order() const;
+  const Entry* first_to_go(const Entry& newcomer) const;
+  void erase(const Entry& entry);
+
+  Seed secret_;
+  Key key_;
+  std::map<Subject, Held> entries_;
+  std::array<Shelf, kSections> shelves_;
+  std::map<uint64_t, const Entry*> unsaved_;  // by version
+  uint64_t version_ = 0;
+  uint64_t saved_through_ = 0;
+};
+
+}  // namespace tidemesh::meeting

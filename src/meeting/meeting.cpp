@@ -1,0 +1,265 @@
+#include "meeting/meeting.h"
+
+#include "base/overloaded.h"
+#include "meeting/saved.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kTickWhileCatchingUp = 10ms;  // media waits for this
+constexpr Duration kExpiryCheckEvery = 5s;
+
+Result<> check_standing(Standing standing) {
+  switch (standing) {
+    case Standing::admitted:
+      return {};
+    case Standing::catching_up:
+      return fail("this node is still catching up with the meeting; try again in a moment");
+    case Standing::waiting:
+      return fail("you are in the waiting room; a chair must admit you first");
+    case Standing::locked_out:
+      return fail("the meeting is locked; ask a chair to admit you");
+    case Standing::removed:
+      break;
+  }
+  return fail("a chair has removed you from this meeting");
+}
+
+}  // namespace
+
+Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config config, Mesh& mesh,
+                 Counters& counters, Instant now)
+    : secret_(invitation.secret),
+      mesh_(mesh),
+      counters_(counters),
+      log_(invitation.secret),
+      outbox_(mesh, counters, now),
+      catch_up_(invitation.doors.empty() && config.saved.empty() &&
+                    (invitation.names.empty() || config.organiser_key),
+                now),
+      replicator_(log_, mesh, outbox_, catch_up_, counters, now),
+      custody_(log_, mesh, outbox_),
+      author_(identity, invitation.ticket, log_, mesh, replicator_),
+      date_set_at_(now),
+      date_set_(config.date),
+      today_(config.date),
+      tick_at_(now),
+      expiry_(kExpiryCheckEvery, now) {
+  const std::set<EntryId> sent = load_records(config.saved, log_);
+  taken_at_ = log_.version();
+  for (const Entry& message : log_.all<Chat>()) {
+    if (message.author == mesh.self().id && !sent.contains(message.id)) custody_.add(now, message.id);
+  }
+  if (config.organiser_key && secret_of(*config.organiser_key) == secret_)
+    author_.take_organiser_key(moment(now), *config.organiser_key, false);
+  const Title* title = log_.find<Title>();
+  if (!config.title.empty() && (!title || title->text != config.title))
+    author_.give_orders(moment(now), present(), {}, {.verb = Action::Verb::title, .text = config.title});
+  review_admission(now);
+  follow_log(now);
+}
+
+Author::Moment Meeting::moment(Instant now) {
+  today_ = date_set_ + static_cast<Date>((now - date_set_at_) / 1ms);
+  return {now, today_};
+}
+
+void Meeting::set_date(Instant now, Date date) {
+  date_set_at_ = now;
+  today_ = date_set_ = date;
+}
+
+Present Meeting::present() const {
+  Present members{&mesh_.self()};
+  for (const Peer peer : mesh_.members()) members.push_back(&mesh_.member(peer));
+  return members;
+}
+
+Present Meeting::outside() const {
+  Present members;
+  for (const Peer peer : mesh_.outsiders()) members.push_back(&mesh_.member(peer));
+  return members;
+}
+
+void Meeting::handle_letters(Instant now) {
+  while (const std::optional<Mesh::Letter> letter = mesh_.poll_letter()) {
+    const Peer from = letter->from;
+    for (Reader in{letter->bytes}; !in.empty();) {
+      std::optional<Message> message = decode(in);
+      if (!message) {
+        ++counters_.bad_messages;
+      } else if (const auto* ask = std::get_if<AskReceipts>(&*message)) {
+        if (!mesh_.is_outsider(from)) custody_.handle(from, *ask);
+      } else if (const auto* receipts = std::get_if<Receipts>(&*message)) {
+        if (!mesh_.is_outsider(from)) custody_.handle(from, *receipts);
+      } else {
+        replicator_.handle(now, moment(now).today, from, std::move(*message));
+      }
+    }
+    follow_log(now);
+  }
+}
+
+void Meeting::handle(Instant now, const MeshEvent& event) {
+  ++changes_;
+  cameras_stale_ = true;
+  if (event.kind != MeshEvent::Kind::gone) return replicator_.welcome(event.peer);
+  outbox_.forget(event.peer);
+  catch_up_.forget(event.peer);
+  replicator_.forget(event.peer);
+  if (mesh_.is_outsider(event.peer)) replicator_.turn_away(now, event.peer);
+  const Member& gone = mesh_.member(event.peer);
+  if (standing(now) == Standing::admitted && is_witness(mesh_.self().id, gone.id, present()))
+    author_.witness(moment(now), gone);
+}
+
+void Meeting::handle_timeout(Instant now) {
+  if (now >= tick_at_) {
+    tick_at_ = now + (catch_up_.done() || mesh_.linked().empty() || own_standing_ != Standing::admitted
+                          ? kTick
+                          : kTickWhileCatchingUp);
+    const Author::Moment at = moment(now);
+    replicator_.tick(now, own_standing_ == Standing::admitted);
+    custody_.tick(now);
+    // A guest who finds nobody has not attended.
+    author_.restate(
+        at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
+    if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
+    if (cameras_stale_) review_cameras();
+  }
+  follow_log(now);
+}
+
+// Acts on whatever has been added.
+void Meeting::follow_log(Instant now) {
+  author_.keep_removals(moment(now), replicator_.take_voided());
+  const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
+  const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
+  if (ordered || (signalled && !log_.all<NewLink>().empty())) review_admission(now);
+  cameras_stale_ |= signalled;
+  if (ordered) review_cameras();
+  floor_changed_ |= ordered;
+  mesh_.set_serving(catch_up_.done() && own_standing_ == Standing::admitted);
+  changes_ += std::exchange(shown_standing_, standing(now)) != shown_standing_;
+  outbox_.flush(now);
+}
+
+void Meeting::review_admission(Instant now) {
+  const Standing standing = standing_of(log_, mesh_.self().id, today_);
+  floor_changed_ |= std::exchange(own_standing_, standing) != standing;
+  mesh_.set_admission(
+      now, [this](const PeerId& id) { return standing_of(log_, id, today_) == Standing::admitted; });
+  ++changes_;
+}
+
+void Meeting::review_cameras() {
+  cameras_stale_ = false;
+  std::optional<std::vector<PeerId>> placed;
+  if (const std::optional<size_t> count = places(log_))
+    placed = place_cameras(log_, present(), *count).placed;
+  floor_changed_ |= std::exchange(placed_, placed) != placed;
+}
+
+bool Meeting::may_send(const Member& member, Track track) const {
+  if (own_standing_ != Standing::admitted) return false;
+  if (track == Track::speech) return !is_muted(log_, member.id);
+  return !placed_ || std::ranges::binary_search(*placed_, member.id);
+}
+
+Result<> Meeting::check_admitted() const { return check_standing(own_standing_); }
+
+tl::unexpected<Error> Meeting::why_silenced(Track own) const {
+  if (!is_admitted()) return tl::unexpected{check_standing(own_standing_).error()};
+  if (own == Track::speech) return fail("a chair has muted you");
+  if (place_of(log_, mesh_.self().id) == Place::barred) return fail("a chair has turned your camera off");
+  return fail("all camera places are taken; yours is in the line for one");
+}
+
+void Meeting::leave(Instant now) {
+  author_.leave(moment(now));
+  follow_log(now);
+}
+
+Result<EntryId> Meeting::act(Instant now, const Action& action) {
+  const Author::Moment at = moment(now);
+  const auto no_id = [] { return EntryId{}; };
+  const Result<EntryId> outcome = check_standing(standing(now)).and_then([&] {
+    if (action.verb == Action::Verb::say) return author_.say(at, action.text);
+    if (action.verb == Action::Verb::hand) return author_.raise_hand(at, action.on).map(no_id);
+    return author_.give_orders(at, present(), outside(), action).map(no_id);
+  });
+  if (outcome && action.verb == Action::Verb::say) custody_.add(now, *outcome);
+  follow_log(now);
+  return outcome;
+}
+
+void Meeting::set_signal(Instant now, Signal::Kind kind, bool on) {
+  author_.set_signal(kind, on);
+  author_.restate(moment(now), standing(now) == Standing::admitted && catch_up_.done());
+  follow_log(now);
+  review_cameras();
+}
+
+Result<> Meeting::import_organiser_key(Instant now, const Seed& key) {
+  if (secret_of(key) != secret_) return fail("that is the key of another meeting; join that meeting first");
+  author_.take_organiser_key(moment(now), key, true);
+  ++changes_;
+  follow_log(now);
+  return {};
+}
+
+void Meeting::forget_organiser_key() {
+  author_.forget_organiser_key();
+  ++changes_;
+}
+
+bool Meeting::has_current_link() const {
+  const std::optional<PeerId> current = current_ticket(log_);
+  return !current || (ticket() && Identity{*ticket()}.id() == *current);
+}
+
+Standing Meeting::standing(Instant now) const {
+  const bool alone = mesh_.linked().empty() && catch_up_.has_searched(now);
+  return own_standing_ == Standing::admitted && !catch_up_.done() && !alone ? Standing::catching_up
+                                                                            : own_standing_;
+}
+
+View Meeting::view(Instant now) const {
+  const bool inside = own_standing_ == Standing::admitted;
+  View view =
+      view_of(log_, inside ? present() : Present{&mesh_.self()}, inside ? outside() : Present{}, today_);
+  view.standing = standing(now);
+  view.organiser = organiser_key().has_value();
+  return view;
+}
+
+const std::string* Meeting::vouched_name(const PeerId& id) const {
+  const Certificate* certificate = certificate_of(log_, id, today_);
+  return certificate ? &certificate->name : nullptr;
+}
+
+ChatState Meeting::state_of(const Entry& message) const {
+  return message.author == mesh_.self().id ? custody_.state_of(message.id) : ChatState::received;
+}
+
+std::vector<Attendee> Meeting::attendance() const { return meeting::attendance(log_, present(), today_); }
+
+Meeting::Unsaved Meeting::take_unsaved(bool everything) {
+  Unsaved unsaved{.version = log_.version()};
+  taken_at_ = log_.version() + custody_.version();
+  std::vector<const Entry*> entries = log_.take_unsaved();
+  std::vector<EntryId> sent = custody_.take_sent();
+  if (everything) {
+    entries.clear();
+    for (const Entry& entry : log_.between({}, {std::variant_size_v<Body>})) {
+      entries.push_back(&entry);
+      if (entry.as<Chat>() && state_of(entry) == ChatState::sent) sent.push_back(entry.id);
+    }
+  }
+  for (const Entry* entry : entries) append_record(unsaved.records, log_.key(), *entry);
+  for (const EntryId id : sent) append_record(unsaved.records, log_.key(), WasSent{id});
+  return unsaved;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,108 @@
+#pragma once
+
+#include "base/periodic.h"
+#include "meeting/attendance.h"
+#include "meeting/author.h"
+#include "meeting/config.h"
+#include "meeting/custody.h"
+#include "meeting/view.h"
+
+namespace tidemesh::meeting {
+
+// The state that all members share: who chairs, who is in, who may speak and be seen, the chat and the
+// attendance. A value with no clock, socket or disk. It joins its parts, and tells the mesh whom to shut out.
+class Meeting {
+ public:
+  Meeting(const Seed& identity, const Invitation& invitation, Config config, Mesh& mesh, Counters& counters,
+          Instant now);
+  Meeting(const Meeting&) = delete;
+
+  // For the node.
+
+  void handle_letters(Instant now);
+  void handle(Instant now, const MeshEvent& event);
+  void handle_timeout(Instant now);
+  Instant next_wake() const { return floor_changed_ ? kLongAgo : std::min(tick_at_, outbox_.next_wake()); }
+  void leave(Instant now);
+  // Whether this member's track may be played. It may be this node itself.
+  bool may_send(const Member& member, Track track) const;
+  tl::unexpected<Error> why_silenced(Track own) const;
+  bool is_admitted() const { return own_standing_ == Standing::admitted; }
+  Result<> check_admitted() const;
+  // True if that may have changed for anybody since the last call.
+  bool take_change() { return std::exchange(floor_changed_, false); }
+
+  // For the application.
+
+  // Returns the id of a chat message, and zero for anything else.
+  Result<EntryId> act(Instant now, const Action& action);
+  // Any kind but a hand, which a chair can lower too and so is an action.
+  void set_signal(Instant now, Signal::Kind kind, bool on);
+  Result<> import_organiser_key(Instant now, const Seed& key);
+  void forget_organiser_key();
+  const std::optional<Seed>& organiser_key() const { return author_.organiser_key(); }
+  // The key for this node's invitations, and whether those still let anybody in.
+  const std::optional<Seed>& ticket() const { return author_.ticket(); }
+  bool has_current_link() const;
+
+  Standing standing(Instant now) const;
+  View view(Instant now) const;
+  // The name that a chair has vouched for, or null.
+  const std::string* vouched_name(const PeerId& id) const;
+  ChatState state_of(const Entry& message) const;
+  std::vector<Attendee> attendance() const;
+  const Log& log() const { return log_; }
+  // Goes up whenever any of these may have changed.
+  uint64_t version() const {
+    return log_.version() + custody_.version() + mesh_.outsider_changes() + changes_;
+  }
+
+  // For the host.
+
+  // The wall clock, which may jump.
+  void set_date(Instant now, Date date);
+  struct Unsaved {
+    Bytes records;  // to append to those that Config::saved will be given
+    uint64_t version = 0;
+  };
+  bool has_unsaved() const { return log_.version() + custody_.version() != taken_at_; }
+  // With `everything`, the records can replace all earlier ones.
+  Unsaved take_unsaved(bool everything = false);
+  // They are on the disk. Until then no other member is told that its message is safe here.
+  void confirm_saved(uint64_t version) { log_.confirm_saved(version); }
+
+ private:
+  Author::Moment moment(Instant now);
+  Present present() const;
+  Present outside() const;
+  void follow_log(Instant now);
+  void review_admission(Instant now);
+  void review_cameras();
+
+  Seed secret_;
+  Mesh& mesh_;
+  Counters& counters_;
+  Log log_;
+  Outbox outbox_;
+  CatchUp catch_up_;
+  Replicator replicator_;
+  Custody custody_;
+  Author author_;
+
+  Instant date_set_at_;
+  Date date_set_;
+  Date today_;
+  Instant tick_at_;
+  Periodic expiry_;
+  uint64_t orders_followed_ = 0;  // the hashes of those sections when they were last looked at
+  uint64_t signals_followed_ = 0;
+  Standing own_standing_ = Standing::admitted;  // as the log has it
+  Standing shown_standing_ = Standing::catching_up;
+  std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
+  bool cameras_stale_ = false;
+  bool floor_changed_ = false;
+  uint64_t changes_ = 0;
+  uint64_t taken_at_ = 0;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,44 @@
+#include "meeting/messages.h"
+
+#include "meeting/fields.h"
+
+namespace tidemesh::meeting {
+
+template <typename Coder, typename M>
+requires Is<M, Range>
+void fields(Coder& code, M& m) {
+  code(m.section, m.digits, Fixed{m.first});
+  code.require(static_cast<size_t>(m.section) < kSections && m.digits <= Range::kMostDigits &&
+               (m.first & UINT64_MAX >> 4 * m.digits) == 0);
+}
+
+template <typename Coder, typename M>
+requires(!Is<M, Range>) void fields(Coder& code, M& m) {
+  if constexpr (requires { m.entry; }) code(m.entry);
+  if constexpr (requires { m.range; }) code(m.range);
+  if constexpr (requires { m.hashes; }) {
+    for (auto& hash : m.hashes) code(Fixed{hash});
+  }
+  if constexpr (requires { m.ids; }) {
+    code(m.ids);
+    code.require(m.ids.size() <= kMostIds);
+  }
+  if constexpr (Is<M, Summary>) code(m.caught_up, m.with_visits, m.is_answer);
+  if constexpr (Is<M, Branches>) code.require(m.range.digits < Range::kMostDigits);
+  if constexpr (Is<M, Listing>) code(m.is_reply);
+}
+
+Bytes encode(const Message& message) {
+  Bytes bytes;
+  Writer out{bytes};
+  Packer{out}(message);
+  return bytes;
+}
+
+std::optional<Message> decode(Reader& in) {
+  Message message;
+  Unpacker{in}(message);
+  return in.ok() ? std::optional{std::move(message)} : std::nullopt;
+}
+
+}  // namespace tidemesh::meeting

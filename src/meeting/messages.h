@@ -1,0 +1,74 @@
+#pragma once
+
+#include "meeting/entry.h"
+
+// What nodes say to keep their logs the same. A letter holds any number of these, each led by its place in
+// Message.
+namespace tidemesh::meeting {
+
+// News, to be passed on at once.
+struct Pushed {
+  Entry entry;
+};
+// One that a comparison has shown the receiver to lack.
+struct Fetched {
+  Entry entry;
+};
+
+// Opens a comparison.
+struct Summary {
+  std::array<uint64_t, kSections> hashes{};
+  bool caught_up = false;    // if not, it is answered with the receiver's
+  bool with_visits = false;  // which are in no hurry, and are compared less often
+  bool is_answer = false;
+};
+
+// The entries of a section whose ids start with the same `digits` hex digits.
+struct Range {
+  static constexpr size_t kBranches = 16;
+  static constexpr uint8_t kMostDigits = 15;
+
+  Section section = Section::orders;
+  uint8_t digits = 0;
+  EntryId first = 0;
+
+  EntryId last() const { return first | UINT64_MAX >> 4 * digits; }
+  size_t branch_of(EntryId id) const { return id >> (60 - 4 * digits) & 15; }
+  Range branch(size_t digit) const {
+    return {section, static_cast<uint8_t>(digits + 1), first | uint64_t{digit} << (60 - 4 * digits)};
+  }
+};
+
+// A hash of each sixteenth of a range that is too full to list.
+struct Branches {
+  Range range;
+  std::array<uint64_t, Range::kBranches> hashes{};
+};
+
+inline constexpr size_t kMostIds = 32;
+
+// All that the sender has in a range.
+struct Listing {
+  Range range;
+  std::vector<EntryId> ids;
+  bool is_reply = false;
+};
+
+// Which of these chat messages are on your disk?
+struct AskReceipts {
+  std::vector<EntryId> ids;
+};
+struct Receipts {
+  std::vector<EntryId> ids;
+};
+
+// As far as the sender knows, the receiver is not admitted. Its grounds come first, and it asks for the
+// receiver's.
+struct TurnedAway {};
+
+using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway>;
+
+Bytes encode(const Message& message);
+std::optional<Message> decode(Reader& in);
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/result.h"
+#include "meeting/action.h"
+#include "meeting/floor.h"
+
+namespace tidemesh::meeting {
+
+// What a chair's node knows as it turns an action into orders.
+struct Situation {
+  const Log& log;
+  Present present;  // this node first
+  Present outside;
+  Date today;
+  PeerId next_ticket;  // for a new link
+};
+
+// The orders that carry out a chair's or the organiser's action, or why it makes no sense.
+Result<std::vector<Body>> draft_orders(const Situation& situation, const Action& action);
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,213 @@
+#include "meeting/replicator.h"
+
+#include "base/overloaded.h"
+#include "meeting/admission.h"
+#include "meeting/comparison.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using Priority = Outbox::Priority;
+
+// News that every push missed has two more chances within two seconds, and as many from others' comparisons.
+constexpr Duration kCompareEvery = 500ms;
+constexpr uint64_t kRoundsInSlowRound = 4;  // for visits, and for those who are not admitted
+constexpr Duration kFetchIsOver = 100ms;
+// A signature takes 50 µs to check, and the largest answer ten times that to make. So one member can take a
+// twentieth of a core, and one that is not admitted a fortieth of that.
+constexpr Duration kEntryCost = 1ms;
+constexpr Duration kAnswerCost = 5ms;
+constexpr int kOutsidersPay = 40;
+constexpr Duration kTurnAwayEvery = 250ms;
+// A little more than an honest node lets its user send. The rest spreads only by comparisons.
+constexpr Duration kNewsSpacing = 150ms;
+constexpr int kNewsBurst = 40;
+constexpr size_t kMostAuthors = 4096;
+
+Priority priority_of(Section section) {
+  return section == Section::orders ? Priority::order : Priority::news;
+}
+
+}  // namespace
+
+Replicator::Replicator(Log& log, Mesh& mesh, Outbox& outbox, CatchUp& catch_up, Counters& counters,
+                       Instant now)
+    : log_(log),
+      mesh_(mesh),
+      outbox_(outbox),
+      catch_up_(catch_up),
+      counters_(counters),
+      random_(static_cast<uint32_t>(mesh.self().run)),
+      compare_at_(now) {}
+
+Replicator::Contact& Replicator::contact(Peer peer) {
+  if (index(peer) >= contacts_.size()) contacts_.resize(index(peer) + 1);
+  return contacts_[index(peer)];
+}
+
+void Replicator::forget(Peer peer) {
+  contact(peer) = {};
+  if (fetching_from_ == peer) fetching_from_.reset();
+}
+
+void Replicator::publish(Instant now, Date today, Entry entry) {
+  if (log_.weigh(entry, today) != Log::Verdict::wanted) return;
+  push(now, entry, std::nullopt);
+  add(std::move(entry));
+}
+
+void Replicator::add(Entry entry) {
+  for (Entry& order : log_.add(std::move(entry))) voided_.push_back(std::move(order));
+}
+
+void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from) {
+  std::vector<Peer> targets = mesh_.partners(now);
+  // A node that has only just come has links, but no partners yet.
+  if (targets.empty() && !from && !mesh_.linked().empty()) targets.push_back(mesh_.linked().front());
+  for (const Peer target : targets) {
+    if (target != from) outbox_.send(target, Pushed{entry}, priority_of(entry.section()));
+  }
+}
+
+void Replicator::handle(Instant now, Date today, Peer from, Message message) {
+  Allowance& work = contact(from).work;
+  if (!work.has(now)) return;
+  const bool outsider = mesh_.is_outsider(from);
+  const auto afford_answer = [&] {
+    work.spend(now, kAnswerCost);
+    if (outsider) turn_away(now, from);
+    return !outsider;
+  };
+  std::visit(Overloaded{[&](Pushed& m) { receive(now, today, from, std::move(m.entry), true); },
+                        [&](Fetched& m) { receive(now, today, from, std::move(m.entry), false); },
+                        [&](const Summary& m) {
+                          if (afford_answer()) handle(now, from, m);
+                        },
+                        [&](TurnedAway) {
+                          Instant& told_at = contact(from).told_grounds_at;
+                          if (now < told_at + kTurnAwayEvery) return;
+                          told_at = now;
+                          send_grounds(from, mesh_.self().id);
+                        },
+                        [&](const auto& m) {
+                          if constexpr (requires { m.range; }) {
+                            if (afford_answer()) send(from, m.range, answer(log_, m));
+                          }
+                        }},
+             message);
+}
+
+void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool pushed) {
+  const bool outsider = mesh_.is_outsider(from);
+  // Orders carry their own authority, and may be just what shows that their bearer is admitted.
+  const bool own_ticket = entry.as<Ticket>() && entry.author == mesh_.member(from).id;
+  if (outsider && entry.section() != Section::orders && !own_ticket) return;
+  if (log_.weigh(entry, today) != Log::Verdict::wanted) return;
+  contact(from).work.spend(now, kEntryCost * (outsider ? kOutsidersPay : 1));
+  if (!entry.is_authentic(log_.key())) {
+    ++counters_.bad_messages;
+    return;
+  }
+  if (may_pass_on(now, entry, pushed)) push(now, entry, from);
+  if (!pushed && !outsider) {
+    fetching_from_ = from;
+    fetched_at_ = now;
+  }
+  add(std::move(entry));
+}
+
+// What a newcomer fetches is news to nobody else. What comes across a partition that has healed is.
+bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
+  const Section section = entry.section();
+  if (section == Section::visits || !(pushed || been_in_step_[static_cast<size_t>(section)])) return false;
+  if (section == Section::orders) return true;
+  if (authors_.size() >= kMostAuthors) authors_.clear();
+  Allowance& author = authors_[entry.author];
+  if (!author.has(now)) return false;
+  author.spend(now, kNewsSpacing, kNewsBurst * kNewsSpacing);
+  return true;
+}
+
+void Replicator::handle(Instant now, Peer from, const Summary& theirs) {
+  const bool was_catching_up = !catch_up_.done();
+  catch_up_.note(now, from,
+                 {theirs.hashes[0] == log_.hash(Section::orders), theirs.caught_up,
+                  log_.is_chair(mesh_.member(from).id)});
+  if (was_catching_up && catch_up_.done()) compare_at_ = now;
+  if (!theirs.caught_up && !theirs.is_answer) compare_with(from, false, true);
+  for (size_t place = 0; place < kSections; ++place) {
+    const Range all{static_cast<Section>(place)};
+    const bool same = theirs.hashes[place] == log_.hash(all.section);
+    been_in_step_[place] |= same && theirs.caught_up;
+    // Orders come first, and are all that a node which is catching up asks of several members at once.
+    const bool due =
+        all.section == Section::orders ||
+        (theirs.caught_up && catch_up_.done() && (all.section != Section::visits || theirs.with_visits));
+    const bool still_sending =
+        outbox_.has_history_for(from) && (all.section != Section::orders || !theirs.caught_up);
+    if (!same && due && !theirs.is_answer && !still_sending) send(from, all, {describe(log_, all)});
+  }
+}
+
+void Replicator::send(Peer to, const Range& about, const std::vector<Message>& messages) {
+  // A few entries are news that a push has missed. Many are history.
+  const bool few = messages.size() <= Range::kBranches && about.section != Section::visits;
+  for (const Message& message : messages)
+    outbox_.send(to, message, few ? priority_of(about.section) : Priority::history);
+}
+
+void Replicator::turn_away(Instant now, Peer outsider) {
+  Instant& turned_away_at = contact(outsider).turned_away_at;
+  if (now < turned_away_at + kTurnAwayEvery || !mesh_.has_link(outsider)) return;
+  turned_away_at = now;
+  send_grounds(outsider, mesh_.member(outsider).id);
+  outbox_.send(outsider, TurnedAway{}, Priority::news);
+}
+
+void Replicator::welcome(Peer peer) {
+  if (std::exchange(contact(peer).turned_away_at, kLongAgo) != kLongAgo)
+    send_grounds(peer, mesh_.member(peer).id);
+}
+
+void Replicator::send_grounds(Peer to, const PeerId& about) {
+  for (const Entry* entry : grounds_for(log_, about)) outbox_.send(to, Fetched{*entry}, Priority::news);
+}
+
+void Replicator::compare_with(Peer peer, bool with_visits, bool is_answer) {
+  Summary summary{.caught_up = catch_up_.done(), .with_visits = with_visits, .is_answer = is_answer};
+  for (size_t place = 0; place < kSections; ++place)
+    summary.hashes[place] = log_.hash(static_cast<Section>(place));
+  outbox_.send(peer, summary, Priority::order);
+}
+
+// One is enough: when a partition heals, every member with a link across it does the same.
+void Replicator::compare_on_new_links() {
+  std::vector<Peer> fresh;
+  for (const Peer peer : mesh_.linked()) {
+    if (!contact(peer).linked) fresh.push_back(peer);
+  }
+  for (Contact& each : contacts_) each.linked = false;
+  for (const Peer peer : mesh_.linked()) contact(peer).linked = true;
+  if (!fresh.empty()) compare_with(fresh[random_.below(fresh.size())], false);
+}
+
+void Replicator::tick(Instant now, bool admitted) {
+  const bool in_full = admitted && catch_up_.done();
+  if (admitted) {
+    for (const Peer peer : catch_up_.take_due(now, mesh_)) compare_with(peer, false);
+  }
+  if (in_full) compare_on_new_links();
+  if (in_full && fetching_from_ && now >= fetched_at_ + kFetchIsOver)
+    compare_with(*std::exchange(fetching_from_, std::nullopt), true);
+  if (now < compare_at_) return;
+
+  compare_at_ = now + kCompareEvery;
+  const bool slow_round = rounds_++ % kRoundsInSlowRound == 0;
+  const auto any_of = [&](std::span<const Peer> peers) { return peers[random_.below(peers.size())]; };
+  if ((in_full || slow_round) && !mesh_.linked().empty())
+    compare_with(any_of(mesh_.linked()), slow_round && !fetching_from_);
+  // Two members may each hold the other to be outside, and would otherwise never speak.
+  if (slow_round && !mesh_.outsiders().empty()) turn_away(now, any_of(mesh_.outsiders()));
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "meeting/catch_up.h"
+#include "meeting/log.h"
+#include "meeting/outbox.h"
+#include "mesh/allowance.h"
+
+namespace tidemesh::meeting {
+
+// Keeps the log the same everywhere. News is pushed to the mesh's gossip partners, who push it on. What that
+// misses is found by comparing logs: with a linked member twice a second, and on every link that comes up.
+class Replicator {
+ public:
+  Replicator(Log& log, Mesh& mesh, Outbox& outbox, CatchUp& catch_up, Counters& counters, Instant now);
+
+  // Adds one of this node's own entries, and sends it out.
+  void publish(Instant now, Date today, Entry entry);
+  // Any message but those about receipts.
+  void handle(Instant now, Date today, Peer from, Message message);
+  // Tells a member that is not admitted why.
+  void turn_away(Instant now, Peer outsider);
+  // The same for one that has just been let in.
+  void welcome(Peer peer);
+  void forget(Peer peer);
+  // Call about ten times a second, and more often while catching up.
+  void tick(Instant now, bool admitted);
+
+  // The orders that dismissals have made void since the last call.
+  std::vector<Entry> take_voided() { return std::exchange(voided_, {}); }
+
+ private:
+  struct Contact {
+    bool linked = false;
+    Allowance work;  // the share of this node's time that its messages may take
+    Instant turned_away_at = kLongAgo;
+    Instant told_grounds_at = kLongAgo;
+  };
+
+  Contact& contact(Peer peer);
+  void receive(Instant now, Date today, Peer from, Entry entry, bool pushed);
+  void add(Entry entry);
+  void push(Instant now, const Entry& entry, std::optional<Peer> from);
+  bool may_pass_on(Instant now, const Entry& entry, bool pushed);
+  void handle(Instant now, Peer from, const Summary& theirs);
+  void send_grounds(Peer to, const PeerId& about);
+  void send(Peer to, const Range& about, const std::vector<Message>& messages);
+  void compare_with(Peer peer, bool with_visits, bool is_answer = false);
+  void compare_on_new_links();
+
+  Log& log_;
+  Mesh& mesh_;
+  Outbox& outbox_;
+  CatchUp& catch_up_;
+  Counters& counters_;
+  Random random_;
+  std::vector<Contact> contacts_;  // by peer
+  std::map<PeerId, Allowance> authors_;
+  std::array<bool, kSections> been_in_step_{};
+  std::vector<Entry> voided_;
+
+  Instant compare_at_;
+  uint64_t rounds_ = 0;
+  std::optional<Peer> fetching_from_;  // it has lately sent history, and may have more
+  Instant fetched_at_ = kLongAgo;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "meeting/log.h"
+
+// The log on a disk: records that are only ever appended, each with its own checksum. A torn or damaged one
+// is skipped, and costs no other.
+namespace tidemesh::meeting {
+
+// One of this node's own messages needs no more receipts.
+struct WasSent {
+  EntryId id = 0;
+};
+
+void append_record(Bytes& file, const Key& meeting, const std::variant<Entry, WasSent>& record);
+// Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
+// which were checked before.
+std::set<EntryId> load_records(ByteView file, Log& log);
+
+}  // namespace tidemesh::meeting

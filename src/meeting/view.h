@@ -1,0 +1,46 @@
+#pragma once
+
+#include <bitset>
+
+#include "meeting/admission.h"
+#include "meeting/floor.h"
+
+namespace tidemesh::meeting {
+
+struct Person {
+  PeerId id;
+  std::string name;  // the one that a chair has vouched for, if any
+  bool chair = false;
+  Date vouched_until = 0;  // zero if the name is only claimed
+  bool muted = false;
+  bool camera = false;
+  Place place = Place::line;
+  std::bitset<Signal::kKinds> signals;
+
+  bool has(Signal::Kind kind) const { return signals[static_cast<size_t>(kind)]; }
+  bool operator==(const Person&) const = default;
+};
+
+// The meeting as its user sees it. docs/api.md says what each field means.
+struct View {
+  std::string title;
+  Standing standing = Standing::catching_up;
+  bool organiser = false;
+  DoorMode door = DoorMode::open;
+  bool all_muted = false;
+  std::optional<PeerId> spotlight;
+  std::optional<size_t> places;
+  std::vector<Person> people;  // this node first
+  std::vector<Person> waiting;
+  std::vector<Person> removed;
+  std::vector<PeerId> hands;
+  std::vector<PeerId> line;
+  std::vector<PeerId> recording;
+
+  bool operator==(const View&) const = default;
+};
+
+// All but `standing` and `organiser`, which the log does not tell.
+View view_of(const Log& log, const Present& present, const Present& outside, Date today);
+
+}  // namespace tidemesh::meeting
