@@ -38,6 +38,8 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, TargetRate>)        code(m.rate);
   else if constexpr (Is<M, InvitationText>)    code(m.text);
   else if constexpr (Is<M, ClockReading>)      code(m.now);
+  else if constexpr (Is<M, Attendance>)        code(m.csv);
+  else if constexpr (requires { m.json; })     code(m.json);
   else static_assert(sizeof(M) == 0, "list this message's fields");
   // clang-format on
 }

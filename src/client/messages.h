@@ -44,10 +44,17 @@ struct GetStatus {};
 struct GetInvitation {};
 struct GetClock {};
 struct Leave {};
+// Answered, in order, by Done or by Refused.
+struct Act {
+  std::string json;
+};
+struct FollowMeeting {};
+struct GetAttendance {};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
-using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
-                             SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave>;
+using Request =
+    std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
+                 GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -82,8 +89,21 @@ struct InvitationText {
 struct ClockReading {
   Instant now;
 };
+struct Done {
+  std::string json;
+};
+struct MeetingState {
+  std::string json;
+};
+struct Chat {
+  std::string json;
+};
+struct Attendance {
+  std::string csv;
+};
 
-using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
-                            MembersChanged, Members, Status, InvitationText, ClockReading>;
+using Notice =
+    std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
+                 Members, Status, InvitationText, ClockReading, Done, MeetingState, Chat, Attendance>;
 
 }  // namespace tidemesh::api

@@ -114,13 +114,33 @@ Result<> ApiSession::handle(api::GetMembers) { return reply(api::Members{hub_.no
 
 Result<> ApiSession::handle(api::GetStatus) { return reply(hub_.status()); }
 
-Result<> ApiSession::handle(api::GetInvitation) { return reply(api::InvitationText{hub_.invitation()}); }
+Result<> ApiSession::handle(api::GetInvitation) {
+  return hub_.invitation().and_then(
+      [this](std::string text) { return reply(api::InvitationText{std::move(text)}); });
+}
 
 Result<> ApiSession::handle(api::GetClock) { return reply(api::ClockReading{hub_.host().now()}); }
 
 Result<> ApiSession::handle(api::Leave) {
   hub_.host().leave();
   return {};
+}
+
+Result<> ApiSession::handle(const api::Act& request) {
+  return parse_act(request.json)
+      .and_then([this](const ActRequest& act) {
+        return std::visit([this](const auto& which) { return hub_.act(*this, which); }, act);
+      })
+      .and_then([this](std::string json) { return reply(api::Done{std::move(json)}); });
+}
+
+Result<> ApiSession::handle(api::FollowMeeting) {
+  follower_.emplace();
+  return {};
+}
+
+Result<> ApiSession::handle(api::GetAttendance) {
+  return reply(api::Attendance{attendance_to_csv(hub_.node().meeting().attendance())});
 }
 
 void ApiSession::pass_on(const PlayFrame& frame) {
@@ -158,6 +178,9 @@ bool ApiSession::wants(const PeerId& source, StreamId stream) const {
 bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
 void ApiSession::flush() {
+  if (follower_ && !ended_ && !stalled()) {
+    for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);
+  }
   if (ended_ || !output_.empty()) on_output_();
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "client/codec.h"
+#include "daemon/meeting_follower.h"
 
 namespace tidemesh {
 
@@ -52,6 +53,9 @@ class ApiSession {
   Result<> handle(api::GetInvitation);
   Result<> handle(api::GetClock);
   Result<> handle(api::Leave);
+  Result<> handle(const api::Act& request);
+  Result<> handle(api::FollowMeeting);
+  Result<> handle(api::GetAttendance);
 
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
@@ -68,6 +72,7 @@ class ApiSession {
   bool greeted_ = false;
   bool ended_ = false;
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
+  std::optional<MeetingFollower> follower_;
 
   // What a stalled client is told once it reads again, in place of all that it was not sent.
   std::map<StreamId, MissedFrames> owed_misses_;

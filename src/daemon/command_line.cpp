@@ -11,6 +11,7 @@
 #include "daemon/config_file.h"
 #include "daemon/daemon.h"
 #include "daemon/media_flags.h"
+#include "daemon/meeting_commands.h"
 #include "daemon/node_flags.h"
 
 namespace tidemesh {
@@ -20,11 +21,6 @@ constexpr const char* kInvitationVariable = "TIDEMESH_INVITATION";
 
 CLI::Option* add_path(CLI::App& command, const char* flag, std::filesystem::path& path, const char* help) {
   return command.add_option(flag, path, help)->option_text("PATH");
-}
-
-std::string default_name() {
-  const char* user = std::getenv("USER");
-  return std::string{user ? user : ""}.substr(0, api::kMaxNameBytes);
 }
 
 // Also takes the whole `tidemesh join ...` line, as pasted from a message.
@@ -53,6 +49,11 @@ class CommandLine {
                 [this] { return print_invitation(options_.socket); });
     add_command("leave", "Make the running node hand over its duties and stop",
                 [this] { return ask_to_leave(options_.socket); });
+    add_meeting_commands(
+        [this](CLI::App* parent, auto name, auto purpose, auto action) -> CLI::App& {
+          return add_command(name, purpose, std::move(action), parent);
+        },
+        {options_.state, options_.socket});
     add_publish_flags(add_command("publish", "Send a feed from ffmpeg or GStreamer into the meeting",
                                   [this] { return media::run_publish(options_.socket, publish_); }),
                       publish_);
@@ -68,14 +69,13 @@ class CommandLine {
     try {
       app_.parse(argc, argv);
       if (app_.get_subcommands().empty()) throw CLI::CallForHelp{};
-      apply_config_file(*app_.get_subcommands().front());
+      apply_config_file(chosen_commands());
     } catch (const CLI::Success& done) {
       return app_.exit(done);
     } catch (const CLI::Error& error) {
-      const auto chosen = app_.get_subcommands();
-      return complain(fmt::format("{}; see `tidemesh {}--help`", error.what(),
-                                  chosen.empty() ? "" : chosen.front()->get_name() + " "),
-                      2);
+      std::string words;
+      for (const CLI::App* command : chosen_commands()) words += command->get_name() + " ";
+      return complain(fmt::format("{}; see `tidemesh {}--help`", error.what(), words), 2);
     }
     for (char* argument : std::span{argv, static_cast<size_t>(argc)}) {
       if (argument == invitation_) std::memset(argument, 'x', invitation_.size());
@@ -84,7 +84,7 @@ class CommandLine {
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tidemesh"));
     spdlog::set_pattern("%T %l: %v");
     spdlog::set_level(spdlog::level::from_str(log_level_));
-    const Result<> done = actions_.at(app_.get_subcommands().front())();
+    const Result<> done = actions_.at(chosen_commands().back())();
     return done ? 0 : complain(done.error().message, 1);
   }
 
@@ -94,9 +94,17 @@ class CommandLine {
     return exit_code;
   }
 
-  CLI::App& add_command(const std::string& name, const std::string& purpose,
-                        std::function<Result<>()> action) {
-    CLI::App& command = *app_.add_subcommand(name, purpose);
+  // Such as `chair`, and then `mute`.
+  std::vector<CLI::App*> chosen_commands() const {
+    std::vector<CLI::App*> chosen = app_.get_subcommands();
+    if (!chosen.empty()) std::ranges::copy(chosen.front()->get_subcommands(), std::back_inserter(chosen));
+    return chosen;
+  }
+
+  CLI::App& add_command(const std::string& name, const std::string& purpose, std::function<Result<>()> action,
+                        CLI::App* parent = nullptr) {
+    CLI::App& command = *(parent ? parent : &app_)->add_subcommand(name, purpose);
+    command.require_subcommand(0, 1);
     command.footer("");
     actions_[&command] = std::move(action);
     add_path(command, "--state", options_.state, "The node's folder (default: ~/.local/state/tidemesh)");
@@ -113,9 +121,9 @@ class CommandLine {
   }
 
   void add_host() {
-    CLI::App& host =
-        add_command("host", "Start a meeting, and print the line by which others join it", [this] {
-          options_.found_meeting = true;
+    CLI::App& host = add_command(
+        "host", "Start a meeting or go back to it, and print the line by which others join", [this] {
+          options_.hosts = true;
           return run_node(options_);
         });
     add_meeting_flags(host, options_);
@@ -130,6 +138,7 @@ class CommandLine {
         fmt::format("From any member; - reads it from standard input (default: ${})", kInvitationVariable);
     CLI::Option* word = join.add_option("invitation", invitation_, help)->option_text(" ");
     add_path(join, "--invitation-file", invitation_file_, "Read the invitation from a file")->excludes(word);
+    add_title_flag(join, options_, "Go back to this meeting instead of the last; see `tidemesh meetings`");
     add_running_flags(join);
   }
 
@@ -163,7 +172,7 @@ class CommandLine {
   }
 
   // The file's values go through the same checks as flags, and flags win.
-  void apply_config_file(CLI::App& command) {
+  void apply_config_file(const std::vector<CLI::App*>& commands) {
     std::error_code unreadable;
     if (config_.empty() && !std::filesystem::exists(default_config_file(), unreadable)) return;
     const std::filesystem::path path = config_.empty() ? default_config_file() : config_;
@@ -173,8 +182,12 @@ class CommandLine {
       if (!app_.get_subcommand("host")->get_option_no_throw("--" + key)) {
         throw CLI::ValidationError{path.native(), fmt::format("there is no setting '{}'", key)};
       }
-      CLI::Option* option = command.get_option_no_throw("--" + key);
-      if (!option || option->count() > 0) continue;
+      // A second command has flags of its own, such as the name in `chair admit`, which are no settings.
+      const auto is_given = [&, flag = "--" + key](const CLI::App* command) {
+        return command->get_option_no_throw(flag) && command->count(flag) > 0;
+      };
+      CLI::Option* option = commands.front()->get_option_no_throw("--" + key);
+      if (!option || std::ranges::any_of(commands, is_given)) continue;
       try {
         for (const std::string& value : values) option->add_result(option->get_flag_value(key, value));
         option->run_callback();
@@ -187,7 +200,7 @@ class CommandLine {
   CLI::App app_{"Tidemesh carries a live meeting between its members' own machines, with no server.\n",
                 "tidemesh"};
   std::map<const CLI::App*, std::function<Result<>()>> actions_;
-  NodeOptions options_{.state = default_state_folder(), .name = default_name()};
+  NodeOptions options_{.state = default_state_folder()};
   std::string invitation_;
   std::filesystem::path invitation_file_;
   std::filesystem::path config_;

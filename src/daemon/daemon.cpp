@@ -8,9 +8,12 @@
 #include <csignal>
 
 #include "client/clock.h"
+#include "client/messages.h"
+#include "daemon/door_finder.h"
 #include "daemon/heap.h"
 #include "daemon/http_server.h"
 #include "daemon/interfaces.h"
+#include "daemon/meeting_choice.h"
 #include "daemon/meeting_keeper.h"
 #include "daemon/node_loop.h"
 #include "daemon/port_mapping.h"
@@ -22,35 +25,49 @@ namespace {
 constexpr Duration kChoreGap = 1s;
 constexpr Duration kKnockPatience = 10s;
 
+std::string user_name() {
+  const char* user = std::getenv("USER");
+  return user ? user : "";
+}
+
 // Everything around a running node: its clients, its addresses, its state folder and its user's terminal.
 class Daemon {
  public:
-  Daemon(const NodeOptions& options, StateFolder folder, UdpSocket socket, const Invitation& meeting)
+  Daemon(const NodeOptions& options, StateFolder folder, UdpSocket socket, ChosenMeeting meeting)
       : options_(options),
+        invitation_(meeting.invitation),
+        is_new_(meeting.is_new),
         folder_(std::move(folder)),
         bound_(socket.bound()),
         addresses_(own_addresses()),
         loop_(io_, std::move(socket),
               {.identity = folder_.identity(),
                .entropy = fresh_seed(),
-               .invitation = meeting,
-               .name = options.name,
+               .invitation = invitation_,
+               .name = options.name.value_or(folder_.load_name().value_or(user_name()))
+                           .substr(0, api::kMaxNameBytes),
                .cap = options.cap,
-               .local_addresses = addresses_},
+               .local_addresses = addresses_,
+               .meeting = std::move(meeting.config),
+               .hosts = options.hosts},
               options.batch) {}
 
-  Result<> run(const Invitation& meeting) {
+  Result<> run() {
     if (Result<> listening = api_.listen(options_.socket); !listening) return listening;
     if (Result<> serving = serve_page(); !serving) return serving;
     // Last of all that can fail, so that a node which does not start leaves the stored meeting alone.
-    keeper_.emplace(folder_, meeting);
+    keeper_.emplace(folder_, loop_.node(), invitation_);
     spdlog::info("listening on UDP {}", bound_.to_string());
     // Closing the terminal leaves the meeting, except under nohup.
     if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) signals_.add(SIGHUP);
     await_signal();
     map_port();
     do_chores();
-    loop_.run();
+    loop_.run([this](Instant now) {
+      keeper_->tend(now);
+      find_doors(now);
+    });
+    keeper_->finish(host_now());
     spdlog::info("left the meeting");
     return {};
   }
@@ -99,11 +116,25 @@ class Daemon {
 
   // Once, as soon as the founder's addresses are known.
   void invite() {
-    if (!options_.found_meeting || std::exchange(invited_, true)) return;
-    show(
-        fmt::format("The meeting has started. Others join it with:\n\n  tidemesh join {}\n\n"
-                    "Anyone who has that line can join, so pass it on privately.\n{}",
-                    loop_.hub().invitation(), describe_addresses(addresses_, bound_.port)));
+    if (!options_.hosts || std::exchange(invited_, true)) return;
+    const Result<std::string> link = loop_.hub().invitation();
+    const char* opening = is_new_ ? "The meeting has started. Others join it with"
+                                  : "Back in the meeting (`--new` starts another). Its members need only "
+                                    "`tidemesh join`, and others";
+    show(link ? fmt::format("{}:\n\n  tidemesh join {}\n\nAnyone who has that line can join, so pass it on "
+                            "privately.\n",
+                            opening, *link)
+              : fmt::format("Back in the meeting, but {}.\n", link.error().message));
+    if (invitation_.names.empty())
+      show("For a link that outlasts this machine's address, add --door NAME:PORT with a DNS name.\n");
+    show(describe_addresses(addresses_, bound_.port));
+  }
+
+  void find_doors(Instant now) {
+    if (const std::optional<std::vector<Address>> doors = door_finder_.poll(now, alone_)) {
+      loop_.node().set_named_doors(now, *doors);
+      loop_.turn_soon();
+    }
   }
 
   void show(const std::string& text) const {
@@ -124,10 +155,21 @@ class Daemon {
     refresh_addresses();
     std::vector<Address> own = addresses_;
     if (status.seen_at) own.push_back(*status.seen_at);
-    keeper_->tend(host_now(), loop_.node(), own);
+    keeper_->look_around(host_now(), status, own);
+    loop_.node().meeting().set_date(host_now(), wall_clock());
+    alone_ = status.links == 0;
+    report_standing();
     report_progress(status);
     chores_.expires_after(kChoreGap);
     chores_.async_wait([this](ErrorCode) { do_chores(); });
+  }
+
+  void report_standing() {
+    const Result<> admitted = loop_.node().meeting().check_admitted();
+    const std::string standing = admitted ? "" : admitted.error().message;
+    if (std::exchange(standing_, standing) == standing) return;
+    spdlog::log(admitted ? spdlog::level::info : spdlog::level::warn, "{}",
+                admitted ? "you have been admitted" : standing);
   }
 
   void report_progress(const Status& status) {
@@ -145,6 +187,8 @@ class Daemon {
   }
 
   const NodeOptions& options_;
+  const Invitation invitation_;
+  const bool is_new_;
   asio::io_context io_{1};
   asio::signal_set signals_{io_, SIGTERM, SIGINT};
   asio::steady_timer chores_{io_};
@@ -157,18 +201,14 @@ class Daemon {
   std::unique_ptr<HttpServer> page_;
   std::optional<MeetingKeeper> keeper_;
   std::optional<PortMapper> mapper_;
+  DoorFinder door_finder_{invitation_.names};
 
+  std::string standing_;  // why this node is not admitted
+  bool alone_ = true;
   bool invited_ = false;
   bool joined_ = false;
   Instant complain_at_ = host_now() + kKnockPatience;
 };
-
-Result<Invitation> choose_meeting(const NodeOptions& options, const StateFolder& folder) {
-  if (options.found_meeting) return Invitation{.secret = fresh_seed(), .deadline = options.deadline};
-  const Result<Invitation> stored = folder.load_meeting();
-  if (!options.invitation) return stored;
-  return stored ? with_doors_of(*options.invitation, *stored) : *options.invitation;
-}
 
 }  // namespace
 
@@ -176,11 +216,11 @@ Result<> run_node(const NodeOptions& options) {
   move_heap_to_huge_pages();
   Result<StateFolder> folder = StateFolder::open(options.state);
   if (!folder) return tl::unexpected{folder.error()};
-  const Result<Invitation> meeting = choose_meeting(options, *folder);
+  Result<ChosenMeeting> meeting = choose_meeting(options, *folder);
   if (!meeting) return tl::unexpected{meeting.error()};
   Result<UdpSocket> socket = UdpSocket::open(options.listen);
   if (!socket) return tl::unexpected{socket.error()};
-  return Daemon{options, std::move(*folder), std::move(*socket), *meeting}.run(*meeting);
+  return Daemon{options, std::move(*folder), std::move(*socket), std::move(*meeting)}.run();
 }
 
 }  // namespace tidemesh

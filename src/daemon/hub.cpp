@@ -4,6 +4,7 @@
 #include <set>
 
 #include "daemon/api_session.h"
+#include "daemon/state_folder.h"
 
 namespace tidemesh {
 namespace {
@@ -29,6 +30,7 @@ void Hub::flush() {
 void Hub::remove(ApiSession& session) {
   if (publishes(session, Track::video)) set_camera(session, std::nullopt);
   if (publishes(session, Track::speech)) set_microphone(session, false);
+  for (const auto& [kind, holders] : flags_) act(session, FlagRequest{{{kind, false}}});
   std::erase(sessions_, &session);
   merge_watches();
   host_.on_request();
@@ -81,6 +83,42 @@ void Hub::merge_watches() {
   node_.watch(host_.now(), std::move(merged));
 }
 
-std::string Hub::invitation() const { return node_.invitation(kDoorsForAPerson).to_string(); }
+Result<std::string> Hub::act(ApiSession&, const meeting::Action& action) {
+  const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);
+  if (!done) return tl::unexpected{done.error()};
+  if (action.verb == meeting::Action::Verb::say) return done_json("id", message_id(*done));
+  if (action.verb != meeting::Action::Verb::new_link) return done_json();
+  return invitation().map([](const std::string& link) { return done_json("link", link); });
+}
+
+Result<std::string> Hub::act(ApiSession& session, const FlagRequest& request) {
+  for (const auto& [kind, on] : request.flags) {
+    std::set<const ApiSession*>& holders = flags_[kind];
+    if (on) holders.insert(&session);
+    if (!on) holders.erase(&session);
+    node_.meeting().set_signal(host_.now(), kind, !holders.empty());
+  }
+  return done_json();
+}
+
+Result<std::string> Hub::act(ApiSession&, const KeyRequest& request) {
+  meeting::Meeting& meeting = node_.meeting();
+  if (request.verb == KeyRequest::Verb::import_key) {
+    return organiser_key_from_text(request.text)
+        .and_then([&](const Seed& key) { return meeting.import_organiser_key(host_.now(), key); })
+        .map([] { return done_json(); });
+  }
+  if (!meeting.organiser_key()) return fail("this node does not hold the organiser's key");
+  if (request.verb == KeyRequest::Verb::export_key)
+    return done_json("key", organiser_key_to_text(*meeting.organiser_key()));
+  meeting.forget_organiser_key();
+  return done_json();
+}
+
+Result<std::string> Hub::invitation() const {
+  if (!node_.meeting().has_current_link())
+    return fail("a chair has replaced the link; ask them for the new one");
+  return node_.invitation(kDoorsForAPerson).to_string();
+}
 
 }  // namespace tidemesh

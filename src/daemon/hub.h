@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "daemon/meeting_json.h"
 #include "node/node.h"
 
 namespace tidemesh {
@@ -32,11 +33,15 @@ class Hub {
   Result<> set_microphone(ApiSession& session, bool on);
   bool publishes(const ApiSession& session, Track track) const;
   void merge_watches();
+  // Each returns the JSON of its answer.
+  Result<std::string> act(ApiSession& session, const meeting::Action& action);
+  Result<std::string> act(ApiSession& session, const FlagRequest& request);
+  Result<std::string> act(ApiSession& session, const KeyRequest& request);
 
   Node& node() { return node_; }
   const Host& host() const { return host_; }
   Status status() const { return node_.status(host_.now()); }
-  std::string invitation() const;  // a fresh one, for a person
+  Result<std::string> invitation() const;  // a fresh one, for a person
 
  private:
   Result<> claim(ApiSession& session, Track track, bool on);
@@ -46,6 +51,7 @@ class Hub {
   std::vector<ApiSession*> sessions_;
   std::array<ApiSession*, 2> publishers_{};  // by track
   Watch merged_;
+  std::map<meeting::Signal::Kind, std::set<const ApiSession*>> flags_;  // who holds each
 };
 
 }  // namespace tidemesh

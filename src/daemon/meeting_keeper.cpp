@@ -1,14 +1,18 @@
 #include "daemon/meeting_keeper.h"
 
-#include <algorithm>
+#include "base/algorithms.h"
+#include "meeting/meeting.h"
 
 namespace tidemesh {
 namespace {
 
-constexpr Duration kLongestGap = 30s;
+constexpr Duration kLongestDoorsGap = 30s;
+// Orders and chat are written at once, as their senders wait for that. Visits and hands can share a write.
+constexpr Duration kPressingGap = 20ms;
+constexpr Duration kLeisurelyGap = 2s;
 
-bool contains(const std::vector<Address>& addresses, const Address& address) {
-  return std::ranges::find(addresses, address) != addresses.end();
+uint64_t pressing_hash(const meeting::Meeting& meeting) {
+  return meeting.log().hash(meeting::Section::orders) + meeting.log().hash(meeting::Section::chat);
 }
 
 }  // namespace
@@ -18,25 +22,87 @@ Invitation with_doors_of(Invitation meeting, const Invitation& earlier) {
   for (const Address& door : earlier.doors) {
     if (meeting.doors.size() < kStoredDoors && !contains(meeting.doors, door)) meeting.doors.push_back(door);
   }
+  for (const DoorName& name : earlier.names) {
+    if (meeting.names.size() < DoorName::kMostInLink && !contains(meeting.names, name))
+      meeting.names.push_back(name);
+  }
+  if (!meeting.ticket) meeting.ticket = earlier.ticket;
   return meeting;
 }
 
-MeetingKeeper::MeetingKeeper(StateFolder& folder, Invitation meeting)
-    : folder_(folder), stored_(std::move(meeting)) {
+MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting)
+    : folder_(folder),
+      node_(node),
+      stored_(std::move(meeting)),
+      organiser_key_(node.meeting().organiser_key()),
+      name_(folder.load_name().value_or("")) {
+  if (organiser_key_) folder_.save_organiser_key(stored_, organiser_key_);
   folder_.save_meeting(stored_);
 }
 
-void MeetingKeeper::tend(Instant now, const Node& node, const std::vector<Address>& own) {
-  if (now < next_save_ || (saving_.valid() && saving_.wait_for(0s) != std::future_status::ready)) return;
-  Invitation fresh = node.invitation(kStoredDoors);
+void MeetingKeeper::look_around(Instant now, const Status& status, const std::vector<Address>& own) {
+  if (chores_.size() > 16) return;  // the disk has hung
+  if (std::exchange(name_, status.name) != name_)
+    chores_.push_back([this, name = name_] { folder_.save_name(name); });
+  const meeting::Title* title = node_.meeting().log().find<meeting::Title>();
+  if (title && std::exchange(title_, title->text) != title_)
+    chores_.push_back([this, meeting = stored_, text = title_] { folder_.save_title(meeting, text); });
+  if (now < doors_at_) return;
+  Invitation fresh = node_.invitation(kStoredDoors);
   std::erase_if(fresh.doors, [&](const Address& door) { return contains(own, door); });
   if (fresh.doors.empty()) return;
 
   // Old doors stay while there is room: a node that is cut off knows few, and must not forget the rest.
   stored_ = with_doors_of(std::move(fresh), stored_);
-  saving_ = std::async(std::launch::async, [this, meeting = stored_] { folder_.save_meeting(meeting); });
-  next_save_ = now + gap_;
-  gap_ = std::min(gap_ * 2, kLongestGap);
+  chores_.push_back([this, meeting = stored_] { folder_.save_meeting(meeting); });
+  doors_at_ = now + doors_gap_;
+  doors_gap_ = std::min(doors_gap_ * 2, kLongestDoorsGap);
+}
+
+void MeetingKeeper::tend(Instant now) {
+  if (writing_.valid() && writing_.wait_for(0s) == std::future_status::ready) take_outcome(now);
+  if (!writing_.valid() && has_work(now)) start_writing(now);
+}
+
+void MeetingKeeper::finish(Instant now) {
+  if (writing_.valid()) take_outcome(now);
+  start_writing(now);
+  take_outcome(now);
+}
+
+bool MeetingKeeper::has_work(Instant now) const {
+  const meeting::Meeting& meeting = node_.meeting();
+  if (!chores_.empty() || meeting.organiser_key() != organiser_key_) return true;
+  const bool pressing = !failed_ && pressing_hash(meeting) != pressing_hash_;
+  return (failed_ || meeting.has_unsaved()) && now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);
+}
+
+void MeetingKeeper::start_writing(Instant now) {
+  meeting::Meeting& meeting = node_.meeting();
+  if (std::exchange(organiser_key_, meeting.organiser_key()) != organiser_key_)
+    chores_.push_back(
+        [this, stored = stored_, key = organiser_key_] { folder_.save_organiser_key(stored, key); });
+  if (std::exchange(stored_.ticket, meeting.ticket()) != stored_.ticket)
+    chores_.push_back([this, stored = stored_] { folder_.save_meeting(stored); });
+  pressing_hash_ = pressing_hash(meeting);
+  written_at_ = now;
+
+  // After a failure nothing is known of what reached the disk, so all of it is appended again.
+  const bool afresh = log_bytes_ > StateFolder::kLongestLogBytes;
+  writing_ =
+      std::async(std::launch::async, [this, afresh, stored = stored_, chores = std::exchange(chores_, {}),
+                                      unsaved = meeting.take_unsaved(afresh || failed_)] {
+        for (const auto& chore : chores) chore();
+        return Written{unsaved.version, folder_.save_log(stored, unsaved.records, afresh)};
+      });
+}
+
+void MeetingKeeper::take_outcome(Instant now) {
+  const Written written = writing_.get();
+  failed_ = !written.log_bytes;
+  log_bytes_ = written.log_bytes.value_or(log_bytes_);
+  if (failed_) written_at_ = now;
+  if (!failed_) node_.meeting().confirm_saved(written.version);
 }
 
 }  // namespace tidemesh

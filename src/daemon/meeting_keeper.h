@@ -10,25 +10,50 @@ namespace tidemesh {
 // Enough that some are still there after half the meeting has gone.
 inline constexpr size_t kStoredDoors = 24;
 
-// Fills what room `meeting` has left with doors from `earlier`, if that is the same meeting.
+// Fills what room `meeting` has left with doors and names from `earlier`, if that is the same meeting.
 Invitation with_doors_of(Invitation meeting, const Invitation& earlier);
 
-// Keeps the stored meeting's doors fresh: soon after joining, then ever more rarely. The disk is
-// written on another thread, so a slow one never holds up a frame.
+// Keeps the state folder up to date with the running node: its log, its doors, its user's name and the
+// organiser's key. The disk is written on another thread, so a slow one never holds up a frame.
 class MeetingKeeper {
  public:
-  // Stores `meeting` before it returns. From then on it is the folder's only user.
-  MeetingKeeper(StateFolder& folder, Invitation meeting);
+  // Stores `meeting`, and the organiser's key if the node has it, before it returns. From then on it is the
+  // folder's only user.
+  MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting);
 
+  // Call after every turn of the node: it is cheap while there is nothing to do.
+  void tend(Instant now);
   // Call about once a second. `own` are this node's addresses, which are no use to it as doors.
-  void tend(Instant now, const Node& node, const std::vector<Address>& own);
+  void look_around(Instant now, const Status& status, const std::vector<Address>& own);
+  // Waits until everything is on the disk.
+  void finish(Instant now);
 
  private:
+  struct Written {
+    uint64_t version = 0;
+    std::optional<size_t> log_bytes;  // nothing if the log could not be written
+  };
+
+  bool has_work(Instant now) const;
+  void start_writing(Instant now);
+  void take_outcome(Instant now);
+
   StateFolder& folder_;
+  Node& node_;
+
   Invitation stored_;
-  Instant next_save_ = kLongAgo;
-  Duration gap_ = 500ms;
-  std::future<void> saving_;
+  std::optional<Seed> organiser_key_;
+  std::string title_;
+  std::string name_;
+  std::vector<std::function<void()>> chores_;  // for the next write
+  Instant doors_at_ = kLongAgo;
+  Duration doors_gap_ = 500ms;
+
+  uint64_t pressing_hash_ = 0;  // of the orders and the chat, as last written
+  Instant written_at_ = kLongAgo;
+  bool failed_ = false;
+  size_t log_bytes_ = 0;
+  std::future<Written> writing_;
 };
 
 }  // namespace tidemesh

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/text.h"
 #include "client/messages.h"
 
 namespace tidemesh {
@@ -55,7 +56,10 @@ void add_network_flags(CLI::App& command, NodeOptions& options) {
 }
 
 void add_node_flags(CLI::App& command, NodeOptions& options) {
-  command.add_option("--name", options.name, "What others see you as (default: your user name)")
+  command
+      .add_option_function<std::string>(
+          "--name", [&](const std::string& name) { options.name = name; },
+          "What others see you as (default: as last time, or your user name)")
       ->check(check_name);
   add_number(command, "--cap-kbps", {api::kMinCap.kbps(), 1e8},
              "Never upload more than this (default: find out what the link can spare)",
@@ -73,7 +77,34 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
   command.add_flag("--quiet", options.quiet, "Print neither the invitation nor the page's address");
 }
 
+void add_title_flag(CLI::App& command, NodeOptions& options, const char* help) {
+  command.add_option("--title", options.title, help)->check(check_name)->check([](const std::string& title) {
+    return printable(title) == title ? "" : "use plain text";
+  });
+}
+
 void add_meeting_flags(CLI::App& command, NodeOptions& options) {
+  add_title_flag(command, options, "The meeting's name: for a new one, or to choose among those hosted here");
+  command.add_flag("--new", options.new_meeting,
+                   "Start a new meeting, with a new link, instead of going back");
+  const auto take_doors = [&](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      const std::optional<DoorName> name = DoorName::parse(text);
+      if (!name || options.doors.size() == DoorName::kMostInLink) {
+        throw CLI::ValidationError{
+            "--door",
+            fmt::format("write a DNS name and a port, such as call.example.org:7400, up to {} times",
+                        DoorName::kMostInLink)};
+      }
+      options.doors.push_back(*name);
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--door", take_doors,
+          "A DNS name of a member that can be reached, so that the link outlasts addresses; may be repeated")
+      ->option_text("NAME:PORT")
+      ->allow_extra_args(false);
   add_number(command, "--deadline-ms", {20, 2000},
              "Frames later than this are dropped; raise it for a worldwide meeting (default: 150)",
              [&](double ms) { options.deadline = from_ms(ms); });

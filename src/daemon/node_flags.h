@@ -10,6 +10,7 @@ namespace tidemesh {
 void add_network_flags(CLI::App& command, NodeOptions& options);
 // For any command that runs a node; the network flags are among them.
 void add_node_flags(CLI::App& command, NodeOptions& options);
+void add_title_flag(CLI::App& command, NodeOptions& options, const char* help);
 void add_meeting_flags(CLI::App& command, NodeOptions& options);
 
 }  // namespace tidemesh

@@ -26,9 +26,10 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
 
 NodeLoop::~NodeLoop() { watch_socket(false); }
 
-void NodeLoop::run() {
+void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
   ask_for_short_slices();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
+    after_turn(host_now());
     const bool batching = wake_rule_.batching();
     watch_socket(!batching);
     metronome_.set_period(batching ? batch_.length() : 0s);

@@ -28,7 +28,7 @@ class NodeLoop {
   Hub& hub() { return hub_; }
 
   // Takes turns, and runs `io` between them, until the node has left.
-  void run();
+  void run(const std::function<void(Instant)>& after_turn);
   // For after a call to the node from outside a turn.
   void turn_soon() { turn_wanted_ = true; }
   // Asked a second time, it does not wait for the hand-over.

@@ -13,8 +13,11 @@ namespace tidemesh {
 
 // What the command line and the config file say about a node, already checked.
 struct NodeOptions {
-  bool found_meeting = false;
-  Duration deadline = 150ms;             // of a meeting that it founds
+  bool hosts = false;
+  bool new_meeting = false;  // even if it has hosted one before
+  std::string title;         // chooses among those that it remembers, or names a new one
+  std::optional<Duration> deadline;
+  std::vector<DoorName> doors;           // for the link of the meeting that it hosts
   std::optional<Invitation> invitation;  // nothing: rejoin the stored meeting
 
   std::filesystem::path state;
@@ -22,7 +25,7 @@ struct NodeOptions {
   std::optional<Address> listen;
   std::vector<Address> advertise;  // instead of the machine's own addresses
   bool port_mapping = true;
-  std::string name;
+  std::optional<std::string> name;  // nothing: the one that it had last time
   std::optional<Rate> cap;
   Duration batch = kUsualBatch;
 

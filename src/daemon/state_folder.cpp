@@ -7,15 +7,20 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <fstream>
 #include <thread>
 
-#include "base/bytes.h"
+#include "base/algorithms.h"
 #include "base/check.h"
+#include "base/text.h"
+#include "wire/keys.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr size_t kMaxFileBytes = 16 * 1024;
+constexpr std::string_view kForgotten = "forgotten";  // in place of the organiser's key
+constexpr std::string_view kKeyPrefix = "tidemesh-organiser1_";
 
 std::string to_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 
@@ -32,6 +37,12 @@ std::optional<Seed> secret_from_line(const std::string& line) {
   if (sodium_hex2bin(secret.data(), secret.size(), line.data(), line.size(), nullptr, nullptr, &end) != 0)
     return std::nullopt;
   return secret_to_line(secret) == line ? std::optional{secret} : std::nullopt;
+}
+
+// What the names of a meeting's files start with. It gives nothing of the secret away.
+std::string stem_of(const Invitation& meeting) {
+  const Key hash = derive_key(meeting.secret, "tidemesh 1 file name");
+  return "meeting-" + to_hex(std::span{hash}.first(6));
 }
 
 bool write_all(const Fd& file, std::string_view text) {
@@ -61,6 +72,24 @@ Seed fresh_seed() {
   return seed;
 }
 
+std::string organiser_key_to_text(const Seed& key) {
+  std::string text = std::string{kKeyPrefix} + secret_to_line(key);
+  std::ranges::replace(text, ' ', '_');
+  return text;
+}
+
+Result<Seed> organiser_key_from_text(std::string text) {
+  if (!text.starts_with(kKeyPrefix))
+    return fail(
+        "that is not an organiser's key: one starts with \"{}\", and `tidemesh chair export-key` prints it",
+        kKeyPrefix);
+  text.erase(0, kKeyPrefix.size());
+  std::ranges::replace(text, '_', ' ');
+  const std::optional<Seed> key = secret_from_line(text);
+  if (!key) return fail("the key is cut short or mistyped: copy all of it again");
+  return *key;
+}
+
 Result<StateFolder> StateFolder::open(const std::filesystem::path& path) {
   const auto unusable = [&](const std::string& reason) {
     return fail("cannot use {} as the state folder ({}); choose another with --state", path.native(), reason);
@@ -88,15 +117,47 @@ Result<StateFolder> StateFolder::open(const std::filesystem::path& path) {
 std::string StateFolder::page_token() { return to_hex(secret("page-token")).substr(0, 32); }
 
 Seed StateFolder::secret(const std::string& name) {
-  if (const std::optional<std::string> line = read(name)) {
-    if (const std::optional<Seed> stored = secret_from_line(*line)) return *stored;
-    spdlog::warn("{} is damaged; it is kept as {}.damaged, and the call goes on with a new one",
-                 (path_ / name).native(), name);
-    put_aside(name, ".damaged");
-  }
+  if (const std::optional<Seed> stored = load_secret(name, "with a new one")) return *stored;
   const Seed made = fresh_seed();
   write(name, secret_to_line(made));
   return made;
+}
+
+std::optional<Seed> StateFolder::load_secret(const std::string& name, const char* consequence) {
+  const std::optional<std::string> line = read(name);
+  const std::optional<Seed> stored = line ? secret_from_line(*line) : std::nullopt;
+  if (stored || !line || *line == kForgotten) return stored;
+  spdlog::warn("{} is damaged; it is kept as {}.damaged, and the call goes on {}", (path_ / name).native(),
+               name, consequence);
+  put_aside(name, ".damaged");
+  return std::nullopt;
+}
+
+std::optional<std::string> StateFolder::load_name() const {
+  const std::optional<std::string> name = read("name");
+  return name && printable(*name) == *name ? name : std::nullopt;
+}
+
+std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::filesystem::path& path) {
+  namespace fs = std::filesystem;
+  const StateFolder folder{path, Fd{::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)}};
+  std::vector<std::pair<fs::file_time_type, std::string>> files{{fs::file_time_type::max(), "meeting"}};
+  std::error_code ignored;
+  for (const fs::directory_entry& file : fs::directory_iterator{path, ignored}) {
+    if (file.path().extension() == ".link")
+      files.emplace_back(file.last_write_time(ignored), file.path().filename());
+  }
+  std::ranges::sort(files, std::greater{});
+  std::vector<KnownMeeting> known;
+  for (const auto& [time, name] : files) {
+    const Result<Invitation> meeting = Invitation::parse(folder.read(name).value_or(""));
+    const auto secret = [](const KnownMeeting& each) { return each.invitation.secret; };
+    if (!meeting || contains(known, meeting->secret, secret)) continue;
+    const std::string stem = stem_of(*meeting);
+    known.push_back({*meeting, printable(folder.read(stem + ".title").value_or("")),
+                     folder.read(stem + ".key") || folder.read(stem + ".key.damaged")});
+  }
+  return known;
 }
 
 Result<Invitation> StateFolder::load_meeting() const {
@@ -118,7 +179,45 @@ void StateFolder::save_meeting(const Invitation& meeting) {
                  (path_ / "meeting").native());
     put_aside("meeting", ".damaged");
   }
+  write(stem_of(meeting) + ".link", meeting.to_string());
   write("meeting", meeting.to_string());
+}
+
+void StateFolder::save_title(const Invitation& meeting, const std::string& title) {
+  write(stem_of(meeting) + ".title", title);
+}
+
+std::optional<Seed> StateFolder::load_organiser_key(const Invitation& meeting) {
+  return load_secret(stem_of(meeting) + ".key", "without it; `tidemesh chair import-key` takes a backup");
+}
+
+void StateFolder::save_organiser_key(const Invitation& meeting, const std::optional<Seed>& key) {
+  write(stem_of(meeting) + ".key", key ? secret_to_line(*key) : std::string{kForgotten});
+}
+
+Bytes StateFolder::load_log(const Invitation& meeting) const {
+  const std::filesystem::path path = path_ / (stem_of(meeting) + ".log");
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(path, error);
+  Bytes log(error ? 0 : std::min<uintmax_t>(size, 2 * kLongestLogBytes));
+  std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(log.data()), std::ssize(log));
+  return log;
+}
+
+std::optional<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
+  const std::string name = stem_of(meeting) + ".log";
+  const std::string_view contents{reinterpret_cast<const char*>(records.data()), records.size()};
+  if (afresh)
+    return replace(name, contents, name + ".previous") ? std::optional{records.size()} : std::nullopt;
+  const Fd file{
+      openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC, 0600)};
+  const off_t before = lseek(file.get(), 0, SEEK_END);
+  const bool saved = file && (records.empty() || (write_all(file, contents) && fdatasync(file.get()) == 0 &&
+                                                  (before > 0 || fsync(folder_.get()) == 0)));
+  if (note_outcome(saved)) return static_cast<size_t>(before) + records.size();
+  // Half a write would hold the space that the next try needs.
+  if (before >= 0) std::ignore = ftruncate(file.get(), before);
+  return std::nullopt;
 }
 
 // Nothing if there is no such file. One that cannot be read counts as empty, and so as damaged.
@@ -131,13 +230,21 @@ std::optional<std::string> StateFolder::read(const std::string& name) const {
   return text;
 }
 
-void StateFolder::write(const std::string& name, const std::string& line) {
+bool StateFolder::replace(const std::string& name, std::string_view contents, const std::string& keep_as) {
   const int folder = folder_.get();
   const std::string draft = name + ".new";
   unlinkat(folder, draft.c_str(), 0);  // left by a kill in mid-write
   const Fd file{openat(folder, draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
-  const bool saved = file && write_all(file, line + "\n") && fsync(file.get()) == 0 &&
-                     renameat(folder, draft.c_str(), folder, name.c_str()) == 0 && fsync(folder) == 0;
+  const bool drafted = file && write_all(file, contents) && fsync(file.get()) == 0;
+  if (drafted && !keep_as.empty()) {
+    unlinkat(folder, keep_as.c_str(), 0);
+    std::ignore = linkat(folder, name.c_str(), folder, keep_as.c_str(), 0);
+  }
+  return note_outcome(drafted && renameat(folder, draft.c_str(), folder, name.c_str()) == 0 &&
+                      fsync(folder) == 0);
+}
+
+bool StateFolder::note_outcome(bool saved) {
   if (!folder_) errno = ENOSPC;
   if (!saved && !warned_of_failure_) {
     spdlog::warn(
@@ -146,6 +253,7 @@ void StateFolder::write(const std::string& name, const std::string& line) {
         path_.native(), errno_text());
   }
   warned_of_failure_ = !saved;
+  return saved;
 }
 
 void StateFolder::put_aside(const std::string& name, const std::string& suffix) {

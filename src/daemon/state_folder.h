@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/bytes.h"
 #include "base/random.h"
 #include "base/result.h"
 #include "client/posix.h"
@@ -11,7 +12,11 @@ namespace tidemesh {
 
 Seed fresh_seed();
 
-// What a node remembers between runs: who it is, and how to find its meeting again. Private to the user, and
+// The organiser's key as one word with a checksum, for a backup or a new organiser.
+std::string organiser_key_to_text(const Seed& key);
+Result<Seed> organiser_key_from_text(std::string text);
+
+// What a node remembers between runs: who it is, and how to find its meetings again. Private to the user, and
 // locked against a second node. A file is replaced whole or not at all, whenever the process or the power
 // dies.
 //
@@ -25,16 +30,41 @@ class StateFolder {
   Seed identity() { return secret("identity"); }
   std::string page_token();
 
+  std::optional<std::string> load_name() const;
+  void save_name(const std::string& name) { write("name", name); }
+
+  struct KnownMeeting {
+    Invitation invitation;
+    std::string title;
+    bool hosted = false;  // the organiser's key is here, or has been
+  };
+  // The latest first. Needs no lock.
+  static std::vector<KnownMeeting> known_meetings(const std::filesystem::path& path);
+
+  // The latest.
   Result<Invitation> load_meeting() const;
   // Waits for the disk. A different meeting that was stored is kept as `meeting.previous`.
   void save_meeting(const Invitation& meeting);
+  void save_title(const Invitation& meeting, const std::string& title);
+  std::optional<Seed> load_organiser_key(const Invitation& meeting);
+  void save_organiser_key(const Invitation& meeting, const std::optional<Seed>& key);
+
+  // A log that has grown past this is put aside, and begun afresh with what the node still holds.
+  static constexpr size_t kLongestLogBytes = 32 << 20;
+  Bytes load_log(const Invitation& meeting) const;
+  // Appends, and waits for the disk. Returns the log's size, or nothing if it failed.
+  std::optional<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
 
  private:
   StateFolder(std::filesystem::path path, Fd folder) : path_(std::move(path)), folder_(std::move(folder)) {}
 
   Seed secret(const std::string& name);
+  std::optional<Seed> load_secret(const std::string& name, const char* consequence);
   std::optional<std::string> read(const std::string& name) const;
-  void write(const std::string& name, const std::string& line);
+  void write(const std::string& name, const std::string& line) { replace(name, line + "\n"); }
+  // With `keep_as`, the file that it replaces stays under that name.
+  bool replace(const std::string& name, std::string_view contents, const std::string& keep_as = "");
+  bool note_outcome(bool saved);
   void put_aside(const std::string& name, const std::string& suffix);
 
   std::filesystem::path path_;

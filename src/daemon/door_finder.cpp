@@ -1,0 +1,55 @@
+#include "daemon/door_finder.h"
+
+#include <netdb.h>
+
+#include <thread>
+
+#include "base/algorithms.h"
+#include "daemon/socket_address.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kGapWhileAlone = 2s;
+// Two groups that began apart meet when one of them finds the other's door.
+constexpr Duration kGapInCompany = 30s;
+constexpr size_t kMostForAName = 16;
+
+std::vector<Address> look_up(const DoorName& name) {
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(name.host.c_str(), std::to_string(name.port).c_str(), &hints, &found) != 0) return {};
+  std::vector<Address> addresses;
+  for (const addrinfo* each = found; each && addresses.size() < kMostForAName; each = each->ai_next)
+    addresses.push_back(to_address(*each->ai_addr));
+  freeaddrinfo(found);
+  sort_unique(addresses);
+  return addresses;
+}
+
+}  // namespace
+
+DoorFinder::DoorFinder(const std::vector<DoorName>& names) {
+  for (const DoorName& name : names) lookups_.push_back({name});
+}
+
+std::optional<std::vector<Address>> DoorFinder::poll(Instant now, bool alone) {
+  bool changed = false;
+  std::vector<Address> all;
+  for (Lookup& lookup : lookups_) {
+    if (lookup.coming.valid() && lookup.coming.wait_for(0s) == std::future_status::ready) {
+      const std::vector<Address> found = lookup.coming.get();
+      changed |= !found.empty() && std::exchange(lookup.addresses, found) != found;
+    }
+    if (!lookup.coming.valid() && now >= lookup.asked_at + (alone ? kGapWhileAlone : kGapInCompany)) {
+      std::packaged_task task{[name = lookup.name] { return look_up(name); }};
+      lookup.coming = task.get_future();
+      lookup.asked_at = now;
+      std::thread{std::move(task)}.detach();  // leaving must not wait for it
+    }
+    all.insert(all.end(), lookup.addresses.begin(), lookup.addresses.end());
+  }
+  return changed ? std::optional{all} : std::nullopt;
+}
+
+}  // namespace tidemesh

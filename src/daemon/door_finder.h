@@ -1,0 +1,29 @@
+#pragma once
+
+#include <future>
+
+#include "wire/invitation.h"
+
+namespace tidemesh {
+
+// Looks a link's names up in the DNS, again and again, since their addresses may change. Each has a thread
+// of its own, so a server that does not answer holds up nothing.
+class DoorFinder {
+ public:
+  explicit DoorFinder(const std::vector<DoorName>& names);
+
+  // All the addresses, if any have changed. A lookup that fails leaves the last ones.
+  std::optional<std::vector<Address>> poll(Instant now, bool alone);
+
+ private:
+  struct Lookup {
+    DoorName name;
+    std::vector<Address> addresses;
+    std::future<std::vector<Address>> coming;
+    Instant asked_at = kLongAgo;
+  };
+
+  std::vector<Lookup> lookups_;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,77 @@
+#include "daemon/meeting_choice.h"
+
+#include "daemon/meeting_keeper.h"
+#include "meeting/entry.h"
+
+namespace tidemesh {
+namespace {
+
+using Known = StateFolder::KnownMeeting;
+
+// Nothing if this folder has never hosted one.
+Result<std::optional<Invitation>> hosted_before(const NodeOptions& options, std::vector<Known> known) {
+  std::erase_if(known, [](const Known& each) { return !each.hosted; });
+  if (options.new_meeting || known.empty()) return std::nullopt;
+  auto found = std::ranges::find(known, options.title, &Known::title);
+  if (options.title.empty() || (found == known.end() && known.front().title.empty())) found = known.begin();
+  if (found == known.end()) {
+    return fail(
+        "this node has hosted no meeting called '{}'; add --new to start one, or see `tidemesh meetings`",
+        options.title);
+  }
+  if (options.deadline && *options.deadline != found->invitation.deadline) {
+    return fail(
+        "the meeting that this node hosts has a deadline of {:.0f} ms, which cannot change; add --new for "
+        "another",
+        to_ms(found->invitation.deadline));
+  }
+  return found->invitation;
+}
+
+Result<Invitation> to_join(const NodeOptions& options, const StateFolder& folder) {
+  if (!options.invitation && options.title.empty()) return folder.load_meeting();
+  for (const Known& known : StateFolder::known_meetings(options.state)) {
+    if (!options.invitation && known.title == options.title) return known.invitation;
+    if (options.invitation && known.invitation.secret == options.invitation->secret)
+      return with_doors_of(*options.invitation, known.invitation);
+  }
+  if (options.invitation) return *options.invitation;
+  return fail("this node has been in no meeting called '{}'; see `tidemesh meetings`", options.title);
+}
+
+ChosenMeeting recall(Invitation invitation, StateFolder& folder) {
+  meeting::Config config{wall_clock(), folder.load_log(invitation), folder.load_organiser_key(invitation)};
+  return {std::move(invitation), std::move(config)};
+}
+
+ChosenMeeting found(const NodeOptions& options) {
+  const Seed key = fresh_seed();
+  return {{.secret = meeting::secret_of(key), .deadline = options.deadline.value_or(Invitation{}.deadline)},
+          {.date = wall_clock(), .organiser_key = key},
+          true};
+}
+
+}  // namespace
+
+Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& folder) {
+  if (!options.hosts)
+    return to_join(options, folder).map([&](Invitation invitation) {
+      return recall(std::move(invitation), folder);
+    });
+  return hosted_before(options, StateFolder::known_meetings(options.state))
+      .map([&](std::optional<Invitation> earlier) {
+        ChosenMeeting chosen = earlier ? recall(std::move(*earlier), folder) : found(options);
+        chosen.config.title = options.title;
+        const Invitation& old = chosen.invitation;
+        chosen.invitation =
+            with_doors_of({.secret = old.secret, .deadline = old.deadline, .names = options.doors}, old);
+        return chosen;
+      });
+}
+
+uint64_t wall_clock() {
+  return static_cast<uint64_t>(
+      std::max<int64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms, 1));
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,250 @@
+#include "daemon/meeting_commands.h"
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "client/client.h"
+#include "daemon/meeting_wording.h"
+#include "daemon/state_folder.h"
+
+namespace tidemesh {
+namespace {
+
+using Json = nlohmann::json;
+using Path = std::filesystem::path;
+
+constexpr Duration kCatchUpPatience = 10s;
+constexpr Duration kSendPatience = 10s;
+
+// Hands each notice of that type to `take` until that returns true. False if patience runs out first.
+template <typename Notice>
+Result<bool> follow(Client& client, Duration patience, const std::function<bool(const Json&)>& take) {
+  for (const Instant until = host_now() + patience; host_now() < until;) {
+    const Result<std::optional<api::Notice>> notice = client.wait(std::min<Duration>(until - host_now(), 1s));
+    if (!notice) return tl::unexpected{notice.error()};
+    const Notice* wanted = *notice ? std::get_if<Notice>(&**notice) : nullptr;
+    if (wanted && take(Json::parse(wanted->json))) return true;
+  }
+  return false;
+}
+
+struct Following {
+  Client client;
+  Json state;
+};
+
+// Gives a node that has only just started the time to catch up.
+Result<Following> follow_meeting(const Path& socket) {
+  Result<Client> client = Client::connect(socket);
+  if (!client) return tl::unexpected{client.error()};
+  client->send(api::FollowMeeting{});
+  Json state;
+  const Result<bool> waited = follow<api::MeetingState>(*client, kCatchUpPatience, [&](const Json& latest) {
+    return (state = latest)["standing"] != "catching_up";
+  });
+  if (!waited) return tl::unexpected{waited.error()};
+  if (state.is_null()) return fail("the node does not answer; see whether it is paused");
+  return Following{std::move(*client), std::move(state)};
+}
+
+Result<Json> act(Client& client, const Json& action) {
+  return client.ask<api::Done>(api::Act{action.dump(-1, ' ', false, Json::error_handler_t::replace)})
+      .map([](const api::Done& done) { return Json::parse(done.json); });
+}
+
+// Prints what the action gives, if anything.
+Result<> act_and_print(const Path& socket, const Json& action) {
+  return follow_meeting(socket)
+      .and_then([&](Following following) { return act(following.client, action); })
+      .map([](const Json& outcome) {
+        for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
+      });
+}
+
+Result<> say(const Path& socket, const std::string& text) {
+  Result<Following> following = follow_meeting(socket);
+  const Result<Json> said = following.and_then([&](Following& f) {
+    return act(f.client, {{"do", "say"}, {"text", text}});
+  });
+  if (!said) return tl::unexpected{said.error()};
+  std::string state = "sending";
+  const Result<bool> settled = follow<api::Chat>(following->client, kSendPatience, [&](const Json& messages) {
+    for (const Json& message : messages) {
+      if (message["id"] == (*said)["id"]) state = message["state"];
+    }
+    return state != "sending";
+  });
+  if (!settled) return tl::unexpected{settled.error()};
+  if (!*settled)
+    return fail("too few members have the message yet; the node goes on trying, so do not send it again");
+  fmt::print("{}\n", state == "sent" ? "sent" : "delivered to everybody present, who are fewer than three");
+  return {};
+}
+
+Result<> print_chat(const Path& socket, bool keep_following, bool as_json) {
+  // The history comes in parts, a tenth of a second apart.
+  constexpr Duration kHistoryIsOver = 400ms;
+  Result<Following> following = follow_meeting(socket);
+  if (!following) return tl::unexpected{following.error()};
+  std::map<std::string, Json> unprinted;  // by order
+  std::set<std::string> seen;
+  const auto take = [&](const Json& messages) {
+    const size_t before = seen.size();
+    for (const Json& message : messages) {
+      if (seen.insert(message["id"]).second) unprinted[message["order"]] = message;
+    }
+    return seen.size() > before;
+  };
+  following->client.send(api::FollowMeeting{});  // for the history again, which came during the wait
+  follow<api::Chat>(following->client, kCatchUpPatience,
+                    [&](const Json& messages) { return take(messages) || true; });
+  for (const Instant stop_by = host_now() + 5s;;) {
+    const Result<bool> more = follow<api::Chat>(following->client, kHistoryIsOver, take);
+    if (!more) return tl::unexpected{more.error()};
+    if (*more && host_now() < stop_by) continue;
+    for (const auto& [order, message] : std::exchange(unprinted, {}))
+      fmt::print("{}", as_json ? message.dump() + "\n" : describe_message(message));
+    if (std::fflush(stdout) != 0 || !keep_following) return {};
+  }
+}
+
+Result<> print_attendance(const Path& socket) {
+  return follow_meeting(socket)
+      .and_then(
+          [](Following following) { return following.client.ask<api::Attendance>(api::GetAttendance{}); })
+      .map([](const api::Attendance& attendance) { fmt::print("{}", attendance.csv); });
+}
+
+Result<> print_meetings(const Path& state) {
+  const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
+  if (known.empty())
+    return fail("{} holds no meeting; run `tidemesh host` or `tidemesh join INVITATION`", state.native());
+  for (const StateFolder::KnownMeeting& each : known)
+    fmt::print("{}{}\n", each.title.empty() ? "(no title)" : each.title,
+               each.hosted ? "  (hosted here)" : "");
+  return {};
+}
+
+// A command whose words and flags are the fields of an action.
+class ActionCommand {
+ public:
+  ActionCommand(const AddCommand& add, CLI::App* parent, const Path& socket, const std::string& name,
+                const std::string& purpose)
+      : command_(add(parent, name, purpose,
+                     [action = action_, &socket] { return act_and_print(socket, *action); })) {
+    (*action_)["do"] = underscored(name);
+  }
+
+  ActionCommand& who(bool required = true) {
+    return word("who", "A name, or an id or the start of one", required);
+  }
+  ActionCommand& who_or_all() { return who(false).flag("--all", "all", true, "Everybody"); }
+  ActionCommand& word(const std::string& name, const std::string& help, bool required = true) {
+    field<std::string>(name, help)->required(required);
+    return *this;
+  }
+  ActionCommand& choice(const std::string& name, const std::vector<std::string>& words) {
+    const auto take = [action = action_, name](const std::string& word) {
+      (*action)[name] = underscored(word);
+    };
+    command_.add_option_function<std::string>(name, take)->required()->check(CLI::IsMember(words));
+    return *this;
+  }
+  ActionCommand& number(const std::string& name, const std::string& help) {
+    field<int64_t>(name, help)->required(!name.starts_with("--"));
+    return *this;
+  }
+  ActionCommand& flag(const std::string& name, const std::string& key, bool value, const std::string& help) {
+    command_.add_flag_callback(
+        name, [=, action = action_] { (*action)[key] = value; }, help);
+    return *this;
+  }
+
+ private:
+  static std::string underscored(std::string word) {
+    std::ranges::replace(word, '-', '_');
+    return word;
+  }
+  template <typename T>
+  CLI::Option* field(const std::string& name, const std::string& help) {
+    const std::string key = name.substr(name.find_first_not_of('-'));
+    return command_.add_option_function<T>(
+        name, [action = action_, key](const T& value) { (*action)[key] = value; }, help);
+  }
+
+  std::shared_ptr<Json> action_ = std::make_shared<Json>();
+  CLI::App& command_;
+};
+
+void add_chair(const AddCommand& add, const Path& socket) {
+  const auto as_json = std::make_shared<bool>();
+  const auto show = [as_json, &socket] {
+    return follow_meeting(socket).map([&](const Following& following) {
+      fmt::print("{}", *as_json ? following.state.dump() + "\n" : describe_meeting(following.state));
+    });
+  };
+  CLI::App& chair = add(nullptr, "chair", "Show the meeting, or give a chair's order", show);
+  add(&chair, "show", "Who is in, who waits, hands and the line for cameras", show)
+      .add_flag("--json", *as_json, "As JSON");
+  const auto order = [&](const std::string& name, const std::string& purpose) {
+    return ActionCommand{add, &chair, socket, name, purpose};
+  };
+  order("mute", "Mute somebody, or all but the chairs").who_or_all();
+  order("unmute", "Let somebody speak again, or everybody").who_or_all();
+  order("lower-hand", "Lower somebody's hand, or all").who_or_all();
+  order("spotlight", "Show somebody large to everybody; with no name, nobody").who(false);
+  order("camera", "Give somebody a camera place, treat them as anybody, or take theirs away")
+      .who()
+      .choice("place", {"presenter", "line", "barred"});
+  order("places", "Say how many cameras may send").number("count", "40 until you say otherwise");
+  order("door", "Say who else may come in").choice("door", {"open", "waiting-room", "locked"});
+  order("admit", "Let somebody in, or all who wait, and vouch for their name")
+      .who_or_all()
+      .word("--name", "The name to vouch for (default: the one that they give)", false)
+      .number("--days", "For how long (default: 30)");
+  order("remove", "Shut somebody out. Follow with new-link, or they can come back as somebody new").who();
+  order("new-link", "Print a new link. The old one then works only for those who have been in");
+  order("title", "Name the meeting").word("text", "Up to 64 bytes");
+  order("appoint", "Make somebody a chair (for the organiser)").who();
+  order("dismiss", "End that (for the organiser)").who();
+  order("export-key", "Print the organiser's key, to back it up or hand it over. It is a secret");
+  add(&chair, "import-key", "Read the organiser's key from standard input, and become an organiser",
+      [&socket] {
+        std::string key;
+        std::cin >> std::setw(256) >> key;
+        return act_and_print(socket, {{"do", "import_key"}, {"text", key}});
+      });
+  order("forget-key", "Delete this node's copy of the organiser's key");
+}
+
+void add_chat(const AddCommand& add, const Path& socket) {
+  struct Flags {
+    std::vector<std::string> words;
+    bool follow = false;
+    bool json = false;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& chat =
+      add(nullptr, "chat", "Send a message and wait until it is safe, or print the chat", [flags, &socket] {
+        return flags->words.empty() ? print_chat(socket, flags->follow, flags->json)
+                                    : say(socket, CLI::detail::join(flags->words, " "));
+      });
+  CLI::Option* text = chat.add_option("text", flags->words, "The message");
+  chat.add_flag("--follow", flags->follow, "Go on printing messages as they come")->excludes(text);
+  chat.add_flag("--json", flags->json, "As JSON, a message to a line")->excludes(text);
+}
+
+}  // namespace
+
+void add_meeting_commands(const AddCommand& add, NodePaths paths) {
+  add_chair(add, paths.socket);
+  add_chat(add, paths.socket);
+  ActionCommand{add, nullptr, paths.socket, "hand", "Raise your hand"}.flag("--down", "on", false,
+                                                                            "Lower it");
+  add(nullptr, "attendance", "Print who came and when, as CSV",
+      [paths] { return print_attendance(paths.socket); });
+  add(nullptr, "meetings", "List the meetings that this node remembers, the latest first",
+      [paths] { return print_meetings(paths.state); });
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "client/messages.h"
+#include "meeting/meeting.h"
+
+namespace tidemesh {
+
+// Remembers what one client has been told of the meeting, and tells it what has changed since.
+class MeetingFollower {
+ public:
+  std::vector<api::Notice> poll(Instant now, const meeting::Meeting& meeting);
+
+ private:
+  std::optional<api::Chat> poll_chat(const meeting::Meeting& meeting);
+
+  std::optional<uint64_t> version_;
+  Instant again_at_ = kLongAgo;
+  std::optional<meeting::View> view_;
+  std::optional<std::map<meeting::EntryId, meeting::ChatState>> messages_;
+};
+
+}  // namespace tidemesh

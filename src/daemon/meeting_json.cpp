@@ -1,0 +1,217 @@
+#include "daemon/meeting_json.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+
+namespace tidemesh {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using namespace meeting;
+using Kind = Signal::Kind;
+
+// The words for each value, in the order of their enums.
+constexpr std::array kVerbs{"say",       "hand",     "mute",   "unmute",  "lower_hand",
+                            "spotlight", "camera",   "places", "door",    "admit",
+                            "remove",    "new_link", "title",  "appoint", "dismiss"};
+constexpr std::array kKeyVerbs{"export_key", "import_key", "forget_key"};
+constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  // from Kind::present on
+constexpr std::array kFlagKeys{"present", "screen", "screen_only", "recording"};
+constexpr std::array kPlaces{"line", "presenter", "barred"};
+constexpr std::array kDoors{"open", "waiting_room", "locked"};
+constexpr std::array kStandings{"catching_up", "admitted", "waiting", "locked_out", "removed"};
+constexpr std::array kChatStates{"received", "sending", "delivered", "sent"};
+
+constexpr size_t kMaxActBytes = 16 * 1024;
+
+Kind flag_kind(size_t place) { return static_cast<Kind>(static_cast<size_t>(Kind::present) + place); }
+const char* word_for(auto value, const auto& words) { return words[static_cast<size_t>(value)]; }
+std::string dump(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+std::optional<size_t> place_among(const auto& words, const std::string& word) {
+  const auto found = std::find(words.begin(), words.end(), word);
+  return found == words.end() ? std::nullopt : std::optional<size_t>{found - words.begin()};
+}
+
+// Takes an action's fields, and remembers the first thing that was wrong with them.
+class Fields {
+ public:
+  explicit Fields(Json json) : json_(std::move(json)) {}
+
+  void take(const char* key, std::string& value) { take(key, value, &Json::is_string, "text"); }
+  void take(const char* key, bool& value) { take(key, value, &Json::is_boolean, "true or false"); }
+  void take(const char* key, int64_t& value) { take(key, value, &Json::is_number_integer, "a whole number"); }
+  template <typename Enum>
+  void choose(const char* key, Enum& value, const auto& words) {
+    std::string word;
+    take(key, word);
+    const std::optional<size_t> place = place_among(words, word);
+    if (!place) complain(fmt::format("'{}' must be one of: {}", key, fmt::join(words, ", ")));
+    value = static_cast<Enum>(place.value_or(0));
+  }
+
+  // A key that is ignored could be a misspelt `who`.
+  Result<ActRequest> finish(ActRequest request) {
+    if (!json_.empty())
+      complain(fmt::format("this action takes no '{:.32}'", printable(json_.begin().key())));
+    if (!complaint_.empty()) return fail("{}; see docs/api.md", complaint_);
+    return request;
+  }
+
+ private:
+  template <typename T>
+  void take(const char* key, T& value, bool (Json::*fits)() const noexcept, const char* what) {
+    const auto found = json_.find(key);
+    if (found == json_.end()) return;
+    if (((*found).*fits)()) {
+      value = found->template get<T>();
+    } else if (!found->is_null()) {
+      complain(fmt::format("'{}' must be {}", key, what));
+    }
+    json_.erase(found);
+  }
+  void complain(std::string complaint) {
+    if (complaint_.empty()) complaint_ = std::move(complaint);
+  }
+
+  Json json_;
+  std::string complaint_;
+};
+
+Action take_action(Action::Verb verb, Fields& fields) {
+  using enum Action::Verb;
+  Action action{verb};
+  const auto is_one_of = [&](auto... verbs) { return ((verb == verbs) || ...); };
+  if (is_one_of(say, title)) fields.take("text", action.text);
+  if (!is_one_of(say, hand, places, door, new_link, title)) fields.take("who", action.who);
+  if (is_one_of(mute, unmute, lower_hand, admit)) fields.take("all", action.all);
+  if (verb == hand) fields.take("on", action.on);
+  if (verb == camera) fields.choose("place", action.place, kPlaces);
+  if (verb == places) fields.take("count", action.count);
+  if (verb == door) fields.choose("door", action.door, kDoors);
+  if (verb == admit) fields.take("name", action.text);
+  if (verb == admit) fields.take("days", action.days);
+  return action;
+}
+
+FlagRequest take_flag(Kind kind, Fields& fields) {
+  bool on = true;
+  bool only = false;
+  fields.take("on", on);
+  if (kind != Kind::screen) return {{{kind, on}}};
+  fields.take("only", only);
+  return {{{Kind::screen_only, on && only}, {kind, on}}};
+}
+
+Json ids_to_json(const std::vector<PeerId>& ids) {
+  Json json = Json::array();
+  for (const PeerId& id : ids) json.push_back(id.to_string());
+  return json;
+}
+
+Json people_to_json(const std::vector<Person>& people) {
+  Json all = Json::array();
+  for (const Person& person : people) {
+    Json& json = all.emplace_back(Json{{"id", person.id.to_string()}, {"name", person.name}});
+    const auto flag = [&](const char* key, bool on) {
+      if (on) json[key] = true;
+    };
+    flag("chair", person.chair);
+    flag("vouched", person.vouched_until != 0);
+    if (person.vouched_until != 0) json["vouched_until"] = person.vouched_until;
+    flag("muted", person.muted);
+    flag("camera", person.camera);
+    flag("presenter", person.place == Place::presenter);
+    flag("camera_barred", person.place == Place::barred);
+    for (size_t place = 0; place < kFlagKeys.size(); ++place)
+      flag(kFlagKeys[place], person.has(flag_kind(place)));
+  }
+  return all;
+}
+
+std::string csv_time(Date date) {
+  return date == 0 ? "" : fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(date / 1000)));
+}
+
+// A spreadsheet would run a name that starts like a formula.
+std::string csv_text(const std::string& text) {
+  std::string quoted = text.find_first_of("=+-@") == 0 ? "\"'" : "\"";
+  for (const char c : text) quoted.append(c == '"' ? 2 : 1, c);
+  return quoted + '"';
+}
+
+}  // namespace
+
+Result<ActRequest> parse_act(std::string_view text) {
+  // Flat, so that no depth of nesting can use up the stack.
+  const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= 2; };
+  Json json = text.size() <= kMaxActBytes ? Json::parse(text, shallow, false) : Json{};
+  if (!json.is_object())
+    return fail("an action must be a JSON object of at most {} bytes; see docs/api.md", kMaxActBytes);
+  Fields fields{std::move(json)};
+  std::string word;
+  fields.take("do", word);
+  if (const auto verb = place_among(kVerbs, word))
+    return fields.finish(take_action(static_cast<Action::Verb>(*verb), fields));
+  if (const auto flag = place_among(kFlagVerbs, word))
+    return fields.finish(take_flag(flag_kind(*flag), fields));
+  if (const auto verb = place_among(kKeyVerbs, word)) {
+    KeyRequest request{static_cast<KeyRequest::Verb>(*verb)};
+    if (request.verb == KeyRequest::Verb::import_key) fields.take("text", request.text);
+    return fields.finish(request);
+  }
+  return fail("there is no action '{:.32}'; see docs/api.md", printable(word));
+}
+
+std::string done_json(const char* key, const std::string& value) { return key ? dump({{key, value}}) : "{}"; }
+
+std::string message_id(EntryId id) { return fmt::format("{:016x}", id); }
+
+std::string view_to_json(const View& view) {
+  return dump({{"title", view.title},
+               {"standing", word_for(view.standing, kStandings)},
+               {"chair", view.people.front().chair},
+               {"organiser", view.organiser},
+               {"door", word_for(view.door, kDoors)},
+               {"all_muted", view.all_muted},
+               {"spotlight", view.spotlight ? Json(view.spotlight->to_string()) : Json()},
+               {"places", view.places ? Json(*view.places) : Json()},
+               {"people", people_to_json(view.people)},
+               {"waiting", people_to_json(view.waiting)},
+               {"removed", people_to_json(view.removed)},
+               {"hands", ids_to_json(view.hands)},
+               {"line", ids_to_json(view.line)},
+               {"recording", ids_to_json(view.recording)}});
+}
+
+std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>& messages) {
+  Json json = Json::array();
+  for (const Entry* entry : messages) {
+    const Chat& chat = *entry->as<Chat>();
+    const std::string* vouched = meeting.vouched_name(entry->author);
+    json.push_back({{"id", message_id(entry->id)},
+                    {"order", fmt::format("{:014x}{:016x}", entry->stamp, entry->id)},
+                    {"from", entry->author.to_string()},
+                    {"name", vouched ? *vouched : chat.name},
+                    {"vouched", vouched != nullptr},
+                    {"time", chat.time},
+                    {"text", chat.text},
+                    {"state", word_for(meeting.state_of(*entry), kChatStates)}});
+  }
+  return dump(json);
+}
+
+std::string attendance_to_csv(const std::vector<Attendee>& attendees) {
+  std::string csv = "name,id,vouched,arrived,left\n";
+  for (const Attendee& each : attendees) {
+    csv += fmt::format("{},{},{},{},{}\n", csv_text(each.name), each.id.to_string(),
+                       each.vouched ? "yes" : "no", csv_time(each.arrived), csv_time(each.left));
+  }
+  return csv;
+}
+
+}  // namespace tidemesh
