@@ -15,4 +15,8 @@ std::string draw_scenario(uint64_t seed, bool real_lines = false);
 // last miles change their length. It plays in a fraction of a second.
 std::string draw_clock_scenario(uint64_t seed);
 
+// A small meeting in which a source, relays and viewers start behind file transfers, which keep queues of 20
+// to 500 ms standing on their lines, up, down or both ways. With odd seeds the viewers share their lines.
+std::string draw_queue_scenario(uint64_t seed);
+
 }  // namespace tidemesh::lab

@@ -23,10 +23,12 @@ struct ChaosFlags {
   std::filesystem::path folder = "chaos";
   bool print = false;
   bool clocks = false;
+  bool queues = false;
   bool lines = false;
   unsigned threads;
 
   std::string draw(uint64_t seed) const {
+    if (queues) return draw_queue_scenario(seed);
     return clocks ? draw_clock_scenario(seed) : draw_scenario(seed, lines);
   }
 };
@@ -132,6 +134,8 @@ Command add_chaos_command(CLI::App& app) {
   parser
       ->add_flag("--lines", flags->lines, "Put each meeting on real lines: sites, Wi-Fi, transfers, no caps")
       ->excludes("--clocks");
+  parser->add_flag("--queues", flags->queues, "Draw small meetings that start behind standing queues instead")
+      ->excludes("--clocks", "--lines");
   add_threads_flag(*parser, flags->threads);
   return {parser, [flags] { return run_chaos(*flags); }};
 }
