@@ -46,6 +46,12 @@ bool Address::is_v4() const {
 
 uint32_t Address::v4_ip() const { return uint32_t{ip[12]} << 24 | ip[13] << 16 | ip[14] << 8 | ip[15]; }
 
+bool Address::is_private() const {
+  if (!is_v4()) return (ip[0] & 0xfe) == 0xfc || ip[0] == 0xfe;
+  const uint32_t v4 = v4_ip();
+  return v4 >> 24 == 10 || v4 >> 20 == 0xac1 || v4 >> 16 == 0xc0a8 || v4 >> 16 == 0xa9fe;
+}
+
 std::string Address::to_string() const {
   if (is_v4()) return fmt::format("{}.{}.{}.{}:{}", ip[12], ip[13], ip[14], ip[15], port);
   char text[INET6_ADDRSTRLEN];

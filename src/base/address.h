@@ -26,7 +26,8 @@ struct Address {
     return std::memcmp(ip.data(), other.ip.data(), ip.size()) == 0;
   }
   bool is_v4() const;
-  uint32_t v4_ip() const;  // in host order; only if is_v4()
+  uint32_t v4_ip() const;   // in host order; only if is_v4()
+  bool is_private() const;  // not routed on the internet
   std::string to_string() const;
 };
 

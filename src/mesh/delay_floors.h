@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.h"
@@ -29,6 +30,8 @@ class DelayFloors {
   bool is_relearning(Instant now) const { return now < relearn_until_; }
   Duration jitter() const { return from_ms(jitter_ms_); }
   Duration base_rtt() const { return from_ms(base_ms_); }
+  // The same, without what it has taken for a longer path.
+  Duration lowest_rtt() const { return from_ms(std::max(base_ms_ - 2 * (raised_ms_ - doubted_ms_), 0.0)); }
   // What it took for a longer path may be two queues, one each way, which it would then not show.
   bool has_lengthened() const;
   // When a longer path last turned out to be over. What set out before then took that path, and met no queue.

@@ -4,6 +4,7 @@
 
 #include "mesh/busy_period.h"
 #include "mesh/downlink_strain.h"
+#include "mesh/hidden_queue.h"
 #include "mesh/peer.h"
 
 namespace tidemesh {
@@ -24,6 +25,8 @@ class LastMile {
   // Assumed each way while no link can tell. At 100 ms, those of two new nodes added up to a full last mile.
   static constexpr Duration kUnknownQueue = 50ms;
 
+  explicit LastMile(Duration deadline) : hidden_queue_(deadline) {}
+
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();
 
@@ -38,6 +41,9 @@ class LastMile {
   // What is waiting in the uplink and the downlink together: the least that any link has just seen each way.
   // Never zero until both have been seen empty since the link that asks was opened.
   Duration queues(Instant now, Instant link_opened) const;
+  // What those links may have missed in their turn.
+  HiddenQueue& hidden_queue() { return hidden_queue_; }
+  const HiddenQueue& hidden_queue() const { return hidden_queue_; }
   Duration downlink_strain() const { return strain_.usual(); }
 
   void add_loss(DelaySample::Direction direction, const LossTally& tally);
@@ -59,6 +65,7 @@ class LastMile {
 
   bool may_be_overflowing(DelaySample::Direction direction) const;
 
+  HiddenQueue hidden_queue_;
   BusyPeriod busy_;
   DownlinkStrain strain_;
   float junk_share_ = 0;

@@ -15,6 +15,7 @@ constexpr double kOverrulesAfterMs = 10'000;
 // A range this wide calls for more timings. At 2 ms, idle links missed the tests' limits more often.
 constexpr double kVagueMs = 1.6;
 constexpr Duration kVagueness = 2s;
+constexpr double kMostUnprovenMs = 10'000;  // a spell proves nothing until it has timed both ways
 
 double fastest(const OffsetRange& range) { return std::max(-range.least_drift, range.most_drift); }
 
@@ -53,6 +54,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
 
 void LinkClock::begin_spell() {
   carried_ = range_;
+  if (spell_.is_vouched()) carried_round_trip_ = spell_.round_trip();
   spell_ = Spell{vouched_ ? kLaterCalmMs : kFirstCalmMs};
 }
 
@@ -65,6 +67,11 @@ void LinkClock::reckon(double now) {
   const bool borne_out = other.width() == OffsetRange::kUnbounded ||
                          (other.low <= surer.middle() && surer.middle() <= other.high);
   range_ = borne_out ? surer : surer.joined(other);
+  if (ready()) unproven_ = from_ms(std::clamp(range_.low - spell_.proven(now).low, 0.0, kMostUnprovenMs));
+  // A round trip that has shortened on the way in alone may have had a queue in it, and so may what is
+  // carried.
+  const bool shortened = spell_.round_trip() < carried_round_trip_;
+  drained_ = from_ms(shortened ? std::max(range_.low - spell_.midpoint(now), 0.0) : 0);
   if (!borne_out && spell_.is_vouched() && spell_.age(now) > kOverrulesAfterMs) carried_ = {now};
 }
 
@@ -76,7 +83,7 @@ ClockOffset LinkClock::offset(Instant now) const {
   const OffsetRange range =
       range_.aged_to(to_ms(now - first_at_)).joined(range_.aged_to(to_ms(now + holds_for() - first_at_)));
   return {from_ms(range.middle()), from_ms(std::max(range.width(), 0.0) / 2 + kRoundingMs),
-          from_seconds(fastest(range))};
+          from_seconds(fastest(range)), drained_};
 }
 
 }  // namespace tidemesh

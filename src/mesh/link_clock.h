@@ -26,6 +26,8 @@ class LinkClock {
   // Holds until `now` + holds_for().
   ClockOffset offset(Instant now) const;
   Duration holds_for() const;
+  // By how much its low end lies above what the timings alone prove. No queue can make it wrong by more.
+  Duration unproven() const { return unproven_; }
   // The path has lately changed, or the jitter is heavy, so that more timings would help.
   bool is_relearning(Instant now) const { return now < vague_until_ || floors_.is_relearning(now); }
   const DelayFloors& floors() const { return floors_; }
@@ -40,9 +42,12 @@ class LinkClock {
   Instant first_at_ = kNever;
   DelayFloors floors_;
   Spell spell_{kFirstCalmMs};
-  bool vouched_ = false;  // any spell so far
-  OffsetRange carried_;   // from the spells before this one
-  OffsetRange range_;     // as of the latest timing
+  bool vouched_ = false;           // any spell so far
+  OffsetRange carried_;            // from the spells before this one
+  OffsetRange range_;              // as of the latest timing
+  double carried_round_trip_ = 0;  // on which that rests
+  Duration unproven_{};
+  Duration drained_{};  // by how much a queue that has since drained may have made the range late
   Instant vague_until_ = kLongAgo;
 };
 

@@ -69,7 +69,7 @@ bool LinkMeter::add(Instant now, Instant arrived, const Timing& timing, LastMile
                            .at = arrived,
                            .arrived = take_count(in_.datagrams),
                            .lost = in_.newly_lost(missing_, view.up)};
-  add_one_way(now, sample, arrived - timing.sent_at, timing.queues, last_mile);
+  add_one_way(now, sample, arrived - timing.sent_at, timing.queues, last_mile, view);
   if (timing.echo && timing.echo->sent_at > view.confirmed_at && timing.echo->sent_at <= arrived) {
     add_echo(now, arrived, timing, last_mile, view);
   }
@@ -98,17 +98,24 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
                            .at = sent_at,
                            .arrived = static_cast<uint16_t>(sent - lost),
                            .lost = lost};
-  add_one_way(now, sample, timing.sent_at - held - sent_at, timing.queues, last_mile);
+  add_one_way(now, sample, timing.sent_at - held - sent_at, timing.queues, last_mile, view);
+
+  HiddenQueue& hidden = last_mile.hidden_queue();
+  if (!history_.add_round_trip(now, rtt, clock_.floors().base_rtt(), hidden.least_jitter()) || view.local)
+    return;
+  if (history_.shows_idle(Way::in)) hidden.on_shown_idle(kIn);
+  if (history_.shows_idle(Way::out)) hidden.on_shown_idle(kOut);
 }
 
 void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
-                            LastMile& last_mile) {
+                            LastMile& last_mile, const LinkView& view) {
   const auto way = sample.direction == kIn ? Way::in : Way::out;
   sample.queued =
       clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now, opened_at_));
+  history_.add_one_way(way, apparent, sample.queued);
   if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready()) return;
   if (sample.direction == kIn || sample.at >= clock_.floors().shortened_at()) last_mile.add_sample(sample);
-  if (clock_.floors().has_lengthened()) return;
+  if (view.local || clock_.floors().has_lengthened()) return;
   sample.queued -= std::clamp(clock_.floors().jitter(), kLeastQueue, kMostJitter);
   last_mile.add_queue(now, opened_at_, sample);
 }
@@ -130,6 +137,7 @@ void LinkMeter::restart_counting_gaps(const ReplayWindow& window) {
 bool LinkMeter::read_clock(Instant now, LinkView& view) const {
   if (!clock_.ready()) return false;
   view.clock = clock_.offset(now);
+  view.clock_unproven = clock_.unproven();
   view.base_rtt = clock_.floors().base_rtt();
   return true;
 }

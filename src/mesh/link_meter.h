@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/floor_history.h"
 #include "mesh/last_mile.h"
 #include "mesh/link_clock.h"
 #include "mesh/timing.h"
@@ -33,6 +34,7 @@ class LinkMeter {
   bool read_clock(Instant now, LinkView& view) const;
 
   const LinkClock& clock() const { return clock_; }
+  const FloorHistory& history() const { return history_; }
 
   // The measured parts of a timing that leaves now.
   Timing report(Instant now) const;
@@ -50,7 +52,7 @@ class LinkMeter {
 
   void add_echo(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view);
   void add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
-                   LastMile& last_mile);
+                   LastMile& last_mile, const LinkView& view);
 
   Flow in_;
   Flow out_;
@@ -65,6 +67,7 @@ class LinkMeter {
   uint64_t count_next_to_ = 0;
   Instant counted_at_ = kLongAgo;
   LinkClock clock_;
+  FloorHistory history_;
 };
 
 }  // namespace tidemesh

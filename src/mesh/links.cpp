@@ -11,8 +11,10 @@ namespace {
 constexpr Duration kShunLasts = 60s;
 // Keys outlast a short cut or pause, after which the link is back in one round trip.
 constexpr Duration kKeysOutlastSilence = 8s;
-// By then the uplink's gauge has drained it, or it was a longer path.
-constexpr Duration kUnseenQueueLasts = 10s;
+constexpr Duration kSurveyEvery = 200ms;
+// No last mile is as quick as the first. The second allows for Wi-Fi, and is less than most tunnels take.
+constexpr Duration kLocalRoundTrip = 1500us;
+constexpr Duration kLocalRoundTripIfPrivate = 10ms;
 
 // Links that fall due within this of each other share a wake-up.
 constexpr Duration kWakeSpacing = 20ms;
@@ -117,23 +119,30 @@ void Links::drop(Peer peer) {
   set_up(peer, false);
   tie(peer).link.reset();
   Instant eldest_opened = kNever;
-  for (const Alarm& alarm : alarms_)
-    eldest_opened = std::min(eldest_opened, find(alarm.peer)->meter.opened_at());
+  for (const Alarm& alarm : alarms_) {
+    if (!view(alarm.peer).local) eldest_opened = std::min(eldest_opened, find(alarm.peer)->meter.opened_at());
+  }
   last_mile_.on_link_closed(eldest_opened);
 }
 
 void Links::refresh(Instant now, Peer peer) {
   Tie& own = ties_[index(peer)];
-  if (up_.empty()) alone_at_ = now;
+  const bool was_up = own.view.up;
   set_up(peer, own.link->meter.read_clock(now, own.view) && now < up_until(own.view));
-  if (own.view.up) least_base_rtt_ = std::min(least_base_rtt_, own.view.base_rtt);
+  own.view.local = own.view.base_rtt <
+                   (own.link->path.address().is_private() ? kLocalRoundTripIfPrivate : kLocalRoundTrip);
+  if (own.view.up != was_up || now >= survey_at_) survey_last_mile(now);
 }
 
-Duration Links::unseen_queue(Instant now) const {
-  if (now > alone_at_ + kUnseenQueueLasts || up_.empty()) return {};
-  Duration least = Duration::max();
-  for (const Peer peer : up_) least = std::min(least, view(peer).base_rtt);
-  return least - least_base_rtt_;
+void Links::survey_last_mile(Instant now) {
+  survey_at_ = now + kSurveyEvery;
+  HiddenQueue::Survey survey;
+  for (const Peer peer : up_) {
+    if (view(peer).local) continue;
+    const LinkMeter& meter = find(peer)->meter;
+    survey.add(view(peer).rtt, meter.clock().floors().lowest_rtt(), meter.opened_at(), meter.history());
+  }
+  last_mile_.hidden_queue().update(now, survey);
 }
 
 void Links::set_up(Peer peer, bool up) {

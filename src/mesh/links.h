@@ -20,7 +20,8 @@ struct NewSession {
 // Every link that has keys: seals and opens, keeps wanted links alive, and closes the others.
 class Links {
  public:
-  Links(Counters& counters, uint64_t seed) : counters_(counters), random_(seed) {}
+  Links(Counters& counters, uint64_t seed, Duration deadline)
+      : counters_(counters), random_(seed), last_mile_(deadline) {}
 
   // Both last for a few seconds. Partners gossip, if either of them wants to.
   void want(Instant now, Peer peer);
@@ -80,7 +81,6 @@ class Links {
   bool are_all_silent() const { return up_.empty() || heard_at_ <= unanswered_since_; }
   bool is_partner(Instant now, Peer peer) const;
   std::optional<Address> address(Peer peer) const;
-  Duration unseen_queue(Instant now) const;
   LastMile& last_mile() { return last_mile_; }
 
  private:
@@ -107,6 +107,7 @@ class Links {
   void queue_timing(Peer peer);
   void refresh(Instant now, Peer peer);
   void set_up(Peer peer, bool up);
+  void survey_last_mile(Instant now);
   // Returns when to tend it again, or nothing if the link is to be dropped.
   std::optional<Instant> tend(Instant now, Peer peer);
   void release(std::unique_ptr<Channel>& channel);
@@ -128,10 +129,9 @@ class Links {
   std::vector<Peer> missed_;
   Outbox outbox_;
   LastMile last_mile_;
-  Duration least_base_rtt_ = Duration::max();  // of any link, ever
-  Instant alone_at_ = kLongAgo;                // when no link was last up
-  Instant heard_at_ = kLongAgo;                // on any link
-  Instant unanswered_since_ = kLongAgo;        // the latest question whose answer is overdue
+  Instant survey_at_ = kLongAgo;
+  Instant heard_at_ = kLongAgo;          // on any link
+  Instant unanswered_since_ = kLongAgo;  // the latest question whose answer is overdue
   LinkView no_view_;
 };
 

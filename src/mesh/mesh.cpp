@@ -146,7 +146,11 @@ bool Mesh::settled() const { return parts_->neighbourhood.settled(); }
 Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downlink_strain(); }
 float Mesh::loss_persistence() const { return parts_->links.last_mile().loss_persistence(); }
 
-Duration Mesh::unseen_queue(Instant now) const { return parts_->links.unseen_queue(now); }
+const HiddenQueue& Mesh::hidden_queue() const { return parts_->links.last_mile().hidden_queue(); }
+
+ClockOffset Mesh::clock_from(Peer peer, Duration its_hidden_queue) const {
+  return link(peer).clock_behind(its_hidden_queue + hidden_queue().at_most(DelaySample::Direction::in));
+}
 
 void Mesh::set_strength(Instant now, Rate upload) {
   parts_->self.set_strength(upload);

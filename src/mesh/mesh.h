@@ -6,6 +6,7 @@
 
 #include "base/datagram.h"
 #include "mesh/budgets.h"
+#include "mesh/hidden_queue.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -93,9 +94,9 @@ class Mesh {
   // How likely a datagram to this node is to be lost when the one before it on its link was.
   float loss_persistence() const;
   bool losses_in_runs() const { return loss_persistence() > 0.25f; }
-  // A node that has just lost every link has none left that could see a queue on its uplink. All that it has
-  // to go by is that its nearest peer is this much further away than its nearest used to be.
-  Duration unseen_queue(Instant now) const;
+  const HiddenQueue& hidden_queue() const;
+  // The link's clock, as a deadline may use it. `its_hidden_queue` is what the peer says of its uplink.
+  ClockOffset clock_from(Peer peer, Duration its_hidden_queue) const;
   // The queue that is usual on this node's own downlink.
   Duration downlink_strain() const;
 

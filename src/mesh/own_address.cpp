@@ -12,12 +12,6 @@ constexpr Duration kViewLasts = 60s;
 constexpr Duration kShortestStay = 1500ms;
 
 // RFC 1918, RFC 4193, and link-local.
-bool is_private(const Address& address) {
-  if (!address.is_v4()) return (address.ip[0] & 0xfe) == 0xfc || address.ip[0] == 0xfe;
-  const uint32_t ip = address.v4_ip();
-  return ip >> 24 == 10 || ip >> 20 == 0xac1 || ip >> 16 == 0xc0a8 || ip >> 16 == 0xa9fe;
-}
-
 }  // namespace
 
 void OwnAddress::set_local(std::vector<Address> local) {
@@ -32,7 +26,7 @@ bool OwnAddress::is_local(const Address& address) const { return std::ranges::co
 bool OwnAddress::is_side_view(Instant now, const Address& seen) const {
   if (observations_.empty() || now > observations_.back().at + kViewLasts || seen == seen_at_) return false;
   if (seen.is_v4() != seen_at_->is_v4()) return !seen.is_v4();
-  return is_local(seen) && (!is_private(*seen_at_) || is_private(seen));
+  return is_local(seen) && (!seen_at_->is_private() || seen.is_private());
 }
 
 bool OwnAddress::observe(Instant now, const Report& report, size_t observers) {
@@ -87,7 +81,7 @@ bool OwnAddress::is_sure(size_t observers) const {
 
 bool OwnAddress::is_outside(const Address& from) const {
   if (!seen_at_) return true;
-  if (from.is_v4() != seen_at_->is_v4() || (is_private(from) && !is_private(*seen_at_))) return false;
+  if (from.is_v4() != seen_at_->is_v4() || (from.is_private() && !seen_at_->is_private())) return false;
   return from.ip != seen_at_->ip || is_local(*seen_at_);
 }
 

@@ -45,7 +45,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       self(config.identity, draw_run(secrets), invitation.secret, std::move(config.name)),
       random(secrets.next_u64()),
       budgets(secrets.next_u64()),
-      links(counters, secrets.next_u64()),
+      links(counters, secrets.next_u64(), invitation.deadline),
       greeter(invitation.secret, self.run(), secrets.next(), counters),
       handshakes(invitation.secret, secrets.next(), self, directory, greeter, links),
       knocker(self, directory, greeter, links, secrets.next_u64()),

@@ -29,21 +29,26 @@ struct Member {
 };
 
 // Add `offset` to a time on the other clock to get this host's. Lopsided last miles aside, which cancel
-// along a path and are allowed for once at its end, the result is off by at most `uncertainty`.
+// along a path and are allowed for once at its end, the result is off by at most `uncertainty`. It may be too
+// late by `queue_doubt` as well, while a last mile on the way has not been shown to be idle.
 struct ClockOffset {
   static constexpr Duration kMostWander = 2ms;  // two clocks, each up to 1,000 ppm out
 
   Duration offset{};
   Duration uncertainty{};
   Duration wander = kMostWander;  // the most that the offset moves in a second
+  Duration queue_doubt{};
 
+  // What must come off a deadline.
+  Duration margin() const { return uncertainty + queue_doubt; }
   ClockOffset aged(Duration by) const {
     const Duration most = std::min(wander, kMostWander);
-    return {offset, uncertainty + from_ms(to_ms(most) * to_seconds(by)), most};
+    return {offset, uncertainty + from_ms(to_ms(most) * to_seconds(by)), most, queue_doubt};
   }
   // Of two hops in a row.
   friend ClockOffset operator+(const ClockOffset& a, const ClockOffset& b) {
-    return {a.offset + b.offset, a.uncertainty + b.uncertainty, a.wander + b.wander};
+    return {a.offset + b.offset, a.uncertainty + b.uncertainty, a.wander + b.wander,
+            a.queue_doubt + b.queue_doubt};
   }
 };
 
@@ -56,7 +61,16 @@ struct LinkView {
   Duration base_rtt{};              // without jitter and queues: steady to a fraction of a millisecond
   float loss_in = 0;   // share lost from it to us, leaning on this node's mean while samples are few
   float loss_out = 0;  // share lost from us to it, as it reports
+  bool local = false;  // it stays on the local network, and so does not cross the last mile
   ClockOffset clock;
+  Duration clock_unproven{};  // how much of that clock's low end rests on both ways being alike
+
+  // The clock, if up to this much may have been queued unseen on the way in.
+  ClockOffset clock_behind(Duration hidden_queue) const {
+    ClockOffset doubted = clock;
+    doubted.queue_doubt = std::min(clock.queue_doubt + hidden_queue / 2, clock_unproven);
+    return doubted;
+  }
 };
 
 struct MeshEvent {

@@ -91,7 +91,7 @@ bool Spell::is_spent(double now) const {
 }
 
 OffsetRange Spell::range(const OffsetRange& known) const {
-  const OffsetRange proven = all_.range({known.at}, 0);
+  const OffsetRange proven = this->proven(known.at);
   // A queue that is older than the spell is inside its round trip, where it cannot see it.
   if (!vouched_) return proven;
   const auto range_for = [&](double luck) {

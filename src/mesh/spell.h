@@ -31,6 +31,11 @@ class Spell {
   // Its round trip holds no queue.
   bool is_vouched() const { return vouched_; }
   double age(double now) const { return now - began_; }
+  // What holds whatever the queues are.
+  OffsetRange proven(double now) const { return all_.range({now}, 0); }
+  double round_trip() const { return all_.round_trip(); }
+  // The offset, if both ways are alike.
+  double midpoint(double now) const { return all_.range({now}, round_trip()).middle(); }
   // `known` is as in Corridor.
   OffsetRange range(const OffsetRange& known) const;
 

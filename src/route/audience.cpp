@@ -92,7 +92,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
     feed.path = upstream.feed.path;
     feed.path.push_back(context_.mesh.member(upstream.peer).run);
   }
-  feed.clock.uncertainty += context_.mesh.unseen_queue(now) / 2;
+  allow_for_queues(stream, to, feed);
   const Subscriber* subscriber = stream.subscriber(to);
 
   if (stream.own() || stream.standby == to ||
@@ -112,15 +112,40 @@ std::vector<Sibling> Audience::siblings_of(const StreamRoute& stream, Peer gatew
   return siblings;
 }
 
+// A relay's queue is on the way there of one link and on the way back of the other, so it cancels, as far as
+// it has kept still. A stream that crosses this last mile only once gets no such help.
+void Audience::allow_for_queues(const StreamRoute& stream, Peer to, Feed& feed) const {
+  const Mesh& mesh = context_.mesh;
+  const Upstream* upstream = stream.feeding();
+  if (!upstream || mesh.link(upstream->peer).local || mesh.link(to).local) {
+    feed.hidden_queue = mesh.hidden_queue().at_most(DelaySample::Direction::out);
+    return;
+  }
+  const Duration theirs = upstream->feed.hidden_queue;
+  const Duration own = mesh.clock_from(upstream->peer, theirs).queue_doubt -
+                       mesh.link(upstream->peer).clock_behind(theirs).queue_doubt;
+  feed.clock.queue_doubt =
+      std::max(feed.clock.queue_doubt - own, Duration{}) + mesh.hidden_queue().movement() / 2;
+}
+
+// The most that a subscriber takes off its deadline for the last miles as far as this one.
+Duration Audience::queue_doubt(Instant now, const StreamRoute& stream) const {
+  return stream.clock.at(now).value_or(ClockOffset{}).queue_doubt +
+         context_.mesh.hidden_queue().at_most(DelaySample::Direction::out) / 2;
+}
+
 void Audience::tell_all(Instant now, StreamRoute& stream) {
   stream.announced_live = live(now, stream);
   stream.announced_sure = stream.clock.is_sure(now);
+  stream.announced_doubt = queue_doubt(now, stream);
   for (const Subscriber& subscriber : stream.subscribers) send_feed(now, stream, subscriber.peer);
 }
 
 void Audience::tell_if_changed(Instant now, StreamRoute& stream) {
   const bool grew_sure = !stream.announced_sure && stream.clock.is_sure(now);
-  if (grew_sure || stream.announced_live != live(now, stream)) tell_all(now, stream);
+  const bool doubt_moved =
+      std::chrono::abs(queue_doubt(now, stream) - stream.announced_doubt) > SourceClock::kUsualMargin;
+  if (grew_sure || doubt_moved || stream.announced_live != live(now, stream)) tell_all(now, stream);
 }
 
 void Audience::review(Instant now) {

@@ -25,6 +25,8 @@ class Audience {
   void review(Instant now);
 
  private:
+  void allow_for_queues(const StreamRoute& stream, Peer to, Feed& feed) const;
+  Duration queue_doubt(Instant now, const StreamRoute& stream) const;
   bool live(Instant now, const StreamRoute& stream) const;
   std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;
   void measure(const StreamRoute& stream, Subscriber& subscriber) const;

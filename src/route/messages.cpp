@@ -34,6 +34,7 @@ class Encoder {
     out_.u64(static_cast<uint64_t>(clock.offset.count()));
     (*this)(clock.uncertainty);
     (*this)(clock.wander);
+    (*this)(clock.queue_doubt);
   }
   void operator()(const std::optional<RunTag>& run) {
     (*this)(run.has_value());
@@ -88,6 +89,7 @@ class Decoder {
     clock.offset = Duration{offset_us};
     (*this)(clock.uncertainty);
     (*this)(clock.wander);
+    (*this)(clock.queue_doubt);
   }
   void operator()(Advert::Entry& entry) {
     (*this)(entry.stream);
@@ -131,8 +133,8 @@ void fields(auto& code, Is<Refusal> auto& m) { code(m.relay); }
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {
-  each(code, m.stream, m.live, m.source_has_room, m.handover, m.standby, m.clock, m.age, m.length,
-       m.following, m.range.min, m.range.max, m.room, m.going_rate, m.deputy);
+  each(code, m.stream, m.live, m.source_has_room, m.handover, m.standby, m.clock, m.hidden_queue, m.age,
+       m.length, m.following, m.range.min, m.range.max, m.room, m.going_rate, m.deputy);
   code.list(m.path, kMaxPathLength);
   code.list(m.siblings, kMaxSiblings);
 }

@@ -72,6 +72,7 @@ struct Feed {
   Rate going_rate;  // the price at my relays, as I alone see them; zero if I have none
   bool source_has_room = false;  // for more direct copies; or whoever stands in for it has
   std::optional<RunTag> deputy;  // the gateway that a weak source asks the others to take from
+  Duration hidden_queue{};  // the most that may stand unseen on my uplink, beyond what `clock` allows for
 };
 
 // Whether a gateway can take more subscribers, from best to worst.

@@ -144,8 +144,7 @@ void Router::follow_up(Instant now) {
   if (!may_choose(now)) return;
   watchdog_.check(now);
   for (StreamRoute& stream : context_.streams) {
-    if (stream.own()) continue;
-    subscriptions_.follow_up(now, stream);
+    if (!stream.own()) subscriptions_.follow_up(now, stream);
     audience_.tell_if_changed(now, stream);
   }
 }

@@ -20,12 +20,18 @@ class SourceClock {
   void learn(Instant now, ClockOffset reading) {
     const std::optional<ClockOffset> known = at(now);
     heard_at_ = now;
-    if (known && known->uncertainty < reading.uncertainty && !too_generous(now, reading) &&
+    if (known && known->margin() < reading.margin() && !too_generous(now, reading) &&
         reading.offset - known->offset <= known->uncertainty + reading.uncertainty) {
+      doubt_at_least(reading.queue_doubt);
       return;
     }
     reading_ = reading;
     read_at_ = now;
+  }
+
+  // A queue that has only now shown itself may have been in the old reading too.
+  void doubt_at_least(Duration queue_doubt) {
+    reading_.queue_doubt = std::max(reading_.queue_doubt, queue_doubt);
   }
 
   // Frames would be played late, were that reading exact.

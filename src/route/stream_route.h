@@ -103,6 +103,7 @@ struct StreamRoute {
   Instant handover_at = kLongAgo;
   bool announced_live = false;
   bool announced_sure = false;  // of the clock
+  Duration announced_doubt{};
   Instant key_requested_at = kLongAgo;
 
   Duration guarded_within{};  // this and the next are as in Subscribe

@@ -71,7 +71,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     upstream->live_at = now;
     stream->following = feed.following;
     stream->range = feed.range;
-    stream->clock.learn(now, feed.clock + link.clock);
+    stream->clock.learn(now, feed.clock + context_.mesh.clock_from(from, feed.hidden_queue));
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
     if (now - stream->pushed_at > kAgeLapses) stream->age = feed.age + link.rtt / 2;
   } else {
@@ -150,7 +150,7 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
 
   if (!stream.upstream) return;
   Upstream& upstream = *stream.upstream;
-  if (upstream.live() && now - upstream.live_since < kClockSettles) check_clock(now, stream, upstream);
+  if (upstream.live()) check_clock(now, stream, upstream);
   const bool waiting = upstream.live() ? upstream.answered_at < upstream.asked_at
                                        : now - std::max(upstream.since, upstream.live_at) < kQuickRetriesFor;
   // Each frame counts after a failure, so the first request is repeated without waiting for its answer.
@@ -162,11 +162,14 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
 }
 
 // The link may be new, and if it grows sure, or finds that it was wrong, that must not wait for the next
-// answer.
+// answer. Nor must a queue that has just shown itself on this node's downlink.
 void Subscriptions::check_clock(Instant now, StreamRoute& stream, const Upstream& upstream) const {
-  const ClockOffset reading =
-      upstream.feed.clock.aged(now - upstream.answered_at) + context_.mesh.link(upstream.peer).clock;
-  if (!stream.clock.is_sure(now) || stream.clock.too_generous(now, reading)) stream.clock.learn(now, reading);
+  const ClockOffset reading = upstream.feed.clock.aged(now - upstream.answered_at) +
+                              context_.mesh.clock_from(upstream.peer, upstream.feed.hidden_queue);
+  if (now - upstream.live_since < kClockSettles &&
+      (!stream.clock.is_sure(now) || stream.clock.too_generous(now, reading)))
+    stream.clock.learn(now, reading);
+  stream.clock.doubt_at_least(reading.queue_doubt);
 }
 
 bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {

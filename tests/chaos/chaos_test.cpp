@@ -58,7 +58,7 @@ TEST_P(ChaosSeed, PlaysNothingWrongLateOrOutOfOrder) {
 // The first small ones, everyday and harsh: large ones would take minutes under the sanitizers.
 INSTANTIATE_TEST_SUITE_P(Small, ChaosSeed, testing::Values(2, 7, 9, 10, 13, 14, 15, 20, 23, 25, 26, 27));
 // They once played frames late, or could have.
-INSTANTIATE_TEST_SUITE_P(Found, ChaosSeed, testing::Values(20051, 60335, 70109, 70898));
+INSTANTIATE_TEST_SUITE_P(Found, ChaosSeed, testing::Values(20051, 60335, 70109, 70898, 700007));
 
 class ClockSeed : public testing::TestWithParam<uint64_t> {};
 

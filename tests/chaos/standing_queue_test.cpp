@@ -1,0 +1,83 @@
+// Nodes that start behind somebody else's file transfer. See journal/standing-queues.md.
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "chaos/draw.h"
+#include "chaos/trial.h"
+
+namespace tidemesh::lab {
+namespace {
+
+void expect_nothing_late(const Trial& trial) {
+  EXPECT_FALSE(trial.wrong_or_late);
+  ASSERT_TRUE(trial.margin);
+  EXPECT_FALSE(trial.could_be_late()) << to_ms(trial.margin->least) << " ms " << trial.margin->where;
+}
+
+class BehindAStandingQueue : public testing::TestWithParam<std::tuple<int, std::string>> {};
+
+// The transfers end at 24 s, when frames come quickly again to clocks that were set behind the queue.
+TEST_P(BehindAStandingQueue, NoSourceRelayOrViewerMakesAFrameLate) {
+  const auto& [buffer_ms, direction] = GetParam();
+  expect_nothing_late(try_scenario(fmt::format(R"(
+duration_s = 28
+warmup_s = 8
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 50], [50, 4]], loss = 0.02, jitter_ms = 2 }}
+group = [
+  {{ name = "quiet", count = 3, up_kbps = 5000, down_kbps = 50000, access_ms = 4, nat = "none" }},
+  {{ name = "source", count = 1, up_kbps = 10000, down_kbps = 50000, access_ms = 2, nat = "cone", buffer_ms = {0}, start_s = 4 }},
+  {{ name = "relay", count = 2, up_kbps = 40000, down_kbps = 50000, access_ms = 2, nat = "none", buffer_ms = {0}, start_s = [2, 6] }},
+  {{ name = "viewer", count = 3, up_kbps = 5000, down_kbps = 20000, access_ms = 2, nat = "cone", buffer_ms = {0}, start_s = [2, 10] }},
+]
+camera = [{{ who = {{ group = "quiet", count = 1 }} }}, {{ who = {{ group = "source" }} }}]
+event = [{{ at_s = 0, for_s = 24, do = "bulk", direction = "{1}", who = {{ group = ["source", "relay", "viewer"] }} }}]
+)",
+                                               buffer_ms, direction)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, BehindAStandingQueue,
+                         testing::Combine(testing::Values(20, 50, 100, 200, 500),
+                                          testing::Values("up", "down")),
+                         [](const auto& each) {
+                           return fmt::format("{}ms_{}", std::get<0>(each.param), std::get<1>(each.param));
+                         });
+
+TEST(StandingQueues, MakeNothingLateInDrawnMeetings) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(fmt::format("chaos --queues --seed {}", seed));
+    expect_nothing_late(try_scenario(draw_queue_scenario(seed)));
+  }
+}
+
+// One of the viewers has nobody near it.
+Trial lone_viewer(int rtt_ms, int warmup_s, std::string_view events) {
+  return try_scenario(fmt::format(R"(
+duration_s = 40
+warmup_s = {1}
+network = {{ regions = ["a", "b"], rtt_ms = [[4, {0}], [{0}, 4]], loss = 0, jitter_ms = 2 }}
+group = [
+  {{ name = "near", count = 3, regions = {{ a = 1 }}, up_kbps = 20000, down_kbps = 50000, access_ms = 4, nat = "none" }},
+  {{ name = "far", count = 1, regions = {{ b = 1 }}, up_kbps = 10000, down_kbps = 50000, access_ms = 4, nat = "cone", buffer_ms = 50, start_s = 3 }},
+]
+camera = [{{ who = {{ group = "near", count = 1 }} }}]
+{2}
+)",
+                                  rtt_ms, warmup_s, events));
+}
+
+TEST(StandingQueues, ALongIdlePathIsBelievedWithinSeconds) {
+  const Trial trial = lone_viewer(140, 13, "");
+  expect_nothing_late(trial);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+TEST(StandingQueues, AViewerWhoUploadsAllThroughTheCallStillWatches) {
+  const Trial trial =
+      lone_viewer(40, 8, R"(event = [{ at_s = 0, do = "bulk", direction = "up", who = { group = "far" } }])");
+  expect_nothing_late(trial);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
