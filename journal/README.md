@@ -75,6 +75,7 @@ All the entries follow, by subject.
 - [reachability](reachability.md): getting through NATs.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
 - [time](time.md): never late, with no common clock.
+- [standing queues](standing-queues.md): never late, behind a queue that is older than the node.
 - [playout](playout.md): keeping frames in order across restarts.
 
 ## The daemon and the page

@@ -237,6 +237,6 @@ Letting a link in use ask every 80 ms until it is vouched for gave a quarter few
 - A downlink so slow that even a small timing's time on it counts is not allowed for. At 300 kbit/s that is 0.9 ms, of the 0.8 ms that a frame and its last link have in hand.
 - A new link whose last mile is never calm for 250 ms stays at half its round trip.
 - If every link that has seen a node's last mile empty is lost, or takes two full queues for a longer path, the eldest of the others is trusted in their place.
-- Somebody else's traffic that is older than the node, keeps a queue standing and drops less than a fifth looks just like a lopsided last mile. It can make frames late by half of that queue.
+- Somebody else's traffic that is older than the node, keeps a queue standing and drops less than a fifth looks just like a lopsided last mile. It can make frames late by half of that queue. ([Since mended](standing-queues.md).)
 - After a suspend that stops the clock, the offset is stale until the next timing arrives. The daemon uses a clock that keeps counting.
 - The clock's unit tests pass on their own seed. Before the low end's allowance was raised, over 24 seeds of their network they missed a limit on uncertainty 19 times, where the first method did 11 times, and the newest of them was 0.5 ms or more too sure twice. That was not counted again.

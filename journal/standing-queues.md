@@ -1,0 +1,52 @@
+# A queue that is older than the node
+
+**Decision:** a last mile is presumed to hold a queue until one of its links has shown a level floor for 8 s. Until then, half the round trip to the nearest peer comes off the deadline.
+
+## The problem
+[A link's clock bounds](time.md) rest on one assumption: that its shortest round trip holds no queue. Links vouched for each other, and the chain began at a node's first link,
+which was simply believed. If a download already filled the line, half of its queue went into every clock offset, and frames were played that much late.
+On kernel networks `download-first`, `upload-first`, `office` and `office-capped` played 133, 463, 6,195 and 7,847 frames late.
+
+Two more faults had the same root.
+- **Offices.** A link to a colleague never crosses the shared line, yet it vouched that the line was empty. Such links are no longer evidence of anything.
+- **Chaos seed 700007** (margin -2.18 ms). A source's uplink had shrunk, and its own traffic kept a 10 ms buffer full. The links that it then opened all saw the same 10 ms, and so none.
+
+## The rule
+1. **The charge** (`mesh/hidden_queue`). Every round trip crosses the last mile, so no queue there is longer than N, the present round trip to the nearest peer. A queue makes frames late only if it is
+   on their way: the source's uplink or the viewer's downlink. Each end that has not been shown idle costs N/2, but a link never costs more than the bound that its timings prove with no assumption.
+2. **Relays.** A relay's queue is on the way there of one link and on the way back of the next, so it cancels. Only its movement is charged.
+3. **The evidence** (`mesh/floor_history`). A queue stands only while a sender keeps it up, and that sender's window moves. A link shows both of its ends idle when its least round trip has been
+   level, at its lowest ever, for five periods of 1.6 s, and most round trips lie near it. One direction alone takes ten periods, since a slow rise looks like drift.
+4. **Afterwards** the links see any new queue for themselves. If they are all lost, the node is charged for as much as its nearest peer has moved away. That replaces the special case for a source that had lost every link.
+
+The charge travels beside the offset, as `queue_doubt`. It does not shift the offset, so frames' ages and the choice of routes are as they were. Repair does plan for it.
+
+## What cannot be done
+A queue of q that never moves reads exactly like a path that is q/2 longer each way. Only a charge that never ends covers it. In the daily call that would be 29 ms for a slow viewer and 10 ms for a source on cable,
+and that viewer's 99th percentile is at 135 ms of the 143 that it has. So this is still an assumption, but one about senders and not about luck: **no queue stays level to within the jitter for 8 s.**
+Cubic moves at least 26 packets in that time, which is 3 ms at 100 Mbit/s. These can still pass:
+- A transfer on a line of several hundred Mbit/s, if the node starts just as its plateau does and its own traffic is too small to disturb it. The proof is withdrawn when the queue next falls.
+- A transfer that is held back by its receiver's window. A nearest peer further than 1.2 deadlines is never believed, which covers the long ones, and costs no pair that promise 3 covers.
+
+## What was tried
+`chaos --queues` starts a source, relays and viewers behind Cubic transfers with buffers of 20 to 500 ms. A meeting fails if any frame's `play_by` was past its true deadline.
+
+| | meetings that failed | worst margin |
+| --- | --- | --- |
+| the first link is believed | 136 of 200 | |
+| believe a floor that is 2 s old, for as long as the delay stays on it | 63 of 100 | -119 ms |
+| the same, but it must have stayed there for 2 s | 51 of 100 | -94 ms |
+| any link's floor level for 8 s | 26 of 200 | -114 ms |
+| and most delays near it, and the eldest links agree | 6 of 200 | -67 ms |
+| and at its lowest ever, with the jitter of the quietest link | 1 of 300 | -2 ms |
+| relays cancel, even towards a colleague | 7 of 400 | -73 ms |
+| **the rule above** | 0 of 400 | |
+
+- **I wanted 2 s,** because promise 3 begins 3 s after a start. But Cubic's plateau is real: at 98 Mbit/s a queue of 220 ms kept within 1 ms for 4.5 s.
+- **A quick sawtooth has a level floor,** since it dips to the same place in every period. And to a link that is timed twice a second it looks like jitter.
+- **Charging every relay in full** took 49 ms off a four-hop path in a meeting's first seconds, and froze a picture for a second.
+
+## What is left
+- Two people more than about 130 ms apart, round trip, with nobody near either, see nothing for their first 8 s. A node that remembered its idle round trip for each network could skip the wait.
+- A link behind a queue in either direction is seldom vouched for, and then stays at its proven bound. A viewer who uploads all through a call thus loses the whole queue, where half would do.
+- The lab's rival designs do not charge the doubt.
