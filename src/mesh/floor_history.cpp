@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kLevelPeriods = 5;
 // A steeper line is more likely a window that grows by a packet for each round trip than a drifting clock.
 constexpr Duration kMostSlope = FloorHistory::kPeriod / 2000;
-constexpr Duration kRounding = 300us;
+constexpr Duration kLeastTolerance = 600us;  // a timing may ride on a full datagram: 0.5 ms at 20 Mbit/s
 
 // A cut window takes at least 15 ms off a queue, which then spends two thirds of its time above this.
 constexpr Duration kNear = 3ms;
@@ -78,7 +78,8 @@ bool FloorHistory::is_near(Duration excess) const { return excess <= kNear + kJi
 bool FloorHistory::is_near_floor(Way way) const { return ways_[index(way)].near_share >= kLeastNearShare; }
 
 bool FloorHistory::shows_idle(Way way) const {
-  const Duration tolerance = kRounding + jitter() * 3 / 2;  // the least of a few timings is this uncertain
+  const Duration tolerance =
+      kLeastTolerance + jitter() * 3 / 2;  // the least of a few timings is this uncertain
   if (periods_ >= kLevelPeriods && round_trip_.near_share >= kLeastNearShare &&
       std::ranges::min(std::span{round_trip_.floors}.first(kLevelPeriods)) <= base_ + tolerance &&
       round_trip_.spread(kLevelPeriods, {}) <= tolerance) {

@@ -13,6 +13,8 @@ constexpr Duration kReorderingEnds = 80ms;
 constexpr Duration kLeastQueue = 1500us;
 constexpr Duration kMostJitter = 10ms;
 constexpr float kLossMemory = 1000;
+// A buffer that is always full has a level floor too, but loses this much more than the other way does.
+constexpr float kOverflowLoss = 0.04f;
 // A longer run of losses is an outage, against which parity is no help.
 constexpr uint64_t kLongestLossRun = 24;
 // A node that wakes from a pause sends this many at once, and they arrive in any order.
@@ -103,8 +105,9 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
   HiddenQueue& hidden = last_mile.hidden_queue();
   if (!history_.add_round_trip(now, rtt, clock_.floors().base_rtt(), hidden.least_jitter()) || view.local)
     return;
-  if (history_.shows_idle(Way::in)) hidden.on_shown_idle(kIn);
-  if (history_.shows_idle(Way::out)) hidden.on_shown_idle(kOut);
+  if (history_.shows_idle(Way::in) && view.loss_in < view.loss_out + kOverflowLoss) hidden.on_shown_idle(kIn);
+  if (history_.shows_idle(Way::out) && view.loss_out < view.loss_in + kOverflowLoss)
+    hidden.on_shown_idle(kOut);
 }
 
 void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
