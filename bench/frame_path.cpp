@@ -48,12 +48,50 @@ BENCHMARK_CAPTURE(decode, none_lost, 0)->ArgsProduct({kFrameBytes});
 BENCHMARK_CAPTURE(decode, one_lost, 1)->ArgsProduct({kFrameBytes});
 BENCHMARK_CAPTURE(decode, all_coded, kMaxGenerationSymbols)->ArgsProduct({kFrameBytes});
 
-void open_seal(benchmark::State& state) {
-  FrameSeal seal{{}, {}, {}};
-  const Bytes sealed = seal.seal(0, {.data = Bytes(state.range(0))});
-  for (auto _ : state) benchmark::DoNotOptimize(seal.open(0, sealed));
+void seal(benchmark::State& state) {
+  const Identity source{Seed{}};
+  FrameSeal seal{{}, source.id(), {}};
+  const PlainFrame frame{.data = Bytes(state.range(0))};
+  for (auto _ : state) benchmark::DoNotOptimize(seal.seal(source, 0, frame));
 }
-BENCHMARK(open_seal)->ArgsProduct({kFrameBytes});
+BENCHMARK(seal)->ArgsProduct({kFrameBytes});
+
+// Frames of many sources in turn. With 2,000 of them each table is out of every cache, as on a busy machine.
+void open_seal(benchmark::State& state) {
+  constexpr FrameNumber kFramesEach = 16;
+  const auto sources = static_cast<size_t>(state.range(1));
+  std::vector<FrameSeal> seals;
+  std::vector<Bytes> sealed;
+  for (size_t at = 0; at < sources; ++at) {
+    const Identity source{Seed{static_cast<uint8_t>(at), static_cast<uint8_t>(at >> 8)}};
+    FrameSeal& seal = seals.emplace_back(Seed{}, source.id(), StreamId{});
+    for (FrameNumber number = 0; number < kFramesEach; ++number) {
+      sealed.push_back(seal.seal(source, number, {.data = Bytes(state.range(0))}));
+    }
+    seal.open(kFramesEach - 1, sealed.back()).value();
+  }
+  size_t count = 0;
+  for (auto _ : state) {
+    const size_t at = count % sources;
+    const FrameNumber number = count++ / sources % kFramesEach;
+    benchmark::DoNotOptimize(seals[at].open(number, sealed[at * kFramesEach + number]));
+  }
+}
+BENCHMARK(open_seal)->ArgsProduct({kFrameBytes, {40}})->Args({1'600, 2'000});
+
+void make_table(benchmark::State& state) {
+  const Identity source{Seed{}};
+  for (auto _ : state) benchmark::DoNotOptimize(make_verifier(source.id()));
+}
+BENCHMARK(make_table);
+
+void check_with_libsodium(benchmark::State& state) {
+  const Identity source{Seed{}};
+  const Bytes message(68);
+  const Signature signature = source.sign(message);
+  for (auto _ : state) benchmark::DoNotOptimize(is_signed_by(source.id(), message, signature));
+}
+BENCHMARK(check_with_libsodium);
 
 void play_in_order(benchmark::State& state) {
   constexpr uint8_t kCameras = 40;

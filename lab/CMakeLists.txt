@@ -45,6 +45,8 @@ endif()
 # See sim/signature_memo.cpp.
 target_link_options(tm_sim INTERFACE
   LINKER:--wrap=crypto_sign_verify_detached LINKER:--undefined=__wrap_crypto_sign_verify_detached)
+# Nothing else would draw sim/shared_verifier.cpp out of the library.
+target_link_options(tm_sim INTERFACE LINKER:--undefined=tidemesh_shares_verifiers)
 tidemesh_module(chaos tm_sim tm_judge)
 tidemesh_module(rivals tm_sim tm_judge)
 tidemesh_module(command tm_run tm_chaos tm_rivals tm_report tm_client CLI11::CLI11)

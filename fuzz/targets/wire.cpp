@@ -62,14 +62,14 @@ void session(ByteView input) {
   }
 }
 
-// A member can seal what it likes under any stream's key.
+// A source can sign what it likes.
 void frame(ByteView input) {
-  FrameSeal seal{kSecret, {}, kStream};
-  seal.open(0, input);
-  Bytes sealed = followed_by(input, Mac{});
-  Aead{frame_key(kSecret, {}, kStream)}.seal(0, {}, sealed);
+  static const Identity source{kSecret};
+  static FrameSeal seal{kSecret, source.id(), kStream};
+  TM_CHECK(!seal.open(0, input));
+  const Bytes sealed = seal.seal_text(source, 0, {input.begin(), input.end()});
   if (const std::optional<PlainFrame> opened = seal.open(0, sealed)) {
-    TM_CHECK(seal.open(1, seal.seal(1, *opened))->data == opened->data);
+    TM_CHECK(seal.open(1, seal.seal(source, 1, *opened))->data == opened->data);
   }
 }
 

@@ -45,13 +45,8 @@ void PushDelivery::set_watched(Instant, std::span<const StreamId> streams) {
 
 void PushDelivery::publish(Instant now, StreamId id, FrameNumber number, const PlainFrame& plain) {
   Stream& stream = *obtain(id);
-  const Bytes sealed = stream.seal.seal(number, plain);
-  const FrameHeader header{id,
-                           number,
-                           static_cast<uint32_t>(sealed.size()),
-                           Stamp::of(plain.sent_at),
-                           plain.info.key,
-                           plain.info.layer};
+  const Bytes sealed = stream.seal.seal(context_.mesh.identity(), number, plain);
+  const FrameHeader header = header_of(id, number, plain, sealed.size());
   Frame& frame = stream.frames[number] = {plain.sent_at, Assembly{header, sealed}};
   const Layout& layout = frame.assembly->layout();
   stream.recent_bytes += wire_bytes(layout);

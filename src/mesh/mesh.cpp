@@ -130,6 +130,7 @@ void Mesh::vouch_for(Peer peer) { parts_->vetting.vouch_for(member(peer).run); }
 Budgets& Mesh::budgets() { return parts_->budgets; }
 
 const Member& Mesh::self() const { return parts_->self.member(); }
+const Identity& Mesh::identity() const { return parts_->self.identity(); }
 const Member& Mesh::member(Peer peer) const { return parts_->directory.member(peer); }
 Reach Mesh::reach(Peer peer) const { return parts_->directory.reach(peer); }
 size_t Mesh::cameras() const { return parts_->gate.cameras(); }

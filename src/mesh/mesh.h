@@ -8,6 +8,7 @@
 #include "mesh/budgets.h"
 #include "mesh/hidden_queue.h"
 #include "wire/invitation.h"
+#include "wire/keys.h"
 
 namespace tidemesh {
 
@@ -76,6 +77,7 @@ class Mesh {
   Budgets& budgets();
 
   const Member& self() const;
+  const Identity& identity() const;
   const Member& member(Peer peer) const;
   // The same as the members say, but quicker than to look at each.
   Reach reach(Peer peer) const;

@@ -53,6 +53,17 @@ struct FrameHeader {
   bool operator==(const FrameHeader&) const = default;
 };
 
+// The only one that this frame may travel under.
+inline FrameHeader header_of(StreamId stream, FrameNumber number, const PlainFrame& frame,
+                             size_t sealed_bytes) {
+  return {stream,
+          number,
+          static_cast<uint32_t>(sealed_bytes),
+          Stamp::of(as_carried(frame.sent_at)),
+          frame.info.key,
+          frame.info.layer};
+}
+
 // One combination of one generation.
 struct Symbol {
   FrameHeader frame;

@@ -24,6 +24,11 @@ void Aead::seal(uint64_t nonce, ByteView associated, MutableBytes message) {
                 message.last<kTagBytes>());
 }
 
+void Aead::mask(uint64_t nonce, MutableBytes text) {
+  std::array<uint8_t, kTagBytes> unused;
+  gcm_->encrypt(iv_of(nonce), {}, text, unused);
+}
+
 std::optional<MutableBytes> Aead::open(uint64_t nonce, ByteView associated, MutableBytes message) {
   if (message.size() < kTagBytes) return std::nullopt;
   const MutableBytes text = message.first(message.size() - kTagBytes);

@@ -18,6 +18,8 @@ class Aead {
   void seal(uint64_t nonce, ByteView associated, MutableBytes message);
   // The text, inside `message`. If it is not authentic, `message` is left scrambled.
   std::optional<MutableBytes> open(uint64_t nonce, ByteView associated, MutableBytes message);
+  // The cipher's counter mode alone, which undoes itself: for a text that something else authenticates.
+  void mask(uint64_t nonce, MutableBytes text);
   void prefetch() const { gcm_->prefetch_keys(); }
 
  private:

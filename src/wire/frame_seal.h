@@ -5,6 +5,7 @@
 #include "base/frame.h"
 #include "base/random.h"
 #include "wire/aead.h"
+#include "wire/verifier.h"
 
 namespace tidemesh {
 
@@ -16,24 +17,34 @@ struct PlainFrame {
   Bytes data;
 };
 
-inline constexpr size_t kMaxSealedFrameBytes = kMaxFrameBytes + 48;
+inline constexpr size_t kMaxSealedFrameBytes = kMaxFrameBytes + 96;
 
-// Every member can work this out: see docs/security.md.
-Aead::Key frame_key(const Seed& meeting_secret, const PeerId& source, StreamId stream);
+// A frame's time as its receivers will see it.
+Instant as_carried(Instant sent_at);
 
-// Seals one stream's frames end to end, before they are coded, so that a wrong decode is caught.
-// The key comes from the meeting's secret and the source's identity, run and track; the nonce is the number.
+// Seals one stream's frames end to end, before they are coded: encrypts each under a key that every member
+// can work out, and signs it with its source's own. The signature also covers the meeting, the source's run,
+// the track and the frame's number, so a frame can pass for no other.
 class FrameSeal {
  public:
   FrameSeal(const Seed& meeting_secret, const PeerId& source, StreamId stream);
 
   // A layer or a capture lead beyond its range is taken as the nearest within it.
-  Bytes seal(FrameNumber number, const PlainFrame& frame);
+  Bytes seal(const Identity& source, FrameNumber number, const PlainFrame& frame);
+  // The second half of that, for what is already laid out.
+  Bytes seal_text(const Identity& source, FrameNumber number, Bytes text);
   std::optional<PlainFrame> open(FrameNumber number, ByteView sealed);
   void prefetch() const { aead_.prefetch(); }
 
  private:
+  // A label, the stream's name and the frame's number.
+  using Heading = std::array<uint8_t, 16 + 16 + 4>;
+  Heading heading_of(FrameNumber number) const;
+
   Aead aead_;
+  std::shared_ptr<const Verifier> verifier_;  // from the first frame that is opened
+  Mac name_;
+  PeerId source_;
 };
 
 }  // namespace tidemesh

@@ -7,7 +7,8 @@ namespace tidemesh {
 namespace {
 
 constexpr Seed kSecret{1};
-constexpr PeerId kSource{{2}};
+const Identity kIdentity{Seed{2}};
+const PeerId kSource = kIdentity.id();
 constexpr StreamId kCamera = stream_of(RunTag{3}, Track::video);
 
 FrameSeal camera_seal() { return {kSecret, kSource, kCamera}; }
@@ -25,7 +26,7 @@ TEST(FrameSeal, AnyFrameComesOutAsItWentInWithItsTimesRoundedSafely) {
         .sent_at = Instant{from_seconds(random.between(-1e9, 1e9))},
         .since_previous = from_seconds(random.between(0, 16)),
         .data = Bytes(*rc::gen::element<size_t>(1, 17, 1601, kMaxFrameBytes), static_cast<uint8_t>(seed))};
-    const Bytes sealed = camera_seal().seal(number, sent);
+    const Bytes sealed = camera_seal().seal(kIdentity, number, sent);
     RC_ASSERT(sealed.size() <= kMaxSealedFrameBytes);
     const PlainFrame got = camera_seal().open(number, sealed).value();
     RC_ASSERT(got.data == sent.data && got.info == sent.info);
@@ -34,13 +35,13 @@ TEST(FrameSeal, AnyFrameComesOutAsItWentInWithItsTimesRoundedSafely) {
   }));
 }
 
-TEST(FrameSeal, AUsualFrameGrowsBySevenBytesAndTheTag) {
-  EXPECT_EQ(camera_seal().seal(0, usual_frame()).size(), usual_frame().data.size() + 7 + 16);
+TEST(FrameSeal, AUsualFrameGrowsBySevenBytesAndTheSignature) {
+  EXPECT_EQ(camera_seal().seal(kIdentity, 0, usual_frame()).size(), usual_frame().data.size() + 7 + 64);
 }
 
 TEST(FrameSeal, AnyFlippedBitOrCutIsCaughtAndDoesNoHarmToTheNextFrame) {
   FrameSeal seal = camera_seal();
-  const Bytes sealed = seal.seal(5, usual_frame());
+  const Bytes sealed = seal.seal(kIdentity, 5, usual_frame());
   for (size_t bit = 0; bit < 8 * sealed.size(); ++bit) {
     Bytes damaged = sealed;
     damaged[bit / 8] ^= 1 << bit % 8;
@@ -51,18 +52,23 @@ TEST(FrameSeal, AnyFlippedBitOrCutIsCaughtAndDoesNoHarmToTheNextFrame) {
 }
 
 TEST(FrameSeal, AFrameCannotPassForAnotherNumberTrackRunSourceOrMeeting) {
-  const Bytes sealed = camera_seal().seal(5, usual_frame());
+  const Bytes sealed = camera_seal().seal(kIdentity, 5, usual_frame());
   EXPECT_FALSE(camera_seal().open(6, sealed));
   EXPECT_FALSE((FrameSeal{kSecret, kSource, stream_of(RunTag{3}, Track::speech)}.open(5, sealed)));
   EXPECT_FALSE((FrameSeal{kSecret, kSource, stream_of(RunTag{4}, Track::video)}.open(5, sealed)));
-  EXPECT_FALSE((FrameSeal{kSecret, PeerId{{9}}, kCamera}.open(5, sealed)));
+  EXPECT_FALSE((FrameSeal{kSecret, Identity{Seed{9}}.id(), kCamera}.open(5, sealed)));
   EXPECT_FALSE((FrameSeal{Seed{9}, kSource, kCamera}.open(5, sealed)));
+}
+
+TEST(FrameSeal, AMemberCannotSealInAnothersName) {
+  const Identity impostor{Seed{9}};
+  EXPECT_FALSE(camera_seal().open(5, camera_seal().seal(impostor, 5, usual_frame())));
 }
 
 TEST(FrameSeal, ALongSilenceSaturates) {
   PlainFrame frame = usual_frame();
   frame.since_previous = frame.sent_at - kLongAgo;
-  EXPECT_EQ(camera_seal().open(0, camera_seal().seal(0, frame))->since_previous, 16'383ms);
+  EXPECT_EQ(camera_seal().open(0, camera_seal().seal(kIdentity, 0, frame))->since_previous, 16'383ms);
 }
 
 }  // namespace
