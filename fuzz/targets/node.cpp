@@ -148,7 +148,10 @@ class Call {
     Guard guard{.interval = kStep};
     for (const std::optional<Node>& node : nodes_) guard.seats.push_back(node->own_stream(Track::video));
     std::vector<Message> messages{guard, Cover{guard.seats}};
-    for (const StreamId stream : guard.seats) messages.emplace_back(Refusal{run_of(stream)});
+    for (const StreamId stream : guard.seats) {
+      messages.insert(messages.end(),
+                      {Refusal{run_of(stream)}, Barred{run_of(stream)}, Decline{run_of(stream)}});
+    }
     for (const Message& message : messages) {
       Bytes payload;
       Writer out{payload};

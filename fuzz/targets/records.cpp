@@ -34,7 +34,8 @@ void run(ByteView input) {
   if (Reader in{input}; const std::optional<MediaRecord> record = read_media_record(in)) {
     const auto* forward = std::get_if<Forward>(&*record);
     if (!forward) return;
-    Reader again{forward->symbol_record};
+    const Bytes relayed = relayed_record(*forward, RunTag{1});
+    Reader again{relayed};
     TM_CHECK(read_media_record(again) && again.empty());
   }
 }

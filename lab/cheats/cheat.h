@@ -66,6 +66,10 @@ class Cheat : PayloadTap {
 std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, Instant now);
 
 std::unique_ptr<Cheat> make_crowd(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_forge(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_impersonate(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_frameup(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_amplify(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_swallow(Node::Insides node, Instant now);
 
 }  // namespace tidemesh::lab

@@ -30,6 +30,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"bad_datagrams", &Counters::bad_datagrams},
     {"bad_messages", &Counters::bad_messages},
     {"corrupt_frames", &Counters::corrupt_frames},
+    {"members_shunned", &Counters::members_shunned},
     {"expired_symbols", &Counters::expired_symbols},
     {"repair_requests", &Counters::repair_requests},
     {"route_changes", &Counters::route_changes},

@@ -113,7 +113,7 @@ bool PushDelivery::absorb(Instant now, Peer from, const Symbol& symbol, ByteView
   Frame& frame = stream->frames[symbol.frame.number];
   if (!frame.assembly) frame = {sent_at, Assembly{symbol.frame}};
   const size_t rank_before = frame.assembly->generation(symbol.generation).rank();
-  if (!frame.assembly->absorb(from, symbol)) {
+  if (!frame.assembly->absorb({from, from}, symbol)) {
     if (!frame.complete()) note_age(2 * context_.deadline);  // a repeat of what is known is worse than late
     return false;
   }

@@ -121,10 +121,9 @@ struct StepClock {
 struct Flood {
   Range pps;
 };
-// Each is played by the file of its name in lab/cheats/.
+// They are played in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
-    "crowd",
-    "swallow",
+    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow",
 };
 struct TurnCheat {
   std::string how;  // one of those

@@ -32,6 +32,7 @@ struct Counters {
   uint64_t bad_datagrams = 0;    // failed to open, were replayed, or were over budget
   uint64_t bad_messages = 0;     // came from a member, and made no sense or were over its budget
   uint64_t corrupt_frames = 0;   // decoded, but failed their seal
+  uint64_t members_shunned = 0;  // upstreams that went on sending false symbols
   uint64_t expired_symbols = 0;  // dropped from the uplink because they could no longer arrive in time
   uint64_t repair_requests = 0;
   uint64_t route_changes = 0;

@@ -42,6 +42,7 @@ inline constexpr CounterField kCounterFields[] = {
     {"bad_datagrams", &Counters::bad_datagrams, "Datagrams that failed to open, or were replayed."},
     {"bad_messages", &Counters::bad_messages, "Messages from members that made no sense."},
     {"corrupt_frames", &Counters::corrupt_frames, "Frames that decoded but failed their seal."},
+    {"members_shunned", &Counters::members_shunned, "Upstreams left for going on sending false symbols."},
     {"expired_symbols", &Counters::expired_symbols, "Symbols dropped because they could not arrive in time."},
     {"repair_requests", &Counters::repair_requests, "Requests for repair."},
     {"route_changes", &Counters::route_changes, "Changes of route."},

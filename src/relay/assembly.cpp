@@ -36,11 +36,17 @@ Assembly::Assembly(const FrameHeader& header, ByteView sealed)
   }
 }
 
-bool Assembly::absorb(Peer from, const Symbol& symbol) {
-  if (!generations_[symbol.generation].absorb(symbol.coefficients, symbol.payload)) return false;
-  witnesses_.push_back({from, symbol.generation, symbol.coefficients});
-  --lacking_;
-  return true;
+bool Assembly::absorb(Sender from, const Symbol& symbol) {
+  const bool raised = generations_[symbol.generation].absorb(symbol.coefficients, symbol.payload);
+  if (raised || witnesses_.empty()) witnesses_.push_back({from, symbol.generation, symbol.coefficients});
+  lacking_ -= raised;
+  return raised;
+}
+
+bool Assembly::is_padded_with_zeros() const {
+  const size_t padding = layout_.symbols * layout_.symbol_bytes - header_.sealed_bytes;
+  return std::ranges::all_of(generations_.back().data().last(padding),
+                             [](uint8_t byte) { return byte == 0; });
 }
 
 ByteView Assembly::sealed(Bytes& scratch) const {
@@ -77,9 +83,29 @@ SharedBytes Assembly::seeded_symbol(size_t generation, uint8_t seed, bool asked_
   return share(std::move(record));
 }
 
+std::vector<Sender> Assembly::senders() const {
+  std::vector<Sender> senders;
+  for (const Witness& witness : witnesses_) senders.push_back(witness.sender);
+  sort_unique(senders);
+  return senders;
+}
+
+std::optional<Sender> Assembly::first_sender() const {
+  return witnesses_.empty() ? std::nullopt : std::optional{witnesses_.front().sender};
+}
+
+std::optional<Sender> Assembly::sole_sender() const {
+  return witnesses_.size() >= layout_.symbols && senders().size() == 1 ? first_sender() : std::nullopt;
+}
+
+void Assembly::forget(Peer peer) {
+  const auto names = [&](const Witness& w) { return w.sender.peer == peer || w.sender.distributor == peer; };
+  witnesses_.erase(std::remove_if(witnesses_.begin(), witnesses_.end(), names), witnesses_.end());
+}
+
 // A complete assembly agrees with every symbol that built it, so those need not have been kept.
-std::vector<Peer> Assembly::liars(const Assembly& truth) const {
-  std::vector<Peer> liars;
+std::vector<Sender> Assembly::liars(const Assembly& truth) const {
+  std::vector<Sender> liars;
   Bytes sent(layout_.symbol_bytes), right(layout_.symbol_bytes);
   for (const Witness& witness : witnesses_) {
     bool lied = truth.header_ != header_;
@@ -88,7 +114,7 @@ std::vector<Peer> Assembly::liars(const Assembly& truth) const {
       truth.generations_[witness.generation].encode(witness.coefficients, right);
       lied = sent != right;
     }
-    if (lied && !contains(liars, witness.peer)) liars.push_back(witness.peer);
+    if (lied && !contains(liars, witness.sender)) liars.push_back(witness.sender);
   }
   return liars;
 }

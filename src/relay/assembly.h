@@ -5,6 +5,7 @@
 #include "coding/generation.h"
 #include "relay/records.h"
 #include "relay/uplink.h"
+#include "route/trust.h"
 
 namespace tidemesh {
 
@@ -15,7 +16,7 @@ class Assembly {
   Assembly(const FrameHeader& header, ByteView sealed);  // complete from the start
 
   // The symbol's header matches. Returns whether it raised the rank.
-  bool absorb(Peer from, const Symbol& symbol);
+  bool absorb(Sender from, const Symbol& symbol);
 
   const FrameHeader& header() const { return header_; }
   const Layout& layout() const { return layout_; }
@@ -30,12 +31,20 @@ class Assembly {
   // The record of a combination that this node has not sent before; recoded, if the rank is not full.
   SharedBytes fresh_symbol(size_t generation, bool asked_for, Random& random);
 
-  // Of an assembly that failed its seal: who sent it symbols that disagree with the true frame.
-  std::vector<Peer> liars(const Assembly& truth) const;
+  // Once complete. No signature covers the zeros that fill up the last symbol, yet every combination does.
+  bool is_padded_with_zeros() const;
+
+  // Of those who vouched for its header or raised its rank.
+  std::vector<Sender> senders() const;
+  std::optional<Sender> first_sender() const;
+  std::optional<Sender> sole_sender() const;
+  // Of an assembly that is not the true frame: who sent it symbols that disagree with that.
+  std::vector<Sender> liars(const Assembly& truth) const;
+  void forget(Peer peer);
 
  private:
   struct Witness {
-    Peer peer;
+    Sender sender;
     uint8_t generation;
     Coefficients coefficients;
   };

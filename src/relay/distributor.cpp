@@ -89,10 +89,11 @@ void Distributor::measure() {
   trunks_budget_.review(swamped ? 1 : own - context_.uplink.forwarded_share());
 }
 
-void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol) {
+void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, Symbol symbol) {
   // With its coefficients spelt out it would leave no room for seats. finish_frame() makes up for it.
-  if (route.subscribers.empty() || !symbol.seed) return;
+  if (route.subscribers.empty() || !symbol.seed || !may_send(now, slot)) return;
 
+  symbol.distributor = {};
   Bytes record;
   record.reserve(kRoomForHeader + symbol.payload.size());
   Writer out{record};
@@ -206,19 +207,30 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
 
 void Distributor::forward(Instant now, Instant arrived, Peer distributor, const Forward& order) {
   const Mesh& mesh = context_.mesh;
-  const auto seats = router_.duty().take_work(distributor);
+  const SharedBytes record = share(relayed_record(order, mesh.member(distributor).run));
+  const RelayDuty::Work work =
+      router_.duty().take_work(now, distributor, order.seats, record->size() + kPacketOverheadBytes);
   const Instant due =
       arrived - mesh.link(distributor).base_rtt / 2 + std::min(order.time_left, context_.deadline);
-  const SharedBytes record = share({order.symbol_record.begin(), order.symbol_record.end()});
+  if (work.beyond_share && now + context_.uplink.backlog() > due) {
+    context_.counters.expired_symbols += work.to.size();
+    return;
+  }
   const Parcel::Purpose purpose = order.parity ? Parcel::Purpose::parity : Parcel::Purpose::needed;
   const Track track = track_of(order.symbol.frame.stream);
-  context_.uplink.forward(order.following, record->size() * order.seats.size());
-  for (const uint8_t seat : order.seats) {
-    if (seat >= seats.size() || !seats[seat]) continue;
-    const Duration path = mesh.link(*seats[seat]).base_rtt / 2;
-    const Instant by = leave_by(now, due, path, order.onward, track) + lag_of(purpose, order.onward);
-    context_.uplink.send(now, {*seats[seat], purpose, by, due - path, record});
+  const Duration onward = std::min(order.onward, context_.deadline);
+  const Duration lag = lag_of(purpose, onward) + (work.beyond_share ? kSpeechLead + context_.deadline : 0ms);
+  context_.uplink.forward(order.following, record->size() * work.to.size());
+  for (const Peer seat : work.to) {
+    const Duration path = mesh.link(seat).base_rtt / 2;
+    context_.uplink.send(now,
+                         {seat, purpose, leave_by(now, due, path, onward, track) + lag, due - path, record});
   }
+}
+
+// Symbols go on before their frame can be checked, unless there is reason to doubt them.
+bool Distributor::may_send(Instant now, const FrameSlot& slot) const {
+  return slot.done || (slot.rivals.empty() && !router_.trust().wary(now));
 }
 
 // No receiver plays a frame in the margin before its deadline.
@@ -279,6 +291,7 @@ size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const Fr
 }
 
 void Distributor::repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask) {
+  if (!may_send(now, slot)) return;
   Assembly& assembly = *slot.assembly;
   const Subscriber* subscriber = route.subscriber(to);
   const LinkView& link = context_.mesh.link(to);

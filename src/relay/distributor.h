@@ -16,7 +16,7 @@ class Distributor {
   Distributor(const DeliveryContext& context, Router& router, Mixer& mixer);
 
   // A symbol has raised the rank of a frame that is still arriving: it goes on at once, without waiting.
-  void push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, const Symbol& symbol);
+  void push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, Symbol symbol);
   // The frame is done: sends what its subscribers still lack, and answers the requests held for it.
   void finish_frame(Instant now, const StreamRoute& route, FrameSlot& slot);
 
@@ -48,6 +48,7 @@ class Distributor {
                       size_t generation, const Ask& ask);
   Protection::Frame frame_for(const StreamRoute& route, const FrameSlot& slot,
                               const Ledger::Outlook& sent) const;
+  bool may_send(Instant now, const FrameSlot& slot) const;
   Instant last_playable(const FrameSlot& slot) const;
   Instant leave_by(Instant now, Instant due, Duration path, Duration onward, Track track) const;
 

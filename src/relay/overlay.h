@@ -45,8 +45,7 @@ class Overlay : public Delivery {
   bool handle_record(Instant now, Instant arrived, Peer from, Reader& in);
   void handle_message(Instant now, Peer from, Message message);
   void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);
-  bool absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, const Symbol& symbol);
-  void unmix(Instant now, Instant arrived);
+  void unmix(Instant now);
   void handle_ask(Instant now, Peer from, const Ask& ask);
   StreamFrames& frames_of(const StreamRoute& route);
   StreamRoute& own_camera() const {

@@ -5,42 +5,45 @@
 #include "relay/repair.h"
 #include "relay/stream_frames.h"
 #include "relay/tail_price.h"
+#include "relay/unchecked.h"
 
 namespace tidemesh {
 
-// The receiving side: gathers symbols into frames, checks each against its seal, and finds out who spoilt
-// one that fails.
+// The receiving side: gathers symbols into frames, and checks each against its source's signature. Only a
+// frame that has passed is delivered, or says anything about the frames around it.
 class Receiver {
  public:
   Receiver(const DeliveryContext& context, Distributor& distributor, Repair& repair, Router& router)
       : context_(context), distributor_(distributor), repair_(repair), router_(router) {}
 
   // Returns whether the symbol raised a rank.
-  bool absorb(Instant now, Instant arrived, Peer from, StreamRoute& route, StreamFrames& frames,
+  bool absorb(Instant now, Instant arrived, Sender from, StreamRoute& route, StreamFrames& frames,
               const Symbol& symbol);
+  // A frame that was worked out from mixes. If it is false, nobody can tell which of them made it so.
+  void absorb_whole(Instant now, StreamRoute& route, StreamFrames& frames, Assembly whole);
   // Drops what is past its deadline.
   void expire(Instant now, StreamFrames& frames);
-  void forget(Peer peer) { strikes_.erase(peer); }
 
  private:
-  struct Strikes {
-    int count = 0;
-    Instant latest = kLongAgo;
+  // A frame's time on this host's clock, as its header claims it.
+  struct Dating {
+    ClockOffset clock;
+    Instant sent_at;
+    bool current = false;
   };
 
-  FrameSlot* slot_for(Peer from, const StreamRoute& route, StreamFrames& frames, const Symbol& symbol,
-                      Instant sent_at);
-  void finish(Instant now, StreamRoute& route, StreamFrames& frames, FrameSlot& slot,
-              const ClockOffset& clock);
-  void spoil(StreamFrames& frames, FrameSlot& slot);
-  void accuse(Instant now, const StreamRoute& route, Peer peer);
+  std::optional<Dating> date(Instant now, const StreamRoute& route, const FrameHeader& header) const;
+  std::optional<PlainFrame> check(StreamFrames& frames, const Assembly& assembly, const Dating& dating);
+  void accept(Instant now, StreamRoute& route, StreamFrames& frames, FrameSlot& slot, PlainFrame frame,
+              const Dating& dating);
+  void pass_on(Instant now, const StreamRoute& route, StreamFrames& frames, FrameSlot& slot);
+  void blame(Instant now, const StreamRoute& route, const std::vector<Sender>& liars);
   bool may_be_needed(const StreamRoute& route) const;
 
   const DeliveryContext& context_;
   Distributor& distributor_;
   Repair& repair_;
   Router& router_;
-  std::map<Peer, Strikes> strikes_;
   TailPrice tail_price_{context_.deadline};
   Bytes scratch_;
 };

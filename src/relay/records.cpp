@@ -13,7 +13,7 @@ constexpr uint8_t kForward = 0x50, kParity = 1;
 constexpr uint8_t kMix = 0x60, kPartsMask = 31;
 constexpr int kSeatBits = 6;
 static_assert(kMaxGuardedStreams == 1 << kSeatBits && kMaxMixParts <= kPartsMask);
-constexpr uint8_t kSymbol = 0x80, kLayerMask = 3, kKey = 4, kAskedFor = 8, kSeeded = 16;
+constexpr uint8_t kSymbol = 0x80, kLayerMask = 3, kKey = 4, kAskedFor = 8, kSeeded = 16, kRelayed = 32;
 
 constexpr uint64_t kMaxWireMs = 16'000;
 
@@ -34,6 +34,7 @@ std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in) {
   frame.layer = first & kLayerMask;
   frame.key = first & kKey;
   symbol.asked_for = first & kAskedFor;
+  if (first & kRelayed) symbol.distributor = RunTag{in.u32()};
   frame.stream = StreamId{in.u32()};
   frame.number = read_number(in);
   frame.stamp = Stamp{in.u16()};
@@ -79,8 +80,9 @@ std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
   forward.following = Rate::from_kbps(in.u16());
   forward.seats = in.bytes(in.u8());
   const ByteView from_symbol = in.rest();
-  const std::optional<Symbol> symbol = read_symbol(in.u8(), in);
-  if (!symbol || forward.seats.size() > kMaxGroupSize) return std::nullopt;
+  const uint8_t flags = in.u8();
+  const std::optional<Symbol> symbol = read_symbol(flags, in);
+  if (!symbol || flags & kRelayed || forward.seats.size() > kMaxGroupSize) return std::nullopt;
   forward.symbol = *symbol;
   forward.symbol_record = from_symbol.first(from_symbol.size() - in.rest().size());
   return forward;
@@ -98,8 +100,10 @@ std::optional<MediaRecord> read_ask(uint8_t first, Reader& in) {
 
 void write_symbol_header(Writer& out, const Symbol& symbol) {
   const FrameHeader& frame = symbol.frame;
+  const bool relayed = symbol.distributor != RunTag{};
   out.u8(kSymbol | (frame.layer & kLayerMask) | flag(frame.key, kKey) | flag(symbol.asked_for, kAskedFor) |
-         flag(symbol.seed.has_value(), kSeeded));
+         flag(symbol.seed.has_value(), kSeeded) | flag(relayed, kRelayed));
+  if (relayed) out.u32(static_cast<uint32_t>(symbol.distributor));
   out.u32(static_cast<uint32_t>(frame.stream));
   out.varint(frame.number);
   out.u16(frame.stamp.bits());
@@ -120,6 +124,16 @@ void write_forward_header(Writer& out, const Forward& forward) {
   out.u16(static_cast<uint16_t>(std::min<double>(forward.following.kbps(), UINT16_MAX)));
   out.u8(static_cast<uint8_t>(forward.seats.size()));
   out.bytes(forward.seats);
+}
+
+Bytes relayed_record(const Forward& order, RunTag distributor) {
+  Bytes record;
+  record.reserve(sizeof distributor + order.symbol_record.size());
+  Writer out{record};
+  out.u8(order.symbol_record.front() | kRelayed);
+  out.u32(static_cast<uint32_t>(distributor));
+  out.bytes(order.symbol_record.subspan(1));
+  return record;
 }
 
 void write_ask(Writer& out, const Ask& ask) {

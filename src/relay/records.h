@@ -33,6 +33,7 @@ class Stamp {
   Instant near(Instant about) const {
     return about + Duration{int64_t{static_cast<int16_t>(bits_ - of(about).bits_)} * (1 << kShift)};
   }
+  bool is_before(Stamp other) const { return static_cast<int16_t>(bits_ - other.bits_) < 0; }
   uint16_t bits() const { return bits_; }
   bool operator==(const Stamp&) const = default;
 
@@ -72,6 +73,7 @@ struct Symbol {
   std::optional<uint8_t> seed;  // if it names the coefficients
   Coefficients coefficients{};
   ByteView payload;
+  RunTag distributor{};  // for whom a relay is passing it on; zero if it comes from the distributor itself
 };
 
 // Distributor to relay: keep the symbol that follows, and pass it to these seats of my roster.
@@ -82,7 +84,7 @@ struct Forward {
   ByteView seats;
   Rate following;  // by its camera; zero for speech
   Symbol symbol;
-  ByteView symbol_record;  // the same, as it is to be passed on
+  ByteView symbol_record;  // the same, as it was written
 };
 
 // A request for repair by rank: any fresh combinations will do.
@@ -118,6 +120,8 @@ using MediaRecord = std::variant<Symbol, Forward, Ask, Mix>;
 void write_symbol_header(Writer& out, const Symbol& symbol);
 // Writes all but the symbol, whose record the caller appends.
 void write_forward_header(Writer& out, const Forward& forward);
+// The symbol of an order, as a relay passes it on.
+Bytes relayed_record(const Forward& order, RunTag distributor);
 void write_ask(Writer& out, const Ask& ask);
 void write_mix(Writer& out, const Mix& mix);
 

@@ -48,6 +48,8 @@ constexpr FrameNumber kMostExpectedBehind = 16;
 
 Ask request_for(StreamId stream, const FrameSlot& slot) {
   Ask request{stream, slot.number, slot.asked_last};
+  // While another header is claimed for it, what has come may be of no frame at all.
+  if (!std::ranges::all_of(slot.rivals, &Assembly::complete)) return request;
   for (size_t at = 0; slot.assembly && at < slot.assembly->layout().generations; ++at) {
     request.ranks.push_back(static_cast<uint8_t>(slot.assembly->generation(at).rank()));
   }

@@ -23,11 +23,13 @@ struct FrameSlot {
     asked_last = false;
   }
 
+  bool leads(const Assembly& one) const { return assembly && &*assembly == &one; }
+
   const FrameNumber number;
   Instant sent_at;    // on this host's clock; a guess until a symbol has come
   bool done = false;  // it passed its seal. The assembly is kept only if it may be needed.
   bool in_time = false;
-  std::unique_ptr<Assembly> spoilt;  // an earlier try that did not, kept to find out whose fault that was
+  std::vector<Assembly> rivals;  // other claims to its number, and tries that failed: see unchecked.h
 
   // As a subscriber.
   Instant symbol_at = kLongAgo;

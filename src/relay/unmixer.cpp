@@ -57,8 +57,8 @@ class Unmixer::System {
     }
   }
 
-  std::optional<Found> solution(const Name& name, Peer from) const {
-    Found found{from};
+  std::optional<Found> solution(const Name& name) const {
+    Found found;
     for (size_t at = 0; at < name.symbols; ++at) {
       const auto row = solver_->row(first_column(name) + at);
       if (!row || std::ranges::count(row->weights, 0) + 1 < std::ssize(row->weights)) return std::nullopt;
@@ -137,7 +137,7 @@ std::vector<Unmixer::Found> Unmixer::solve() {
 
   std::vector<Found> found;
   for (const Name& name : system.frames()) {
-    std::optional<Found> frame = system.solution(name, admitted.front()->from);
+    std::optional<Found> frame = system.solution(name);
     if (!frame) continue;
     ranks_raised_ += name.symbols - (begun(name) ? begun(name)->generation(0).rank() : 0);
     take_out(name, *frame);

@@ -18,7 +18,6 @@ class Unmixer {
   void notice(StreamId stream, FrameNumber number);
 
   struct Found {
-    Peer from;
     FrameHeader header;
     Bytes symbols;  // end to end
   };

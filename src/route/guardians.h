@@ -22,6 +22,7 @@ class Guardians {
 
   // A guarded frame's deadline has passed.
   void count_frame(bool missed) { margin_.count_frame(missed); }
+  bool is_guardian(Peer peer) const { return contains(guardians_, peer, &Guardian::peer); }
   // The streams that mixes name by seat. Zero is an empty one.
   std::span<const StreamId> seats() const { return seats_; }
 

@@ -130,6 +130,8 @@ void fields(auto& code, Is<Offer> auto& m) {
   each(code, m.capacity, m.utilisation, m.queue, m.lasting, m.walled, m.carried, m.dozing);
 }
 void fields(auto& code, Is<Refusal> auto& m) { code(m.relay); }
+void fields(auto& code, Is<Barred> auto& m) { code(m.relay); }
+void fields(auto& code, Is<Decline> auto& m) { code(m.distributor); }
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {

@@ -141,8 +141,18 @@ struct Refusal {
   RunTag relay{};
 };
 
+// Upstream to subscriber, in answer: that was not my doing, so believe nothing that it brings in my name.
+struct Barred {
+  RunTag relay{};
+};
+
+// Seat to relay: I take nothing from this distributor, so pass on nothing of its to me.
+struct Decline {
+  RunTag distributor{};
+};
+
 using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest, Guard,
-                             Cover, Refusal>;
+                             Cover, Refusal, Barred, Decline>;
 
 // A record's first byte is its place in Message. Values from here up belong to the relay layer.
 inline constexpr uint8_t kFirstRelayRecord = 0x40;

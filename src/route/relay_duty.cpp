@@ -19,6 +19,10 @@ constexpr int kReviewsPerDoze = 3;
 constexpr Duration kUnhurried = 130ms;
 // What a relay offers as it leaves. An offer of nothing would be refused, with the rest of its datagram.
 constexpr Rate kTokenCapacity = Rate::from_kbps(1);
+// Of the capacity that it offers, a relay promises any one distributor this much. More is carried if there is
+// room.
+constexpr double kShareOfOne = 0.25;
+constexpr Duration kDeclineLasts = 30s;
 
 }  // namespace
 
@@ -37,12 +41,23 @@ void RelayDuty::handle_roster(Instant now, Peer from, Roster roster) {
   if (is_new) context_.send(from, offer());
 }
 
+void RelayDuty::handle_decline(Instant now, Peer from, const Decline& decline) {
+  const std::optional<Peer> distributor = context_.mesh.find(decline.distributor);
+  Duty* duty = distributor ? duties_.find(*distributor) : nullptr;
+  if (!duty || !contains(duty->seats, from)) return;
+  declined_until_[{*distributor, from}] = now + kDeclineLasts;
+  std::ranges::replace(duty->seats, std::optional{from}, std::optional<Peer>{});
+}
+
 void RelayDuty::forget(Peer peer) {
+  std::erase_if(declined_until_,
+                [&](const auto& entry) { return entry.first.first == peer || entry.first.second == peer; });
   duties_.erase_if([&](const Duty& duty) { return duty.distributor == peer; });
   for (Duty& duty : duties_) std::ranges::replace(duty.seats, std::optional{peer}, std::optional<Peer>{});
 }
 
 void RelayDuty::review(Instant now) {
+  std::erase_if(declined_until_, [&](const auto& entry) { return entry.second < now; });
   duties_.erase_if([&](const Duty& duty) {
     return now - context_.mesh.link(duty.distributor).heard_at > kLongestSilence;
   });
@@ -64,11 +79,20 @@ void RelayDuty::renew_offer(Duty& duty) {
   context_.send(duty.distributor, renewed, dozing && was_dozing ? kUnhurried : kOfferMayWait);
 }
 
-std::span<const std::optional<Peer>> RelayDuty::take_work(Peer distributor) {
+RelayDuty::Work RelayDuty::take_work(Instant now, Peer distributor, ByteView seats, size_t packet_bytes) {
   Duty* duty = duties_.find(distributor);
   if (!duty) return {};
   duty->worked = true;
-  return duty->seats;
+  Work work;
+  for (const uint8_t seat : seats) {
+    const std::optional<Peer> peer = seat < duty->seats.size() ? duty->seats[seat] : std::nullopt;
+    if (peer && !contains(work.to, *peer)) work.to.push_back(*peer);
+  }
+  const Rate share = std::max(context_.uplink.capacity * kShareOfOne, kTokenCapacity);
+  const Duration takes = share.time_for(static_cast<double>(packet_bytes * work.to.size()));
+  work.beyond_share = duty->paid_until > now + context_.deadline / 2;
+  duty->paid_until = std::min(std::max(duty->paid_until, now) + takes, now + context_.deadline);
+  return work;
 }
 
 void RelayDuty::open_links(Instant now, Duty& duty) {
@@ -77,7 +101,8 @@ void RelayDuty::open_links(Instant now, Duty& duty) {
   duty.seats.clear();
   mesh.want_link(now, duty.distributor);
   for (const RunTag run : duty.roster.seats) {
-    const std::optional<Peer> peer = duty.seats.emplace_back(mesh.find(run));
+    std::optional<Peer>& peer = duty.seats.emplace_back(mesh.find(run));
+    if (peer && declined_until_.contains({duty.distributor, *peer})) peer.reset();
     if (peer && mesh.could_link(*peer)) mesh.want_link(now, *peer, duty.distributor);
   }
 }

@@ -147,23 +147,9 @@ void RelayPool::handle_refusal(Peer from, const Refusal& refusal) {
   const std::optional<Peer> peer = context_.mesh.find(refusal.relay);
   if (!peer) return;
   if (Relay* relay = relays_.find(*peer)) relay->bar_from(from);
-  // A source's own symbols are always right, so its trunks cannot be blaming a relay for another's lie.
-  const auto takes = [&](Track track) {
-    const StreamRoute* own = context_.streams.find(stream_of(context_.mesh.self().run, track));
-    return own && own->subscriber(from);
-  };
-  if (!takes(Track::video) && !takes(Track::speech)) return;
-  Testimony& testimony = testimonies_.try_emplace(*peer, from).first->second;
-  testimony.confirmed = testimony.confirmed || testimony.witness != from;
-}
-
-bool RelayPool::proved_false(Peer relay) const {
-  const auto found = testimonies_.find(relay);
-  return found != testimonies_.end() && found->second.confirmed;
 }
 
 void RelayPool::forget(Peer peer) {
-  testimonies_.erase(peer);
   counted_.erase(peer);
   relays_.erase_if([&](const Relay& relay) { return relay.peer == peer; });
   for (Relay& relay : relays_) relay.unseat(peer);
@@ -255,7 +241,7 @@ void RelayPool::review(Instant now) {
   double queue_ms = 0, capacity = 0;
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
-    const bool alive = relay.is_alive(now, link) && !proved_false(relay.peer);
+    const bool alive = relay.is_alive(now, link);
     relay.weight = alive ? weight_of(relay) * std::exp(-context_.excess_loss(relay.peer) / kLossPerE) : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;

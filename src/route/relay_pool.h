@@ -72,7 +72,6 @@ class RelayPool {
   void handle_offer(Instant now, Peer from, const Offer& offer);
   void handle_seat_delays(Peer from, const SeatDelays& report);
   void handle_refusal(Peer from, const Refusal& refusal);
-  bool proved_false(Peer relay) const;
   void forget(Peer peer);
 
   // Call when the audience has changed, and twice a second.
@@ -95,12 +94,6 @@ class RelayPool {
   std::optional<Duration> quickest_path(Peer subscriber) const;
 
  private:
-  // Against a member that spoils symbols. Two witnesses prove it, and it gets no more work at all.
-  struct Testimony {
-    Peer witness;
-    bool confirmed = false;
-  };
-
   std::vector<Peer> local_relays(Instant now, const std::vector<Peer>& receivers);
   std::vector<Peer> hubs(const std::vector<Peer>& gateways) const;
   bool fit(Peer peer) const;
@@ -112,7 +105,6 @@ class RelayPool {
   double log_supply_ = 0;
   std::map<Peer, Rate> counted_;  // towards that, when each was last a relay
   Instant borrowing_until_ = kLongAgo;
-  std::map<Peer, Testimony> testimonies_;
 };
 
 }  // namespace tidemesh

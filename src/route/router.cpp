@@ -59,7 +59,9 @@ std::optional<Resumption> Router::handle_message(Instant now, Peer from, Message
                  [&](KeyRequest& request) { request_key_frame(now, request.stream); },
                  [&](Guard& terms) { wards_.handle_guard(now, from, std::move(terms)); },
                  [&](Cover& cover) { guardians_.handle_cover(now, from, cover); },
-                 [&](Refusal& refusal) { pool_.handle_refusal(from, refusal); },
+                 [&](Refusal& refusal) { handle_refusal(now, from, refusal); },
+                 [&](Barred& barred) { trust_.handle_barred(from, barred); },
+                 [&](Decline& decline) { duty_.handle_decline(now, from, decline); },
              },
              message);
   return resumption;
@@ -107,6 +109,7 @@ void Router::handle_gone(Peer peer) {
   duty_.forget(peer);
   guardians_.forget(peer);
   wards_.forget(peer);
+  trust_.forget(peer);
 }
 
 void Router::handle_timeout(Instant now, const Offer& uplink) {
@@ -131,6 +134,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     duty_.review(now);
     guardians_.review(now);
     wards_.review(now);
+    trust_.review(now);
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
   if (quarter_.due(now)) renew(now, half);
@@ -179,15 +183,10 @@ void Router::request_key_frame(Instant now, StreamId id) {
   }
 }
 
-void Router::refuse_relay(const StreamRoute& stream, Peer relay) {
-  if (!stream.upstream || stream.takes_from(relay)) return;
-  context_.send(stream.upstream->peer, Refusal{context_.mesh.member(relay).run});
-}
-
-void Router::denounce(Peer relay) {
-  for (const StreamRoute& stream : context_.streams) {
-    if (stream.on_trunk()) refuse_relay(stream, relay);
-  }
+void Router::handle_refusal(Instant now, Peer from, const Refusal& refusal) {
+  if (!trust_.may_uphold(now)) return;
+  pool_.handle_refusal(from, refusal);
+  context_.send(from, Barred{refusal.relay});
 }
 
 void Router::leave(Instant now) {

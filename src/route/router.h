@@ -13,6 +13,7 @@
 #include "route/spreader.h"
 #include "route/subscriptions.h"
 #include "route/succession.h"
+#include "route/trust.h"
 #include "route/wards.h"
 #include "route/watchdog.h"
 
@@ -50,11 +51,6 @@ class Router {
   // Whether anybody has asked for a key frame of this node's camera since the last call.
   bool poll_key_request() { return std::exchange(key_requested_, false); }
 
-  // Asks the stream's upstream to send this node nothing more through a relay that gave it a bad symbol.
-  void refuse_relay(const StreamRoute& stream, Peer relay);
-  // Warns every source that this node is a gateway for, whether or not it has used that relay yet.
-  void denounce(Peer relay);
-
   // Starts to hand this node's subscribers over to others. It can go once handed_over().
   void leave(Instant now);
   bool handed_over() const;
@@ -65,6 +61,7 @@ class Router {
   Spreader& spreader() { return spreader_; }
   const RelayPool& pool() const { return pool_; }
   const Prices& prices() const { return prices_; }
+  Trust& trust() { return trust_; }
   RelayDuty& duty() { return duty_; }
   Guardians& guardians() { return guardians_; }
   const Wards& wards() const { return wards_; }
@@ -75,6 +72,7 @@ class Router {
   StreamRoute* open_route(StreamId stream);
   std::optional<Resumption> handle_subscribe(Instant now, Peer from, const Subscribe& terms);
   void handle_feed(Instant now, Peer from, Feed feed);
+  void handle_refusal(Instant now, Peer from, const Refusal& refusal);
   void follow_up(Instant now);
   void renew(Instant now, bool all);
   void close_unneeded_routes();
@@ -92,6 +90,7 @@ class Router {
   Prices prices_{context_, pool_};
   Guardians guardians_{context_, gateways_};
   Wards wards_{context_};
+  Trust trust_{context_};
 
   Periodic quick_;
   Periodic tenth_;  // these three are parts of a second

@@ -22,7 +22,7 @@ bool deliver(Assembly& to, Peer from, const Bytes& record) {
   Reader in{record};
   const Symbol symbol = std::get<Symbol>(read_media_record(in).value());
   EXPECT_EQ(symbol.frame, to.header());
-  return to.absorb(from, symbol);
+  return to.absorb({from, from}, symbol);
 }
 
 TEST(Assembly, FreshSymbolsAloneRebuildFramesOfEverySizeWithNoneWasted) {
@@ -62,7 +62,7 @@ TEST(Assembly, TheRelayThatSpoiltAFrameIsFoundAndNobodyElse) {
   deliver(receiver, kHonest, *source.plain_symbol(0, 0));
   deliver(receiver, kLiar, spoilt);
   deliver(receiver, kHonest, *source.fresh_symbol(0, false, frame.random));
-  EXPECT_THAT(receiver.liars(source), testing::ElementsAre(kLiar));
+  EXPECT_THAT(receiver.liars(source), testing::ElementsAre(Sender{kLiar, kLiar}));
 }
 
 TEST(Records, TheLargestForwardFitsADatagram) {

@@ -36,7 +36,7 @@ class Mixes : public testing::Test {
   void receive(const Symbol& symbol) {
     FrameSlot& slot = streams_.find(symbol.frame.stream)->slots.obtain(kNumber, kNumber, Instant{});
     if (!slot.assembly) slot.assembly.emplace(symbol.frame);
-    slot.assembly->absorb(kGuardian, symbol);
+    slot.assembly->absorb({kGuardian, kGuardian}, symbol);
     slot.done = slot.assembly->complete();
     unmixer_.notice(symbol.frame.stream, kNumber);
     unmix();

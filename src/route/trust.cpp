@@ -1,0 +1,142 @@
+#include "route/trust.h"
+
+namespace tidemesh {
+namespace {
+
+// Longer than a subscription outlives a lost cancel, so that no honest distributor is ever declined.
+constexpr Duration kUnwantedAfter = 2s;
+constexpr Duration kDeclineInterval = 5ms;
+// What a node passed on before it turned wary is proved false within two deadlines, and complained of in
+// three.
+constexpr int kDeadlinesToBlame = 3;
+// One strike a deadline is counted. So a node that was fooled once collects fewer than it takes to be
+// shunned, and it stays wary for longer than they are remembered.
+constexpr int kStrikesToShun = kDeadlinesToBlame + 1;
+constexpr int kDeadlinesOfStrikes = 32;
+constexpr int kDeadlinesOfWariness = 2 * kDeadlinesOfStrikes;
+// An upstream that lies through its relays soon has to bar more than this many of them.
+constexpr size_t kMostBarredByWitness = 4;
+constexpr Duration kComplaintLapses = 60s;
+
+}  // namespace
+
+std::optional<Sender> Trust::admit(Instant now, const StreamRoute* stream, Peer from, RunTag distributor) {
+  const std::optional<Peer> named = distributor == RunTag{} ? from : context_.mesh.find(distributor);
+  if (!named) return std::nullopt;
+  const Sender sender{from, *named};
+  if (!expects(now, stream, sender.distributor)) {
+    if (!sender.direct()) decline(now, sender);
+    return std::nullopt;
+  }
+  if (!sender.direct() && contains(convicted_, from))
+    complaints_.try_emplace(sender, now).first->second.upheld = true;
+  const auto complaint = complaints_.find(sender);
+  if (complaint == complaints_.end() || !complaint->second.upheld) return sender;
+  // The distributor may not know, or have forgotten, and then it is sending this node's symbols where they
+  // are lost.
+  complain(now, sender, complaint->second);
+  return std::nullopt;
+}
+
+Trust::Heard& Trust::heard(Peer peer) {
+  if (index(peer) >= heard_.size()) heard_.resize(index(peer) + 1);
+  return heard_[index(peer)];
+}
+
+// What an upstream sent before it heard that it was left is still welcome.
+bool Trust::expects(Instant now, const StreamRoute* stream, Peer distributor) {
+  Instant& fed_at = heard(distributor).fed_at;
+  if (stream && stream->takes_from(distributor)) fed_at = now;
+  if (now - fed_at <= context_.deadline) return true;
+  const Upstream* feeding = stream ? stream->feeding() : nullptr;
+  return feeding && feeding->feed.standby == context_.mesh.member(distributor).run;
+}
+
+void Trust::decline(Instant now, Sender sender) {
+  if (now - heard(sender.distributor).fed_at < kUnwantedAfter) return;
+  Instant& declined_at = heard(sender.peer).declined_at;
+  if (now - declined_at < kDeclineInterval) return;
+  declined_at = now;
+  // A subscription may have been cancelled before anything came of it.
+  for (const StreamRoute& stream : context_.streams) {
+    if (stream.takes_from(sender.distributor)) return;
+  }
+  context_.send(sender.peer, Decline{context_.mesh.member(sender.distributor).run});
+}
+
+void Trust::blame(Instant now, const StreamRoute& stream, Sender sender) {
+  if (!stream.subscribers.empty()) {
+    if (!wary(now)) fooled_at_ = now;
+    wary_until_ = now + kDeadlinesOfWariness * context_.deadline;
+  }
+  if (sender.direct()) return strike(now, stream, sender.peer);
+
+  Complaint& complaint = complaints_.try_emplace(sender, now).first->second;
+  complaint.proved = true;
+  complain(now, sender, complaint);
+  // A distributor that neither stops nor bars the relay answers for it.
+  if (!complaint.upheld && now - complaint.first > 2 * kDeadlinesToBlame * context_.deadline) {
+    strike(now, stream, sender.distributor);
+  }
+}
+
+void Trust::complain(Instant now, Sender sender, Complaint& complaint) {
+  if (now - complaint.told_at < context_.deadline / (complaint.upheld ? 1 : 4)) return;
+  complaint.told_at = now;
+  context_.send(sender.distributor, Refusal{context_.mesh.member(sender.peer).run});
+}
+
+void Trust::strike(Instant now, const StreamRoute& stream, Peer upstream) {
+  if (upstream == stream.source) return;  // nobody else has anything better
+  Strikes& strikes = strikes_[upstream];
+  if (now - strikes.latest < context_.deadline) return;
+  if (now - strikes.first > kDeadlinesOfStrikes * context_.deadline) strikes = {.first = now};
+  strikes.latest = now;
+  if (++strikes.count != kStrikesToShun) return;
+  ++context_.counters.members_shunned;
+  context_.mesh.shun(now, upstream);
+}
+
+bool Trust::may_uphold(Instant now) const { return now - fooled_at_ > kDeadlinesToBlame * context_.deadline; }
+
+void Trust::handle_barred(Peer from, const Barred& barred) {
+  const std::optional<Peer> relay = context_.mesh.find(barred.relay);
+  const auto complaint = relay ? complaints_.find({*relay, from}) : complaints_.end();
+  if (complaint != complaints_.end()) complaint->second.upheld = true;
+}
+
+// One upstream's word could be a lie, so it takes two, and neither may be free with it.
+void Trust::convict() {
+  std::map<Peer, std::vector<Peer>> barred_by;
+  for (const auto& [sender, complaint] : complaints_) {
+    if (complaint.proved && complaint.upheld) barred_by[sender.distributor].push_back(sender.peer);
+  }
+  std::map<Peer, int> witnesses;
+  convicted_.clear();
+  for (const auto& [distributor, relays] : barred_by) {
+    if (relays.size() > kMostBarredByWitness) continue;
+    for (const Peer relay : relays) {
+      if (++witnesses[relay] == 2) convicted_.push_back(relay);
+    }
+  }
+}
+
+void Trust::forget(Peer peer) {
+  std::erase(convicted_, peer);
+  heard(peer) = {};
+  strikes_.erase(peer);
+  std::erase_if(complaints_, [&](const auto& entry) {
+    return entry.first.peer == peer || entry.first.distributor == peer;
+  });
+}
+
+void Trust::review(Instant now) {
+  std::erase_if(complaints_, [&](const auto& entry) {
+    const Complaint& complaint = entry.second;
+    return now - complaint.told_at >
+           (complaint.upheld ? kComplaintLapses : kDeadlinesOfStrikes * context_.deadline);
+  });
+  convict();
+}
+
+}  // namespace tidemesh

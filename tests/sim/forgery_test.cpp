@@ -1,0 +1,84 @@
+// What one member can do to the frames of others.
+
+#include <gtest/gtest.h>
+
+#include "judge/costs.h"
+#include "judge/judge.h"
+#include "sim/simulation.h"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr std::string_view kCall = R"(
+duration_s = 18
+warmup_s = 8
+network = {{ regions = ["a", "b", "c"], rtt_ms = [[4, 30, 40], [30, 4, 30], [40, 30, 4]], loss = 0.01, jitter_ms = 2 }}
+group = [
+  {{ name = "honest", count = 30, up_kbps = 10000, down_kbps = 100000, access_ms = 4 }},
+  {{ name = "cheat", count = 1, up_kbps = {}, down_kbps = 100000, access_ms = 4 }},
+]
+camera = [{{ who = {{ group = "honest", count = 4 }}, talking = 1 }}]
+event = [{{ at_s = 9, do = "cheat", how = "{}", who = {{ group = "cheat" }} }}]
+expect = [
+  {{ at_least = {{ on_time = 0.995, speech_on_time = 0.995, rate_kbps = 395 }} }},
+  {{ from_s = 11, at_least = {{ on_time = 0.999, speech_on_time = 0.999 }} }},
+]
+)";
+constexpr Span kAfterwards{11s, 18s};
+
+struct Attack {
+  // With much upload, the cheat is a gateway when it turns.
+  explicit Attack(std::string_view how, int up_kbps = 5'000)
+      : scenario(parse_scenario(fmt::format(kCall, up_kbps, how)).value()),
+        record(scenario, draw_cast(scenario).value()) {
+    simulate(record, {});
+    verdict = judge(record, 1);
+  }
+
+  void expect_no_harm() const {
+    EXPECT_EQ(verdict.broken_promises, std::vector<std::string>{});
+    EXPECT_EQ(verdict.missed_expectations, std::vector<std::string>{});
+  }
+  Counters counted(Span span = {0s, 18s}) const { return lab::counted(record, span); }
+
+  Scenario scenario;
+  Record record;
+  Verdict verdict;
+};
+
+TEST(Forgery, AFrameInAnothersNameIsNeverPlayed) {
+  const Attack attack{"impersonate"};
+  EXPECT_GT(attack.counted().corrupt_frames, 0u);
+  EXPECT_EQ(attack.verdict.figures["wrong_frames"], 0);
+  attack.expect_no_harm();
+}
+
+TEST(Forgery, FarOffNumbersHalfFramesAndReplaysStopNoStream) { Attack{"forge"}.expect_no_harm(); }
+
+TEST(Forgery, AGatewayThatAltersWhatItSendsIsLeft) {
+  const Attack attack{"forge", 200'000};
+  EXPECT_GT(attack.counted().members_shunned, 0u);
+  attack.expect_no_harm();
+}
+
+TEST(Forgery, ASourceSoonStopsPassingOnWhatNobodyAskedFor) {
+  const Attack attack{"amplify"};
+  for (const Camera& camera : attack.record.cast.cameras) {
+    const OfferedBytes& offered = attack.record.peers[camera.peer].offered;
+    const auto kbps = [&](Span span) {
+      return Rate::of(static_cast<double>(offered.total(span)), span.to - span.from).kbps();
+    };
+    EXPECT_LT(kbps(kAfterwards), 1.5 * kbps({7s, 9s}));
+  }
+  attack.expect_no_harm();
+}
+
+TEST(Forgery, NobodyIsShunnedForRubbishThatItPassedOnInGoodFaith) {
+  const Attack attack{"frameup"};
+  EXPECT_GT(attack.counted().corrupt_frames, 0u);
+  EXPECT_EQ(attack.counted().members_shunned, 0u);
+  attack.expect_no_harm();
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
