@@ -1,60 +1,56 @@
 #include "wire/field25519.h"
 
-#include <cstddef>
+#include <gmpxx.h>
 
+// GMP does the two rare and long jobs. It inverts in half the time that raising to a power takes.
 namespace tidemesh::field25519 {
 namespace {
 
-// Raises it to the power 2^times.
-Element squared(Element value, int times) {
-  while (times-- > 0) {
-    const auto [a0, a1, a2, a3, a4] = value.limbs;
-    const uint64_t d0 = 2 * a0, d1 = 2 * a1, d2 = 2 * a2, d3 = 2 * a3, c3 = 19 * a3, c4 = 19 * a4;
-    value =
-        carry(Wide{a0} * a0 + Wide{d1} * c4 + Wide{d2} * c3, Wide{d0} * a1 + Wide{d2} * c4 + Wide{a3} * c3,
-              Wide{d0} * a2 + Wide{a1} * a1 + Wide{d3} * c4, Wide{d0} * a3 + Wide{d1} * a2 + Wide{a4} * c4,
-              Wide{d0} * a4 + Wide{d1} * a3 + Wide{a2} * a2);
-  }
-  return value;
+const mpz_class& modulus() {
+  static const mpz_class p = (mpz_class{1} << 255) - 19;
+  return p;
 }
 
-[[gnu::noinline]] Element product(const Element& a, const Element& b) { return a * b; }
+// Words and their bytes are both taken lowest first.
+mpz_class number_of(const Element& value) {
+  mpz_class number;
+  mpz_import(number.get_mpz_t(), 4, -1, 8, -1, 0, encode(value).data());
+  return number;
+}
 
-// Raises it to the power 2^250 - 1. Each `onesN` has N ones in its exponent.
-Element power_of_250_ones(const Element& value) {
-  const auto join = [](const Element& high, int bits, const Element& low) {
-    return product(squared(high, bits), low);
-  };
-  const Element ones2 = join(value, 1, value);
-  const Element ones5 = join(join(ones2, 2, ones2), 1, value);
-  const Element ones10 = join(ones5, 5, ones5);
-  const Element ones20 = join(ones10, 10, ones10);
-  const Element ones50 = join(join(ones20, 20, ones20), 10, ones10);
-  const Element ones100 = join(ones50, 50, ones50);
-  return join(join(ones100, 100, ones100), 50, ones50);
+// Of a number below the modulus.
+Element element_of(const mpz_class& number) {
+  alignas(8) Encoding bytes{};
+  mpz_export(bytes.data(), nullptr, -1, 8, -1, 0, number.get_mpz_t());
+  return decode(bytes);
+}
+
+Element power(const Element& value, const mpz_class& exponent) {
+  mpz_class number = number_of(value);
+  mpz_powm(number.get_mpz_t(), number.get_mpz_t(), exponent.get_mpz_t(), modulus().get_mpz_t());
+  return element_of(number);
 }
 
 }  // namespace
 
-// To the power p - 2, which is 250 ones and then 01011.
 Element inverse(const Element& value) {
-  const Element eleventh = product(squared(product(squared(value, 2), value), 1), value);
-  return product(squared(power_of_250_ones(value), 5), eleventh);
+  mpz_class number = number_of(value);
+  return mpz_invert(number.get_mpz_t(), number.get_mpz_t(), modulus().get_mpz_t()) ? element_of(number)
+                                                                                   : kZero;
 }
 
-// RFC 8032, section 5.1.1: the power (p + 3) / 8 is a root either of the value or of its negative.
+// RFC 8032, section 5.1.1.
 Element square_root(const Element& value) {
-  const Element root = squared(product(squared(power_of_250_ones(value), 1), value), 1);
-  if (encode(squared(root, 1)) == encode(value)) return root;
-  // Two to the power (p - 1) / 4, which is 250 ones and then 011, is a root of -1.
-  return product(root, product(squared(power_of_250_ones({{2}}), 3), {{8}}));
+  const Element root = power(value, (modulus() + 3) / 8);
+  return encode(root * root) == encode(value) ? root : root * power({{2}}, (modulus() - 1) / 4);
 }
 
 Element decode(const Encoding& bytes) {
-  Element value;
-  for (size_t bit = 0; bit < 255; ++bit) {
-    value.limbs[bit / 51] |= static_cast<uint64_t>(bytes[bit / 8] >> bit % 8 & 1) << bit % 51;
-  }
+  std::array<uint64_t, 4> words{};
+  for (size_t at = 0; at < bytes.size(); ++at) words[at / 8] |= uint64_t{bytes[at]} << at % 8 * 8;
+  Element value{{words[0], words[0] >> 51 | words[1] << 13, words[1] >> 38 | words[2] << 26,
+                 words[2] >> 25 | words[3] << 39, words[3] >> 12}};
+  for (uint64_t& limb : value.limbs) limb &= kLimbMask;
   return value;
 }
 

@@ -11,7 +11,7 @@
 #include "wire/field25519.h"
 
 // A signature (R, S) is good if R is the encoding of [S]B - [k]A, where B is the base point, A the key, and k
-// a hash. With tables for both points that takes 83 additions and no doubling. The formulas are those of RFC
+// a hash. With tables for both points that takes 69 additions and no doubling. The formulas are those of RFC
 // 8032, section 5.1.4, which hold for any two points. All that is handled here is public.
 namespace tidemesh {
 namespace {
@@ -77,14 +77,16 @@ class Multiples {
     Addend step = addend_of(unit, inverse(unit.z));
     for (auto& row : rows_) {
       // The last of these is the unit of the next place.
-      std::array<Point, kLargestDigit + 1> points;
+      std::vector<Point> points(kLargestDigit + 1);
       Point multiple;
-      for (int digit = 1; digit <= 2 * kLargestDigit; ++digit) {
+      for (size_t at = 0; at < row.size(); ++at) {
         add(multiple, step, false);
-        points[std::min(digit - 1, kLargestDigit)] = multiple;
+        points[at] = multiple;
       }
+      add(multiple, addend_of(multiple, inverse(multiple.z)), false);
+      points.back() = multiple;
       // One inversion does for the whole row.
-      std::array<Element, kLargestDigit + 1> before;
+      std::vector<Element> before(points.size());
       Element all = kOne;
       for (size_t at = 0; at < points.size(); ++at) before[at] = std::exchange(all, all * points[at].z);
       all = inverse(all);
@@ -100,7 +102,8 @@ class Multiples {
     Digits digits;
     int carried = 0;
     for (size_t place = 0, bit = 0; place < kPlaces; ++place, bit += kBits) {
-      const int digit = ((byte(bit / 8) | byte(bit / 8 + 1) << 8) >> bit % 8) % (1 << kBits) + carried;
+      const int window = byte(bit / 8) | byte(bit / 8 + 1) << 8 | byte(bit / 8 + 2) << 16;
+      const int digit = (window >> bit % 8) % (1 << kBits) + carried;
       carried = digit > kLargestDigit;
       digits[place] = digit - (carried << kBits);
       if (digits[place] != 0) prefetch(rows_[place][std::abs(digits[place]) - 1]);
@@ -119,9 +122,9 @@ class Multiples {
   std::array<std::array<Addend, kLargestDigit>, kPlaces> rows_;
 };
 
-// There is only one of these, so it can be wider: 512 kB.
-const Multiples<8>& base_multiples() {
-  static const Multiples<8> multiples{decode_point(encode(Element{{4}} * inverse({{5}})))};
+// There is only one of these, so it can be wider: 1.7 MB.
+const Multiples<10>& base_multiples() {
+  static const Multiples<10> multiples{decode_point(encode(Element{{4}} * inverse({{5}})))};
   return multiples;
 }
 
@@ -155,8 +158,8 @@ Bytes statement_of(ByteView heading, ByteView text) {
   return statement;
 }
 
-// A bit more in each digit would save 1 us and take 70 kB more.
-struct Verifier::Table : Multiples<5> {
+// A bit more in each digit would save 0.7 us, and take 130 kB more.
+struct Verifier::Table : Multiples<6> {
   using Multiples::Multiples;
 };
 

@@ -9,8 +9,8 @@ namespace tidemesh {
 // What is signed for a long text: the heading, and then the text's SHA-256.
 Bytes statement_of(ByteView heading, ByteView text);
 
-// Checks many Ed25519 signatures (RFC 8032) by one key, in a third of the time that libsodium takes, from a
-// table of the key's multiples. Making that takes as long as ten of libsodium's checks, and 100 kB.
+// Checks many Ed25519 signatures (RFC 8032) by one key, in a quarter of the time that libsodium takes, from a
+// table of the key's multiples. Making that takes as long as ten of libsodium's checks, and 180 kB.
 // The verdicts are libsodium's, except that a key outside the curve's main subgroup signs nothing at all.
 class Verifier {
  public:
