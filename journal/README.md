@@ -74,6 +74,7 @@ All the entries follow, by subject.
 - [membership](membership.md): knowing everybody, and finding who is near.
 - [reachability](reachability.md): getting through NATs.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
+- [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.
 - [time](time.md): never late, with no common clock.
 - [standing queues](standing-queues.md): never late, behind a queue that is older than the node.
 - [playout](playout.md): keeping frames in order across restarts.

@@ -10,6 +10,8 @@ constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 // An honest relay may bring a fooled distributor's false header, and then a spoilt try, before the true
 // frame.
 constexpr ptrdiff_t kMostTriesBySender = 3;
+// A stamp comes round again in half a minute, and the time that is signed does not.
+constexpr Duration kStampAgreesWithin = 1s;
 
 void for_each_assembly(FrameSlot& slot, const auto& visit) {
   if (slot.assembly) visit(*slot.assembly);
@@ -97,6 +99,16 @@ Assembly* assembly_for(StreamFrames& frames, FrameSlot& slot, Sender sender, con
   if (slot.assembly && !sender.direct()) return &*rival;
   promote(slot, *rival);
   return &*slot.assembly;
+}
+
+std::optional<PlainFrame> open(FrameSeal& seal, const Assembly& assembly, Instant stamped, Bytes& scratch) {
+  const FrameHeader& header = assembly.header();
+  std::optional<PlainFrame> frame = seal.open(header.number, assembly.sealed(scratch));
+  const bool good = frame && header == header_of(header.stream, header.number, *frame, header.sealed_bytes) &&
+                    std::chrono::abs(frame->sent_at - stamped) < kStampAgreesWithin &&
+                    assembly.is_padded_with_zeros();
+  if (!good) frame.reset();
+  return frame;
 }
 
 void set_aside(FrameSlot& slot, const Assembly& failed) {

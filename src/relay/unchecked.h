@@ -14,6 +14,10 @@ bool make_room(StreamFrames& frames, Sender sender, const FrameHeader& header);
 // itself adds to. Null if the sender is not to be believed about this frame.
 Assembly* assembly_for(StreamFrames& frames, FrameSlot& slot, Sender sender, const FrameHeader& header);
 
+// The frame in a complete assembly, if every bit that would be passed on is its source's, and it was sent
+// when its stamp was taken to say, on the source's clock.
+std::optional<PlainFrame> open(FrameSeal& seal, const Assembly& assembly, Instant stamped, Bytes& scratch);
+
 // One of the slot's assemblies has failed its check. It is kept until the true frame shows whose fault that
 // was.
 void set_aside(FrameSlot& slot, const Assembly& failed);
