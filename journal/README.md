@@ -72,6 +72,7 @@ All the entries follow, by subject.
 ## Members, links and time
 
 - [membership](membership.md): knowing everybody, and finding who is near.
+- [floods](floods.md): budgets for whatever others can ask, and keeping made-up members out.
 - [reachability](reachability.md): getting through NATs.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.

@@ -9,7 +9,7 @@ namespace {
 struct Terms {
   int part;            // it may take one part in so many, of the uplink and of a core
   Duration work;       // of a core for one errand, rounded up
-  double burst_bytes;  // the most that an honest asker needs at once
+  double burst_bytes;  // the most that an honest asker needs at once; a second's share if that is more
 };
 
 // In the order of Errand.
@@ -45,7 +45,7 @@ void Budgets::spend(Instant now, Budget& budget, Errand errand, size_t bytes, in
   const Terms& terms = kTerms[index(errand)];
   const Rate rate = upload_ * (1.0 / terms.part);
   budget.uplink.spend(now, rate.time_for(static_cast<double>(bytes) * times),
-                      rate.time_for(terms.burst_bytes));
+                      std::max<Duration>(rate.time_for(terms.burst_bytes), 1s));
   budget.processor.spend(now, terms.work * terms.part * times, kBurstOfWork * terms.part);
 }
 

@@ -1,7 +1,6 @@
 #include "mesh/vetting.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/algorithms.h"
 
@@ -184,7 +183,8 @@ void Vetting::handle_timeout(Instant now) {
     return over;
   });
 
-  start_trials();
+  try_waiting(now);
+  try_those_on_credit(now);
   next_wake_ = kNever;
   for (Trial& trial : trials_) {
     if (now >= trial.due) pursue(now, trial);
@@ -192,22 +192,56 @@ void Vetting::handle_timeout(Instant now) {
   }
 }
 
-// Those who wait, and then enough of those on credit to earn it back before it runs out.
-void Vetting::start_trials() {
+// At random, since everybody hears of the same members in much the same order. An open one if there is any,
+// since a knock at it troubles no anchor. `run_at` gives nothing for one that will not do.
+std::optional<size_t> Vetting::draw(size_t count, const auto& run_at) {
+  std::optional<size_t> other;
+  const size_t start = random_.below(count + 1);
+  for (size_t i = 0; i < count; ++i) {
+    const size_t place = (start + i) % count;
+    const std::optional<RunTag> run = run_at(place);
+    const Announcement* target = run ? announcement_of(*run) : nullptr;
+    if (!target) continue;
+    if (target->member.reach == Reach::open) return place;
+    if (!other) other = place;
+  }
+  return other;
+}
+
+// While answers keep coming, a few earn the credit for all. Otherwise each must answer for itself.
+void Vetting::try_waiting(Instant now) {
+  const bool earning = credit_ > -kCreditForAnswer && now < earned_at_ + kExtraCreditLasts;
   for (auto& [from, queue] : untried_) {
+    const ptrdiff_t most =
+        earning ? std::min(1 + std::ssize(queue) / kCreditForAnswer, kTrialsForLink) : kTrialsForLink;
     for (ptrdiff_t own = std::ranges::count(trials_, from, &Trial::from);
-         own < kTrialsForLink && trials_.size() < kMostTrials; ++own) {
+         own < most && trials_.size() < kMostTrials; ++own) {
+      const auto newest = queue.rbegin();
+      const std::optional<size_t> place = draw(std::min(queue.size(), kMaxListed), [&](size_t i) {
+        const RunTag run = newest[static_cast<ptrdiff_t>(i)];
+        return waiting_.contains(run) ? std::optional{run} : std::nullopt;
+      });
+      if (place) std::swap(*newest, newest[static_cast<ptrdiff_t>(*place)]);
       const std::optional<RunTag> run = take_newest(queue);
       if (!run) break;
       trials_.push_back({*run, from});
     }
   }
-  for (OnCredit& each : on_credit_ | std::views::reverse) {
-    if (credit_ + kCreditForAnswer * (std::ssize(trials_) + 1) > kUsualCredit) break;
-    if (each.tried) continue;
-    const Announcement* target = announcement_of(each.run);
-    each.tried = target != nullptr;
-    if (target && could_knock_at(*target)) trials_.push_back({each.run});
+}
+
+// Enough to earn back, ahead of time, what a second's news takes.
+void Vetting::try_those_on_credit(Instant now) {
+  const ptrdiff_t lately =
+      on_credit_.end() - std::ranges::lower_bound(on_credit_, now - kExtraCreditLasts, {}, &OnCredit::since);
+  const ptrdiff_t wanted = kUsualCredit + (lately > kCreditForAnswer ? lately : 0);
+  while (credit_ + kCreditForAnswer * (std::ssize(trials_) + 1) <= wanted) {
+    const std::optional<size_t> place = draw(on_credit_.size(), [&](size_t i) {
+      return on_credit_[i].tried ? std::nullopt : std::optional{on_credit_[i].run};
+    });
+    if (!place) return;
+    OnCredit& chosen = on_credit_[*place];
+    chosen.tried = true;
+    if (could_knock_at(*announcement_of(chosen.run))) trials_.push_back({chosen.run});
   }
 }
 

@@ -17,7 +17,12 @@ class Vetting {
 
   Vetting(const OwnAnnouncement& self, const Directory& directory, Links& links, Knocker& knocker,
           const Reachability& reachability)
-      : self_(self), directory_(directory), links_(links), knocker_(knocker), reachability_(reachability) {}
+      : self_(self),
+        directory_(directory),
+        links_(links),
+        knocker_(knocker),
+        reachability_(reachability),
+        random_(static_cast<uint32_t>(self.run())) {}
 
   // Its signature has not been checked, and most made-up ones never are.
   void add(Instant now, Peer from, Announcement announcement);
@@ -60,7 +65,9 @@ class Vetting {
   void believe_on_credit(Instant now, RunTag run);
   void put_on_probation(const OnCredit& member);
   void spend_credit(Instant now);
-  void start_trials();
+  std::optional<size_t> draw(size_t count, const auto& run_at);
+  void try_waiting(Instant now);
+  void try_those_on_credit(Instant now);
   void pursue(Instant now, Trial& trial);
   void fail(const Trial& trial);
   std::optional<RunTag> take_newest(std::deque<RunTag>& queue) const;
@@ -77,6 +84,7 @@ class Vetting {
   Links& links_;
   Knocker& knocker_;
   const Reachability& reachability_;
+  Random random_;
   int credit_ = kUsualCredit;
   Instant earned_at_ = kLongAgo;
   std::map<RunTag, Waiting> waiting_;

@@ -110,6 +110,20 @@ TEST_F(HostileMember, AnsweringForItsCrowdFromOneAddressGainsLittle) {
   EXPECT_LE(most_made_up(), kMembers);
 }
 
+TEST_F(HostileMember, ADoorWhoseDirectoryItHasFilledStillLetsANewcomerIn) {
+  Mesh::Parts& door = *network[0].mesh->parts_;
+  // As if it had shaken hands for each.
+  for (size_t i = 0; i < kMaxMembers; ++i) {
+    door.gossip.admit(network.clock(0), made_up(Reach::open));
+    door.propagate(network.clock(0));
+    while (network[0].mesh->poll_event()) continue;
+  }
+  network.invitation.doors.resize(1);
+  const size_t host = network.add({.nat = Reach::cone});
+  EXPECT_LT(network.run_until([&] { return network.link(0, host).up; }, 1s), 1s);
+  for (size_t other = 1; other < kMembers; ++other) EXPECT_TRUE(network.peer(0, other)) << other;
+}
+
 TEST_F(HostileMember, RumoursOfMembersThatItNeverSendsHoldUpNoRealNews) {
   const auto spread = [&] {
     for (size_t i = 0; i < 10 * kMembers; ++i) {

@@ -1,0 +1,61 @@
+# Floods, and members who do not exist
+
+**Decision:** whatever anybody else asks of a node is charged to a budget, by what it really made the node send. An unknown member is believed on credit, and only
+answers to knocks earn credit. [The protocol](../docs/protocol.md#made-up-members) has the rules and the figures.
+
+## The problem
+A review attacked real nodes and the simulator. Five replayed knocks blacked out a camera. One member froze a node by asking for introductions, silenced everybody with 128 made-up
+microphones, and kept all latecomers out by filling the directory. The few limits that there were had each been written for one message.
+
+## Budgets
+One table (`mesh/budgets`) gives each kind of errand a share of the uplink and of a core, and a burst. The caller asks, does the errand, and charges the bytes that it queued, so
+no handler knows of it, and a new message is covered as soon as it has a kind. The knocker's own limit went.
+
+| option | why not |
+| --- | --- |
+| Hide where a knock lands in the table of recent ones, and no more | Done too, and it ends the attack with five. But 32,000 different knocks overflow any table: 3 of 240 frames played. |
+| One budget for all addresses | A flood uses it up, and newcomers are refused along with it. So half is kept for hosts that ask little. |
+| One budget for each address | Addresses are free, and an office of hundreds has only one. |
+| A hard cap on all that the mesh sends | A door needs its whole uplink while a meeting forms. So the mesh goes *ahead of media* for a quarter of the time at most, and may have whatever is idle. |
+
+The last three were rejected on paper.
+
+## Made-up members
+The hard part is that 3,000 who join in 5 s look like a crowd, and a crowd reaches most nodes through honest partners. Only the last row was built.
+
+| option | why not |
+| --- | --- |
+| A rate of new members for each link | It must let 3,000 through at once, and a liar has a hundred links. |
+| Evict the newest when full | Every node holds a different 8,000, so every digest differs: about 1.5 Mbit/s of rumours for each member, for good. |
+| Believe what two partners say | The liar tells two, and they tell each other. |
+| A sponsor's signature | Made-up members sponsor each other, and honest doors sponsor thousands. It doubles the checks. |
+| Proof of work | A phone pays more than the liar. |
+| Knock at every new member first | 9 million knocks among 3,000, and a round trip at each step of gossip. |
+| **Knock at one in 32, and at each only when those stay silent** | |
+
+Receiving at an address is the one thing that a made-up member cannot do for free. While a crowd is being announced, honest nodes pass on only those who have answered, so the
+crowd stops at the first hop, and a real newcomer competes with it nowhere else.
+
+## Measured
+@@M@@
+
+Each test of these mends was run on the code before them, and failed there: `HostileMember.*` (7), `Stranger.CannotPickKnocks…`, `…WithMoreKnocks…`, `…CannotReadRecordedHellos…`, `Names.*` (2),
+`WatchList.*` (without its call that tells of a played frame), `Node.DoesNotKeepTheSeed…` and `NatTest.ADeviceThatIsNotTheDefaultGateway…`.
+
+## The smaller mends
+- **A hello was encrypted under the meeting's secret alone.** A three-message handshake would hide it, at the price of another datagram to lose. Instead each answer shows a key that lasts 10 s, and
+  the hello's key depends on it. That is one more key agreement at each end, and 32 bytes on every knock and answer.
+- **A new outside address takes two peers.** Where only one can hear a node that has moved, as when a meeting has one open member, waiting for a second would last until the other links lapsed. So the node
+  knocks at three others, and takes the one's word if nobody else is heard for two round trips.
+- **Too many microphones.** The newest used to win. Now those who have been played do, and the other places go to the oldest and the newest in turn.
+
+## What I got wrong
+- **Credit was capped at 128 at all times.** The answers that a newcomer gets anyway, while it looks for neighbours, were then wasted. On one network of 600, all knew all after 2.4 s, against 1.55 s
+  with no vetting. Now up to 1,024 is kept while answers keep coming.
+- **A liar could bury a real newcomer by being the first to tell of it.** The announcement waited in the liar's queue for 3 s, and honest partners' rumours of it were ignored. It now waits in the queue of each who tells.
+- **Only the last 128 believed could be struck off,** and a few answers had let in 160. The other 32 stayed.
+
+## What is left
+- A member that answers for each of its crowd from another port, or forges source addresses, is believed. So is an office behind one NAT. Only certificates can tell them apart.
+- Such a member also has a budget on each of its links. Media still goes first, but the load counts towards prices.
+- A crowd's cameras are subscribed to for the two seconds that they are listed, and may displace real ones on a short downlink meanwhile.
