@@ -37,9 +37,30 @@ Receiving at an address is the one thing that a made-up member cannot do for fre
 crowd stops at the first hop, and a real newcomer competes with it nowhere else.
 
 ## Measured
-@@M@@
+| attack, on real nodes | before | after |
+| --- | --- | --- |
+| five replayed knocks, 4,000 a second | 0 of 238 frames played | 237 of 237 |
+| 32,000 different knocks (`audit/knock_flood.py`) | 3 of 240, and 2,750 answers a second | 240 of 240, and 154 |
+| 20 Mbit/s of requests for introductions | the node froze | 178 of 178, on 0.03 of a core |
+| a lie about a node's address | believed | ignored |
 
-Each test of these mends was run on the code before them, and failed there: `HostileMember.*` (7), `Stranger.CannotPickKnocks…`, `…WithMoreKnocks…`, `…CannotReadRecordedHellos…`, `Names.*` (2),
+In call-200, with one office member turned `crowd` at 20 s of 32, three seeds served 99.87%, 99.38% and 99.36% of pairs at full rate. The first ran before the last change to vetting.
+**The third broke promise 3:** 47 pairs played about 96%, from 3 s after the attack began. Those that the judge lists all watch one camera. With a crash in place of the cheat that seed holds. The cause is not known:
+the cheat may still be that camera's gateway, on the line that it has filled.
+
+Honest meetings, in the tests' network of 8 regions, with signature checks skipped. The time is from the last start until all know all.
+
+| members | before | after | sent by each, before and after |
+| --- | --- | --- | --- |
+| 600 in 5 s, five seeds, before the last change to vetting | 1.49 to 1.89 s, mean 1.64 | 1.45 to 1.79 s, mean 1.60 | 477 and 499 kB |
+| 1,200 in 2 s, two seeds | 2.16 and 1.94 s | 1.94 and 1.91 s | 485 and 519 kB |
+| 3,000 in 5 s, one seed | 2.51 s | 3.18 s; 3.48 s before the last change to vetting | |
+
+At 3,000 the last stragglers are still slower: 99% of pairs know each other after 1.33 s, against 1.28, and 99.9% after 2.02 s, against 1.84. At 600 joins a second two of the doors refuse
+15,000 to 35,000 greetings, which may be why. On 200 chaos seeds, before the last change to vetting, 174 held, against 176
+with no budgets or vetting, and none played a wrong or late frame. In storm-200, and in call-200 with no caps, no member went over a budget.
+
+Each test of these mends was run on the code before them, and failed there: `HostileMember.*` (8), `Stranger.CannotPickKnocks…`, `…WithMoreKnocks…`, `…CannotReadRecordedHellos…`, `Names.*` (2),
 `WatchList.*` (without its call that tells of a played frame), `Node.DoesNotKeepTheSeed…` and `NatTest.ADeviceThatIsNotTheDefaultGateway…`.
 
 ## The smaller mends
@@ -52,6 +73,8 @@ Each test of these mends was run on the code before them, and failed there: `Hos
 ## What I got wrong
 - **Credit was capped at 128 at all times.** The answers that a newcomer gets anyway, while it looks for neighbours, were then wasted. On one network of 600, all knew all after 2.4 s, against 1.55 s
   with no vetting. Now up to 1,024 is kept while answers keep coming.
+- **Everybody knocked at the newest member that it had heard of,** eight for each link and only once credit was low. Among 3,000 that took a second longer to form. The last change draws them at random, open
+  ones first, and ahead of need.
 - **A liar could bury a real newcomer by being the first to tell of it.** The announcement waited in the liar's queue for 3 s, and honest partners' rumours of it were ignored. It now waits in the queue of each who tells.
 - **Only the last 128 believed could be struck off,** and a few answers had let in 160. The other 32 stayed.
 
