@@ -84,6 +84,7 @@ Result<> ApiSession::handle(const api::Publish& request) {
   return hub_.node()
       .publish(now, handed_at, request.track, request.info, request.data)
       .and_then([&](FrameNumber number) {
+        hub_.echo(*this, request, handed_at, number);
         return reply(api::Published{hub_.node().own_stream(request.track), number});
       });
 }
@@ -95,6 +96,7 @@ Result<> ApiSession::handle(const Watch& request) {
 }
 
 Result<> ApiSession::handle(const api::RequestKeyFrame& request) {
+  if (request.source == hub_.node().id()) hub_.deliver(KeyFrameWanted{});
   hub_.node().request_key_frame(hub_.host().now(), request.source);
   return {};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/algorithms.h"
 #include "daemon/api_session.h"
 #include "daemon/state_folder.h"
 
@@ -62,6 +63,21 @@ Result<> Hub::claim(ApiSession& session, Track track, bool on) {
   }
   publisher = on ? &session : nullptr;
   return {};
+}
+
+void Hub::echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
+               FrameNumber number) {
+  for (ApiSession* session : sessions_) {
+    if (session == &publisher || !session->watch() || !contains(session->watch()->cameras, node_.id()))
+      continue;
+    session->deliver(PlayFrame{node_.id(),
+                               node_.own_stream(published.track),
+                               number,
+                               published.info,
+                               handed_at,
+                               handed_at + deadline_,
+                               {published.data.begin(), published.data.end()}});
+  }
 }
 
 // Every client's first choice comes before anybody's second, so a short downlink is shared fairly.

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "client/messages.h"
 #include "daemon/meeting_json.h"
 #include "node/node.h"
 
@@ -20,7 +21,7 @@ class Hub {
     std::function<void()> on_request;  // the node may have something to send, and sessions some output
     std::function<void()> leave;
   };
-  Hub(Node& node, Host host) : node_(node), host_(std::move(host)) {}
+  Hub(Node& node, Host host) : node_(node), host_(std::move(host)), deadline_(node.invitation(0).deadline) {}
 
   // For the loop.
   void deliver(const Event& event);
@@ -37,6 +38,10 @@ class Hub {
   Result<std::string> act(ApiSession& session, const meeting::Action& action);
   Result<std::string> act(ApiSession& session, const FlagRequest& request);
   Result<std::string> act(ApiSession& session, const KeyRequest& request);
+  // A frame that one client has published goes to the others that watch this node by its id, as a recorder
+  // does.
+  void echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
+            FrameNumber number);
 
   Node& node() { return node_; }
   const Host& host() const { return host_; }
@@ -48,6 +53,7 @@ class Hub {
 
   Node& node_;
   Host host_;
+  Duration deadline_;
   std::vector<ApiSession*> sessions_;
   std::array<ApiSession*, 2> publishers_{};  // by track
   Watch merged_;

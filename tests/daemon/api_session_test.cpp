@@ -86,6 +86,22 @@ TEST_F(SessionTest, EachClientGetsOnlyItsOwnCamerasAndAllSpeech) {
   EXPECT_THAT(monitor.read_frame_numbers(), IsEmpty());
 }
 
+TEST_F(SessionTest, OnlyAClientThatWatchesItsOwnNodeByIdGetsWhatIsPublishedThere) {
+  Application page{hub}, recorder{hub}, second_tab{hub};
+  page.send(Watch{{node.id()}});
+  recorder.send(Watch{{node.id()}});
+  second_tab.send(Watch{.all_others = true});
+  page.send(api::SetCamera{kRange});
+  page.send(api::SetMicrophone{true});
+  for (const Track track : {Track::video, Track::speech}) page.send(api::Publish{track, {}, now, kData});
+
+  EXPECT_THAT(recorder.read_frame_numbers(), ElementsAre(0, 0));
+  EXPECT_THAT(page.read_frame_numbers(), IsEmpty());
+  EXPECT_THAT(second_tab.read_frame_numbers(), IsEmpty());
+  recorder.send(api::RequestKeyFrame{node.id()});
+  EXPECT_EQ(page.read_only<KeyFrameWanted>().size(), 1);
+}
+
 TEST_F(SessionTest, ATrackHasOnePublisherUntilThatClientGoesAway) {
   std::optional<Application> first{hub};
   Application second{hub};
