@@ -5,6 +5,7 @@
 #include "media/references.h"
 #include "media/rtp.h"
 #include "media/rtp_reader.h"
+#include "media/screen.h"
 #include "target.h"
 
 namespace tidemesh::fuzz {
@@ -44,10 +45,19 @@ void as_frame(const Format& format, ByteView frame) {
   (void)IvfWriter{}.write(format, frame, Instant{});
 }
 
+void as_screen(ByteView input) {
+  const std::optional<ScreenFrame> frame = read_screen_frame(input);
+  if (!frame) return;
+  TM_CHECK(std::ssize(frame->versions) == frame->columns() * frame->rows());
+  for (const ScreenPatch& patch : frame->patches)
+    TM_CHECK(patch.column + patch.columns <= frame->columns() && patch.row + patch.rows <= frame->rows());
+}
+
 }  // namespace
 
 void run(ByteView input) {
   as_ivf(input);
+  as_screen(input);
   for (const Format* format : kFormats) {
     as_rtp(*format, input);
     as_frame(*format, input);
@@ -70,6 +80,7 @@ std::vector<Bytes> seeds() {
     inputs.push_back(packets);
   }
   inputs.push_back(IvfWriter{}.write(kVp8, inputs[0], Instant{}).value());
+  inputs.push_back({'T', 'M', 'S', '1', 0, 0, 0, 1, 128, 0, 1, 1, 1, 1, 0, 1, 1, 2, 0, 'R', 'I'});
   return inputs;
 }
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "media/references.h"
+#include "media/screen.h"
 #include "media/sink.h"
 
 namespace tidemesh::media {
@@ -67,7 +68,7 @@ class Watcher {
       const Result<std::optional<api::Notice>> notice = client_.wait(1s);
       if (!notice) return tl::unexpected{notice.error()};
       const auto* frame = *notice ? std::get_if<api::Frame>(&**notice) : nullptr;
-      if (!frame || frame->source != source_) continue;
+      if (!frame || frame->source != source_ || is_screen(*frame)) continue;
       const Result<Sink::Outcome> outcome = pass_on(*frame);
       if (!outcome) return tl::unexpected{outcome.error()};
       if (*outcome == Sink::Outcome::closed) return {};
