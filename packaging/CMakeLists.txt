@@ -1,5 +1,5 @@
 include(GNUInstallDirs)
-install(TARGETS tidemesh)
+install(TARGETS tidemesh tidemesh-record)
 install(FILES tidemesh.service DESTINATION lib/systemd/user)
 install(FILES config.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES ../docs/usage.md ../docs/api.md DESTINATION ${CMAKE_INSTALL_DOCDIR})

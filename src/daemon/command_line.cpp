@@ -60,6 +60,9 @@ class CommandLine {
     add_watch_flags(add_command("watch", "Pass a member's camera and speech to ffmpeg or GStreamer",
                                 [this] { return media::run_watch(options_.socket, watch_); }),
                     watch_);
+    add_record_flags(add_command("record", "Record the meeting's sound and picture in one file",
+                                 [this] { return media::run_record(options_.socket, record_); }),
+                     record_);
     add_network_flags(add_command("netcheck", "Say who can reach this machine, and what to do about it",
                                   [this] { return check_network(options_); }),
                       options_);
@@ -208,6 +211,7 @@ class CommandLine {
   StatusFormat format_ = StatusFormat::text;
   media::PublishOptions publish_;
   media::WatchOptions watch_;
+  media::RecordOptions record_;
 };
 
 }  // namespace

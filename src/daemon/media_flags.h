@@ -3,9 +3,10 @@
 #include <CLI/CLI.hpp>
 
 #include "media/publish.h"
+#include "media/record.h"
 #include "media/watch.h"
 
-// The flags of `tidemesh publish` and `tidemesh watch`.
+// The flags of `tidemesh publish`, `watch` and `record`.
 namespace tidemesh {
 
 inline CLI::Option* add_rtp_port(CLI::App& command, const std::string& flag, std::optional<uint16_t>& port,
@@ -26,7 +27,8 @@ inline void add_publish_flags(CLI::App& command, media::PublishOptions& options)
       ->type_name("N")
       ->check(CLI::Range(16, 50'000).description(""));
   command.footer(
-      "Example: ffmpeg -re -i drone.mp4 -c:v libvpx -b:v 400k -g 60 -f ivf - | tidemesh publish --ivf");
+      "Example: ffmpeg -re -i drone.mp4 -vf scale=-2:360 -c:v libvpx -b:v 400k -g 60 -f ivf - | tidemesh "
+      "publish --ivf");
 }
 
 inline void add_watch_flags(CLI::App& command, media::WatchOptions& options) {
@@ -38,6 +40,18 @@ inline void add_watch_flags(CLI::App& command, media::WatchOptions& options) {
                              "Send video as RTP to this port of 127.0.0.1, and print the SDP"),
                 add_rtp_port(command, "--speech", options.speech_port, "The same for speech"));
   command.footer("Example: tidemesh watch Drone --ivf > recording.ivf");
+}
+
+inline void add_record_flags(CLI::App& command, media::RecordOptions& options) {
+  command.add_option("file", options.file, "A new file, whose name ends with .mp4")
+      ->type_name("")
+      ->required();
+  command.add_flag("--grid", options.grid,
+                   "Show all cameras, even while there is a spotlight or a shared screen");
+  command.add_option("--height", options.height, "Of the picture: 360, 720 or 1080 (default)")
+      ->type_name("N")
+      ->check(CLI::IsMember({360, 720, 1080}).description(""));
+  command.footer("Everybody sees that you are recording. Example: tidemesh record daily-call.mp4");
 }
 
 }  // namespace tidemesh

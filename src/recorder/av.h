@@ -1,0 +1,45 @@
+#pragma once
+
+extern "C" {
+#include <libavcodec/avcodec.h>
+#include <libavformat/avformat.h>
+#include <libswscale/swscale.h>
+}
+
+#include <memory>
+
+#include "base/bytes.h"
+
+// FFmpeg's libraries, with owners for what they allocate.
+namespace tidemesh::recorder {
+
+inline constexpr int kSampleRate = 48'000;
+
+struct AvFree {
+  void operator()(AVCodecContext* codec) const { avcodec_free_context(&codec); }
+  void operator()(AVFormatContext* format) const { avformat_free_context(format); }
+  void operator()(AVFrame* frame) const { av_frame_free(&frame); }
+  void operator()(AVPacket* packet) const { av_packet_free(&packet); }
+  void operator()(SwsContext* scaler) const { sws_freeContext(scaler); }
+  void operator()(AVIOContext* io) const {
+    av_freep(&io->buffer);
+    avio_context_free(&io);
+  }
+};
+
+template <typename T>
+using Av = std::unique_ptr<T, AvFree>;
+
+// For codecs that give one picture or one run of sound for each packet. What it is fed may be hostile.
+class Decoder {
+ public:
+  explicit Decoder(AVCodecID codec);
+
+  // Null if the packet is damaged, or its picture absurdly large.
+  Av<AVFrame> decode(ByteView packet);
+
+ private:
+  Av<AVCodecContext> context_;
+};
+
+}  // namespace tidemesh::recorder

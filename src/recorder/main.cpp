@@ -1,0 +1,26 @@
+// tidemesh-record, which `tidemesh record` runs. It is a program of its own so that a node loads no codecs.
+
+#include <csignal>
+
+#include "recorder/av.h"
+#include "recorder/record.h"
+
+namespace {
+
+std::atomic<bool> stop = false;
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  if (argc != 5) {
+    fmt::print(stderr, "tidemesh-record: run it as `tidemesh record`\n");
+    return 2;
+  }
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, [](int) { stop = true; });
+  av_log_set_level(AV_LOG_QUIET);
+  const auto done = tidemesh::recorder::record(
+      argv[1], {.file = argv[2], .grid = argv[3] == std::string_view{"grid"}, .height = std::atoi(argv[4])},
+      stop);
+  if (!done) fmt::print(stderr, "tidemesh: {}\n", done.error().message);
+  return done ? 0 : 1;
+}

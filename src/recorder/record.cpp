@@ -1,0 +1,145 @@
+#include "recorder/record.h"
+
+#include <future>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "client/client.h"
+#include "recorder/recording.h"
+
+namespace tidemesh::recorder {
+namespace {
+
+constexpr Duration kTurn = 10ms;
+constexpr Duration kKeyRequestInterval = 1s;
+// Half a minute of forty cameras. Behind a disk that stalls for longer, video is dropped; and then speech.
+constexpr size_t kMaxWaitingBytes = 64 << 20;
+
+// Between the thread that reads the node, which must never be late, and the one that encodes and writes.
+class Handover {
+ public:
+  void put(Scene scene) {
+    const std::lock_guard lock{mutex_};
+    scene_ = std::move(scene);
+  }
+  void put(PlayFrame frame) {
+    const std::lock_guard lock{mutex_};
+    if (bytes_ > kMaxWaitingBytes * (track_of(frame.stream) == Track::speech ? 2 : 1)) return;
+    bytes_ += sizeof frame + frame.data.size();
+    frames_.push_back(std::move(frame));
+  }
+  std::set<PeerId> take_key_frames_wanted() {
+    const std::lock_guard lock{mutex_};
+    return std::exchange(key_frames_wanted_, {});
+  }
+
+  void exchange_with(Recording& recording) {
+    std::unique_lock lock{mutex_};
+    for (const PeerId& source : recording.take_key_frames_wanted()) key_frames_wanted_.insert(source);
+    std::optional<Scene> scene = std::exchange(scene_, std::nullopt);
+    std::vector<PlayFrame> frames = std::exchange(frames_, {});
+    bytes_ = 0;
+    lock.unlock();
+    if (scene) recording.set_scene(std::move(*scene));
+    for (PlayFrame& frame : frames) recording.add(std::move(frame));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::optional<Scene> scene_;
+  std::vector<PlayFrame> frames_;
+  size_t bytes_ = 0;
+  std::set<PeerId> key_frames_wanted_;
+};
+
+Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Handover& handover) {
+  for (;; std::this_thread::sleep_for(kTurn)) {
+    const bool last = ended;
+    const Instant now = host_now();
+    handover.exchange_with(recording);
+    if (last) return recording.finish(now);
+    if (const Result<> written = recording.advance(now); !written) return written;
+  }
+}
+
+// Follows the meeting, and fetches what the scene shows.
+class Listener {
+ public:
+  Listener(Client& client, Handover& handover, bool grid)
+      : client_(client), handover_(handover), grid_(grid) {}
+
+  // Fails when the node stops.
+  Result<> take_turn() {
+    if (host_now() - asked_at_ >= kKeyRequestInterval) {
+      asked_at_ = host_now();
+      for (const PeerId& source : handover_.take_key_frames_wanted())
+        client_.send(api::RequestKeyFrame{source});
+    }
+    return client_.wait(10 * kTurn).map([this](std::optional<api::Notice> notice) {
+      if (notice) std::visit([this](auto& which) { handle(std::move(which)); }, *notice);
+    });
+  }
+
+ private:
+  void handle(api::Welcome welcome) { self_ = welcome.id; }
+  void handle(api::Frame frame) {
+    frame.sent_at = std::min(frame.sent_at, frame.read_at);  // whatever its source claims
+    handover_.put(std::move(frame));
+  }
+  void handle(const api::MeetingState& state) {
+    Scene scene = scene_of(state.json, grid_).value_or(Scene{.title = "Not in the meeting"});
+    // Watching its own node brings what this user says and shows.
+    Watch watch{{self_}};
+    for (const Scene::Subject& subject : scene.subjects) watch.cameras.push_back(subject.id);
+    handover_.put(std::move(scene));
+    if (std::exchange(watch_, watch) != watch) client_.send(watch);  // a failure shows at the next wait
+  }
+  void handle(const auto&) {}
+
+  Client& client_;
+  Handover& handover_;
+  bool grid_;
+  PeerId self_;
+  Watch watch_;
+  Instant asked_at_ = kLongAgo;
+};
+
+}  // namespace
+
+Result<> record(const std::filesystem::path& api_socket, const media::RecordOptions& options,
+                const std::atomic<bool>& stop) {
+  Result<Client> client = Client::connect(api_socket);
+  if (!client) return tl::unexpected{client.error()};
+  if (const auto told = client->ask<api::Done>(api::Act{R"({"do":"record"})"}); !told)
+    return tl::unexpected{told.error()};
+  const Box size{0, 0, options.height * 16 / 9, options.height};
+  const Result<std::unique_ptr<MovieFile>> file = MovieFile::create(options.file, size);
+  if (!file) return tl::unexpected{file.error()};
+  client->send(api::FollowMeeting{});
+  fmt::print("Recording to {}. Everybody in the meeting can see that. Ctrl-C ends it.\n",
+             options.file.native());
+  std::fflush(stdout);
+
+  const Instant start = host_now();
+  Recording recording{**file, size, start};
+  Handover handover;
+  std::atomic<bool> ended = false;
+  std::future<Result<>> writing =
+      std::async(std::launch::async, [&] { return write_until(ended, recording, handover); });
+  Listener listener{*client, handover, options.grid};
+  Result<> listening;
+  while (listening && !stop && writing.wait_for(0s) != std::future_status::ready)
+    listening = listener.take_turn();
+  ended = true;
+  return writing.get().and_then([&]() -> Result<> {
+    const Duration length = host_now() - start;
+    const std::string saved =
+        fmt::format("{} holds {} min {} s", options.file.native(), length / 1min, length % 1min / 1s);
+    if (!listening) return fail("the node stopped, and so did the recording; {}", saved);
+    fmt::print("{}.\n", saved);
+    return {};
+  });
+}
+
+}  // namespace tidemesh::recorder

@@ -1,0 +1,103 @@
+#include "recorder/recording.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace tidemesh::recorder {
+namespace {
+
+constexpr uint8_t kEmptyTile = 40;
+constexpr size_t kMaxLabels = 256;
+
+int64_t samples_in(Duration time) { return time.count() * kSampleRate / 1'000'000; }
+
+}  // namespace
+
+void Recording::set_scene(Scene scene) {
+  scene_ = std::move(scene);
+  std::map<PeerId, Feed> shown;
+  for (const Scene::Subject& subject : scene_.subjects) {
+    shown.insert(feeds_.extract(subject.id));
+    shown.try_emplace(subject.id);
+  }
+  feeds_ = std::move(shown);
+}
+
+void Recording::add(PlayFrame frame) {
+  if (track_of(frame.stream) == Track::video) {
+    if (const auto feed = feeds_.find(frame.source); feed != feeds_.end()) feed->second.add(std::move(frame));
+  } else if (frame.info.codec == Codec::opus) {
+    sound_.add(frame.source, samples_in(captured_at(frame) - start_), frame.data);
+  }
+}
+
+Result<> Recording::advance(Instant now) {
+  const Duration time = now - kLag - start_;
+  if (time < next_picture_) return {};
+  for (auto& [id, feed] : feeds_) feed.advance(start_ + time);
+  // Some players want the first picture at the very beginning.
+  Result<> done = file_.add_picture(draw(), next_picture_ == 0s ? 0s : time);
+  next_picture_ = (time / MovieFile::kPictureInterval + 1) * MovieFile::kPictureInterval;
+  for (std::array<float, MovieFile::kSamplesPerRun> run; done && sound_.taken() < samples_in(time);) {
+    sound_.take(run);
+    done = file_.add_sound(run);
+  }
+  if (!done || time - saved_ < kSaveInterval) return done;
+  saved_ = time;
+  return file_.save();
+}
+
+Result<> Recording::finish(Instant now) {
+  Result<> done;
+  for (Duration more{}; done && more <= kLag; more += MovieFile::kPictureInterval) done = advance(now + more);
+  return done.and_then([&] { return file_.finish(); });
+}
+
+std::vector<PeerId> Recording::take_key_frames_wanted() {
+  std::vector<PeerId> sources;
+  for (auto& [id, feed] : feeds_) {
+    if (feed.poll_key_frame_wanted()) sources.push_back(id);
+  }
+  return sources;
+}
+
+Picture Recording::draw() {
+  Picture canvas{size_.width, size_.height};
+  const std::vector<Box> tiles = arrange(scene_.subjects.size(), size_);
+  for (size_t at = 0; at < tiles.size(); ++at) {
+    const auto& [id, screen] = scene_.subjects[at];
+    const Box tile = tiles[at];
+    if (const Picture* picture = feeds_[id].picture(screen, tile)) {
+      const Box box = picture->box();
+      canvas.paste(*picture, box, tile.x + ((tile.width - box.width) / 2 & ~1),
+                   tile.y + ((tile.height - box.height) / 2 & ~1));
+    } else {
+      canvas.fill(tile, kEmptyTile);
+    }
+    label(canvas, scene_.names[id] + (screen ? "’s screen" : ""), tile, false);
+  }
+  if (tiles.empty()) label(canvas, scene_.title.empty() ? "No camera is on" : scene_.title, size_, false);
+
+  std::vector<std::string> speakers;
+  for (const PeerId& id : sound_.speakers()) speakers.push_back(scene_.names[id]);
+  if (!speakers.empty()) label(canvas, fmt::format("Speaking: {}", fmt::join(speakers, ", ")), size_, true);
+  return canvas;
+}
+
+// At the bottom left of the tile, or at its top right.
+void Recording::label(Picture& canvas, const std::string& text, Box tile, bool at_top) {
+  if (labels_.size() > kMaxLabels) labels_.clear();
+  auto known = labels_.find({text, tile.width});
+  if (known == labels_.end()) {
+    const int text_px = std::min(tile.height / 8, size_.height / 45);
+    known = labels_.emplace(std::pair{text, tile.width}, Picture::of_text(text, text_px, tile.width)).first;
+  }
+  const Box box = known->second.box();
+  if (box.width > tile.width || box.height > tile.height) return;
+  canvas.paste(known->second, box, at_top ? tile.x + tile.width - box.width : tile.x,
+               at_top ? tile.y : tile.y + tile.height - box.height);
+}
+
+}  // namespace tidemesh::recorder

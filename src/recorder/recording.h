@@ -1,0 +1,43 @@
+#pragma once
+
+#include "recorder/feed.h"
+#include "recorder/movie_file.h"
+#include "recorder/scene.h"
+#include "recorder/sound_mix.h"
+
+namespace tidemesh::recorder {
+
+// Turns a meeting's frames into one movie. It reads no clock, and each frame goes where it was captured.
+class Recording {
+ public:
+  // The movie is made this far behind the present, by when the frames for it have come, and is saved this
+  // often. A crash loses the sum of the two.
+  static constexpr Duration kLag = 500ms;
+  static constexpr Duration kSaveInterval = 500ms;
+
+  Recording(MovieFile& file, Box size, Instant start) : file_(file), size_(size), start_(start) {}
+
+  void set_scene(Scene scene);
+  void add(PlayFrame frame);
+  // If it is called late, pictures are left out. Sound never is.
+  Result<> advance(Instant now);
+  Result<> finish(Instant now);
+
+  std::vector<PeerId> take_key_frames_wanted();
+
+ private:
+  Picture draw();
+  void label(Picture& canvas, const std::string& text, Box tile, bool at_top);
+
+  MovieFile& file_;
+  Box size_;
+  Instant start_;
+  Scene scene_;
+  SoundMix sound_;
+  std::map<PeerId, Feed> feeds_;
+  std::map<std::pair<std::string, int>, Picture> labels_;  // by their text and their tile's width
+  Duration next_picture_{};
+  Duration saved_{};
+};
+
+}  // namespace tidemesh::recorder

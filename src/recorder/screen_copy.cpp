@@ -1,0 +1,56 @@
+#include "recorder/screen_copy.h"
+
+#include <algorithm>
+
+namespace tidemesh::recorder {
+namespace {
+
+using media::kScreenBlockPx;
+
+constexpr uint8_t kBlank = 52;
+
+Box box_of(int column, int row) {
+  return {column * kScreenBlockPx, row * kScreenBlockPx, kScreenBlockPx, kScreenBlockPx};
+}
+
+}  // namespace
+
+void ScreenCopy::paint(const media::ScreenFrame& frame) {
+  const Box whole{0, 0, frame.width, frame.height};
+  if (!picture_ || picture_->box() != whole || share_ != frame.share) {
+    picture_.emplace(frame.width, frame.height).fill(whole, kBlank);
+    held_.assign(frame.versions.size(), std::nullopt);
+    share_ = frame.share;
+  }
+  for (const media::ScreenPatch& patch : frame.patches) paint(frame, patch);
+  for (int block = 0; block < std::ssize(held_); ++block) {
+    if (!held_[block] || held_[block]->version == frame.versions[block]) continue;
+    held_[block].reset();
+    picture_->fill(box_of(block % frame.columns(), block / frame.columns()), kBlank);
+  }
+}
+
+void ScreenCopy::paint(const media::ScreenFrame& frame, const media::ScreenPatch& patch) {
+  const Av<AVFrame> decoded = Decoder{AV_CODEC_ID_WEBP}.decode(patch.webp);
+  if (!decoded) return;
+  const Box corner = box_of(patch.column, patch.row);
+  const Picture stretched =
+      scaler_.scale(*decoded, std::min(patch.columns * kScreenBlockPx, frame.width - corner.x),
+                    std::min(patch.rows * kScreenBlockPx, frame.height - corner.y));
+  for (int row = 0; row < patch.rows; ++row) {
+    for (int column = 0; column < patch.columns; ++column) {
+      const int block = (patch.row + row) * frame.columns() + patch.column + column;
+      std::optional<Held>& held = held_[block];
+      if (held && held->version == frame.versions[block] && (held->sharp || !patch.sharp)) continue;
+      held = Held{frame.versions[block], patch.sharp};
+      const Box part = box_of(column, row);
+      picture_->paste(stretched, part, corner.x + part.x, corner.y + part.y);
+    }
+  }
+}
+
+bool ScreenCopy::whole() const {
+  return picture_ && std::ranges::all_of(held_, [](const auto& held) { return held.has_value(); });
+}
+
+}  // namespace tidemesh::recorder

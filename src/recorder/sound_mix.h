@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/frame.h"
+#include "recorder/av.h"
+
+namespace tidemesh::recorder {
+
+// All speech, added up. Places in it are counted in samples.
+class SoundMix {
+ public:
+  // A packet of Opus. One that comes too late for its place is played at once, and those after it follow on.
+  void add(const PeerId& source, int64_t place, ByteView packet);
+  // The next samples, turned down wherever they would clip.
+  void take(std::span<float> out);
+
+  int64_t taken() const { return taken_; }
+  // Those who were heard in the last second.
+  std::vector<PeerId> speakers() const;
+
+ private:
+  struct Voice {
+    Decoder decoder{AV_CODEC_ID_OPUS};
+    int64_t end = 0;
+    std::optional<int64_t> loud_until;
+  };
+
+  std::map<PeerId, Voice> voices_;
+  std::deque<float> ahead_;  // from taken_ on
+  int64_t taken_ = 0;
+  float gain_ = 1;
+};
+
+}  // namespace tidemesh::recorder

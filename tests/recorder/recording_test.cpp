@@ -1,0 +1,276 @@
+// Recordings are made in virtual time, and read back as a player would read them.
+
+#include "recorder/recording.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+
+namespace tidemesh::recorder {
+namespace {
+
+using testing::HasSubstr;
+
+const PeerId kAda{{1}};
+const PeerId kBo{{2}};
+constexpr Box kSize{0, 0, 640, 360};
+constexpr Instant kStart{100s};
+constexpr int kPacketSamples = 960;
+
+Av<AVCodecContext> open_encoder(const char* name, auto configure) {
+  Av<AVCodecContext> encoder{avcodec_alloc_context3(avcodec_find_encoder_by_name(name))};
+  encoder->time_base = {1, kSampleRate};
+  configure(*encoder);
+  EXPECT_EQ(avcodec_open2(encoder.get(), nullptr, nullptr), 0) << name;
+  return encoder;
+}
+
+Bytes encode(AVCodecContext& encoder, const AVFrame& frame, bool last) {
+  const Av<AVPacket> packet{av_packet_alloc()};
+  avcodec_send_frame(&encoder, &frame);
+  if (last) avcodec_send_frame(&encoder, nullptr);
+  EXPECT_EQ(avcodec_receive_packet(&encoder, packet.get()), 0);
+  return {packet->data, packet->data + packet->size};
+}
+
+// One grey picture, as a key frame of "libvpx" or as a file of "libwebp".
+Bytes grey(const char* codec, uint8_t level) {
+  Picture picture{128, 72};
+  picture.fill(picture.box(), level);
+  const auto encoder = open_encoder(codec, [](AVCodecContext& it) {
+    it.width = 128;
+    it.height = 72;
+    it.pix_fmt = AV_PIX_FMT_YUV420P;
+  });
+  picture.frame().pts = 0;
+  return encode(*encoder, picture.frame(), true);
+}
+
+class Tone {
+ public:
+  Tone(double hertz, float volume) : hertz_(hertz), volume_(volume) {}
+
+  Bytes next_packet() {
+    const Av<AVFrame> frame{av_frame_alloc()};
+    frame->format = AV_SAMPLE_FMT_FLT;
+    frame->nb_samples = kPacketSamples;
+    frame->ch_layout = encoder_->ch_layout;
+    frame->pts = made_;
+    av_frame_get_buffer(frame.get(), 0);
+    for (float& sample : std::span{reinterpret_cast<float*>(frame->data[0]), kPacketSamples})
+      sample = volume_ * static_cast<float>(std::sin(2 * std::numbers::pi * hertz_ * made_++ / kSampleRate));
+    return encode(*encoder_, *frame, false);
+  }
+
+ private:
+  double hertz_;
+  float volume_;
+  int made_ = 0;
+  Av<AVCodecContext> encoder_ = open_encoder("libopus", [](AVCodecContext& it) {
+    it.sample_rate = kSampleRate;
+    it.sample_fmt = AV_SAMPLE_FMT_FLT;
+    it.bit_rate = 64'000;
+    av_channel_layout_default(&it.ch_layout, 1);
+  });
+};
+
+struct Movie {
+  std::vector<std::pair<Duration, Av<AVFrame>>> pictures;
+  std::vector<float> sound;
+
+  Duration length() const {
+    return std::min(pictures.empty() ? 0s : pictures.back().first,
+                    from_seconds(1.0 * sound.size() / kSampleRate));
+  }
+  int grey_at(Duration time, int x, int y) const {
+    const auto shown = std::ranges::find_if(pictures, [&](const auto& each) { return each.first >= time; });
+    return shown == pictures.end() ? -1 : shown->second->data[0][y * shown->second->linesize[0] + x];
+  }
+  // The amplitude of one pitch, over a tenth of a second.
+  double level_at(Duration time, double hertz) const {
+    const int first = static_cast<int>(to_seconds(time) * kSampleRate), count = kSampleRate / 10;
+    double sine = 0, cosine = 0;
+    for (int i = first; i < first + count; ++i) {
+      sine += sound.at(i) * std::sin(2 * std::numbers::pi * hertz * i / kSampleRate);
+      cosine += sound.at(i) * std::cos(2 * std::numbers::pi * hertz * i / kSampleRate);
+    }
+    return 2 * std::hypot(sine, cosine) / count;
+  }
+};
+
+Movie play(const std::filesystem::path& path) {
+  Movie movie;
+  AVFormatContext* file = nullptr;
+  if (avformat_open_input(&file, path.c_str(), nullptr, nullptr) < 0) return movie;
+  std::vector<Av<AVCodecContext>> decoders;
+  for (const AVStream* stream : std::span{file->streams, file->nb_streams}) {
+    decoders.emplace_back(avcodec_alloc_context3(avcodec_find_decoder(stream->codecpar->codec_id)));
+    avcodec_parameters_to_context(decoders.back().get(), stream->codecpar);
+    avcodec_open2(decoders.back().get(), nullptr, nullptr);
+  }
+  for (const Av<AVPacket> packet{av_packet_alloc()}; av_read_frame(file, packet.get()) == 0;
+       av_packet_unref(packet.get())) {
+    AVCodecContext* decoder = decoders[packet->stream_index].get();
+    Av<AVFrame> frame{av_frame_alloc()};
+    if (avcodec_send_packet(decoder, packet.get()) < 0 || avcodec_receive_frame(decoder, frame.get()) < 0)
+      continue;
+    if (frame->width > 0) {
+      const double seconds =
+          static_cast<double>(frame->pts) * av_q2d(file->streams[packet->stream_index]->time_base);
+      movie.pictures.emplace_back(from_seconds(seconds), std::move(frame));
+    } else {
+      std::copy_n(reinterpret_cast<const float*>(frame->data[0]), frame->nb_samples,
+                  std::back_inserter(movie.sound));
+    }
+  }
+  avformat_close_input(&file);
+  return movie;
+}
+
+class RecordingTest : public testing::Test {
+ protected:
+  RecordingTest() { av_log_set_level(AV_LOG_QUIET); }
+  ~RecordingTest() override { std::filesystem::remove(path); }
+
+  void send(const PeerId& source, Track track, FrameInfo info, Bytes data) {
+    recording.add({source, stream_of(RunTag{source.key[0]}, track), numbers[{source, track}]++, info, now,
+                   now + 150ms, std::move(data)});
+  }
+  void show(const PeerId& source, uint8_t level) {
+    send(source, Track::video, {.key = true, .codec = Codec::vp8}, grey("libvpx", level));
+  }
+  void run_for(Duration time, const std::map<PeerId, Tone*>& voices = {}) {
+    for (const Instant end = now + time; now < end; now += 20ms) {
+      for (const auto& [id, tone] : voices)
+        send(id, Track::speech, {.codec = Codec::opus}, tone->next_packet());
+      ASSERT_TRUE(recording.advance(now));
+    }
+  }
+  Movie finish() {
+    EXPECT_TRUE(recording.finish(now));
+    return play(path);
+  }
+
+  const std::filesystem::path path =
+      std::filesystem::temp_directory_path() / fmt::format("tidemesh-recording-{}.mp4", getpid());
+  std::unique_ptr<MovieFile> file = MovieFile::create(path, kSize).value();
+  Recording recording{*file, kSize, kStart};
+  Instant now = kStart;
+  std::map<std::pair<PeerId, Track>, FrameNumber> numbers;
+};
+
+TEST_F(RecordingTest, HoldsEveryVoiceAndEachPictureWhereItWasCaptured) {
+  recording.set_scene({.names = {{kAda, "Ada"}, {kBo, "بو"}}, .subjects = {{kAda}, {kBo}}});
+  Tone low{500, 0.3f}, high{1200, 0.3f};
+  show(kAda, 100);
+  show(kBo, 200);
+  run_for(1s, {{kAda, &low}});
+  show(kAda, 150);
+  run_for(1s, {{kAda, &low}, {kBo, &high}});
+  const Movie movie = finish();
+
+  EXPECT_NEAR(to_seconds(movie.length()), 2, 0.1);
+  EXPECT_NEAR(movie.grey_at(900ms, 160, 180), 100, 4);
+  EXPECT_NEAR(movie.grey_at(1080ms, 160, 180), 150, 4);
+  EXPECT_NEAR(movie.grey_at(1080ms, 480, 180), 200, 4);
+  EXPECT_NEAR(movie.level_at(880ms, 500), 0.3, 0.05);
+  EXPECT_NEAR(movie.level_at(880ms, 1200), 0, 0.02);
+  EXPECT_NEAR(movie.level_at(1080ms, 500), 0.3, 0.05);
+  EXPECT_NEAR(movie.level_at(1080ms, 1200), 0.3, 0.05);
+}
+
+// The file is read while it is still open, which is what a killed recorder leaves.
+TEST_F(RecordingTest, AtEveryMomentTheFilePlaysToWithinTwoSecondsOfThePresent) {
+  recording.set_scene({.subjects = {{kAda}}});
+  Tone tone{500, 0.3f};
+  Duration worst{};
+  while (now < kStart + 5s) {
+    run_for(140ms, {{kAda, &tone}});
+    worst = std::max(worst, now - kStart - play(path).length());
+  }
+  EXPECT_LT(worst, 1200ms);
+
+  // And so it does if the last fragment was cut short as it was written.
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 3000);
+  EXPECT_LT(now - kStart - play(path).length(), 2s);
+}
+
+TEST_F(RecordingTest, LoudVoicesTogetherDoNotClip) {
+  Tone low{500, 0.9f}, high{1200, 0.9f};
+  run_for(1s, {{kAda, &low}, {kBo, &high}});
+  const Movie movie = finish();
+  EXPECT_LT(std::ranges::max(movie.sound), 1);
+  EXPECT_GT(movie.level_at(500ms, 500), 0.3);
+  EXPECT_LT(movie.level_at(500ms, 2 * 1200 - 500), 0.02);  // what clipping would add
+}
+
+TEST_F(RecordingTest, ARecorderThatIsHeldUpLosesNoSoundAndKeepsItsTime) {
+  recording.set_scene({.subjects = {{kAda}}});
+  Tone tone{500, 0.3f};
+  run_for(1s);
+  for (; now < kStart + 4s; now += 20ms)
+    send(kAda, Track::speech, {.codec = Codec::opus}, tone.next_packet());
+  show(kAda, 200);
+  run_for(1s);
+  const Movie movie = finish();
+  for (Duration at = 1100ms; at < 3900ms; at += 100ms) EXPECT_NEAR(movie.level_at(at, 500), 0.3, 0.05);
+  EXPECT_LT(movie.grey_at(3900ms, 320, 180), 60);
+  EXPECT_NEAR(movie.grey_at(4100ms, 320, 180), 200, 4);
+}
+
+TEST_F(RecordingTest, ABlockOfAScreenWhoseChangeWasMissedIsBlankAndIsAskedFor) {
+  recording.set_scene({.subjects = {{kAda, true}}});
+  const auto share = [&](uint8_t left_version, uint8_t right_version, uint8_t column) {
+    const Bytes webp = grey("libwebp", 200);
+    Bytes data{'T', 'M', 'S', '1', 0, 0, 0, 1, 128, 0, left_version, right_version, 1, column, 0, 1, 1};
+    Writer{data}.u16(static_cast<uint16_t>(webp.size()));
+    Writer{data}.bytes(webp);
+    send(kAda, Track::video, {}, data);
+  };
+  share(1, 1, 0);
+  share(1, 1, 1);
+  run_for(1s);
+  recording.take_key_frames_wanted();
+  share(1, 2, 0);
+  run_for(1s);
+  EXPECT_THAT(recording.take_key_frames_wanted(), testing::ElementsAre(kAda));
+  const Movie movie = finish();
+  EXPECT_NEAR(movie.grey_at(500ms, 480, 180), 200, 4);
+  EXPECT_NEAR(movie.grey_at(1500ms, 160, 180), 200, 4);
+  EXPECT_LT(movie.grey_at(1500ms, 480, 180), 60);
+}
+
+TEST_F(RecordingTest, RubbishFromAMemberSpoilsNothing) {
+  recording.set_scene({.names = {{kAda, std::string(64, 'W')}}, .subjects = {{kAda}, {kAda, true}, {kBo}}});
+  show(kBo, 200);
+  for (const Codec codec : {Codec::opaque, Codec::vp8, Codec::h264, Codec::opus}) {
+    for (const Track track : {Track::video, Track::speech})
+      send(kAda, track, {.key = true, .codec = codec}, Bytes(300, 0xf7));
+  }
+  send(kAda, Track::video, {}, {'T', 'M', 'S', '1', 0, 0, 1, 0, 1, 0, 1, 1, 0, 0, 1, 1, 1, 0, 9});
+  run_for(1s);
+  EXPECT_NEAR(finish().grey_at(500ms, 320, 270), 200, 4);
+}
+
+TEST_F(RecordingTest, NeverReplacesAFile) {
+  EXPECT_THAT(MovieFile::create(path, kSize).error().message, HasSubstr("exists"));
+}
+
+TEST(Scene, IsAScreenOrElseTheSpotlightOrElseAllCameras) {
+  const auto subjects = [](const std::string& spotlight, const char* more, bool grid) {
+    const std::string json = fmt::format(
+        R"({{"standing":"admitted","spotlight":{},"people":[{{"id":"{}","camera":true{}}},{{"id":"{}","camera":true}}]}})",
+        spotlight, kAda.to_string(), more, kBo.to_string());
+    return scene_of(json, grid).value().subjects;
+  };
+  using All = std::vector<Scene::Subject>;
+  const std::string bo = '"' + kBo.to_string() + '"';
+  EXPECT_EQ(subjects("null", "", false), (All{{kAda}, {kBo}}));
+  EXPECT_EQ(subjects(bo, "", false), (All{{kBo}}));
+  EXPECT_EQ(subjects(bo, R"(,"screen":true)", false), (All{{kAda, true}}));
+  EXPECT_EQ(subjects(bo, R"(,"screen":true,"screen_only":true)", true), (All{{kAda, true}, {kBo}}));
+}
+
+}  // namespace
+}  // namespace tidemesh::recorder
