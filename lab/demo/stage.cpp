@@ -79,7 +79,20 @@ Result<> Stage::start_nodes() {
     if (const auto started = start_node(peer, *invitation).and_then([&] { return connect(peer); }); !started)
       return tl::unexpected{started.error()};
   }
-  return {};
+  return appoint_first_guest();
+}
+
+// So that whoever tries the demo can try chairing too.
+Result<> Stage::appoint_first_guest() {
+  const std::vector<PeerIndex> guests = playing(Part::guest);
+  if (guests.empty()) return {};
+  const Result<Status> guest = connect(guests.front()).and_then([](Client client) {
+    return client.ask<Status>(api::GetStatus{}, kStartPatience);
+  });
+  return guest.and_then([&](const Status&) { return connect(0); }).and_then([&](Client host) {
+    const api::Act order{fmt::format(R"({{"do":"appoint","who":"{}"}})", guest->id.to_string())};
+    return patiently([&] { return host.ask<api::Done>(order, kStartPatience); }).map([](const api::Done&) {});
+  });
 }
 
 Result<> Stage::start_node(PeerIndex peer, const std::string& invitation) {

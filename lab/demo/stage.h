@@ -37,6 +37,7 @@ class Stage {
   Result<> start_network();
   Result<> start_nodes();
   Result<> start_node(PeerIndex peer, const std::string& invitation);
+  Result<> appoint_first_guest();
   Part part_of(PeerIndex peer) const;
 
   Scenario scenario_;
