@@ -6,10 +6,10 @@ set(out ${CMAKE_CURRENT_BINARY_DIR})
 
 add_custom_command(
   OUTPUT ${out}/page_files.cpp
-  COMMAND ${ESBUILD} page=src/main.ts page=src/style/page.css --bundle --format=esm --target=es2022
-          --charset=utf8 --log-level=warning --outdir=${out}
-  COMMAND ${CMAKE_COMMAND} "-DFILES=${static};${out}/page.js;${out}/page.css" -DOUTPUT=${out}/page_files.cpp
-          -P embed.cmake
+  COMMAND ${ESBUILD} page=src/main.ts page=src/style/page.css sound=src/sound/worklet.ts
+          screen=src/screen/worker.ts --bundle --format=esm --target=es2022 --charset=utf8 --log-level=warning --outdir=${out}
+  COMMAND ${CMAKE_COMMAND} "-DFILES=${static};${out}/page.js;${out}/page.css;${out}/sound.js;${out}/screen.js"
+          -DOUTPUT=${out}/page_files.cpp -P embed.cmake
   DEPENDS ${sources} ${static} embed.cmake
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
   COMMENT "Bundling the page"
@@ -30,7 +30,10 @@ endfunction()
 page_test(tools npm ci --no-audit --no-fund)
 set_tests_properties(page.tools PROPERTIES FIXTURES_REQUIRED "" FIXTURES_SETUP npm)
 page_test(types npm run check)
-foreach(name units access call demo feed large_meeting picture recovery)
+foreach(name units access)
   page_test(${name} ./run test/${name}.test.ts)
 endforeach()
-set_tests_properties(page.call page.demo page.feed page.large_meeting page.picture page.recovery PROPERTIES PROCESSORS 2)
+foreach(name call demo feed firefox large_meeting meeting picture recovery screen)
+  page_test(${name} ./run test/${name}.test.ts)
+  set_tests_properties(page.${name} PROPERTIES PROCESSORS 2)
+endforeach()

@@ -58,7 +58,7 @@ void tell_person(const DemoOptions& options, const Showing& showing, const std::
       "A meeting is running on this machine: {} synthetic speakers, each with a real tidemesh node, spread "
       "over\n"
       "three emulated cities. The network loses {:g}% of all datagrams, and the deadline is {} ms.\n\n"
-      "Join it in Chrome, Chromium or Edge. You need no camera.\n\n",
+      "Join it in Chrome, Edge or Firefox. You need no camera.\n\n",
       options.speakers, 100 * options.loss, options.deadline_ms);
   for (const std::string& page : pages) fmt::print("  {}\n\n", page);
   fmt::print("It ends at Ctrl-C, or after {:g} s (--seconds N for another time).\n\n",

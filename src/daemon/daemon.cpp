@@ -78,7 +78,7 @@ class Daemon {
     return HttpServer::start(io_, loop_.hub(), options_.page_port, folder_.page_token())
         .map([this](auto server) {
           page_ = std::move(server);
-          show(fmt::format("Open the meeting in Chrome, Chromium or Edge on this computer:\n\n  {}\n\n",
+          show(fmt::format("Open the meeting in Chrome, Edge or Firefox on this computer:\n\n  {}\n\n",
                            page_->url()));
         });
   }

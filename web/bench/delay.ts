@@ -34,7 +34,14 @@ await owning(async (owner) => {
   const leads = soundLeads(beeps, pictures);
   report("picture, while silent", scorePictures([silent], SECONDS));
   report("picture, while talking", scorePictures([pictures], SECONDS));
-  report("speech", { delay_p50_ms: quantile(beeps.map(delayOf), 0.5), beeps: beeps.length });
+  report("speech", {
+    delay_p50_ms: quantile(beeps.map(delayOf), 0.5),
+    delay_p95_ms: quantile(beeps.map(delayOf), 0.95),
+    beeps: beeps.length,
+    output_ms: 1000 * (await listener.evaluate(() => (window.ear!.context as AudioContext).outputLatency)),
+  });
+  await listener.keyboard.press("h");
+  console.log("the page says".padEnd(24), await listener.getByText("in the network").textContent());
   report("sound ahead of picture", {
     least_ms: Math.min(...leads),
     median_ms: quantile(leads, 0.5),

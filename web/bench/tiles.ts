@@ -2,7 +2,7 @@
 // Headless Chromium has no graphics card, so colour conversion, scaling and compositing all count as CPU.
 
 import type { Browser, Page } from "playwright-core";
-import { joinAs, launch, openTab } from "../test/harness/browser";
+import { enter, launch, openTab } from "../test/harness/browser";
 import { startDemo, statusOf } from "../test/harness/nodes";
 import { owning, quantile, report, sum } from "./script";
 
@@ -45,9 +45,8 @@ await owning(async (owner) => {
   const page = await openTab(browser);
   await page.setViewportSize({ width: 1440, height: 810 });
   await page.addInitScript(timeFirstPictures);
-  await page.addInitScript("sessionStorage.camera = sessionStorage.microphone = false");
   await page.waitForTimeout(SETTLE_MS);
-  await joinAs(page, demo.pages[0], "Guest");
+  await enter(page, demo.pages[0], "Guest");
   await page.waitForTimeout(SETTLE_MS / 2);
 
   const [cpuBefore, before, start] = [await cpuSeconds(browser), await readTiles(page), performance.now()];

@@ -8,7 +8,7 @@ import { installStudio, type Sighting } from "./studio";
 // As WebRTC's statistics count a freeze: a frame's interval and 150 ms more.
 const FREEZE_MS = 1000 / 30 + 150;
 
-export const OTHERS_TILES = ".tile video:not(.mirrored, [hidden])";
+export const OTHERS_TILES = ".tile .picture:not([hidden]) video:not(.mirrored)";
 
 /** A browser of its own, with the studio for its devices. */
 export async function studioTab(owner: Owner, talks: boolean): Promise<Page> {

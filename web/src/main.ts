@@ -1,13 +1,10 @@
-import { canCapture } from "./capture/read_track";
 import { Meeting } from "./meeting";
 import { Connection } from "./node/connection";
 import { byId } from "./ui/dom";
 import { showMeeting } from "./ui/page";
 
 if ("VideoDecoder" in window && "AudioDecoder" in window) {
-  const meeting = new Meeting(new Connection(new URL("api", location.href)));
-  showMeeting(meeting);
-  if (canCapture()) meeting.own.start();
+  showMeeting(new Meeting(new Connection(new URL("api", location.href))));
 } else {
   byId("unsupported").hidden = false;
 }

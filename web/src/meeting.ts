@@ -1,56 +1,118 @@
 import { OwnMedia } from "./capture/own_media";
+import { Chat } from "./chat";
 import { recall, remember } from "./memory";
 import type { Connection } from "./node/connection";
-import type { Member, PeerId, Status, StreamStatus, Track } from "./node/model";
+import type { Action, MeetingState, Member, PeerId, Person, Status, StreamStatus, Track } from "./node/model";
 import { Players } from "./play/players";
 import { Signal } from "./signal";
 
-// In a meeting larger than this, a newcomer's microphone starts off.
-const SMALL_MEETING = 12;
+const UNKNOWN: MeetingState = {
+  title: "",
+  standing: "catching_up",
+  chair: false,
+  organiser: false,
+  door: "open",
+  allMuted: false,
+  spotlight: null,
+  places: null,
+  people: [],
+  waiting: [],
+  removed: [],
+  hands: [],
+  line: [],
+  recording: [],
+};
+
+const byName = new Intl.Collator(undefined, { numeric: true }).compare;
+
+/** Whether somebody takes part at this node, which may instead be there only to relay. */
+export const takesPart = ({ present, camera, microphone }: Person): boolean =>
+  present || camera || microphone;
 
 /** All that the views show, and all that they can do. */
 export class Meeting {
   readonly changed = new Signal();
   readonly own: OwnMedia;
   readonly players: Players;
-  /** By name. */
-  members: Member[] = [];
+  readonly chat: Chat;
+  state = UNKNOWN;
   status: Status | null = null;
-  pinned: PeerId | null = null;
+  /** By name. */
+  people: Person[] = [];
+  /** The key of a tile. */
+  pinned: string | null = null;
   /** False in the lobby, where nothing is sent or played. */
-  joined = false;
-  private microphoneChosen = recall("microphone") !== undefined;
+  joined = recall("joined") ?? false;
+  audioOnly = recall("audioOnly") ?? false;
+  /** When a chair last gave the user leave to speak. */
+  unmutedAt = -Infinity;
+  private members: Member[] = [];
+  private byId = new Map<PeerId, Person>();
 
   constructor(readonly node: Connection) {
     this.own = new OwnMedia(node);
     this.players = new Players(node);
+    this.chat = new Chat(node);
     this.own.changed.listen(() => {
       // After a reload, a browser lets a page play sound once it is capturing.
       if (this.joined) this.players.loudspeaker.unblock();
       this.changed.raise();
     });
+    node.chat.listen(() => this.changed.raise());
     node.closed.listen(() => this.changed.raise());
-    node.opened.listen(() => this.sendName());
-    node.members.listen((members) => this.setMembers(members));
+    node.opened.listen(() => this.introduce());
+    node.members.listen((members) => this.merge(members, this.state));
+    node.meeting.listen((state) => this.follow(state));
     node.status.listen((status) => {
       this.status = status;
       this.changed.raise();
     });
-    if (recall("joined")) this.setJoined(true);
+    this.players.listen(this.joined);
+    if (this.joined) this.own.resume();
+  }
+
+  get self(): Person | undefined {
+    return this.status ? this.person(this.status.id) : undefined;
+  }
+
+  /** In the waiting room, locked out or removed. */
+  get keptOut(): boolean {
+    return this.state.standing !== "admitted" && this.state.standing !== "catching_up";
+  }
+
+  get handUp(): boolean {
+    return this.state.hands.some((id) => this.isSelf(id));
+  }
+
+  person(id: PeerId): Person | undefined {
+    return this.byId.get(id);
   }
 
   join(name: string): void {
     remember("name", name);
     this.setJoined(true);
-    this.sendName();
+    this.introduce();
   }
 
   leave(): void {
+    if (this.handUp) this.act({ do: "hand", on: false });
+    this.act({ do: "present", on: false });
     this.setJoined(false);
   }
 
-  togglePin(id: PeerId): void {
-    this.pinned = this.pinned === id ? null : id;
+  /** A refusal is shown as a notice. */
+  act(action: Action): void {
+    void this.node.act(action);
+  }
+
+  setAudioOnly(on: boolean): void {
+    remember("audioOnly", (this.audioOnly = on));
+    if (on) void this.own.camera.turn(false);
+    this.changed.raise();
+  }
+
+  togglePin(key: string): void {
+    this.pinned = this.pinned === key ? null : key;
     this.changed.raise();
   }
 
@@ -69,23 +131,40 @@ export class Meeting {
   }
 
   private setJoined(joined: boolean): void {
-    this.joined = joined;
-    remember("joined", joined);
+    remember("joined", (this.joined = joined));
     this.players.listen(joined);
     this.own.setOnAir(joined);
   }
 
-  private sendName(): void {
+  private introduce(): void {
+    if (!this.joined) return;
     const name = recall("name");
-    if (this.joined && name) this.node.setName(name);
+    if (name && !this.self?.vouched) this.node.setName(name);
+    this.act({ do: "present", on: true });
   }
 
-  private setMembers(members: Member[]): void {
-    const byName = new Intl.Collator(undefined, { numeric: true }).compare;
-    this.members = members.sort((a, b) => byName(a.name, b.name) || byName(a.id, b.id));
-    if (!members.some(({ id }) => id === this.pinned)) this.pinned = null;
-    if (!this.microphoneChosen && members.length > SMALL_MEETING) void this.own.microphone.turn(false);
-    this.microphoneChosen = true;
+  private follow(state: MeetingState): void {
+    const wasMuted = this.self?.muted;
+    this.merge(this.members, state);
+    if (wasMuted && this.self && !this.self.muted) this.unmutedAt = performance.now();
+    // What a chair has stopped stays off, so that a chair who relents cannot turn it on.
+    const [self] = state.people;
+    const { microphone, camera, screen } = this.own;
+    const out = this.joined && this.keptOut;
+    const stopped = [
+      ...(out || self?.muted ? [microphone] : []),
+      ...(out || self?.cameraBarred ? [camera, screen] : []),
+    ];
+    if (this.joined) for (const input of stopped) if (input.wanted) void input.turn(false);
+  }
+
+  private merge(members: Member[], state: MeetingState): void {
+    [this.members, this.state] = [members, state];
+    const standings = new Map(state.people.map((standing) => [standing.id, standing]));
+    this.people = members
+      .map((member) => ({ ...member, ...standings.get(member.id), camera: member.camera }))
+      .sort((a, b) => byName(a.name, b.name) || byName(a.id, b.id));
+    this.byId = new Map(this.people.map((person) => [person.id, person]));
     this.changed.raise();
   }
 }

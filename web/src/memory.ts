@@ -1,18 +1,23 @@
-/** The user's choices, kept for as long as the tab is, so that a reload carries on where it left off. */
 export interface Choices {
   joined: boolean;
-  name: string;
   camera: boolean;
   microphone: boolean;
   cameraDevice: string;
   microphoneDevice: string;
+  speakerDevice: string;
+  audioOnly: boolean;
+  name: string;
 }
 
+// What is on the air lasts as long as the tab, so that a reload carries on and tomorrow starts with all off.
+const OF_THIS_TAB: (keyof Choices)[] = ["joined", "camera", "microphone", "name"];
+const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);
+
 export function recall<Key extends keyof Choices>(key: Key): Choices[Key] | undefined {
-  const text = sessionStorage.getItem(key);
+  const text = storeOf(key).getItem(key);
   return text === null ? undefined : JSON.parse(text);
 }
 
 export function remember<Key extends keyof Choices>(key: Key, value: Choices[Key]): void {
-  sessionStorage.setItem(key, JSON.stringify(value));
+  storeOf(key).setItem(key, JSON.stringify(value));
 }

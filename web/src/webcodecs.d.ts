@@ -13,3 +13,8 @@ declare class MediaStreamTrackGenerator<Piece extends VideoFrame | AudioData> ex
 interface EncodedVideoChunkMetadata {
   svc?: { temporalLayerId?: number };
 }
+
+interface AudioContext {
+  setSinkId?(device: string): Promise<void>;
+  readonly playbackStats?: { readonly underrunDuration: number };
+}

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { joinAs, launch, openTab } from "./harness/browser";
+import { enter, launch, openTab } from "./harness/browser";
 import { start } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { look, pitch } from "./harness/senses";
@@ -13,7 +13,7 @@ test("the demo's link shows and sounds its speakers to a guest with no camera, a
   child.stdout.on("data", (text) => (printed += text));
 
   const page = await openTab(await launch(t), []);
-  await joinAs(page, link, "Guest");
+  await enter(page, link, "Guest");
   await eventually("both are seen", async () => (await look(page, "Amara")) && look(page, "Mateo"));
   await eventually("one is heard", () => pitch(page));
   await page.locator(".tile.speaking").first().waitFor();

@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ADA, button, joinAs, launch, openTab, tileOf } from "./harness/browser";
+import { assertAccessible } from "./harness/accessibility";
+import { ADA, button, launch, openTab, tileOf } from "./harness/browser";
 import { scratchFolder, startNode } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { jsonMessage, Tap } from "./harness/tap";
 
-const [SET_CAMERA, PUBLISH, WATCH, MEMBERS, STATUS] = [2, 4, 5, 9, 10];
+const [SET_CAMERA, PUBLISH, WATCH, MEMBERS, STATUS, MEETING, ACT] = [2, 4, 5, 9, 10, 14, 14];
 
 const OTHERS = Array.from({ length: 599 }, (_, i) => ({
   id: (i + 1).toString(16).padStart(64, "0"),
@@ -15,6 +16,13 @@ const OTHERS = Array.from({ length: 599 }, (_, i) => ({
   camera: i < 40,
   microphone: i < 3,
 }));
+const STANDINGS = OTHERS.map(({ id, name }, i) => ({ id, name, present: i < 590, vouched: i % 2 === 0 }));
+const QUEUES = {
+  hands: [300, 7, 450].map((i) => OTHERS[i]!.id),
+  line: [90, 60].map((i) => OTHERS[i]!.id),
+  waiting: [{ id: "f".repeat(64), name: "Stranger" }],
+  places: 40,
+};
 const STREAMS = ["playing", "too_far", "shed"].map((state, i) => ({
   source: OTHERS[i]!.id,
   track: "video",
@@ -37,33 +45,61 @@ test("in a meeting of 600", async (t) => {
   tap.toPage = (message, notice) => {
     if (notice?.type === "members") return jsonMessage(MEMBERS, [...notice.members, ...OTHERS]);
     if (notice?.type === "status") return jsonMessage(STATUS, { ...notice.status, streams: STREAMS });
+    if (notice?.type === "meeting")
+      return jsonMessage(MEETING, {
+        ...notice.state,
+        ...QUEUES,
+        people: [...notice.state.people, ...STANDINGS],
+      });
     return message;
   };
-  await joinAs(page, node.page, ADA.name);
   const watched = (): string[] =>
     tap.requestsOfType(WATCH).at(-1)?.subarray(2).toString("hex").match(/.{64}/g) ?? [];
   const sent = (track: number) =>
     tap.requestsOfType(PUBLISH).filter((message) => message[1] === track).length;
 
+  await t.test("devices are checked in the lobby, and are off on joining", async () => {
+    await page.goto(node.page);
+    await page.getByText("590 other people are here").waitFor();
+    await button(page, "Check camera and microphone").click();
+    await page.waitForFunction(() => document.querySelector<HTMLVideoElement>("#preview")!.videoWidth > 0);
+    await page.getByLabel("Microphone", { exact: true }).selectOption({ index: 1 });
+    await page.getByLabel("Speaker").selectOption({ index: 1 });
+    await button(page, "Play a sound").click();
+    const chosen = await page.getByLabel("Speaker").inputValue();
+    await page.waitForFunction(
+      (device) => window.ear && Reflect.get(window.ear.context, "sinkId") === device,
+      chosen,
+    );
+    await assertAccessible(page);
+
+    await page.getByLabel("Your name").fill(ADA.name);
+    await page.keyboard.press("Enter");
+    await page.getByText("591 people · 40 cameras").waitFor();
+    assert.deepEqual([sent(0), sent(1), tap.requestsOfType(SET_CAMERA).length], [0, 0, 0]);
+    await button(page, "Unmute").waitFor();
+    await button(page, "Start camera").click();
+  });
+
   await t.test("only the tiles that can be seen are watched", async () => {
     await eventually("all forty are watched", () => watched().length === 40);
-    // If her own tile came after the scroll, it would push the last one into a new row, out of sight.
     await eventually("Ada has a tile too", async () => (await page.locator(".tile").count()) === 41);
     await page.setViewportSize({ width: 390, height: 700 });
     await eventually("only the first are", () => watched().length < 16 && watched().includes(OTHERS[0]!.id));
     assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
-    await tileOf(page, "Person 39").scrollIntoViewIfNeeded();
+    await button(page, "Previous page of cameras").click();
     await eventually(
       "only the last are",
       () => watched().includes(OTHERS[39]!.id) && !watched().includes(OTHERS[0]!.id),
     );
     await page.setViewportSize({ width: 1280, height: 720 });
+    await eventually("all forty are again", () => watched().length === 40);
   });
 
   await t.test("a tile is reached and pinned by keyboard, and then comes first", async () => {
     await button(page, "Unmute").focus();
     for (const key of ["Shift+Tab", "End", "ArrowLeft", "Enter"]) await page.keyboard.press(key);
-    await page.locator("#pinned").getByText("Person 38").waitFor();
+    await page.locator("#large").getByText("Person 38").waitFor();
     await eventually("the pinned camera comes first", () => watched()[0] === OTHERS[38]!.id);
     await page.keyboard.press("Enter");
     await page.locator("#grid").getByText("Person 38").waitFor();
@@ -71,18 +107,67 @@ test("in a meeting of 600", async (t) => {
 
   await t.test("anybody can be found, and a name is only ever text", async () => {
     await page.keyboard.press("p");
-    await page.locator("#people-list li").nth(599).waitFor({ state: "attached" });
+    const seen = new Set<string>();
+    for (let number = 1; number <= 12; number++) {
+      await page.locator("#people").getByText(`Page ${number} of 12`).waitFor();
+      for (const name of await page.locator("#people-list .name").allTextContents()) seen.add(name);
+      await button(page, "Next page of people").click();
+    }
+    assert.equal(seen.size, 600);
+    await page.getByLabel("Search by name").focus();
     await page.keyboard.type("jose");
-    await page.getByText("1 of 600 people").waitFor();
+    await page.getByText("1 of 600 found").waitFor();
     assert.equal(await page.locator("#people-list .name").textContent(), OTHERS[500]!.name);
     await page.keyboard.press("Escape");
+  });
+
+  await t.test("hands and the line for a camera are in order, and a chair needs no mouse", async () => {
+    await page.keyboard.press("p");
+    await page.getByLabel("Search by name").fill("");
+    await page.getByText("Hands up · 3").waitFor();
+    assert.deepEqual(await page.locator("#hands-list .name").allTextContents(), [
+      "Person 300",
+      "Person 7",
+      "Person 450",
+    ]);
+    assert.deepEqual(await page.locator("#line-list .name").allTextContents(), ["Person 90", "Person 60"]);
+    await page.keyboard.type("person 123");
+    for (const key of ["Tab", "Enter", "Tab", "Enter"]) await page.keyboard.press(key);
+    const order = JSON.stringify({ do: "mute", who: OTHERS[123]!.id });
+    await eventually(
+      "the order is given",
+      () => tap.requestsOfType(ACT).at(-1)?.subarray(1).toString() === order,
+    );
+    await page.getByLabel("Search by name").fill("");
+    await page.keyboard.press("Escape");
+  });
+
+  await t.test("an order that the node refuses is explained, and changes nothing", async () => {
+    await page.keyboard.press("o");
+    await page.getByLabel("The meeting's name").fill("é".repeat(60));
+    await page.keyboard.press("Enter");
+    await page.getByText("Tidemesh refused").waitFor();
+    assert.equal(await page.title(), "Tidemesh");
+    await page.keyboard.press("Escape");
+  });
+
+  await t.test("every panel passes the checks of accessibility, on a laptop and on a phone", async () => {
+    for (const width of [360, 1280]) {
+      await page.setViewportSize({ width, height: 720 });
+      for (const panel of ["People", "Chat", "Chair", "Devices", "Health"]) {
+        await button(page, panel).click();
+        await assertAccessible(page);
+      }
+      await page.keyboard.press("Escape");
+    }
+    await assertAccessible(page);
   });
 
   await t.test("health says why a tile is off, and changes the cap", async () => {
     await tileOf(page, "Too far away for the deadline").getByText("Person 1").waitFor();
     await page.keyboard.press("h");
     await page.getByText("their video takes 212 ms and the deadline is 150 ms").waitFor();
-    await page.getByText("64 ms · missed 3 of 1,000 frames").first().waitFor();
+    await page.getByText("missed 3 of 1,000 frames").first().waitFor();
     await page.getByText("of your 20 Mbit/s cap").waitFor();
     await page.getByLabel("Upload cap").fill("2.5");
     await page.keyboard.press("Enter");
@@ -105,7 +190,7 @@ test("in a meeting of 600", async (t) => {
     assert.equal(sent(1), 0);
   });
 
-  await t.test("the camera is turned off, and a screen is shared in its place", async () => {
+  await t.test("the camera is turned off, and a screen is shared without it", async () => {
     const cameraOn = () => tap.requestsOfType(SET_CAMERA).at(-1)?.[1] === 1;
     await page.keyboard.press("v");
     await eventually("the camera is off", () => !cameraOn());

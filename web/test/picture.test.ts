@@ -2,10 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Page } from "playwright-core";
 import type { Frame } from "../src/node/model";
-import { References } from "../src/play/references";
 import { ADA, BEN, browserOf, joinAs, tileOf } from "./harness/browser";
+import { assertExactAfterLoss } from "./harness/exactness";
 import { startPair } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { look, sees } from "./harness/senses";
@@ -30,29 +29,6 @@ function spyOnCodecs(): void {
     spy.bitrate = config.bitrate ?? 0;
     configure.call(this, config);
   };
-}
-
-/** The SHA-256 of each picture that a fresh decoder makes of these frames. */
-function decodeAll(page: Page, frames: Frame[]): Promise<string[]> {
-  const chunks = frames.map(({ key, data }) => ({ key, data: [...data] }));
-  return page.evaluate(async (chunks) => {
-    const hash = async (picture: VideoFrame) => {
-      const pixels = new Uint8Array(picture.allocationSize());
-      await picture.copyTo(pixels);
-      picture.close();
-      return new Uint8Array(await crypto.subtle.digest("SHA-256", pixels)).join();
-    };
-    const hashes: Promise<string>[] = [];
-    const decoder = new VideoDecoder({ output: (picture) => hashes.push(hash(picture)), error: reportError });
-    decoder.configure({ codec: "vp8" });
-    for (const { key, data } of chunks)
-      decoder.decode(
-        new EncodedVideoChunk({ type: key ? "key" : "delta", timestamp: 0, data: Uint8Array.from(data) }),
-      );
-    await decoder.flush();
-    decoder.close();
-    return Promise.all(hashes);
-  }, chunks);
 }
 
 test("pictures", async (t) => {
@@ -83,18 +59,7 @@ test("pictures", async (t) => {
       "a long run follows a key frame",
       () => frames.length - frames.findIndex(({ key }) => key) > 90 && frames.some(({ key }) => key),
     );
-    const playable = (arriving: Frame[], references = new References()) =>
-      arriving.filter((frame) => references.admit(frame));
-    const whole = playable(frames);
-    assert.deepEqual(new Set(whole.map(({ layer }) => layer)), new Set([0, 1, 2]));
-    const truth = await decodeAll(ben, whole);
-    for (const period of [3, 5, 7]) {
-      const thinned = playable(whole.filter(({ layer }, i) => layer === 0 || i % period !== 0));
-      assert.deepEqual(
-        await decodeAll(ben, thinned),
-        thinned.map((frame) => truth[whole.indexOf(frame)]),
-      );
-    }
+    await assertExactAfterLoss(ben, frames);
   });
 
   await t.test(

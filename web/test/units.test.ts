@@ -6,11 +6,15 @@ import { Layers } from "../src/capture/layers";
 import { CaptureClock } from "../src/capture/read_track";
 import { Overspend } from "../src/capture/video_plan";
 import { VoiceGate } from "../src/capture/voice_gate";
+import { splitLinks } from "../src/chat";
 import { NodeClock } from "../src/node/clock";
 import { codecName } from "../src/play/codec_name";
 import { References } from "../src/play/references";
 import { Timeline } from "../src/play/timeline";
-import { arrange, chooseTiles } from "../src/ui/layout";
+import { readScreenFrame, writeScreenFrame } from "../src/screen/format";
+import { Mixer } from "../src/sound/mixer";
+import { shorten } from "../src/sound/pitch";
+import { arrange, capacity, compose } from "../src/ui/layout";
 
 const range = (count: number) => Array.from({ length: count }, (_, i) => i);
 /** Between 0 and 1, and the same in every run. */
@@ -83,27 +87,34 @@ function speak(timeline: Timeline, count: number, delayOf: (number: number) => n
   return range(count).flatMap((number) => {
     const capturedAt = number * 20;
     now = Math.max(now, capturedAt + delayOf(number));
-    const start = timeline.placeSpeech({ number, capturedAt, durationMs: 20 }, now + 30, now);
-    return start === null ? [] : [{ capturedAt, start, pictureDelay: timeline.pictureDelay(now) }];
+    const durationMs = timeline.wantsShorter(now) ? 14 : 20;
+    const start = timeline.placeSpeech({ number, capturedAt, durationMs }, now + 30, now);
+    return start === null
+      ? []
+      : [{ capturedAt, start, durationMs, pictureDelay: timeline.pictureDelay(now) }];
   });
 }
 
 test("the picture keeps the speech's delay through jitter and a change of route", () => {
   const heard = speak(new Timeline(), 1000, (i) => (i > 300 && i < 500 ? 130 : 40) + 15 * noise(i));
   for (const { capturedAt, start, pictureDelay } of heard) assert.equal(pictureDelay, start - capturedAt);
-  const gaps = heard.slice(1).map(({ start }, i) => start - heard[i]!.start - 20);
+  const gaps = heard.slice(1).map(({ start }, i) => start - heard[i]!.start - heard[i]!.durationMs);
   assert.ok(
     gaps.every((gap) => gap > -1e-6),
     "speech never overlaps itself",
   );
   assert.ok(gaps.filter((gap) => gap > 1e-6).length <= 10, "and seldom has a seam");
-  assert.ok(heard.at(-1)!.pictureDelay < 150, "the delay comes down again");
+  assert.ok(heard.at(-1)!.pictureDelay < 100, "the delay comes down again");
+  assert.equal(heard.length, 1000, "with no packet left out");
 });
 
 test("speech waits for a picture that takes longer", () => {
   const timeline = new Timeline();
   timeline.notePicture(-140, 0);
   assert.equal(speak(timeline, 1, () => 20)[0]!.start, 140);
+  const stalled = new Timeline();
+  stalled.notePicture(-1000, 0);
+  assert.equal(speak(stalled, 1, () => 20)[0]!.start, 150, "but not for long");
 });
 
 test("a humming room sends nothing, and a voice in it is carried through the gaps between words", () => {
@@ -139,15 +150,127 @@ test("H.264 is named by its own parameter set", () => {
   assert.equal(codecName({ codec: "opaque", data }), null);
 });
 
-test("forty tiles fit a laptop's screen, and scroll in two columns on a narrow one", () => {
+test("forty tiles fit a laptop's screen, and stand in two columns on a narrow one", () => {
   const { columns, tileWidth } = arrange(40, 1342, 644);
   assert.ok(columns * tileWidth <= 1342 && (Math.ceil(40 / columns) * tileWidth * 9) / 16 <= 644);
   assert.equal(arrange(40, 374, 644).columns, 2);
 });
 
-test("of sixty cameras, the pinned one and the latest speaker are among the forty shown", () => {
-  const members = range(600).map((i) => ({ id: `${i}`, name: `${i}`, camera: i < 60, microphone: true }));
-  const lastSpokeAt = (id: string) => (id === "59" ? 1 : -Infinity);
-  const shown = chooseTiles(members, { self: "599", pinned: "58", lastSpokeAt }).map(({ id }) => Number(id));
-  assert.deepEqual(shown, [...range(38), 58, 59]);
+const CROWD = range(600).map((i) => ({ id: `${i}`, name: `${i}`, camera: i < 60, microphone: true }));
+const NO_WISHES = { self: "599", pinned: null, spotlight: null, lastSpokeAt: () => -Infinity };
+
+test("of sixty cameras, every one is on some page, and the pinned one and the latest speaker are on all", () => {
+  for (const [room, speaker] of [
+    [capacity(1342, 644), "59"],
+    [capacity(374, 500), "300"],
+  ] as const) {
+    const wishes = {
+      ...NO_WISHES,
+      pinned: "58",
+      lastSpokeAt: (id: string) => (id === speaker ? 1 : -Infinity),
+    };
+    const scenes = range(compose(CROWD, wishes, room, 0).pages).map((page) =>
+      compose(CROWD, wishes, room, page),
+    );
+    for (const { large, small } of scenes) {
+      assert.equal(large?.id, "58");
+      assert.ok(small.length <= room && small.some(({ id }) => id === speaker));
+    }
+    const seen = new Set(scenes.flatMap(({ small }) => small.map(({ id }) => Number(id))));
+    assert.deepEqual(
+      range(60).filter((i) => !seen.has(i)),
+      [58],
+    );
+  }
+});
+
+test("the large place goes to a pin, or else to somebody else's screen, or else to the spotlight", () => {
+  const sharing = (sharer: string) => CROWD.map((person) => ({ ...person, screen: person.id === sharer }));
+  const large = (sharer: string, pinned: string | null) =>
+    compose(sharing(sharer), { ...NO_WISHES, pinned, spotlight: "7" }, 6, 0).large?.id;
+  assert.deepEqual([large("3", "5"), large("3", null), large("599", null)], ["5", "3/screen", "7"]);
+});
+
+test("only web addresses become links, without the punctuation around them", () => {
+  const links = (text: string) => splitLinks(text).flatMap((part) => (part.link ? [part.text] : []));
+  assert.deepEqual(links("See (https://a.org/x_(y)), or http://b.org/?q=1."), [
+    "https://a.org/x_(y)",
+    "http://b.org/?q=1",
+  ]);
+  assert.deepEqual(links("javascript:alert(1) file:///etc/passwd https://a.org\u202egro.b"), [
+    "https://a.org",
+  ]);
+});
+
+test("a camera's frames name their references rightly with a screen's frames between them", () => {
+  const [layers, references] = [new Layers(), new References()];
+  let number = 0;
+  for (const i of range(40)) {
+    for (const _ of range(i % 3)) (layers.interject(), number++);
+    const [key, layer] = [i === 0, [0, 2, 1, 2][i % 4]!];
+    assert.ok(
+      references.admit({
+        stream: 2,
+        number: number++,
+        key,
+        layer,
+        refersBack: layers.refersBack(key, layer),
+      }),
+    );
+  }
+});
+
+const tone = (hertz: number, volume: number, from: number, length: number) =>
+  Float32Array.from({ length }, (_, i) => volume * Math.sin((2 * Math.PI * hertz * (from + i)) / 48_000));
+const steepest = (sound: number[]) => Math.max(...sound.slice(1).map((x, i) => Math.abs(x - sound[i]!)));
+
+/** Mixes packets of 20 ms, of which those that are null are lost. */
+function mix(voices: (Float32Array | null)[][]): number[] {
+  const mixer = new Mixer();
+  voices.forEach((packets, source) =>
+    packets.forEach((samples, i) => samples && mixer.add({ source: `${source}`, start: 960 * i, samples })),
+  );
+  const block = new Float32Array(128);
+  return range(voices[0]!.length * 7.5).flatMap((i) => (mixer.render(block, 128 * i), [...block]));
+}
+
+test("four loud voices neither clip nor crackle, and one quiet voice is left as it is", () => {
+  const voice = (hertz: number, volume: number) => range(20).map((i) => tone(hertz, volume, 960 * i, 960));
+  const loud = mix([110, 170, 230, 310].map((hertz) => voice(hertz, 0.9)));
+  assert.ok(loud.every((x) => Math.abs(x) < 1) && Math.max(...loud) > 0.9);
+  assert.ok(loud.filter((x) => Math.abs(x) > 0.94).length < loud.length / 50, "no peak is cut flat");
+  assert.ok(steepest(loud) < 0.08);
+  assert.deepEqual(
+    mix([voice(200, 0.5)]).slice(960),
+    [...tone(200, 0.5, 960, 19 * 960)].map((x) => x + 0),
+  );
+});
+
+test("a lost packet is filled in, and a shortened one keeps its pitch, both without a click", () => {
+  const packets = range(4).map((i) => tone(173, 0.5, 960 * i, 960));
+  const smooth = 1.5 * steepest([...packets[0]!]);
+  const filled = mix([packets.map((packet, i) => (i === 2 ? null : packet))]);
+  assert.ok(Math.max(...filled.slice(2400, 2880)) > 0.3 && steepest(filled) < smooth);
+  const shorter = shorten(packets[1]!);
+  assert.ok(shorter.length < 960 - 120 && steepest([...packets[0]!, ...shorter, ...packets[2]!]) < smooth);
+});
+
+test("a screen's frame that is cut short, or whose picture claims to be huge, is refused", () => {
+  const webp = (side: number) => {
+    const file = Buffer.alloc(30);
+    file.write("RIFF....WEBPVP8L");
+    file.writeUInt32LE((side - 1) * (1 + 2 ** 14), 21);
+    return file;
+  };
+  const frame = (side: number, column = 1) =>
+    writeScreenFrame({
+      share: 1,
+      width: 200,
+      height: 100,
+      versions: Uint8Array.of(1, 1),
+      patches: [{ sharp: true, column, row: 0, columns: 1, rows: 1, webp: webp(side) }],
+    });
+  assert.equal(readScreenFrame(frame(128))?.patches.length, 1);
+  for (const bad of [frame(16_000), frame(128, 2), frame(128).subarray(0, 11), frame(128).subarray(0, 16)])
+    assert.equal(readScreenFrame(bad), null);
 });

@@ -1,5 +1,6 @@
 import { Signal } from "../signal";
-import { CAMERA, SCREEN } from "./video_plan";
+import { SCREEN_FPS } from "../screen/format";
+import { FPS } from "./video_plan";
 
 export type InputKind = "camera" | "microphone" | "screen";
 
@@ -9,14 +10,14 @@ function open(kind: InputKind, device: string): Promise<MediaStream> {
   switch (kind) {
     case "camera":
       return navigator.mediaDevices.getUserMedia({
-        video: { deviceId, width: 640, height: 360, frameRate: CAMERA.fps },
+        video: { deviceId, width: 640, height: 360, frameRate: FPS },
       });
     case "microphone":
       return navigator.mediaDevices.getUserMedia({
         audio: { deviceId, echoCancellation: true, noiseSuppression: true, autoGainControl: true },
       });
     case "screen":
-      return navigator.mediaDevices.getDisplayMedia({ video: { frameRate: { max: SCREEN.fps } } });
+      return navigator.mediaDevices.getDisplayMedia({ video: { frameRate: { max: SCREEN_FPS } } });
   }
 }
 
@@ -73,7 +74,8 @@ export class Input {
 
   choose(device: string): void {
     this.device = device;
-    void this.turn(true);
+    if (this.wanted) void this.turn(true);
+    else this.changed.raise();
   }
 
   private settle(track: MediaStreamTrack | null, problem: string): void {

@@ -6,6 +6,15 @@ export class Layers {
   private count = 0;
   private newestBase = 0;
   private newestBelowTop = 0;
+  private newestInterjected = 0;
+
+  /** For a frame of a shared screen, which comes between the camera's. It names the last frame of layer 0. */
+  interject(): number {
+    const number = this.count++;
+    const back = number - Math.max(this.newestBase, this.newestInterjected);
+    this.newestInterjected = number;
+    return back;
+  }
 
   /** Call once for each frame, in order. */
   refersBack(key: boolean, layer: number): number {

@@ -1,35 +1,41 @@
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
+import { ScreenSender } from "../screen/sender";
 import { Signal } from "../signal";
 import { Input } from "./input";
+import { Layers } from "./layers";
 import { SpeechSender } from "./speech_sender";
-import { CAMERA, SCREEN } from "./video_plan";
+import { divide, rangeFor } from "./video_plan";
 import { VideoSender } from "./video_sender";
 
 const RETRY_MS = 1000;
 
-/** What this user sends. A member has one video track, so a shared screen takes the camera's place. */
+/** What this user sends. The camera and a shared screen take turns in the member's one video stream. */
 export class OwnMedia {
   readonly changed = new Signal();
   readonly camera = new Input("camera", recall("cameraDevice"));
   readonly microphone = new Input("microphone", recall("microphoneDevice"));
   readonly screen = new Input("screen");
-  picture: MediaStreamTrack | null = null;
   speech: SpeechSender | null = null;
-  /** Null until the node has set one. */
+  sharing: ScreenSender | null = null;
+  /** For the camera and the screen together. Null until the node has set one. */
   targetKbps: number | null = null;
 
   private video: VideoSender | null = null;
+  private readonly layers = new Layers();
   private onAir = false;
-  private announced = { showing: false, audible: false };
+  private announced = { showing: false, audible: false, sharing: false };
   private retry = 0;
 
   constructor(private readonly node: Connection) {
-    this.camera.changed.listen(() => this.followPicture());
-    this.screen.changed.listen(() => this.followPicture());
+    this.camera.changed.listen(() => this.followCamera());
+    this.screen.changed.listen(() => this.followScreen());
     this.microphone.changed.listen(() => this.followMicrophone());
     node.target.listen((kbps) => this.setTarget(kbps));
-    node.keyFrameWanted.listen(() => this.video?.requestKeyFrame());
+    node.keyFrameWanted.listen(() => {
+      this.video?.requestKeyFrame();
+      this.sharing?.repeat();
+    });
     // Another tab or tool holds a track. It may let go at any time.
     node.trackRefused.listen(() => {
       clearTimeout(this.retry);
@@ -41,32 +47,41 @@ export class OwnMedia {
     });
   }
 
-  start(): void {
-    void this.camera.turn(recall("camera") ?? true);
-    void this.microphone.turn(recall("microphone") ?? true);
+  /** After a reload. */
+  resume(): void {
+    this.onAir = true;
+    const [camera, microphone] = [recall("camera"), recall("microphone")];
+    if (camera) void this.camera.turn(true);
+    if (microphone) void this.microphone.turn(true);
   }
 
-  /** Off the air, the devices feed only the preview. */
+  /** Off the air, the devices feed only the preview. Either way, all begin off. */
   setOnAir(onAir: boolean): void {
+    for (const input of [this.camera, this.microphone, this.screen]) void input.turn(false);
     this.onAir = onAir;
-    if (!onAir) void this.screen.turn(false);
+  }
+
+  get shares(): { camera: number; screen: number } {
+    return divide(this.targetKbps ?? 0, this.video !== null, this.sharing !== null);
+  }
+
+  private get showing(): boolean {
+    return this.onAir && (this.video !== null || this.sharing !== null);
+  }
+
+  private followCamera(): void {
+    const { track, wanted, device } = this.camera;
+    this.video?.stop();
+    this.video = track && new VideoSender(track, this.layers, (frame) => this.node.publish(frame));
+    remember("camera", wanted);
+    remember("cameraDevice", device);
     this.announce();
   }
 
-  private get plan() {
-    return this.screen.track ? SCREEN : CAMERA;
-  }
-
-  private followPicture(): void {
-    const picture = this.screen.track ?? this.camera.track;
-    if (picture !== this.picture) {
-      this.picture = picture;
-      this.video?.stop();
-      this.video = picture && new VideoSender(picture, this.plan, (frame) => this.node.publish(frame));
-      this.video?.setTarget(this.targetKbps ?? 0);
-    }
-    remember("camera", this.camera.wanted);
-    remember("cameraDevice", this.camera.device);
+  private followScreen(): void {
+    const { track } = this.screen;
+    this.sharing?.stop();
+    this.sharing = track && new ScreenSender(track, this.layers, (frame) => this.node.publish(frame));
     this.announce();
   }
 
@@ -80,18 +95,20 @@ export class OwnMedia {
   }
 
   private announce(): void {
-    const showing = this.onAir && this.picture !== null;
-    if (!showing) this.setTarget(null);
-    const audible = this.onAir && this.speech !== null;
+    const { showing, node, announced } = this;
+    this.setTarget(this.targetKbps);
+    const [audible, sharing] = [this.onAir && this.speech !== null, showing && this.sharing !== null];
     // A page that has turned nothing on says nothing, since the tracks may be another tab's.
-    if (showing || this.announced.showing) this.node.setCamera(showing ? this.plan.range : null);
-    if (audible || this.announced.audible) this.node.setMicrophone(audible);
-    this.announced = { showing, audible };
+    if (sharing || announced.sharing) void node.act({ do: "screen", on: sharing, only: !this.video });
+    if (showing || announced.showing) node.setCamera(showing ? rangeFor(sharing) : null);
+    if (audible || announced.audible) node.setMicrophone(audible);
+    this.announced = { showing, audible, sharing };
     this.changed.raise();
   }
 
   private setTarget(kbps: number | null): void {
-    this.targetKbps = this.onAir && this.picture ? kbps : null;
-    this.video?.setTarget(this.targetKbps ?? 0);
+    this.targetKbps = this.showing ? kbps : null;
+    this.video?.setTarget(this.shares.camera);
+    this.sharing?.setTarget(this.shares.screen);
   }
 }

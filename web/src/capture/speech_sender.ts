@@ -1,8 +1,10 @@
 import type { OwnFrame } from "../node/model";
-import { bytesOf, readTrack } from "./read_track";
+import { bytesOf, monoSound, readSound } from "./read_track";
 import { levelOf, VoiceGate } from "./voice_gate";
 
 const BITRATE = 32_000; // 80 bytes in each 20 ms packet
+// Opus gives out sound this much later than it takes it in.
+const LOOKAHEAD_MS = 6.5;
 
 /** Encodes a microphone as Opus, and hands on the packets that hold speech. */
 export class SpeechSender {
@@ -20,7 +22,7 @@ export class SpeechSender {
     track: MediaStreamTrack,
     private readonly send: (frame: OwnFrame) => void,
   ) {
-    void readTrack<AudioData>(track, this.stopped.signal, (sound, at) => this.encode(sound, at));
+    void readSound(track, this.stopped.signal, (sound, at) => this.encode(sound, at));
   }
 
   get speaking(): boolean {
@@ -41,15 +43,7 @@ export class SpeechSender {
 
     const { sampleRate, numberOfFrames, timestamp } = sound;
     if (this.encoder?.state !== "configured") this.encoder = this.openEncoder(sampleRate);
-    const format = "f32-planar";
-    const mono = new AudioData({
-      format,
-      sampleRate,
-      numberOfFrames,
-      numberOfChannels: 1,
-      timestamp,
-      data: samples,
-    });
+    const mono = monoSound(samples, sampleRate, timestamp);
     this.newestAt = endAt;
     this.insideEncoderMs += (1000 * numberOfFrames) / sampleRate;
     this.encoder.encode(mono);
@@ -64,7 +58,7 @@ export class SpeechSender {
   }
 
   private emit(chunk: EncodedAudioChunk): void {
-    const capturedAt = this.newestAt - this.insideEncoderMs;
+    const capturedAt = this.newestAt - this.insideEncoderMs - LOOKAHEAD_MS;
     this.insideEncoderMs -= (chunk.duration ?? 0) / 1000;
     if (!this.gate.isOpen(capturedAt)) return;
     const data = bytesOf(chunk);

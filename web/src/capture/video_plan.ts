@@ -1,25 +1,21 @@
 import type { RateRange } from "../node/model";
 
-/** How one kind of picture is best spent on a given rate. */
-export interface VideoPlan {
-  range: RateRange;
-  fps: number;
-  /** The most pixels worth encoding: normally, and when the target is near its floor. */
-  pixels: { full: number; reduced: number };
+export const FPS = 30;
+/** The most pixels of a camera worth encoding: normally, and when the target is near its floor. */
+export const PIXELS = { full: 640 * 360, reduced: 384 * 216 };
+
+const CAMERA: RateRange = { minKbps: 100, maxKbps: 400 };
+const SCREEN: RateRange = { minKbps: 100, maxKbps: 800 };
+// Beside a screen, a face is shown small.
+const CAMERA_SHARE = 0.25;
+
+/** What to ask the node for. A screen and a camera travel in one stream, and share its target. */
+export const rangeFor = (screen: boolean): RateRange => (screen ? SCREEN : CAMERA);
+
+export function divide(kbps: number, camera: boolean, screen: boolean): { camera: number; screen: number } {
+  const forCamera = camera ? Math.min(CAMERA.maxKbps, kbps * (screen ? CAMERA_SHARE : 1)) : 0;
+  return { camera: forCamera, screen: screen ? kbps - forCamera : 0 };
 }
-
-export const CAMERA: VideoPlan = {
-  range: { minKbps: 100, maxKbps: 400 },
-  fps: 30,
-  pixels: { full: 640 * 360, reduced: 384 * 216 },
-};
-
-/** Text needs pixels more than it needs motion. */
-export const SCREEN: VideoPlan = {
-  range: { minKbps: 100, maxKbps: 400 },
-  fps: 8,
-  pixels: { full: 1280 * 720, reduced: 960 * 540 },
-};
 
 /** A change of size costs a key frame, so the way down and the way up lie well apart. */
 export function wantsReduced(isReduced: boolean, targetKbps: number): boolean {

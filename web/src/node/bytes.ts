@@ -58,6 +58,12 @@ function integer(value: number, bytes: number): Uint8Array {
   return new Uint8Array(wide.buffer, 0, bytes);
 }
 
+export function concat(parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
+  const bytes = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  parts.reduce((at, part) => (bytes.set(part, at), at + part.length), 0);
+  return bytes;
+}
+
 /** Writes the same fields. */
 export const write = {
   u8: (value: number | boolean) => integer(Number(value), 1),

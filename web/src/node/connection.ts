@@ -1,14 +1,24 @@
 import { Signal } from "../signal";
 import { NodeClock, readClocks, type Reading } from "./clock";
 import { type Notice, readNotices, request, RequestType } from "./messages";
-import type { Frame, Member, OwnFrame, PeerId, RateRange, Status } from "./model";
+import type {
+  Action,
+  ChatMessage,
+  Frame,
+  MeetingState,
+  Member,
+  OwnFrame,
+  PeerId,
+  RateRange,
+  Status,
+} from "./model";
 
 const RECONNECT_MS = 500;
 const POLL_MS = 500;
 // A node that leaves this many polls unanswered is frozen. Nothing more is queued for it until it answers.
 const MAX_UNANSWERED = 8;
 const MEMBERS_EVERY_MS = 200;
-const REFUSAL_SHOWN_MS = 4000;
+const REFUSAL_SHOWN_MS = 8000;
 const MAX_UNSENT_BYTES = 2_000_000;
 
 const PROBLEMS = {
@@ -30,12 +40,17 @@ export class Connection {
   readonly members = new Signal<Member[]>();
   readonly status = new Signal<Status>();
   readonly invitation = new Signal<string>();
+  readonly attendance = new Signal<string>();
+  readonly meeting = new Signal<MeetingState>();
+  readonly chat = new Signal<ChatMessage[]>();
 
   /** Whether the node's clock is known, and with it whether requests may be sent. */
   connected = false;
   private socket!: WebSocket;
   private clock = new NodeClock();
   private clockAsked: Reading[] = [];
+  /** Told whether their actions were done, in the order asked. */
+  private acting: ((done: boolean) => void)[] = [];
   private membersStale = false;
   private lost = "";
   private refused = { reason: "", at: -Infinity };
@@ -62,6 +77,14 @@ export class Connection {
   setCap = (kbps: number | null) => this.send(request.setCap(kbps));
   setName = (name: string) => this.changeSelf(request.setName(name));
   requestInvitation = () => this.send(request.getInvitation());
+  requestAttendance = () => this.send(request.getAttendance());
+
+  /** Says whether it was done. If not, `refusal` or `problem` has the reason. */
+  act(action: Action): Promise<boolean> {
+    if (!this.connected) return Promise.resolve(false);
+    this.send(request.act(action));
+    return new Promise((answer) => this.acting.push(answer));
+  }
 
   publish(frame: OwnFrame): void {
     if (!this.connected) return;
@@ -94,6 +117,7 @@ export class Connection {
       this.connected = false;
       this.clock = new NodeClock();
       this.clockAsked = [];
+      for (const answer of this.acting.splice(0)) answer(false);
       this.closed.raise();
       void this.waitForNode();
     };
@@ -134,6 +158,14 @@ export class Connection {
         return this.status.raise(notice.status);
       case "invitation":
         return this.invitation.raise(notice.text);
+      case "attendance":
+        return this.attendance.raise(notice.text);
+      case "meeting":
+        return this.meeting.raise(notice.state);
+      case "chat":
+        return this.chat.raise(notice.messages);
+      case "done":
+        return this.acting.shift()?.(true);
       case "refused":
         return this.noteRefusal(notice.request, notice.reason);
     }
@@ -152,6 +184,7 @@ export class Connection {
     this.connected = true;
     this.lost = "";
     this.send(request.getMembers());
+    this.send(request.followMeeting());
     this.opened.raise();
   }
 
@@ -169,6 +202,7 @@ export class Connection {
     // Viewers see a refused frame as a lost one, and ask for a key frame if they need it.
     if (type === RequestType.publish) return;
     this.refused = { reason: `Tidemesh refused: ${reason}`, at: performance.now() };
+    if (type === RequestType.act) this.acting.shift()?.(false);
     if (type === RequestType.setCamera || type === RequestType.setMicrophone) this.trackRefused.raise();
     // Tidemesh was upgraded under this page, and has a newer one to serve.
     if (type === RequestType.hello) location.reload();

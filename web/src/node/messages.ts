@@ -1,24 +1,29 @@
 // The messages of docs/api.md that the page uses.
 
-import { Reader, write } from "./bytes";
-import type { Codec, Frame, Member, OwnFrame, PeerId, RateRange, Status } from "./model";
+import { concat, Reader, write } from "./bytes";
+import type {
+  Action,
+  ChatMessage,
+  Codec,
+  Frame,
+  MeetingState,
+  Member,
+  OwnFrame,
+  PeerId,
+  RateRange,
+  Status,
+} from "./model";
 
 const VERSION = 1;
 const MAX_NAME_BYTES = 64;
 const MAX_CAPTURE_LEAD_MS = 1000;
 const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
 
-export const RequestType = { hello: 1, setCamera: 2, setMicrophone: 3, publish: 4 };
+export const RequestType = { hello: 1, setCamera: 2, setMicrophone: 3, publish: 4, act: 14 };
 
 function message(type: number, ...fields: Uint8Array[]): Uint8Array<ArrayBuffer> {
   const length = fields.reduce((sum, field) => sum + field.length, 1);
-  const bytes = new Uint8Array(4 + length);
-  let at = 0;
-  for (const field of [write.u32(length), write.u8(type), ...fields]) {
-    bytes.set(field, at);
-    at += field.length;
-  }
-  return bytes;
+  return concat([write.u32(length), write.u8(type), ...fields]);
 }
 
 const { u8, u16, u32, time, id, text } = write;
@@ -47,6 +52,9 @@ export const request = {
   getStatus: () => message(10),
   getInvitation: () => message(11),
   getClock: () => message(12),
+  act: (action: Action) => message(RequestType.act, new TextEncoder().encode(JSON.stringify(action))),
+  followMeeting: () => message(15),
+  getAttendance: () => message(16),
 };
 
 /** Times in a notice are still on the node's clock. */
@@ -54,10 +62,12 @@ export type Notice =
   | { type: "refused"; request: number; reason: string }
   | { type: "frame"; frame: Frame }
   | { type: "target"; kbps: number }
-  | { type: "keyFrameWanted" | "membersChanged" }
+  | { type: "keyFrameWanted" | "membersChanged" | "done" }
   | { type: "members"; members: Member[] }
   | { type: "status"; status: Status }
-  | { type: "invitation"; text: string }
+  | { type: "invitation" | "attendance"; text: string }
+  | { type: "meeting"; state: MeetingState }
+  | { type: "chat"; messages: ChatMessage[] }
   | { type: "clock"; now: number };
 
 function readFrame(from: Reader): Frame {
@@ -115,6 +125,14 @@ function readNotice(from: Reader): Notice | null {
       return { type: "invitation", text: from.text() };
     case 12:
       return { type: "clock", now: from.time() };
+    case 13:
+      return { type: "done" };
+    case 14:
+      return { type: "meeting", state: readJson(from) };
+    case 15:
+      return { type: "chat", messages: readJson(from) };
+    case 16:
+      return { type: "attendance", text: from.text() };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;

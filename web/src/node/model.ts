@@ -33,6 +33,66 @@ export interface Member {
   microphone: boolean;
 }
 
+/** What the meeting's shared state says of somebody. Each flag is there only where it is true. */
+export interface Standing {
+  id: PeerId;
+  name: string;
+  chair?: boolean;
+  vouched?: boolean;
+  muted?: boolean;
+  presenter?: boolean;
+  cameraBarred?: boolean;
+  /** A person has joined at this node, which would otherwise only relay. */
+  present?: boolean;
+  screen?: boolean;
+  /** Their video holds a screen and no camera. */
+  screenOnly?: boolean;
+}
+
+export type Person = Member & Standing;
+export type Door = "open" | "waiting_room" | "locked";
+
+export interface MeetingState {
+  title: string;
+  standing: "catching_up" | "admitted" | "waiting" | "locked_out" | "removed";
+  chair: boolean;
+  organiser: boolean;
+  door: Door;
+  allMuted: boolean;
+  spotlight: PeerId | null;
+  places: number | null;
+  people: Standing[];
+  waiting: Standing[];
+  removed: Standing[];
+  hands: PeerId[];
+  line: PeerId[];
+  recording: PeerId[];
+}
+
+export interface ChatMessage {
+  id: string;
+  order: string;
+  from: PeerId;
+  name: string;
+  /** Milliseconds since 1970. */
+  time: number;
+  text: string;
+  vouched?: boolean;
+  state: "received" | "sending" | "delivered" | "sent";
+}
+
+export type Action =
+  | { do: "say" | "title"; text: string }
+  | { do: "hand" | "present"; on: boolean }
+  | { do: "screen"; on: boolean; only: boolean }
+  | { do: "mute" | "unmute" | "lower_hand" | "admit"; all: true }
+  | { do: "mute" | "unmute" | "lower_hand" | "admit" | "remove" | "appoint" | "dismiss"; who: PeerId }
+  | { do: "spotlight"; who?: PeerId }
+  | { do: "camera"; who: PeerId; place: "presenter" | "line" | "barred" }
+  | { do: "places"; count: number }
+  | { do: "door"; door: Door }
+  | { do: "new_link" };
+
 export type StreamState = "connecting" | "playing" | "thinned" | "shed" | "too_far" | "unreachable";
 
 export interface StreamStatus {

@@ -1,5 +1,7 @@
 import type { Connection } from "../node/connection";
 import type { Frame, PeerId } from "../node/model";
+import { isScreen } from "../screen/format";
+import { ScreenPlayer } from "../screen/player";
 import { Signal } from "../signal";
 import { Loudspeaker } from "./loudspeaker";
 import { SpeechPlayer } from "./speech_player";
@@ -11,6 +13,7 @@ export interface SourcePlayer {
   readonly speech: SpeechPlayer;
   /** Null while its tile is not watched. */
   video: VideoPlayer | null;
+  screen: ScreenPlayer | null;
   /** Frames that the node delivered in time, and that this computer was then too slow for. */
   dropped: number;
 }
@@ -47,7 +50,7 @@ export class Players {
     for (const [id, source] of this.sources) {
       if (cameras.includes(id)) continue;
       source.video?.close();
-      source.video = null;
+      source.video = source.screen = null;
     }
   }
 
@@ -55,9 +58,15 @@ export class Players {
     // Without a reading of the node's clock, as after sleep, no frame can be known to be in time.
     if (!this.listening || frame.playBy === -Infinity) return;
     const source = this.sources.get(frame.source) ?? this.add(frame.source);
-    if (frame.track === "video" && !source.video && this.watched.includes(frame.source))
-      source.video = this.openVideo(frame.source, source.timeline);
-    if (source[frame.track]?.take(frame) === false) source.dropped++;
+    if (this.playerFor(frame, source)?.take(frame) === false) source.dropped++;
+  }
+
+  private playerFor(frame: Frame, source: SourcePlayer) {
+    if (frame.track === "speech") return source.speech;
+    if (!this.watched.includes(frame.source)) return null;
+    if (isScreen(frame))
+      return (source.screen ??= new ScreenPlayer(() => this.node.requestKeyFrame(frame.source)));
+    return (source.video ??= this.openVideo(frame.source, source.timeline));
   }
 
   private openVideo(source: PeerId, timeline: Timeline): VideoPlayer {
@@ -74,6 +83,7 @@ export class Players {
       timeline,
       speech: new SpeechPlayer(timeline, this.loudspeaker),
       video: null,
+      screen: null,
       dropped: 0,
     };
     this.sources.set(id, source);

@@ -1,9 +1,11 @@
 import { levelOf } from "../capture/voice_gate";
 import type { Frame } from "../node/model";
-import { type Loudspeaker, SAMPLE_RATE } from "./loudspeaker";
+import { SAMPLE_RATE, shorten } from "../sound/pitch";
+import type { Loudspeaker } from "./loudspeaker";
 import type { Timeline } from "./timeline";
 
 const MAX_DECODE_QUEUE = 25;
+const DECODE_MS = 20;
 const AUDIBLE_DB = -45;
 const SPEAKING_FOR_MS = 700;
 // The loudspeaker's reading of its own clock wobbles. Following every wobble would put seams in the speech.
@@ -53,19 +55,21 @@ export class SpeechPlayer {
   }
 
   private play(sound: AudioData): void {
-    const samples = new Float32Array(sound.numberOfFrames);
+    let samples = new Float32Array(sound.numberOfFrames);
     sound.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
     sound.close();
     const frame = this.decoding.shift();
     const now = performance.now();
     if (levelOf(samples) > AUDIBLE_DB) this.lastSpokeAt = now;
-    if (!frame || this.loudspeaker.blocked) return;
-
     const origin = this.loudspeaker.origin();
+    // What a stalled decoder held up must not set the delay of all that follows.
+    if (!frame || origin === null || now > frame.playBy + DECODE_MS) return;
+
     if (Math.abs(origin - this.origin) > ORIGIN_TOLERANCE_MS) this.origin = origin;
+    if (this.timeline.wantsShorter(now)) samples = shorten(samples);
     const durationMs = (1000 * samples.length) / SAMPLE_RATE;
     const packet = { number: frame.number, capturedAt: frame.capturedAt, durationMs };
     const start = this.timeline.placeSpeech(packet, this.origin + this.loudspeaker.earliest(), now);
-    if (start !== null) this.loudspeaker.play(samples, start - this.origin);
+    if (start !== null) this.loudspeaker.play(frame.source, samples, start - this.origin);
   }
 }

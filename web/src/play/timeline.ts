@@ -2,13 +2,19 @@ import { Lateness } from "./lateness";
 
 // Packets that follow each other are joined without a seam while their capture times agree this well.
 const SAME_BREATH_MS = 60;
-// A change of delay in mid-speech is a click, so small errors wait for a pause.
+// More delay in mid-speech is a gap, so a small want of it waits for a pause.
 const GROW_BEYOND_MS = 25;
-const SHRINK_BEYOND_MS = 60;
+// Too much delay is worked off by leaving out a period of the voice, of 10 ms at most, this often.
+const SHORTEN_BEYOND_MS = 10;
+const SHORTEN_EVERY_MS = 100;
+// So much would take seconds to work off, and whole packets are left out.
+const SKIP_BEYOND_MS = 150;
 // A packet that comes too late for its place buys this much more, so that one seam serves for the next few.
 const HEADROOM_MS = 10;
 // The picture keeps the speech's delay through pauses this long, or it would stutter at every sentence.
 const SPEECH_LEADS_FOR_MS = 8000;
+// On a computer too slow for its video, a conversation matters more than the lips.
+const WAIT_FOR_PICTURE_MS = 100;
 
 export interface Packet {
   number: number;
@@ -25,6 +31,9 @@ export class Timeline {
   private readonly pictures = new Lateness(0.95);
   private readonly packets = new Lateness(0.99);
   private speech = { number: NaN, delay: 0, end: -Infinity };
+  private shortenedAt = -Infinity;
+  /** How much speech has been played, and how much had to be made up because its packet was late or lost. */
+  readonly total = { playedMs: 0, concealedMs: 0 };
 
   /** `earliest` is the soonest that it can be seen. */
   notePicture(capturedAt: number, earliest: number): void {
@@ -32,26 +41,46 @@ export class Timeline {
   }
 
   pictureDelay(now: number): number {
-    return now < this.speech.end + SPEECH_LEADS_FOR_MS ? this.speech.delay : this.pictures.covering(now);
+    return this.speechDelay(now) ?? this.pictures.covering(now);
+  }
+
+  /** From their microphone to this loudspeaker; null if they have not spoken of late. */
+  speechDelay(now: number): number | null {
+    return now < this.speech.end + SPEECH_LEADS_FOR_MS ? this.speech.delay : null;
+  }
+
+  /** Whether to shorten the next packet. A yes is taken to be acted on. */
+  wantsShorter(now: number): boolean {
+    const surplus = now < this.speech.end ? this.speech.delay - this.needed(now) : 0;
+    if (surplus < SHORTEN_BEYOND_MS || now - this.shortenedAt < SHORTEN_EVERY_MS) return false;
+    this.shortenedAt = now;
+    return true;
   }
 
   /** When the packet is to be heard, no sooner than `earliest`; null if it is left out to catch up. */
   placeSpeech({ number, capturedAt, durationMs }: Packet, earliest: number, now: number): number | null {
     this.packets.note(earliest - capturedAt, now);
-    const needed = Math.max(this.packets.covering(now), this.pictures.covering(now));
+    const needed = this.needed(now);
     const last = this.speech;
-    const seamless =
-      number === last.number + 1 && Math.abs(capturedAt + last.delay - last.end) < SAME_BREATH_MS;
+    const unbroken = Math.abs(capturedAt + last.delay - last.end) < SAME_BREATH_MS;
+    const seamless = unbroken && number === last.number + 1;
 
     let start = seamless ? last.end : capturedAt + needed;
     if (start < capturedAt + needed - GROW_BEYOND_MS) start = capturedAt + needed;
     if (start < earliest) start = earliest + HEADROOM_MS;
     start = Math.max(start, last.end);
-    if (start === last.end && start > capturedAt + needed + SHRINK_BEYOND_MS) {
+    if (start === last.end && start > capturedAt + needed + SKIP_BEYOND_MS) {
       this.speech = { ...last, number };
       return null;
     }
+    if (unbroken) this.total.concealedMs += start - last.end;
+    this.total.playedMs += durationMs;
     this.speech = { number, delay: start - capturedAt, end: start + durationMs };
     return start;
+  }
+
+  private needed(now: number): number {
+    const own = this.packets.covering(now);
+    return Math.max(own, Math.min(this.pictures.covering(now), own + WAIT_FOR_PICTURE_MS));
   }
 }

@@ -9,7 +9,6 @@ const MAX_WAITING = 30;
 // From here to the glass. With 25, bench/delay.ts found the sound 15 ms ahead on average.
 const DISPLAY_MS = 38;
 const ASK_AGAIN_MS = 500;
-// A screen full of text can take its sender two seconds to pay for.
 const STALLED_AFTER_MS = 3000;
 
 export type PictureState = "waiting" | "live" | "held" | "stalled" | "unplayable";

@@ -47,7 +47,12 @@ export function setIcon(svg: SVGElement, name: string): void {
 /** Leaves in place whatever can stay, and with it the keyboard's focus. */
 export function setChildren(parent: Element, children: Element[]): void {
   const wanted = new Set(children);
-  for (const child of [...parent.children]) if (!wanted.has(child)) child.remove();
+  for (const child of [...parent.children]) {
+    if (wanted.has(child)) continue;
+    const refuge = child.contains(document.activeElement) && parent.closest<HTMLElement>("[tabindex]");
+    if (refuge) refuge.focus({ preventScroll: true });
+    child.remove();
+  }
   let next = parent.firstElementChild;
   for (const child of children) {
     if (child === next) next = child.nextElementSibling;
@@ -61,26 +66,64 @@ export function showTrack(video: HTMLVideoElement, track: MediaStreamTrack | nul
   if (track && video.paused) video.play().catch(() => {}); // the next redraw tries again
 }
 
-export function setAvatar(avatar: HTMLElement, { id, name }: Member): void {
+export function setAvatar(
+  avatar: HTMLElement,
+  { id, name }: Pick<Member, "id" | "name">,
+  number?: number,
+): void {
   const initials = name.split(/\s+/, 2).map((word) => [...word][0] ?? "");
-  setText(avatar, initials.join("").toUpperCase());
+  setText(avatar, String(number ?? initials.join("").toUpperCase()));
   avatar.style.setProperty("--hue", String(parseInt(id.slice(0, 4), 16) % 360));
   avatar.ariaHidden = "true";
 }
 
-/** Keeps one view for each member that is shown, from one redraw to the next. */
-export class Views<View> {
+export function button(label: string, run: () => void, className = ""): HTMLButtonElement {
+  const made = element("button", className, label);
+  made.type = "button";
+  made.addEventListener("click", run);
+  return made;
+}
+
+/** The mark of a name that a chair has vouched for. No name can imitate it, since it is no character. */
+export function vouchedMark(): HTMLElement {
+  const mark = element("span", "vouched", icon("vouched"));
+  mark.setAttribute("role", "img");
+  mark.title = "A chair has vouched for this name";
+  setAttribute(mark, "aria-label", "vouched for");
+  return mark;
+}
+
+/** Keeps one view for each thing that is shown, from one redraw to the next. */
+export class Views<Thing extends { id: string }, View> {
   all = new Map<string, View>();
 
-  constructor(private readonly make: (member: Member) => View) {}
+  constructor(private readonly make: (thing: Thing) => View) {}
 
   /** Forgets the views of all others. */
-  of(members: Member[]): [Member, View][] {
-    const pairs = members.map((member): [Member, View] => [
-      member,
-      this.all.get(member.id) ?? this.make(member),
-    ]);
-    this.all = new Map(pairs.map(([member, view]) => [member.id, view]));
+  of(things: Thing[]): [Thing, View][] {
+    const pairs = things.map((thing): [Thing, View] => [thing, this.all.get(thing.id) ?? this.make(thing)]);
+    this.all = new Map(pairs.map(([thing, view]) => [thing.id, view]));
     return pairs;
+  }
+}
+
+/** A list in the page, with a row for each thing. */
+export class List<Thing extends { id: string }> {
+  private readonly rows: Views<Thing, { root: Element; update(thing: Thing, place: number): void }>;
+
+  constructor(
+    private readonly parent: Element,
+    make: (thing: Thing) => { root: Element; update(thing: Thing, place: number): void },
+  ) {
+    this.rows = new Views(make);
+  }
+
+  show(things: Thing[]): void {
+    const rows = this.rows.of(things);
+    rows.forEach(([thing, row], place) => row.update(thing, place));
+    setChildren(
+      this.parent,
+      rows.map(([, row]) => row.root),
+    );
   }
 }

@@ -1,22 +1,36 @@
-import type { Meeting } from "../meeting";
-import type { Member } from "../node/model";
-import { byId, setChildren, Views } from "./dom";
-import { arrange, byImportance, chooseTiles, type Standing } from "./layout";
+import { type Meeting, takesPart } from "../meeting";
+import type { Person } from "../node/model";
+import { byId, setChildren, setHidden, Views } from "./dom";
+import {
+  arrange,
+  byLastSpoken,
+  capacity,
+  compose,
+  type Scene,
+  showsFace,
+  type Subject,
+  type Wishes,
+} from "./layout";
+import { Pager } from "./pager";
 import { Tile } from "./tile";
 
-/** The tiles. It watches the cameras of those that can be seen, and no others. */
+/** The tiles. It watches the video of those that can be seen, and no others. */
 export class Grid {
   private readonly grid = byId("grid");
-  private readonly pinned = byId("pinned");
-  private readonly tiles = new Views(({ id }) => new Tile(this.meeting, id));
-  private readonly sight = new IntersectionObserver((entries) => this.noteSight(entries));
-  private observed = new Map<Element, Tile>();
+  private readonly large = byId("large");
+  private readonly tiles = new Views((subject: Subject) => new Tile(this.meeting, subject));
+  private readonly pager: Pager;
+  private box = { width: 0, height: 0 };
   private columns = 1;
   /** The grid is one stop for the Tab key, and this tile is it. */
   private current: Tile | undefined;
 
   constructor(private readonly meeting: Meeting) {
-    new ResizeObserver(() => this.fit()).observe(this.grid);
+    this.pager = new Pager(byId("grid-pager"), "cameras", () => meeting.changed.raise());
+    new ResizeObserver(([entry]) => {
+      this.box = entry!.contentRect;
+      setTimeout(() => meeting.changed.raise());
+    }).observe(this.grid);
     this.grid.addEventListener("keydown", (event) => this.moveFocus(event));
     meeting.players.pictureDue.listen(({ source, picture }) => {
       const tile = this.tiles.all.get(source);
@@ -26,64 +40,59 @@ export class Grid {
   }
 
   update(now: number): void {
-    const { members, status, pinned, players, joined } = this.meeting;
+    const { status, state, pinned, players, joined, keptOut, audioOnly } = this.meeting;
     const lastSpokeAt = (id: string) => players.of(id)?.speech.lastSpokeAt ?? -Infinity;
-    const standing = { self: status?.id, pinned, lastSpokeAt };
-    const shown = joined && status ? chooseTiles(members, standing) : [];
-    for (const [member, tile] of this.tiles.of(shown)) tile.update(member, now);
-    this.place([...this.tiles.all.values()]);
-    this.watch(shown, standing);
+    const wishes = { self: status?.id, pinned, spotlight: state.spotlight, lastSpokeAt };
+    const people = joined && status && !keptOut ? this.candidates() : [];
+    const scene = compose(people, wishes, capacity(this.box.width, this.box.height), this.pager.page);
+    this.pager.update(scene.pages);
+
+    const before = this.tiles.all;
+    for (const [subject, tile] of this.tiles.of(scene.large ? [scene.large, ...scene.small] : scene.small))
+      tile.update(subject, now);
+    for (const [id, tile] of before) if (!this.tiles.all.has(id)) tile.close();
+    this.place(scene);
+    players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes));
   }
 
-  private place(tiles: Tile[]): void {
-    const focused = tiles.find(({ button }) => button === document.activeElement);
-    const pinned = tiles.filter(({ id }) => id === this.meeting.pinned);
-    const others = tiles.filter(({ id }) => id !== this.meeting.pinned);
-    const before = this.grid.childElementCount;
+  /** As this user is to see them: their own camera shows even while it waits for a place. */
+  private candidates(): Person[] {
+    const { meeting } = this;
+    const { own, state, pinned, audioOnly } = meeting;
+    return meeting.people.flatMap((person) => {
+      if (meeting.isSelf(person.id))
+        return {
+          ...person,
+          camera: own.camera.track !== null,
+          screen: own.screen.track !== null,
+          screenOnly: false,
+        };
+      if (!takesPart(person) && person.id !== pinned && person.id !== state.spotlight) return [];
+      return audioOnly ? { ...person, camera: false, screen: false } : person;
+    });
+  }
+
+  private place({ large, small }: Scene): void {
+    const tileOf = ({ id }: Subject) => this.tiles.all.get(id)!;
+    const [main, others] = [large ? [tileOf(large)] : [], small.map(tileOf)];
+    const focused = [...main, ...others].find(({ button }) => button === document.activeElement);
     setChildren(
-      this.pinned,
-      pinned.map(({ root }) => root),
+      this.large,
+      main.map(({ root }) => root),
     );
     setChildren(
       this.grid,
       others.map(({ root }) => root),
     );
-    if (others.length !== before) this.fit();
+    setHidden(byId("strip"), large !== undefined && others.length === 0);
 
-    this.current = others.find((tile) => tile === (focused ?? this.current)) ?? others[0];
-    for (const tile of tiles) tile.button.tabIndex = tile === this.current || tile === pinned[0] ? 0 : -1;
-    focused?.button.focus({ preventScroll: true });
-
-    const observed = new Map(tiles.map((tile) => [tile.root as Element, tile]));
-    for (const [root, tile] of this.observed) {
-      if (observed.has(root)) continue;
-      this.sight.unobserve(root);
-      tile.close();
-    }
-    for (const root of observed.keys()) this.sight.observe(root);
-    this.observed = observed;
-  }
-
-  private fit(): void {
-    const { clientWidth, clientHeight, childElementCount } = this.grid;
-    const { columns, tileWidth } = arrange(childElementCount, clientWidth, clientHeight);
+    const { columns, tileWidth } = arrange(others.length, this.box.width, this.box.height);
     this.columns = columns;
     this.grid.style.setProperty("--tile-width", `${tileWidth}px`);
-  }
-
-  private watch(shown: Member[], standing: Standing): void {
-    const seen = shown.filter(
-      ({ id, camera }) => camera && id !== standing.self && this.tiles.all.get(id)?.visible,
-    );
-    this.meeting.players.watch(document.hidden ? [] : byImportance(seen, standing).map(({ id }) => id));
-  }
-
-  private noteSight(entries: IntersectionObserverEntry[]): void {
-    for (const { target, isIntersecting } of entries) {
-      const tile = this.observed.get(target);
-      if (tile) tile.visible = isIntersecting;
-    }
-    this.meeting.changed.raise();
+    this.current = others.find((tile) => tile === (focused ?? this.current)) ?? others[0];
+    for (const tile of [...main, ...others])
+      tile.button.tabIndex = tile === this.current || tile === main[0] ? 0 : -1;
+    focused?.button.focus({ preventScroll: true });
   }
 
   private moveFocus(event: KeyboardEvent): void {
@@ -98,8 +107,16 @@ export class Grid {
     const step = steps[event.key];
     if (step === undefined) return;
     event.preventDefault();
-    const buttons = [...this.grid.querySelectorAll("button")];
+    const buttons = [...this.grid.querySelectorAll<HTMLButtonElement>(".pin")];
     const to = buttons.indexOf(event.target as HTMLButtonElement) + step;
     buttons[Math.max(0, Math.min(to, buttons.length - 1))]?.focus();
   }
+}
+
+/** Most important first, which is the order in which a short line keeps them. */
+function watched({ large, small }: Scene, wishes: Wishes): string[] {
+  const pictured = [...(large ? [large] : []), ...byLastSpoken(small, wishes)].filter(
+    ({ person, screen }) => person.id !== wishes.self && (screen || showsFace(person)),
+  );
+  return [...new Set(pictured.map(({ person }) => person.id))];
 }

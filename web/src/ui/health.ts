@@ -1,19 +1,47 @@
 import type { Meeting } from "../meeting";
 import type { Member, Status } from "../node/model";
-import { byId, element, setAttribute, setChildren, setText, Views } from "./dom";
-import { count, describeCamera, describeConnection, describeUpload, explainStream, type Tone } from "./words";
+import type { SourcePlayer } from "../play/players";
+import { byId, element, List, setAttribute, setText } from "./dom";
+import {
+  count,
+  describeConnection,
+  describeOwnVideo,
+  describeUpload,
+  explainStream,
+  type Tone,
+} from "./words";
 
 // The share of frames that the meeting promises to deliver is 98%.
 const ACCEPTABLE_MISSES = 0.02;
+
+function describeDelay({ timeline }: SourcePlayer, networkMs: number): string {
+  const now = performance.now();
+  const [speech, picture] = [timeline.speechDelay(now), timeline.pictureDelay(now)];
+  const network = `of which ${Math.round(networkMs)} ms in the network`;
+  if (speech === null) return picture > 0 ? `Camera to screen ${Math.round(picture)} ms, ${network}.` : "";
+  const concealed = (100 * timeline.total.concealedMs) / timeline.total.playedMs;
+  return `Mouth to ear ${Math.round(speech)} ms, ${network}. ${concealed.toFixed(1)}% of the speech was filled in.`;
+}
 
 /** How well one source is coming through. */
 class Reception {
   private readonly name = element("span", "name");
   private readonly figures = element("span", "quiet");
+  private readonly delay = element("p", "quiet");
   private readonly reason = element("p", "quiet");
-  readonly root = element("li", "reception", element("div", "", this.name, this.figures), this.reason);
+  readonly root = element(
+    "li",
+    "reception",
+    element("div", "", this.name, this.figures),
+    this.delay,
+    this.reason,
+  );
 
-  update(member: Member, status: Status, dropped: number): void {
+  constructor(private readonly meeting: Meeting) {}
+
+  update(member: Member): void {
+    const [status, player] = [this.meeting.status!, this.meeting.players.of(member.id)];
+    const dropped = player?.dropped ?? 0;
     const streams = status.streams.filter(({ source }) => source === member.id);
     const played = streams.reduce((sum, { framesPlayed }) => sum + framesPlayed, 0);
     const missed = streams.reduce((sum, { framesMissed }) => sum + framesMissed, 0);
@@ -30,10 +58,9 @@ class Reception {
     setText(this.name, member.name);
     setText(
       this.figures,
-      played + missed > 0
-        ? `${Math.round(delayMs)} ms · missed ${missed} of ${count(played + missed, "frame")}`
-        : "",
+      played + missed > 0 ? `missed ${missed} of ${count(played + missed, "frame")}` : "",
     );
+    setText(this.delay, player ? describeDelay(player, delayMs) : "");
     setText(this.reason, reasons.join(" "));
     setAttribute(this.root, "data-tone", tone);
   }
@@ -42,7 +69,7 @@ class Reception {
 /** How the meeting is going for this user, and why. */
 export class Health {
   private readonly cap = byId<HTMLInputElement>("cap");
-  private readonly receptions = new Views(() => new Reception());
+  private readonly receptions = new List<Member>(byId("health-list"), () => new Reception(this.meeting));
   private shownCapKbps: number | null = null;
 
   constructor(private readonly meeting: Meeting) {
@@ -53,21 +80,14 @@ export class Health {
   }
 
   update(): void {
-    const { status, own, members, players } = this.meeting;
+    const { status, people } = this.meeting;
     if (!status) return;
     setText(byId("health-connection"), describeConnection(status));
-    setText(byId("health-camera"), describeCamera(own.picture !== null, own.targetKbps));
+    setText(byId("health-camera"), describeOwnVideo(this.meeting));
     this.updateUpload(status);
 
-    const sources = members.filter(
-      ({ id, camera, microphone }) => (camera || microphone) && id !== status.id,
-    );
-    const rows = this.receptions.of(sources);
-    for (const [member, row] of rows) row.update(member, status, players.of(member.id)?.dropped ?? 0);
-    setChildren(
-      byId("health-list"),
-      rows.map(([, row]) => row.root),
-    );
+    const sources = people.filter(({ id, camera, microphone }) => (camera || microphone) && id !== status.id);
+    this.receptions.show(sources);
     const deadline = `A frame that takes longer than ${status.deadlineMs} ms to reach you is missed, never played late.`;
     setText(
       byId("health-deadline"),

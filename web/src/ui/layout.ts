@@ -1,10 +1,11 @@
-import type { Member, PeerId } from "../node/model";
+import type { PeerId, Person } from "../node/model";
 
-export const MAX_CAMERAS = 40;
+// Forty cameras, with the user's own tile and the speaker's.
+const MAX_TILES = 42;
 // People without a camera get a tile only while the grid is this small.
 const ROOMY_GRID = 6;
 const GAP_PX = 6;
-// Smaller tiles show no face, so the grid scrolls instead.
+// Smaller tiles show no face, so the grid is cut into pages instead.
 const MIN_TILE_PX = 140;
 
 /** The columns that give `count` 16:9 tiles the most room in a box, and the width of one tile. */
@@ -24,28 +25,83 @@ export function arrange(
   return { columns: Math.max(1, Math.floor((width + GAP_PX) / (tileWidth + GAP_PX))), tileWidth };
 }
 
-export interface Standing {
+/** How many tiles fit in a box. */
+export function capacity(width: number, height: number): number {
+  const fitting = (length: number, tile: number) =>
+    Math.max(1, Math.floor((length + GAP_PX) / (tile + GAP_PX)));
+  return Math.max(
+    2,
+    Math.min(MAX_TILES, fitting(width, MIN_TILE_PX) * fitting(height, (MIN_TILE_PX * 9) / 16)),
+  );
+}
+
+/** What a tile shows: a person, or their screen. */
+export interface Subject {
+  /** The person's own id, or that with a suffix. */
+  id: string;
+  person: Person;
+  screen: boolean;
+}
+
+const faceOf = (person: Person): Subject => ({ id: person.id, person, screen: false });
+const screenOf = (person: Person): Subject => ({ id: `${person.id}/screen`, person, screen: true });
+export const showsFace = ({ camera, screenOnly }: Person): boolean => camera && !screenOnly;
+
+export interface Wishes {
   self: PeerId | undefined;
-  pinned: PeerId | null;
+  pinned: string | null;
+  spotlight: PeerId | null;
   lastSpokeAt(id: PeerId): number;
 }
 
-/** The pinned member first, then those who spoke last. Equals keep their order. */
-export function byImportance(members: Member[], { pinned, lastSpokeAt }: Standing): Member[] {
-  const weight = ({ id }: Member) => (id === pinned ? Infinity : lastSpokeAt(id));
-  return [...members].sort((a, b) => Number(weight(b) > weight(a)) - Number(weight(a) > weight(b)));
+export interface Scene {
+  large: Subject | undefined;
+  small: Subject[];
+  page: number;
+  pages: number;
 }
 
-/** Who gets a tile: cameras first, and otherwise in the order of `members`, so nobody jumps by speaking. */
-export function chooseTiles(members: Member[], standing: Standing): Member[] {
-  const ranked = byImportance(members, standing);
-  const others = ranked.filter(({ id }) => id !== standing.self);
-  const cameras = others.filter(({ camera }) => camera).slice(0, MAX_CAMERAS);
-  const rest = others.filter(({ camera }) => !camera).slice(0, Math.max(0, ROOMY_GRID - 1 - cameras.length));
-  const chosen = new Set([...cameras, ...rest].map(({ id }) => id));
-  const ownTile = (member: Member) =>
-    member.id === standing.self && (member.camera || chosen.size < ROOMY_GRID);
-  return members
-    .filter((member) => chosen.has(member.id) || member.id === standing.pinned || ownTile(member))
-    .sort((a, b) => Number(b.camera) - Number(a.camera));
+/** Those who spoke last come first. Equals keep their order. */
+export function byLastSpoken(subjects: Subject[], { lastSpokeAt }: Wishes): Subject[] {
+  const weight = ({ person }: Subject) => lastSpokeAt(person.id);
+  return [...subjects].sort((a, b) => Number(weight(b) > weight(a)) - Number(weight(a) > weight(b)));
+}
+
+/**
+ * Who is shown where. The large place goes to the user's pin, or else to somebody's screen, or else to the spotlight.
+ * The rest keep the order of `people`, so nobody jumps by speaking; but the last to speak always has a tile.
+ */
+export function compose(people: Person[], wishes: Wishes, room: number, wantedPage: number): Scene {
+  const { self, pinned, spotlight } = wishes;
+  const faces = people.map(faceOf);
+  const screens = people.filter(({ screen }) => screen).map(screenOf);
+  const others = screens.filter(({ person }) => person.id !== self);
+  const large =
+    [...screens, ...faces].find(({ id }) => id === pinned) ??
+    others.find(({ person }) => person.id === spotlight) ??
+    others[0] ??
+    faces.find(({ id }) => id === spotlight);
+
+  const leads = ({ person }: Subject) => person.screen || person.id === spotlight;
+  const shown = ({ person }: Subject) => showsFace(person) || people.length <= ROOMY_GRID;
+  const all = [
+    ...screens,
+    ...faces.filter(leads),
+    ...faces.filter((face) => !leads(face) && shown(face)),
+  ].filter((subject) => subject !== large);
+  const perPage = Math.max(1, room - 1);
+  const pages = all.length <= room ? 1 : Math.ceil(all.length / perPage);
+  const page = Math.min(wantedPage, pages - 1);
+  const small = pages > 1 ? all.slice(page * perPage, (page + 1) * perPage) : all;
+
+  const placed = new Set([large, ...small]);
+  const [speaker] = byLastSpoken(
+    faces.filter((face) => !placed.has(face) && wishes.lastSpokeAt(face.id) > -Infinity),
+    wishes,
+  );
+  if (speaker) small.push(speaker);
+  // A meeting with no cameras shows some of those who are in it.
+  if (!large && all.length === 0)
+    small.push(...faces.filter((face) => face !== speaker).slice(0, ROOMY_GRID - small.length));
+  return { large, small, page, pages };
 }

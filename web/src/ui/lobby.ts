@@ -1,71 +1,84 @@
-import type { Input } from "../capture/input";
-import type { Meeting } from "../meeting";
+import { canCapture } from "../capture/read_track";
+import { type Meeting, takesPart } from "../meeting";
 import { recall } from "../memory";
-import { byId, setText, showTrack } from "./dom";
+import { byId, setHidden, setText, showTrack } from "./dom";
+import { recordingNote } from "./header";
 import { count } from "./words";
 
-const METER_RANGE_DB = 60;
+const OUTSIDE = {
+  waiting: [
+    "Waiting for a chair to let you in",
+    "This page goes on by itself when one does. Until then, nobody sees or hears you.",
+  ],
+  locked_out: [
+    "This meeting is locked",
+    "A chair has closed it to newcomers. This page goes on by itself if it is opened again.",
+  ],
+  removed: [
+    "A chair has removed you",
+    "You can no longer see, hear or speak in this meeting. Only a chair can let you back in.",
+  ],
+} as const;
 
-/** Lets the user choose among the devices of one kind. */
-function offerDevices(select: HTMLSelectElement, input: Input, kind: MediaDeviceKind): void {
-  const list = async () => {
-    // Devices have no names until the user has allowed one.
-    const devices = (await navigator.mediaDevices.enumerateDevices()).filter(
-      (device) => device.kind === kind && device.label,
-    );
-    const inUse = input.track?.getSettings().deviceId ?? input.device;
-    const options = devices.map(
-      ({ label, deviceId }) => new Option(label, deviceId, false, deviceId === inUse),
-    );
-    select.replaceChildren(...(options.length > 0 ? options : [new Option("None available")]));
-    select.disabled = options.length === 0;
-  };
-  select.addEventListener("change", () => input.choose(select.value));
-  navigator.mediaDevices.addEventListener("devicechange", list);
-  input.changed.listen(list);
-  void list();
-}
-
-/** The preview, where the user checks name, camera and microphone before anything is sent. */
+/** Where the user checks name and devices before anything is sent, and where they wait if they are kept out. */
 export class Lobby {
   private readonly name = byId<HTMLInputElement>("name");
+  private readonly check = byId<HTMLButtonElement>("check");
   private named = false;
 
   constructor(private readonly meeting: Meeting) {
-    offerDevices(byId("camera-device"), meeting.own.camera, "videoinput");
-    offerDevices(byId("microphone-device"), meeting.own.microphone, "audioinput");
+    const { camera, microphone } = meeting.own;
     this.name.addEventListener("input", () => (this.named = true));
+    this.check.disabled = !canCapture();
+    this.check.addEventListener("click", () => {
+      const on = !this.checking;
+      void microphone.turn(on);
+      void camera.turn(on && !meeting.audioOnly);
+    });
     byId("join").addEventListener("submit", (event) => {
       event.preventDefault();
       meeting.join(this.name.value.trim());
     });
+    byId("outside-back").addEventListener("click", () => meeting.leave());
+  }
+
+  private get checking(): boolean {
+    return this.meeting.own.camera.wanted || this.meeting.own.microphone.wanted;
   }
 
   update(): void {
-    const { own, members, status, joined } = this.meeting;
+    const { own, status, state, self, joined } = this.meeting;
+    const [title, text] = OUTSIDE[state.standing as keyof typeof OUTSIDE] ?? ["", ""];
+    setText(byId("outside-title"), title);
+    setText(byId("outside-text"), text);
     showTrack(byId("preview"), joined ? null : own.camera.track);
     if (joined) return;
+
     if (!this.named && status) {
       this.named = true;
       this.name.value = recall("name") ?? status.name;
       this.name.select();
-      this.name.focus();
     }
+    this.name.readOnly = self?.vouched ?? false;
+    if (self?.vouched) this.name.value = self.name;
     const starting = own.camera.wanted && !own.camera.problem;
-    setText(
-      byId("preview-note"),
-      own.camera.track ? "" : starting ? "Waiting for your camera…" : "Your camera is off",
-    );
-    byId("level").style.setProperty(
-      "--share",
-      String(Math.max(0, 1 + (own.speech?.level ?? -Infinity) / METER_RANGE_DB)),
-    );
+    const note = starting ? "Waiting for your camera…" : "Your camera is off";
+    setText(byId("preview-note"), own.camera.track ? "" : note);
+    setText(this.check, this.checking ? "Stop the check" : "Check camera and microphone");
+    setText(byId("lobby-title"), state.title || "Ready to join?");
+    setText(byId("lobby-count"), this.whoIsThere());
+    setText(byId("lobby-recording"), recordingNote(this.meeting));
+    setHidden(byId("lobby-recording"), state.recording.length === 0);
+  }
 
-    const others = members.length - 1;
-    const present =
-      others > 0
-        ? `${count(others, "other person is", "other people are")} here.`
-        : "Nobody else is here yet.";
-    setText(byId("lobby-count"), status?.joined ? present : "Looking for the meeting…");
+  private whoIsThere(): string {
+    const { people, status, state } = this.meeting;
+    if (state.standing === "waiting") return "A chair will let you in.";
+    if (this.meeting.keptOut) return `${OUTSIDE[state.standing as keyof typeof OUTSIDE][0]}.`;
+    if (!status?.joined) return "Looking for the meeting…";
+    const others = people.filter((person) => takesPart(person) && person.id !== status.id).length;
+    return others > 0
+      ? `${count(others, "other person is", "other people are")} here.`
+      : "Nobody else is here yet.";
   }
 }

@@ -1,25 +1,56 @@
 import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
-import { byId, element, icon, setChildren } from "./dom";
-import type { Tone } from "./words";
+import { button, byId, element, icon, setChildren } from "./dom";
+import type { Panels } from "./panels";
+import { count, ownVideoTrouble, type Tone } from "./words";
+
+const LEAVE_SHOWN_MS = 20_000;
 
 interface Notice {
   tone: Tone;
   text: string;
+  /** A button, and what it does. */
+  offer?: [string, () => void];
 }
 
-function noticesOf({ node, own, players, joined }: Meeting): Notice[] {
-  const bad = [node.problem];
+function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
+  const { node, own, players, joined, state, self } = meeting;
   const warn = [node.refusal, own.camera.problem, own.microphone.problem, own.screen.problem];
+  const news: Notice[] = [];
   if (!canCapture())
     warn.push(
-      "In this browser you can watch and listen. To be seen and heard, use Chrome, Chromium or Edge.",
+      "In this browser you can watch and listen. To be seen and heard, use a recent Chrome, Edge or Firefox.",
     );
-  if (joined && players.loudspeaker.blocked)
-    warn.push("The browser is holding back the sound. Click or press any key to hear the meeting.");
+  if (joined && !meeting.keptOut) {
+    warn.push(ownVideoTrouble(meeting));
+    if (players.loudspeaker.blocked)
+      warn.push("The browser is holding back the sound. Click or press any key to hear the meeting.");
+    if (self?.muted) warn.push("A chair has muted you. Raise your hand to ask to speak.");
+    else if (!own.microphone.wanted && performance.now() - meeting.unmutedAt < LEAVE_SHOWN_MS)
+      news.push({
+        tone: "good",
+        text: "A chair says that you may speak.",
+        offer: ["Turn my microphone on", () => own.microphone.toggle()],
+      });
+    if (self?.cameraBarred) warn.push("A chair has stopped your camera and screen.");
+    const sharer = meeting.audioOnly && meeting.people.find(({ id, screen }) => screen && id !== self?.id);
+    if (sharer)
+      news.push({
+        tone: "good",
+        text: `${sharer.name} is sharing a screen, and you have chosen audio only.`,
+        offer: ["Show video", () => meeting.setAudioOnly(false)],
+      });
+    if (state.chair && state.waiting.length > 0 && panels.open !== "people")
+      news.push({
+        tone: "good",
+        text: `${count(state.waiting.length, "person is", "people are")} waiting to be let in.`,
+        offer: ["See who", () => panels.toggle("people")],
+      });
+  }
   return [
-    ...bad.map((text): Notice => ({ tone: "bad", text })),
+    { tone: "bad", text: node.problem } as Notice,
     ...warn.map((text): Notice => ({ tone: "warn", text })),
+    ...news,
   ].filter(({ text }) => text);
 }
 
@@ -27,18 +58,27 @@ function noticesOf({ node, own, players, joined }: Meeting): Notice[] {
 export class Notices {
   private shown = new Map<string, HTMLElement>();
 
-  constructor(private readonly meeting: Meeting) {}
+  constructor(
+    private readonly meeting: Meeting,
+    private readonly panels: Panels,
+  ) {}
 
   update(): void {
-    const notices = noticesOf(this.meeting);
+    const notices = noticesOf(this.meeting, this.panels);
     this.shown = new Map(notices.map((notice) => [notice.text, this.shown.get(notice.text) ?? make(notice)]));
     setChildren(byId("notices"), [...this.shown.values()]);
   }
 }
 
-function make({ tone, text }: Notice): HTMLElement {
+function make({ tone, text, offer }: Notice): HTMLElement {
   const dismiss = element("button", "plain", icon("close"));
-  const notice = element("div", "notice", element("p", "", text), dismiss);
+  const notice = element(
+    "div",
+    "notice",
+    element("p", "", text),
+    offer ? button(...offer, "small") : "",
+    dismiss,
+  );
   notice.dataset.tone = tone;
   dismiss.ariaLabel = "Dismiss";
   dismiss.addEventListener("click", () => (notice.hidden = true));

@@ -1,34 +1,36 @@
 import type { Meeting } from "../meeting";
+import { Announcer } from "./announcer";
 import { Controls } from "./controls";
-import { byId, setAttribute, setHidden, setText } from "./dom";
+import { Devices } from "./devices";
+import { byId, setHidden } from "./dom";
 import { Grid } from "./grid";
+import { updateHeader } from "./header";
 import { showInvitations } from "./invitation";
 import { Lobby } from "./lobby";
 import { Notices } from "./notices";
 import { Panels } from "./panels";
-import { count, summarise } from "./words";
 
 // Who is speaking and which picture is held change with time alone. Pictures are painted apart from this.
 const REDRAW_MS = 150;
 
-function updateHeader({ members, status, node }: Meeting, speaking: string[]): void {
-  const cameras = members.filter(({ camera }) => camera).length;
-  setText(byId("headcount"), `${count(members.length, "person", "people")} · ${count(cameras, "camera")}`);
-  setText(byId("speaking"), speaking.length > 0 ? `Speaking: ${speaking.join(", ")}` : "");
-  const { tone, text } = summarise(status, node.connected);
-  setText(byId("summary"), text);
-  setAttribute(byId("summary"), "data-tone", tone);
+/** Shows one of the page's three main parts, and takes the keyboard's focus there. */
+function showPart(shown: "lobby" | "outside" | "meeting"): void {
+  if (!byId(shown).hidden) return;
+  for (const part of ["lobby", "outside", "meeting"]) setHidden(byId(part), part !== shown);
+  byId(shown).querySelector<HTMLElement>("#name, h1[tabindex]")?.focus();
 }
 
 /** Keeps the whole page in step with the meeting. */
 export function showMeeting(meeting: Meeting): void {
   const panels = new Panels(meeting);
   const views = [
-    new Notices(meeting),
+    new Notices(meeting, panels),
     new Lobby(meeting),
+    new Devices(meeting),
+    panels,
     new Controls(meeting, panels),
     new Grid(meeting),
-    panels,
+    new Announcer(meeting),
   ];
   showInvitations(meeting.node);
 
@@ -36,13 +38,8 @@ export function showMeeting(meeting: Meeting): void {
   const redraw = () => {
     const now = performance.now();
     pending = false;
-    setHidden(byId("lobby"), meeting.joined);
-    setHidden(byId("meeting"), !meeting.joined);
-    const speaking = meeting.members.filter(({ id }) => meeting.isSpeaking(id, now));
-    updateHeader(
-      meeting,
-      speaking.map(({ name }) => name),
-    );
+    showPart(!meeting.joined ? "lobby" : meeting.keptOut ? "outside" : "meeting");
+    updateHeader(meeting, now);
     for (const view of views) view.update(now);
   };
   meeting.changed.listen(() => {

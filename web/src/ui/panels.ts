@@ -1,19 +1,25 @@
 import type { Meeting } from "../meeting";
+import { ChairPanel } from "./chair_panel";
+import { ChatPanel } from "./chat_panel";
 import { byId, setHidden } from "./dom";
 import { Health } from "./health";
 import { People } from "./people";
 
-export type PanelName = "people" | "health";
-
-const FIRST_STOP = { people: "#search", health: "#health button" };
+const NAMES = ["people", "chat", "chair", "devices", "health"] as const;
+export type PanelName = (typeof NAMES)[number];
 
 /** The side panel, which shows one view at most. */
 export class Panels {
   open: PanelName | null = null;
-  private readonly views: { people: People; health: Health };
+  private readonly views: Partial<Record<PanelName, { update(): void }>>;
 
   constructor(private readonly meeting: Meeting) {
-    this.views = { people: new People(meeting), health: new Health(meeting) };
+    this.views = {
+      people: new People(meeting),
+      chat: new ChatPanel(meeting),
+      chair: new ChairPanel(meeting),
+      health: new Health(meeting),
+    };
     for (const button of document.querySelectorAll('[data-action="close"]'))
       button.addEventListener("click", () => this.close());
   }
@@ -21,10 +27,9 @@ export class Panels {
   /** The keyboard's focus goes into a panel that opens, and back to its button when it closes. */
   toggle(name: PanelName): void {
     this.open = this.open === name ? null : name;
-    setHidden(byId("people"), this.open !== "people");
-    setHidden(byId("health"), this.open !== "health");
-    const focus = this.open ? FIRST_STOP[name] : `[data-action="${name}"]`;
-    document.querySelector<HTMLElement>(focus)?.focus();
+    for (const each of NAMES) setHidden(byId(each), each !== this.open);
+    const first = byId(name).querySelector<HTMLElement>("#search, #chat-text") ?? byId(name);
+    (this.open ? first : document.querySelector<HTMLElement>(`[data-action="${name}"]`))?.focus();
     this.meeting.changed.raise();
   }
 
@@ -32,7 +37,8 @@ export class Panels {
     if (this.open) this.toggle(this.open);
   }
 
-  update(now: number): void {
-    if (this.open) this.views[this.open].update(now);
+  update(): void {
+    if (this.open === "chair" && !this.meeting.state.chair) this.close();
+    if (this.open) this.views[this.open]?.update();
   }
 }

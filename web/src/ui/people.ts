@@ -1,61 +1,163 @@
-import type { Meeting } from "../meeting";
-import type { Member, PeerId } from "../node/model";
-import { byId, element, icon, setAttribute, setAvatar, setChildren, setHidden, setText, Views } from "./dom";
+import { type Meeting, takesPart } from "../meeting";
+import type { PeerId, Person, Standing } from "../node/model";
+import {
+  button,
+  byId,
+  element,
+  icon,
+  List,
+  setAttribute,
+  setAvatar,
+  setHidden,
+  setText,
+  vouchedMark,
+} from "./dom";
+import { showsFace } from "./layout";
+import { Pager } from "./pager";
+import { PersonMenu } from "./person_menu";
 import { count } from "./words";
+
+const PER_PAGE = 50;
 
 /** So that "jose" finds José. */
 const plain = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
-class Row {
+/** A chair's button in a row, and what it does to that row's person. */
+type Shortcut = [label: string, run: (who: PeerId) => void];
+
+function describe(person: Partial<Person>): string {
+  const words = [
+    person.chair && "Chair",
+    person.presenter && "Presenter",
+    person.screen && "Sharing",
+    person.muted && "Muted by a chair",
+    person.cameraBarred && "Camera stopped",
+    person.camera !== undefined && !takesPart(person as Person) && "Only relaying",
+    !person.vouched && "Name not checked",
+  ];
+  return words.filter(Boolean).join(" · ");
+}
+
+export class PersonRow {
   private readonly avatar = element("div", "avatar");
   private readonly name = element("span", "name");
+  private readonly vouched = vouchedMark();
+  private readonly detail = element("p", "detail");
   private readonly microphone = icon("mic");
   private readonly camera = icon("camera");
-  private readonly pin = element("button", "plain", icon("pin"));
-  readonly root = element("li", "person", this.avatar, this.name, this.microphone, this.camera, this.pin);
-  private shown: Member | null = null;
+  private readonly devices = element("span", "unseen");
+  private readonly shortcuts: HTMLButtonElement[];
+  private readonly more: HTMLButtonElement | null;
+  readonly root = element("li", "person");
 
   constructor(
     private readonly meeting: Meeting,
     id: PeerId,
+    private readonly options: { shortcuts?: Shortcut[]; menu?: PersonMenu; numbered?: boolean },
   ) {
-    this.pin.addEventListener("click", () => meeting.togglePin(id));
+    const { shortcuts = [], menu } = options;
+    this.shortcuts = shortcuts.map(([label, run]) => button(label, () => run(id), "small"));
+    this.more = menu ? button("", () => menu.open(id), "plain") : null;
+    this.more?.append(icon("more"));
+    const words = element(
+      "div",
+      "who",
+      element("p", "named", this.name, this.vouched),
+      this.detail,
+      this.devices,
+    );
+    this.root.append(this.avatar, words, this.microphone, this.camera, ...this.shortcuts, this.more ?? "");
   }
 
-  update(member: Member, now: number): void {
-    setAttribute(this.pin, "aria-pressed", this.meeting.pinned === member.id);
-    this.root.classList.toggle("speaking", this.meeting.isSpeaking(member.id, now));
-    if (member === this.shown) return;
-    this.shown = member;
-    setAvatar(this.avatar, member);
-    setText(this.name, this.meeting.isSelf(member.id) ? `${member.name} (you)` : member.name);
-    setHidden(this.microphone, !member.microphone);
-    setHidden(this.camera, !member.camera);
-    const devices = `camera ${member.camera ? "on" : "off"}, microphone ${member.microphone ? "on" : "off"}`;
-    setAttribute(this.pin, "aria-label", `Pin ${member.name}, ${devices}`);
+  update(person: Standing & Partial<Person>, place: number): void {
+    const { meeting, options } = this;
+    const name = meeting.isSelf(person.id) ? `${person.name} (you)` : person.name;
+    const camera = showsFace(person as Person);
+    setAvatar(this.avatar, person, options.numbered ? place + 1 : undefined);
+    setText(this.name, name);
+    setHidden(this.vouched, !person.vouched);
+    setText(this.detail, describe(person));
+    setHidden(this.microphone, !person.microphone);
+    setHidden(this.camera, !camera);
+    setText(
+      this.devices,
+      [person.microphone && "Microphone on", camera && "Camera on"].filter(Boolean).join(". "),
+    );
+    this.root.classList.toggle("speaking", meeting.isSpeaking(person.id, performance.now()));
+    for (const shortcut of this.shortcuts) {
+      setHidden(shortcut, !meeting.state.chair);
+      setAttribute(shortcut, "aria-label", `${shortcut.textContent}: ${person.name}`);
+    }
+    if (this.more) setAttribute(this.more, "aria-label", `Options for ${person.name}`);
   }
 }
 
-/** The searchable list of everyone in the meeting. */
+/** Who is at the door, whose hand is up, whose camera waits, and everyone: all narrowed by one search. */
 export class People {
   private readonly search = byId<HTMLInputElement>("search");
-  private readonly rows = new Views(({ id }) => new Row(this.meeting, id));
+  private readonly pager: Pager;
+  private readonly lists: Record<"waiting" | "hands" | "line" | "people", List<Standing>>;
 
   constructor(private readonly meeting: Meeting) {
-    this.search.addEventListener("input", () => meeting.changed.raise());
+    const menu = new PersonMenu(meeting);
+    const list = (name: string, options: ConstructorParameters<typeof PersonRow>[2]) =>
+      new List<Standing>(byId(`${name}-list`), ({ id }) => new PersonRow(meeting, id, options));
+    const letSpeak = (who: PeerId) => {
+      if (meeting.person(who)?.muted) meeting.act({ do: "unmute", who });
+      meeting.act({ do: "lower_hand", who });
+    };
+    this.lists = {
+      waiting: list("waiting", {
+        shortcuts: [
+          ["Admit", (who) => meeting.act({ do: "admit", who })],
+          ["Refuse", (who) => meeting.act({ do: "remove", who })],
+        ],
+      }),
+      hands: list("hands", { menu, numbered: true, shortcuts: [["Let speak", letSpeak]] }),
+      line: list("line", {
+        menu,
+        numbered: true,
+        shortcuts: [["Give a place", (who) => meeting.act({ do: "camera", who, place: "presenter" })]],
+      }),
+      people: list("people", { menu }),
+    };
+    this.pager = new Pager(byId("people-pager"), "people", () => {
+      meeting.changed.raise();
+      byId("people-count").scrollIntoView();
+    });
+    this.search.addEventListener("input", () => {
+      this.pager.page = 0;
+      meeting.changed.raise();
+    });
+    byId("admit-all").addEventListener("click", () => meeting.act({ do: "admit", all: true }));
   }
 
-  update(now: number): void {
-    const { members } = this.meeting;
+  update(): void {
+    const { people, state } = this.meeting;
     const query = plain(this.search.value.trim());
-    const found = query ? members.filter(({ name }) => plain(name).includes(query)) : members;
-    const rows = this.rows.of(found);
-    for (const [member, row] of rows) row.update(member, now);
-    setChildren(
-      byId("people-list"),
-      rows.map(([, row]) => row.root),
+    const matches = ({ name }: Standing) => !query || plain(name).includes(query);
+    const known = (ids: PeerId[]) => ids.flatMap((id) => this.meeting.person(id) ?? []);
+    this.showQueue("waiting", "Waiting room", state.chair ? state.waiting.filter(matches) : []);
+    setHidden(byId("admit-all"), query !== "" || state.waiting.length < 2);
+    this.showQueue("hands", "Hands up", query ? [] : known(state.hands));
+    this.showQueue("line", "Waiting for a camera place", query ? [] : known(state.line));
+
+    // Whoever can be heard comes before the silent hundreds, so a chair finds a barking dog at once.
+    const rank = (person: Person) => (person.chair ? 0 : person.microphone ? 1 : takesPart(person) ? 2 : 3);
+    const found = people.filter(matches).sort((a, b) => rank(a) - rank(b));
+    this.pager.update(Math.ceil(found.length / PER_PAGE));
+    this.lists.people.show(found.slice(this.pager.page * PER_PAGE).slice(0, PER_PAGE));
+    const present = people.filter(takesPart).length;
+    const relays = present < people.length ? ` · ${people.length - present} only relaying` : "";
+    setText(
+      byId("people-count"),
+      query ? `${found.length} of ${people.length} found` : count(present, "person", "people") + relays,
     );
-    const everyone = count(members.length, "person", "people");
-    setText(byId("people-count"), query ? `${found.length} of ${everyone}` : everyone);
+  }
+
+  private showQueue(name: "waiting" | "hands" | "line", title: string, people: Standing[]): void {
+    this.lists[name].show(people.slice(0, PER_PAGE));
+    setHidden(byId(name), people.length === 0);
+    setText(byId(`${name}-title`), `${title} · ${people.length}`);
   }
 }

@@ -1,55 +1,83 @@
 import type { Meeting } from "../meeting";
-import type { Member, PeerId } from "../node/model";
-import { element, icon, setAttribute, setAvatar, setHidden, setText, showTrack } from "./dom";
+import {
+  button,
+  element,
+  icon,
+  setAttribute,
+  setAvatar,
+  setChildren,
+  setHidden,
+  setText,
+  showTrack,
+  vouchedMark,
+} from "./dom";
+import { showsFace, type Subject } from "./layout";
 import { makeSurface, mutedVideo, type Surface } from "./surface";
 import { tileNote } from "./words";
 
-/** One member's place in the grid. */
+function fullScreenButton(tile: HTMLElement): HTMLButtonElement {
+  const toggle = () => (document.fullscreenElement ? document.exitFullscreen() : tile.requestFullscreen());
+  const made = button("Full screen", () => void toggle(), "expand");
+  made.prepend(icon("expand"));
+  tile.addEventListener("fullscreenchange", () =>
+    setAttribute(made, "aria-pressed", document.fullscreenElement === tile),
+  );
+  return made;
+}
+
+/** One person's place in the grid, or their screen's. */
 export class Tile {
-  readonly button = element("button", "", icon("pin"));
+  readonly button = element("button", "pin", icon("pin"));
   readonly root = element("div", "tile");
-  /** Whether any of it is scrolled into view. */
-  visible = false;
 
   private readonly avatar = element("div", "avatar");
   private readonly name = element("span");
+  private readonly vouched = vouchedMark();
   private readonly muted = icon("mic-off");
+  private readonly hand = icon("hand");
+  private readonly spotlight = icon("spotlight");
   private readonly note = element("p", "tile-note");
-  /** Null in the user's own tile, which shows the camera itself. */
+  private readonly picture = element("div", "picture");
+  /** For somebody else's camera. */
   private readonly surface: Surface | null;
-  private readonly picture: HTMLElement;
+  /** For the user's own camera or screen, which is shown as it is captured. */
+  private readonly preview: HTMLVideoElement | null;
   private painted = false;
 
   constructor(
     private readonly meeting: Meeting,
-    readonly id: PeerId,
+    { id, person, screen }: Subject,
   ) {
-    this.surface = meeting.isSelf(id) ? null : makeSurface();
-    this.picture = this.surface?.element ?? mutedVideo();
-    this.root.append(
-      this.avatar,
-      this.picture,
-      this.note,
-      element("p", "tile-name", this.muted, this.name),
-      this.button,
-    );
+    this.preview = meeting.isSelf(person.id) ? mutedVideo() : null;
+    this.preview?.classList.toggle("mirrored", !screen);
+    this.surface = this.preview || screen ? null : makeSurface();
+    this.picture.append(this.preview ?? this.surface?.element ?? "");
+    this.picture.ariaHidden = "true";
+    this.hand.classList.add("hand");
+    const label = element("p", "tile-name", this.spotlight, this.hand, this.muted, this.name, this.vouched);
+    this.root.append(this.avatar, this.picture, this.note, label, this.button);
+    this.root.classList.toggle("screen", screen);
+    if (screen && document.fullscreenEnabled) this.root.append(fullScreenButton(this.root));
     this.button.addEventListener("click", () => meeting.togglePin(id));
   }
 
-  update(member: Member, now: number): void {
-    const { meeting, id } = this;
-    const hasPicture = this.surface
-      ? this.updateOther(member, now)
-      : this.updateOwn(this.picture as HTMLVideoElement);
-    const name = meeting.isSelf(id) ? `${member.name} (you)` : member.name;
+  update(subject: Subject, now: number): void {
+    const { meeting } = this;
+    const { person, screen } = subject;
+    const hasPicture = this.preview ? this.updateOwn(this.preview, screen) : this.updateOther(subject, now);
+    const own = screen ? "Your screen" : `${person.name} (you)`;
+    const name = this.preview ? own : screen ? `${person.name}’s screen` : person.name;
     setHidden(this.picture, !hasPicture);
     setHidden(this.avatar, hasPicture);
-    setAvatar(this.avatar, member);
+    setAvatar(this.avatar, person);
     setText(this.name, name);
-    setHidden(this.muted, member.microphone);
+    setHidden(this.vouched, !person.vouched);
+    setHidden(this.muted, screen || person.microphone);
+    setHidden(this.hand, screen || !meeting.state.hands.includes(person.id));
+    setHidden(this.spotlight, screen || meeting.state.spotlight !== person.id);
     setAttribute(this.button, "aria-label", `Pin ${name}`);
-    setAttribute(this.button, "aria-pressed", meeting.pinned === id);
-    this.root.classList.toggle("speaking", meeting.isSpeaking(id, now));
+    setAttribute(this.button, "aria-pressed", meeting.pinned === subject.id);
+    this.root.classList.toggle("speaking", !screen && meeting.isSpeaking(person.id, now));
   }
 
   /** Takes the picture over. It stays until the next, so a tile always holds its last good one. */
@@ -65,18 +93,25 @@ export class Tile {
     this.surface?.close();
   }
 
-  private updateOwn(video: HTMLVideoElement): boolean {
-    const { picture, screen, targetKbps } = this.meeting.own;
-    showTrack(video, picture);
-    video.classList.toggle("mirrored", !screen.track);
-    setText(this.note, targetKbps === 0 ? "Not sent: the meeting has no room" : "");
-    return picture !== null;
+  private updateOwn(video: HTMLVideoElement, screen: boolean): boolean {
+    const { own, state, status } = this.meeting;
+    const { track } = screen ? own.screen : own.camera;
+    showTrack(video, track);
+    const why = state.line.includes(status!.id) ? "waiting for a place" : "the meeting has no room";
+    setText(this.note, track && own.targetKbps === 0 ? `Not sent: ${why}` : "");
+    return track !== null;
   }
 
-  private updateOther({ camera }: Member, now: number): boolean {
-    const picture = this.meeting.players.of(this.id)?.video?.state(now) ?? "waiting";
-    setText(this.note, camera ? tileNote(picture, this.meeting.stream(this.id, "video")?.state) : "");
-    this.painted &&= camera;
-    return this.painted;
+  private updateOther({ person, screen }: Subject, now: number): boolean {
+    const { meeting } = this;
+    const player = meeting.players.of(person.id)?.[screen ? "screen" : "video"];
+    const on = !meeting.audioOnly && (screen ? person.camera : showsFace(person));
+    const state = player?.state(now) ?? "waiting";
+    setText(this.note, on ? tileNote(state, meeting.stream(person.id, "video")?.state) : "");
+    setAttribute(this.root, "data-picture", on ? state : "off");
+    if (!screen) return (this.painted &&= on);
+    const canvas = meeting.players.of(person.id)?.screen?.canvas;
+    setChildren(this.picture, canvas ? [canvas] : []);
+    return on && state !== "waiting";
   }
 }

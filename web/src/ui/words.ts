@@ -1,7 +1,9 @@
 // What the page says about the state of things, in words for someone who is not an engineer.
 
+import type { Meeting } from "../meeting";
 import type { Status, StreamState, StreamStatus } from "../node/model";
 import type { PictureState } from "../play/video_player";
+import type { ScreenState } from "../screen/player";
 
 export type Tone = "good" | "warn" | "bad";
 
@@ -12,14 +14,15 @@ export const rate = (kbps: number): string =>
   kbps < 1000 ? `${Math.round(kbps)} kbit/s` : `${Number((kbps / 1000).toFixed(1))} Mbit/s`;
 
 /** A few words for a tile that is not showing a live picture; none for one that is. */
-export function tileNote(picture: PictureState, stream: StreamState | undefined): string {
-  if (picture === "live") return "";
+export function tileNote(picture: PictureState | ScreenState, stream: StreamState | undefined): string {
+  if (picture === "live" || picture === "sharp" || picture === "blurred") return "";
   if (picture === "unplayable") return "This browser cannot show this video";
   if (stream === "shed") return "Off: not enough bandwidth";
   if (stream === "too_far") return "Too far away for the deadline";
   if (stream === "unreachable") return "Cannot be reached";
   return {
     waiting: "Connecting…",
+    partial: "Some of the screen is still on its way",
     held: "Picture held: a frame was lost",
     stalled: "Picture held: nothing is arriving",
   }[picture];
@@ -53,39 +56,75 @@ export function describeConnection({ joined, links, reach }: Status): string {
     cone: " You are behind a router, which most others can get through.",
     symmetric: " You are behind a strict router, so some people reach you through a relay.",
   }[reach];
-  return `Linked to ${count(links, "other person", "other people")}.${reachable}`;
+  return `Linked to ${count(links, "other computer")}.${reachable}`;
 }
 
-export function describeUpload({ uploadKbps, capKbps, capacityKbps, streamsRelayed }: Status): string {
+/** A node keeps somewhat under its cap, so only a capacity well below it tells of the line. */
+const heldByCap = ({ capKbps, capacityKbps }: Status) => capKbps !== null && capacityKbps > 0.6 * capKbps;
+
+export function describeUpload(status: Status): string {
+  const { uploadKbps, capKbps, capacityKbps, streamsRelayed } = status;
   const cap = capKbps === null ? "with no cap" : `of your ${rate(capKbps)} cap`;
   const relaying =
     streamsRelayed > 0
       ? `That includes ${count(streamsRelayed, "stream")} that you bring in for people near you.`
       : "That includes whatever you pass on for others.";
   const slower =
-    capKbps !== null && capacityKbps < 0.9 * capKbps
-      ? ` Your line seems to carry only ${rate(capacityKbps)}.`
-      : "";
+    capKbps !== null && !heldByCap(status) ? ` Your line seems to carry only ${rate(capacityKbps)}.` : "";
   return `${rate(uploadKbps)} ${cap}. ${relaying}${slower}`;
 }
 
-export function describeCamera(on: boolean, targetKbps: number | null): string {
-  if (!on) return "Your camera is off.";
-  if (targetKbps === null) return "Your video is starting.";
-  if (targetKbps === 0)
-    return "The meeting has no room for your video now. It comes back by itself when there is.";
-  return `Your video goes out at ${rate(targetKbps)}.`;
+// Below this, a page of text takes more than ten seconds to become sharp.
+const SLOW_SCREEN_KBPS = 150;
+
+/** Why the user's camera or screen does not get through as it should; nothing if it does. */
+export function ownVideoTrouble({ own, state, status }: Meeting): string {
+  if (!status || own.targetKbps === null) return "";
+  const what = own.sharing ? "screen" : "camera";
+  const place = state.line.indexOf(status.id);
+  if (place >= 0)
+    return `All ${state.places} camera places are taken. You are number ${place + 1} in the line.`;
+  if (own.sharing?.failed) return "Your screen is not getting through: this browser cannot encode it.";
+  if (!status.joined) return `Your ${what} is not getting through: Tidemesh has not reached the meeting.`;
+
+  // The target is the lower of what this uplink and what the viewers' relays can bear.
+  const why =
+    status.uploadKbps < 0.5 * status.capacityKbps && status.capacityKbps > 1000
+      ? "the meeting is short of upload. Fewer cameras would help"
+      : heldByCap(status)
+        ? `your upload cap of ${rate(status.capKbps!)} leaves too little room. Raise it in Health`
+        : `your line carries only ${rate(status.capacityKbps)} upward`;
+  if (own.targetKbps === 0) return `Your ${what} is not getting through: ${why}.`;
+  const slow = own.sharing && own.shares.screen < SLOW_SCREEN_KBPS;
+  return slow ? `Your screen gets through slowly, so text stays blurred for a while: ${why}.` : "";
 }
 
-export function summarise(status: Status | null, connected: boolean): { tone: Tone; text: string } {
-  if (!connected || !status) return { tone: "bad", text: "Not connected" };
+export function describeOwnVideo(meeting: Meeting): string {
+  const { camera, screen, targetKbps, shares } = meeting.own;
+  if (!camera.track && !screen.track) return "Your camera is off.";
+  if (targetKbps === null) return "Your video is starting.";
+  const sentences = [
+    shares.camera > 0 ? `Your video goes out at ${rate(shares.camera)}.` : "",
+    shares.screen > 0 ? `Your screen goes out at up to ${rate(shares.screen)}.` : "",
+  ];
+  return [...sentences, ownVideoTrouble(meeting)].join(" ").trim();
+}
+
+// Beyond this people talk over each other (ITU-T G.114).
+const AWKWARD_DELAY_MS = 400;
+
+export function summarise(
+  { status, node, people, players }: Meeting,
+  now: number,
+): { tone: Tone; text: string } {
+  if (!node.connected || !status) return { tone: "bad", text: "Not connected" };
   if (!status.joined) return { tone: "warn", text: "Looking for the meeting…" };
   const off = status.streams.filter(({ state }) => ["shed", "too_far", "unreachable"].includes(state));
   const sources = new Set(off.map(({ source }) => source)).size;
   if (sources > 0) return { tone: "warn", text: `${count(sources, "person", "people")} not coming through` };
-  const delays = status.streams
-    .filter(({ state, delayMs }) => state !== "connecting" && delayMs > 0)
-    .map(({ delayMs }) => delayMs);
-  if (delays.length === 0) return { tone: "good", text: "Connected" };
-  return { tone: "good", text: `Live · delay ${Math.ceil(Math.max(...delays))} ms` };
+  const delayMs = Math.max(0, ...people.map(({ id }) => players.of(id)?.timeline.speechDelay(now) ?? 0));
+  if (delayMs === 0) return { tone: "good", text: "Connected" };
+  // In steps, so that it stands still enough to be read.
+  const text = `Mouth to ear ${5 * Math.round(delayMs / 5)} ms`;
+  return { tone: delayMs > AWKWARD_DELAY_MS ? "warn" : "good", text };
 }

@@ -14,6 +14,7 @@ export interface Person {
 
 export const ADA: Person = { name: "Ada", rgb: [200, 60, 40], hertz: 500 };
 export const BEN: Person = { name: "Ben", rgb: [40, 90, 200], hertz: 1200 };
+export const CY: Person = { name: "Cy", rgb: [40, 150, 70], hertz: 800 };
 
 /** What that person's camera sees, as an ffmpeg filter graph. It repeats every four seconds. */
 export function sceneOf({ rgb }: Person): string {
@@ -32,9 +33,14 @@ async function recordDevices(person: Person): Promise<string[]> {
   return [`--use-file-for-fake-video-capture=${video}`, `--use-file-for-fake-audio-capture=${audio}`];
 }
 
+export const onPath = (name: string): string | undefined =>
+  process.env
+    .PATH!.split(delimiter)
+    .map((folder) => join(folder, name))
+    .find(existsSync);
+
 export async function launch(owner: Owner, flags: string[] = []): Promise<Browser> {
-  const onPath = process.env.PATH!.split(delimiter).map((folder) => join(folder, "chromium"));
-  const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
+  const executablePath = process.env.CHROMIUM ?? onPath("chromium");
   const args = ["--use-fake-device-for-media-stream", ...flags];
   const browser = await chromium.launch({ executablePath, args, timeout: PATIENCE_MS });
   owner.after(() => browser.close());
@@ -56,11 +62,22 @@ export async function browserOf(owner: Owner, person: Person, permissions?: stri
   return openTab(await launch(owner, await recordDevices(person)), permissions);
 }
 
-export async function joinAs(page: Page, address: string, name: string): Promise<void> {
+/** Goes through the lobby, with camera and microphone off as everybody does. */
+export async function enter(page: Page, address: string, name: string): Promise<void> {
   await page.goto(address);
-  await page.getByLabel("Your name").fill(name);
-  await page.keyboard.press("Enter");
-  await page.locator(".tile").first().waitFor();
+  const box = page.getByLabel("Your name");
+  // A name that a chair has vouched for is there already, and cannot be changed.
+  await box.waitFor();
+  await box.fill(name, { force: true });
+  await box.press("Enter");
+  await page.locator("#lobby").waitFor({ state: "hidden" });
+}
+
+/** Enters, and turns camera and microphone on. */
+export async function joinAs(page: Page, address: string, name: string): Promise<void> {
+  await enter(page, address, name);
+  await button(page, "Start camera").click();
+  await button(page, "Unmute").click();
 }
 
 export const tileOf = (page: Page, name: string) => page.locator(".tile", { hasText: name });

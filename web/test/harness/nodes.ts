@@ -1,4 +1,5 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -30,9 +31,23 @@ export async function start(owner: Owner, name: string, flags: string[], awaited
   return { child, printed };
 }
 
+export async function freePort(): Promise<number> {
+  const socket = createSocket("udp4").bind(0, "127.0.0.1");
+  await once(socket, "listening");
+  const { port } = socket.address();
+  socket.close();
+  return port;
+}
+
+/** Runs a command against the node with that state folder, and returns what it printed. */
+export async function tidemesh(state: string, ...command: string[]): Promise<string> {
+  return (await execute(program("tidemesh"), [...command, "--state", state])).stdout;
+}
+
 /** One node on loopback, with nothing emulated. */
 export async function startNode(owner: Owner, state: string, ...command: string[]) {
-  const flags = ["--state", state, "--listen", "127.0.0.1:0", "--no-port-mapping", "--log-level", "warn"];
+  const listen = command.includes("--listen") ? [] : ["--listen", "127.0.0.1:0"];
+  const flags = ["--state", state, ...listen, "--no-port-mapping", "--log-level", "warn"];
   const { child, printed } = await start(owner, "tidemesh", [...command, ...flags], /http:\/\//);
   return { child, page: printed };
 }
@@ -59,7 +74,7 @@ interface NodeStatus {
   counters: Record<string, number>;
 }
 
-export async function statusOf({ socket }: DemoNode): Promise<NodeStatus> {
+export async function statusOf({ socket }: Pick<DemoNode, "socket">): Promise<NodeStatus> {
   return JSON.parse((await execute(program("tidemesh"), ["status", "--json", "--socket", socket])).stdout);
 }
 
@@ -67,7 +82,7 @@ export async function statusOf({ socket }: DemoNode): Promise<NodeStatus> {
 export async function startPair(owner: Owner, guestName = "Guest") {
   const [hostState, guestState] = [scratchFolder(), scratchFolder()];
   const host = await startNode(owner, hostState, "host", "--deadline-ms", "2000");
-  const { stdout } = await execute(program("tidemesh"), ["invite", "--state", hostState]);
+  const stdout = await tidemesh(hostState, "invite");
   const guest = await startNode(
     owner,
     guestState,
@@ -76,5 +91,5 @@ export async function startPair(owner: Owner, guestName = "Guest") {
     "--name",
     guestName,
   );
-  return { host, guest, guestState };
+  return { host, guest, hostState, guestState };
 }

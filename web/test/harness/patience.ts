@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 /** Only a bound on waiting for what will never come. No test judges how long anything takes. */
-export const PATIENCE_MS = 120_000;
+export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
 
 /** Asks until the answer is truthy, and returns it. */
 export async function eventually<Value>(

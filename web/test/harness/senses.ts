@@ -15,6 +15,7 @@ declare global {
 export function installEar(): void {
   const connect = AudioNode.prototype.connect as (this: AudioNode, to: AudioNode) => AudioNode;
   AudioNode.prototype.connect = function (this: AudioNode, to: AudioNode) {
+    if (window.ear?.context !== to.context && to instanceof AudioDestinationNode) delete window.ear;
     if (to instanceof AudioDestinationNode)
       connect.call(
         this,
@@ -38,8 +39,8 @@ export function pitch(page: Page): Promise<number> {
 /** The colour of the wall in a tile, and where along it the white square is; null if it shows no picture. */
 export function look(page: Page, name: string): Promise<{ wall: number[]; square: number } | null> {
   return page.evaluate((name) => {
-    const tile = [...document.querySelectorAll(".tile")].find(({ textContent }) =>
-      textContent?.includes(name),
+    const tile = [...document.querySelectorAll(".tile")].find(
+      ({ textContent }) => textContent?.includes(name) && !textContent.includes("’s screen"),
     );
     const picture = tile?.querySelector<HTMLCanvasElement | HTMLVideoElement>("canvas, video");
     if (!picture?.checkVisibility()) return null;
@@ -59,6 +60,16 @@ export async function sees(page: Page, { name, rgb }: Person): Promise<void> {
     if (seen?.wall.every((value, i) => Math.abs(value - rgb[i]!) < 25) && seen.square >= 0)
       places.add(seen.square);
     return places.size >= 10;
+  });
+}
+
+/** Waits until there has been no sound for two seconds of the loudspeaker's own time. */
+export async function hearsNobody(page: Page): Promise<void> {
+  const time = () => page.evaluate(() => window.ear!.context.currentTime);
+  let quietSince = await time();
+  await eventually("nobody is heard", async () => {
+    if ((await pitch(page)) > 0) quietSince = await time();
+    return (await time()) - quietSince > 2;
   });
 }
 

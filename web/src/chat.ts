@@ -1,0 +1,38 @@
+import type { Connection } from "./node/connection";
+import type { ChatMessage } from "./node/model";
+
+export const MAX_MESSAGE_BYTES = 1000;
+const MOST_IN_A_NOTICE = 500;
+
+/** The meeting's messages, in the order that everybody has. */
+export class Chat {
+  messages: ChatMessage[] = [];
+  /** Other people's, since the user last looked. The history that a page starts with is not news. */
+  unread: ChatMessage[] = [];
+  private readonly byId = new Map<string, ChatMessage>();
+  private hasHistory = false;
+
+  constructor(node: Connection) {
+    node.chat.listen((messages) => {
+      for (const message of messages) {
+        if (this.hasHistory && !this.byId.has(message.id) && message.state === "received")
+          this.unread.push(message);
+        this.byId.set(message.id, message);
+      }
+      this.hasHistory ||= messages.length < MOST_IN_A_NOTICE;
+      this.messages = [...this.byId.values()].sort(
+        (a, b) => Number(a.order > b.order) - Number(a.order < b.order),
+      );
+    });
+  }
+}
+
+/** Cuts text into plain parts and web addresses. An address leaves out the punctuation of its sentence. */
+export function splitLinks(text: string): { text: string; link: boolean }[] {
+  // Marks that turn the direction of writing could make an address look like another.
+  const address = /(https?:\/\/(?:[^\s<>"()\p{C}]|\([^\s<>"()\p{C}]*\))+(?<![.,;:!?']))/u;
+  return text
+    .split(address)
+    .map((part, i) => ({ text: part, link: i % 2 === 1 }))
+    .filter((part) => part.text);
+}

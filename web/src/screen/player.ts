@@ -1,0 +1,82 @@
+import type { Frame } from "../node/model";
+import { areaOf, blocksOf, pixelsOf, readScreenFrame, type ScreenFrame } from "./format";
+import { Holdings } from "./holdings";
+
+const MAX_DECODING = 16;
+const ASK_AGAIN_MS = 1000;
+const STALLED_AFTER_MS = 3000;
+// Versions are counted in one byte. This is well short of the time in which one could come round.
+const FORGET_AFTER_MS = 15_000;
+const BLANK = "#212d38";
+
+export type ScreenState = "waiting" | "partial" | "blurred" | "sharp" | "stalled";
+
+/** Paints one member's shared screen. A block whose change was missed is blanked, never left to mislead. */
+export class ScreenPlayer {
+  readonly canvas = document.createElement("canvas");
+  private readonly pen = this.canvas.getContext("2d", { alpha: false })!;
+  private holdings: Holdings | null = null;
+  private sharing = "";
+  private painting = Promise.resolve();
+  private decoding = 0;
+  private paintedAt = -Infinity;
+  private askedAt = -Infinity;
+
+  constructor(private readonly askForAll: () => void) {}
+
+  state(now: number): ScreenState {
+    if (!this.holdings) return "waiting";
+    if (now - this.paintedAt > STALLED_AFTER_MS) return "stalled";
+    return this.holdings.missing > 0 ? "partial" : this.holdings.sharp ? "sharp" : "blurred";
+  }
+
+  /** Returns false if this computer was too slow for the frame. */
+  take({ data, playBy }: Frame): boolean {
+    if (this.decoding >= MAX_DECODING || performance.now() > playBy) return false;
+    const frame = readScreenFrame(data);
+    if (!frame) return true;
+    this.decoding++;
+    const pictures = Promise.all(frame.patches.map(({ webp }) => decode(webp)));
+    this.painting = this.painting.then(async () => {
+      this.paint(frame, await pictures);
+      this.decoding--;
+    });
+    return true;
+  }
+
+  private paint(frame: ScreenFrame, pictures: (ImageBitmap | null)[]): void {
+    const now = performance.now();
+    const sharing = [frame.share, frame.width, frame.height].join();
+    if (!this.holdings || sharing !== this.sharing || now - this.paintedAt > FORGET_AFTER_MS) {
+      this.holdings = new Holdings(blocksOf(frame));
+      Object.assign(this.canvas, { width: frame.width, height: frame.height });
+      this.pen.fillStyle = BLANK;
+      this.pen.fillRect(0, 0, frame.width, frame.height);
+    }
+    [this.sharing, this.paintedAt] = [sharing, now];
+    const { pen, holdings } = this;
+    const outline = (blocks: number[]) => {
+      const path = new Path2D();
+      for (const block of blocks) path.rect(...pixelsOf(frame, areaOf(frame, [block])));
+      return path;
+    };
+    frame.patches.forEach((patch, i) => {
+      const picture = pictures[i];
+      const blocks = picture ? holdings.take(frame, patch) : [];
+      if (picture && blocks.length > 0) {
+        pen.save();
+        pen.clip(outline(blocks));
+        pen.drawImage(picture, ...pixelsOf(frame, patch));
+        pen.restore();
+      }
+      picture?.close();
+    });
+    for (const block of holdings.dropStale(frame)) pen.fill(outline([block]));
+    if (holdings.missing === 0 || now - this.askedAt < ASK_AGAIN_MS) return;
+    this.askedAt = now;
+    this.askForAll();
+  }
+}
+
+const decode = (webp: Uint8Array): Promise<ImageBitmap | null> =>
+  createImageBitmap(new Blob([webp.slice()], { type: "image/webp" })).catch(() => null);

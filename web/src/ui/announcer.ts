@@ -1,0 +1,40 @@
+import type { Meeting } from "../meeting";
+import { byId, element } from "./dom";
+import { recordingNote } from "./header";
+
+// More at once than this would keep a screen reader talking over the meeting.
+const MOST_AT_ONCE = 3;
+
+/** Tells a screen reader what others see at a glance. Each thing is said once, as it becomes true. */
+export class Announcer {
+  private readonly region = byId("announcements");
+  private known = new Set<string>();
+
+  constructor(private readonly meeting: Meeting) {}
+
+  update(): void {
+    const facts = this.meeting.joined ? this.facts().filter(Boolean) : [];
+    const news = facts.filter((fact) => !this.known.has(fact)).slice(0, MOST_AT_ONCE);
+    this.known = new Set(facts);
+    if (news.length > 0) this.region.replaceChildren(...news.map((fact) => element("p", "", fact)));
+  }
+
+  private facts(): string[] {
+    const { meeting } = this;
+    const { state, own, people, chat, self } = meeting;
+    const name = (id: string) => meeting.person(id)?.name ?? "Somebody";
+    return [
+      recordingNote(meeting),
+      self?.muted
+        ? ""
+        : own.microphone.track
+          ? "Your microphone is on."
+          : "Your microphone is off. Press M to speak.",
+      `Your camera is ${own.camera.track ? "on" : "off"}.`,
+      state.spotlight ? `${name(state.spotlight)} is in the spotlight.` : "",
+      ...people.filter(({ screen }) => screen).map((sharer) => `${sharer.name} is sharing a screen.`),
+      ...(state.chair ? state.hands.map((id) => `${name(id)} has raised a hand.`) : []),
+      ...chat.unread.slice(-1).map((message) => `${message.name} wrote: ${message.text}`),
+    ];
+  }
+}

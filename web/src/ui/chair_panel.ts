@@ -1,0 +1,93 @@
+import type { Meeting } from "../meeting";
+import type { Action, Door, Standing } from "../node/model";
+import { confirm } from "./confirm";
+import { byId, element, List, setHidden, setText } from "./dom";
+import { PersonRow } from "./people";
+import { count } from "./words";
+
+/** A box with a Set button. Only a change of the setting itself may overwrite what the user is typing. */
+function setting(id: string, submit: (value: string) => void): (value: string) => void {
+  const input = byId<HTMLInputElement>(id);
+  input.form!.addEventListener("submit", (event) => {
+    event.preventDefault();
+    submit(input.value);
+  });
+  let shown = "";
+  return (value) => {
+    if (value !== shown) input.value = shown = value;
+  };
+}
+
+function download(name: string, csv: string): void {
+  const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
+  Object.assign(element("a"), { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
+/** The orders that concern the whole meeting. Those about one person are in the list of people. */
+export class ChairPanel {
+  private readonly doors = [...document.querySelectorAll<HTMLInputElement>("[name=door]")];
+  private readonly showTitle: (value: string) => void;
+  private readonly showPlaces: (value: string) => void;
+  private readonly removed: List<Standing>;
+  /** The door that the user has just chosen, until the node has had time to say so too. */
+  private chosenDoor: Door | null = null;
+
+  constructor(private readonly meeting: Meeting) {
+    const { node } = meeting;
+    const order = (id: string, action: () => Action) =>
+      byId(id).addEventListener("click", () => meeting.act(action()));
+    order("mute-all", () => ({ do: "mute", all: true }));
+    order("unmute-all", () => ({ do: "unmute", all: true }));
+    order("lower-all", () => ({ do: "lower_hand", all: true }));
+    order("end-spotlight", () => ({ do: "spotlight" }));
+    for (const input of this.doors) {
+      input.addEventListener("change", async () => {
+        this.chosenDoor = input.value as Door;
+        if (!(await node.act({ do: "door", door: this.chosenDoor }))) this.chosenDoor = null;
+      });
+    }
+    node.meeting.listen(() => (this.chosenDoor = null));
+    this.showTitle = setting("meeting-title", (text) => meeting.act({ do: "title", text }));
+    this.showPlaces = setting("places", (value) => meeting.act({ do: "places", count: Number(value) }));
+    this.removed = new List(
+      byId("removed-list"),
+      ({ id }) =>
+        new PersonRow(meeting, id, {
+          shortcuts: [["Let back in", (who) => meeting.act({ do: "admit", who })]],
+        }),
+    );
+
+    byId("new-link").addEventListener("click", async () => {
+      const consequence =
+        "Everybody who has been here can still come back. For anybody else, the old link leads only to the waiting room.";
+      if (
+        (await confirm("Replace the link?", consequence, "Replace")) &&
+        (await node.act({ do: "new_link" }))
+      )
+        node.requestInvitation();
+    });
+    byId("attendance").addEventListener("click", () => node.requestAttendance());
+    node.attendance.listen((csv) => download(`attendance-${new Date().toISOString().slice(0, 10)}.csv`, csv));
+  }
+
+  update(): void {
+    const { state, people } = this.meeting;
+    for (const input of this.doors) input.checked = input.value === (this.chosenDoor ?? state.door);
+    this.showTitle(state.title);
+    this.showPlaces(String(state.places ?? 40));
+    const muted = people.filter((person) => person.muted).length;
+    const some =
+      muted > 0 ? `${count(muted, "person is", "people are")} muted by a chair.` : "Anybody may speak.";
+    setText(
+      byId("floor"),
+      state.allMuted ? "Everybody is muted, but for chairs and those whom you let speak." : some,
+    );
+    const inSpotlight = state.spotlight && this.meeting.person(state.spotlight)?.name;
+    const waiting = state.line.length > 0 ? `, and ${count(state.line.length, "is", "are")} in the line` : "";
+    const cameras = count(people.filter(({ camera }) => camera).length, "camera is", "cameras are");
+    setText(byId("cameras"), `${cameras} on${waiting}. ${inSpotlight || "Nobody"} is in the spotlight.`);
+    this.removed.show(state.removed);
+    setHidden(byId("removed"), state.removed.length === 0);
+  }
+}

@@ -1,0 +1,108 @@
+import { MAX_MESSAGE_BYTES, splitLinks } from "../chat";
+import type { Meeting } from "../meeting";
+import type { ChatMessage } from "../node/model";
+import { byId, element, List, setAttribute, setHidden, setText, vouchedMark } from "./dom";
+
+const SHOWN_AT_FIRST = 200;
+
+const STATES = {
+  received: ["", ""],
+  sending: ["Sending…", "Tidemesh keeps trying, even after a restart."],
+  delivered: ["Delivered", "Everybody here has it, but they are fewer than three."],
+  sent: ["Sent", "At least three others have saved it."],
+} as const;
+
+function when(time: number): string {
+  const today = new Date(time).toDateString() === new Date().toDateString();
+  return new Date(time).toLocaleString(undefined, {
+    timeStyle: "short",
+    dateStyle: today ? undefined : "medium",
+  });
+}
+
+function link(address: string): HTMLAnchorElement {
+  return Object.assign(element("a", "", address), {
+    href: address,
+    target: "_blank",
+    rel: "noopener noreferrer",
+  });
+}
+
+class Entry {
+  private readonly vouched = vouchedMark();
+  private readonly state = element("span", "state");
+  readonly root: HTMLElement;
+
+  constructor({ name, time, text }: ChatMessage) {
+    const head = element(
+      "p",
+      "named",
+      element("b", "name", name),
+      this.vouched,
+      element("time", "", when(time)),
+      this.state,
+    );
+    const body = element(
+      "p",
+      "text",
+      ...splitLinks(text).map((part) => (part.link ? link(part.text) : part.text)),
+    );
+    body.dir = "auto";
+    this.root = element("li", "message", head, body);
+  }
+
+  update({ vouched, state }: ChatMessage): void {
+    setHidden(this.vouched, !vouched);
+    setText(this.state, STATES[state][0]);
+    setAttribute(this.state, "title", STATES[state][1]);
+    setAttribute(this.root, "data-state", state);
+  }
+}
+
+export class ChatPanel {
+  private readonly scroller = byId("chat-log");
+  private readonly text = byId<HTMLTextAreaElement>("chat-text");
+  private readonly list: List<ChatMessage>;
+  private shown = SHOWN_AT_FIRST;
+  private sending = false;
+
+  constructor(private readonly meeting: Meeting) {
+    this.list = new List(byId("chat-list"), (message) => new Entry(message));
+    byId("chat-earlier").addEventListener("click", () => (this.shown += SHOWN_AT_FIRST));
+    this.text.form!.addEventListener("submit", (event) => {
+      event.preventDefault();
+      void this.send();
+    });
+    this.text.addEventListener("keydown", (event) => {
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      event.preventDefault();
+      this.text.form!.requestSubmit();
+    });
+    this.text.addEventListener("input", () => {
+      const excess = new TextEncoder().encode(this.text.value).length - MAX_MESSAGE_BYTES;
+      this.text.setCustomValidity(
+        excess > 0 ? `This is too long for one message, by up to ${excess} letters.` : "",
+      );
+    });
+  }
+
+  update(): void {
+    const { chat } = this.meeting;
+    if (!document.hidden) chat.unread = [];
+    // The log is laid out from its end, so it stays at the newest message unless the user has scrolled.
+    this.list.show(chat.messages.slice(-this.shown));
+    setHidden(byId("chat-earlier"), chat.messages.length <= this.shown);
+    setHidden(byId("chat-empty"), chat.messages.length > 0);
+  }
+
+  /** The words leave the box only once the node has them. */
+  private async send(): Promise<void> {
+    const typed = this.text.value;
+    if (!typed.trim() || this.sending) return;
+    this.sending = true;
+    const done = await this.meeting.node.act({ do: "say", text: typed.trim() });
+    this.sending = false;
+    if (done && this.text.value.startsWith(typed)) this.text.value = this.text.value.slice(typed.length);
+    this.scroller.scrollTop = 0;
+  }
+}

@@ -1,0 +1,65 @@
+import type { Input } from "../capture/input";
+import type { Meeting } from "../meeting";
+import { byId } from "./dom";
+
+const METER_RANGE_DB = 60;
+
+/** Lets the user choose among the devices of one kind. Returns what lists them afresh. */
+function offer(id: string, kind: MediaDeviceKind, inUse: () => string, choose: (device: string) => void) {
+  const select = byId<HTMLSelectElement>(id);
+  select.addEventListener("change", () => choose(select.value));
+  return (all: MediaDeviceInfo[]) => {
+    // Devices have no names until the user has allowed one.
+    const options = all
+      .filter((device) => device.kind === kind && device.label)
+      .map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === inUse()));
+    select.replaceChildren(...(options.length > 0 ? options : [new Option("The default one")]));
+    select.disabled = options.length === 0;
+  };
+}
+
+/** The choice of camera, microphone and speaker. It is in the lobby, and moves to a panel in the meeting. */
+export class Devices {
+  private readonly form = byId("device-choices");
+  private readonly audioOnly = byId<HTMLInputElement>("audio-only");
+
+  constructor(private readonly meeting: Meeting) {
+    const { camera, microphone } = meeting.own;
+    const { loudspeaker } = meeting.players;
+    const offerInput = (input: Input, kind: MediaDeviceKind) =>
+      offer(
+        `${input.kind}-device`,
+        kind,
+        () => input.track?.getSettings().deviceId ?? input.device,
+        (device) => input.choose(device),
+      );
+    const lists = [
+      offerInput(camera, "videoinput"),
+      offerInput(microphone, "audioinput"),
+      offer(
+        "speaker-device",
+        "audiooutput",
+        () => loudspeaker.device,
+        (device) => loudspeaker.choose(device),
+      ),
+    ];
+    const list = async () => {
+      const all = await navigator.mediaDevices.enumerateDevices();
+      for (const each of lists) each(all);
+    };
+    navigator.mediaDevices.addEventListener("devicechange", list);
+    for (const input of [camera, microphone]) input.changed.listen(list);
+    void list();
+    byId("chime").addEventListener("click", () => void loudspeaker.chime());
+    this.audioOnly.addEventListener("change", () => meeting.setAudioOnly(this.audioOnly.checked));
+  }
+
+  update(): void {
+    const { own, joined, audioOnly } = this.meeting;
+    const home = byId(joined ? "devices-in-meeting" : "devices-in-lobby");
+    if (this.form.parentElement !== home) home.append(this.form);
+    this.audioOnly.checked = audioOnly;
+    const share = Math.max(0, 1 + (own.speech?.level ?? -Infinity) / METER_RANGE_DB);
+    byId("level").style.setProperty("--share", String(share));
+  }
+}

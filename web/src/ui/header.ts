@@ -1,0 +1,28 @@
+import { type Meeting, takesPart } from "../meeting";
+import { byId, setAttribute, setHidden, setText } from "./dom";
+import { showsFace } from "./layout";
+import { count, summarise } from "./words";
+
+export function recordingNote(meeting: Meeting): string {
+  const names = meeting.state.recording.map((id) => meeting.person(id)?.name ?? "somebody");
+  return names.length > 0 ? `This meeting is being recorded by ${names.join(" and ")}.` : "";
+}
+
+export function updateHeader(meeting: Meeting, now: number): void {
+  const { people, state } = meeting;
+  const title = state.title || "Tidemesh";
+  setText(byId("title"), title);
+  if (document.title !== title) document.title = title;
+
+  const [present, cameras] = [people.filter(takesPart).length, people.filter(showsFace).length];
+  setText(byId("headcount"), `${count(present, "person", "people")} · ${count(cameras, "camera")}`);
+  const speaking = people.filter(({ id }) => meeting.isSpeaking(id, now)).map(({ name }) => name);
+  setText(byId("speaking"), speaking.length > 0 ? `Speaking: ${speaking.join(", ")}` : "");
+
+  setHidden(byId("recording"), state.recording.length === 0);
+  setAttribute(byId("recording"), "title", recordingNote(meeting));
+  setHidden(byId("locked"), state.door !== "locked");
+  const { tone, text } = summarise(meeting, now);
+  setText(byId("summary"), text);
+  setAttribute(byId("summary"), "data-tone", tone);
+}

@@ -1,0 +1,70 @@
+import type { Meeting } from "../meeting";
+import type { Action, PeerId, Person } from "../node/model";
+import { confirm } from "./confirm";
+import { button, byId, setText } from "./dom";
+
+/** All that the user can do about one person. */
+export class PersonMenu {
+  private readonly dialog = byId<HTMLDialogElement>("person");
+
+  constructor(private readonly meeting: Meeting) {}
+
+  open(id: PeerId): void {
+    const person = this.meeting.person(id);
+    if (!person) return;
+    setText(byId("person-title"), person.name);
+    const name = person.vouched
+      ? "A chair has vouched for this name."
+      : "They chose this name, and nobody has checked it.";
+    setText(byId("person-note"), `${name} Their key begins ${id.slice(0, 8)}.`);
+    const choice = (label: string, run: () => unknown, className = "") =>
+      button(label, () => (this.dialog.close(), run()), className);
+    const choices = [
+      choice(this.meeting.pinned === id ? "Unpin" : "Pin for me", () => this.meeting.togglePin(id)),
+      ...this.orders(person).map(([label, action]) => choice(label, () => this.meeting.act(action))),
+    ];
+    if (this.meeting.state.chair && !this.meeting.isSelf(id))
+      choices.push(choice("Remove from the meeting", () => this.remove(person), "danger"));
+    byId("person-choices").replaceChildren(...choices);
+    this.dialog.showModal();
+    choices[0]!.focus();
+  }
+
+  private orders(person: Person): [string, Action][] {
+    const { chair, organiser, spotlight, hands } = this.meeting.state;
+    if (!chair) return [];
+    const who = person.id;
+    const other = !this.meeting.isSelf(who);
+    const orders: ([string, Action] | false)[] = [
+      person.muted ? ["Allow to speak", { do: "unmute", who }] : other && ["Mute", { do: "mute", who }],
+      hands.includes(who) && ["Lower their hand", { do: "lower_hand", who }],
+      spotlight === who
+        ? ["End the spotlight", { do: "spotlight" }]
+        : ["Spotlight for everybody", { do: "spotlight", who }],
+      person.presenter
+        ? ["End their turn as presenter", { do: "camera", who, place: "line" }]
+        : ["Make a presenter", { do: "camera", who, place: "presenter" }],
+      person.cameraBarred
+        ? ["Allow their camera and screen", { do: "camera", who, place: "line" }]
+        : other && ["Stop their camera and screen", { do: "camera", who, place: "barred" }],
+      !person.vouched && ["Vouch for this name", { do: "admit", who }],
+      organiser &&
+        other &&
+        (person.chair
+          ? ["Dismiss as chair", { do: "dismiss", who }]
+          : ["Make a chair", { do: "appoint", who }]),
+    ];
+    return orders.filter((order) => order !== false);
+  }
+
+  private async remove({ id, name }: Person): Promise<void> {
+    const open = this.meeting.state.door === "open";
+    const more = open
+      ? " They still have the link: to keep them from coming back as somebody else, replace it."
+      : "";
+    if (
+      await confirm(`Remove ${name}?`, `They stop seeing and hearing the meeting at once.${more}`, "Remove")
+    )
+      this.meeting.act({ do: "remove", who: id });
+  }
+}

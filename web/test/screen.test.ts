@@ -1,0 +1,105 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { isScreen, readScreenFrame } from "../src/screen/format";
+import { ADA, BEN, browserOf, button, enter, tileOf } from "./harness/browser";
+import { startPair } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+import { sees } from "./harness/senses";
+import { installSlides, reads } from "./harness/slides";
+import { Tap } from "./harness/tap";
+
+const pass = (message: Buffer) => message;
+
+test("a shared screen", async (t) => {
+  const { host, guest } = await startPair(t);
+  const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
+  const toBen = await Tap.on(ben);
+  await Promise.all([ada, ben].map((page) => page.addInitScript(installSlides)));
+  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  const turnTo = (slide: number) => ada.evaluate((slide) => window.turnTo(slide), slide);
+  const setCap = async (mbps: string) => {
+    await ada.getByLabel("Upload cap").fill(mbps);
+    await ada.keyboard.press("Enter");
+  };
+  await ada.keyboard.press("h");
+
+  await t.test(
+    "full of small print gets through a cap of 3 Mbit/s in small frames, beside the camera",
+    async () => {
+      let largest = 0;
+      toBen.toPage = (message, notice) => {
+        if (notice?.type === "frame" && isScreen(notice.frame))
+          largest = Math.max(largest, notice.frame.data.length);
+        return message;
+      };
+      await setCap("3");
+      await button(ada, "Share screen").click();
+      await reads(ben, 1);
+      await ben.getByText("2 people · 0 cameras").waitFor();
+      await button(ada, "Start camera").click();
+      await turnTo(0);
+      await reads(ben, 0);
+      await sees(ben, ADA);
+      assert.ok(largest > 0 && largest < 8000, `${largest} bytes`);
+    },
+  );
+
+  await t.test("never keeps a part of the last slide when a change is lost", async () => {
+    await turnTo(1);
+    await reads(ben, 1);
+    // The figures in the middle change from slide to slide. All that would replace one block of them is lost.
+    const [column, row] = [3, 2];
+    toBen.toPage = (message, notice) => {
+      const frame =
+        notice?.type === "frame" && isScreen(notice.frame) ? readScreenFrame(notice.frame.data) : null;
+      return frame?.patches.some((patch) => !patch.sharp || (patch.column === column && patch.row === row))
+        ? null
+        : message;
+    };
+    await turnTo(2);
+    const colour = () =>
+      ben
+        .locator("#large canvas")
+        .evaluate(
+          (canvas: HTMLCanvasElement, [x, y]) =>
+            [...canvas.getContext("2d")!.getImageData(x!, y!, 1, 1).data].join(),
+          [column * 128 + 5, row * 128 + 5],
+        );
+    await eventually("the block is blank", async () => (await colour()) === "33,45,56,255");
+    await ben.getByText("Some of the screen is still on its way").waitFor();
+    toBen.toPage = pass;
+    await reads(ben, 2);
+  });
+
+  await t.test("that stands still reaches a latecomer, who can give it the whole display", async () => {
+    await ben.reload();
+    await reads(ben, 2);
+    await button(ben, "Full screen").click();
+    await ben.locator(".screen:fullscreen").waitFor();
+    await button(ben, "Full screen").click();
+  });
+
+  await t.test("is not fetched for audio only, and the user is told what they miss", async () => {
+    await button(ben, "Devices").click();
+    await ben.getByLabel("Audio only").check();
+    await eventually("nothing is watched", () => toBen.requestsOfType(5).at(-1)?.length === 2);
+    await ben.getByText("Ada is sharing a screen, and you have chosen audio only.").waitFor();
+    await button(ben, "Show video").click();
+    await reads(ben, 2);
+  });
+
+  await t.test("that cannot get through tells its sharer why, and comes back when it can", async () => {
+    await setCap("0.1");
+    await ada
+      .locator("#notices")
+      .getByText("Your screen is not getting through: your upload cap of 100 kbit/s")
+      .waitFor();
+    await turnTo(3);
+    await setCap("");
+    await reads(ben, 3);
+    await ada.locator("#notices").getByText("Your screen").waitFor({ state: "detached" });
+    await button(ada, "Stop sharing").click();
+    await tileOf(ben, "Ada’s screen").waitFor({ state: "detached" });
+    await sees(ben, ADA);
+  });
+});
