@@ -16,7 +16,7 @@ Two more faults had the same root.
    on their way: the source's uplink or the viewer's downlink. Each end that has not been shown idle costs N/2, but a link never costs more than the bound that its timings prove with no assumption.
 2. **Relays.** A relay's queue is on the way there of one link and on the way back of the next, so it cancels. Only its movement is charged.
 3. **The evidence** (`mesh/floor_history`). A queue stands only while a sender keeps it up, and that sender's window moves. A link shows both of its ends idle when its least round trip has been
-   level, at its lowest ever, for five periods of 1.6 s, and most round trips lie near it. One direction alone takes ten periods, since a slow rise looks like drift.
+   level, at its lowest ever, for five periods of 1.6 s, and most round trips lie near it. A direction that loses 4% more than the other is a full buffer, however level. One direction alone takes ten periods, since a slow rise looks like drift.
 4. **Afterwards** the links see any new queue for themselves. If they are all lost, the node is charged for as much as its nearest peer has moved away. That replaces the special case for a source that had lost every link.
 
 The charge travels beside the offset, as `queue_doubt`. It does not shift the offset, so frames' ages and the choice of routes are as they were. Repair does plan for it.
@@ -40,13 +40,28 @@ Cubic moves at least 26 packets in that time, which is 3 ms at 100 Mbit/s. These
 | and most delays near it, and the eldest links agree | 6 of 200 | -67 ms |
 | and at its lowest ever, with the jitter of the quietest link | 1 of 300 | -2 ms |
 | relays cancel, even towards a colleague | 7 of 400 | -73 ms |
-| **the rule above** | 0 of 400 | |
+| relays cancel only if the stream crosses their line twice | 0 of 400 | |
+| **a floor may move by 0.6 ms, for 0.3, beyond the jitter's share** | **3 of 300**, none played late | -17 ms |
 
 - **I wanted 2 s,** because promise 3 begins 3 s after a start. But Cubic's plateau is real: at 98 Mbit/s a queue of 220 ms kept within 1 ms for 4.5 s.
 - **A quick sawtooth has a level floor,** since it dips to the same place in every period. And to a link that is timed twice a second it looks like jitter.
 - **Charging every relay in full** took 49 ms off a four-hop path in a meeting's first seconds, and froze a picture for a second.
 
+## What it costs
+| | pairs served | on time | p99, ms | upload per useful byte |
+| --- | --- | --- | --- | --- |
+| `daily-call`, seed 1 | 100% | 99.990% | 113 | 1.187 |
+| `slow-tail`, five seeds, before | 99.82% | 99.907% | 117 | 1.273 |
+| `slow-tail`, seed 1 | 99.76% | 99.899% | 119 | 1.298 |
+
+Both hold every promise. Their nodes are mostly shown idle before scoring begins. Small meetings of restarts pay more: of 200 from `chaos --clocks`, 32 broke promise 3 or 4 where 19 had,
+`on_time` fell from 0.961 to 0.910, and pairs served from 0.454 to 0.352. All of these were measured before the last two changes: the loss rule and the wider tolerance.
+
 ## What is left
+- **The last row is not zero.** All three had 5 ms of jitter, under which a floor may move by 3 ms and pass as level. A tolerance of 5/3 of the mean change was no better (3 of 300), and broke promise 3 in a shortage.
+- **One of 42 runs on kernel networks played 29 frames late,** by up to 42 ms: `office-capped`, one source, after 50 s behind a full downlink. The simulator did not repeat it in 32 seeds.
+  My guess is that a new link was vouched for behind that queue. Charging such links the rise in the nearest round trip gave no late frame in three more runs, which proves little,
+  and broke promise 3 in one test of a shortage. It is left out, and **the fault is open.**
 - Two people more than about 130 ms apart, round trip, with nobody near either, see nothing for their first 8 s. A node that remembered its idle round trip for each network could skip the wait.
 - A link behind a queue in either direction is seldom vouched for, and then stays at its proven bound. A viewer who uploads all through a call thus loses the whole queue, where half would do.
 - The lab's rival designs do not charge the doubt.
