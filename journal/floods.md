@@ -48,6 +48,8 @@ In call-200, with one office member turned `crowd` at 20 s of 32, three seeds se
 **The third broke promise 3:** 47 pairs played about 96%, from 3 s after the attack began. Those that the judge lists all watch one camera. With a crash in place of the cheat that seed holds. The cause is not known:
 the cheat may still be that camera's gateway, on the line that it has filled.
 
+With signed frames, `forgers.toml` exits 0 on seeds 1, 2 and 3, and serves 100%, 99.99% and 99.95% of pairs.
+
 Honest meetings, in the tests' network of 8 regions, with signature checks skipped. The time is from the last start until all know all.
 
 | members | before | after | sent by each, before and after |
