@@ -6,6 +6,9 @@ namespace tidemesh::meeting {
 
 using Verb = Action::Verb;
 
+// No clock is this wrong. A chair who went beyond it wanted orders that nobody could overrule.
+constexpr Stamp kWildStamp = kLatestStamp / 2;
+
 bool Author::Limit::take(Instant now) {
   if (!allowance.has(now)) return false;
   allowance.spend(now, spacing, (burst - 1) * spacing);
@@ -68,9 +71,8 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   if (for_organiser) {
     const Appointment appointment = std::get<Appointment>(orders->front());
     if (!appointment.chair) adopt_orders_of(at, appointment.who);
-    // Later than its last one, but not as late as a chair with a wild clock may have gone.
     const Entry* earlier = log_.find({kTopic<Appointment>, appointment.who});
-    stamp = std::max(std::min(stamp, at.today + kDay), earlier ? earlier->stamp + 1 : 0);
+    stamp = std::max(std::min(stamp, kWildStamp), earlier ? earlier->stamp + 1 : 0);
     write_as(Identity{*organiser_key_}, at, stamp, appointment);
   } else {
     for (Body& order : *orders) write_as(identity_, at, stamp, std::move(order));
@@ -86,7 +88,7 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
 void Author::adopt_orders_of(Moment at, const PeerId& chair) {
   std::vector<Entry> orders;
   for (const auto& [id, order] : log_.by_id(Section::orders)) {
-    if (order->author == chair && order->stamp < at.today + kDay) orders.push_back(*order);
+    if (order->author == chair && order->stamp < kWildStamp) orders.push_back(*order);
   }
   const Identity organiser{*organiser_key_};
   for (Entry& order : orders) write_as(organiser, at, order.stamp + 1, std::move(order.body));
@@ -97,7 +99,7 @@ void Author::keep_removals(Moment at, const std::vector<Entry>& voided) {
   for (const Entry& order : voided) {
     if (!order.as<Removal>()) continue;
     const Stamp since = log_.find<Appointment>(identity_.id())->since;
-    write_as(identity_, at, std::max(std::min(order.stamp, at.today), since + 1), order.body);
+    write_as(identity_, at, std::max(std::min(order.stamp, kWildStamp), since + 1), order.body);
   }
 }
 

@@ -94,6 +94,8 @@ Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body 
   return entry;
 }
 
+bool Entry::is_in_range() const { return stamp <= kLatestStamp && in_range(body); }
+
 bool Entry::is_authentic(const Key& meeting) const {
   const Ticket* ticket = as<Ticket>();
   return is_signed_by(author, signed_part(*this, meeting), signature) &&
@@ -105,7 +107,7 @@ void Entry::write(Writer& out) const { Packer{out}(author, stamp, body, signatur
 Entry Entry::read(Reader& in) {
   Entry entry;
   Unpacker{in}(entry.author, entry.stamp, entry.body, entry.signature);
-  if (entry.stamp > kLatestStamp || !in_range(entry.body)) in.reject();
+  if (!entry.is_in_range()) in.reject();
   entry.id = id_of(entry);
   return entry;
 }

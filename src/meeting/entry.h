@@ -158,6 +158,7 @@ struct Entry {
 
   // `meeting` keeps an entry from being carried to another meeting.
   static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body);
+  bool is_in_range() const;
   bool is_authentic(const Key& meeting) const;
 
   void write(Writer& out) const;

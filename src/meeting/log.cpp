@@ -100,7 +100,11 @@ Stamp Log::next_stamp(Section section, Date today) const {
   if (section == Section::orders) return std::max(today, newest_order() + 1);
   const auto& ages = shelf(section).by_age;
   const auto beyond = ages.lower_bound({std::max(today, newest_order()) + kFurthestFollowed, 0});
-  return beyond == ages.begin() ? today : std::max(today, std::prev(beyond)->first + 1);
+  return std::max({today, followed_, beyond == ages.begin() ? 0 : std::prev(beyond)->first + 1});
+}
+
+void Log::follow_clock(Stamp theirs, Date today) {
+  if (theirs < today + kFurthestFollowed) followed_ = std::max(followed_, theirs);
 }
 
 std::optional<PeerId> Log::organiser() const {

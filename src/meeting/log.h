@@ -45,6 +45,8 @@ class Log {
   uint64_t hash(Section section) const { return shelf(section).hash; }
   // Later than all in that section, unless they come from a clock that is far ahead.
   Stamp next_stamp(Section section, Date today) const;
+  // For another member's next stamp.
+  void follow_clock(Stamp theirs, Date today);
   // Goes up with every change.
   uint64_t version() const { return version_; }
 
@@ -79,6 +81,7 @@ class Log {
   std::map<Subject, Held> entries_;
   std::array<Shelf, kSections> shelves_;
   std::map<uint64_t, const Entry*> unsaved_;  // by version
+  Stamp followed_ = 0;
   uint64_t version_ = 0;
   uint64_t saved_through_ = 0;
 };

@@ -120,7 +120,7 @@ void Meeting::handle_timeout(Instant now) {
                           ? kTick
                           : kTickWhileCatchingUp);
     const Author::Moment at = moment(now);
-    replicator_.tick(now, own_standing_ == Standing::admitted);
+    replicator_.tick(now, at.today, own_standing_ == Standing::admitted);
     custody_.tick(now);
     // A guest who finds nobody has not attended.
     author_.restate(

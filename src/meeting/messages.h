@@ -18,6 +18,7 @@ struct Fetched {
 // Opens a comparison.
 struct Summary {
   std::array<uint64_t, kSections> hashes{};
+  Stamp clock = 0;           // so that a newcomer whose own is slow does not jump the line for a camera
   bool caught_up = false;    // if not, it is answered with the receiver's
   bool with_visits = false;  // which are in no hurry, and are compared less often
   bool is_answer = false;

@@ -27,31 +27,35 @@ bool same_but_for_case(std::string_view a, std::string_view b) {
   return std::ranges::equal(a, b, [](uint8_t x, uint8_t y) { return std::tolower(x) == std::tolower(y); });
 }
 
-// Those who are here now, and then those who only have been.
-std::array<std::vector<Named>, 2> everybody_known(const Situation& at) {
-  std::array<std::vector<Named>, 2> known;
+std::vector<Named> those_here(const Situation& at) {
+  std::vector<Named> people;
   for (const Present* group : {&at.present, &at.outside}) {
     for (const Member* member : *group) {
       const Certificate* certificate = certificate_of(at.log, member->id, at.today);
-      known[0].push_back({member->id, certificate ? certificate->name : member->name});
+      people.push_back({member->id, certificate ? certificate->name : member->name});
     }
   }
+  return people;
+}
+
+std::vector<Named> those_who_have_been(const Situation& at) {
+  std::vector<Named> people;
   for (const Entry& entry : at.log.all<Certificate>()) {
-    if (const Removal* removal = entry.as<Removal>()) known[1].push_back({removal->who, removal->name});
+    if (const Removal* removal = entry.as<Removal>()) people.push_back({removal->who, removal->name});
   }
   for (const Attendee& attendee : attendance(at.log, at.present, at.today))
-    known[1].push_back({attendee.id, attendee.name});
-  return known;
+    people.push_back({attendee.id, attendee.name});
+  return people;
 }
 
 Result<Named> find_person(const Situation& at, const std::string& who) {
   if (who.empty()) return fail("say who is meant, by name or id");
   // Anybody can take another's id for a name.
   const std::optional<PeerId> id = PeerId::parse(who);
-  for (const std::vector<Named>& group : everybody_known(at)) {
+  for (const auto group : {those_here, those_who_have_been}) {
     std::map<PeerId, std::string> fitting;
-    for (const Named& each : group) {
-      const bool by_prefix = who.size() >= kShortestIdPrefix && each.id.to_string().starts_with(who);
+    for (const Named& each : group(at)) {
+      const bool by_prefix = !id && who.size() >= kShortestIdPrefix && each.id.to_string().starts_with(who);
       if (id ? each.id == *id : by_prefix || same_but_for_case(each.name, who)) fitting[each.id] = each.name;
     }
     if (fitting.size() == 1) return Named{fitting.begin()->first, fitting.begin()->second};

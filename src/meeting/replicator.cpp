@@ -25,6 +25,7 @@ constexpr int kNewsBurst = 40;
 constexpr size_t kMostAuthors = 4096;
 
 Priority priority_of(Section section) {
+  if (section == Section::visits) return Priority::history;
   return section == Section::orders ? Priority::order : Priority::news;
 }
 
@@ -51,7 +52,7 @@ void Replicator::forget(Peer peer) {
 }
 
 void Replicator::publish(Instant now, Date today, Entry entry) {
-  if (log_.weigh(entry, today) != Log::Verdict::wanted) return;
+  if (!entry.is_in_range() || log_.weigh(entry, today) != Log::Verdict::wanted) return;
   push(now, entry, std::nullopt);
   add(std::move(entry));
 }
@@ -81,7 +82,9 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
   std::visit(Overloaded{[&](Pushed& m) { receive(now, today, from, std::move(m.entry), true); },
                         [&](Fetched& m) { receive(now, today, from, std::move(m.entry), false); },
                         [&](const Summary& m) {
-                          if (afford_answer()) handle(now, from, m);
+                          if (!afford_answer()) return;
+                          log_.follow_clock(m.clock, today);
+                          handle(now, from, m);
                         },
                         [&](TurnedAway) {
                           Instant& told_at = contact(from).told_grounds_at;
@@ -119,10 +122,11 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
 // What a newcomer fetches is news to nobody else. What comes across a partition that has healed is.
 bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
   const Section section = entry.section();
-  if (section == Section::visits || !(pushed || been_in_step_[static_cast<size_t>(section)])) return false;
+  if (!pushed && !been_in_step_[static_cast<size_t>(section)]) return false;
   if (section == Section::orders) return true;
   if (authors_.size() >= kMostAuthors) authors_.clear();
-  Allowance& author = authors_[entry.author];
+  // Visits share one allowance: when hundreds arrive at once, comparing is far cheaper than pushing.
+  Allowance& author = authors_[section == Section::visits ? kEverybody : entry.author];
   if (!author.has(now)) return false;
   author.spend(now, kNewsSpacing, kNewsBurst * kNewsSpacing);
   return true;
@@ -151,7 +155,7 @@ void Replicator::handle(Instant now, Peer from, const Summary& theirs) {
 
 void Replicator::send(Peer to, const Range& about, const std::vector<Message>& messages) {
   // A few entries are news that a push has missed. Many are history.
-  const bool few = messages.size() <= Range::kBranches && about.section != Section::visits;
+  const bool few = messages.size() <= Range::kBranches;
   for (const Message& message : messages)
     outbox_.send(to, message, few ? priority_of(about.section) : Priority::history);
 }
@@ -174,7 +178,10 @@ void Replicator::send_grounds(Peer to, const PeerId& about) {
 }
 
 void Replicator::compare_with(Peer peer, bool with_visits, bool is_answer) {
-  Summary summary{.caught_up = catch_up_.done(), .with_visits = with_visits, .is_answer = is_answer};
+  Summary summary{.clock = log_.next_stamp(Section::signals, today_),
+                  .caught_up = catch_up_.done(),
+                  .with_visits = with_visits,
+                  .is_answer = is_answer};
   for (size_t place = 0; place < kSections; ++place)
     summary.hashes[place] = log_.hash(static_cast<Section>(place));
   outbox_.send(peer, summary, Priority::order);
@@ -191,7 +198,8 @@ void Replicator::compare_on_new_links() {
   if (!fresh.empty()) compare_with(fresh[random_.below(fresh.size())], false);
 }
 
-void Replicator::tick(Instant now, bool admitted) {
+void Replicator::tick(Instant now, Date today, bool admitted) {
+  today_ = today;
   const bool in_full = admitted && catch_up_.done();
   if (admitted) {
     for (const Peer peer : catch_up_.take_due(now, mesh_)) compare_with(peer, false);

@@ -23,7 +23,7 @@ class Replicator {
   void welcome(Peer peer);
   void forget(Peer peer);
   // Call about ten times a second, and more often while catching up.
-  void tick(Instant now, bool admitted);
+  void tick(Instant now, Date today, bool admitted);
 
   // The orders that dismissals have made void since the last call.
   std::vector<Entry> take_voided() { return std::exchange(voided_, {}); }
@@ -58,6 +58,7 @@ class Replicator {
   std::array<bool, kSections> been_in_step_{};
   std::vector<Entry> voided_;
 
+  Date today_ = 0;  // at the last tick
   Instant compare_at_;
   uint64_t rounds_ = 0;
   std::optional<Peer> fetching_from_;  // it has lately sent history, and may have more
