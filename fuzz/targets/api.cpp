@@ -10,7 +10,12 @@ namespace {
 
 void as_requests(ByteView input) {
   Instant now{1000s};
-  Node node{{.cap = Rate::from_kbps(5000)}, now};
+  const Seed organiser_key{1};
+  Node node{{.invitation = {meeting::secret_of(organiser_key)},
+             .name = "Ada",
+             .cap = Rate::from_kbps(5000),
+             .meeting = {.organiser_key = organiser_key}},
+            now};
   Hub hub{node, {.now = [&] { return now; }, .on_request = [] {}, .leave = [&] { node.leave(now); }}};
   ApiSession session{hub, [] {}};
   api::Splitter replies{api::kMaxNoticeBytes};
@@ -19,6 +24,7 @@ void as_requests(ByteView input) {
     session.feed(in.bytes(std::min(kPiece, in.rest().size())));
     node.handle_timeout(now);
     while (const std::optional<Event> event = node.poll_event()) hub.deliver(*event);
+    hub.flush();
     Bytes output;
     session.take_output(output);
     replies.append(output);
@@ -52,6 +58,18 @@ std::vector<Bytes> seeds() {
     encode(request, requests);
   }
   std::vector<Bytes> inputs{requests};
+  for (const char* action :
+       {R"({"do":"say","text":"a\nb"})", R"({"do":"hand","on":true})", R"({"do":"mute","all":true})",
+        R"({"do":"camera","who":"Ada","place":"barred"})",
+        R"({"do":"admit","who":"ada","name":"A","days":3})", R"({"do":"door","door":"locked"})",
+        R"({"do":"new_link"})", R"({"do":"places","count":2})", R"({"do":"screen","only":true})",
+        R"({"do":"dismiss","who":"Ada"})", R"({"do":"export_key"})",
+        R"({"do":"import_key","text":"tidemesh-organiser1_00_00"})"}) {
+    Bytes& input = inputs.emplace_back();
+    for (const Request& request :
+         {Request{api::Hello{}}, {FollowMeeting{}}, {Act{action}}, {GetAttendance{}}})
+      encode(request, input);
+  }
   for (const Notice& notice : std::initializer_list<Notice>{
            api::Welcome{}, Refused{}, Published{}, Frame{{.data = picture}}, MissedFrames{}, TargetRate{},
            Members{{MemberStatus{}}}, Status{.seen_at = Address{}, .streams = {{}}}, InvitationText{},

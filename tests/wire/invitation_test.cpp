@@ -37,5 +37,16 @@ TEST(Invitation, AComplaintNeverRepeatsTheSecret) {
               testing::Not(testing::HasSubstr(text.substr(10, 8))));
 }
 
+TEST(Invitation, CarriesDnsNamesAndATicket) {
+  Invitation link = example();
+  link.names = {DoorName::parse("call.example.org:7400").value()};
+  link.ticket = Seed{5};
+  const Invitation parsed = Invitation::parse(link.to_string()).value();
+  EXPECT_EQ(std::tie(parsed.doors, parsed.names, parsed.ticket),
+            std::tie(link.doors, link.names, link.ticket));
+  for (const char* text : {"call.example.org", ":7400", "a b:7400", "call:0", "call:99999", "call:1x"})
+    EXPECT_FALSE(DoorName::parse(text)) << text;
+}
+
 }  // namespace
 }  // namespace tidemesh

@@ -1,0 +1,139 @@
+// A member, or a chair, who sends any letters and signs any entries; and any bytes as a saved log. The honest
+// node must not crash, must take no order from one who does not chair, and must be able to load what it
+// saves.
+
+#include "meeting/meeting.h"
+
+#include "meeting/saved.h"
+#include "target.h"
+
+namespace tidemesh::fuzz {
+namespace {
+
+using namespace meeting;
+
+const Seed kOrganiserKey{9};
+const Seed kAttacker{2};
+constexpr Date kToday = 1'800'000'000'000;
+constexpr Duration kStep = 5ms;
+
+enum Step : uint8_t { letter, signed_entry, saved_log, kSteps };
+
+struct Host {
+  Host(const Seed& identity, const Invitation& invitation, Config config, Instant now)
+      : address(Address::v4(0xc6120000u + identity[0], 7400)),
+        mesh({identity, identity, invitation, "name", {address}}, counters, now),
+        meeting(identity, invitation, std::move(config), mesh, counters, now) {}
+
+  void take_turn(Instant now, Host& other) {
+    mesh.handle_timeout(now);
+    while (const std::optional<MeshEvent> event = mesh.poll_event()) meeting.handle(now, *event);
+    meeting.handle_timeout(now);
+    for (Datagram out; mesh.poll_transmit(now, out);) {
+      other.mesh.handle_datagram(now, now, address, MutableBytes{out.bytes}.first(out.size));
+      other.meeting.handle_letters(now);
+    }
+  }
+
+  Address address;
+  Counters counters;
+  Mesh mesh;
+  Meeting meeting;
+};
+
+Bytes bytes_of(const Entry& entry) {
+  Bytes bytes;
+  Writer out{bytes};
+  entry.write(out);
+  return bytes;
+}
+
+// `words` are a stamp and a body, as in an entry.
+std::optional<Entry> sign(ByteView words, const Log& log) {
+  Bytes padded(sizeof(PeerId));
+  Writer{padded}.bytes(words);
+  padded.resize(kMaxLetterBytes);
+  Reader in{padded};
+  const Entry entry = Entry::read(in);
+  if (!in.ok()) return std::nullopt;
+  return Entry::sign(Identity{kAttacker}, log.key(), entry.stamp, entry.body);
+}
+
+}  // namespace
+
+void run(ByteView input) {
+  Instant now{1000s};
+  const Seed secret = secret_of(kOrganiserKey);
+  Host honest{{1}, {secret}, {.date = kToday, .organiser_key = kOrganiserKey}, now};
+  Host attacker{kAttacker, {.secret = secret, .doors = {honest.address}}, {kToday}, now};
+  const auto step = [&] {
+    now += kStep;
+    attacker.take_turn(now, honest);
+    honest.take_turn(now, attacker);
+  };
+  while (attacker.mesh.linked().empty() || honest.mesh.linked().empty()) step();
+  const Peer target = attacker.mesh.linked().front();
+  const std::string attacker_id = attacker.mesh.self().id.to_string();
+
+  Reader in{input};
+  const bool chairs = in.u8() % 2;
+  if (chairs) TM_CHECK(honest.meeting.act(now, {Action::Verb::appoint, attacker_id}));
+  const Log& log = honest.meeting.log();
+  const uint64_t orders = log.hash(Section::orders);
+  for (; !in.empty(); step()) {
+    const uint8_t what = in.u8() % kSteps;
+    const ByteView piece = read_piece(in);
+    if (what == letter) attacker.mesh.post(target, {piece.begin(), piece.end()});
+    if (const auto entry = what == signed_entry ? sign(piece, log) : std::nullopt)
+      attacker.mesh.post(target, encode(Message{Pushed{*entry}}));
+    if (Log scratch{secret}; what == saved_log) load_records(piece, scratch);
+  }
+  TM_CHECK(chairs || log.hash(Section::orders) == orders);
+  TM_CHECK(honest.meeting.view(now).people.front().chair);
+  honest.meeting.attendance();
+
+  // Whatever a chair has done, the organiser can end it and is obeyed again.
+  if (chairs) TM_CHECK(honest.meeting.act(now, {Action::Verb::dismiss, attacker_id}));
+  TM_CHECK(honest.meeting.act(now, {.verb = Action::Verb::mute, .all = true}) && all_muted(log));
+  Log loaded{secret};
+  load_records(honest.meeting.take_unsaved().records, loaded);
+  for (const Section section : {Section::orders, Section::signals, Section::chat, Section::visits})
+    TM_CHECK(loaded.hash(section) == log.hash(section));
+}
+
+std::vector<Bytes> seeds() {
+  const PeerId victim = Identity{Seed{1}}.id();
+  const RollPage roll{2, 1, {fingerprint_of(victim)}};
+  std::vector<Bytes> inputs;
+  for (const uint8_t chairs : {0, 1}) {
+    for (const Stamp stamp : {kToday + 5000, kLatestStamp}) {
+      Writer out{inputs.emplace_back(Bytes{chairs})};
+      for (const Body& body : std::vector<Body>{
+               Founding{}, Appointment{victim, false}, Title{"title"},
+               Certificate{victim, "name", kToday + kDay}, Removal{victim, "name"},
+               Door{DoorMode::locked, roll}, NewLink{victim, roll}, Mute{kEverybody, false}, LowerHand{},
+               Spotlight{victim}, CameraOrder{victim, Place::barred}, Places{1}, Signal{},
+               make_ticket({3}, Identity{kAttacker}.id()), Chat{kToday, "name", "text"},
+               Visit{{}, "name", kToday}, Departure{victim, {}, kToday}}) {
+        const Bytes whole = bytes_of({victim, stamp, body});
+        out.u8(signed_entry);
+        write_piece(
+            out, ByteView{whole}.subspan(sizeof(PeerId), whole.size() - sizeof(PeerId) - sizeof(Signature)));
+      }
+    }
+  }
+  Writer out{inputs.emplace_back(Bytes{0})};
+  for (const Message& message :
+       std::vector<Message>{Summary{}, Branches{}, Listing{Range{}.branch(3), {1, 2}}, Listing{},
+                            AskReceipts{{1}}, Receipts{{1}}, TurnedAway{}, Fetched{}}) {
+    out.u8(letter);
+    write_piece(out, encode(message));
+  }
+  Bytes file;
+  append_record(file, Log{secret_of(kOrganiserKey)}.key(), WasSent{1});
+  out.u8(saved_log);
+  write_piece(out, file);
+  return inputs;
+}
+
+}  // namespace tidemesh::fuzz

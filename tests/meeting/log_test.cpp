@@ -1,0 +1,145 @@
+#include <deque>
+
+#include "meeting/comparison.h"
+#include "meeting/rig.h"
+#include "meeting/saved.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// Compares every section once, with no loss. Returns the bytes that it took.
+size_t compare(Log& first, Log& second) {
+  std::deque<std::pair<Log*, Message>> in_flight;
+  for (size_t place = 0; place < kSections; ++place) {
+    const Range all{static_cast<Section>(place)};
+    if (first.hash(all.section) != second.hash(all.section))
+      in_flight.emplace_back(&second, describe(first, all));
+  }
+  size_t bytes = 0;
+  for (; !in_flight.empty(); in_flight.pop_front()) {
+    const auto [to, message] = in_flight.front();
+    bytes += encode(message).size();
+    std::vector<Message> answers;
+    if (const auto* fetched = std::get_if<Fetched>(&message)) offer(*to, fetched->entry);
+    if (const auto* branches = std::get_if<Branches>(&message)) answers = answer(*to, *branches);
+    if (const auto* listing = std::get_if<Listing>(&message)) answers = answer(*to, *listing);
+    for (Message& each : answers) in_flight.emplace_back(to == &first ? &second : &first, std::move(each));
+  }
+  return bytes;
+}
+
+std::vector<Entry> a_quarrelsome_day(Random& random) {
+  std::vector<Entry> entries{entry_by(kOrganiser.id(), 0, founding_of(kOrganiserKey))};
+  for (int count = 0; count < 300; ++count) {
+    const PeerId author = stranger(random.below(4));
+    const PeerId who = stranger(random.below(12));
+    const std::array<Body, 6> bodies{
+        Mute{who, random.chance(0.5)}, Removal{who}, Certificate{who}, Spotlight{who}, Signal{},
+        Chat{random.below(1000)}};
+    entries.push_back(entry_by(author, random.below(100), bodies[random.below(bodies.size())]));
+    if (random.chance(0.05))
+      entries.push_back(
+          entry_by(kOrganiser.id(), random.below(100), Appointment{author, random.chance(0.6)}));
+  }
+  return entries;
+}
+
+TEST(Log, NodesThatWereToldDifferentThingsInAnyOrderEndTheSame) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Random random{seed};
+    std::vector<Entry> entries = a_quarrelsome_day(random);
+    std::array logs{founded_log(), Log{kSecret}, Log{kSecret}};
+    for (Log& log : logs) {
+      std::ranges::shuffle(entries, random);
+      for (const Entry& entry : std::span{entries}.first(200)) offer(log, entry);
+    }
+    for (size_t round = 0; round < 12; ++round) compare(logs[round % 3], logs[(round + 1) % 3]);
+    EXPECT_EQ(hashes_of(logs[0]), hashes_of(logs[1])) << seed;
+    EXPECT_EQ(hashes_of(logs[0]), hashes_of(logs[2])) << seed;
+  }
+}
+
+TEST(Log, FindingOneMissingMessageAmongThousandsTakesUnderAKilobyte) {
+  Log full = founded_log(), lacking = founded_log();
+  for (uint64_t number = 0; number < 5000; ++number) {
+    const Entry message = entry_by(stranger(number % 100), number, Chat{});
+    offer(full, message);
+    if (number != 1234) offer(lacking, message);
+  }
+  EXPECT_LT(compare(lacking, full), 1000u);
+  EXPECT_EQ(hashes_of(full), hashes_of(lacking));
+}
+
+TEST(Log, OnlyTheKeyBehindTheSecretFoundsAndOnlyItAppoints) {
+  Log empty{kSecret};
+  EXPECT_FALSE(offer(empty, entry_by(kBo.id(), 0, founding_of(kOrganiserKey))));
+  EXPECT_FALSE(offer(empty, entry_by(kOrganiser.id(), 0, Founding{})));
+  Log log = founded_log();
+  EXPECT_FALSE(offer(log, entry_by(kAda.id(), 1, Appointment{kBo.id()})));
+  EXPECT_FALSE(offer(log, entry_by(kBo.id(), 1, Mute{})));
+  EXPECT_TRUE(offer(log, entry_by(kAda.id(), 1, Mute{})));
+}
+
+TEST(Log, ASignatureHoldsForOneMeetingAndOneWording) {
+  const Key meeting = Log{kSecret}.key();
+  Entry order = Entry::sign(kAda, meeting, 5, Mute{kBo.id()});
+  EXPECT_TRUE(order.is_authentic(meeting));
+  EXPECT_FALSE(order.is_authentic(Log{Seed{}}.key()));
+  order.body = Mute{kCy.id()};
+  EXPECT_FALSE(order.is_authentic(meeting));
+  EXPECT_FALSE(Entry::sign(kBo, meeting, 5, make_ticket({7}, kCy.id())).is_authentic(meeting));
+}
+
+TEST(Log, ADismissalVoidsAChairsOrdersEvenIfTheyAreAppointedAgain) {
+  Log log = founded_log();
+  const Entry order = entry_by(kAda.id(), 1, Mute{});
+  offer(log, order);
+  EXPECT_EQ(log.add(entry_by(kOrganiser.id(), 5, Appointment{kAda.id(), false})).size(), 1u);
+  EXPECT_FALSE(offer(log, order));
+  offer(log, entry_by(kOrganiser.id(), 9, Appointment{kAda.id(), true, kToday + 5}));
+  EXPECT_FALSE(offer(log, order));
+  EXPECT_TRUE(offer(log, entry_by(kAda.id(), 10, Mute{})));
+}
+
+TEST(Log, OneAuthorCannotPushOutAnothersMessagesAndAllTogetherAreBounded) {
+  Log log = founded_log();
+  const Entry early = entry_by(kAda.id(), 0, Chat{});
+  offer(log, early);
+  for (Stamp at = 1; at < 3000; ++at) offer(log, entry_by(kBo.id(), at, Chat{}));
+  EXPECT_EQ(log.by_id(Section::chat).size(), 1025u);
+  EXPECT_TRUE(log.by_id(Section::chat).contains(early.id));
+  for (Stamp at = 1; at < 10'000; ++at) offer(log, entry_by(stranger(at), at, Chat{}));
+  EXPECT_EQ(log.by_id(Section::chat).size(), 8192u);
+  EXPECT_FALSE(offer(log, early));
+}
+
+TEST(Log, AReplyComesAfterWhatItAnswersButAWildClockIsNotFollowed) {
+  Log log = founded_log();
+  offer(log, entry_by(kBo.id(), 60'000, Chat{}));
+  EXPECT_TRUE(offer(log, entry_by(kCy.id(), 5 * kHour, Chat{})));
+  EXPECT_FALSE(offer(log, entry_by(kCy.id(), 2 * kDay, Chat{})));
+  EXPECT_EQ(log.next_stamp(Section::chat, kToday), kToday + 60'001);
+}
+
+TEST(SavedLog, DamageAnywhereCostsOneRecordAtMost) {
+  const Key key = Log{kSecret}.key();
+  Bytes file;
+  for (Stamp at = 0; at < 3; ++at) append_record(file, key, entry_by(kBo.id(), at, Chat{0, "Bo", "hello"}));
+  const auto messages_in = [](const Bytes& bytes) {
+    Log log{kSecret};
+    load_records(bytes, log);
+    return log.by_id(Section::chat).size();
+  };
+  for (size_t place = 0; place < file.size(); ++place) {
+    Bytes damaged = file;
+    damaged[place] ^= 0x41;
+    EXPECT_EQ(messages_in(damaged), 2u) << place;
+    Bytes torn(file.begin(), file.begin() + static_cast<ptrdiff_t>(place));
+    const size_t whole = messages_in(torn);
+    append_record(torn, key, entry_by(kCy.id(), 9, Chat{}));
+    EXPECT_EQ(messages_in(torn), whole + 1) << place;
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::meeting
