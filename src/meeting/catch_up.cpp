@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "meeting/trial.h"
-
 namespace tidemesh::meeting {
 namespace {
 
@@ -35,7 +33,7 @@ void CatchUp::review(Instant now) {
   }
   // Everybody may have started at once, or there may be only one other member.
   const bool nobody_knows_more = has_searched(now) && agreeing > 0 && differing == 0;
-  done_ = (on_trial("one-witness") && agreeing > 0) || witnesses >= kWitnesses || nobody_knows_more || now > first_answer_at_ + kLongestDispute;
+  done_ = witnesses >= kWitnesses || nobody_knows_more || now > first_answer_at_ + kLongestDispute;
 }
 
 std::vector<Peer> CatchUp::take_due(Instant now, const Mesh& mesh) {

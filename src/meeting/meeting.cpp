@@ -2,7 +2,6 @@
 
 #include "base/overloaded.h"
 #include "meeting/saved.h"
-#include "meeting/trial.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -141,7 +140,7 @@ void Meeting::follow_log(Instant now) {
   cameras_stale_ |= signalled;
   if (ordered) review_cameras();
   floor_changed_ |= ordered;
-  mesh_.set_serving((catch_up_.done() || on_trial("serve-at-once")) && own_standing_ == Standing::admitted);
+  mesh_.set_serving(catch_up_.done() && own_standing_ == Standing::admitted);
   changes_ += std::exchange(shown_standing_, standing(now)) != shown_standing_;
   outbox_.flush(now);
 }

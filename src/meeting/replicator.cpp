@@ -3,7 +3,6 @@
 #include "base/overloaded.h"
 #include "meeting/admission.h"
 #include "meeting/comparison.h"
-#include "meeting/trial.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -63,9 +62,7 @@ void Replicator::add(Entry entry) {
 }
 
 void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from) {
-  if (on_trial("compare-only")) return;
   std::vector<Peer> targets = mesh_.partners(now);
-  if (on_trial("push-on-all-links")) targets.assign(mesh_.linked().begin(), mesh_.linked().end());
   // A node that has only just come has links, but no partners yet.
   if (targets.empty() && !from && !mesh_.linked().empty()) targets.push_back(mesh_.linked().front());
   for (const Peer target : targets) {
@@ -126,8 +123,7 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
 bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
   const Section section = entry.section();
   if (!pushed && !been_in_step_[static_cast<size_t>(section)]) return false;
-  if (section == Section::visits && on_trial("never-push-visits")) return false;
-  if (section == Section::orders || on_trial("always-push-visits")) return true;
+  if (section == Section::orders) return true;
   if (authors_.size() >= kMostAuthors) authors_.clear();
   // Visits share one allowance: when hundreds arrive at once, comparing is far cheaper than pushing.
   Allowance& author = authors_[section == Section::visits ? kEverybody : entry.author];
@@ -211,7 +207,7 @@ void Replicator::tick(Instant now, Date today, bool admitted) {
   if (in_full) compare_on_new_links();
   if (in_full && fetching_from_ && now >= fetched_at_ + kFetchIsOver)
     compare_with(*std::exchange(fetching_from_, std::nullopt), true);
-  if (now < compare_at_ || on_trial("push-only")) return;
+  if (now < compare_at_) return;
 
   compare_at_ = now + kCompareEvery;
   const bool slow_round = rounds_++ % kRoundsInSlowRound == 0;

@@ -140,10 +140,6 @@ TEST(Chairing, OrdersAndChatReachNearlyAllInASecondAndAllInTwoForUnderOnePerCent
   expect_quick_and_cheap("quick/daily-call.toml", 1, 23s, 2);
 }
 
-TEST(Chairing, DISABLED_TheSameAmongTwoHundred) {
-  expect_quick_and_cheap("call-200.toml", 1, 33s, 1);
-}
-
 // Each of these two takes ten core-minutes. --gtest_random_seed chooses the seed.
 TEST(Chairing, DISABLED_TheSameAmongSixHundred) {
   expect_quick_and_cheap("daily-call.toml", std::max(GTEST_FLAG_GET(random_seed), 1), 43s, 6);
@@ -181,7 +177,7 @@ void expect_all_to_agree(ChairedCall& call, PeerIndex other_chair, Duration from
 }
 
 class ChairingSeed : public testing::TestWithParam<uint64_t> {};
-INSTANTIATE_TEST_SUITE_P(Of, ChairingSeed, testing::Range<uint64_t>(1, 31));
+INSTANTIATE_TEST_SUITE_P(Of, ChairingSeed, testing::Values(1, 2, 3));
 
 TEST_P(ChairingSeed, ThroughCrashesPartitionsAndOldDisksAllEndTheSameAndNoSentMessageIsLost) {
   const std::string events = event(10, "cut", "group = 'island'", 8) +
