@@ -54,11 +54,15 @@ Result<Json> act(Client& client, const Json& action) {
 
 // Prints what the action gives, if anything.
 Result<> act_and_print(const Path& socket, const Json& action) {
-  return follow_meeting(socket)
-      .and_then([&](Following following) { return act(following.client, action); })
-      .map([](const Json& outcome) {
-        for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
-      });
+  return follow_meeting(socket).and_then([&](Following following) {
+    return act(following.client, action).map([&](const Json& outcome) {
+      for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
+      if (action["do"] == "remove" && following.state["door"] == "open")
+        fmt::print(
+            "Removed. The link still lets them come back as somebody new; `tidemesh chair new-link` ends "
+            "that.\n");
+    });
+  });
 }
 
 Result<> say(const Path& socket, const std::string& text) {

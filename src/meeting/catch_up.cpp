@@ -18,7 +18,7 @@ constexpr Duration kAnswerGrace = 50ms;
 void CatchUp::note(Instant now, Peer from, Answer answer) {
   if (done_) return;
   asked_[from].answer = answer;
-  first_answer_at_ = std::min(first_answer_at_, now);
+  disputed_since_ = std::min(disputed_since_, now);
   review(now);
 }
 
@@ -33,7 +33,7 @@ void CatchUp::review(Instant now) {
   }
   // Everybody may have started at once, or there may be only one other member.
   const bool nobody_knows_more = has_searched(now) && agreeing > 0 && differing == 0;
-  done_ = witnesses >= kWitnesses || nobody_knows_more || now > first_answer_at_ + kLongestDispute;
+  done_ = witnesses >= kWitnesses || nobody_knows_more || now > disputed_since_ + kLongestDispute;
 }
 
 std::vector<Peer> CatchUp::take_due(Instant now, const Mesh& mesh) {

@@ -19,6 +19,10 @@ class CatchUp {
     bool chair = false;
   };
   void note(Instant now, Peer from, Answer answer);
+  // It has learnt another order, so any disagreement may only be a fetch that is not over.
+  void note_progress(Instant now) {
+    if (disputed_since_ != kNever) disputed_since_ = now;
+  }
   void forget(Peer peer) { asked_.erase(peer); }
   // The linked members whose turn it is to be asked, or asked again.
   std::vector<Peer> take_due(Instant now, const Mesh& mesh);
@@ -37,7 +41,7 @@ class CatchUp {
 
   bool done_;
   Instant started_at_;
-  Instant first_answer_at_ = kNever;
+  Instant disputed_since_ = kNever;
   std::map<Peer, Asked> asked_;
 };
 

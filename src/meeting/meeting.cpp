@@ -183,12 +183,14 @@ void Meeting::leave(Instant now) {
 
 Result<EntryId> Meeting::act(Instant now, const Action& action) {
   const Author::Moment at = moment(now);
+  // A message decides nothing, so it need not wait for this node to catch up.
   const auto no_id = [] { return EntryId{}; };
-  const Result<EntryId> outcome = check_standing(standing(now)).and_then([&] {
-    if (action.verb == Action::Verb::say) return author_.say(at, action.text);
-    if (action.verb == Action::Verb::hand) return author_.raise_hand(at, action.on).map(no_id);
-    return author_.give_orders(at, present(), outside(), action).map(no_id);
-  });
+  const Result<EntryId> outcome =
+      check_standing(action.verb == Action::Verb::say ? own_standing_ : standing(now)).and_then([&] {
+        if (action.verb == Action::Verb::say) return author_.say(at, action.text);
+        if (action.verb == Action::Verb::hand) return author_.raise_hand(at, action.on).map(no_id);
+        return author_.give_orders(at, present(), outside(), action).map(no_id);
+      });
   if (outcome && action.verb == Action::Verb::say) custody_.add(now, *outcome);
   follow_log(now);
   return outcome;

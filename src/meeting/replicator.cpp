@@ -112,6 +112,7 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
     return;
   }
   if (may_pass_on(now, entry, pushed)) push(now, entry, from);
+  if (entry.section() == Section::orders) catch_up_.note_progress(now);
   if (!pushed && !outsider) {
     fetching_from_ = from;
     fetched_at_ = now;
