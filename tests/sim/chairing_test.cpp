@@ -254,6 +254,46 @@ TEST_P(ChairingSeed, ANodeWithAnOldOrEmptyDiskServesNobodyWhoWasRemoved) {
   }
 }
 
+TEST_P(ChairingSeed, ThoseWhoWaitBehindAnyRouterStayInTheChairsSightAndJoinWhenAdmitted) {
+  ChairedCall call{
+      small_call(GetParam(), 66, event(10, "crash", "group = ['flaky', 'mobile']", 1, "disk = 'empty'"))};
+  call.act(8s, call.organiser(), {.verb = Verb::door, .door = DoorMode::waiting_room});
+  for (Duration at = 16s; at < 60s; at += 2s) {
+    call.at(at, call.organiser(), [at](Node& node, Instant reading) {
+      EXPECT_EQ(node.meeting().view(reading).waiting.size(), 8u) << to_seconds(at);
+    });
+  }
+  call.act(60s, call.organiser(), {.verb = Verb::admit, .all = true});
+  call.run();
+  for (const PeerIndex guest : call.record.faults.at(0).who) {
+    EXPECT_EQ(frames_to(call, guest, 11s, 60s) + frames_from(call, guest, 11s, 60s), 0u);
+    EXPECT_GE(call.frames(in_group(call, "island", true).front(), guest, Track::video, 64s, 65s), 14u);
+  }
+  for (const PeerIndex guest : in_group(call, "flaky", true))
+    EXPECT_GE(call.frames(guest, call.organiser(), Track::video, 64s, 65s), 14u);
+}
+
+TEST_P(ChairingSeed, AMemberWhoMissedSixHundredCertificatesIsBackWithinFiveSeconds) {
+  ChairedCall call{
+      small_call(GetParam(), 32, event(23, "crash", "group = ['flaky', 'mobile']", 1, "disk = 'old'"))};
+  for (const PeerIndex peer : std::views::iota(0u, call.peers.size()))
+    call.act(8s, call.organiser(), {Verb::admit}, peer);
+  // Straight into the log, past the limit on orders. With nobody on the roll, only certificates let anybody
+  // in.
+  call.at(10s, call.organiser(), [](Node& node, Instant) {
+    auto& log = const_cast<Log&>(node.meeting().log());
+    const Identity chair{node.insides().config.identity};
+    for (int number = 0; number < 600; ++number)
+      log.add(Entry::sign(chair, log.key(), 5,
+                          Certificate{{derive_key({}, std::to_string(number))}, "Somebody Else"}));
+    log.add(Entry::sign(chair, log.key(), 5, Door{DoorMode::waiting_room}));
+  });
+  call.run();
+  for (const PeerIndex guest : call.record.faults.at(0).who) {
+    EXPECT_GE(call.frames(in_group(call, "island", true).front(), guest, Track::video, 29s, 31s), 29u);
+  }
+}
+
 TEST(Chairing, ListenersEnforceMutesAndCameraPlacesOnThoseWhoIgnoreThem) {
   ChairedCall call{small_call(1, 18)};
   const std::vector<PeerIndex> sources = call.guests(true);
@@ -321,6 +361,30 @@ TEST(Chairing, AForgedOrReplayedOrderDoesNothing) {
     caught += call.record.peers[peer].counters.back().counters.bad_messages;
   }
   EXPECT_GT(caught, 0u);
+}
+
+TEST(Chairing, ALatecomerGetsAllOfALongHistoryInSecondsAndIsShownVideoFirst) {
+  constexpr size_t kMessages = 4000;
+  ChairedCall call{small_call(1, 28, event(12, "crash", "group = 'mobile', count = 1", 1, "disk = 'empty'"))};
+  std::vector<Entry> history;
+  for (const PeerIndex peer : std::views::iota(0u, call.peers.size())) {
+    call.at(8s, peer, [&](Node& node, Instant) {
+      auto& log = const_cast<Log&>(node.meeting().log());
+      for (uint8_t author = 0; history.size() < kMessages; ++author)
+        history.push_back(Entry::sign(Identity{Seed{author}}, log.key(), history.size(),
+                                      Chat{0, "", std::string(80, 'x')}));
+      for (const Entry& message : history) log.add(message);
+    });
+  }
+  call.options.on_cue = [&](Duration now, const Cue& cue) {
+    if (now > 12s && std::holds_alternative<cue::Start>(cue.what)) call.peers[cue.peer].got_at.clear();
+  };
+  call.run();
+  const PeerIndex latecomer = call.record.faults.at(0).who.at(0);
+  ASSERT_EQ(call.peers[latecomer].chat.size(), kMessages);
+  fmt::print("It took {:.1f} s\n",
+             to_seconds(std::ranges::max(call.peers[latecomer].got_at | std::views::values) - 13s));
+  EXPECT_GE(call.frames(call.guests(true).front(), latecomer, Track::video, 16s, 20s), 58u);
 }
 
 TEST(Chairing, AFloodOfChatFromMadeUpAuthorsHoldsUpNeitherOrdersNorMedia) {
