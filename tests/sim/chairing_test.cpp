@@ -170,8 +170,7 @@ void expect_all_to_agree(ChairedCall& call, PeerIndex other_chair, Duration from
     EXPECT_EQ(peer.hashes, call.peers.front().hashes);
     EXPECT_TRUE(std::ranges::includes(peer.chat, sent));
   }
-  fmt::print("{} messages, {} shown as sent, each then on at least {} other disks\n",
-             call.peers.front().chat.size(), sent.size(), fewest_copies);
+  fmt::print("{} messages, {} shown as sent\n", call.peers.front().chat.size(), sent.size());
   EXPECT_GE(fewest_copies, 3u);
   EXPECT_GT(sent.size(), static_cast<size_t>((quiet - from) / 200ms) * 3 / 4);
 }
@@ -235,22 +234,31 @@ TEST_P(ChairingSeed, ARemovalCrossesAPartitionWithinTwoSecondsOfItsHealing) {
   EXPECT_EQ(frames_to(call, outcast, 24s, 26s), 0u);
 }
 
+// Only one peer is deaf at a time. A second, still admitted, would pass frames on to the first.
 TEST_P(ChairingSeed, ANodeWithAnOldOrEmptyDiskServesNobodyWhoWasRemoved) {
   for (const char* disk : {"disk = 'old'", "disk = 'empty'"}) {
     ChairedCall call{small_call(GetParam(), 19, event(13, "crash", "group = 'flaky'", 1, disk))};
     // It is open, and so among the first doors that the others remember.
     const PeerIndex outcast = call.record.cast.doors.back();
-    const PeerIndex talker = in_group(call, "island", true).front();
     call.deafen(9s, outcast);
-    call.deafen(9s, talker);
     call.act(10s, call.organiser(), {Verb::remove}, outcast);
-    call.act(10s, call.organiser(), {Verb::mute}, talker);
     call.run();
     for (const PeerIndex returned : in_group(call, "flaky", true)) {
       EXPECT_EQ(call.frames(returned, outcast, Track::video, 14s, 19s), 0u) << disk;
-      EXPECT_EQ(call.frames(talker, returned, Track::speech, 14s, 19s), 0u) << disk;
       EXPECT_GT(call.frames(returned, call.organiser(), Track::video, 17s, 19s), 0u) << disk;
     }
+  }
+}
+
+TEST_P(ChairingSeed, ANodeWithAnOldOrEmptyDiskPlaysNobodyWhoWasMuted) {
+  for (const char* disk : {"disk = 'old'", "disk = 'empty'"}) {
+    ChairedCall call{small_call(GetParam(), 19, event(13, "crash", "group = 'flaky'", 1, disk))};
+    const PeerIndex talker = in_group(call, "island", true).front();
+    call.deafen(9s, talker);
+    call.act(10s, call.organiser(), {Verb::mute}, talker);
+    call.run();
+    for (const PeerIndex returned : call.record.faults.at(0).who)
+      EXPECT_EQ(call.frames(talker, returned, Track::speech, 14s, 19s), 0u) << disk;
   }
 }
 
