@@ -250,6 +250,23 @@ TEST_P(ChairingSeed, ANodeWithAnOldOrEmptyDiskServesNobodyWhoWasRemoved) {
   }
 }
 
+TEST_P(ChairingSeed, NorWhenForASecondOnlyTheOneWhoWasRemovedAnswers) {
+  const std::string more =
+      "[[group]]\nname = 'lone'\ncount = 1\nup_kbps = 20000\ndown_kbps = 50000\naccess_ms = 1\nnat = "
+      "'none'\n" +
+      event(12, "cut", "group = 'flaky'", 3, "from = { group = ['main', 'island', 'mobile'] }") +
+      event(12.1, "crash", "group = 'flaky'", 1.9, "disk = 'keep'");
+  ChairedCall call{small_call(GetParam(), 20, more)};
+  const PeerIndex outcast = in_group(call, "lone", false).front();
+  call.deafen(9s, outcast);
+  call.act(12200ms, call.organiser(), {Verb::remove}, outcast);
+  call.run();
+  for (const PeerIndex returned : in_group(call, "flaky", true)) {
+    EXPECT_EQ(call.frames(returned, outcast, Track::video, 14s, 20s), 0u);
+    EXPECT_GT(call.frames(returned, call.organiser(), Track::video, 18s, 20s), 0u);
+  }
+}
+
 TEST_P(ChairingSeed, ANodeWithAnOldOrEmptyDiskPlaysNobodyWhoWasMuted) {
   for (const char* disk : {"disk = 'old'", "disk = 'empty'"}) {
     ChairedCall call{small_call(GetParam(), 19, event(13, "crash", "group = 'flaky'", 1, disk))};
