@@ -80,6 +80,11 @@ All the entries follow, by subject.
 - [standing queues](standing-queues.md): never late, behind a queue that is older than the node.
 - [playout](playout.md): keeping frames in order across restarts.
 
+## Chairing
+
+- [shared-state](shared-state.md): orders, chat and attendance that everybody agrees on, with no leader.
+- [removal](removal.md): shutting somebody out without a new secret, and a link that lasts.
+
 ## The daemon and the page
 
 - [daemon](daemon.md): the choices made between the protocol and the machine.
