@@ -1,10 +1,12 @@
 #include "daemon/commands.h"
 
 #include <future>
+#include <nlohmann/json.hpp>
 
 #include "client/client.h"
 #include "client/json.h"
 #include "daemon/interfaces.h"
+#include "daemon/meeting_wording.h"
 #include "daemon/metrics.h"
 #include "daemon/port_mapping.h"
 #include "daemon/udp_socket.h"
@@ -43,6 +45,8 @@ Result<> print_status(const std::filesystem::path& socket, StatusFormat format) 
   const Result<Status> status = ask<Status>(socket, api::GetStatus{});
   if (!status) return tl::unexpected{status.error()};
   if (format == StatusFormat::text) {
+    if (const Result<api::MeetingState> meeting = ask<api::MeetingState>(socket, api::FollowMeeting{}))
+      fmt::print("{}", describe_standing(nlohmann::json::parse(meeting->json)));
     return ask<api::Members>(socket, api::GetMembers{}).map([&](const api::Members& members) {
       fmt::print("{}", describe_status(*status, members.all));
     });

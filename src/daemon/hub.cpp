@@ -125,8 +125,11 @@ Result<std::string> Hub::act(ApiSession&, const KeyRequest& request) {
         .map([] { return done_json(); });
   }
   if (!meeting.organiser_key()) return fail("this node does not hold the organiser's key");
-  if (request.verb == KeyRequest::Verb::export_key)
+  if (request.verb == KeyRequest::Verb::export_key) {
+    key_exported_ = true;
     return done_json("key", organiser_key_to_text(*meeting.organiser_key()));
+  }
+  if (!key_exported_) return fail("this may be the only copy; export the key first");
   meeting.forget_organiser_key();
   return done_json();
 }

@@ -56,6 +56,7 @@ class Hub {
   Duration deadline_;
   std::vector<ApiSession*> sessions_;
   std::array<ApiSession*, 2> publishers_{};  // by track
+  bool key_exported_ = false;
   Watch merged_;
   std::map<meeting::Signal::Kind, std::set<const ApiSession*>> flags_;  // who holds each
 };

@@ -62,6 +62,10 @@ std::string describe_meeting(const Json& state) {
   return text;
 }
 
+std::string describe_standing(const Json& state) {
+  return state["standing"] == "admitted" ? "" : fmt::format("You are   {}\n", spaced(state["standing"]));
+}
+
 // Further lines are indented, so that none can pass for another's message.
 std::string describe_message(const Json& message) {
   const auto time = static_cast<std::time_t>(message["time"].get<uint64_t>() / 1000);

@@ -78,6 +78,7 @@ TEST_F(ChairingTest, WhatIsBadOrNotAllowedGetsOneLineAndChangesNothing) {
         {&bo, "chair export-key", "does not hold"},
         {&ada, "chair mute Zed", "nobody in this meeting is called 'Zed'"},
         {&ada, "chair mute", "say who"},
+        {&ada, "chair forget-key", "export the key first"},
         {&ada, "chair mute Bo --all", "not both"},
         {&ada, "chair remove Ada", "is a chair"},
         {&ada, "chair places 0", "1 to 256"},
@@ -154,6 +155,7 @@ TEST_F(ChairingTest, SomebodyWhoWaitsIsToldNothingUntilAChairVouchesForThem) {
   ASSERT_TRUE(eventually([&] { return state_of(cy)["waiting"].size() == 1; }));
   EXPECT_EQ(tell(di, "chat").out, "");
   EXPECT_THAT(tell(di, "chat hello").err, HasSubstr("waiting room"));
+  EXPECT_THAT(tell(di, "status").out, HasSubstr("You are   waiting"));
   EXPECT_EQ(ada.status().members, 3u);
 
   ASSERT_TRUE(obeys(ada, "chair admit Di --name 'Di (water)'"));
