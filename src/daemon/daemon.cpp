@@ -119,8 +119,8 @@ class Daemon {
     if (!options_.hosts || std::exchange(invited_, true)) return;
     const Result<std::string> link = loop_.hub().invitation();
     const char* opening = is_new_ ? "The meeting has started. Others join it with"
-                                  : "Back in the meeting (`--new` starts another). Its members need only "
-                                    "`tidemesh join`, and others";
+                                  : "Back in the meeting (`--new` starts another). Its link still holds; "
+                                    "here it is with today's addresses";
     show(link ? fmt::format("{}:\n\n  tidemesh join {}\n\nAnyone who has that line can join, so pass it on "
                             "privately.\n",
                             opening, *link)

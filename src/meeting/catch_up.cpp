@@ -11,6 +11,7 @@ constexpr size_t kAskedAtOnce = 3;
 constexpr Duration kSearch = 2s;
 // A member that never agrees must not keep this node out.
 constexpr Duration kLongestDispute = 5s;
+constexpr Duration kLongestFetch = 30s;  // a full log, at the pace at which history is sent
 constexpr Duration kAnswerGrace = 50ms;
 
 }  // namespace
@@ -52,6 +53,8 @@ std::vector<Peer> CatchUp::take_due(Instant now, const Mesh& mesh) {
   }
   return due;
 }
+
+bool CatchUp::is_newcomer(Instant now) const { return !founder_ && now < started_at_ + kLongestFetch; }
 
 bool CatchUp::has_searched(Instant now) const { return now >= started_at_ + kSearch; }
 

@@ -11,7 +11,7 @@ namespace tidemesh::meeting {
 class CatchUp {
  public:
   // A founder has nothing to catch up with.
-  CatchUp(bool founder, Instant now) : done_(founder), started_at_(now) {}
+  CatchUp(bool founder, Instant now) : founder_(founder), done_(founder), started_at_(now) {}
 
   struct Answer {
     bool in_step = false;  // it has the same orders as this node
@@ -30,6 +30,8 @@ class CatchUp {
   bool done() const { return done_; }
   // It has tried for long enough to believe that nobody else is there yet.
   bool has_searched(Instant now) const;
+  // It may still be fetching the rest of the log.
+  bool is_newcomer(Instant now) const;
 
  private:
   struct Asked {
@@ -39,6 +41,7 @@ class CatchUp {
 
   void review(Instant now);
 
+  bool founder_;
   bool done_;
   Instant started_at_;
   Instant disputed_since_ = kNever;

@@ -183,6 +183,13 @@ void Meeting::leave(Instant now) {
 
 Result<EntryId> Meeting::act(Instant now, const Action& action) {
   const Author::Moment at = moment(now);
+  // A roll that was drawn up too soon would shut out those whom this node has yet to hear of.
+  const bool needs_roll = action.verb == Action::Verb::new_link ||
+                          (action.verb == Action::Verb::door && action.door != DoorMode::open);
+  if (needs_roll && log_.is_chair(mesh_.self().id) && catch_up_.is_newcomer(now) && !mesh_.linked().empty() &&
+      !replicator_.has_been_in_step(Section::visits)) {
+    return fail("this node is still learning who has come; try again in a moment");
+  }
   // A message decides nothing, so it need not wait for this node to catch up.
   const auto no_id = [] { return EntryId{}; };
   const Result<EntryId> outcome =

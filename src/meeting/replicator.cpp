@@ -123,7 +123,7 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
 // What a newcomer fetches is news to nobody else. What comes across a partition that has healed is.
 bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
   const Section section = entry.section();
-  if (!pushed && !been_in_step_[static_cast<size_t>(section)]) return false;
+  if (!pushed && !has_been_in_step(section)) return false;
   if (section == Section::orders) return true;
   if (authors_.size() >= kMostAuthors) authors_.clear();
   // Visits share one allowance: when hundreds arrive at once, comparing is far cheaper than pushing.

@@ -25,6 +25,8 @@ class Replicator {
   // Call about ten times a second, and more often while catching up.
   void tick(Instant now, Date today, bool admitted);
 
+  // Whether this node has had all that a member who had caught up had, at some time since it started.
+  bool has_been_in_step(Section section) const { return been_in_step_[static_cast<size_t>(section)]; }
   // The orders that dismissals have made void since the last call.
   std::vector<Entry> take_voided() { return std::exchange(voided_, {}); }
 

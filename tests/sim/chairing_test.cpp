@@ -319,6 +319,24 @@ TEST_P(ChairingSeed, AMemberWhoMissedSixHundredCertificatesIsBackWithinFiveSecon
   }
 }
 
+TEST_P(ChairingSeed, AChairWhoLocksTheDoorAsSoonAsItCanShutsNobodyOut) {
+  ChairedCall call{small_call(GetParam(), 18, event(10, "crash", "group = 'mobile'", 1, "disk = 'old'"))};
+  const PeerIndex chair = in_group(call, "mobile", false).front();
+  call.act(8s, call.organiser(), {Verb::appoint}, chair);
+  bool locked = false;
+  for (Duration at = 11s; at < 15s; at += 10ms) {
+    call.at(at, chair, [&](Node& node, Instant reading) {
+      locked = locked || node.meeting().act(reading, {.verb = Verb::door, .door = DoorMode::locked});
+    });
+  }
+  call.at(17s, call.organiser(), [&](Node& node, Instant reading) {
+    const View view = node.meeting().view(reading);
+    EXPECT_EQ(view.door, DoorMode::locked);
+    EXPECT_EQ(view.people.size(), call.peers.size());
+  });
+  call.run();
+}
+
 TEST(Chairing, ListenersEnforceMutesAndCameraPlacesOnThoseWhoIgnoreThem) {
   ChairedCall call{small_call(1, 18)};
   const std::vector<PeerIndex> sources = call.guests(true);
