@@ -51,7 +51,8 @@ We had guessed that pushing them would cost several times more. The allowance is
 | | to 99%: median, worst | to all: median, worst | share of upload | served pairs |
 | --- | --- | --- | --- | --- |
 | seed 1, 100 entries | 96, 120 ms | 110, 135 ms | 0.45% | 1.0000 |
-SEED2
+| seed 2, 100 entries | 95, 123 ms | 108, 160 ms | 0.43% | 1.0000 |
+
 The share is of the whole meeting's upload. For the weakest members, who relay nothing, it is up to a quarter of the little that they send (10-25 kbit/s in the 80-peer call).
 
 With two regions cut off for 8 s, 30 peers back with empty disks and 60 and all three doors with old ones, all 600 ended with the same log, and all 75 messages were sent and kept.
