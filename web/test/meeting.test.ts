@@ -5,7 +5,8 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { ADA, BEN, browserOf, button, CY, enter, type Person, tileOf } from "./harness/browser";
+import { ADA, BEN, browserOf, button, CY, enter, tileOf } from "./harness/browser";
+import { open, order } from "./harness/chairing";
 import { heardIn, lengthOf, wallIn } from "./harness/movie";
 import { freePort, scratchFolder, start, startNode, statusOf, stop, tidemesh } from "./harness/nodes";
 import { eventually, type Owner } from "./harness/patience";
@@ -14,16 +15,6 @@ import { installSlides, reads } from "./harness/slides";
 
 const DOOR = "relief.test";
 const MAP = "https://maps.example.org/flood?day=1";
-
-async function open(page: Page, panel: "People" | "Chat" | "Chair"): Promise<void> {
-  if ((await button(page, panel).getAttribute("aria-expanded")) !== "true") await button(page, panel).click();
-}
-
-async function order(chair: Page, { name }: Pick<Person, "name">, choice: string): Promise<void> {
-  await open(chair, "People");
-  await chair.locator("#people-list").getByLabel(`Options for ${name}`).click();
-  await button(chair, choice).click();
-}
 
 async function say(page: Page, text: string): Promise<void> {
   await open(page, "Chat");

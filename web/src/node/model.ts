@@ -87,6 +87,7 @@ export type Action =
   | { do: "screen"; on: boolean; only: boolean }
   | { do: "mute" | "unmute" | "lower_hand" | "admit"; all: true }
   | { do: "mute" | "unmute" | "lower_hand" | "admit" | "remove" | "appoint" | "dismiss"; who: PeerId }
+  | { do: "admit"; who: PeerId; name: string }
   | { do: "spotlight"; who?: PeerId }
   | { do: "camera"; who: PeerId; place: "presenter" | "line" | "barred" }
   | { do: "places"; count: number }

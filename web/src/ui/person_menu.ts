@@ -1,7 +1,7 @@
 import type { Meeting } from "../meeting";
 import type { Action, PeerId, Person } from "../node/model";
 import { confirm } from "./confirm";
-import { button, byId, setText } from "./dom";
+import { button, byId, setHidden, setText } from "./dom";
 
 /** All that the user can do about one person. */
 export class PersonMenu {
@@ -26,8 +26,21 @@ export class PersonMenu {
     if (this.meeting.state.chair && !this.meeting.isSelf(id))
       choices.push(choice("Remove from the meeting", () => this.remove(person), "danger"));
     byId("person-choices").replaceChildren(...choices);
+    this.offerToVouch(person);
     this.dialog.showModal();
     choices[0]!.focus();
+  }
+
+  /** Its owner cannot change a name that is vouched for, so this is also how one is corrected. */
+  private offerToVouch({ id, name }: Person): void {
+    const [form, box] = [byId("vouch"), byId<HTMLInputElement>("vouch-name")];
+    setHidden(form, !this.meeting.state.chair);
+    box.value = name;
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      this.dialog.close();
+      this.meeting.act({ do: "admit", who: id, name: box.value.trim() });
+    };
   }
 
   private orders(person: Person): [string, Action][] {
@@ -47,7 +60,6 @@ export class PersonMenu {
       person.cameraBarred
         ? ["Allow their camera and screen", { do: "camera", who, place: "line" }]
         : other && ["Stop their camera and screen", { do: "camera", who, place: "barred" }],
-      !person.vouched && ["Vouch for this name", { do: "admit", who }],
       organiser &&
         other &&
         (person.chair
