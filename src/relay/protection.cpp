@@ -12,10 +12,9 @@ namespace tidemesh {
 namespace {
 
 // What it is worth, in symbols, to spare one viewer:
-constexpr double kMissHarm = 110;       // a missed frame
-constexpr double kWaitHarm = 2;         // any wait for repair
-constexpr double kSpeechWaitHarm = 30;  // a wait for speech, which makes the listener buffer all that follows
-constexpr double kKeyFrameFactor = 2;   // the whole picture hangs on it
+constexpr double kMissHarm = 110;        // a missed frame
+constexpr double kWaitHarm = 2;          // any wait for repair
+constexpr double kKeyFrameFactor = 2;    // the whole picture hangs on it
 constexpr double kTopLayerFactor = 0.5;  // nothing much does
 // A small symbol, as of speech, is cheap in proportion.
 constexpr double kHeaderBytes = 62;
@@ -165,8 +164,7 @@ double Protection::harm_of_shortfall(const Frame& frame, const Subscriber& subsc
   const double in_tail = ramp(to_ms(repaired_at - tail_age_), -to_ms(kTailRamp), to_ms(kTailRamp));
   // Parity for the sake of delay alone is a luxury. On late hosts it took useless bytes from 8% to 22%.
   const double heed = std::min(plenty - 1, 1.0);
-  const double pause = frame.track == Track::speech ? kSpeechWaitHarm * heed : 0;
-  return (each + pause) * subscriber.terms.dependents + subscriber.terms.tail_price * heed * in_tail;
+  return each * subscriber.terms.dependents + subscriber.terms.tail_price * heed * in_tail;
 }
 
 }  // namespace tidemesh
