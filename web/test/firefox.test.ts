@@ -4,13 +4,14 @@ import { spawn } from "node:child_process";
 import { existsSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import type { Page } from "playwright-core";
 import puppeteer from "puppeteer-core";
 import type { Frame } from "../src/node/model";
 import { ADA, browserOf, joinAs, onPath, tileOf } from "./harness/browser";
 import { assertExactAfterLoss } from "./harness/exactness";
 import { scratchFolder, startPair, stop } from "./harness/nodes";
 import { eventually, type Owner, PATIENCE_MS } from "./harness/patience";
-import { hears } from "./harness/senses";
+import { hears, installEar } from "./harness/senses";
 import { installSlides } from "./harness/slides";
 import { Tap } from "./harness/tap";
 
@@ -26,7 +27,7 @@ async function startSoundServer(owner: Owner): Promise<string> {
   return `unix:${socket}`;
 }
 
-test("Firefox sees, is seen and heard, and shares its screen", async (t) => {
+test("Firefox sees and hears, is seen and heard, and shares its screen", async (t) => {
   const { host, guest } = await startPair(t, "Fox");
   const ada = await browserOf(t, ADA);
   const toAda = await Tap.on(ada);
@@ -44,6 +45,7 @@ test("Firefox sees, is seen and heard, and shares its screen", async (t) => {
   t.after(() => browser.close());
   const fox = await browser.newPage();
   fox.setDefaultTimeout(PATIENCE_MS);
+  await fox.evaluateOnNewDocument(installEar);
   await fox.goto(guest.page);
   await fox.waitForFunction(() => document.querySelector<HTMLInputElement>("#name")!.value === "Fox");
   await fox.click("#join .primary");
@@ -53,7 +55,7 @@ test("Firefox sees, is seen and heard, and shares its screen", async (t) => {
   await tileOf(ada, "Fox").and(ada.locator('[data-picture="live"]')).waitFor();
   // The note of Firefox's own stand-in for a microphone.
   await hears(ada, { ...ADA, name: "Fox", hertz: 1000 });
-  await fox.waitForFunction(() => document.querySelector("#speaking")!.textContent!.includes("Ada"));
+  await hears(fox as unknown as Page, ADA);
 
   // Its encoder is another than Chromium's, so the references that its frames name are checked too.
   const video = () => frames.filter(({ codec }) => codec === "vp8");

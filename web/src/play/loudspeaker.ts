@@ -1,3 +1,4 @@
+import { CaptureClock } from "../capture/read_track";
 import { recall, remember } from "../memory";
 import type { Sound } from "../sound/mixer";
 import { SAMPLE_RATE } from "../sound/pitch";
@@ -8,12 +9,16 @@ const HANDOVER_MS = 3;
 // usual one instead.
 const MAX_DRY_SHARE = 0.005;
 const REVIEW_MS = 4000;
+// Firefox waits for the sound server when asked for the output's time, and with PulseAudio that froze the page.
+const MAY_ASK_DEVICE = !navigator.userAgent.includes("Firefox");
+const USUAL_OUTPUT_MS = 40;
 
 /** The one output that all speech is mixed into. It speaks in the page's clock. */
 export class Loudspeaker {
   device = recall("speakerDevice") ?? "";
   private context!: AudioContext;
   private mixer: AudioWorkletNode | null = null;
+  private readonly mixerClock = new CaptureClock();
   /** Carries the mix to a chosen device, in a browser whose contexts cannot be sent to one. */
   private readonly detour = new Audio();
 
@@ -39,8 +44,13 @@ export class Loudspeaker {
 
   /** The page's time at which the mixer's time zero is heard; null until the device has begun to play. */
   origin(): number | null {
+    if (this.blocked) return null;
+    if (!MAY_ASK_DEVICE) {
+      const mixerMs = this.context.currentTime * 1000;
+      return this.mixerClock.capturedAt(mixerMs, performance.now()) - mixerMs + USUAL_OUTPUT_MS;
+    }
     const { contextTime = 0, performanceTime = 0 } = this.context.getOutputTimestamp();
-    return contextTime > 0 && !this.blocked ? performanceTime - contextTime * 1000 : null;
+    return contextTime > 0 ? performanceTime - contextTime * 1000 : null;
   }
 
   /** The soonest that a new sound can be heard, in the mixer's milliseconds. */
