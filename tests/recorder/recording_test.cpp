@@ -7,6 +7,9 @@
 #include <cmath>
 #include <numbers>
 
+// Fontconfig keeps offsets where others keep pointers, so LeakSanitizer takes its settings for lost.
+extern "C" const char* __lsan_default_suppressions() { return "leak:libfontconfig"; }
+
 namespace tidemesh::recorder {
 namespace {
 
