@@ -161,6 +161,7 @@ export class Meeting {
   private merge(members: Member[], state: MeetingState): void {
     [this.members, this.state] = [members, state];
     const standings = new Map(state.people.map((standing) => [standing.id, standing]));
+    for (const id of state.line) standings.set(id, { ...standings.get(id)!, present: true });
     this.people = members
       .map((member) => ({ ...member, ...standings.get(member.id), camera: member.camera }))
       .sort((a, b) => byName(a.name, b.name) || byName(a.id, b.id));

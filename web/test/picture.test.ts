@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Frame } from "../src/node/model";
-import { ADA, BEN, browserOf, joinAs, tileOf } from "./harness/browser";
+import { ADA, BEN, browserOf, button, enter, joinAs, tileOf } from "./harness/browser";
 import { assertExactAfterLoss } from "./harness/exactness";
 import { startPair } from "./harness/nodes";
 import { eventually } from "./harness/patience";
@@ -36,8 +36,8 @@ test("pictures", async (t) => {
   const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
   const [fromAda, toBen] = await Promise.all([Tap.on(ada), Tap.on(ben)]);
   await Promise.all([ada, ben].map((page) => page.addInitScript(spyOnCodecs)));
-  await Promise.all([joinAs(ada, host.page, ADA.name), joinAs(ben, guest.page, BEN.name)]);
-  await ben.keyboard.press("v");
+  await Promise.all([joinAs(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await button(ben, "Unmute").click();
   await sees(ben, ADA);
   t.afterEach(() => (fromAda.toPage = toBen.toPage = toBen.toNode = pass));
 

@@ -59,7 +59,7 @@ test("a shared screen", async (t) => {
     await turnTo(2);
     const colour = () =>
       ben
-        .locator("#large canvas")
+        .locator("#large canvas:first-child")
         .evaluate(
           (canvas: HTMLCanvasElement, [x, y]) =>
             [...canvas.getContext("2d")!.getImageData(x!, y!, 1, 1).data].join(),

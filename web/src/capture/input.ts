@@ -69,7 +69,8 @@ export class Input {
   }
 
   toggle(): void {
-    void this.turn(!this.track);
+    // A second press while the device is still starting takes the first back.
+    void this.turn(!this.wanted || (!this.track && (this.problem !== "" || this.kind === "screen")));
   }
 
   choose(device: string): void {

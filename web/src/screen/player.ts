@@ -13,8 +13,10 @@ export type ScreenState = "waiting" | "partial" | "blurred" | "sharp" | "stalled
 
 /** Paints one member's shared screen. A block whose change was missed is blanked, never left to mislead. */
 export class ScreenPlayer {
-  readonly canvas = document.createElement("canvas");
+  private readonly canvas = document.createElement("canvas");
   private readonly pen = this.canvas.getContext("2d", { alpha: false })!;
+  private readonly reduced = document.createElement("canvas");
+  private reducedIsStale = true;
   private holdings: Holdings | null = null;
   private sharing = "";
   private painting = Promise.resolve();
@@ -28,6 +30,25 @@ export class ScreenPlayer {
     if (!this.holdings) return "waiting";
     if (now - this.paintedAt > STALLED_AFTER_MS) return "stalled";
     return this.holdings.missing > 0 ? "partial" : this.holdings.sharp ? "sharp" : "blurred";
+  }
+
+  /**
+   * What to show in a box of so many device pixels, the last on top. A browser that shrinks a canvas to under
+   * half skips pixels, and turns an 8 into a 3; so for a small box it is first halved with care.
+   */
+  layersFor(width: number, height: number): HTMLCanvasElement[] {
+    const { canvas, reduced } = this;
+    const scale = Math.min(width / canvas.width, height / canvas.height);
+    const divisor = scale > 0 ? 2 ** Math.floor(Math.log2(1 / scale)) : 1;
+    if (divisor <= 1) return [canvas];
+    const size = { width: Math.ceil(canvas.width / divisor), height: Math.ceil(canvas.height / divisor) };
+    if (this.reducedIsStale || reduced.width !== size.width) {
+      const pen = Object.assign(reduced, size).getContext("2d", { alpha: false })!;
+      pen.imageSmoothingQuality = "high";
+      pen.drawImage(canvas, 0, 0, size.width, size.height);
+      this.reducedIsStale = false;
+    }
+    return [canvas, reduced];
   }
 
   /** Returns false if this computer was too slow for the frame. */
@@ -50,12 +71,14 @@ export class ScreenPlayer {
     if (!this.holdings || sharing !== this.sharing || now - this.paintedAt > FORGET_AFTER_MS) {
       this.holdings = new Holdings(blocksOf(frame));
       Object.assign(this.canvas, { width: frame.width, height: frame.height });
+      this.reducedIsStale = true;
       this.pen.fillStyle = BLANK;
       this.pen.fillRect(0, 0, frame.width, frame.height);
     }
     [this.sharing, this.paintedAt] = [sharing, now];
     const { pen, holdings } = this;
     const outline = (blocks: number[]) => {
+      this.reducedIsStale = true;
       const path = new Path2D();
       for (const block of blocks) path.rect(...pixelsOf(frame, areaOf(frame, [block])));
       return path;

@@ -110,8 +110,9 @@ export class Tile {
     setText(this.note, on ? tileNote(state, meeting.stream(person.id, "video")?.state) : "");
     setAttribute(this.root, "data-picture", on ? state : "off");
     if (!screen) return (this.painted &&= on);
-    const canvas = meeting.players.of(person.id)?.screen?.canvas;
-    setChildren(this.picture, canvas ? [canvas] : []);
+    const density = devicePixelRatio * (visualViewport?.scale ?? 1);
+    const box = [this.root.clientWidth * density, this.root.clientHeight * density] as const;
+    setChildren(this.picture, meeting.players.of(person.id)?.screen?.layersFor(...box) ?? []);
     return on && state !== "waiting";
   }
 }
