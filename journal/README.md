@@ -95,6 +95,9 @@ All the entries follow, by subject.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
+- [mouth-to-ear](mouth-to-ear.md): from 198 ms to 141, without touching the overlay.
+- [screen](screen.md): a shared screen as blocks that stand alone, and not as video.
+- [recorder](recorder.md): a film that outlives its recorder.
 
 ## How we know
 

@@ -3,6 +3,8 @@
 **Decision:** picture and speech of one source are both played at their capture time plus one delay. That delay is the least which
 covers 99% of its recent speech and 95% of its recent pictures. While there is speech it sets the delay, and the picture follows.
 
+The delay has since come down, and gaps are filled: see [mouth-to-ear](mouth-to-ear.md).
+
 ## The problem
 The node hands over a frame as soon as it has it: most after 40 ms, a repaired one after 100 to 150. Played as they come, speech would
 break at every repair and the picture would run ahead of it. Holding everything to the deadline would be smooth, but would charge a
@@ -60,6 +62,3 @@ one-sided wait, and a busy page waits on one side only. Instead the page keeps b
 before it heard. Deadlines are mapped with one bound and `handed_at` with the other, so both errors are early. The bounds widen by 500 ppm,
 and are dropped if the wall clock runs ahead of the page's, as it does across a closed lid. In the unit test, with waits of up to 200 ms
 on either side, no deadline is ever stretched and under 6 ms is given away.
-
-## Not done
-A missed speech packet is 20 ms of silence. WebCodecs gives no access to Opus's concealment or in-band repair.

@@ -59,6 +59,6 @@ only if that was decoded. WebCodecs tells the sender each frame's layer but not 
 `web/test/picture.test.ts` checks the inference: it drops frames from a real call and compares the hash of every picture with the lossless
 one. Claiming that every frame refers to the base layer, as a trial, made it fail. Hardware encoders may differ, so the page asks for software.
 
-## Not solved
+## Not solved here
 A shared screen full of small text made key frames of 84 and 119 KB at 1280x720. They crossed the demo's 30 Mbit/s uplinks in time, but
-need over 6 Mbit/s on one hop to make 150 ms. We know of no way in WebCodecs to bound the size of one VP8 frame.
+need over 6 Mbit/s on one hop to make 150 ms. We know of no way in WebCodecs to bound the size of one VP8 frame. So [a screen is no longer video](screen.md).
