@@ -153,8 +153,8 @@ ClockOffset Mesh::clock_from(Peer peer, Duration its_hidden_queue) const {
   return link(peer).clock_behind(its_hidden_queue + hidden_queue().at_most(DelaySample::Direction::in));
 }
 
-void Mesh::set_strength(Instant now, Rate upload) {
-  parts_->self.set_strength(upload);
+void Mesh::set_strength(Instant now, Rate upload, bool replaces_guess) {
+  parts_->self.set_strength(upload, replaces_guess);
   parts_->budgets.set_upload(upload);
   parts_->propagate(now);
 }
@@ -188,6 +188,7 @@ void Mesh::set_admission(Instant now, std::function<bool(const PeerId&)> admits)
 }
 
 void Mesh::set_serving(bool serving) { parts_->serving = serving; }
+bool Mesh::is_serving() const { return parts_->serving; }
 std::span<const Peer> Mesh::outsiders() const { return parts_->gate.outsiders(); }
 bool Mesh::is_outsider(Peer peer) const { return parts_->gate.is_outsider(peer); }
 uint64_t Mesh::outsider_changes() const { return parts_->gate.changes(); }

@@ -102,7 +102,8 @@ class Mesh {
   // The queue that is usual on this node's own downlink.
   Duration downlink_strain() const;
 
-  void set_strength(Instant now, Rate upload);
+  // Changes are announced at leisure, unless this one replaces a mere guess.
+  void set_strength(Instant now, Rate upload, bool replaces_guess = false);
   void set_tracks(Instant now, bool camera, bool microphone);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);
@@ -115,6 +116,7 @@ class Mesh {
   void set_admission(Instant now, std::function<bool(const PeerId&)> admits);
   // While not, no payload is sealed or opened.
   void set_serving(bool serving);
+  bool is_serving() const;
   std::span<const Peer> outsiders() const;
   bool is_outsider(Peer peer) const;
   uint64_t outsider_changes() const;

@@ -44,10 +44,11 @@ void OwnAnnouncement::set_name(std::string name) {
   change(draft_.member.name, presentable(name), Haste::prompt);
 }
 
-void OwnAnnouncement::set_strength(Rate upload) {
+void OwnAnnouncement::set_strength(Rate upload, bool replaces_guess) {
   const Rate held = draft_.member.strength;
   if (upload <= held * kStrengthTolerance && held <= upload * kStrengthTolerance) return;
-  change(draft_.member.strength, coarse_strength(upload), held == Rate{} ? Haste::prompt : Haste::leisurely);
+  change(draft_.member.strength, coarse_strength(upload),
+         held == Rate{} || replaces_guess ? Haste::prompt : Haste::leisurely);
 }
 
 void OwnAnnouncement::set_tracks(bool camera, bool microphone) {

@@ -23,7 +23,7 @@ class OwnAnnouncement {
   bool published_lately(Instant now) const { return now < published_at_ + 1s; }
 
   void set_name(std::string name);
-  void set_strength(Rate upload);
+  void set_strength(Rate upload, bool replaces_guess = false);
   void set_tracks(bool camera, bool microphone);
   void set_reach(Reach reach, std::vector<Address> addresses);
   void set_anchors(std::vector<RunTag> anchors);

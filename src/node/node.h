@@ -28,8 +28,9 @@ struct NodeConfig {
   Invitation invitation;
   std::string name;
   std::optional<Rate> cap;
-  std::vector<Address> local_addresses;  // where the socket is bound, and any mapped port
-  DeliveryFactory delivery = nullptr;    // a rival design, for the lab; null for Tidemesh's own
+  std::optional<Rate> remembered_uplink;  // what the line carried in the last call on this network
+  std::vector<Address> local_addresses;   // where the socket is bound, and any mapped port
+  DeliveryFactory delivery = nullptr;     // a rival design, for the lab; null for Tidemesh's own
   Tuning tuning;
   meeting::Config meeting;
   bool hosts = false;  // it is in the meeting even if nobody else is, and others come in at its address

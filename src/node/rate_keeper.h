@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/periodic.h"
+#include "estimate/downlink_capacity.h"
 #include "rate/camera_rate.h"
-#include "rate/downlink_gauge.h"
 #include "rate/ration.h"
 #include "rate/shedder.h"
 #include "relay/delivery.h"
@@ -38,6 +38,7 @@ class RateKeeper {
   void handle_timeout(Instant now);
 
  private:
+  void follow_lines(Instant now);
   void announce_strength(Instant now);
   void notice_newcomers(Instant now);
   std::optional<Rate> guessed_price(Instant now) const;
@@ -54,12 +55,13 @@ class RateKeeper {
   ptrdiff_t cameras_before_ = 0;  // that this node was getting by then
   size_t crowd_ = 0;              // members and cameras
   Policer speech_;
-  DownlinkGauge downlink_;
+  DownlinkCapacity downlink_;
   Ration ration_;
   Shedder shedder_;
   std::vector<StreamId> wanted_;
   std::vector<StreamId> taken_;
   std::vector<StreamId> newly_shed_;
+  bool line_announced_ = false;
   Instant strength_in_doubt_since_ = kNever;
 };
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "rate/byte_log.h"
+#include "estimate/byte_log.h"
 
 namespace tidemesh {
 

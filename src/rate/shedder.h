@@ -8,15 +8,11 @@
 #include "base/flat_map.h"
 #include "base/ids.h"
 #include "base/rate.h"
+#include "estimate/downlink_capacity.h"
 
 namespace tidemesh {
 
 inline constexpr uint8_t kAllLayers = 4;
-
-struct ShortDownlink {
-  Rate capacity;
-  Rate allowance;  // how much of that to fill, headers and all
-};
 
 // Chooses what a receiver does without when not all that its user wants will fit. Speech is always kept.
 // Every camera loses its top layers before any is shed whole, each time from the end of the user's list.

@@ -21,6 +21,8 @@ class LoadMeter {
   void on_queued(const Queued& parcel);
   void on_dropped(size_t bytes) { tally_.dropped += bytes; }
   void on_sent(size_t packet_bytes) { tally_.sent += packet_bytes; }
+  // The counters take a probe for control traffic, but it is no load.
+  void on_probed(size_t packet_bytes) { control_bytes_ += packet_bytes; }
   void on_forwarded(size_t bytes) { tally_.forwarded += bytes; }
   void on_carried(Rate camera, size_t bytes) { carried_.add(camera, bytes); }
 

@@ -34,6 +34,9 @@ class Pacer {
     free_at_ = std::max(free_at_, now - burst) + pace_.time_for(static_cast<double>(packet_bytes)) + 1us;
   }
 
+  // Sends nothing for this much longer.
+  void hold(Instant now, Duration time) { free_at_ = std::max(free_at_, now) + time + 1us; }
+
   // What was last spent on left the host this much later than it was stamped. Without this, it and the burst
   // that makes up for the same stall could overfill a second between them.
   void left_late(Duration by) { free_at_ += std::max(by - kHarmlessLateness, Duration{}); }

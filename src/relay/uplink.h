@@ -2,13 +2,13 @@
 
 #include <queue>
 
+#include "estimate/cpu_limit.h"
+#include "estimate/uplink_capacity.h"
 #include "mesh/mesh.h"
-#include "rate/cpu_gauge.h"
-#include "rate/uplink_gauge.h"
 #include "relay/load_meter.h"
 #include "relay/pacer.h"
-#include "relay/padding.h"
 #include "relay/parcel_queue.h"
+#include "relay/probes.h"
 #include "route/messages.h"
 
 namespace tidemesh {
@@ -17,15 +17,20 @@ namespace tidemesh {
 // records, then parcels, least slack first. So the frame that is nearest to being late is helped first.
 class Uplink {
  public:
-  Uplink(Mesh& mesh, Counters& counters, std::optional<Rate> cap, Instant now);
+  Uplink(Mesh& mesh, Counters& counters, std::optional<Rate> cap, std::optional<Rate> remembered,
+         Instant now);
 
-  // No second carries more than the cap, nor than the gauge finds that the link can.
-  void set_cap(Instant now, std::optional<Rate> cap);
-  UplinkGauge& gauge() { return gauge_; }
-  CpuGauge& cpu() { return cpu_; }
-  Padding& padding() { return padding_; }
-  // Offers others no more than this, however much there is.
-  void limit_offer(std::optional<Rate> most) { most_offered_ = most; }
+  // No second carries more than the cap, nor than the line is found to.
+  void set_cap(std::optional<Rate> cap);
+  UplinkCapacity& line() { return line_; }
+  const UplinkCapacity& line() const { return line_; }
+  CpuLimit& cpu() { return cpu_; }
+  Probes& probes() { return probes_; }
+  // For the downlink's sake, offers others no more than `most`, and tells them of the queue there.
+  void limit_offer(std::optional<Rate> most, Duration queue) {
+    most_offered_ = most;
+    downlink_queue_ = queue;
+  }
   // Notes that so many bytes of the load are for a camera at this rate. Prices need to know.
   void carry(Rate camera, size_t bytes) { load_.on_carried(camera, bytes); }
   // The same, for what this node passes on as another's relay.
@@ -77,8 +82,10 @@ class Uplink {
   using Reminder = std::pair<Instant, Peer>;
 
   Rate within_limit(Rate capacity) const;
-  void follow_gauge(Instant now);
-  bool poll_padding(Instant now, Datagram& out);
+  void follow_line();
+  bool poll_probe(Instant now, Datagram& out);
+  bool poll_probe_answer(Instant now, Datagram& out);
+  void count_sent(Instant now, const Datagram& datagram);
   bool poll_mesh_or_control(Instant now, Datagram& out);
   bool poll_mesh(Instant now, Datagram& out);
   bool poll_control(Instant now, Datagram& out);
@@ -90,12 +97,13 @@ class Uplink {
 
   Mesh& mesh_;
   Counters& counters_;
-  UplinkGauge gauge_;
-  CpuGauge cpu_;
-  Padding padding_{mesh_};
+  UplinkCapacity line_;
+  CpuLimit cpu_;
+  Probes probes_{mesh_};
   Pacer pacer_;
   Rate capacity_;
   std::optional<Rate> most_offered_;
+  Duration downlink_queue_{};
 
   ParcelQueue parcels_;
   std::vector<Mailbox> mailboxes_;  // by peer

@@ -43,7 +43,7 @@ struct RouteContext {
   size_t group_size = 12;   // how many subscribers one relay should serve with one symbol
   Rate spare;               // what the uplink has left after control traffic
   Rate mixing;              // what it spends on its wards
-  double cpu_pressure = 0;  // for this and the next, see CpuGauge
+  double cpu_pressure = 0;  // for this and the next, see CpuLimit
   Duration cpu_stall{};
   double ration = 1;     // the share of its cameras that this node takes
   float usual_loss = 1;  // on the links to its neighbours

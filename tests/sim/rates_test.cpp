@@ -160,10 +160,10 @@ TEST(Rates, AnEncoderThatIsLateAndOvershootsSettlesAndIsNeverPoliced) {
 TEST(Rates, WithNoCapsEachNodeFindsWhatItsLinkCanSpareAndFindsItAgainWhenThatChanges) {
   const Meeting meeting{8, 16, "up_kbps = 6000", {.caps_told = false}};
   const auto spares_part_of = [](double link_kbps) {
-    return Each(AllOf(Gt(0.5 * link_kbps), Lt(0.8 * link_kbps)));
+    return Each(AllOf(Gt(0.75 * link_kbps), Lt(0.9 * link_kbps)));
   };
   EXPECT_THAT(meeting.collect(8s, 10s, capacity_kbps), spares_part_of(12'000));
-  EXPECT_THAT(meeting.collect(20s, 30s, upload_kbps), Each(Lt(0.8 * 6000)));
+  EXPECT_THAT(meeting.collect(20s, 30s, upload_kbps), Each(Lt(0.85 * 6000)));
   EXPECT_THAT(meeting.collect(36s, 40s, capacity_kbps), spares_part_of(12'000));
   EXPECT_THAT(meeting.targets(20s, 30s), Each(Lt(330)));
   EXPECT_THAT(meeting.targets(37s, 40s), Each(400));

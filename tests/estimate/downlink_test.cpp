@@ -3,14 +3,14 @@
 #include <map>
 
 #include "base/random.h"
-#include "rate/downlink_gauge.h"
+#include "estimate/downlink_capacity.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr Rate kbps(double rate) { return Rate::from_kbps(rate); }
 
-// A receiver behind a drop-tail downlink, which takes as many cameras as its gauge allows.
+// A receiver behind a drop-tail downlink, which takes as many cameras as its estimate allows.
 class Receiver {
  public:
   Rate link = kbps(50'000);
@@ -45,16 +45,15 @@ class Receiver {
   void step() {
     for (; !arriving_.empty() && arriving_.begin()->first <= now_; arriving_.erase(arriving_.begin())) {
       const DelaySample& sample = arriving_.begin()->second;
-      gauge_.on_received(sample.at, kBytes);
-      gauge_.on_sample(sample);
-      gauge_.on_sample({DelaySample::Direction::out, sample.peer, now_, longer, 1, 0});
+      downlink_.on_received(sample.at, kBytes);
+      downlink_.on_sample(sample);
+      downlink_.on_sample({DelaySample::Direction::out, sample.peer, now_, longer, 1, 0});
     }
     if (now_.time_since_epoch() % 100ms == 0ms) {
-      gauge_.update(now_);
-      const std::optional<ShortDownlink> shortage = gauge_.shortage();
+      downlink_.update(now_);
+      const std::optional<ShortDownlink> shortage = downlink_.shortage();
       taken_ = shortage ? std::min(wanted, static_cast<size_t>(shortage->allowance / kCamera)) : wanted;
-      for (size_t bytes = gauge_.poll_train(now_) * kMaxDatagramBytes; bytes >= kBytes; bytes -= kBytes)
-        receive();
+      for (size_t bytes = downlink_.poll_probe(now_); bytes >= kBytes; bytes -= kBytes) receive();
     }
     for (size_t camera = 0; camera < taken_; ++camera) {
       if (!random_.chance(0.030)) continue;
@@ -71,7 +70,7 @@ class Receiver {
     arriving_.insert({at, {DelaySample::Direction::in, peer, at, at - now_, 1, std::exchange(lost_, 0)}});
   }
 
-  DownlinkGauge gauge_;
+  DownlinkCapacity downlink_;
   Random random_{1};
   std::multimap<Instant, DelaySample> arriving_;
   Instant now_{};

@@ -4,13 +4,13 @@
 #include <optional>
 
 #include "base/rate.h"
-#include "rate/relapses.h"
+#include "estimate/relapses.h"
 
 namespace tidemesh {
 
 // Finds out how much a node can send when its processor, and not its uplink, is what runs short. The sign of
 // that is how long datagrams lie in the socket before the node gets to them.
-class CpuGauge {
+class CpuLimit {
  public:
   void on_datagram(Duration waited);
   // The host has seen that its machine cannot keep up. Where many share the shortage, each waits only a

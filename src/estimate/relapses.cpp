@@ -1,4 +1,4 @@
-#include "rate/relapses.h"
+#include "estimate/relapses.h"
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "rate/uplink_model.h"
+#include "estimate/uplink_model.h"
 
 namespace tidemesh {
 namespace {
@@ -21,7 +21,7 @@ void PrintTo(const Shrink& shrink, std::ostream* out) {
        << to_ms(shrink.buffer) << " ms";
 }
 
-TEST(UplinkGauge, AStallOnAnIdleLinkDoesNotStarveIt) {
+TEST(UplinkCapacity, AStallOnAnIdleLinkDoesNotStarveIt) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     UplinkModel model(mbps(25), 100, seed);
     model.demand = mbps(1);
@@ -33,7 +33,7 @@ TEST(UplinkGauge, AStallOnAnIdleLinkDoesNotStarveIt) {
   }
 }
 
-TEST(UplinkGauge, AnIdleLinkThatShrankUnseenIsNotOverrunOnceItIsNeeded) {
+TEST(UplinkCapacity, AnIdleLinkThatShrankUnseenIsNotOverrunOnceItIsNeeded) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     UplinkModel model(mbps(50), 100, seed);
     model.demand = mbps(1);
@@ -44,7 +44,7 @@ TEST(UplinkGauge, AnIdleLinkThatShrankUnseenIsNotOverrunOnceItIsNeeded) {
   }
 }
 
-TEST(UplinkGauge, NorIsOneThatShrankToAFiftiethOrHasAShallowBuffer) {
+TEST(UplinkCapacity, NorIsOneThatShrankToAFiftiethOrHasAShallowBuffer) {
   for (const auto& [link, buffer] : {std::pair{0.6, 100ms}, {1.0, 500ms}, {7.0, 50ms}, {2.0, 10ms}}) {
     for (uint64_t seed = 1; seed <= 10; ++seed) {
       UplinkModel model(mbps(50), 20, seed);
@@ -60,7 +60,7 @@ TEST(UplinkGauge, NorIsOneThatShrankToAFiftiethOrHasAShallowBuffer) {
   }
 }
 
-TEST(UplinkGauge, AnIdleLinkWithHeavyJitterAndLossKeepsItsCap) {
+TEST(UplinkCapacity, AnIdleLinkWithHeavyJitterAndLossKeepsItsCap) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     UplinkModel model(mbps(50), 20, seed);
     model.demand = mbps(1);
@@ -90,16 +90,16 @@ TEST_P(UntoldShrink, IsFoundDrainedRespectedAndUndone) {
 
     model.link = mbps(shrink.cap_mbps);
     model.run(4s);
-    EXPECT_GT(model.gauge().capacity() / model.link, 0.7);
+    EXPECT_GT(model.uplink().capacity() / model.link, 0.7);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(UplinkGauge, UntoldShrink,
+INSTANTIATE_TEST_SUITE_P(UplinkCapacity, UntoldShrink,
                          testing::Values(Shrink{100, 75, 40, 25, 250ms}, Shrink{100, 75, 26, 25, 500ms},
                                          Shrink{100, 25, 14, 2, 100ms, 3s}, Shrink{100, 25, 14, 8, 500ms},
                                          Shrink{100, 25, 14, 8, 30ms}, Shrink{1, 10, 2.5, 1, 500ms, 3s}));
 
-TEST(UplinkGauge, RandomLossAndJitterAreNotCongestion) {
+TEST(UplinkCapacity, RandomLossAndJitterAreNotCongestion) {
   for (const size_t peers : {1, 100}) {
     UplinkModel model(mbps(75), peers);
     model.loss = 0.05;
@@ -108,7 +108,7 @@ TEST(UplinkGauge, RandomLossAndJitterAreNotCongestion) {
   }
 }
 
-TEST(UplinkGauge, HeavyLossThatSendingLessDoesNotCureCostsOnlyAMoment) {
+TEST(UplinkCapacity, HeavyLossThatSendingLessDoesNotCureCostsOnlyAMoment) {
   UplinkModel model(mbps(75), 100);
   model.run(3s);
   model.loss = 0.25;
@@ -116,7 +116,7 @@ TEST(UplinkGauge, HeavyLossThatSendingLessDoesNotCureCostsOnlyAMoment) {
   EXPECT_EQ(model.run(10s).least_capacity.kbps(), 75'000);
 }
 
-TEST(UplinkGauge, ASlowerLastMileIsNotCongestion) {
+TEST(UplinkCapacity, ASlowerLastMileIsNotCongestion) {
   UplinkModel model(mbps(75), 100);
   model.run(3s);
   model.longer_out = model.longer_in = 48ms;
@@ -127,7 +127,7 @@ TEST(UplinkGauge, ASlowerLastMileIsNotCongestion) {
   EXPECT_LE(model.run(5s).busiest_second, model.link) << "a real queue still shows on top of it";
 }
 
-TEST(UplinkGauge, NorIsOneThatIsOnlyALittleSlowerThanItsJitter) {
+TEST(UplinkCapacity, NorIsOneThatIsOnlyALittleSlowerThanItsJitter) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     UplinkModel model(mbps(25), 20, seed);
     model.demand = mbps(1);
@@ -138,7 +138,7 @@ TEST(UplinkGauge, NorIsOneThatIsOnlyALittleSlowerThanItsJitter) {
   }
 }
 
-TEST(UplinkGauge, ALongerWayOutCostsOnlyAMoment) {
+TEST(UplinkCapacity, ALongerWayOutCostsOnlyAMoment) {
   UplinkModel model(mbps(75), 100);
   model.run(3s);
   model.longer_out = 48ms;
@@ -146,7 +146,7 @@ TEST(UplinkGauge, ALongerWayOutCostsOnlyAMoment) {
   EXPECT_EQ(model.run(10s).least_capacity.kbps(), 75'000);
 }
 
-TEST(UplinkGauge, OnePeersFullDownlinkIsNotThisUplink) {
+TEST(UplinkCapacity, OnePeersFullDownlinkIsNotThisUplink) {
   for (const size_t peers : {2, 100}) {
     UplinkModel model(mbps(75), peers);
     model.first_peer_queue = 300ms;
@@ -154,20 +154,83 @@ TEST(UplinkGauge, OnePeersFullDownlinkIsNotThisUplink) {
   }
 }
 
-TEST(UplinkGauge, WithNoCapItStartsModestlyAndLeavesRoomForOtherTraffic) {
+TEST(UplinkCapacity, WithNoCapItStartsModestlyAndLeavesRoomForOtherTraffic) {
   UplinkModel model(std::nullopt, 100);
   model.link = mbps(20);
-  EXPECT_LT(model.gauge().capacity(), mbps(3));
+  EXPECT_LT(model.uplink().capacity(), mbps(3));
   EXPECT_LT(model.run(3s).longest_queue, 30ms);
-  EXPECT_GT(model.gauge().capacity(), mbps(11));
-  EXPECT_LT(model.run(20s).busiest_second, mbps(15));
+  EXPECT_GT(model.uplink().capacity(), mbps(15.5));
+  EXPECT_LT(model.run(20s).busiest_second, mbps(18));
 }
 
-TEST(UplinkGauge, ALowerCapHoldsAtOnce) {
+TEST(UplinkCapacity, WithNoCapAnyLineIsFoundWithinSecondsWhateverItsShaperLetsThrough) {
+  for (const double link : {1.0, 4.0, 20.0, 100.0, 250.0}) {
+    for (const double burst : {0, 3'200, 20'000, 64'000}) {
+      for (uint64_t seed = 1; seed <= 5; ++seed) {
+        SCOPED_TRACE(testing::Message() << link << " Mbit/s, " << burst << " bytes, seed " << seed);
+        UplinkModel model(std::nullopt, 30, seed);
+        model.link = mbps(link);
+        model.burst_bytes = burst;
+        model.buffer = 100ms;
+        model.demand = mbps(0.2);
+        model.run(3s);
+        model.demand = model.link;
+        model.follows_capacity = true;
+        EXPECT_GT(model.run(7s).least_capacity / model.link, 0.7);
+        const auto outcome = model.run(30s);
+        EXPECT_GT(outcome.least_capacity / model.link, 0.72);
+        EXPECT_LT(outcome.most_capacity / model.link, 0.92);
+        EXPECT_LT(outcome.busiest_second / model.link, 1);
+      }
+    }
+  }
+}
+
+TEST(UplinkCapacity, ARememberedLineIsUsedAtOnce) {
+  EXPECT_EQ(UplinkCapacity(std::nullopt, mbps(20), 1).capacity(), mbps(17));
+  EXPECT_EQ(UplinkCapacity(mbps(5), mbps(20), 1).capacity(), mbps(5));
+}
+
+TEST(UplinkCapacity, StallsNeverCutTheEstimate) {
+  for (const double demand : {0.3, 3.0, 14.0}) {
+    UplinkModel model(std::nullopt, 30);
+    model.link = mbps(20);
+    model.demand = mbps(demand);
+    model.run(5s);
+    for (int stall = 0; stall < 100; ++stall) {
+      model.stalled_until = model.now() + 50ms + 1ms * stall;
+      ASSERT_GT(model.run(710ms).least_pace, mbps(15)) << demand << " Mbit/s, stall " << stall;
+    }
+  }
+}
+
+TEST(UplinkCapacity, ATransferGetsMostOfTheLineAndTheCameraKeepsItsShare) {
+  for (const Duration buffer : {50ms, 100ms, 200ms}) {
+    for (uint64_t seed = 1; seed <= 20; ++seed) {
+      SCOPED_TRACE(testing::Message() << to_ms(buffer) << " ms, seed " << seed);
+      UplinkModel model(std::nullopt, 30, seed);
+      model.link = mbps(15);
+      model.buffer = buffer;
+      model.follows_capacity = true;
+      model.uplink().reserve(mbps(1.8));
+      model.run(5s);
+      model.transfer = true;
+      EXPECT_GE(model.run(3s).least_capacity.kbps(), 1800);
+      const auto beside = model.run(25s);
+      EXPECT_GT(beside.transferred / model.link, 0.7);
+      EXPECT_GE(beside.least_pace.kbps(), 1800);
+      model.transfer = false;
+      model.run(7s);
+      EXPECT_GT(model.uplink().capacity() / model.link, 0.75);
+    }
+  }
+}
+
+TEST(UplinkCapacity, ALowerCapHoldsAtOnce) {
   UplinkModel model(mbps(75), 100);
   model.run(2s);
-  model.gauge().set_cap(mbps(10));
-  EXPECT_EQ(model.gauge().capacity(), mbps(10));
+  model.uplink().set_cap(mbps(10));
+  EXPECT_EQ(model.uplink().capacity(), mbps(10));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "rate/cpu_gauge.h"
+#include "estimate/cpu_limit.h"
 
 #include <algorithm>
 #include <utility>
@@ -43,12 +43,12 @@ constexpr double kLeastShare = 1.0 / 3;
 
 }  // namespace
 
-void CpuGauge::on_datagram(Duration waited) {
+void CpuLimit::on_datagram(Duration waited) {
   waited_ += waited;
   ++datagrams_;
 }
 
-void CpuGauge::update(Rate upload, Rate uplink) {
+void CpuLimit::update(Rate upload, Rate uplink) {
   std::shift_right(means_ms_.begin(), means_ms_.end(), 1);
   means_ms_.front() = to_ms(std::exchange(waited_, {})) / std::max(std::exchange(datagrams_, 0), 1);
   const double mean_ms = median(means_ms_);
@@ -74,6 +74,6 @@ void CpuGauge::update(Rate upload, Rate uplink) {
   if (ceiling_ >= uplink) ceiling_.reset();
 }
 
-bool CpuGauge::swamped() const { return late_ms_ > kSwampedMs; }
+bool CpuLimit::swamped() const { return late_ms_ > kSwampedMs; }
 
 }  // namespace tidemesh

@@ -1,0 +1,124 @@
+#include "estimate/dispersion.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "base/algorithms.h"
+
+namespace tidemesh {
+namespace {
+
+// So many losses in a row, on different paths, are a full buffer.
+constexpr size_t kOverflowRun = 5;
+constexpr size_t kMostKnees = 48;
+// A knee, or a lane that is slower than the others, must stand out by this many standard errors.
+constexpr double kSignificant = 3;
+constexpr double kLeastNoiseMs = 0.1;
+
+struct Point {
+  size_t lane;
+  double bytes;  // of the probe, up to and including this datagram
+  double ms;
+};
+
+// Least squares, with one slope and an intercept for each lane.
+struct Fit {
+  double xx = 0, xy = 0, yy = 0;
+  int freedom = -1;
+
+  double slope() const { return xy / xx; }
+  double residual() const { return std::max(yy - xy * xy / xx, 0.0); }
+  double variance() const { return std::max(residual() / freedom, kLeastNoiseMs * kLeastNoiseMs); }
+  double error() const { return std::sqrt(variance() / xx); }
+  bool is_valid() const { return freedom >= 2 && xx > 0; }
+};
+
+// Bytes count from the knee on.
+Fit fit(std::span<const Point> points, double knee) {
+  struct Sums {
+    double n = 0, x = 0, y = 0;
+  };
+  std::vector<Sums> lanes;
+  Fit result;
+  for (const Point& point : points) {
+    if (lanes.size() <= point.lane) lanes.resize(point.lane + 1);
+    Sums& lane = lanes[point.lane];
+    // Welford's update, since arrival times may be large numbers that differ little.
+    const double x = std::max(point.bytes - knee, 0.0);
+    const double dx = x - lane.x, dy = point.ms - lane.y;
+    result.freedom += lane.n > 0;
+    lane.x += dx / ++lane.n;
+    lane.y += dy / lane.n;
+    result.xx += dx * (x - lane.x);
+    result.xy += dx * (point.ms - lane.y);
+    result.yy += dy * (point.ms - lane.y);
+  }
+  return result;
+}
+
+// A lane that is much slower or noisier than most has met something on its receiver's own line.
+void drop_odd_lanes(std::vector<Point>& points, double knee) {
+  std::vector<std::pair<size_t, Fit>> lanes;
+  std::vector<double> speeds, variances;
+  for (size_t lane = 0; lane <= std::ranges::max(points, {}, &Point::lane).lane; ++lane) {
+    std::vector<Point> own;
+    std::ranges::copy_if(points, std::back_inserter(own), [&](const Point& p) { return p.lane == lane; });
+    const Fit alone = fit(own, knee);
+    if (!alone.is_valid()) continue;
+    lanes.emplace_back(lane, alone);
+    speeds.push_back(-alone.slope());
+    variances.push_back(alone.variance());
+  }
+  if (lanes.empty()) return;
+  const double slope = -*median(speeds), variance = *median(variances);
+  for (const auto& [lane, alone] : lanes) {
+    const bool slow = alone.slope() - slope > kSignificant * std::sqrt(2 * variance / alone.xx);
+    const bool noisy = alone.variance() > kSignificant * kSignificant * variance;
+    if (slow || noisy) std::erase_if(points, [lane](const Point& point) { return point.lane == lane; });
+  }
+}
+
+// The index of the first point that met a queue.
+size_t find_knee(std::span<const Point> points) {
+  const Fit straight = fit(points, 0);
+  Fit best = straight;
+  size_t knee = 0;
+  for (size_t at = 1; at + 1 < points.size(); at += divide_up(points.size(), kMostKnees)) {
+    const Fit bent = fit(points, points[at].bytes);
+    if (!bent.is_valid() || bent.slope() <= 0 || bent.residual() >= best.residual()) continue;
+    best = bent;
+    knee = at;
+  }
+  return straight.residual() - best.residual() > kSignificant * kSignificant * best.variance() ? knee : 0;
+}
+
+}  // namespace
+
+std::optional<Dispersion> fit_dispersion(std::span<const ProbeDatagram> probe) {
+  std::vector<Point> points;
+  double bytes = 0;
+  size_t run = 0;
+  for (const ProbeDatagram& datagram : probe) {
+    bytes += static_cast<double>(datagram.bytes);
+    run = datagram.arrived ? 0 : run + 1;
+    if (run == kOverflowRun) break;
+    if (datagram.arrived) points.push_back({datagram.lane, bytes, to_ms(*datagram.arrived)});
+  }
+  if (!fit(points, 0).is_valid()) return std::nullopt;
+  drop_odd_lanes(points, points[find_knee(points)].bytes);
+  if (!fit(points, 0).is_valid()) return std::nullopt;
+
+  const size_t knee = find_knee(points);
+  const double burst_bytes = knee > 0 ? points[knee].bytes : 0;
+  Dispersion result{.burst_bytes = burst_bytes,
+                    .bytes = points.back().bytes - burst_bytes,
+                    .overflowed = run == kOverflowRun};
+  // The slope is taken from the queue alone, so that it does not rest on where exactly the knee is.
+  const Fit queued = fit(std::span{points}.subspan(knee), 0);
+  result.spread_ms = (queued.is_valid() ? queued : fit(points, burst_bytes)).slope() * result.bytes;
+  result.error_ms = queued.is_valid() ? queued.error() * result.bytes : std::abs(result.spread_ms);
+  return result;
+}
+
+}  // namespace tidemesh

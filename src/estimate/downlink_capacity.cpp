@@ -1,0 +1,84 @@
+#include "estimate/downlink_capacity.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/datagram.h"
+
+namespace tidemesh {
+namespace {
+
+// Key frames queue on any narrow line, but not this deep for this long. Subscriptions take a while to end.
+constexpr LineEstimator::Config kDownlink{DelaySample::Direction::in, 30ms, 500ms, 500ms};
+constexpr Rate kAmple = Rate::from_kbps(1e7);
+
+// The share falls each time that it proves too much.
+constexpr double kUsualShare = 0.75;
+constexpr double kTightening = 0.85;
+constexpr double kLeastShare = 0.3;
+
+// A probe alone would fill the line for one window. Over a shorter one, jitter could fake a surge.
+constexpr Duration kSurgeWindow = 24ms;
+constexpr double kSurge = 1.25;
+constexpr Duration kProbeEvery = 900ms;
+constexpr Duration kProbation = 3s;
+// Room that comes by degrees makes no surge, so an old estimate is tried again.
+constexpr int kEstimateLastsDistrusts = 4;
+
+}  // namespace
+
+DownlinkCapacity::DownlinkCapacity() : line_(kDownlink, kAmple) {}
+
+std::optional<ShortDownlink> DownlinkCapacity::shortage() const {
+  if (!line_.is_measured()) return std::nullopt;
+  return ShortDownlink{line_.rate(), line_.rate() * share_};
+}
+
+std::optional<Duration> DownlinkCapacity::cross_traffic(Instant now) const {
+  return line_.is_shared(now) ? std::optional{line_.queue()} : std::nullopt;
+}
+
+void DownlinkCapacity::update(Instant now) {
+  const bool was_short = line_.is_measured(), was_draining = line_.is_draining();
+  if (line_.update(now, kAmple) == LineEstimator::Event::cut) {
+    on_cut(now, was_short);
+    if (!was_draining) lasting_share_ = share_;
+  }
+  // A long queue sets off repair, so draining it may take a lower share than the line can bear for good.
+  if (!line_.is_draining()) share_ = lasting_share_;
+  if (line_.is_measured() && !line_.is_draining()) look_for_room(now);
+  updated_at_ = now;
+}
+
+void DownlinkCapacity::on_cut(Instant now, bool was_short) {
+  share_ = was_short ? std::max(share_ * kTightening, kLeastShare) : kUsualShare;
+  if (was_short) return;
+  // Back where it was, so soon: a shaper's burst allowance passes for a surge.
+  const bool fooled = now - lifted_at_ < kProbation && line_.rate() < lifted_from_ * kSurge;
+  fooled ? distrust_.lengthen() : distrust_.reset();
+  trusted_from_ = fooled ? now + distrust_.wait() : now;
+}
+
+size_t DownlinkCapacity::poll_probe(Instant now) {
+  if (!line_.is_measured() || line_.is_draining() || now < std::max(probe_at_, trusted_from_)) return 0;
+  probe_at_ = now + kProbeEvery;
+  return static_cast<size_t>(std::max(line_.rate().bytes_in(kSurgeWindow), 3.0 * kMaxDatagramBytes));
+}
+
+// Nothing can arrive faster than the line carries it. So two surges beyond the estimate show that the line
+// has changed, and it is taken for ample again.
+void DownlinkCapacity::look_for_room(Instant now) {
+  double peak_bytes = 0;
+  for (Instant end = now; end > std::max(updated_at_, now - kProbeEvery); end -= kSurgeWindow / 8) {
+    peak_bytes = std::max(peak_bytes, line_.passed().between(end - kSurgeWindow, end) - kMaxDatagramBytes);
+  }
+  const bool surge = now >= trusted_from_ && Rate::of(peak_bytes, kSurgeWindow) > line_.rate() * kSurge;
+  const bool second_surge = surge && now - std::exchange(surged_at_, now) < 2 * kProbeEvery;
+  if (surge) probe_at_ = now;
+  if (!second_surge && now < line_.changed_at() + kEstimateLastsDistrusts * distrust_.wait()) return;
+  lifted_at_ = now;
+  lifted_from_ = line_.rate();
+  line_.assume(kAmple);
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "estimate/line_estimator.h"
+
+namespace tidemesh {
+
+struct ShortDownlink {
+  Rate capacity;
+  Rate allowance;  // how much of that to fill, headers and all
+};
+
+// How much this node may ask for. Nobody tells a node its downlink, so that is taken to be ample until the
+// node's own traffic keeps a queue on it.
+class DownlinkCapacity {
+ public:
+  DownlinkCapacity();
+
+  // Every datagram as it arrives, counted as an IP packet.
+  void on_received(Instant arrived, size_t bytes) { line_.on_datagram(arrived, bytes); }
+  // Samples of both directions.
+  void on_sample(const DelaySample& sample) { line_.on_sample(sample); }
+  // Call about ten times a second.
+  void update(Instant now);
+  // How many bytes of padding to ask others for now, to see whether the line has grown; mostly none.
+  size_t poll_probe(Instant now);
+
+  // Nothing while the line is ample.
+  std::optional<ShortDownlink> shortage() const;
+  // The queue that other traffic keeps on the line, while there is any such traffic.
+  std::optional<Duration> cross_traffic(Instant now) const;
+
+ private:
+  void on_cut(Instant now, bool was_short);
+  void look_for_room(Instant now);
+
+  LineEstimator line_;
+  double share_ = 0;  // of the line that is allowed
+  double lasting_share_ = 0;
+  Instant updated_at_ = kLongAgo;
+  Instant probe_at_ = kLongAgo;
+  Instant surged_at_ = kLongAgo;
+  Instant trusted_from_ = kLongAgo;
+  Instant lifted_at_ = kLongAgo;
+  Rate lifted_from_;
+  Backoff distrust_{15s, 240s};  // while the line keeps proving as short as it was
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,205 @@
+#include "estimate/line_estimator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/datagram.h"
+
+namespace tidemesh {
+namespace {
+
+// No belief is surer than this, so that it goes on following the line.
+constexpr double kLeastError = 0.02;
+constexpr double kErrorOfACut = 0.1;
+constexpr double kSurprise = 3;  // standard errors
+
+// A queue that falls this fast is what a stall or a burst has left behind.
+constexpr double kFalling = -0.1;
+// A full buffer shows some queue, and a policer goes on dropping. An outage or a run of losses does neither.
+constexpr int kShallowBuffer = 3;  // times less than the limit
+constexpr Duration kLossLasts = 1s;
+// A transfer that fills a buffer costs others a few per cent. More means that the line itself is too small.
+constexpr double kHeavyLoss = 0.25;
+constexpr Duration kLongestQueue = 600ms;
+constexpr Duration kPatience = 1500ms;  // for samples from the end of a drain
+// Two delays are the same within this share, beyond the jitter.
+constexpr double kAlike = 0.15;
+constexpr Duration kFlat = 2ms;
+constexpr Duration kFlatFor = 1s;
+// A line that a probe finds this much larger than the load that met a queue was not filled by that load.
+constexpr double kRoomToSpare = 1.4;
+
+bool agree(const RateSample& a, const RateSample& b) {
+  return std::abs(std::log(a.rate / b.rate)) <
+         kSurprise * std::hypot(std::max(a.error, kLeastError), std::max(b.error, kLeastError));
+}
+
+RateSample merged(const RateSample& a, const RateSample& b) {
+  const double a_variance = std::pow(std::max(a.error, kLeastError), 2);
+  const double gain = a_variance / (a_variance + std::pow(std::max(b.error, kLeastError), 2));
+  return {a.rate * std::pow(b.rate / a.rate, gain),
+          std::max(std::sqrt(a_variance * (1 - gain)), kLeastError)};
+}
+
+}  // namespace
+
+void LineEstimator::on_sample(const DelaySample& sample) {
+  (sample.direction == config_.direction ? monitor_ : reverse_).add(sample);
+}
+
+void LineEstimator::assume(Rate rate) {
+  belief_ = {rate};
+  surprise_.reset();
+  drain_.reset();
+}
+
+Rate LineEstimator::rate() const {
+  return belief_.rate * (1 / (1 + 2 * std::max(belief_.error - kLeastError, 0.0)));
+}
+
+LineEstimator::Event LineEstimator::update(Instant now, Rate most) {
+  std::optional<QueueReading> reading = monitor_.read(now);
+  if (reading) {
+    base_ = std::min(base_, reading->queued);
+    queue_ = reading->queued -= base_;
+  }
+  if (drain_) return follow_drain(now, reading);
+  return reading && reading->from >= drained_at_ ? watch(now, *reading, most) : Event::none;
+}
+
+// On a slow line, a single datagram is a long queue.
+Duration LineEstimator::limit(const QueueReading& reading) const {
+  return std::max(config_.queue_limit, rate_before_drain().time_for(1.5 * kMaxDatagramBytes)) + reading.noise;
+}
+
+bool LineEstimator::has_some_queue(const QueueReading& reading) const {
+  return reading.queued > reading.noise + (limit(reading) - reading.noise) / kShallowBuffer;
+}
+
+// What arrives has been delivered. Of what is sent, some was lost and some has only lengthened the queue.
+Rate LineEstimator::delivered(Instant now, const QueueReading& reading, double loss) const {
+  if (config_.direction == DelaySample::Direction::in) return passed_.rate(now - config_.span, now);
+  return passed_.rate(reading.from, reading.to) * ((1 - loss) / (1 + std::max(reading.growth, kFalling)));
+}
+
+LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rate most) {
+  const double loss = monitor_.excess_loss(drained_at_);
+  lossy_since_ = loss > 0 ? std::min(lossy_since_, now) : kNever;
+  const bool lasting_loss = now - lossy_since_ >= kLossLasts;
+  // A full buffer looks just like a longer path until its losses show.
+  if (loss >= kHeavyLoss) reading.queued += std::exchange(base_, {});
+  const bool overflowing = loss > 0 && (has_some_queue(reading) || lasting_loss);
+  const bool standing = reading.queued > limit(reading);
+  // A transfer's queue is never still. A delay that has not moved since it appeared is a longer path.
+  if (step_ && (loss > 0 || std::chrono::abs(reading.queued - *step_) > kFlat + reading.noise)) step_.reset();
+  if (step_ && now >= drained_at_ + kFlatFor) {
+    base_ += *std::exchange(step_, std::nullopt);
+    shared_until_ = kLongAgo;
+    return Event::none;
+  }
+  if (!standing && !overflowing) return Event::none;
+
+  if (is_shared(now) && (loss < kHeavyLoss || !lasting_loss)) {
+    shared_until_ = now + shared_for_.wait();
+    return Event::none;
+  }
+  if (reading.growth < kFalling || delivered(now, reading, loss) > most) return Event::none;
+  // A longer path delays both directions alike, which two queues seldom do.
+  const std::optional<QueueReading> back = loss == 0 ? reverse_.read(now) : std::nullopt;
+  const Duration delay = base_ + reading.queued;
+  if (back && to_ms(std::chrono::abs(back->queued - delay) - reading.noise) < kAlike * to_ms(delay)) {
+    base_ = delay;
+    return Event::none;
+  }
+  // A cut that no probe has yet borne out is nothing to go back to.
+  if (belief_.error != kErrorOfACut || now > drained_at_ + kPatience) before_cut_ = belief_;
+  drain_.emplace();
+  queued_load_ = standing ? std::optional{passed_.rate(reading.from, reading.to)} : std::nullopt;
+  return cut(now, reading, loss);
+}
+
+LineEstimator::Event LineEstimator::cut(Instant now, const QueueReading& reading, double loss) {
+  belief_ = {std::max(std::min(delivered(now, reading, loss), belief_.rate), kSlowest),
+             config_.direction == DelaySample::Direction::in ? kLeastError : kErrorOfACut};
+  surprise_.reset();
+  changed_at_ = now;
+  // The reading is old by now, and the queue has grown since. At half the rate it takes twice its length.
+  const Duration grown = from_ms(to_ms(now - reading.to) * std::max(reading.growth, 0.0));
+  drain_->queued = reading.queued;
+  drain_->only_loss = reading.queued <= limit(reading);
+  drain_->loss = loss;
+  drain_->cut_at = now;
+  drain_->empty_by = now + config_.response + 2 * std::min(reading.queued + grown, kLongestQueue);
+  return Event::cut;
+}
+
+LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optional<QueueReading>& reading) {
+  const bool fresh = reading && reading->to - config_.span / 2 >= drain_->empty_by;
+  const bool overdue = now >= drain_->empty_by + kPatience;
+  if (!fresh && overdue) return end_drain(now, Verdict::own);
+  if (!reading) return Event::none;
+
+  // It takes many more datagrams to show that loss has gone than that a queue has.
+  if (drain_->only_loss) {
+    const double loss = monitor_.excess_loss(drain_->cut_at + config_.response);
+    if (loss == 0) return overdue ? end_drain(now, Verdict::own) : Event::none;
+    if (reading->queued > limit(*reading)) return cut(now, *reading, loss);
+    if (now < drain_->empty_by + kLossLasts) return Event::none;
+    if (1 - loss > (1 - drain_->loss) * kRoomToSpare) return cut(now, *reading, loss);
+    monitor_.accept_loss(loss);
+    return end_drain(now, Verdict::other);
+  }
+
+  if (fresh ? reading->queued <= limit(*reading) : !has_some_queue(*reading))
+    return end_drain(now, Verdict::own);
+  if (!fresh || (reading->growth < kFalling && !overdue)) return Event::none;
+  const double loss = monitor_.excess_loss(drain_->cut_at);
+  const bool load_fell = passed_.rate(reading->from, reading->to) < belief_.rate * (1 - kErrorOfACut);
+  if (loss >= kHeavyLoss || !load_fell) return cut(now, *reading, loss);
+  // Sending less has not helped.
+  share(now);
+  step_ = drain_->queued;
+  return end_drain(now, Verdict::other);
+}
+
+LineEstimator::Event LineEstimator::end_drain(Instant now, Verdict verdict) {
+  if (verdict == Verdict::own) {
+    shared_until_ = std::min(shared_until_, now);
+    surprise_ = before_cut_;
+  }
+  if (verdict == Verdict::other) belief_ = before_cut_;
+  drain_.reset();
+  drained_at_ = now;
+  lossy_since_ = kNever;
+  return Event::none;
+}
+
+void LineEstimator::share(Instant now) {
+  now < shared_until_ + 2 * shared_for_.wait() ? shared_for_.lengthen() : shared_for_.reset();
+  shared_until_ = now + shared_for_.wait();
+}
+
+bool LineEstimator::on_probe(Instant now, RateSample sample) {
+  sample.error = std::max(sample.error, kLeastError);
+  const std::optional<RateSample> earlier = std::exchange(surprise_, std::nullopt);
+  if (is_measured() && agree(sample, belief_)) {
+    belief_ = merged(belief_, sample);
+    return true;
+  }
+  // Real traffic has borne this one out already.
+  if (belief_.error == kErrorOfACut && sample.rate < belief_.rate) {
+    belief_ = sample;
+    return true;
+  }
+  if (!earlier || !agree(sample, *earlier)) {
+    surprise_ = sample;
+    return false;
+  }
+  belief_ = merged(*earlier, sample);
+  changed_at_ = now;
+  if (now < drained_at_ + kPatience && queued_load_ && rate() > *queued_load_ * kRoomToSpare) share(now);
+  return true;
+}
+
+}  // namespace tidemesh

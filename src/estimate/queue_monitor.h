@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "mesh/peer.h"
+
+namespace tidemesh {
+
+// What datagrams have lately met on this node's own line, in one direction.
+struct QueueReading {
+  Instant from;  // when the oldest and the newest of them left here, or arrived
+  Instant to;
+  Duration queued{};  // the delay that nearly all links share
+  double growth = 0;  // of that delay, in seconds a second
+  Duration noise{};   // how much of it jitter may explain
+};
+
+// A node has many links that share nothing but its own line. So the delay and the loss that they have in
+// common arise there, whatever any one peer suffers. This is the idea of RFC 8382, made easy by knowing where
+// the shared bottleneck is.
+class QueueMonitor {
+ public:
+  // A reading covers at least `span`, so no burst or stall that is shorter shows in it.
+  explicit QueueMonitor(Duration span) : span_(span) {}
+
+  void add(const DelaySample& sample);
+
+  // Nothing while there are too few samples to tell.
+  std::optional<QueueReading> read(Instant now) const;
+  // The share lost beyond the usual, by samples from `since` on. Zero if chance explains it.
+  double excess_loss(Instant since) const;
+  // That loss has proved not to be congestion.
+  void accept_loss(double excess) { usual_loss_ += (1 - usual_loss_) * excess; }
+
+ private:
+  static constexpr double kLeastUsualLoss = 0.04;
+
+  struct Sample {
+    Instant at;
+    Duration queued;
+    Peer peer;
+    float datagrams;
+    float lost;
+  };
+
+  struct Link {
+    Instant sampled_at = kLongAgo;
+    bool was_lossy = false;
+  };
+
+  double growth(size_t first, Duration at_least) const;
+
+  Duration span_;
+  std::deque<Sample> samples_;           // oldest first
+  std::vector<Link> links_;              // by peer
+  mutable std::vector<Duration> least_;  // by peer; scratch space for read()
+  double usual_loss_ = kLeastUsualLoss;
+  Duration last_queued_{};
+  Duration jitter_{};  // the median step between samples, to which a shared queue adds nothing
+  int jitter_samples_ = 0;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,70 @@
+#include "estimate/uplink_capacity.h"
+
+#include <algorithm>
+
+namespace tidemesh {
+namespace {
+
+// With a span of 200 ms, a sudden shortage cost nearly half as many frames again.
+constexpr LineEstimator::Config kUplink{DelaySample::Direction::out, 14ms, 60ms, 0ms};
+constexpr Duration kUpdateEvery = 30ms;
+
+constexpr Rate kModestStart = Rate::from_kbps(3000);
+constexpr Rate kLeastCap = Rate::from_kbps(16);
+// Subscriptions must get out during a drain. At 25 kbit/s, one full datagram held them up for 0.4 s.
+constexpr Rate kLeastPace = Rate::from_kbps(80);
+// With no cap, the user has not offered the whole line. With one, the rest is for the estimate's error.
+constexpr double kShareWithoutCap = 0.85;
+constexpr double kShareUnderCap = 0.92;
+constexpr double kShareBesideOthers = 0.25;
+
+}  // namespace
+
+UplinkCapacity::UplinkCapacity(std::optional<Rate> cap, std::optional<Rate> remembered, uint64_t seed)
+    : line_(kUplink, remembered.value_or(kModestStart)), prober_(seed) {
+  set_cap(cap);
+}
+
+void UplinkCapacity::set_cap(std::optional<Rate> cap) {
+  if (cap) cap = std::max(*cap, kLeastCap);
+  if (cap == cap_) return;
+  // A new cap is news about the line, and is believed like the first.
+  if (cap || !line_.is_measured()) line_.assume(cap ? *cap : std::min(*cap_, kModestStart));
+  cap_ = cap;
+}
+
+void UplinkCapacity::update(Instant now) {
+  if (now < update_at_) return;
+  update_at_ = now + kUpdateEvery;
+  if (line_.update(now, usable(line_.rate())) == LineEstimator::Event::cut) prober_.on_cut(now);
+  shared_ = line_.is_shared(now);
+}
+
+std::optional<Rate> UplinkCapacity::estimate() const {
+  return line_.is_measured() ? std::optional{line_.rate()} : std::nullopt;
+}
+
+Rate UplinkCapacity::usable(Rate line) const {
+  if (!cap_) return line * kShareWithoutCap;
+  return line_.is_measured() ? std::min(*cap_, line * kShareUnderCap) : *cap_;
+}
+
+Rate UplinkCapacity::beside_others(Rate line) const {
+  return std::min(usable(line), std::max(line * kShareBesideOthers, reserved_));
+}
+
+// Until it is known whose a queue is, the node plans with the kinder of the two answers.
+Rate UplinkCapacity::capacity() const {
+  if (line_.is_draining()) return std::max(usable(line_.rate()), beside_others(line_.rate_before_drain()));
+  return shared_ ? beside_others(line_.rate()) : usable(line_.rate());
+}
+
+// Beside other traffic it is the load that gives way, as it moves to other relays. What stays is not held up.
+Rate UplinkCapacity::pace() const {
+  const Rate full = usable(line_.rate());
+  return line_.is_draining() ? std::min(full, std::max(full * 0.5, kLeastPace)) : full;
+}
+
+Duration UplinkCapacity::queue() const { return shared_ || line_.is_draining() ? line_.queue() : 0ms; }
+
+}  // namespace tidemesh

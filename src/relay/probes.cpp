@@ -1,0 +1,157 @@
+#include "relay/probes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/algorithms.h"
+#include "wire/session.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr uint8_t kProbeRecord = 0xff;
+enum class Kind : uint8_t { padding, request, numbered, report };
+
+constexpr size_t kPaddingBytes = 1200 - kPacketOverheadBytes;
+constexpr size_t kReportEntryBytes = 6;
+constexpr size_t kMostLetters = 32;
+
+constexpr size_t kLanes = 5;
+constexpr size_t kFewestInALane = 4;
+// The first link is to a member whom all newcomers call on, and who must not get all of their probes.
+constexpr Duration kWaitForLanes = 500ms;
+constexpr Duration kLongestWait = 700ms;
+// Beyond the lanes' own differences, a silence this long means that no more reports are coming.
+constexpr Duration kSilence = 50ms;
+
+constexpr size_t kUsualRequest = 6;
+constexpr size_t kLargestRequest = 24;
+// With this gap after each datagram owed, obliging others takes at most 1 Mbit/s however much they ask.
+constexpr Duration kGapPerDatagram = 10ms;
+
+Bytes record_of(Kind kind) { return {kProbeRecord, static_cast<uint8_t>(kind)}; }
+
+}  // namespace
+
+bool Probes::handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) {
+  Reader in{payload};
+  if (in.u8() != kProbeRecord) return false;
+  switch (static_cast<Kind>(in.u8())) {
+    case Kind::padding:
+      break;
+    case Kind::request:
+      if (now < obliging_from_) break;
+      owed_to_ = from;
+      owed_ = std::min<size_t>(in.u8(), kLargestRequest);
+      obliging_from_ = now + kGapPerDatagram * static_cast<int>(owed_);
+      break;
+    case Kind::numbered:
+      note_arrival(arrived, from, in.u16());
+      break;
+    case Kind::report:
+      handle_report(now, from, in);
+      break;
+  }
+  return true;
+}
+
+void Probes::note_arrival(Instant arrived, Peer from, uint16_t number) {
+  auto letter = std::ranges::find_if(letters_, [&](const auto& each) {
+    return each.first == from && each.second[1] == static_cast<uint8_t>(Kind::report);
+  });
+  if (letter == letters_.end()) {
+    if (letters_.size() >= kMostLetters) return;
+    letter = letters_.emplace(letters_.end(), from, record_of(Kind::report));
+  }
+  if (letter->second.size() + kReportEntryBytes > kPaddingBytes) return;
+  Writer out{letter->second};
+  out.u16(number);
+  out.u32(static_cast<uint32_t>(arrived.time_since_epoch().count()));
+}
+
+void Probes::handle_report(Instant now, Peer from, Reader& in) {
+  while (in.rest().size() >= kReportEntryBytes) {
+    const size_t at = static_cast<uint16_t>(in.u16() - first_number_);
+    const uint32_t stamp = in.u32();
+    if (at >= next_ || lanes_[probe_[at].lane] != from || probe_[at].arrived) continue;
+    std::optional<uint32_t>& origin = origins_[probe_[at].lane];
+    origin = origin.value_or(stamp);
+    probe_[at].arrived = Duration{static_cast<int32_t>(stamp - *origin)};
+    ++reported_;
+    Duration slowest{};
+    for (const Peer peer : lanes_) slowest = std::max(slowest, mesh_.link(peer).rtt);
+    done_at_ = reported_ == probe_.size() ? now : now + kSilence + (slowest - mesh_.link(from).rtt);
+  }
+}
+
+std::span<const Peer> Probes::candidates() const {
+  return mesh_.neighbours().size() < kLanes ? mesh_.linked() : mesh_.neighbours();
+}
+
+// The next few in turn, in case one of them is what held up the last probe.
+std::vector<Peer> Probes::take_turns(size_t count) {
+  const std::span<const Peer> all = candidates();
+  const size_t among = std::min(all.size(), 3 * kLanes);
+  std::vector<Peer> chosen;
+  while (chosen.size() < std::min(count, among)) chosen.push_back(all[turn_++ % among]);
+  return chosen;
+}
+
+bool Probes::can_probe(Instant now) {
+  if (!probe_.empty() || !mesh_.is_serving() || candidates().empty()) return false;
+  first_peer_at_ = std::min(first_peer_at_, now);
+  return candidates().size() >= kLanes || now >= first_peer_at_ + kWaitForLanes;
+}
+
+void Probes::start(Instant now, std::span<const size_t> sizes) {
+  lanes_ = take_turns(std::clamp<size_t>(sizes.size() / kFewestInALane, 1, kLanes));
+  origins_.assign(lanes_.size(), std::nullopt);
+  for (const size_t bytes : sizes) probe_.push_back({bytes, probe_.size() % lanes_.size()});
+  done_at_ = now + kLongestWait;
+}
+
+bool Probes::poll_probe(Instant now, Datagram& out) {
+  while (is_sending()) {
+    ProbeDatagram& datagram = probe_[next_];
+    Bytes payload = record_of(Kind::numbered);
+    Writer{payload}.u16(static_cast<uint16_t>(first_number_ + next_++));
+    payload.resize(std::max(datagram.bytes, kPacketOverheadBytes + payload.size()) - kPacketOverheadBytes);
+    const bool sealed = mesh_.seal(now, lanes_[datagram.lane], payload, out);
+    datagram.bytes = sealed ? out.packet_bytes() : 0;
+    if (sealed) return true;
+  }
+  return false;
+}
+
+std::optional<std::vector<ProbeDatagram>> Probes::poll_result(Instant now) {
+  if (probe_.empty() || is_sending() || now < done_at_) return std::nullopt;
+  first_number_ = static_cast<uint16_t>(first_number_ + probe_.size());
+  next_ = reported_ = 0;
+  return std::exchange(probe_, {});
+}
+
+void Probes::ask_for(size_t bytes) {
+  const size_t datagrams = divide_up(bytes, kPaddingBytes);
+  const std::vector<Peer> peers = take_turns(std::min(kLanes, divide_up(datagrams, kUsualRequest)));
+  for (const Peer peer : peers) {
+    Bytes request = record_of(Kind::request);
+    request.push_back(static_cast<uint8_t>(std::min(divide_up(datagrams, peers.size()), kLargestRequest)));
+    if (letters_.size() < kMostLetters) letters_.emplace_back(peer, std::move(request));
+  }
+}
+
+bool Probes::poll_transmit(Instant now, Datagram& out) {
+  while (!letters_.empty()) {
+    const auto [peer, payload] = std::move(letters_.front());
+    letters_.erase(letters_.begin());
+    if (mesh_.seal(now, peer, payload, out)) return true;
+  }
+  if (owed_ == 0) return false;
+  Bytes padding = record_of(Kind::padding);
+  padding.resize(kPaddingBytes);
+  const bool sealed = mesh_.seal(now, owed_to_, padding, out);
+  owed_ = sealed ? owed_ - 1 : 0;
+  return sealed;
+}
+
+}  // namespace tidemesh
