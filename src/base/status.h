@@ -65,6 +65,14 @@ struct StreamStatus {
   uint64_t frames_missed = 0;
 };
 
+// What a node has found out about its own line.
+struct LineStatus {
+  std::optional<Rate> up;    // all that it carries; nothing until measured, or while the cap is believed
+  std::optional<Rate> down;  // nothing while it is ample
+  bool busy_up = false;      // other traffic is filling it
+  bool busy_down = false;
+};
+
 struct Status {
   PeerId id;
   std::string name;
@@ -75,10 +83,11 @@ struct Status {
   size_t members = 0;
   size_t links = 0;
   std::optional<Rate> cap;
-  Rate capacity;               // what the uplink is believed to carry; never above the cap
+  Rate capacity;               // what the node may use of its uplink; never above the cap
   Rate upload;                 // over the last second or so
   Rate target;                 // of this node's camera; zero while it is off
   size_t streams_relayed = 0;  // as their gateway; a relay knows nothing of streams
+  LineStatus line;
   std::vector<StreamStatus> streams;
   Counters counters;
 };

@@ -52,6 +52,21 @@ StreamStatus read_stream(const Json& json) {
           .frames_missed = json.at("frames_missed")};
 }
 
+Json write_line(const LineStatus& line) {
+  const auto kbps = [](std::optional<Rate> rate) { return rate ? Json(whole_kbps(*rate)) : Json(); };
+  return {{"up_kbps", kbps(line.up)},
+          {"down_kbps", kbps(line.down)},
+          {"busy_up", line.busy_up},
+          {"busy_down", line.busy_down}};
+}
+
+LineStatus read_line(const Json& json) {
+  const auto rate = [](const Json& kbps) {
+    return kbps.is_null() ? std::nullopt : std::optional{read_rate(kbps)};
+  };
+  return {rate(json.at("up_kbps")), rate(json.at("down_kbps")), json.at("busy_up"), json.at("busy_down")};
+}
+
 Status read_status(const Json& json) {
   Status status{.id = read_id(json.at("id")),
                 .name = json.at("name"),
@@ -66,6 +81,7 @@ Status read_status(const Json& json) {
                 .streams_relayed = json.at("streams_relayed")};
   if (!json.at("seen_at").is_null()) status.seen_at = Address::parse(json["seen_at"].get<std::string>());
   if (!json.at("cap_kbps").is_null()) status.cap = read_rate(json["cap_kbps"]);
+  if (json.contains("line")) status.line = read_line(json["line"]);
   for (const Json& stream : json.at("streams")) status.streams.push_back(read_stream(stream));
   for (const CounterField& field : kCounterFields) {
     status.counters.*field.value = json.at("counters").value(field.name, uint64_t{0});
@@ -97,6 +113,7 @@ std::string status_to_json(const Status& status) {
             {"upload_kbps", whole_kbps(status.upload)},
             {"target_kbps", whole_kbps(status.target)},
             {"streams_relayed", status.streams_relayed},
+            {"line", write_line(status.line)},
             {"streams", Json::array()}};
   for (const StreamStatus& stream : status.streams) json["streams"].push_back(write_stream(stream));
   for (const CounterField& field : kCounterFields)

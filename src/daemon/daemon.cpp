@@ -47,6 +47,7 @@ class Daemon {
                .name = options.name.value_or(folder_.load_name().value_or(user_name()))
                            .substr(0, api::kMaxNameBytes),
                .cap = options.cap,
+               .remembered_uplink = folder_.load_lines().uplink(name_network(addresses_)),
                .local_addresses = addresses_,
                .meeting = std::move(meeting.config),
                .hosts = options.hosts},

@@ -35,7 +35,8 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
       node_(node),
       stored_(std::move(meeting)),
       organiser_key_(node.meeting().organiser_key()),
-      name_(folder.load_name().value_or("")) {
+      name_(folder.load_name().value_or("")),
+      lines_(folder.load_lines()) {
   if (organiser_key_) folder_.save_organiser_key(stored_, organiser_key_);
   folder_.save_meeting(stored_);
 }
@@ -48,6 +49,8 @@ void MeetingKeeper::look_around(Instant now, const Status& status, const std::ve
   if (title && std::exchange(title_, title->text) != title_)
     chores_.push_back([this, meeting = stored_, text = title_] { folder_.save_title(meeting, text); });
   if (now < doors_at_) return;
+  if (status.line.up && lines_.note(name_network(own), *status.line.up))
+    chores_.push_back([this, lines = lines_] { folder_.save_lines(lines); });
   Invitation fresh = node_.invitation(kStoredDoors);
   std::erase_if(fresh.doors, [&](const Address& door) { return contains(own, door); });
   if (fresh.doors.empty()) return;

@@ -45,6 +45,7 @@ class MeetingKeeper {
   std::optional<Seed> organiser_key_;
   std::string title_;
   std::string name_;
+  KnownLines lines_;
   std::vector<std::function<void()>> chores_;  // for the next write
   Instant doors_at_ = kLongAgo;
   Duration doors_gap_ = 500ms;

@@ -60,7 +60,11 @@ std::string render_metrics(const Status& status) {
   text += gauge("deadline_seconds", "The meeting's deadline.", to_seconds(status.deadline));
   text += gauge("streams_relayed", "Streams for which this node is a gateway.", status.streams_relayed);
   if (status.cap) text += rate_gauge("cap", "The upload cap.", *status.cap);
-  text += rate_gauge("capacity", "What the uplink is believed to carry.", status.capacity);
+  text += rate_gauge("capacity", "What the node may use of its uplink.", status.capacity);
+  if (status.line.up) text += rate_gauge("line_up", "What the uplink is measured to carry.", *status.line.up);
+  if (status.line.down) text += rate_gauge("line_down", "What a short downlink carries.", *status.line.down);
+  text += gauge("line_busy", "Whether other traffic fills the line.",
+                int{status.line.busy_up || status.line.busy_down});
   text += rate_gauge("upload", "Upload over the last second.", status.upload);
   text += rate_gauge("target", "The target of this node's camera.", status.target);
   for (const api::CounterField& field : api::kCounterFields) {

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "client/posix.h"
+#include "daemon/known_lines.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -32,6 +33,9 @@ class StateFolder {
 
   std::optional<std::string> load_name() const;
   void save_name(const std::string& name) { write("name", name); }
+
+  KnownLines load_lines() const { return KnownLines{read("lines").value_or("")}; }
+  void save_lines(const KnownLines& lines) { replace("lines", lines.to_text()); }
 
   struct KnownMeeting {
     Invitation invitation;

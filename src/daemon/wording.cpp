@@ -63,6 +63,20 @@ std::string describe_streams(const Status& status, const std::vector<MemberStatu
   return text;
 }
 
+std::string describe_line(const Status& status) {
+  const LineStatus& line = status.line;
+  std::string text = "Line      ";
+  text += line.up      ? fmt::format("carries {} up", describe(*line.up))
+          : status.cap ? "is taken to carry the cap"
+                       : "not measured yet";
+  if (line.down) text += fmt::format("; only {} down, so some video is left out", describe(*line.down));
+  if (line.busy_up || line.busy_down) {
+    text += fmt::format("; another {} is filling it, so this node relays less",
+                        line.busy_up ? "upload" : "download");
+  }
+  return text + "\n";
+}
+
 }  // namespace
 
 std::string describe_addresses(const std::vector<Address>& addresses, uint16_t port) {
@@ -116,6 +130,7 @@ std::string describe_status(const Status& status, const std::vector<MemberStatus
   text += fmt::format("Upload    {} of {} ({}); streams brought in for others: {}\n", describe(status.upload),
                       describe(status.capacity), status.cap ? "cap " + describe(*status.cap) : "no cap",
                       status.streams_relayed);
+  text += describe_line(status);
   if (status.target > Rate{}) text += fmt::format("Camera    target {}\n", describe(status.target));
   return text + describe_streams(status, members);
 }

@@ -21,6 +21,8 @@ class RateKeeper {
   bool admit(Instant now, Track track, size_t bytes);
   Rate target() const { return camera_ ? camera_->target() : Rate{}; }
 
+  LineStatus line(Instant now) const;
+
   void on_received(Instant now, Instant arrived, size_t packet_bytes);
   void on_delivered(const DeliveredFrame& frame);
   void take_delay_samples();

@@ -1,0 +1,76 @@
+#include "daemon/known_lines.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+
+#include <arpa/inet.h>
+
+#include "estimate/prober.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kMostNetworks = 16;
+constexpr double kWorthStoring = 0.1;  // a change by this share
+
+std::vector<std::vector<std::string>> read_table(std::istream&& in) {
+  std::vector<std::vector<std::string>> rows;
+  for (std::string line; std::getline(in, line);) {
+    std::istringstream words{line};
+    rows.emplace_back(std::istream_iterator<std::string>{words}, std::istream_iterator<std::string>{});
+  }
+  return rows;
+}
+
+std::optional<std::string> router_hardware_address() {
+  for (const auto& route : read_table(std::ifstream{"/proc/net/route"})) {
+    if (route.size() < 3 || route[1] != "00000000") continue;
+    const auto router = static_cast<in_addr_t>(std::strtoul(route[2].c_str(), nullptr, 16));
+    for (const auto& entry : read_table(std::ifstream{"/proc/net/arp"})) {
+      const bool complete = entry.size() >= 4 && entry[2] != "0x0";
+      if (complete && inet_addr(entry[0].c_str()) == router) return entry[3];
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string name_network(const std::vector<Address>& own) {
+  return router_hardware_address().value_or(
+      Address{own.empty() ? Address{}.ip : own.front().ip, 0}.to_string());
+}
+
+KnownLines::KnownLines(const std::string& text) {
+  for (const auto& row : read_table(std::istringstream{text})) {
+    const Rate rate = Rate::from_kbps(row.size() == 2 ? std::strtod(row[1].c_str(), nullptr) : 0);
+    if (rate >= LineEstimator::kSlowest && rate <= Prober::kFastest) lines_.emplace_back(row[0], rate);
+  }
+}
+
+std::optional<Rate> KnownLines::uplink(const std::string& network) const {
+  const auto found = std::ranges::find(lines_, network, &std::pair<std::string, Rate>::first);
+  return found == lines_.end() ? std::nullopt : std::optional{found->second};
+}
+
+bool KnownLines::note(const std::string& network, Rate uplink) {
+  const std::optional<Rate> known = this->uplink(network);
+  if (known && std::abs(uplink / *known - 1) < kWorthStoring) return false;
+  std::erase_if(lines_, [&](const auto& line) { return line.first == network; });
+  lines_.emplace(lines_.begin(), network, std::min(uplink, Prober::kFastest));
+  lines_.resize(std::min(lines_.size(), kMostNetworks));
+  return true;
+}
+
+std::string KnownLines::to_text() const {
+  std::string text;
+  for (const auto& [network, uplink] : lines_) text += fmt::format("{} {:.0f}\n", network, uplink.kbps());
+  return text;
+}
+
+}  // namespace tidemesh
