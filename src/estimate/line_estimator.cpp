@@ -14,8 +14,12 @@ constexpr double kLeastError = 0.02;
 constexpr double kErrorOfACut = 0.1;
 constexpr double kSurprise = 3;  // standard errors
 
+// On a slow line it takes longer to see enough datagrams to tell which way a queue is going.
+constexpr double kSpanBytes = 40'000;
+constexpr Duration kLongestSpan = 250ms;
 // A queue that falls this fast is what a stall or a burst has left behind.
 constexpr double kFalling = -0.1;
+constexpr int kBacklogLasts = 6;  // times its length, on a line that is 85% full
 // A full buffer shows some queue, and a policer goes on dropping. An outage or a run of losses does neither.
 constexpr int kShallowBuffer = 3;  // times less than the limit
 constexpr Duration kLossLasts = 1s;
@@ -59,6 +63,8 @@ Rate LineEstimator::rate() const {
 }
 
 LineEstimator::Event LineEstimator::update(Instant now, Rate most) {
+  const Duration for_datagrams = std::min(rate_before_drain().time_for(kSpanBytes), kLongestSpan);
+  monitor_.set_span(std::max(config_.span, for_datagrams));
   std::optional<QueueReading> reading = monitor_.read(now);
   if (reading) {
     base_ = std::min(base_, reading->queued);
@@ -104,7 +110,9 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
     shared_until_ = now + shared_for_.wait();
     return Event::none;
   }
-  if (reading.growth < kFalling || delivered(now, reading, loss) > most) return Event::none;
+  if (reading.growth < kFalling) backlog_until_ = now + kBacklogLasts * reading.queued;
+  if (reading.growth < kFalling || (loss == 0 && now < backlog_until_)) return Event::none;
+  if (delivered(now, reading, loss) > most) return Event::none;
   // A longer path delays both directions alike, which two queues seldom do.
   const std::optional<QueueReading> back = loss == 0 ? reverse_.read(now) : std::nullopt;
   const Duration delay = base_ + reading.queued;
@@ -135,7 +143,7 @@ LineEstimator::Event LineEstimator::cut(Instant now, const QueueReading& reading
 }
 
 LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optional<QueueReading>& reading) {
-  const bool fresh = reading && reading->to - config_.span / 2 >= drain_->empty_by;
+  const bool fresh = reading && reading->to - monitor_.span() / 2 >= drain_->empty_by;
   const bool overdue = now >= drain_->empty_by + kPatience;
   if (!fresh && overdue) return end_drain(now, Verdict::own);
   if (!reading) return Event::none;

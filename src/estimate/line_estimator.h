@@ -93,6 +93,7 @@ class LineEstimator {
   std::optional<Drain> drain_;
   Instant drained_at_ = kLongAgo;
   std::optional<Rate> queued_load_;  // that met the queue behind the latest drain
+  Instant backlog_until_ = kLongAgo;
   Instant lossy_since_ = kNever;
   Instant shared_until_ = kLongAgo;
   Backoff shared_for_{3s, 24s};  // a loss-based flow lets the queue empty for a while after each loss

@@ -90,7 +90,10 @@ void Prober::on_result(Instant now, std::span<const ProbeDatagram> probe, LineEs
   if (!round_ || !round_->under_way) return;
   round_->under_way = false;
   const std::optional<Dispersion> seen = fit_dispersion(probe);
-  const bool goes_on = seen && !bears_out(*seen, line) && measure(now, *seen, line, cap);
+  const bool borne_out = seen && bears_out(*seen, line);
+  if (borne_out && round_->aim == Aim::check_growth && !seen->overflowed)
+    line.on_probe(now, {seen->rate(), seen->error_ms / seen->spread_ms});
+  const bool goes_on = seen && !borne_out && measure(now, *seen, line, cap);
   if (!goes_on || round_->probes == kMostProbes) return end_round(now, line, cap);
   // A token bucket must fill again first, or what was meant to empty it would stand in the queue.
   const bool spread_out = seen->spread_ms >= to_ms(kShortestSpread);
@@ -134,7 +137,8 @@ bool Prober::measure(Instant now, const Dispersion& seen, LineEstimator& line, s
   if (!seen.overflowed) return report(now, {ceiling, 0}, line, cap);
   // A policer drops without queueing, so only real traffic can tell what it lets through.
   if (line.is_measured() && line.passed().rate(now - 1s, now) < line.rate() * 0.5) return false;
-  if (cap && !line.is_measured()) return false;
+  if ((cap && !line.is_measured()) || seen.spread_ms + seen.error_ms > to_ms(kShortestSpread) / 2)
+    return false;
   const RateSample more{line.rate() * kOff, 0};
   return report(now, more, line, cap) && report(now, more, line, cap);
 }

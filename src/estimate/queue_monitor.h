@@ -22,8 +22,10 @@ struct QueueReading {
 // the shared bottleneck is.
 class QueueMonitor {
  public:
-  // A reading covers at least `span`, so no burst or stall that is shorter shows in it.
   explicit QueueMonitor(Duration span) : span_(span) {}
+  // A reading covers at least this, so no burst that is shorter shows in it.
+  Duration span() const { return span_; }
+  void set_span(Duration span) { span_ = span; }
 
   void add(const DelaySample& sample);
 
