@@ -31,12 +31,16 @@ constexpr Duration kPatience = 1500ms;  // for samples from the end of a drain
 constexpr double kAlike = 0.15;
 constexpr Duration kFlat = 2ms;
 constexpr Duration kFlatFor = 1s;
-// A line that a probe finds this much larger than the load that met a queue was not filled by that load.
-constexpr double kRoomToSpare = 1.4;
+// Random loss takes the same share at any rate. A share that improves by this much was a full buffer's.
+constexpr double kLessLoss = 1.4;
 
 bool agree(const RateSample& a, const RateSample& b) {
   return std::abs(std::log(a.rate / b.rate)) <
          kSurprise * std::hypot(std::max(a.error, kLeastError), std::max(b.error, kLeastError));
+}
+
+bool is_flat(const QueueReading& reading, Duration earlier) {
+  return std::chrono::abs(reading.queued - earlier) <= kFlat + reading.noise;
 }
 
 RateSample merged(const RateSample& a, const RateSample& b) {
@@ -58,17 +62,28 @@ void LineEstimator::assume(Rate rate) {
   drain_.reset();
 }
 
+void LineEstimator::expect_queue(Instant at, Duration length) {
+  backlog_ = std::max(length, at < backlog_until_ ? backlog_ : 0ms);
+  backlog_until_ = std::max(backlog_until_, at + kBacklogLasts * length);
+}
+
+bool LineEstimator::is_in_doubt(Instant now) const {
+  return drain_ || (belief_.error == kErrorOfACut && now < drained_at_ + kPatience);
+}
+
 Rate LineEstimator::rate() const {
   return belief_.rate * (1 / (1 + 2 * std::max(belief_.error - kLeastError, 0.0)));
 }
 
 LineEstimator::Event LineEstimator::update(Instant now, Rate most) {
-  const Duration for_datagrams = std::min(rate_before_drain().time_for(kSpanBytes), kLongestSpan);
+  const Duration for_datagrams =
+      std::min((drain_ ? before_cut_ : belief_).rate.time_for(kSpanBytes), kLongestSpan);
   monitor_.set_span(std::max(config_.span, for_datagrams));
   std::optional<QueueReading> reading = monitor_.read(now);
   if (reading) {
-    base_ = std::min(base_, reading->queued);
-    queue_ = reading->queued -= base_;
+    // A path keeps its length, so what has shortened was something else, or is over.
+    if (to_ms(reading->queued + reading->noise) < to_ms(base_) * (1 - kAlike)) base_ = {};
+    queue_ = reading->queued = std::max(reading->queued - base_, Duration{});
   }
   if (drain_) return follow_drain(now, reading);
   return reading && reading->from >= drained_at_ ? watch(now, *reading, most) : Event::none;
@@ -76,11 +91,14 @@ LineEstimator::Event LineEstimator::update(Instant now, Rate most) {
 
 // On a slow line, a single datagram is a long queue.
 Duration LineEstimator::limit(const QueueReading& reading) const {
-  return std::max(config_.queue_limit, rate_before_drain().time_for(1.5 * kMaxDatagramBytes)) + reading.noise;
+  return std::max(config_.queue_limit,
+                  (drain_ ? before_cut_ : belief_).rate.time_for(1.5 * kMaxDatagramBytes)) +
+         reading.noise;
 }
 
 bool LineEstimator::has_some_queue(const QueueReading& reading) const {
-  return reading.queued > reading.noise + (limit(reading) - reading.noise) / kShallowBuffer;
+  const Duration unavoidable = belief_.rate.time_for(kMaxDatagramBytes) + reading.noise;
+  return reading.queued > std::min(unavoidable + config_.queue_limit / kShallowBuffer, limit(reading));
 }
 
 // What arrives has been delivered. Of what is sent, some was lost and some has only lengthened the queue.
@@ -91,14 +109,14 @@ Rate LineEstimator::delivered(Instant now, const QueueReading& reading, double l
 
 LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rate most) {
   const double loss = monitor_.excess_loss(drained_at_);
-  lossy_since_ = loss > 0 ? std::min(lossy_since_, now) : kNever;
+  lossy_since_ = loss > (is_shared(now) ? kHeavyLoss : 0) ? std::min(lossy_since_, now) : kNever;
   const bool lasting_loss = now - lossy_since_ >= kLossLasts;
   // A full buffer looks just like a longer path until its losses show.
   if (loss >= kHeavyLoss) reading.queued += std::exchange(base_, {});
   const bool overflowing = loss > 0 && (has_some_queue(reading) || lasting_loss);
   const bool standing = reading.queued > limit(reading);
   // A transfer's queue is never still. A delay that has not moved since it appeared is a longer path.
-  if (step_ && (loss > 0 || std::chrono::abs(reading.queued - *step_) > kFlat + reading.noise)) step_.reset();
+  if (step_ && (loss > 0 || !is_flat(reading, *step_))) step_.reset();
   if (step_ && now >= drained_at_ + kFlatFor) {
     base_ += *std::exchange(step_, std::nullopt);
     shared_until_ = kLongAgo;
@@ -106,12 +124,14 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
   }
   if (!standing && !overflowing) return Event::none;
 
-  if (is_shared(now) && (loss < kHeavyLoss || !lasting_loss)) {
+  if (is_shared(now) && !lasting_loss) {
     shared_until_ = now + shared_for_.wait();
     return Event::none;
   }
-  if (reading.growth < kFalling) backlog_until_ = now + kBacklogLasts * reading.queued;
-  if (reading.growth < kFalling || (loss == 0 && now < backlog_until_)) return Event::none;
+  if (reading.growth < kFalling) expect_queue(reading.to, reading.queued);
+  const bool expected =
+      reading.from < backlog_until_ && reading.queued < backlog_ + limit(reading) && loss == 0;
+  if (reading.growth < kFalling || expected) return Event::none;
   if (delivered(now, reading, loss) > most) return Event::none;
   // A longer path delays both directions alike, which two queues seldom do.
   const std::optional<QueueReading> back = loss == 0 ? reverse_.read(now) : std::nullopt;
@@ -121,9 +141,9 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
     return Event::none;
   }
   // A cut that no probe has yet borne out is nothing to go back to.
-  if (belief_.error != kErrorOfACut || now > drained_at_ + kPatience) before_cut_ = belief_;
+  if (!is_in_doubt(now)) before_cut_ = belief_;
   drain_.emplace();
-  queued_load_ = standing ? std::optional{passed_.rate(reading.from, reading.to)} : std::nullopt;
+  cut_for_queue_ = has_some_queue(reading);
   return cut(now, reading, loss);
 }
 
@@ -154,20 +174,19 @@ LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optiona
     if (loss == 0) return overdue ? end_drain(now, Verdict::own) : Event::none;
     if (reading->queued > limit(*reading)) return cut(now, *reading, loss);
     if (now < drain_->empty_by + kLossLasts) return Event::none;
-    if (1 - loss > (1 - drain_->loss) * kRoomToSpare) return cut(now, *reading, loss);
+    if (1 - loss > (1 - drain_->loss) * kLessLoss) return cut(now, *reading, loss);
     monitor_.accept_loss(loss);
     return end_drain(now, Verdict::other);
   }
 
-  if (fresh ? reading->queued <= limit(*reading) : !has_some_queue(*reading))
-    return end_drain(now, Verdict::own);
+  if (!has_some_queue(*reading)) return end_drain(now, Verdict::own);
   if (!fresh || (reading->growth < kFalling && !overdue)) return Event::none;
   const double loss = monitor_.excess_loss(drain_->cut_at);
   const bool load_fell = passed_.rate(reading->from, reading->to) < belief_.rate * (1 - kErrorOfACut);
   if (loss >= kHeavyLoss || !load_fell) return cut(now, *reading, loss);
   // Sending less has not helped.
   share(now);
-  step_ = drain_->queued;
+  step_ = is_flat(*reading, drain_->queued) ? std::optional{drain_->queued} : std::nullopt;
   return end_drain(now, Verdict::other);
 }
 
@@ -204,9 +223,11 @@ bool LineEstimator::on_probe(Instant now, RateSample sample) {
     surprise_ = sample;
     return false;
   }
+  const bool was_in_doubt = is_in_doubt(now);
   belief_ = merged(*earlier, sample);
   changed_at_ = now;
-  if (now < drained_at_ + kPatience && queued_load_ && rate() > *queued_load_ * kRoomToSpare) share(now);
+  // The line is what it was, and this node keeps within that, so the queue was another's after all.
+  if (was_in_doubt && cut_for_queue_ && agree(belief_, before_cut_)) share(now);
   return true;
 }
 

@@ -42,6 +42,8 @@ class LineEstimator {
   Event update(Instant now, Rate most);
   // False if the sample is so surprising that a second must bear it out.
   bool on_probe(Instant now, RateSample sample);
+  // A burst has made a queue, which is no sign of congestion.
+  void expect_queue(Instant at, Duration length);
   // Forgets all that was measured.
   void assume(Rate rate);
 
@@ -50,9 +52,11 @@ class LineEstimator {
   bool is_measured() const { return belief_.error > 0; }
   double error() const { return belief_.error; }
   Instant changed_at() const { return changed_at_; }
-  // Less should be sent for now, to see whose the queue is. Until then the line may still be what it was.
+  // Less should be sent for now, to see whose the queue is.
   bool is_draining() const { return drain_.has_value(); }
-  Rate rate_before_drain() const { return drain_ ? before_cut_.rate : rate(); }
+  // No probe has yet borne the latest cut out, so the line may still be what it was.
+  bool is_in_doubt(Instant now) const;
+  Rate rate_before_cut() const { return before_cut_.rate; }
   // Other traffic has lately kept a queue on the line, of this length.
   bool is_shared(Instant now) const { return now < shared_until_; }
   Duration queue() const { return queue_; }
@@ -92,7 +96,8 @@ class LineEstimator {
   Duration queue_{};
   std::optional<Drain> drain_;
   Instant drained_at_ = kLongAgo;
-  std::optional<Rate> queued_load_;  // that met the queue behind the latest drain
+  bool cut_for_queue_ = false;  // and not for loss alone
+  Duration backlog_{};          // that a burst or a stall has left
   Instant backlog_until_ = kLongAgo;
   Instant lossy_since_ = kNever;
   Instant shared_until_ = kLongAgo;

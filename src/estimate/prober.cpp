@@ -46,7 +46,7 @@ bool is_vague(const LineEstimator& line) { return line.error() > kWantedError / 
 
 }  // namespace
 
-std::vector<size_t> Prober::poll_probe(Instant now, const LineEstimator& line, std::optional<Rate> cap) {
+std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::optional<Rate> cap) {
   if (line.is_draining()) return {};
   if (!round_) round_ = begin_round(now, line, cap);
   if (!round_ || round_->under_way || now < round_->next_at) return {};
@@ -57,7 +57,7 @@ std::vector<size_t> Prober::poll_probe(Instant now, const LineEstimator& line, s
   const double sent = line.passed().between(now - 1s, now) + burst_bytes;
   const bool fits_cap = !cap || sent + round_->bytes < cap->bytes_in(990ms);
   const bool fits_line = burst_bytes < line.rate().bytes_in(kLongestSpread) || !line.is_measured() ||
-                         sent < line.rate().bytes_in(850ms);
+                         line.is_in_doubt(now) || sent < line.rate().bytes_in(850ms);
   const bool overdue = now > round_->next_at + kShrinkCheckEvery;
   if (!fits_cap || !(fits_line || (overdue && line.rate() * kOff * kOff < best_))) {
     if (overdue) end_round(now, line, cap);
@@ -65,6 +65,7 @@ std::vector<size_t> Prober::poll_probe(Instant now, const LineEstimator& line, s
   }
   round_->under_way = true;
   ++round_->probes;
+  line.expect_queue(now, std::min(line.rate().time_for(round_->bytes), kUsualSpread));
   return sizes_of(burst_bytes, round_->bytes);
 }
 
@@ -78,7 +79,7 @@ std::optional<Prober::Round> Prober::begin_round(Instant now, const LineEstimato
                  now};
   }
   if (now < shrink_check_at_) return std::nullopt;
-  shrink_check_at_ = now + from_ms(to_ms(kShrinkCheckEvery) * random_.between(0.8, 1.1));
+  shrink_check_at_ = now + dithered(kShrinkCheckEvery);
   // A load that is too much for a shrunken line shows that by itself.
   const Rate load = line.passed().rate(now - 1s, now);
   if (load > line.rate() * 0.5 || load.bytes_in(kShortestSpread) > kShrinkCheckBytes) return std::nullopt;
@@ -97,7 +98,8 @@ void Prober::on_result(Instant now, std::span<const ProbeDatagram> probe, LineEs
   if (!goes_on || round_->probes == kMostProbes) return end_round(now, line, cap);
   // A token bucket must fill again first, or what was meant to empty it would stand in the queue.
   const bool spread_out = seen->spread_ms >= to_ms(kShortestSpread);
-  round_->next_at = now + 2 * (spread_out ? seen->rate() : line.rate()).time_for(burst_bytes_);
+  round_->next_at =
+      now + 2 * (spread_out ? seen->rate() : std::max(line.rate(), best_)).time_for(burst_bytes_);
 }
 
 bool Prober::bears_out(const Dispersion& seen, const LineEstimator& line) const {
@@ -131,7 +133,10 @@ bool Prober::measure(Instant now, const Dispersion& seen, LineEstimator& line, s
     return !good || report(now, {seen.rate(), error}, line, cap);
   }
   if (may_lengthen) {
-    round_->bytes = std::min(round_->bytes + std::max(round_->bytes, sent_bytes / 2), longest);
+    // Until some queue shows, a bucket may be hiding a slow line, which a bold step would flood.
+    const bool some_queue = seen.spread_ms > kSignificant * seen.error_ms && seen.spread_ms > 1;
+    const double step = some_queue ? 2 * round_->bytes : std::max(round_->bytes, sent_bytes / 2);
+    round_->bytes = std::min(round_->bytes + step, longest);
     return true;
   }
   if (!seen.overflowed) return report(now, {ceiling, 0}, line, cap);
@@ -164,8 +169,12 @@ void Prober::end_round(Instant now, const LineEstimator& line, std::optional<Rat
   const bool has_been_better = line.rate() * kOff < cap.value_or(best_) || (cap && line.rate() < *cap);
   const Duration age = line.is_measured() ? now - line.changed_at() : 0s;
   const Duration pause = std::clamp(has_been_better ? age / kHope : age, kShortestPause, kLongestPause);
-  growth_check_at_ = now + from_ms(to_ms(std::max(pause, distrust_.wait())) * random_.between(0.75, 1.25));
+  growth_check_at_ = now + dithered(std::max(pause, distrust_.wait()));
+  shrink_check_at_ = now + dithered(kShrinkCheckEvery);
 }
+
+// So that the members of a meeting that began together do not probe together.
+Duration Prober::dithered(Duration pause) { return from_ms(to_ms(pause) * random_.between(0.8, 1.1)); }
 
 void Prober::on_cut(Instant now) {
   round_.reset();

@@ -21,7 +21,7 @@ class Prober {
   explicit Prober(uint64_t seed) : random_(seed) {}
 
   // The sizes of the IP packets to send now, back to back; mostly none. `cap` is what the user allows.
-  std::vector<size_t> poll_probe(Instant now, const LineEstimator& line, std::optional<Rate> cap);
+  std::vector<size_t> poll_probe(Instant now, LineEstimator& line, std::optional<Rate> cap);
   // What became of them. Passes any measurement on to the line.
   void on_result(Instant now, std::span<const ProbeDatagram> probe, LineEstimator& line,
                  std::optional<Rate> cap);
@@ -44,6 +44,7 @@ class Prober {
   bool measure(Instant now, const Dispersion& seen, LineEstimator& line, std::optional<Rate> cap);
   bool report(Instant now, RateSample sample, LineEstimator& line, std::optional<Rate> cap);
   void end_round(Instant now, const LineEstimator& line, std::optional<Rate> cap);
+  Duration dithered(Duration pause);
 
   Random random_;
   std::optional<Round> round_;

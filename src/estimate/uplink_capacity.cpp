@@ -31,6 +31,7 @@ void UplinkCapacity::set_cap(std::optional<Rate> cap) {
   // A new cap is news about the line, and is believed like the first.
   if (cap || !line_.is_measured()) line_.assume(cap ? *cap : std::min(*cap_, kModestStart));
   cap_ = cap;
+  in_doubt_ = false;
 }
 
 void UplinkCapacity::update(Instant now) {
@@ -38,6 +39,7 @@ void UplinkCapacity::update(Instant now) {
   update_at_ = now + kUpdateEvery;
   if (line_.update(now, usable(line_.rate())) == LineEstimator::Event::cut) prober_.on_cut(now);
   shared_ = line_.is_shared(now);
+  in_doubt_ = line_.is_in_doubt(now);
 }
 
 std::optional<Rate> UplinkCapacity::estimate() const {
@@ -55,7 +57,7 @@ Rate UplinkCapacity::beside_others(Rate line) const {
 
 // Until it is known whose a queue is, the node plans with the kinder of the two answers.
 Rate UplinkCapacity::capacity() const {
-  if (line_.is_draining()) return std::max(usable(line_.rate()), beside_others(line_.rate_before_drain()));
+  if (in_doubt_) return std::max(usable(line_.rate()), beside_others(line_.rate_before_cut()));
   return shared_ ? beside_others(line_.rate()) : usable(line_.rate());
 }
 

@@ -49,6 +49,7 @@ class UplinkCapacity {
   LineEstimator line_;
   Prober prober_;
   bool shared_ = false;
+  bool in_doubt_ = false;
   Instant update_at_ = kLongAgo;
 };
 

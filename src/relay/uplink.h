@@ -100,6 +100,7 @@ class Uplink {
   UplinkCapacity line_;
   CpuLimit cpu_;
   Probes probes_{mesh_};
+  Instant caught_up_at_ = kLongAgo;
   Pacer pacer_;
   Rate capacity_;
   std::optional<Rate> most_offered_;
