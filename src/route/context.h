@@ -48,6 +48,7 @@ struct RouteContext {
   double ration = 1;     // the share of its cameras that this node takes
   float usual_loss = 1;  // on the links to its neighbours
   Room room = Room::free;
+  std::vector<Peer> convicted;  // by Trust: relays that are believed in nobody's name, and given no work
   std::vector<Letter> outbox;
 
   void send(Peer to, Message message, Duration may_wait = {}) {

@@ -241,7 +241,7 @@ void RelayPool::review(Instant now) {
   double queue_ms = 0, capacity = 0;
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
-    const bool alive = relay.is_alive(now, link);
+    const bool alive = relay.is_alive(now, link) && !contains(context_.convicted, relay.peer);
     relay.weight = alive ? weight_of(relay) * std::exp(-context_.excess_loss(relay.peer) / kLossPerE) : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;

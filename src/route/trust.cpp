@@ -28,7 +28,7 @@ std::optional<Sender> Trust::admit(Instant now, const StreamRoute* stream, Peer 
     if (!sender.direct()) decline(now, sender);
     return std::nullopt;
   }
-  if (!sender.direct() && contains(convicted_, from))
+  if (!sender.direct() && contains(context_.convicted, from))
     complaints_.try_emplace(sender, now).first->second.upheld = true;
   const auto complaint = complaints_.find(sender);
   if (complaint == complaints_.end() || !complaint->second.upheld) return sender;
@@ -112,17 +112,17 @@ void Trust::convict() {
     if (complaint.proved && complaint.upheld) barred_by[sender.distributor].push_back(sender.peer);
   }
   std::map<Peer, int> witnesses;
-  convicted_.clear();
+  context_.convicted.clear();
   for (const auto& [distributor, relays] : barred_by) {
     if (relays.size() > kMostBarredByWitness) continue;
     for (const Peer relay : relays) {
-      if (++witnesses[relay] == 2) convicted_.push_back(relay);
+      if (++witnesses[relay] == 2) context_.convicted.push_back(relay);
     }
   }
 }
 
 void Trust::forget(Peer peer) {
-  std::erase(convicted_, peer);
+  std::erase(context_.convicted, peer);
   heard(peer) = {};
   strikes_.erase(peer);
   std::erase_if(complaints_, [&](const auto& entry) {

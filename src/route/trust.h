@@ -67,7 +67,6 @@ class Trust {
   RouteContext& context_;
   std::vector<Heard> heard_;  // by peer
   std::map<Sender, Complaint> complaints_;
-  std::vector<Peer> convicted_;  // relays that are believed in nobody's name
   std::map<Peer, Strikes> strikes_;
   Instant fooled_at_ = kLongAgo;
   Instant wary_until_ = kLongAgo;
