@@ -17,6 +17,9 @@ We have opened the files with FFmpeg and Chromium, and with no player of Windows
 The lag and one fragment. Five runs of `kill -9` on a real meeting (`web/bench/screen.ts`) lost 0.55, 0.66, 0.77, 0.84 and 0.96 s. The test works in
 virtual time: it plays the unfinished file every 140 ms and requires all but 1.2 s, and all but 2 s with the last fragment torn. A disk that stalls adds its stall.
 
+## What it costs
+The demo's forty drawn cameras at 1920x1080 took 0.8 of a core and 2 Mbit/s of disk, and 373 of 374 pictures were made. Real faces will take more.
+
 ## What we had missed
 A node does not play its own streams, so the first design would have recorded everybody but the chair who made the recording. A client that
 watches its own node by id now gets what that node's other clients publish.
