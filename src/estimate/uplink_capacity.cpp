@@ -9,7 +9,8 @@ namespace {
 constexpr LineEstimator::Config kUplink{DelaySample::Direction::out, 14ms, 60ms, 0ms};
 constexpr Duration kUpdateEvery = 30ms;
 
-constexpr Rate kModestStart = Rate::from_kbps(3000);
+// Any less, and members that have not yet measured their lines would not help to spread news of each other.
+constexpr Rate kModestStart = Rate::from_kbps(5000);
 constexpr Rate kLeastCap = Rate::from_kbps(16);
 // Subscriptions must get out during a drain. At 25 kbit/s, one full datagram held them up for 0.4 s.
 constexpr Rate kLeastPace = Rate::from_kbps(80);
@@ -65,6 +66,11 @@ Rate UplinkCapacity::capacity() const {
 Rate UplinkCapacity::pace() const {
   const Rate full = usable(line_.rate());
   return line_.is_draining() ? std::min(full, std::max(full * 0.5, kLeastPace)) : full;
+}
+
+Rate UplinkCapacity::peak() const {
+  const bool spare = !cap_ && line_.is_measured() && !in_doubt_ && !shared_;
+  return spare ? line_.rate() : pace();
 }
 
 Duration UplinkCapacity::queue() const { return shared_ || line_.is_draining() ? line_.queue() : 0ms; }

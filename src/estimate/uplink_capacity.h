@@ -33,8 +33,9 @@ class UplinkCapacity {
   std::optional<Rate> estimate() const;
   // What the node may plan to use.
   Rate capacity() const;
-  // How fast it may send at present.
+  // How fast it may send at present: over a second, and for a moment.
   Rate pace() const;
+  Rate peak() const;
   // Other traffic is filling the line.
   bool is_shared() const { return shared_; }
   // The queue that stands on the line, whoever's it is.

@@ -17,11 +17,16 @@ class Pacer {
     const Rate one_datagram = Rate::of(kMaxDatagramBytes + kIpv6UdpBytes, 1s);
     return std::max(limit * kShareOfLimit - one_datagram, limit * 0.1);
   }
-  void set_limit(Rate limit) { pace_ = pace_for(limit); }
+  void set_limit(Rate limit) { set_limit(limit, limit); }
+  // A key frame may leave at `peak`, if the line carries that, and is made up for afterwards.
+  void set_limit(Rate limit, Rate peak) {
+    pace_ = pace_for(limit);
+    peak_ = std::max(pace_for(peak), pace_);
+  }
 
   Rate pace() const { return pace_; }
-  bool ready(Instant now) const { return now >= free_at_; }
-  Instant ready_at() const { return free_at_; }
+  bool ready(Instant now) const { return now >= ready_at(); }
+  Instant ready_at() const { return std::max(free_at_, paid_at_ - kMostDebt); }
 
   // Nothing is waiting, so the time until the next datagram is no sign of a late host.
   void rest() { backlogged_ = false; }
@@ -31,7 +36,8 @@ class Pacer {
     backlogged_ = true;
     const Duration burst = std::min(late_by_ + kLeastBurst, kMostBurst);
     // Rounded up, or a fast link's microseconds would go uncounted.
-    free_at_ = std::max(free_at_, now - burst) + pace_.time_for(static_cast<double>(packet_bytes)) + 1us;
+    free_at_ = std::max(free_at_, now - burst) + peak_.time_for(static_cast<double>(packet_bytes)) + 1us;
+    if (peak_ > pace_) paid_at_ = std::max(paid_at_, now) + pace_.time_for(static_cast<double>(packet_bytes));
   }
 
   // Sends nothing for this much longer.
@@ -50,14 +56,18 @@ class Pacer {
   static constexpr Duration kMostBurst = 10ms;
   // But a burst waits in the modem, where nothing can overtake it. So it is no longer than the host is late.
   static constexpr Duration kLeastBurst = 1ms;
+  // How far the peak may run ahead of the pace. With a sixth to spare, that lasts for a tenth of a second.
+  static constexpr Duration kMostDebt = 18ms;
   static constexpr int kLatenessFades = 100;  // by a millisecond in this many
 
   void measure_lateness(Instant now) {
     late_by_ = std::max(late_by_ - (now - std::exchange(spent_at_, now)) / kLatenessFades, Duration{});
-    if (backlogged_) late_by_ = std::clamp(now - free_at_, late_by_, kMostBurst);
+    if (backlogged_) late_by_ = std::clamp(now - ready_at(), late_by_, kMostBurst);
   }
 
   Rate pace_;
+  Rate peak_;
+  Instant paid_at_ = kLongAgo;  // when all that was sent would have left at the pace
   Instant free_at_ = kLongAgo;
   Instant spent_at_ = kLongAgo;
   Duration late_by_{};

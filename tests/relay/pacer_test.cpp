@@ -28,6 +28,19 @@ TEST(Pacer, AHostThatWakesLateLosesNoUpload) {
   EXPECT_GT(Rate::of(bytes, 1s).kbps(), 24'000);
 }
 
+TEST(Pacer, AKeyFrameLeavesAtThePeakAndTheSecondKeepsToTheLimit) {
+  Pacer pacer;
+  pacer.set_limit(Rate::from_kbps(17'000), Rate::from_kbps(20'000));
+  double bytes = 0;
+  for (Instant now{}; now < Instant{1s}; now += 500us) {
+    for (; pacer.ready(now); pacer.spend(now, 1200)) bytes += 1200;
+    if (now == Instant{50ms}) {
+      EXPECT_GT(Rate::of(bytes, 50ms).kbps(), 19'000);
+    }
+  }
+  EXPECT_LE(Rate::of(bytes, 1s).kbps(), 17'000);
+}
+
 TEST(Pacer, NoSecondHoldsMoreThanTheLimitHoweverTheHostWakes) {
   Random random{3};
   for (const double kbps : {16.0, 300.0, 25'000.0, 1'000'000.0}) {
