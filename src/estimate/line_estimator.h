@@ -44,7 +44,6 @@ class LineEstimator {
   bool on_probe(Instant now, RateSample sample);
   // A burst has made a queue, which is no sign of congestion.
   void expect_queue(Instant at, Duration length);
-  void set(Rate rate) { belief_ = {rate, 0.02}; }
   // Forgets all that was measured.
   void assume(Rate rate);
 

@@ -38,15 +38,7 @@ void UplinkCapacity::set_cap(std::optional<Rate> cap) {
 void UplinkCapacity::update(Instant now) {
   if (now < update_at_) return;
   update_at_ = now + kUpdateEvery;
-  if (line_.update(now, usable(line_.rate())) == LineEstimator::Event::cut) starting_ = false;
-  // With no padding, only load can show more room: by half in each round until the first queue, as BBR
-  // starts, and by 8% a second from then on, as GCC goes on.
-  const bool busy = line_.passed().rate(now - 250ms, now) > capacity() * 0.5;
-  if (now >= grow_at_ && busy && !line_.is_draining() && !shared_ &&
-      capacity() < cap_.value_or(Prober::kFastest)) {
-    grow_at_ = now + 250ms;
-    line_.set(line_.rate() * (starting_ ? 1.5 : 1.02));
-  }
+  if (line_.update(now, usable(line_.rate())) == LineEstimator::Event::cut) prober_.on_cut(now);
   shared_ = line_.is_shared(now);
   in_doubt_ = line_.is_in_doubt(now);
 }

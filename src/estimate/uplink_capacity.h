@@ -23,10 +23,7 @@ class UplinkCapacity {
   void update(Instant now);
 
   // The sizes of a probe's packets, if one is to leave now. It must be answered with on_probe_result().
-  std::vector<size_t> poll_probe(Instant now) {
-    (void)now;
-    return {};
-  }
+  std::vector<size_t> poll_probe(Instant now) { return prober_.poll_probe(now, line_, cap_); }
   void on_probe_result(Instant now, std::span<const ProbeDatagram> probe) {
     prober_.on_result(now, probe, line_, cap_);
   }
@@ -52,8 +49,6 @@ class UplinkCapacity {
   Rate reserved_;
   LineEstimator line_;
   Prober prober_;
-  bool starting_ = true;
-  Instant grow_at_ = kLongAgo;
   bool shared_ = false;
   bool in_doubt_ = false;
   Instant update_at_ = kLongAgo;
