@@ -31,7 +31,7 @@ DownlinkCapacity::DownlinkCapacity() : line_(kDownlink, kAmple) {}
 
 std::optional<ShortDownlink> DownlinkCapacity::shortage() const {
   if (!line_.is_measured()) return std::nullopt;
-  return ShortDownlink{line_.rate(), line_.rate() * share_};
+  return ShortDownlink{line_.rate(), line_.rate() * share_, share_ < lasting_share_};
 }
 
 std::optional<Duration> DownlinkCapacity::cross_traffic(Instant now) const {

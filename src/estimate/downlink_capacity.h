@@ -6,7 +6,8 @@ namespace tidemesh {
 
 struct ShortDownlink {
   Rate capacity;
-  Rate allowance;  // how much of that to fill, headers and all
+  Rate allowance;           // how much of that to fill, headers and all
+  bool stays_full = false;  // although the node has known of the shortage for a while
 };
 
 // How much this node may ask for. Nobody tells a node its downlink, so that is taken to be ample until the

@@ -65,7 +65,8 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
 
   Rate room = ration < 1 ? wanted * ration : wanted * 2;
   Rate squeezed = room;
-  if (downlink && downlink->capacity < wanted * (kAmple / kOverhead)) {
+  // A full line makes frames late, and what is done about late frames can keep even an ample one full.
+  if (downlink && (downlink->stays_full || downlink->capacity < wanted * (kAmple / kOverhead))) {
     room = std::min(room, downlink->allowance - kControl - kSpeech);
     squeezed = std::min(squeezed, downlink->allowance * kSqueeze - kControl - kSpeech);
   }

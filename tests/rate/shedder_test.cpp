@@ -73,5 +73,19 @@ TEST(Ration, WaitsForTheSourcesToCutTheirRatesAndEndsWhenRoomReturns) {
   EXPECT_EQ(run(2s, 2), 1);
 }
 
+TEST(Shedder, ALineThatShouldBeAmpleButStaysFullShedsUntilItDrains) {
+  const std::vector<StreamId> cameras{stream_of(RunTag{2}, Track::video), stream_of(RunTag{4}, Track::video)};
+  Shedder shedder;
+  ShortDownlink downlink{Rate::from_kbps(2000), Rate::from_kbps(1000)};
+  shedder.fit(Instant{0s}, cameras, downlink, 1);
+  EXPECT_EQ(shedder.layers(cameras.back()), kAllLayers);
+  downlink.stays_full = true;
+  shedder.fit(Instant{1s}, cameras, downlink, 1);
+  EXPECT_EQ(shedder.layers(cameras.back()), 0);
+  downlink.stays_full = false;
+  shedder.fit(Instant{4s}, cameras, downlink, 1);
+  EXPECT_EQ(shedder.layers(cameras.back()), kAllLayers);
+}
+
 }  // namespace
 }  // namespace tidemesh
