@@ -113,7 +113,8 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
   const bool lasting_loss = now - lossy_since_ >= kLossLasts;
   // A full buffer looks just like a longer path until its losses show.
   if (loss >= kHeavyLoss) reading.queued += std::exchange(base_, {});
-  const bool overflowing = loss > 0 && (has_some_queue(reading) || lasting_loss);
+  // One bad moment shows in the samples for as long as they are kept, so loss alone must outlast that.
+  const bool overflowing = loss > 0 && (has_some_queue(reading) || now - lossy_since_ >= 2 * kLossLasts);
   const bool standing = reading.queued > limit(reading);
   // A transfer's queue is never still. A delay that has not moved since it appeared is a longer path.
   if (step_ && (loss > 0 || !is_flat(reading, *step_))) step_.reset();

@@ -140,10 +140,11 @@ bool Prober::measure(Instant now, const Dispersion& seen, LineEstimator& line, s
     return true;
   }
   if (!seen.overflowed) return report(now, {ceiling, 0}, line, cap);
-  // A policer drops without queueing, so only real traffic can tell what it lets through.
-  if (line.is_measured() && line.passed().rate(now - 1s, now) < line.rate() * 0.5) return false;
-  if ((cap && !line.is_measured()) || seen.spread_ms + seen.error_ms > to_ms(kShortestSpread) / 2)
-    return false;
+  // A policer drops without queueing, so only real traffic can tell what it lets through. A busy node tries
+  // more until that has once been too much.
+  const bool busy = line.passed().rate(now - 1s, now) > line.rate() * 0.5;
+  const bool flat = seen.spread_ms + seen.error_ms < to_ms(kShortestSpread) / 2;
+  if (cap || has_been_cut_ || !busy || !flat) return false;
   const RateSample more{line.rate() * kOff, 0};
   return report(now, more, line, cap) && report(now, more, line, cap);
 }
@@ -177,6 +178,7 @@ void Prober::end_round(Instant now, const LineEstimator& line, std::optional<Rat
 Duration Prober::dithered(Duration pause) { return from_ms(to_ms(pause) * random_.between(0.8, 1.1)); }
 
 void Prober::on_cut(Instant now) {
+  has_been_cut_ = true;
   round_.reset();
   if (raised_at_ != kLongAgo) now - raised_at_ < kProbation ? distrust_.lengthen() : distrust_.reset();
   raised_at_ = kLongAgo;

@@ -53,6 +53,7 @@ class Prober {
   double burst_bytes_ = 0;
   Duration spread_{};  // that the last measurement needed to stand out from the jitter
   Rate best_;          // the highest estimate so far
+  bool has_been_cut_ = false;
   Instant raised_at_ = kLongAgo;
   Backoff distrust_{500ms, 30s};  // while probes keep finding what the line does not sustain
 };

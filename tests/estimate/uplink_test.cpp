@@ -186,6 +186,20 @@ TEST(UplinkCapacity, WithNoCapAnyLineIsFoundWithinSecondsWhateverItsShaperLetsTh
   }
 }
 
+TEST(UplinkCapacity, APolicerThatDropsWithoutQueueingIsFoundByRealTraffic) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    UplinkModel model(mbps(20), 30, seed);
+    model.link = mbps(8);
+    model.burst_bytes = 30'000;
+    model.buffer = 0ms;
+    model.demand = mbps(16);
+    model.run(10s);
+    const auto outcome = model.run(60s);
+    EXPECT_GT(outcome.least_capacity / model.link, 0.7) << seed;
+    EXPECT_LT(outcome.busiest_second / model.link, 1.1) << seed;
+  }
+}
+
 TEST(UplinkCapacity, ARememberedLineIsUsedAtOnce) {
   EXPECT_EQ(UplinkCapacity(std::nullopt, mbps(20), 1).capacity(), mbps(17));
   EXPECT_EQ(UplinkCapacity(mbps(5), mbps(20), 1).capacity(), mbps(5));
