@@ -67,7 +67,7 @@ All the entries follow, by subject.
 - [steadiness](steadiness.md): why a target rests, and what wakes it.
 - [weak sources](weak-sources.md): cameras on a megabit send their stream once.
 - [thin relays](thin-relays.md): full rate where relays are no stronger than their gateway, and where few are open.
-- [gauges](gauges.md): how a node finds out what its own links carry.
+- [line-estimator](line-estimator.md): how a node finds out what its own line carries. [gauges](gauges.md) is how it used to.
 
 ## Members, links and time
 
