@@ -12,6 +12,7 @@ class Backoff {
   Backoff(Duration least, Duration most) : least_(least), most_(most), wait_(least) {}
 
   Duration wait() const { return wait_; }
+  bool is_lengthened() const { return wait_ > least_; }
   void lengthen() { wait_ = std::min(2 * wait_, most_); }
   void reset() { wait_ = least_; }
 

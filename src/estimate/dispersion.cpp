@@ -12,7 +12,7 @@ namespace {
 // So many losses in a row, on different paths, are a full buffer.
 constexpr size_t kOverflowRun = 5;
 constexpr size_t kMostKnees = 48;
-// A knee, or a lane that is slower than the others, must stand out by this many standard errors.
+// A knee, or a lane that is unlike the others, must stand out by this many standard errors.
 constexpr double kSignificant = 3;
 constexpr double kLeastNoiseMs = 0.1;
 
@@ -57,7 +57,7 @@ Fit fit(std::span<const Point> points, double knee) {
   return result;
 }
 
-// A lane that is much slower or noisier than most has met something on its receiver's own line.
+// A lane that is unlike most has met something on its receiver's own line, or its receiver lies.
 void drop_odd_lanes(std::vector<Point>& points, double knee) {
   std::vector<std::pair<size_t, Fit>> lanes;
   std::vector<double> speeds, variances;
@@ -73,9 +73,11 @@ void drop_odd_lanes(std::vector<Point>& points, double knee) {
   if (lanes.empty()) return;
   const double slope = -*median(speeds), variance = *median(variances);
   for (const auto& [lane, alone] : lanes) {
-    const bool slow = alone.slope() - slope > kSignificant * std::sqrt(2 * variance / alone.xx);
+    const double by_chance = kSignificant * std::sqrt(2 * variance / alone.xx);
+    // Nothing honest makes a lane quick, so only a gross difference that way is more than noise.
+    const bool off = alone.slope() - slope > by_chance || slope - alone.slope() > 2 * by_chance;
     const bool noisy = alone.variance() > kSignificant * kSignificant * variance;
-    if (slow || noisy) std::erase_if(points, [lane](const Point& point) { return point.lane == lane; });
+    if (off || noisy) std::erase_if(points, [lane](const Point& point) { return point.lane == lane; });
   }
 }
 

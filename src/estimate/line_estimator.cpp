@@ -76,8 +76,7 @@ Rate LineEstimator::rate() const {
 }
 
 LineEstimator::Event LineEstimator::update(Instant now, Rate most) {
-  const Duration for_datagrams =
-      std::min((drain_ ? before_cut_ : belief_).rate.time_for(kSpanBytes), kLongestSpan);
+  const Duration for_datagrams = std::min(settled_rate().time_for(kSpanBytes), kLongestSpan);
   monitor_.set_span(std::max(config_.span, for_datagrams));
   std::optional<QueueReading> reading = monitor_.read(now);
   if (reading) {
@@ -89,11 +88,11 @@ LineEstimator::Event LineEstimator::update(Instant now, Rate most) {
   return reading && reading->from >= drained_at_ ? watch(now, *reading, most) : Event::none;
 }
 
+Rate LineEstimator::settled_rate() const { return (drain_ ? before_cut_ : belief_).rate; }
+
 // On a slow line, a single datagram is a long queue.
 Duration LineEstimator::limit(const QueueReading& reading) const {
-  return std::max(config_.queue_limit,
-                  (drain_ ? before_cut_ : belief_).rate.time_for(1.5 * kMaxDatagramBytes)) +
-         reading.noise;
+  return std::max(config_.queue_limit, settled_rate().time_for(1.5 * kMaxDatagramBytes)) + reading.noise;
 }
 
 bool LineEstimator::has_some_queue(const QueueReading& reading) const {

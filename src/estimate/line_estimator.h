@@ -72,6 +72,7 @@ class LineEstimator {
     Instant empty_by;  // if the queue is this node's own
   };
 
+  Rate settled_rate() const;
   Duration limit(const QueueReading& reading) const;
   bool has_some_queue(const QueueReading& reading) const;
   Rate delivered(Instant now, const QueueReading& reading, double loss) const;

@@ -182,7 +182,7 @@ void Prober::on_cut(Instant now) {
   round_.reset();
   if (raised_at_ != kLongAgo) now - raised_at_ < kProbation ? distrust_.lengthen() : distrust_.reset();
   raised_at_ = kLongAgo;
-  growth_check_at_ = now + distrust_.wait() - 500ms;
+  growth_check_at_ = distrust_.is_lengthened() ? now + distrust_.wait() : now;
 }
 
 }  // namespace tidemesh
