@@ -77,20 +77,24 @@ bool FloorHistory::is_near(Duration excess) const { return excess <= kNear + kJi
 
 bool FloorHistory::is_near_floor(Way way) const { return ways_[index(way)].near_share >= kLeastNearShare; }
 
+// The least of a few timings is this uncertain.
+Duration FloorHistory::tolerance() const { return kLeastTolerance + jitter() * 3 / 2; }
+
+bool FloorHistory::is_steady() const {
+  return periods_ >= kLevelPeriods && round_trip_.near_share >= kLeastNearShare &&
+         round_trip_.spread(kLevelPeriods, {}) <= tolerance();
+}
+
 bool FloorHistory::shows_idle(Way way) const {
-  const Duration tolerance =
-      kLeastTolerance + jitter() * 3 / 2;  // the least of a few timings is this uncertain
-  if (periods_ >= kLevelPeriods && round_trip_.near_share >= kLeastNearShare &&
-      std::ranges::min(std::span{round_trip_.floors}.first(kLevelPeriods)) <= base_ + tolerance &&
-      round_trip_.spread(kLevelPeriods, {}) <= tolerance) {
+  if (is_steady() &&
+      std::ranges::min(std::span{round_trip_.floors}.first(kLevelPeriods)) <= base_ + tolerance())
     return true;
-  }
   // One way alone also slopes as the clocks drift. A plateau lies eight times nearer to a sloping line than
   // to a level one, so this takes twice as long.
   if (periods_ < kPeriods || !is_near_floor(way)) return false;
   const OneWay& own = ways_[index(way)];
   const Duration slope = (own.floors.back() - own.floors.front()) / static_cast<int>(kPeriods - 1);
-  return own.spread(kPeriods, std::clamp(slope, -kMostSlope, kMostSlope)) <= tolerance;
+  return own.spread(kPeriods, std::clamp(slope, -kMostSlope, kMostSlope)) <= tolerance();
 }
 
 }  // namespace tidemesh

@@ -24,6 +24,10 @@ class FloorHistory {
   // The longest possible until it has been measured.
   Duration own_jitter() const;
 
+  // Without what a moving queue adds to it.
+  Duration jitter() const;
+  // The round trip's floor has been level, and most round trips near the base.
+  bool is_steady() const;
   // Most delays that way have lately been near their minimum.
   bool is_near_floor(Way way) const;
   bool shows_idle(Way way) const;
@@ -46,7 +50,7 @@ class FloorHistory {
     int changes = 0;
   };
 
-  Duration jitter() const;
+  Duration tolerance() const;
   bool is_near(Duration excess) const;
 
   Series round_trip_;

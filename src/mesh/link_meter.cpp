@@ -120,6 +120,11 @@ void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, 
   if (sample.direction == kIn || sample.at >= clock_.floors().shortened_at()) last_mile.add_sample(sample);
   if (view.local || clock_.floors().has_lengthened()) return;
   sample.queued -= std::clamp(clock_.floors().jitter(), kLeastQueue, kMostJitter);
+  // A path that has lengthened by too little to be noticed must not count as a queue for good.
+  if (!history_.is_steady()) {
+    const Duration noise = std::clamp(history_.jitter(), kLeastQueue, kMostJitter);
+    sample.queued = std::max(sample.queued, clock_.floors().absorbed() - noise);
+  }
   last_mile.add_queue(now, opened_at_, sample);
 }
 
