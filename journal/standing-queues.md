@@ -57,11 +57,48 @@ Cubic moves at least 26 packets in that time, which is 3 ms at 100 Mbit/s. These
 Both hold every promise. Their nodes are mostly shown idle before scoring begins. Small meetings of restarts pay more: of 200 from `chaos --clocks`, 32 broke promise 3 or 4 where 19 had,
 `on_time` fell from 0.961 to 0.910, and pairs served from 0.454 to 0.352. All of these were measured before the last two changes: the loss rule and the wider tolerance.
 
+## Floors that forget
+One of 42 runs on kernel networks played 29 frames late, by up to 42 ms: `office-capped`, 52 s into a full downlink. The clock was 54 ms wrong, which is half of that buffer.
+
+A link's floors loosen by as much as its drift is in doubt, and a link that is young when a queue begins never learns its drift. So it forgets 2 ms of the queue in each second. After 50 s it showed none of 100 ms.
+The last mile goes by the least that any link shows, so it was declared empty, and the next new link was vouched for behind the queue. The simulator repeats this, with the same timing, once a link opens in the second before the queue.
+
+A round trip does not drift, so the two floors' sum less the base is what has been forgotten. Half of that now counts as queue each way, unless the round trip is steady near its base.
+Before, a full buffer gave a negative margin on 16 of 16 seeds, down to -45 ms, and a download on 15 of 16. Both are now tests. The earlier guess, to charge new links, treated only the symptom.
+
+## What the bound assumes
+`chaos --late-queues` was written to attack these. Only the first is mended.
+
+| assumption | what breaks it | seen in |
+| --- | --- | --- |
+| a link remembers its floor | floors that loosen | `office-capped` |
+| one level link shows the line idle | luck among many links, under jitter | `--queues` 2097, 2216, 2293: -24 ms |
+| any elder link can tell that the line is empty | its floor holds its peer's queue, which drains as this one grows | reasoning |
+| a line once shown idle stays watched | the links that saw it idle are all lost | `--late-queues` 116, 134: -10 ms |
+| the error is half of the present queue | a moving queue passes for drift, or drains while another hides that | `--queues` 2178, 2244; `--late-queues` 134 |
+| a rise alike both ways is a longer path | an upload at each end | `--late-queues` 184: -3 ms |
+| no queue keeps still for 8 s | a transfer held by its receiver's window | `--lines` 22: **50 ms late** |
+
+The last cannot be mended by timings alone: it reads exactly like a viewer who is that far from everybody. A burst would tell them apart, since its delay lingers behind such a transfer and not on an idle line.
+
+**A design for the middle five** is in the commit "mesh: most links must show a last mile idle, and none may forget a lasting queue". Most links must agree that the line is idle, for longer under more jitter.
+Only those links may then say that it is empty, the charge returns when they are lost, and a link keeps its charge until it is borne out.
+
+| seeds with a negative margin, and the worst | before | that design, in an earlier form |
+| --- | --- | --- |
+| `--queues` 2001-2300 | 7, -24 ms | 0 |
+| `--late-queues` 1-200 | 6, -10 ms | 0 |
+| `--late-queues` 1001-1300 | | 0 |
+| `--clocks` 810001-810200 | 0 | 0 |
+| the same: `on_time`, and seeds that broke promise 3 or 4 | 0.905, 36 | 0.878, 40 |
+
+Those are the seeds that it was developed on. Of fresh ones, a still earlier form had no negative margin in 600 of `--queues`, and one in 300 of `--late-queues`.
+It is not in use, because its charge ends about 0.4 s later, and tests that score a meeting's first seconds then just miss their limits. Shorter periods, of 1.5 s, let Cubic's plateau pass.
+
+**Restarts are not what the charge costs.** Of those 200 `--clocks` meetings, the 117 with no restart have `on_time` 0.915, and the 83 with one 0.891. Most of the loss is in the first start, which no memory would help.
+
 ## What is left
 - **The last row is not zero.** All three had 5 ms of jitter, under which a floor may move by 3 ms and pass as level. A tolerance of 5/3 of the mean change was no better (3 of 300), and broke promise 3 in a shortage.
-- **One of 42 runs on kernel networks played 29 frames late,** by up to 42 ms: `office-capped`, one source, after 50 s behind a full downlink. The simulator did not repeat it in 32 seeds.
-  My guess is that a new link was vouched for behind that queue. Charging such links the rise in the nearest round trip gave no late frame in three more runs, which proves little,
-  and broke promise 3 in one test of a shortage. It is left out, and **the fault is open.**
 - Two people more than about 130 ms apart, round trip, with nobody near either, see nothing for their first 8 s. A node that remembered its idle round trip for each network could skip the wait.
 - A link behind a queue in either direction is seldom vouched for, and then stays at its proven bound. A viewer who uploads all through a call thus loses the whole queue, where half would do.
 - The lab's rival designs do not charge the doubt.
