@@ -60,10 +60,11 @@ Estimates over the true line, for 30 nodes of 0.8 to 40 Mbit/s, 20 s in, on thre
 Sending key frames at the line's whole rate, within 85% for the second, took about 1 ms off the median delay of `quick/daily-call` and 0.01 off its upload per useful byte.
 
 ## What it reached
-- **The daily call with no caps** met every expectation on seeds 12 and 13. On seed 11 it kept every promise and served 99.99%, but 5.5% of bytes were useless, against a goal of 5%; with caps, 5.1%.
-  On seed 1, before key frames left at the line's rate, two pairs of 23,960 played 97.9%.
+- **The daily call with no caps** met every expectation on seeds 1, 12, 13 and 14. On seed 11 it kept every promise and served 99.99%, but 5.5% of bytes were useless, against a goal of 5%; with caps, 5.1%.
+  On seed 1, an earlier version let two pairs of 23,960 play 97.9%.
 - **On kernel networks** `upload`, `upload-bloated`, `upload-first`, `download-first`, `thin-bursty`, `control` and `faults` held. Uploads got 85% of a camera's line, which kept 400 kbit/s, and 94-96% of the others.
-  `wifi` held once, and once played 99.79% where 99.8% is asked.
+  `wifi` held once, and once played 99.79% where 99.8% is asked. Estimates of idle lines were within 3%. That was on cores a third busy. On cores over 90% busy none of nine cases held,
+  and on cores mostly over 80% busy three of seven did. In that last run `upload-first` failed on quiet cores, with 97.8%, all lost in its first 8 s; we do not know why.
 - **`rate-swing-200`** is unchanged: 282 and 252 kbit/s in its two shortages, against 280 and 254.
 - **Chaos**, seeds 501-650: 119 of 147 held, before and after. With `--lines`, an earlier version held 78 of 146 against 68, and broke a cap in 6 against 13.
 
@@ -74,4 +75,5 @@ Sending key frames at the line's whole rate, within 85% for the second, took abo
 - **`downlink_strain` stays.** It rations parity by a queue of 3 to 7 ms. We tried the estimator's median delay in its place, and then its mean, on downlinks of 1.6 to 2 times the need:
   86-90% and 87-95% of frames were on time, against 89-96%. Arrivals that are back to back show so short a queue better than delays do.
   `busy_period` and `last_mile` stay with it, as the clocks' bounds need them.
+- A node that joins behind a running upload can cut its estimate to the floor of 86 kbit/s: two of three did, in one kernel run.
 - Loss of a tenth in long runs, between two people, can still pass for a policer.
