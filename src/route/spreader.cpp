@@ -21,6 +21,8 @@ constexpr Duration kUsualBacklog = 6ms;
 // Groups go first, so small ones would starve those whom no relay can reach: phones froze for over a second.
 constexpr Duration kCloggedAbove = 12ms;
 constexpr size_t kTooFewToRelay = 6;
+// Utilisations closer than this are alike.
+constexpr float kAlikeWithin = 0.15f;
 // Where relays have queues of their own they are that much less of a short cut, and the three times above
 // stretch. In regions of twelve on 5 to 10 Mbit/s, 85% busy, this cut the misses to a third.
 constexpr Duration kIdleRelayQueue = 2ms;
@@ -121,6 +123,15 @@ size_t Spreader::group_count(const Job& job, size_t subscribers) const {
   return std::max(std::min(divide_up(subscribers, size), affordable), divide_up(subscribers, kMaxGroupSize));
 }
 
+// With two subscribers, a relay only moves one copy to another uplink. That is worth its detour if the uplink
+// is idler than this one, or the frame so large that the copy would take longer here.
+bool Spreader::relay_gains_nothing(const Job& job, std::span<const Subscriber* const> subscribers) const {
+  if (subscribers.size() != 2 || context_.uplink.utilisation > pool_.utilisation() + kAlikeWithin)
+    return false;
+  const Duration copy = context_.uplink.capacity.time_for(static_cast<double>(job.frame_bytes));
+  return copy < std::min(subscribers[0]->detour, subscribers[1]->detour);
+}
+
 void Spreader::split(const Job& job, std::span<const Subscriber* const> subscribers,
                      const FrameSoFar& frame) {
   direct_.clear();
@@ -140,7 +151,8 @@ void Spreader::split(const Job& job, std::span<const Subscriber* const> subscrib
     (direct ? direct_ : relayed_).push_back(subscriber);
   }
   // A relay for so few saves this node little, and its own copy may well be wasted.
-  if (relayed_.size() <= std::clamp<size_t>(copies / 4, 1, kTooFewToRelay) && !vary_paths) {
+  const bool too_few = relayed_.size() <= std::clamp<size_t>(copies / 4, 1, kTooFewToRelay);
+  if ((too_few || relay_gains_nothing(job, subscribers)) && !vary_paths) {
     direct_.insert(direct_.end(), relayed_.begin(), relayed_.end());
     relayed_.clear();
   }

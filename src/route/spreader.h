@@ -63,6 +63,7 @@ class Spreader {
   Duration direct_burst(const Job& job, std::span<const Subscriber* const> subscribers) const;
   size_t copies_in(Duration time, const Job& job) const;
   size_t group_count(const Job& job, size_t subscribers) const;
+  bool relay_gains_nothing(const Job& job, std::span<const Subscriber* const> subscribers) const;
   void split(const Job& job, std::span<const Subscriber* const> subscribers, const FrameSoFar& frame);
   void form_groups(Instant now, const Job& job, FrameSoFar& frame);
   void add_group(Instant now, const Job& job, std::span<const Subscriber* const> likely, size_t quota,
