@@ -102,6 +102,8 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
                            .lost = lost};
   add_one_way(now, sample, timing.sent_at - held - sent_at, timing.queues, last_mile, view);
 
+  // A clock that has just jumped leaves no base until the way in has been timed again.
+  if (!clock_.floors().ready()) return;
   HiddenQueue& hidden = last_mile.hidden_queue();
   if (!history_.add_round_trip(now, rtt, clock_.floors().base_rtt(), hidden.least_jitter()) || view.local)
     return;
