@@ -31,7 +31,10 @@ class Simulation {
       for (const PeerIndex sharer : record.cast.on_line_of(peer)) task.machines.push_back(&machines_[sharer]);
     }
     // The largest first, so that no thread is left with one at the end of a round.
-    std::ranges::stable_sort(tasks_, std::greater{}, [](const Task& task) { return task.machines.size(); });
+    // Not stable_sort, whose buffer ignores a Task's alignment.
+    std::ranges::sort(tasks_, {}, [](const Task& task) {
+      return std::pair{-std::ssize(task.machines), task.first};
+    });
     Random random{scenario_.seed ^ kSecretDraws};
     organiser_key_ = draw_seed(random);
     first_invitation_ = {meeting::secret_of(organiser_key_), scenario_.deadline};
