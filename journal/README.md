@@ -110,5 +110,6 @@ All the entries follow, by subject.
 - [unseen-meetings](unseen-meetings.md): meetings that nobody tuned for.
 - [chaos](chaos.md): meetings and accidents drawn at random, and the faults that they found.
 - [starved-pairs](starved-pairs.md): eight faults of design that showed once the accidents were taken out.
+- [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
