@@ -44,6 +44,11 @@ bool Address::is_v4() const {
   return std::memcmp(kMappedPrefix.data(), ip.data(), kMappedPrefix.size()) == 0;
 }
 
+bool Address::has_network_of(const Address& other) const {
+  const bool is_global_v6 = (ip[0] & 0xe0) == 0x20;
+  return is_global_v6 ? std::equal(ip.begin(), ip.begin() + 8, other.ip.begin()) : has_ip_of(other);
+}
+
 uint32_t Address::v4_ip() const { return uint32_t{ip[12]} << 24 | ip[13] << 16 | ip[14] << 8 | ip[15]; }
 
 bool Address::is_private() const {

@@ -25,6 +25,8 @@ struct Address {
   bool has_ip_of(const Address& other) const {
     return std::memcmp(ip.data(), other.ip.data(), ip.size()) == 0;
   }
+  // The same IPv4 address, or the same IPv6 network of 64 bits: all that the outside sees of one site.
+  bool has_network_of(const Address& other) const;
   bool is_v4() const;
   uint32_t v4_ip() const;   // in host order; only if is_v4()
   bool is_private() const;  // not routed on the internet

@@ -84,11 +84,11 @@ void Dialer::knock(Instant now, Peer peer, Dial& waiting) {
   const Duration patient =
       std::max(kPatientKnockEvery, kPatientKnockSpacing * static_cast<int64_t>(dials_.size()));
   waiting.knock_at = now + (round < kEagerRounds ? kEagerKnockEvery : patient);
-  if (!could_link(peer)) return;
 
   const Announcement& target = directory_.entry(peer).announcement;
-  if (target.member.reach != Reach::symmetric)
+  if (links_.may_be_on_site(peer) || (could_link(peer) && target.member.reach != Reach::symmetric))
     knocker_.knock_straight(target, reachability_.address().seen_at());
+  if (!could_link(peer)) return;
   if (target.member.reach == Reach::open && round < 2) return;
   if (waiting.via && links_.view(*waiting.via).up && round % 2 == 0) {
     knocker_.knock_by(*waiting.via, target.member.run);

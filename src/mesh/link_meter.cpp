@@ -91,7 +91,7 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
   if (lost <= kLongestLossRun || lost < sent / 2) {
     const LossTally tally{.expected = static_cast<float>(sent), .lost = static_cast<float>(lost)};
     out_.losses.add(tally, kLossMemory);
-    last_mile.add_loss(kOut, tally);
+    if (!view.on_site) last_mile.add_loss(kOut, tally);
   }
   view.loss_out = last_mile.loss_of(kOut, out_.losses);
 
@@ -118,7 +118,7 @@ void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, 
   sample.queued =
       clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now, opened_at_));
   history_.add_one_way(way, apparent, sample.queued);
-  if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready()) return;
+  if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready() || view.on_site) return;
   if (sample.direction == kIn || sample.at >= clock_.floors().shortened_at()) last_mile.add_sample(sample);
   if (view.local || clock_.floors().has_lengthened()) return;
   sample.queued -= std::clamp(clock_.floors().jitter(), kLeastQueue, kMostJitter);
@@ -136,7 +136,7 @@ void LinkMeter::count_gaps(Instant now, const ReplayWindow& window, LastMile& la
   counted_to_ = std::exchange(count_next_to_, window.end());
   counted_at_ = now;
   in_.losses.add(tally, kLossMemory);
-  last_mile.add_loss(kIn, tally);
+  if (!view.on_site) last_mile.add_loss(kIn, tally);
   view.loss_in = last_mile.loss_of(kIn, in_.losses);
 }
 

@@ -30,6 +30,22 @@ void Links::want(Instant now, Peer peer) { tie(peer).wanted_until = now + kWantL
 
 void Links::want_partner(Instant now, Peer peer) { tie(peer).partner_until = now + kWantLasts; }
 
+void Links::expect_on_site(Peer peer, std::optional<Duration> within) {
+  tie(peer).on_site_within = within.value_or(0s);
+  place(peer);
+}
+
+void Links::place(Peer peer) {
+  Tie& own = ties_[index(peer)];
+  own.view.on_site =
+      own.on_site_within > 0s && own.view.up && (own.view.on_site || own.view.base_rtt < own.on_site_within);
+  if (!own.view.on_site || own.outsider) {
+    std::erase(on_site_, peer);
+  } else if (std::ranges::count(on_site_, peer) == 0) {
+    on_site_.push_back(peer);
+  }
+}
+
 void Links::shun(Instant now, Peer peer) {
   tie(peer).shunned_until = now + kShunLasts;
   drop(peer);
@@ -84,6 +100,10 @@ bool Links::is_attached(Slot slot) const {
   return static_cast<size_t>(slot) < channels_.size() && channels_[static_cast<size_t>(slot)];
 }
 
+bool Links::is_on_site(Slot slot) const {
+  return !on_site_.empty() && is_attached(slot) && view(channels_[static_cast<size_t>(slot)]->peer).on_site;
+}
+
 void Links::attach(Instant now, Peer peer, const NewSession& fresh) {
   // A peer that shakes hands on an old link has lost its side of it, perhaps to a suspend that moved its
   // clock.
@@ -129,8 +149,9 @@ void Links::refresh(Instant now, Peer peer) {
   Tie& own = ties_[index(peer)];
   const bool was_up = own.view.up;
   set_up(peer, own.link->meter.read_clock(now, own.view) && now < up_until(own.view));
-  own.view.local = own.view.base_rtt <
-                   (own.link->path.address().is_private() ? kLocalRoundTripIfPrivate : kLocalRoundTrip);
+  own.view.local = own.view.on_site ||
+                   own.view.base_rtt <
+                       (own.link->path.address().is_private() ? kLocalRoundTripIfPrivate : kLocalRoundTrip);
   if (own.view.up != was_up || now >= survey_at_) survey_last_mile(now);
 }
 
@@ -146,7 +167,9 @@ void Links::survey_last_mile(Instant now) {
 }
 
 void Links::set_up(Peer peer, bool up) {
-  if (std::exchange(tie(peer).view.up, up) == up) return;
+  const bool was_up = std::exchange(tie(peer).view.up, up);
+  place(peer);
+  if (up == was_up) return;
   if (up) {
     up_.push_back(peer);
   } else {

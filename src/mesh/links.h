@@ -26,18 +26,24 @@ class Links {
   // Both last for a few seconds. Partners gossip, if either of them wants to.
   void want(Instant now, Peer peer);
   void want_partner(Instant now, Peer peer);
+  // The peer is seen where this node is. Its link is on the site if its round trip is ever this short.
+  void expect_on_site(Peer peer, std::optional<Duration> within);
   void shun(Instant now, Peer peer);
   void forget(Peer peer);
   bool is_wanted(Instant now, Peer peer) const;
   bool is_shunned(Instant now, Peer peer) const;
   // One that is not admitted to the meeting is sent no gossip, and is nobody's partner.
-  void set_outsider(Peer peer, bool outside) { tie(peer).outsider = outside; }
+  void set_outsider(Peer peer, bool outside) {
+    tie(peer).outsider = outside;
+    place(peer);
+  }
   bool is_outsider(Peer peer) const { return index(peer) < ties_.size() && ties_[index(peer)].outsider; }
 
   Slot reserve_slot();
   void release_slot(Slot slot);
   void attach(Instant now, Peer peer, const NewSession& fresh);
   bool is_attached(Slot slot) const;
+  bool is_on_site(Slot slot) const;
 
   struct Arrival {
     Peer from;
@@ -77,6 +83,10 @@ class Links {
     return index(peer) < ties_.size() ? ties_[index(peer)].view : no_view_;
   }
   std::span<const Peer> up() const { return up_; }
+  std::span<const Peer> on_site() const { return on_site_; }
+  bool may_be_on_site(Peer peer) const {
+    return index(peer) < ties_.size() && ties_[index(peer)].on_site_within > 0s;
+  }
   // Nothing has come on any link since a question was asked that is now overdue.
   bool are_all_silent() const { return up_.empty() || heard_at_ <= unanswered_since_; }
   bool is_partner(Instant now, Peer peer) const;
@@ -94,6 +104,7 @@ class Links {
     Instant partner_until = kLongAgo;
     Instant shunned_until = kLongAgo;
     bool outsider = false;
+    Duration on_site_within{};
   };
   struct Alarm {
     Instant at;
@@ -108,6 +119,7 @@ class Links {
   void refresh(Instant now, Peer peer);
   void set_up(Peer peer, bool up);
   void survey_last_mile(Instant now);
+  void place(Peer peer);
   // Returns when to tend it again, or nothing if the link is to be dropped.
   std::optional<Instant> tend(Instant now, Peer peer);
   void release(std::unique_ptr<Channel>& channel);
@@ -123,6 +135,7 @@ class Links {
   std::vector<Peer> to_seal_;
   std::deque<Slot> free_slots_;
   std::vector<Peer> up_;
+  std::vector<Peer> on_site_;
   std::vector<Alarm> alarms_;  // one for each link
   Instant next_wake_ = kNever;
   std::deque<Peer> changes_;

@@ -22,7 +22,7 @@ Mesh::~Mesh() = default;
 std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived, const Address& from,
                                                     MutableBytes bytes) {
   Parts& parts = *parts_;
-  parts.links.last_mile().add_arrival(arrived, bytes.size());
+  if (!is_from_site(bytes)) parts.links.last_mile().add_arrival(arrived, bytes.size());
   const Slot slot{Reader{bytes}.u16()};
   if (static_cast<uint16_t>(slot) < kFirstSlot) {
     parts.handle_greeting(now, arrived, from, bytes);
@@ -49,6 +49,10 @@ std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived
   return Received{arrival->from, arrival->body};
 }
 
+bool Mesh::is_from_site(ByteView datagram) const {
+  return parts_->links.is_on_site(Slot{Reader{datagram}.u16()});
+}
+
 void Mesh::expect_turn() const {
   prefetch(parts_->next_wake);
   prefetch(parts_->directory);
@@ -73,6 +77,7 @@ void Mesh::handle_timeout(Instant now) {
   parts.vigil.handle_timeout(now);
   parts.propagate(now);
   parts.neighbourhood.handle_timeout(now);
+  parts.site_finder.handle_timeout(now);
   parts.dialer.handle_timeout(now);
   parts.vetting.handle_timeout(now);
   parts.gossip.handle_timeout(now);
@@ -139,10 +144,11 @@ std::optional<Peer> Mesh::find(RunTag run) const { return parts_->gate.hide(part
 std::optional<Peer> Mesh::find(const PeerId& id) const {
   return parts_->gate.hide(parts_->directory.find(id));
 }
-bool Mesh::could_link(Peer peer) const { return parts_->dialer.could_link(peer); }
+bool Mesh::could_link(Peer peer) const { return parts_->dialer.could_link(peer) || link(peer).on_site; }
 std::span<const Peer> Mesh::members() const { return parts_->gate.members(); }
 std::span<const Peer> Mesh::linked() const { return parts_->gate.linked(); }
 std::span<const Peer> Mesh::neighbours() const { return parts_->neighbourhood.neighbours(); }
+std::span<const Peer> Mesh::on_site() const { return parts_->links.on_site(); }
 bool Mesh::settled() const { return parts_->neighbourhood.settled(); }
 Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downlink_strain(); }
 float Mesh::loss_persistence() const { return parts_->links.last_mile().loss_persistence(); }

@@ -46,6 +46,8 @@ class Mesh {
   // Opens a datagram in place, deals with the mesh's own part, and returns the rest, if any.
   std::optional<Received> handle_datagram(Instant now, Instant arrived, const Address& from,
                                           MutableBytes bytes);
+  // Whether a datagram claims to come over the LAN, and so has not crossed the line.
+  bool is_from_site(ByteView datagram) const;
   // Hints that it will soon be given work, this datagram, or a payload for this peer.
   void expect_turn() const;
   void expect_datagram(ByteView bytes);
@@ -89,8 +91,11 @@ class Mesh {
   bool could_link(Peer peer) const;
   std::span<const Peer> members() const;  // all but this node
   std::span<const Peer> linked() const;   // those whose link is up
-  // Linked members worth relaying through: the nearest and strongest, nearest first, up to 24.
+  // Linked members worth relaying through: the nearest and strongest, nearest first, up to 24. None is on the
+  // site.
   std::span<const Peer> neighbours() const;
+  // The members that share this node's LAN and its line.
+  std::span<const Peer> on_site() const;
   // The first search for neighbours is over, so choices made now will mostly stand.
   bool settled() const;
   // How likely a datagram to this node is to be lost when the one before it on its link was.

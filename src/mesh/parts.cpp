@@ -205,15 +205,18 @@ void Mesh::Parts::propagate(Instant now) {
     if (links.view(*peer).up) gossip.link_came_up(now, *peer);
   }
   if (reachability.take_change()) self.set_reach(reachability.reach(), reachability.address().all());
-  next_wake = std::max(
-      now, std::min({links.next_wake(), reachability.next_wake(), dialer.next_wake(), seeker.next_wake(),
-                     vetting.next_wake(), gossip.next_wake(), vigil.next_wake(), neighbourhood.next_wake()}));
+  site_finder.own_address_changed(now);
+  next_wake =
+      std::max(now, std::min({links.next_wake(), reachability.next_wake(), dialer.next_wake(),
+                              seeker.next_wake(), vetting.next_wake(), gossip.next_wake(), vigil.next_wake(),
+                              neighbourhood.next_wake(), site_finder.next_wake()}));
 }
 
 void Mesh::Parts::member_changed(Instant now, Peer peer) {
   const Announcement& announcement = directory.entry(peer).announcement;
   review_admission(now, peer);
   survey.member_changed(peer);
+  site_finder.member_changed(now, peer);
   dialer.member_changed(now, peer);
   // If it has moved, this opens this node's NAT to its new address.
   const std::optional<Address> address = links.address(peer);
@@ -237,6 +240,7 @@ void Mesh::Parts::member_gone(Instant now, Peer peer) {
   dialer.forget(peer);
   vigil.forget(peer);
   survey.forget(peer);
+  site_finder.forget(peer);
   neighbourhood.forget(now, peer);
 }
 

@@ -4,6 +4,7 @@
 #include "mesh/mesh.h"
 #include "mesh/neighbourhood.h"
 #include "mesh/seeker.h"
+#include "mesh/site_finder.h"
 #include "mesh/vigil.h"
 
 namespace tidemesh {
@@ -40,6 +41,7 @@ struct Mesh::Parts {
   Knocker knocker;
   Reachability reachability;
   Dialer dialer;
+  SiteFinder site_finder{directory, links, dialer, reachability.address()};
   Seeker seeker;
   Vetting vetting;
   Gossip gossip;

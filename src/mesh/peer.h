@@ -59,9 +59,10 @@ struct LinkView {
   Instant confirmed_at = kLongAgo;  // when we sent the newest datagram that it is known to have got
   Duration rtt{};                   // smoothed; follows a lasting change within a few samples
   Duration base_rtt{};              // without jitter and queues: steady to a fraction of a millisecond
-  float loss_in = 0;   // share lost from it to us, leaning on this node's mean while samples are few
-  float loss_out = 0;  // share lost from us to it, as it reports
-  bool local = false;  // it stays on the local network, and so does not cross the last mile
+  float loss_in = 0;     // share lost from it to us, leaning on this node's mean while samples are few
+  float loss_out = 0;    // share lost from us to it, as it reports
+  bool local = false;    // it stays on the local network, and so does not cross the last mile
+  bool on_site = false;  // and it is up, and its other end is known to share that last mile
   ClockOffset clock;
   Duration clock_unproven{};  // how much of that clock's low end rests on both ways being alike
 

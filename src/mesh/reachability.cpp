@@ -132,7 +132,10 @@ void Reachability::ask_where(Instant now) {
                    : up.size() > 1              ? kAskWhileSure
                                                 : kAskOnlyPeer);
   if (up.empty()) return;
-  const Peer peer = up[random_.below(up.size())];
+  Peer peer = up[random_.below(up.size())];
+  // Those on the site see only the address on the LAN.
+  while (links_.view(peer).on_site && links_.on_site().size() < up.size())
+    peer = up[random_.below(up.size())];
   knocker_.knock_by(peer, directory_.member(peer).run);
 }
 

@@ -137,10 +137,12 @@ Candidates Survey::candidates(Instant now) {
     record.knock_again_at = now + kTimingLasts;
   }
   const Reach own_reach = reachability_.reach();
+  const bool has_site = !links_.on_site().empty();
   Candidates timed;
   for (size_t i = 0; i < records_.size(); ++i) {
     const Record& record = records_[i];
-    if (record.present && record.rtt_ms != kUnknown && reaches_allow_link(own_reach, record.reach)) {
+    if (record.present && record.rtt_ms != kUnknown && reaches_allow_link(own_reach, record.reach) &&
+        !(has_site && links_.view(static_cast<Peer>(i)).on_site)) {
       timed.push_back({static_cast<Peer>(i), record.rtt_ms - record.bonus_ms, record.reach});
     }
   }
