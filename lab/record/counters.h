@@ -23,6 +23,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"sent_mesh_bytes", &Counters::sent_mesh_bytes},
     {"sent_header_bytes", &Counters::sent_header_bytes},
     {"meeting_bytes_sent", &Counters::meeting_bytes_sent},
+    {"lan_bytes", &Counters::lan_bytes},
     {"media_bytes_received", &Counters::media_bytes_received},
     {"useless_bytes_received", &Counters::useless_bytes_received},
     {"datagrams_sent", &Counters::datagrams_sent},

@@ -23,6 +23,7 @@ struct Counters {
   uint64_t sent_routing_bytes = 0;  // subscriptions, offers, requests and prices
   uint64_t sent_mesh_bytes = 0;     // handshakes, membership, keep-alives and probes
   uint64_t sent_header_bytes = 0;   // IP, UDP and sealing around symbols and routing
+  uint64_t lan_bytes = 0;           // sent to members on the same LAN, and so in none of the above
 
   uint64_t meeting_bytes_sent = 0;      // the part of sent_mesh_bytes that is orders, chat and attendance
   uint64_t media_bytes_received = 0;    // every symbol, of any kind
@@ -88,6 +89,8 @@ struct Status {
   Rate target;                 // of this node's camera; zero while it is off
   size_t streams_relayed = 0;  // as their gateway; a relay knows nothing of streams
   LineStatus line;
+  std::vector<PeerId> site;            // the members that share this node's LAN and line
+  std::optional<PeerId> site_gateway;  // which of them, or this node, brings the streams in for all
   std::vector<StreamStatus> streams;
   Counters counters;
 };

@@ -82,6 +82,8 @@ Status read_status(const Json& json) {
   if (!json.at("seen_at").is_null()) status.seen_at = Address::parse(json["seen_at"].get<std::string>());
   if (!json.at("cap_kbps").is_null()) status.cap = read_rate(json["cap_kbps"]);
   if (json.contains("line")) status.line = read_line(json["line"]);
+  for (const Json& id : json.value("site", Json::array())) status.site.push_back(read_id(id));
+  if (!json.value("site_gateway", Json()).is_null()) status.site_gateway = read_id(json["site_gateway"]);
   for (const Json& stream : json.at("streams")) status.streams.push_back(read_stream(stream));
   for (const CounterField& field : kCounterFields) {
     status.counters.*field.value = json.at("counters").value(field.name, uint64_t{0});
@@ -114,7 +116,10 @@ std::string status_to_json(const Status& status) {
             {"target_kbps", whole_kbps(status.target)},
             {"streams_relayed", status.streams_relayed},
             {"line", write_line(status.line)},
+            {"site", Json::array()},
+            {"site_gateway", status.site_gateway ? Json(status.site_gateway->to_string()) : Json()},
             {"streams", Json::array()}};
+  for (const PeerId& id : status.site) json["site"].push_back(id.to_string());
   for (const StreamStatus& stream : status.streams) json["streams"].push_back(write_stream(stream));
   for (const CounterField& field : kCounterFields)
     json["counters"][field.name] = status.counters.*field.value;

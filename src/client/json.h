@@ -35,6 +35,7 @@ inline constexpr CounterField kCounterFields[] = {
     {"sent_header_bytes", &Counters::sent_header_bytes, "Upload spent on IP, UDP and sealing."},
     {"meeting_bytes_sent", &Counters::meeting_bytes_sent,
      "The part of sent_mesh_bytes that is orders, chat and attendance."},
+    {"lan_bytes", &Counters::lan_bytes, "Sent to members on the same LAN, which is no upload."},
     {"media_bytes_received", &Counters::media_bytes_received, "Symbols received, of any kind."},
     {"useless_bytes_received", &Counters::useless_bytes_received, "Symbols received that were of no use."},
     {"datagrams_sent", &Counters::datagrams_sent, "Datagrams sent."},

@@ -1,6 +1,6 @@
 #include "daemon/wording.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -48,6 +48,16 @@ const char* describe(StreamState state) {
       return "unreachable";
   }
   return "";
+}
+
+std::string describe_site(const Status& status, const std::vector<MemberStatus>& members) {
+  if (!status.site_gateway) return "";
+  std::vector<std::string> names;
+  for (const PeerId& id : status.site) names.push_back(name_of(id, members));
+  std::ranges::sort(names);
+  return fmt::format("Site      this line is shared with {}; {} brings the streams in for all\n",
+                     fmt::join(names, ", "),
+                     status.site_gateway == status.id ? "this node" : name_of(*status.site_gateway, members));
 }
 
 std::string describe_streams(const Status& status, const std::vector<MemberStatus>& members) {
@@ -131,6 +141,7 @@ std::string describe_status(const Status& status, const std::vector<MemberStatus
                       describe(status.capacity), status.cap ? "cap " + describe(*status.cap) : "no cap",
                       status.streams_relayed);
   text += describe_line(status);
+  text += describe_site(status, members);
   if (status.target > Rate{}) text += fmt::format("Camera    target {}\n", describe(status.target));
   return text + describe_streams(status, members);
 }

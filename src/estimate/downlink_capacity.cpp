@@ -42,6 +42,7 @@ void DownlinkCapacity::update(Instant now) {
   const bool was_short = line_.is_measured(), was_draining = line_.is_draining();
   if (line_.update(now, kAmple) == LineEstimator::Event::cut) {
     on_cut(now, was_short);
+    others_at_cut_ = others_;
     if (!was_draining) lasting_share_ = share_;
   }
   // A long queue sets off repair, so draining it may take a lower share than the line can bear for good.
@@ -62,7 +63,8 @@ void DownlinkCapacity::on_cut(Instant now, bool was_short) {
 size_t DownlinkCapacity::poll_probe(Instant now) {
   if (!line_.is_measured() || line_.is_draining() || now < std::max(probe_at_, trusted_from_)) return 0;
   probe_at_ = now + kProbeEvery;
-  return static_cast<size_t>(std::max(line_.rate().bytes_in(kSurgeWindow), 3.0 * kMaxDatagramBytes));
+  return static_cast<size_t>(
+      std::max((line_.rate() + others_at_cut_).bytes_in(kSurgeWindow), 3.0 * kMaxDatagramBytes));
 }
 
 // Nothing can arrive faster than the line carries it. So two surges beyond the estimate show that the line
@@ -72,7 +74,8 @@ void DownlinkCapacity::look_for_room(Instant now) {
   for (Instant end = now; end > std::max(updated_at_, now - kProbeEvery); end -= kSurgeWindow / 8) {
     peak_bytes = std::max(peak_bytes, line_.passed().between(end - kSurgeWindow, end) - kMaxDatagramBytes);
   }
-  const bool surge = now >= trusted_from_ && Rate::of(peak_bytes, kSurgeWindow) > line_.rate() * kSurge;
+  const bool surge =
+      now >= trusted_from_ && Rate::of(peak_bytes, kSurgeWindow) > (line_.rate() + others_at_cut_) * kSurge;
   const bool second_surge = surge && now - std::exchange(surged_at_, now) < 2 * kProbeEvery;
   if (surge) probe_at_ = now;
   if (!second_surge && now < line_.changed_at() + kEstimateLastsDistrusts * distrust_.wait()) return;

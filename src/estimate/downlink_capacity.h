@@ -20,6 +20,8 @@ class DownlinkCapacity {
   void on_received(Instant arrived, size_t bytes) { line_.on_datagram(arrived, bytes); }
   // Samples of both directions.
   void on_sample(const DelaySample& sample) { line_.on_sample(sample); }
+  // What others on the site receive. The estimate is of what they leave, which a surge may well exceed.
+  void set_others(Rate receiving) { others_ = receiving; }
   // Call about ten times a second.
   void update(Instant now);
   // How many bytes of padding to ask others for now, to see whether the line has grown; mostly none.
@@ -43,6 +45,8 @@ class DownlinkCapacity {
   Instant trusted_from_ = kLongAgo;
   Instant lifted_at_ = kLongAgo;
   Rate lifted_from_;
+  Rate others_;
+  Rate others_at_cut_;
   Backoff distrust_{15s, 240s};  // while the line keeps proving as short as it was
 };
 

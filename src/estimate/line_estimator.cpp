@@ -71,6 +71,11 @@ bool LineEstimator::is_in_doubt(Instant now) const {
   return drain_ || (belief_.error == kErrorOfACut && now < drained_at_ + kPatience);
 }
 
+void LineEstimator::adopt(Rate rate) {
+  assume(rate);
+  belief_.error = kLeastError;
+}
+
 Rate LineEstimator::rate() const {
   return belief_.rate * (1 / (1 + 2 * std::max(belief_.error - kLeastError, 0.0)));
 }

@@ -46,6 +46,8 @@ class LineEstimator {
   void expect_queue(Instant at, Duration length);
   // Forgets all that was measured.
   void assume(Rate rate);
+  // Takes over what another has measured on the same line.
+  void adopt(Rate rate);
 
   // Errs low, the more so the vaguer the measurements were.
   Rate rate() const;

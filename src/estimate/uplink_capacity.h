@@ -12,6 +12,7 @@ class UplinkCapacity {
   UplinkCapacity(std::optional<Rate> cap, std::optional<Rate> remembered, uint64_t seed);
 
   void set_cap(std::optional<Rate> cap);
+  void adopt(Rate estimate) { line_.adopt(estimate); }
   // What the node's own speech and camera need. They do not give way to other traffic.
   void reserve(Rate own) { reserved_ = own; }
 
@@ -23,7 +24,11 @@ class UplinkCapacity {
   void update(Instant now);
 
   // The sizes of a probe's packets, if one is to leave now. It must be answered with on_probe_result().
-  std::vector<size_t> poll_probe(Instant now) { return prober_.poll_probe(now, line_, cap_); }
+  // No second may then hold more than `most`, with all that on_sent() has been told of.
+  std::vector<size_t> poll_probe(Instant now, std::optional<Rate> most) {
+    return prober_.poll_probe(now, line_, most);
+  }
+  std::vector<size_t> poll_probe(Instant now) { return poll_probe(now, cap_); }
   void on_probe_result(Instant now, std::span<const ProbeDatagram> probe) {
     prober_.on_result(now, probe, line_, cap_);
   }

@@ -96,6 +96,7 @@ class Mesh {
   std::span<const Peer> neighbours() const;
   // The members that share this node's LAN and its line.
   std::span<const Peer> on_site() const;
+  bool is_on_site(Peer peer) const { return link(peer).on_site; }
   // The first search for neighbours is over, so choices made now will mostly stand.
   bool settled() const;
   // How likely a datagram to this node is to be lost when the one before it on its link was.

@@ -82,7 +82,7 @@ bool OwnAddress::is_sure(size_t observers) const {
 bool OwnAddress::is_outside(const Address& from) const {
   if (!seen_at_) return true;
   if (from.is_v4() != seen_at_->is_v4() || (from.is_private() && !seen_at_->is_private())) return false;
-  return from.ip != seen_at_->ip || is_local(*seen_at_);
+  return !from.has_network_of(*seen_at_) || (from.ip == seen_at_->ip && is_local(*seen_at_));
 }
 
 }  // namespace tidemesh

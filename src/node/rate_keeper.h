@@ -23,7 +23,10 @@ class RateKeeper {
 
   LineStatus line(Instant now) const;
 
-  void on_received(Instant now, Instant arrived, size_t packet_bytes);
+  // Every datagram, with no bytes if it came over the LAN.
+  void on_received(Instant now, Instant arrived, size_t bytes_on_line);
+  // False unless it is a report from the site.
+  bool handle_payload(Instant arrived, Peer from, ByteView payload);
   void on_delivered(const DeliveredFrame& frame);
   void take_delay_samples();
   // So that whoever takes its place, as after a restart, is a newcomer.
@@ -34,7 +37,7 @@ class RateKeeper {
   void set_wanted(Instant now, std::span<const StreamId> streams);
   // Streams that have been shed since the last call.
   std::vector<StreamId> take_newly_shed() { return std::exchange(newly_shed_, {}); }
-  uint8_t layers(StreamId stream) const { return shedder_.layers(stream); }
+  uint8_t layers(StreamId stream) const;
 
   // Call at least ten times a second.
   void handle_timeout(Instant now);
@@ -45,6 +48,7 @@ class RateKeeper {
   void notice_newcomers(Instant now);
   std::optional<Rate> guessed_price(Instant now) const;
   void steer_camera(Instant now);
+  std::map<StreamId, uint8_t> choose_what_to_shed(Instant now);
   void fit_wanted(Instant now, bool changed);
 
   const DeliveryContext context_;
@@ -60,6 +64,7 @@ class RateKeeper {
   DownlinkCapacity downlink_;
   Ration ration_;
   Shedder shedder_;
+  std::map<StreamId, uint8_t> shed_;  // as in SiteReport
   std::vector<StreamId> wanted_;
   std::vector<StreamId> taken_;
   std::vector<StreamId> newly_shed_;

@@ -119,7 +119,22 @@ void Distributor::finish_frame(Instant now, const StreamRoute& route, FrameSlot&
     }
     push_parity(now, route, slot, generation);
   }
+  push_over_lan(now, route, slot);
   for (const auto& [peer, ask] : std::exchange(slot.held_asks, {})) repair(now, peer, route, slot, ask);
+}
+
+void Distributor::push_over_lan(Instant now, const StreamRoute& route, FrameSlot& slot) {
+  Assembly& assembly = *slot.assembly;
+  for (size_t generation = 0; generation < assembly.layout().generations && !route.lan_subscribers.empty();
+       ++generation) {
+    for (uint8_t place = 0; place < assembly.generation(generation).size(); ++place) {
+      const SharedBytes record = assembly.plain_symbol(generation, place);
+      for (const LanSubscriber& to : route.lan_subscribers) {
+        if (assembly.header().layer >= to.layers) continue;
+        context_.uplink.send(now, {to.peer, Parcel::Purpose::needed, now, last_playable(slot), record});
+      }
+    }
+  }
 }
 
 void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation) {
@@ -250,6 +265,8 @@ void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, F
   const Subscriber* subscriber = route.subscriber(from);
   if (slot.done) {
     if (slot.assembly) repair(now, from, route, slot, ask);
+  } else if (contains(route.lan_subscribers, from, &LanSubscriber::peer)) {
+    return;  // it gets the frame as soon as this node has it
   } else if (!subscriber && slot.held_asks.size() < kMaxHeldAsks) {
     // A subscriber gets all that this node gets, unasked. Anybody else has to be remembered.
     slot.held_asks.emplace_back(from, ask);

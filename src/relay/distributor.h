@@ -38,6 +38,7 @@ class Distributor {
   };
 
   void push(Instant now, const StreamRoute& route, FrameSlot& slot, const Outgoing& symbol);
+  void push_over_lan(Instant now, const StreamRoute& route, FrameSlot& slot);
   void push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation);
   ParityBudget& budget_for(const Subscriber& subscriber) {
     return subscriber.terms.trunk ? trunks_budget_ : viewers_budget_;

@@ -85,7 +85,8 @@ void Probes::handle_report(Instant now, Peer from, Reader& in) {
 }
 
 std::span<const Peer> Probes::candidates() const {
-  return mesh_.neighbours().size() < kLanes ? mesh_.linked() : mesh_.neighbours();
+  // No neighbour is on the site, where a probe would measure the LAN.
+  return mesh_.neighbours().size() < kLanes && mesh_.on_site().empty() ? mesh_.linked() : mesh_.neighbours();
 }
 
 // The next few in turn, in case one of them is what held up the last probe.

@@ -185,6 +185,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
 }
 
 std::optional<Peer> Repair::second_opinion(const StreamRoute& route) const {
+  if (context_.mesh.is_on_site(route.feeding()->peer)) return std::nullopt;
   const std::optional<Peer> standby = context_.mesh.find(route.feeding()->feed.standby);
   return standby && context_.mesh.link(*standby).up ? standby : std::nullopt;
 }

@@ -5,10 +5,12 @@
 #include "estimate/cpu_limit.h"
 #include "estimate/uplink_capacity.h"
 #include "mesh/mesh.h"
+#include "relay/lan_queue.h"
 #include "relay/load_meter.h"
 #include "relay/pacer.h"
 #include "relay/parcel_queue.h"
 #include "relay/probes.h"
+#include "relay/site.h"
 #include "route/messages.h"
 
 namespace tidemesh {
@@ -24,6 +26,8 @@ class Uplink {
   void set_cap(std::optional<Rate> cap);
   UplinkCapacity& line() { return line_; }
   const UplinkCapacity& line() const { return line_; }
+  Site& site() { return site_; }
+  const Site& site() const { return site_; }
   CpuLimit& cpu() { return cpu_; }
   Probes& probes() { return probes_; }
   // For the downlink's sake, offers others no more than `most`, and tells them of the queue there.
@@ -83,6 +87,8 @@ class Uplink {
 
   Rate within_limit(Rate capacity) const;
   void follow_line();
+  void measure_line(Instant now);
+  void report_to_site(Instant now);
   bool poll_probe(Instant now, Datagram& out);
   bool poll_probe_answer(Instant now, Datagram& out);
   void count_sent(Instant now, const Datagram& datagram);
@@ -97,7 +103,9 @@ class Uplink {
 
   Mesh& mesh_;
   Counters& counters_;
-  UplinkCapacity line_;
+  UplinkCapacity line_;  // with a site, of all its members together
+  Site site_{mesh_};
+  LanQueue lan_{mesh_};
   CpuLimit cpu_;
   Probes probes_{mesh_};
   Instant caught_up_at_ = kLongAgo;

@@ -62,7 +62,13 @@ bool Audience::admit(Instant now, StreamRoute& stream, Peer from, const Subscrib
   return is_new;
 }
 
+void Audience::admit_on_lan(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms) {
+  remove(stream, from);
+  stream.lan_subscribers.push_back({from, terms.layers, now});
+}
+
 void Audience::remove(StreamRoute& stream, Peer peer) {
+  std::erase_if(stream.lan_subscribers, [&](const LanSubscriber& s) { return s.peer == peer; });
   std::erase_if(stream.subscribers, [&](const Subscriber& s) { return s.peer == peer; });
 }
 
@@ -139,6 +145,7 @@ void Audience::tell_all(Instant now, StreamRoute& stream) {
   stream.announced_sure = stream.clock.is_sure(now);
   stream.announced_doubt = queue_doubt(now, stream);
   for (const Subscriber& subscriber : stream.subscribers) send_feed(now, stream, subscriber.peer);
+  for (const LanSubscriber& subscriber : stream.lan_subscribers) send_feed(now, stream, subscriber.peer);
 }
 
 void Audience::tell_if_changed(Instant now, StreamRoute& stream) {
@@ -152,6 +159,9 @@ void Audience::review(Instant now) {
   for (StreamRoute& stream : context_.streams) {
     std::erase_if(stream.subscribers,
                   [&](const Subscriber& s) { return now - s.renewed_at > kSubscriptionLifetime; });
+    std::erase_if(stream.lan_subscribers, [&](const LanSubscriber& s) {
+      return now - s.renewed_at > kSubscriptionLifetime || !context_.mesh.is_on_site(s.peer);
+    });
     for (Subscriber& subscriber : stream.subscribers) measure(stream, subscriber);
     std::ranges::sort(stream.subscribers, {}, [](const Subscriber& s) { return std::pair{s.slack, s.peer}; });
   }

@@ -13,6 +13,7 @@ class Audience {
 
   // Returns whether the subscriber is new.
   bool admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms);
+  void admit_on_lan(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms);
   void remove(StreamRoute& stream, Peer peer);
 
   // Tells one peer, or all subscribers, how the stream stands at this node.

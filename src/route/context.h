@@ -49,6 +49,7 @@ struct RouteContext {
   float usual_loss = 1;  // on the links to its neighbours
   Room room = Room::free;
   std::vector<Peer> convicted;  // by Trust: relays that are believed in nobody's name, and given no work
+  std::optional<Peer> site_gateway;  // nothing if it is this node
   std::vector<Letter> outbox;
 
   void send(Peer to, Message message, Duration may_wait = {}) {

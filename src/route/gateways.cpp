@@ -66,7 +66,9 @@ float Gateways::load_of(Peer peer) const {
   return heard == adverts_.end() ? 0 : heard->second.advert.load;
 }
 
-bool Gateways::usable(Peer peer) const { return watchdog_.prompt(peer) && room_of(peer) < Room::swamped; }
+bool Gateways::usable(Peer peer) const {
+  return watchdog_.prompt(peer) && !context_.mesh.is_on_site(peer) && room_of(peer) < Room::swamped;
+}
 
 Room Gateways::room_of(Peer peer) const {
   const auto heard = adverts_.find(peer);

@@ -108,6 +108,7 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
     return false;
   }
   const LinkView& link = context_.mesh.link(upstream->peer);
+  if (link.on_site) return false;
   const Duration loyalty = contains(seats_, stream.id) ? kTightLoyalty : 0ms;
   const Duration time = context_.deadline - loyalty;
   const bool in_reach = stream.overdue + kGuardianLag - loyalty < context_.deadline;

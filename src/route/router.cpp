@@ -71,6 +71,11 @@ std::optional<Resumption> Router::handle_subscribe(Instant now, Peer from, const
   const bool has_frames = route(terms.stream) != nullptr;
   StreamRoute* stream = open_route(terms.stream);
   if (!stream) return std::nullopt;
+  if (context_.mesh.is_on_site(from)) {
+    audience_.admit_on_lan(now, *stream, from, terms);
+    audience_.send_feed(now, *stream, from);
+    return std::nullopt;
+  }
   const bool is_new = audience_.admit(now, *stream, from, terms);
   if (is_new) {
     audience_grew_ = true;
@@ -90,7 +95,12 @@ void Router::handle_feed(Instant now, Peer from, Feed feed) {
   audience_.tell_if_changed(now, *stream);
 }
 
+void Router::set_site_gateway(Instant now, std::optional<Peer> gateway) {
+  if (std::exchange(context_.site_gateway, gateway) != gateway) renew(now, true);
+}
+
 void Router::handle_gone(Peer peer) {
+  if (context_.site_gateway == peer) context_.site_gateway.reset();
   context_.streams.erase_if([&](const StreamRoute& stream) { return stream.source == peer; });
   for (StreamRoute& stream : context_.streams) {
     audience_.remove(stream, peer);
@@ -165,7 +175,7 @@ void Router::renew(Instant now, bool all) {
 
 void Router::close_unneeded_routes() {
   context_.streams.erase_if([&](StreamRoute& stream) {
-    if (stream.own() || stream.watched || !stream.subscribers.empty()) return false;
+    if (stream.own() || stream.watched || stream.passed_on()) return false;
     subscriptions_.cancel(stream);
     return true;
   });
@@ -198,7 +208,7 @@ void Router::leave(Instant now) {
 
 bool Router::handed_over() const {
   for (const StreamRoute& stream : context_.streams) {
-    if (!stream.own() && !stream.subscribers.empty()) return false;
+    if (!stream.own() && stream.passed_on()) return false;
   }
   return true;
 }

@@ -38,6 +38,7 @@ class Router {
     context_.cpu_pressure = pressure;
     context_.cpu_stall = stall;
   }
+  void set_site_gateway(Instant now, std::optional<Peer> gateway);
   void set_ration(double share) { context_.ration = share; }
   void count_upload(StreamId stream, size_t bytes) { route(stream)->bytes_pushed += bytes; }
 

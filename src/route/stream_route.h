@@ -54,6 +54,14 @@ struct Subscriber {
   bool takes(uint8_t layer) const { return layer < terms.layers; }
 };
 
+// A member of this node's site that takes a stream from it. The LAN costs nothing and seldom loses, so it
+// gets each frame whole, with no relay, parity or price.
+struct LanSubscriber {
+  Peer peer{};
+  uint8_t layers = kAllLayers;
+  Instant renewed_at;
+};
+
 // Somebody from whom this node takes a stream.
 struct Upstream {
   Peer peer{};
@@ -98,6 +106,7 @@ struct StreamRoute {
   SourceClock clock;
 
   std::vector<Subscriber> subscribers;  // least slack first
+  std::vector<LanSubscriber> lan_subscribers;
   std::optional<Peer> standby;
   Handover handover = Handover::none;
   Instant handover_at = kLongAgo;
@@ -132,7 +141,15 @@ struct StreamRoute {
   Rate rate;  // of the stream, headers included
 
   // Those that others depend on take every layer.
-  uint8_t layers_needed() const { return subscribers.empty() ? layers : kAllLayers; }
+  uint8_t layers_needed() const {
+    if (!subscribers.empty()) return kAllLayers;
+    uint8_t most = watched || lan_subscribers.empty() ? layers : 0;
+    for (const LanSubscriber& s : lan_subscribers) most = std::max(most, s.layers);
+    return most;
+  }
+  // By this node's user, or by another on its site.
+  bool wanted() const { return watched || !lan_subscribers.empty(); }
+  bool passed_on() const { return !subscribers.empty() || !lan_subscribers.empty(); }
   // What it would take at its ceiling. A route that fits only while the camera is cut would end the cut.
   Rate full_rate() const { return rate + std::max(range.max - following, Rate{}); }
   bool own() const { return !source; }
@@ -161,7 +178,7 @@ struct StreamRoute {
   }
 
   uint16_t dependents() const {
-    size_t count = watched;
+    size_t count = wanted();
     for (const Subscriber& s : subscribers) count += s.terms.dependents;
     return static_cast<uint16_t>(std::min<size_t>(count, UINT16_MAX));
   }

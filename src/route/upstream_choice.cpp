@@ -63,6 +63,7 @@ bool among_equals(const Mesh& mesh, const Member& source) {
 }  // namespace
 
 std::optional<Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
+  if (const std::optional<Peer> colleague = on_site(stream)) return Choice{*colleague, false};
   if (named_successor(stream)) {
     // The predecessor's last adverts are still about, and must not lead this node back to it. But if it is
     // the source's anchor, it may be the only way there.
@@ -93,8 +94,17 @@ std::optional<Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
   stream.bypassing = stays_on_bypass(now, stream);
   if (stream.bypassing) return std::nullopt;
   if (stream.feeds_receivers()) return as_gateway(now, stream);
-  if (stream.watched) return as_receiver(now, stream);
+  if (stream.wanted()) return as_receiver(now, stream);
   return std::nullopt;
+}
+
+// A second copy down the site's line would take from every member on it, and gain this one nothing. So it
+// waits for a gateway that is slow to answer: the site will soon have another.
+std::optional<Peer> UpstreamChoice::on_site(const StreamRoute& stream) const {
+  const std::optional<Peer> peer = context_.mesh.is_on_site(*stream.source) ? stream.source
+                                   : stream.feeds_trunks()                  ? std::nullopt
+                                                                            : context_.site_gateway;
+  return peer && !stream.avoids(*peer) ? peer : std::nullopt;
 }
 
 // In a small meeting a gateway would only add a hop, and with it delay and loss.
@@ -107,7 +117,7 @@ bool UpstreamChoice::source_serves_all(const StreamRoute& stream) const {
   const double share = kDirectShare * (among_equals(mesh, source) ? kShareAmongEquals : 1);
   const bool affordable = stream.full_rate() * viewers <= source.strength * (share * loyalty);
   const bool reachable = source.reach != Reach::symmetric && mesh.could_link(*stream.source);
-  return affordable && reachable && (stream.watched || !stream.subscribers.empty());
+  return affordable && reachable && (stream.wanted() || !stream.subscribers.empty());
 }
 
 std::optional<Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& stream) {

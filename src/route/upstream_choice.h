@@ -22,6 +22,7 @@ class UpstreamChoice {
   void forget(Peer peer) { detours_.forget(peer); }
 
  private:
+  std::optional<Peer> on_site(const StreamRoute& stream) const;
   bool source_serves_all(const StreamRoute& stream) const;
   std::optional<Choice> as_gateway(Instant now, StreamRoute& stream);
   std::optional<Choice> as_receiver(Instant now, StreamRoute& stream);

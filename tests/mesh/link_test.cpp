@@ -175,6 +175,27 @@ TEST(Links, StayOnTheLanBetweenMembersBehindOneNat) {
   }
 }
 
+TEST(Links, ThatStayOnTheLanAreKnownAsSuchAndSayNothingOfTheLine) {
+  Network network;
+  gather(network, 20, 2, 1s);
+  const size_t first = network.add({.nat = Reach::cone});
+  for (int more = 0; more < 3; ++more) network.add({.nat = Reach::cone, .lan_of = first});
+  network.run_for(3s);
+  network[first].keeps_samples = true;
+  network.run_for(3s);
+
+  const Mesh& mesh = *network[first].mesh;
+  EXPECT_EQ(mesh.on_site().size(), 3u);
+  for (const Peer peer : mesh.neighbours()) EXPECT_FALSE(mesh.is_on_site(peer));
+  ASSERT_FALSE(network[first].samples.empty());
+  for (const DelaySample& sample : network[first].samples) EXPECT_FALSE(mesh.is_on_site(sample.peer));
+  EXPECT_TRUE(network[0].mesh->on_site().empty());
+
+  network.crash(first + 1);
+  network.run_for(2s);
+  EXPECT_EQ(mesh.on_site().size(), 2u);
+}
+
 TEST(Links, OpenThroughIpv6Firewalls) {
   Network network;
   for (int i = 0; i < 12; ++i) {

@@ -52,7 +52,10 @@ void Network::move(size_t host) {
   Host& machine = hosts_[host];
   by_ip_.erase(machine.address.ip);
   machine.address = Address::v4(next_ip_++, kPort);
-  if (machine.spec.ipv6) machine.address.ip[0] = 0x20;
+  if (machine.spec.ipv6) {  // each has a network of its own
+    std::copy_n(machine.address.ip.begin() + 12, 4, machine.address.ip.begin() + 4);
+    machine.address.ip[0] = 0x20;
+  }
   machine.local =
       machine.spec.ipv6 ? machine.address : Address::v4(0x0a000000 + static_cast<uint32_t>(host), kPort);
   by_address_[machine.local] = host;
