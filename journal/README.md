@@ -111,5 +111,6 @@ All the entries follow, by subject.
 - [chaos](chaos.md): meetings and accidents drawn at random, and the faults that they found.
 - [starved-pairs](starved-pairs.md): eight faults of design that showed once the accidents were taken out.
 - [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
+- [sites](sites.md): many people behind one line, and why one of them fetches for all.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
