@@ -112,5 +112,6 @@ All the entries follow, by subject.
 - [starved-pairs](starved-pairs.md): eight faults of design that showed once the accidents were taken out.
 - [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
 - [sites](sites.md): many people behind one line, and why one of them fetches for all.
+- [small-mtus](small-mtus.md) and [stalls](stalls.md): paths of 1,280 bytes, and Wi-Fi. Built and measured, but not yet in the product.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
