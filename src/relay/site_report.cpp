@@ -4,7 +4,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "control/shedder.h"
+#include "rate/shedder.h"
 
 namespace tidemesh {
 namespace {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "route/context.h"
-#include "route/quotes.h"
 #include "route/relay_pool.h"
 
 namespace tidemesh {
@@ -10,8 +9,7 @@ namespace tidemesh {
 // which of them it serves from its own uplink.
 class Audience {
  public:
-  Audience(RouteContext& context, const RelayPool& pool, const Quotes& quotes)
-      : context_(context), pool_(pool), quotes_(quotes) {}
+  Audience(RouteContext& context, const RelayPool& pool) : context_(context), pool_(pool) {}
 
   // Returns whether the subscriber is new.
   bool admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms);
@@ -32,13 +30,12 @@ class Audience {
   Duration queue_doubt(Instant now, const StreamRoute& stream) const;
   bool live(Instant now, const StreamRoute& stream) const;
   std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;
-  void tell_of_shortage(Instant now, StreamRoute& stream);
   void measure(const StreamRoute& stream, Subscriber& subscriber) const;
   void share_out_own_upload();
 
   RouteContext& context_;
   const RelayPool& pool_;
-  const Quotes& quotes_;
+  bool has_room_ = false;  // for more direct copies
 };
 
 }  // namespace tidemesh

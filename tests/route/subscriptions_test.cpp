@@ -24,8 +24,7 @@ struct ANewUpstreamBehindAQueue : Rig {
   size_t newcomer = 0;
   StreamRoute& stream = route(1, Track::video);
   Watchdog watchdog{*context};
-  RelayPool pool{*context};
-  Gateways gateways{*context, watchdog, pool};
+  Gateways gateways{*context, watchdog};
   Subscriptions subscriptions{*context, watchdog, gateways};
 };
 
