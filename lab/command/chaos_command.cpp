@@ -24,11 +24,13 @@ struct ChaosFlags {
   bool print = false;
   bool clocks = false;
   bool queues = false;
+  bool late_queues = false;
   bool lines = false;
   unsigned threads;
 
   std::string draw(uint64_t seed) const {
     if (queues) return draw_queue_scenario(seed);
+    if (late_queues) return draw_late_queue_scenario(seed);
     return clocks ? draw_clock_scenario(seed) : draw_scenario(seed, lines);
   }
 };
@@ -134,6 +136,8 @@ Command add_chaos_command(CLI::App& app) {
   parser
       ->add_flag("--lines", flags->lines, "Put each meeting on real lines: sites, Wi-Fi, transfers, no caps")
       ->excludes("--clocks");
+  parser->add_flag("--late-queues", flags->late_queues,
+                   "Draw small meetings in which links open behind queues that came later");
   parser->add_flag("--queues", flags->queues, "Draw small meetings that start behind standing queues instead")
       ->excludes("--clocks", "--lines");
   add_threads_flag(*parser, flags->threads);
