@@ -63,6 +63,7 @@ struct Upstream {
   Instant answered_at = kLongAgo;  // of the latest Feed
   Instant live_since = kNever;     // while its Feeds say that it gets the stream
   Instant live_at = kLongAgo;      // when one last did
+  Instant unlinked_at = kLongAgo;  // when its link was last down
   Instant far_since = kNever;      // while it is much further away than another that would do
   bool told_of_asking = false;     // that this node has time to ask for repair
   Feed feed;

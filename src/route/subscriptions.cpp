@@ -151,8 +151,13 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
   if (!stream.upstream) return;
   Upstream& upstream = *stream.upstream;
   if (upstream.live()) check_clock(now, stream, upstream);
-  const bool waiting = upstream.live() ? upstream.answered_at < upstream.asked_at
-                                       : now - std::max(upstream.since, upstream.live_at) < kQuickRetriesFor;
+  // What was asked during an outage says nothing of whether it will answer now.
+  const bool linked = context_.mesh.link(upstream.peer).up;
+  if (!linked) upstream.unlinked_at = now;
+  const Instant hopeful_since =
+      std::max({upstream.since, upstream.live_at, linked ? upstream.unlinked_at : kLongAgo});
+  const bool waiting =
+      upstream.live() ? upstream.answered_at < upstream.asked_at : now - hopeful_since < kQuickRetriesFor;
   // Each frame counts after a failure, so the first request is repeated without waiting for its answer.
   const bool urgent = upstream.asked_at == upstream.since && resume_at(now, stream) > 0;
   const Duration patience = urgent ? 0ms : context_.mesh.link(upstream.peer).rtt + kRetryMargin;

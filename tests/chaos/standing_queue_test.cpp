@@ -50,6 +50,49 @@ TEST(StandingQueues, MakeNothingLateInDrawnMeetings) {
   }
 }
 
+// One link's luck passed for an idle line in the first three, and a moving queue for drift in the last two.
+TEST(StandingQueues, MakeNothingLateInMeetingsThatOnceCould) {
+  for (const uint64_t seed : {2097, 2216, 2293, 2178, 2244}) {
+    SCOPED_TRACE(fmt::format("chaos --queues --seed {}", seed));
+    expect_nothing_late(try_scenario(draw_queue_scenario(seed)));
+  }
+}
+
+TEST(StandingQueues, ThatComeLaterMakeNothingLateInDrawnMeetings) {
+  for (const uint64_t seed : {23, 116, 134, 135, 183, 184}) {
+    SCOPED_TRACE(fmt::format("chaos --late-queues --seed {}", seed));
+    expect_nothing_late(try_scenario(draw_late_queue_scenario(seed)));
+  }
+}
+
+class BehindALastingQueue : public testing::TestWithParam<std::string> {};
+
+// The links to the latecomers have had no time to learn their drift, so their floors loosen by 2 ms a second.
+// A minute later they show no queue, and the source's restarts keep opening links behind it.
+TEST_P(BehindALastingQueue, AYoungLinkDoesNotForgetIt) {
+  expect_nothing_late(try_scenario(fmt::format(R"(
+duration_s = 100
+warmup_s = 8
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 30], [30, 4]], loss = 0.015, jitter_ms = 1 }}
+group = [
+  {{ name = "quiet", count = 4, up_kbps = 20000, down_kbps = 50000, access_ms = 2, nat = "none" }},
+  {{ name = "late", count = 2, up_kbps = 20000, down_kbps = 50000, access_ms = 2, nat = "none", start_s = [11, 11.8] }},
+  {{ name = "source", count = 1, up_kbps = 10000, down_kbps = 50000, access_ms = 2, nat = "cone" }},
+  {{ name = "office", count = 4, regions = {{ a = 1 }}, site = 4, up_kbps = 5000, down_kbps = 10000, access_ms = 2, nat = "cone", buffer_ms = 100 }},
+]
+camera = [{{ who = {{ group = "source" }} }}]
+event = [
+  {{ at_s = 12, {}, who = {{ group = "office", count = 1 }} }},
+  {{ at_s = 30, for_s = 1, every_s = 10, do = "crash", who = {{ group = "source" }} }},
+]
+)",
+                                               GetParam())));
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, BehindALastingQueue,
+                         testing::Values(R"(do = "flood", pps = 3000)", R"(do = "bulk", direction = "down")"),
+                         [](const auto& each) { return each.index == 0 ? "AFullBuffer" : "ADownload"; });
+
 // One of the viewers has nobody near it.
 Trial lone_viewer(int rtt_ms, int warmup_s, std::string_view events) {
   return try_scenario(fmt::format(R"(
