@@ -29,6 +29,10 @@ test("two browsers see and hear each other through relays at 2% loss, and carry 
   const converse = () => Promise.all([sees(ada, BEN), hears(ada, BEN), sees(ben, ADA), hears(ben, ADA)]);
   await converse();
 
+  await ada.keyboard.press("h");
+  await ada.getByText(/Mouth to ear \d+ ms, of which \d+ ms in the network/).waitFor();
+  await ada.keyboard.press("Escape");
+
   // Until one is left, so that no relay which the call began with can be what saves it.
   for (const offices = [...demo.offices]; offices.length > 1; ) {
     const before = await Promise.all(offices.map(mediaReceived));
