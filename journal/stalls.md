@@ -1,6 +1,6 @@
 # Wi-Fi stalls and busy laptops
 
-**This is not in the product yet.** It was built and measured, but with it four tests at their limits failed: `nasty/moves`, `quick/storm`, one of forgery and one of membership. What follows describes that build.
+**This is not in the product yet.** It was built and measured, but with it four tests at their limits failed: `nasty/moves`, `quick/storm`, one of forgery and one of membership. What follows describes that build. Its code is in the commit that [one-price](one-price.md) names.
 
 A line or a process that stops for up to 100 ms loses nothing. It lets everything go at once, late. Three of our rules took that for something else.
 

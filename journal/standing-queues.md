@@ -81,7 +81,7 @@ Before, a full buffer gave a negative margin on 16 of 16 seeds, down to -45 ms, 
 
 The last cannot be mended by timings alone: it reads exactly like a viewer who is that far from everybody. A burst would tell them apart, since its delay lingers behind such a transfer and not on an idle line.
 
-**A design for the middle five** is in the commit "mesh: most links must show a last mile idle, and none may forget a lasting queue". Most links must agree that the line is idle, for longer under more jitter.
+**A design for the middle five** is in the commit `c2c98a6`, "mesh: most links must show a last mile idle, and none may forget a lasting queue". Most links must agree that the line is idle, for longer under more jitter.
 Only those links may then say that it is empty, the charge returns when they are lost, and a link keeps its charge until it is borne out.
 
 | seeds with a negative margin, and the worst | before | that design, in an earlier form |

@@ -1,0 +1,79 @@
+# One price for routes and rates
+
+**This design is built and measured, but not in use.** It is commit `b11e363`, and the next commit takes it out again, so reverting that one brings it back.
+It serves drawn days far better than the present rules, but it fails nine tests. They are listed at the end, and are the next thing to do.
+
+## The problem
+The present rules pass the daily call. On an uneven map they cut every camera while most uplinks stand idle, because a price only ever lowers rates, and never moves load.
+Each failure had got a rule of its own: a goal, a held price, upheavals, borrowing, bypasses. At `d212eee`, 2 of 48 drawn days held, and rates were 140 to 315 kbit/s.
+
+## The rule
+Every uplink has one price, in deadlines per copy of a stream:
+
+    load  = needed / capacity + 1.5 × queue / deadline + room for a key frame     (each of the last two at most 0.15)
+    price = 0.85 × e^((load − 0.9) / 0.1)                                         (a straight line past 1.02)
+
+1. **A path costs** its arrival time, a steep term near the deadline, what repair it needs, and the price of each copy that it causes.
+2. **Load moves first.** Viewers and gateways sample a few quotes, which ride on `Subscribe` and `Feed`. They move with a chance that grows with the gap in load, if the gain
+   is over 0.06 plus 35% of the price. A request carries the highest price that it will pay, so a stale quote cannot bring a herd.
+3. **Rates give way last.** Each viewer reports the rate at which the uplinks on its path would sit at a load of 0.9. A source heeds a quorum of 2% and one more: at once if most viewers
+   are short, and otherwise after 2.5 s, in which load may move away.
+4. **A target rests.** It follows its limit closely for 4 s after an overload or a step up, and otherwise stays within a dead band.
+
+Prices are quoted at the rate that a camera aims for, not the rate that it sends. Otherwise a cut removes the pressure that would have moved the load.
+
+## Figures
+Drawn days 7101 to 7132, of 600 people, which neither design had seen. A day *holds* if it keeps every promise and meets every expectation. It is *at rate* if it reaches the
+rates asked, keeps promise 4 and serves 95% of pairs.
+
+| | held | at rate, those that held included |
+| --- | --- | --- |
+| the present rules, all 32 days | 4 | 6 |
+| one price, all 32 days | 14 | 20 |
+| one price, the 22 days that ask for full rate | 13 | 18 |
+| one price, the 10 days with a shortage | 1 | 2 |
+
+The present rules cut the other 26 days to between 110 and 348 kbit/s. Under one price, the other four days at full rate served 89 to 95% of pairs. The other eight shortages settled at 72 to 97% of the rate asked. Upload per useful byte was 1.24 to 1.49.
+Our goal was 10 held and 20 at rate, of 24. The first 24 of these give 11 and 15.
+
+From single runs of an earlier form: the daily call served 100% with a median of 64.7 ms, against 64.5. With only 12 public members it served 100% at full rate. rate-swing, at 200 peers,
+settled in 3.3 s. Extra loss was answered in 0.8 to 1.2 s, and a slower relay in 0.8 to 2.1 s. Narrow crossings held on 7 of 10 fresh seeds, where `d212eee` holds none.
+The commit has an entry of its own on crossings, and also holds the work on [small MTUs](small-mtus.md) and [stalls](stalls.md).
+
+## What we tried
+These are development seeds, a few days each, so only large differences mean anything.
+
+| option | what happened |
+| --- | --- |
+| Count all of a public member's load against the rate. | 4 of 8 calm days held, and the rest were cut to 284-351 kbit/s. Offices stood at 0.83 and cable lines at 0.58, yet only a quarter of the offices' traffic was for viewers that nobody else could reach. |
+| **Count only the load that cannot move elsewhere.** | Eight development days held. Signed frames and smaller datagrams then took some of that back. |
+| Move load by a surcharge on overloaded uplinks, with no limit on moves. | 25,000 moves a second, and upload of 1.61. |
+| **Move by chance, with a limit price and a budget for each node.** | Kept. |
+| Leave most redundancy out of the price, since it can give way. | 83 to 92% served. A viewer does not care why a queue is long. |
+| Seat far viewers on the 8 strongest relays. | Worse than on 16 to 18. |
+| Make no cut while routes form. | 89% served. |
+| Learn the overhead slowly, or only at rest. | A cut took 10 s. |
+| A dead band that trails the limit, like backlash. | It followed the slow saving as routes settle, and rates took 15 to 20 s to rest. |
+| Add the source's own queue to its quotes. | 4 ms more median delay. |
+| Filter quotes by room; cost by measured age; divide prices by their mean; a steeper price for relays. | Each was no better, or worse. |
+
+We guessed that moving viewers would be the hard part. It was deciding which load should count against the rate. We also meant to end with fewer constants, and did not: the rules are
+fewer, but `src/` grows by 1,500 lines, with sites, stalls and crossings included.
+
+## Why it is not in use
+| test | what is wrong |
+| --- | --- |
+| `Camera.ReturnsToItsCeilingAsSoonAsThePriceAllows` | A step from 330 to 420 kbit/s is not taken for room, probably because the average that it is compared with has already begun to follow it. That commit also starts this test from 330, not 350: put that back. |
+| `PriceLoop.ABriefDipCutsNothing` | A dip of 200 ms that all viewers share cuts to 257 kbit/s for a second. |
+| `PriceLoop.NewcomersGetTheirShare` | The dead band leaves cameras at 195 kbit/s, where 180 is fair. |
+| `quick/many-bottlenecks` | A camera rises long after a change, which breaks promise 4. 4 of 8 seeds pass. |
+| `quick/storm` | Recovery takes 1.1 to 1.9 s, where 1 is allowed. 3 of 8 seeds pass. |
+| `nasty/bursty-loss` | One pair plays 97.75%. |
+| `nasty/phone-cameras` | Not traced. |
+| `ASite.ShedsTheSameCamerasForAllWhenItsDownlinkIsShort` | Six cameras are shed, where five would do. |
+| `Meeting.AWalledMemberSoonFindsTheOthersWhenEveryOpenOneRestarts` | 2.0 s, where 1.5 is allowed. Not traced. |
+
+We take the first four for one fault: the target's rule for telling a step from noise. Start there.
+
+We swept the constants to see whether any were simply wrong. Each setting passed a different few of these tests, and over eight seeds none was better: doubling the cost of a gateway's
+demand took `many-bottlenecks` from 4 of 8 to 2, and `storm` from 3 of 8 to 4 of 7. A setting that passes every test's own seed could be found, and would mean nothing. We kept the defaults.
