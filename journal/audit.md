@@ -214,3 +214,20 @@ Up to 58a699c, no older scenario, seed or floor changed, nor did the judge. **Tw
 | `Findings.NobodyWaitsForAWalledCamerasDeadAnchor`, itself new | Stricter: the same 450 ms for each of five casts, not for their median. |
 | `chaos` counts `no-way` seeds by a finer rule | **It excuses more,** since it now knows who gave each invitation and what an empty disk forgets. One played frame that it calls impossible refutes it, and such a seed still exits 1. Counts of `no-way` from before and after are not comparable. |
 | All else | New cases and scenarios only. |
+
+## After signed frames, the new clock bound, the line estimator and sites
+Two runs of the unchanged harness at `5e8913c`, both valid. Other tests shared the machine for the first two minutes of the first. Both exit 1.
+
+| check | first | second |
+| --- | --- | --- |
+| wrong frames, of 3.2 million; late or misordered ones | 0; 0 | 0; 0 |
+| on time | 99.944% | 99.923% |
+| recovery, caps, steady rates | held | held |
+| `rejoins` | **1 of 50 failed** | **1 of 49 failed** |
+| `full-rate` | **8 of 32 failed** | **8 of 32 failed** |
+| `fair` | held | **150 against 169 kbit/s** |
+
+- **`rejoins` is probably a new fault.** The distant node 27 played no frames in either run, and passed in run 21. Promise 3 does not cover it. We suspect what the
+  [new clock bound](standing-queues.md) takes off a far node's deadline, but have not traced it.
+- **`full-rate` got worse:** targets were 293 to 313 kbit/s, where run 21 had 341 to 346.
+- **Chat that is shown as sent survives.** In 16 rounds of 8 nodes under video load, all were killed, and the sender and two holders lost their disks. None of 429 messages was lost.
