@@ -6,7 +6,7 @@ from api import SECOND
 from meeting import decode_invitation
 from record import of_kind, played
 
-LONGEST_DATAGRAM = 1392
+LONGEST_DATAGRAM = 1232
 MOST_MEMORY = 100 << 20
 
 

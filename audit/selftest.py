@@ -30,7 +30,7 @@ class Specimen:
         self.watch = ["watch", BEGIN, True, []]
         self.frames = [["frame", at + MS, "a", 2, number, f"d{number}", at, at + cast.DEADLINE]
                        for number, at in enumerate(times)]
-        self.network = [["offered", BEGIN, 1, [[second(5) // BIN, 125_000]]], ["datagrams", BEGIN, 1, 1392, 0]]
+        self.network = [["offered", BEGIN, 1, [[second(5) // BIN, 125_000]]], ["datagrams", BEGIN, 1, 1232, 0]]
         self.stranger = [["flood", BEGIN, "knock", 100, 100]]
         self.others = {}
 

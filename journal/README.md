@@ -49,6 +49,7 @@ All the entries follow, by subject.
 - [gateways](gateways.md): who brings a stream into a region, with nobody in charge.
 - [crowded-gateways](crowded-gateways.md): what happens when a gateway is full, or going.
 - [detours](detours.md): going round a slow or broken way to the source.
+- [narrow-crossings](narrow-crossings.md): two sides that meet only through a few uplinks, and members who report a shortage that is not there.
 - [spreading](spreading.md): a tree of relays for every symbol.
 - [generation-size](generation-size.md): why a generation is one frame.
 - [repair](repair.md): parity, requests and mixes, and who gets which.
@@ -75,6 +76,9 @@ All the entries follow, by subject.
 - [membership](membership.md): knowing everybody, and finding who is near.
 - [floods](floods.md): budgets for whatever others can ask, and keeping made-up members out.
 - [reachability](reachability.md): getting through NATs.
+- [sites](sites.md): many people behind one line, and why one of them fetches for all.
+- [stalls](stalls.md): Wi-Fi and busy laptops, and the three rules that mistook them.
+- [small-mtus](small-mtus.md): why every datagram fits a path of 1,280 bytes, and what that costs.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.
 - [time](time.md): never late, with no common clock.
@@ -112,7 +116,5 @@ All the entries follow, by subject.
 - [chaos](chaos.md): meetings and accidents drawn at random, and the faults that they found.
 - [starved-pairs](starved-pairs.md): eight faults of design that showed once the accidents were taken out.
 - [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
-- [sites](sites.md): many people behind one line, and why one of them fetches for all.
-- [small-mtus](small-mtus.md) and [stalls](stalls.md): paths of 1,280 bytes, and Wi-Fi. Built and measured, but not yet in the product.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [audit](audit.md): the promises, checked by code written from the documents alone.

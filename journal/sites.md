@@ -28,7 +28,7 @@ The gateway is chosen by following the majority. The highest run tag alone would
 | office-viewers | 96%, 100% | 2.1, 1.22 | 33, 0 | 0, 0 |
 
 "Before" is d212eee. With the new estimator and no sites it was worse still: 6 to 8 copies, and 66% served on the narrow lines, because the false capacity had been what kept streams on the LAN.
-Two people on lines of their own would take about 2.4 copies. On kernel networks the office took 1.2 copies and sent 2.2 Mbit/s up, for cameras of 0.8. On a quiet machine, `office` and `office-capped` then held there, in one run each.
+Two people on lines of their own would take about 2.4 copies. On kernel networks the office took 1.2 copies and sent 2.2 Mbit/s up, for cameras of 0.8.
 
 | what befalls the office | |
 | --- | --- |

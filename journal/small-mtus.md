@@ -1,7 +1,5 @@
 # Small MTUs
 
-**This is not in the product yet.** It was built and measured, but with it four tests at their limits failed: `nasty/moves`, `quick/storm`, one of forgery and one of membership. What follows describes that build. Its code is in the commit that [one-price](one-price.md) names.
-
 Datagrams were up to 1,392 bytes. On a path of 1,280 with no ICMP, which is what many VPNs and mobile networks are, frames of certain sizes never arrived, and neither did their
 repair: the worst pair played 88% of its frames, and the whole meeting uploaded 1.9 bytes for each useful one.
 

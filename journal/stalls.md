@@ -1,7 +1,5 @@
 # Wi-Fi stalls and busy laptops
 
-**This is not in the product yet.** It was built and measured, but with it four tests at their limits failed: `nasty/moves`, `quick/storm`, one of forgery and one of membership. What follows describes that build. Its code is in the commit that [one-price](one-price.md) names.
-
 A line or a process that stops for up to 100 ms loses nothing. It lets everything go at once, late. Three of our rules took that for something else.
 
 - The watchdog took a stalled gateway for dead. A stalled viewer took all of its gateways for dead.
@@ -46,11 +44,3 @@ With half of the members stalling, some pairs between steady members still fall 
 
 A distributor took its own inbound burstiness for every subscriber's. Each subscriber now measures its own link and says so. With cable lines that lose 0 to 3% in runs of 1 to 8, pairs served were 95% and 100%
 before, and 97% and 97% after: no gain that we can measure. It stays because the old figure was about somebody else's line.
-
-The small calls have no slack, so any change moves which of them fail. `nasty/bursty-loss` breaks promise 3 on 2 of 16 seeds with this, on 3 without it, and on 2 before sites and stalls.
-
-## Tried, and not kept: parity that waits for the next frame
-
-`nasty/three-people` broke promise 3 on 24 of 40 seeds before this work, and on 23 after. One cause: parity for a group of viewers has the group's lead of 90 ms, so on a 2 Mbit/s line a key frame's parity
-leaves before the frames that follow it. With no lead, and a wait of 15 kB as a gateway's has, 13 of 32 seeds failed where 19 did, and the mean worst pair went from 97.3% to 98.1%. Either half alone did next
-to nothing. Six other tests then failed, and we had no time to tell cause from chance. [The larger cause](two-viewers.md) lay elsewhere.

@@ -4,7 +4,7 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr size_t kBodyBytes = 1300;
+constexpr size_t kBodyBytes = kMaxPayloadBytes - Session::kTimingBytes;
 constexpr Duration kLinkEvery = 500ms;
 // Signing is dear, so each datagram of announcements goes to a few.
 constexpr int kCopies = 8;

@@ -123,7 +123,7 @@ struct Flood {
 };
 // They are played in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
-    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow",
+    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "beg",
 };
 struct TurnCheat {
   std::string how;  // one of those

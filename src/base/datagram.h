@@ -5,8 +5,9 @@
 
 namespace tidemesh {
 
-// Passes unfragmented through a 1,420-byte tunnel over IPv4, and through PPPoE over IPv6.
-inline constexpr size_t kMaxDatagramBytes = 1392;
+// Fills a packet of 1,280 bytes over IPv6: the least that IPv6 allows, and that tunnels leave of IPv4.
+// journal/small-mtus.md says why no link looks for more.
+inline constexpr size_t kMaxDatagramBytes = 1232;
 
 inline constexpr size_t kIpv4UdpBytes = 28;
 inline constexpr size_t kIpv6UdpBytes = 48;

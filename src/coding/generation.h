@@ -10,7 +10,7 @@
 
 namespace tidemesh {
 
-inline constexpr size_t kMaxSymbolBytes = 1296;
+inline constexpr size_t kMaxSymbolBytes = 1136;
 inline constexpr size_t kMaxGenerationSymbols = 32;
 
 // How a frame is cut: into as few equal symbols as will do, the last padded with zeros, and those into

@@ -30,7 +30,8 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
   out.bytes(member.id.key);
   out.u32(static_cast<uint32_t>(member.run));
   out.varint(announcement.version);
-  out.u8(static_cast<uint8_t>(static_cast<int>(announcement.stage) << 4 |
+  const auto stall_step = std::ranges::upper_bound(kStallSteps, member.stalls) - kStallSteps.begin() - 1;
+  out.u8(static_cast<uint8_t>(stall_step << 6 | static_cast<int>(announcement.stage) << 4 |
                               static_cast<int>(member.reach) << 2 | member.camera << 1 | member.microphone));
   out.u8(strength_step(member.strength));
   out.u8(static_cast<uint8_t>(member.name.size()));
@@ -67,8 +68,10 @@ Announcement Announcement::read(Reader& in) {
   member.run = RunTag{run};
   result.version = static_cast<Version>(version);
 
-  const size_t flags = read_up_to(in, static_cast<size_t>(Stage::left) << 4 | 15);
-  result.stage = static_cast<Stage>(flags >> 4);
+  const uint8_t flags = in.u8();
+  member.stalls = kStallSteps[flags >> 6];
+  result.stage = static_cast<Stage>(flags >> 4 & 3);
+  if (result.stage > Stage::left) in.reject();
   member.reach = static_cast<Reach>(flags >> 2 & 3);
   member.camera = flags & 2;
   member.microphone = flags & 1;

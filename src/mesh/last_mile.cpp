@@ -26,6 +26,7 @@ constexpr float kJunkMemory = 32;
 
 constexpr float kLossMemory = 8000;
 constexpr float kWeightOfMean = 200;
+constexpr float kLossesOfMean = 20;
 // Assumed until something has been measured: unprotected frames cost more than needless parity.
 constexpr float kFirstLoss = 0.02f;
 
@@ -117,6 +118,10 @@ float LastMile::loss_of(DelaySample::Direction direction, const LossTally& link)
   const LossTally& all = losses_[static_cast<size_t>(direction)];
   const float mean = (all.lost + kFirstLoss * kWeightOfMean) / (all.expected + kWeightOfMean);
   return (link.lost + mean * kWeightOfMean) / (link.expected + kWeightOfMean);
+}
+
+float LastMile::persistence_of(const LossTally& link) const {
+  return (link.lost - link.runs + loss_persistence() * kLossesOfMean) / (link.lost + kLossesOfMean);
 }
 
 float LastMile::loss_persistence() const {

@@ -138,6 +138,7 @@ void LinkMeter::count_gaps(Instant now, const ReplayWindow& window, LastMile& la
   in_.losses.add(tally, kLossMemory);
   if (!view.on_site) last_mile.add_loss(kIn, tally);
   view.loss_in = last_mile.loss_of(kIn, in_.losses);
+  view.persistence_in = last_mile.persistence_of(in_.losses);
 }
 
 void LinkMeter::restart_counting_gaps(const ReplayWindow& window) {

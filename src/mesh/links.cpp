@@ -125,6 +125,7 @@ void Links::attach(Instant now, Peer peer, const NewSession& fresh) {
   link.keyed_at = now;
   own.view.heard_at = std::max(own.view.heard_at, fresh.arrived);
   own.view.loss_in = last_mile_.loss_of(DelaySample::Direction::in, {});
+  own.view.persistence_in = last_mile_.persistence_of({});
   take_timing(now, fresh.arrived, peer, fresh.timing);
   probe(peer);
 }

@@ -144,6 +144,7 @@ std::optional<Peer> Mesh::find(RunTag run) const { return parts_->gate.hide(part
 std::optional<Peer> Mesh::find(const PeerId& id) const {
   return parts_->gate.hide(parts_->directory.find(id));
 }
+std::optional<Duration> Mesh::likely_rtt(Peer peer) const { return parts_->survey.likely_rtt(peer); }
 bool Mesh::could_link(Peer peer) const { return parts_->dialer.could_link(peer) || link(peer).on_site; }
 std::span<const Peer> Mesh::members() const { return parts_->gate.members(); }
 std::span<const Peer> Mesh::linked() const { return parts_->gate.linked(); }
@@ -159,9 +160,20 @@ ClockOffset Mesh::clock_from(Peer peer, Duration its_hidden_queue) const {
   return link(peer).clock_behind(its_hidden_queue + hidden_queue().at_most(DelaySample::Direction::in));
 }
 
+// A member whose own key is unsound gets one that anybody could work out, which harms only that member.
+Key Mesh::key_shared_with(Peer peer, std::string_view purpose) const {
+  const Key theirs = exchange_key_of(member(peer).id).value_or(Key{});
+  return derive_key(parts_->self.identity().exchange_keys().agree(theirs).value_or(Key{}), purpose);
+}
+
 void Mesh::set_strength(Instant now, Rate upload, bool replaces_guess) {
   parts_->self.set_strength(upload, replaces_guess);
   parts_->budgets.set_upload(upload);
+  parts_->propagate(now);
+}
+
+void Mesh::set_stalls(Instant now, double share) {
+  parts_->self.set_stalls(share);
   parts_->propagate(now);
 }
 

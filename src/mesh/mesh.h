@@ -16,6 +16,9 @@ namespace tidemesh {
 inline constexpr size_t kMaxPayloadBytes = kMaxDatagramBytes - 24;
 inline constexpr size_t kMaxLetterBytes = kMaxPayloadBytes - 1;
 
+// Losses that follow each other more often than this are taken to come in runs.
+inline constexpr float kRunsAbove = 0.25f;
+
 struct MeshConfig {
   Seed identity{};
   Entropy entropy;
@@ -85,6 +88,10 @@ class Mesh {
   Reach reach(Peer peer) const;
   size_t cameras() const;  // of all but this node
   const LinkView& link(Peer peer) const;
+  // The idle round trip to a member, linked or not, as far as this node has timed it or those near it.
+  std::optional<Duration> likely_rtt(Peer peer) const;
+  // Known to these two members alone. Slow: keep the result.
+  Key key_shared_with(Peer peer, std::string_view purpose) const;
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
   // False if the two NATs are known to rule out a direct link.
@@ -101,7 +108,7 @@ class Mesh {
   bool settled() const;
   // How likely a datagram to this node is to be lost when the one before it on its link was.
   float loss_persistence() const;
-  bool losses_in_runs() const { return loss_persistence() > 0.25f; }
+  bool losses_in_runs() const { return loss_persistence() > kRunsAbove; }
   const HiddenQueue& hidden_queue() const;
   // The link's clock, as a deadline may use it. `its_hidden_queue` is what the peer says of its uplink.
   ClockOffset clock_from(Peer peer, Duration its_hidden_queue) const;
@@ -110,6 +117,7 @@ class Mesh {
 
   // Changes are announced at leisure, unless this one replaces a mere guess.
   void set_strength(Instant now, Rate upload, bool replaces_guess = false);
+  void set_stalls(Instant now, double share);
   void set_tracks(Instant now, bool camera, bool microphone);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);

@@ -14,6 +14,7 @@ constexpr Duration kLeisurelySpacing = 10s;
 constexpr Version kLeadOverEarlierRun = 64;
 // Strength is announced again only when it is out by more than a whole step.
 constexpr double kStrengthTolerance = 1.5;
+constexpr double kStallTolerance = 3;  // stalls are few, so their share is noisy
 
 std::string presentable(std::string_view given) {
   const std::string name = printable(given);
@@ -49,6 +50,13 @@ void OwnAnnouncement::set_strength(Rate upload, bool replaces_guess) {
   if (upload <= held * kStrengthTolerance && held <= upload * kStrengthTolerance) return;
   change(draft_.member.strength, coarse_strength(upload),
          held == Rate{} || replaces_guess ? Haste::prompt : Haste::leisurely);
+}
+
+// It rises to the step that has been reached, and falls only from well below it.
+void OwnAnnouncement::set_stalls(double share) {
+  const auto step_at = [](double value) { return *std::prev(std::ranges::upper_bound(kStallSteps, value)); };
+  const float step = std::clamp(draft_.member.stalls, step_at(share), step_at(share * kStallTolerance));
+  change(draft_.member.stalls, step, Haste::leisurely);
 }
 
 void OwnAnnouncement::set_tracks(bool camera, bool microphone) {

@@ -216,6 +216,7 @@ void Mesh::Parts::member_changed(Instant now, Peer peer) {
   const Announcement& announcement = directory.entry(peer).announcement;
   review_admission(now, peer);
   survey.member_changed(peer);
+  reachability.note_member(now);
   site_finder.member_changed(now, peer);
   dialer.member_changed(now, peer);
   // If it has moved, this opens this node's NAT to its new address.

@@ -26,6 +26,7 @@ struct Member {
   bool camera = false;
   bool microphone = false;
   std::vector<RunTag> anchors;  // up to three near, strong, open members that it keeps links to
+  float stalls = 0;  // the share of the time that its line or its process holds datagrams up, coarsely
 };
 
 // Add `offset` to a time on the other clock to get this host's. Lopsided last miles aside, which cancel
@@ -59,9 +60,11 @@ struct LinkView {
   Instant confirmed_at = kLongAgo;  // when we sent the newest datagram that it is known to have got
   Duration rtt{};                   // smoothed; follows a lasting change within a few samples
   Duration base_rtt{};              // without jitter and queues: steady to a fraction of a millisecond
-  float loss_in = 0;     // share lost from it to us, leaning on this node's mean while samples are few
-  float loss_out = 0;    // share lost from us to it, as it reports
-  bool local = false;    // it stays on the local network, and so does not cross the last mile
+  float loss_in = 0;   // share lost from it to us, leaning on this node's mean while samples are few
+  float loss_out = 0;  // share lost from us to it, as it reports
+  float persistence_in =
+      0;               // the chance that a datagram from it is lost if the one before was; it leans likewise
+  bool local = false;  // it stays on the local network, and so does not cross the last mile
   bool on_site = false;  // and it is up, and its other end is known to share that last mile
   ClockOffset clock;
   Duration clock_unproven{};  // how much of that clock's low end rests on both ways being alike

@@ -113,6 +113,12 @@ void Reachability::note_announcement(Instant now, const Announcement& other) {
   set_filter(Reach::cone);
 }
 
+// Witnesses must be chosen before anything else knocks at them, or a small meeting soon has none left.
+void Reachability::note_member(Instant now) {
+  if (filter_ == Reach::unknown && witnesses_.empty() && now < started_at_ + kYouth)
+    test_at_ = std::min(test_at_, now);
+}
+
 void Reachability::set_filter(Reach filter) {
   filter_ = filter;
   changed_ = true;

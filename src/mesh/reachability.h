@@ -22,6 +22,7 @@ class Reachability {
   void note_sent(const Address& to);
   void note_greeted(Instant now, const Address& from);
   // An earlier run at this address may have left its NAT open to all that it knew.
+  void note_member(Instant now);
   void note_announcement(Instant now, const Announcement& other);
 
   void handle_timeout(Instant now);

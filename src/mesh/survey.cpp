@@ -89,6 +89,19 @@ float Survey::likely_cost_ms(const Record& record) const {
   return (has_anchor ? records_[index(*record.anchor)].rtt_ms : kUnknown) - record.bonus_ms;
 }
 
+std::optional<Duration> Survey::likely_rtt(Peer peer) const {
+  const auto timed = [&](std::optional<Peer> whom) -> std::optional<Duration> {
+    if (!whom || index(*whom) >= records_.size() || records_[index(*whom)].rtt_ms == kUnknown)
+      return std::nullopt;
+    return from_ms(records_[index(*whom)].rtt_ms);
+  };
+  std::optional<Duration> rtt = timed(peer);
+  for (const RunTag anchor : directory_.member(peer).anchors) {
+    if (!rtt) rtt = timed(directory_.find(anchor));
+  }
+  return rtt;
+}
+
 size_t Survey::explore(Instant now, float cost_to_beat_ms, size_t most) {
   if (knocker_.is_backed_up()) return most;
   const Reach own_reach = reachability_.reach();

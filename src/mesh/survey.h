@@ -38,6 +38,8 @@ class Survey {
   // Returns at how many of those, counting any that must wait for the uplink.
   size_t explore(Instant now, float cost_to_beat_ms, size_t most);
   Candidates candidates(Instant now);
+  // Its own, if it has been timed. Otherwise that of its nearest anchor that has.
+  std::optional<Duration> likely_rtt(Peer peer) const;
   // Wants a link to a member. False once that has failed for so long that it is no candidate for a while.
   bool pursue(Instant now, Peer peer);
   // This node may have been cut off, so whoever has not answered is worth trying again at once.

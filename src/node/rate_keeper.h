@@ -3,10 +3,10 @@
 #include <deque>
 
 #include "base/periodic.h"
+#include "control/camera_rate.h"
+#include "control/ration.h"
+#include "control/shedder.h"
 #include "estimate/downlink_capacity.h"
-#include "rate/camera_rate.h"
-#include "rate/ration.h"
-#include "rate/shedder.h"
 #include "relay/delivery.h"
 
 namespace tidemesh {
@@ -29,8 +29,6 @@ class RateKeeper {
   bool handle_payload(Instant arrived, Peer from, ByteView payload);
   void on_delivered(const DeliveredFrame& frame);
   void take_delay_samples();
-  // So that whoever takes its place, as after a restart, is a newcomer.
-  void on_member_gone() { crowd_ -= crowd_ > 0; }
   void expect_turn() const { shedder_.expect_turn(); }
 
   // All that the user wants, most important first. The delivery is told to fetch as much of it as fits.
@@ -45,8 +43,7 @@ class RateKeeper {
  private:
   void follow_lines(Instant now);
   void announce_strength(Instant now);
-  void notice_newcomers(Instant now);
-  std::optional<Rate> guessed_price(Instant now) const;
+  Rate starting_rate_for(RateRange range) const;
   void steer_camera(Instant now);
   std::map<StreamId, uint8_t> choose_what_to_shed(Instant now);
   void fit_wanted(Instant now, bool changed);
@@ -58,8 +55,6 @@ class RateKeeper {
 
   std::optional<CameraRate> camera_;
   Instant camera_on_at_;
-  ptrdiff_t cameras_before_ = 0;  // that this node was getting by then
-  size_t crowd_ = 0;              // members and cameras
   Policer speech_;
   DownlinkCapacity downlink_;
   Ration ration_;

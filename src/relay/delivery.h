@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/tuning.h"
+#include "control/target.h"
 #include "mesh/mesh.h"
 #include "relay/uplink.h"
 #include "wire/frame_seal.h"
@@ -59,8 +60,7 @@ class Delivery {
 
   // Rates. A delivery that has no prices leaves every camera at its ceiling.
   virtual void set_camera_rate(Rate /*following*/, RateRange) {}
-  virtual std::optional<Rate> price() const { return std::nullopt; }  // for this node's camera
-  virtual bool has_news() const { return false; }                     // of a change behind that price
+  virtual RateLimit rate_limit() const { return {}; }                           // for this node's camera
   virtual std::optional<Rate> rate_of(StreamId) const { return std::nullopt; }  // a watched camera's
   virtual void set_layers(StreamId, uint8_t) {}
   // The share of the cameras that this node wants that there is room for, and the share that it takes.

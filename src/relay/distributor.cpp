@@ -27,6 +27,9 @@ constexpr Duration kCrossingMargin = 2ms;
 constexpr Duration kParityLag = 8ms;
 // A gateway's waits only for this much. On a phone that is all of the next frame, which it used to make late.
 constexpr double kTrunkParityLagBytes = 15'000;
+// A bridge has no relays to turn to. Its queue makes frames late, which calls for parity, which adds to the
+// queue.
+constexpr Duration kBridgeParityBelow = 4ms;
 // A frame with no new symbol for this long has lost one.
 constexpr Duration kStalledAfter = 8ms;
 constexpr size_t kMaxHeldAsks = 64;
@@ -48,10 +51,10 @@ Duration lag_of(Parcel::Purpose purpose, Duration onward) {
 // How many copies of a symbol count against the camera's rate. Those sent by choice give way to relays, so
 // they count for one at most. A trunk counts with the parity that it should have, or a weak source would fill
 // its uplink and go without: 6 to 12% missed.
-double copies_in_price(const Spreader::Plan& plan, bool parity) {
+double copies_in_price(const StreamRoute& route, const Spreader::Plan& plan) {
   double forced = 0, chosen = 0;
   for (const Spreader::Send& send : plan.sends) {
-    const double copies = !send.neediest->terms.trunk ? 1 : parity ? 0 : kTrunkCopies;
+    const double copies = send.neediest->terms.trunk && !route.bridges_to(*send.neediest) ? kTrunkCopies : 1;
     if (send.seats.empty() && send.neediest->direct) {
       chosen = std::max(chosen, copies);
     } else {
@@ -86,7 +89,7 @@ void Distributor::measure() {
   const bool swamped = context_.uplink.cpu().swamped();
   const float own = swamped ? 1 : context_.uplink.state().utilisation;
   viewers_budget_.review(std::max(router_.pool().utilisation(), own - kFullerByChoice));
-  trunks_budget_.review(swamped ? 1 : own - context_.uplink.forwarded_share());
+  trunks_budget_.review(swamped ? 1 : own - context_.uplink.forwarded() / context_.uplink.capacity());
 }
 
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, Symbol symbol) {
@@ -146,8 +149,10 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
     Protection::Frame frame = frame_for(route, slot, sent);
     frame.symbols = size;
-    spares_.push_back(
-        sent.symbols > 0 ? protection_.spares(frame, subscriber, budget_for(subscriber).weight()) : 0);
+    const bool crowds_out = is_crowded_bridge(route, subscriber);
+    spares_.push_back(sent.symbols > 0 && !crowds_out
+                          ? protection_.spares(frame, subscriber, budget_for(subscriber).weight())
+                          : 0);
   }
 
   for (size_t spare = 0;; ++spare) {
@@ -161,6 +166,10 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
                                    : assembly.plain_symbol(generation, static_cast<uint8_t>(spare % size));
     push(now, route, slot, {record, generation, Parcel::Purpose::parity});
   }
+}
+
+bool Distributor::is_crowded_bridge(const StreamRoute& route, const Subscriber& subscriber) const {
+  return route.bridges_to(subscriber) && context_.uplink.backlog() > kBridgeParityBelow;
 }
 
 Protection::Frame Distributor::frame_for(const StreamRoute& route, const FrameSlot& slot,
@@ -199,8 +208,7 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
     slot.ledger.add({subscriber->peer, first_hop, static_cast<uint8_t>(generation), loss, now + after});
     budget_for(*subscriber).spend(record->size(), job.parity);
   }
-  router_.count_upload(
-      route.id, static_cast<size_t>(static_cast<double>(packet_bytes) * copies_in_price(plan, job.parity)));
+  if (!job.parity) router_.copies_of(route.id).add(packet_bytes, copies_in_price(route, plan));
   for (const Spreader::Send& send : plan.sends) {
     const Duration onward = send.neediest->terms.onward;
     Parcel parcel{send.to, purpose,
@@ -292,12 +300,14 @@ size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const Fr
                                  size_t generation, const Ask& ask) {
   const size_t rank = slot.assembly->generation(generation).rank();
   const size_t lacking = rank - std::min(rank, ask.rank_of(generation));
-  const Instant asked_at = now - context_.mesh.link(to).rtt / 2;
+  const Subscriber* subscriber = route.subscriber(to);
+  // In a queue, symbols leave later than was planned, and sending them again would only lengthen it.
+  const bool crowded = subscriber && is_crowded_bridge(route, *subscriber);
+  const Instant asked_at = now - context_.mesh.link(to).rtt / 2 - (crowded ? context_.uplink.backlog() : 0ms);
   const Ledger::Outlook coming =
       slot.ledger.outlook(to, generation, asked_at - (ask.last ? Duration{} : kCrossingMargin));
   size_t wanted = lacking;
-  const Subscriber* subscriber = route.subscriber(to);
-  if (subscriber && ask.last && lacking > 0 && coming.symbols > 0) {
+  if (subscriber && !crowded && ask.last && lacking > 0 && coming.symbols > 0) {
     Protection::Frame frame = frame_for(route, slot, coming);
     frame.symbols = lacking;
     wanted += protection_.last_spares(frame, *subscriber, budget_for(*subscriber).weight());

@@ -47,6 +47,7 @@ class Distributor {
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
   size_t symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
                       size_t generation, const Ask& ask);
+  bool is_crowded_bridge(const StreamRoute& route, const Subscriber& subscriber) const;
   Protection::Frame frame_for(const StreamRoute& route, const FrameSlot& slot,
                               const Ledger::Outlook& sent) const;
   bool may_send(Instant now, const FrameSlot& slot) const;

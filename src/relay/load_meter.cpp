@@ -2,7 +2,8 @@
 
 #include <utility>
 
-#include "rate/smoothing.h"
+#include "base/smoothing.h"
+#include "control/price.h"
 #include "wire/session.h"
 
 namespace tidemesh {
@@ -11,23 +12,20 @@ namespace {
 // Slow enough that relays' weights, which follow it, do not swing.
 constexpr Duration kDemandMemory = 800ms;
 // Prices follow this, and sources smooth those again.
-constexpr Duration kQuickMemory = 400ms;
+constexpr Duration kQuickMemory = 500ms;
 // Together with the 300 ms that cameras' rates take to get here, the same age as the needed load.
 constexpr Duration kCarriedMemory = 100ms;
 constexpr Duration kWaitMemory = 200ms;
-// An overload sets off repair that passes within seconds once rates are cut, and is soon forgotten.
-constexpr Duration kRepairRisesIn = 40s;
-constexpr Duration kRepairFallsIn = 2s;
-// Any more only fills the room that there is. Counting it made prices creep down by 9% in 15 s.
-constexpr double kLeastParity = 0.04;
+// Parity and repair count as load up to this share of what is needed. Any more is either filling room that
+// nobody else wants, or was set off by an overload and will pass with it.
+constexpr double kMostRedundancy = 0.18;
 
 }  // namespace
 
 void LoadMeter::on_queued(const Queued& parcel) {
   const size_t bytes = parcel.bytes + kPacketOverheadBytes;
-  tally_.needed += parcel.purpose == Parcel::Purpose::needed ? bytes : 0;
-  tally_.repair += parcel.purpose == Parcel::Purpose::repair ? bytes : 0;
-  tally_.walled += parcel.walled && parcel.purpose == Parcel::Purpose::needed ? bytes : 0;
+  (parcel.purpose == Parcel::Purpose::needed ? tally_.needed : tally_.redundant) += bytes;
+  tally_.confined += parcel.confined && parcel.purpose == Parcel::Purpose::needed ? bytes : 0;
   tally_.backlog += parcel.backlog;
   ++tally_.parcels;
 }
@@ -47,13 +45,9 @@ void LoadMeter::update(Instant now, const Counters& counters) {
   follow(control_, new_control_bytes);
   // As it is queued, not as it leaves: a backlog would make it older than the cameras' rates.
   follow(needed_, tally.needed + new_control_bytes, kQuickMemory);
-  follow(walled_, tally.walled, kQuickMemory);
-  follow(repair_, tally.repair);
+  follow(confined_, tally.confined, kQuickMemory);
+  follow(redundant_, tally.redundant, kQuickMemory);
   follow(forwarded_, tally.forwarded);
-  if (needed_ > Rate{}) {
-    const double surprise = std::min(repair_ / needed_, 1.0) - usual_repair_;
-    usual_repair_ += surprise * weight_of(elapsed, surprise > 0 ? kRepairRisesIn : kRepairFallsIn);
-  }
   carried_.fade(weight_of(elapsed, kCarriedMemory));
 
   // The backlog, not the wait of those that were sent: that would hide the parcels that never get a turn.
@@ -61,14 +55,16 @@ void LoadMeter::update(Instant now, const Counters& counters) {
   wait_ += from_ms(to_ms(wait - wait_) * weight_of(elapsed, kWaitMemory));
 }
 
-Offer LoadMeter::offer(Rate capacity) const {
-  const double with_overhead = 1 + kLeastParity + usual_repair_;
-  const auto share = [&](Rate rate) { return static_cast<float>(rate / capacity); };
+Offer LoadMeter::offer(Rate capacity, Duration stall) const {
+  const auto load = [&](Rate rate) {
+    return static_cast<float>(load_of(rate, capacity, wait_ + stall, deadline_));
+  };
   return {.capacity = capacity,
-          .utilisation = share(demand_),
-          .queue = wait_,
-          .lasting = share(needed_ * with_overhead),
-          .walled = share(walled_ * with_overhead),
+          .utilisation = static_cast<float>(demand_ / capacity),
+          .queue = wait_ + stall,
+          .load = load(demand_),
+          .needed = load(needed_ + std::min(redundant_, needed_ * kMostRedundancy)),
+          .confined = static_cast<float>(confined_ / capacity),
           .carried = carried_.rate()};
 }
 

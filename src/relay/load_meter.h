@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/status.h"
-#include "rate/price.h"
+#include "control/fair_rate.h"
 #include "relay/parcel_queue.h"
 #include "route/messages.h"
 
@@ -10,12 +10,12 @@ namespace tidemesh {
 // What is asked of this node's uplink and for what, smoothed for those who route and set prices by it.
 class LoadMeter {
  public:
-  explicit LoadMeter(Instant now) : measured_at_(now) {}
+  LoadMeter(Duration deadline, Instant now) : deadline_(deadline), measured_at_(now) {}
 
   struct Queued {
     size_t bytes;
     Parcel::Purpose purpose;
-    bool walled;       // it is for a peer behind a symmetric NAT
+    bool confined;     // only a public member could send it
     Duration backlog;  // ahead of it
   };
   void on_queued(const Queued& parcel);
@@ -29,7 +29,8 @@ class LoadMeter {
   // Call every few tens of milliseconds.
   void update(Instant now, const Counters& counters);
 
-  Offer offer(Rate capacity) const;
+  // `stall` is how long the node waits for a core, which delays symbols as a queue does.
+  Offer offer(Rate capacity, Duration stall) const;
   Rate upload() const { return upload_; }
   Rate control() const { return control_; }
   Rate forwarded() const { return forwarded_; }
@@ -40,13 +41,14 @@ class LoadMeter {
     size_t sent = 0;
     size_t dropped = 0;
     size_t needed = 0;
-    size_t repair = 0;
-    size_t walled = 0;
+    size_t redundant = 0;
+    size_t confined = 0;
     size_t forwarded = 0;
     int parcels = 0;
     Duration backlog{};  // that those met, in all
   };
 
+  const Duration deadline_;
   Instant measured_at_;
   Tally tally_;
   uint64_t control_bytes_ = 0;  // until the last update
@@ -54,9 +56,8 @@ class LoadMeter {
   Rate upload_;
   Rate demand_;
   Rate needed_;  // the demand without parity and repair
-  Rate repair_;
-  double usual_repair_ = 0.05;  // as a share of what is needed; near the least that it has lately been
-  Rate walled_;
+  Rate redundant_;
+  Rate confined_;
   Rate control_;
   Rate forwarded_;
   CarriedRate carried_;

@@ -31,11 +31,10 @@ class Overlay : public Delivery {
   bool handed_over() const override { return router_.handed_over(); }
 
   void set_camera_rate(Rate following, RateRange range) override;
-  std::optional<Rate> price() const override { return own_camera().price; }
-  bool has_news() const override { return own_camera().news; }
+  RateLimit rate_limit() const override { return router_.fair_rates().limit(); }
   std::optional<Rate> rate_of(StreamId stream) const override;
   void set_layers(StreamId stream, uint8_t layers) override;
-  std::optional<double> room() const override { return router_.prices().room(); }
+  std::optional<double> room() const override { return router_.fair_rates().room(); }
   void set_ration(double share) override { router_.set_ration(share); }
 
   StreamState diagnose(Instant now, StreamId stream) const override;

@@ -156,6 +156,11 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const Instant last = slot.sent_at + route.last_ask;
   if (!upstream || now > last + kAnswerMargin) return;
 
+  // What is missing is probably held, and the request would be too.
+  if (context_.uplink.stalls().is_stalled(now)) {
+    slot.ask_at = now + kPause;
+    return;
+  }
   slot.asked_last = now + kWakeMargin >= last || slot.asks + 1 >= kMostAsks;
   const Ask request = request_for(route.id, slot);
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;

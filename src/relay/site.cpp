@@ -75,11 +75,13 @@ void Site::choose_gateway(Instant now) {
   std::map<RunTag, int> votes{{own_.vote, 1}};
   for (const auto& [peer, other] : others_) votes[other.report.vote] += other.is_heard(now);
 
-  const auto standing = [&](RunTag run, bool is_fit) { return std::tuple{is_fit, votes[run], run}; };
-  auto best = standing(mesh_.self().run, own_.fit);
+  const auto standing = [&](const Member& member, bool is_fit) {
+    return std::tuple{is_fit, member.stalls == 0, votes[member.run], member.run};
+  };
+  auto best = standing(mesh_.self(), own_.fit);
   gateway_.reset();
   for (const auto& [peer, other] : others_) {
-    const auto its = standing(mesh_.member(peer).run, other.report.fit);
+    const auto its = standing(mesh_.member(peer), other.report.fit);
     if (!other.is_heard(now) || its < best) continue;
     best = its;
     gateway_ = peer;

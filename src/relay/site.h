@@ -45,7 +45,6 @@ class Site {
   std::vector<StreamId> wanted() const;
   // This node's part of a rate that all share, within its own cap.
   Rate part_of(Rate whole) const;
-  bool is_alone() const { return others_.empty(); }
 
  private:
   struct Other {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "rate/shedder.h"
+#include "control/shedder.h"
 
 namespace tidemesh {
 namespace {

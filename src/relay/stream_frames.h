@@ -50,20 +50,32 @@ struct FrameSlot {
 };
 
 // How old symbols are when they come: a mean and a mean deviation, as TCP keeps them for its round trip.
+// A stall somewhere on the way lets go of a few frames at once, all far too old. Those say nothing of the
+// next, so they count only if such ages go on.
 class AgeEstimate {
  public:
-  void add(Duration sample) {
+  void add(Instant arrived, Duration sample) {
+    const bool outlier = samples_ == kMemory && sample > beyond(kUsualDeviations) + kLeastStall;
+    outliers_since_ = outlier ? std::min(outliers_since_, arrived) : kNever;
+    if (outlier && arrived - outliers_since_ < kStallDrains) return note_stall(arrived);
     samples_ = std::min(samples_ + 1, kMemory);
     if (samples_ > 1) {
       deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / std::max(samples_, kMemory / 4);
     }
     mean_ += (sample - mean_) / samples_;
   }
+  void note_stall(Instant at) { stalled_at_ = at; }
+  bool has_stalled_since(Instant at) const { return stalled_at_ > at; }
   Duration mean() const { return mean_; }
   Duration beyond(double deviations) const { return mean_ + from_ms(deviations * to_ms(deviation_)); }
 
  private:
   static constexpr int kMemory = 32;
+  static constexpr double kUsualDeviations = 3;
+  static constexpr Duration kLeastStall = 10ms;
+  static constexpr Duration kStallDrains = 50ms;  // longer than the time between two frames
+  Instant outliers_since_ = kNever;
+  Instant stalled_at_ = kLongAgo;
   Duration mean_{};
   Duration deviation_ = 6ms;
   int samples_ = 0;

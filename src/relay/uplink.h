@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "estimate/cpu_limit.h"
+#include "estimate/stall_detector.h"
 #include "estimate/uplink_capacity.h"
 #include "mesh/mesh.h"
 #include "relay/lan_queue.h"
@@ -20,7 +21,7 @@ namespace tidemesh {
 class Uplink {
  public:
   Uplink(Mesh& mesh, Counters& counters, std::optional<Rate> cap, std::optional<Rate> remembered,
-         Instant now);
+         Duration deadline, Instant now);
 
   // No second carries more than the cap, nor than the line is found to.
   void set_cap(std::optional<Rate> cap);
@@ -28,6 +29,7 @@ class Uplink {
   const UplinkCapacity& line() const { return line_; }
   Site& site() { return site_; }
   const Site& site() const { return site_; }
+  StallDetector& stalls() { return stalls_; }
   CpuLimit& cpu() { return cpu_; }
   Probes& probes() { return probes_; }
   // For the downlink's sake, offers others no more than `most`, and tells them of the queue there.
@@ -74,7 +76,7 @@ class Uplink {
   // What is left for media after control traffic.
   Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
   Rate upload() const { return load_.upload(); }
-  double forwarded_share() const { return load_.forwarded() / capacity_; }
+  Rate forwarded() const { return load_.forwarded(); }
   // How long the parcels now waiting will take to leave.
   Duration backlog() const { return capacity_.time_for(static_cast<double>(parcels_.bytes())); }
 
@@ -107,6 +109,7 @@ class Uplink {
   Site site_{mesh_};
   LanQueue lan_{mesh_};
   CpuLimit cpu_;
+  StallDetector stalls_;
   Probes probes_{mesh_};
   Instant caught_up_at_ = kLongAgo;
   Pacer pacer_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/ramp.h"
+#include "control/target.h"
 
 namespace tidemesh {
 namespace {
@@ -15,24 +16,21 @@ constexpr Duration kNearRelay = 20ms;
 constexpr Duration kPressedBelow = 35ms;
 constexpr double kTimingBytes = 120;  // on the link, with a record or two for company
 constexpr Rate kSlowestUplink = Rate::from_kbps(100);
+constexpr float kMostPersistence = 0.96f;  // a run of 25 is an outage
 constexpr size_t kMaxSubscribers = 1024;
-// The share of its uplink that a distributor spends on its own streams before it turns to relays.
-constexpr double kOwnShare = 0.58;
-// Or more while those are busy too, less what only it can pass on to peers behind symmetric NATs.
-constexpr double kMostOwnShare = 0.95;
-constexpr double kRelaysBusyFrom = 0.6;
-constexpr double kRelaysBusyTo = 0.8;
-// Or part of the way, for those who have no time for a relay. All of it left no room for their parity.
-constexpr double kWayToMostIfNeeded = 0.5;
+// A distributor sends a copy itself for as long as its own price is below its relays', which take more copies
+// to do the same, plus what the hop through them costs: this, or more for those who have no time for it.
+constexpr double kCopiesThroughRelay = 1.4;
+constexpr double kCostOfRelayHop = 0.25;
+constexpr double kCostWithNoTime = 0.4;
+// The load that comes with those copies: control traffic and parity.
+constexpr double kOtherLoad = 0.05;
 // A relay's queue grows with how long each group holds its uplink.
 constexpr Duration kGroupBurst = 1700us;
 constexpr double kTypicalPacketBytes = 950;
 constexpr double kSmallGroup = 3;
 constexpr double kLargeGroup = 16;
 constexpr double kRepairCopiesPerSubscriber = 0.05;
-// Against runs of loss a trunk costs more than the budget reckons. Sources that went by the budget alone took
-// on 20 trunks, and had too little left for anybody's parity.
-constexpr double kRoomBelow = 0.5;
 
 Paths paths_against_runs(const Subscriber& subscriber, Duration rtt) {
   const bool trunk = subscriber.terms.trunk;
@@ -79,10 +77,10 @@ bool Audience::live(Instant now, const StreamRoute& stream) const {
 void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   Feed feed{.stream = stream.id, .live = live(now, stream), .handover = stream.handover, .age = stream.age};
   feed.following = stream.following;
+  feed.aim = stream.aim;
   feed.range = stream.range;
-  feed.source_has_room = has_room_;
-  feed.room = stream.room;
-  feed.going_rate = stream.going_rate;
+  feed.quote = stream.quote;
+  feed.entry = quotes_.entry_of(stream);
   feed.deputy = stream.deputy;
   if (stream.standby) feed.standby = context_.mesh.member(*stream.standby).run;
   if (stream.own()) {
@@ -92,14 +90,23 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   } else if (feed.live) {
     const Upstream& upstream = *stream.feeding();
     feed.clock = *stream.clock.at(now);
-    // Going by a phone's own idle uplink, 37 viewers once crowded round its anchor.
-    if (!stream.feeds_trunks()) feed.source_has_room = upstream.feed.source_has_room;
+    feed.bridge = context_.crossing_load > 0;
+    feed.crossed = stream.cut_off || upstream.feed.crossed;
     feed.length = context_.length_through(upstream);
     feed.path = upstream.feed.path;
     feed.path.push_back(context_.mesh.member(upstream.peer).run);
   }
   allow_for_queues(stream, to, feed);
   const Subscriber* subscriber = stream.subscriber(to);
+  if (subscriber) feed.quotes = quotes_.sample_for(stream, *subscriber);
+  if (subscriber && feed.live && !stream.own() && stream.following > Rate{}) {
+    const Rate inherited = context_.cut_off ? stream.feeding()->feed.trunk_rate : Rate{};
+    feed.trunk_rate = lower(stream.bridges_to(*subscriber) ? stream.own_trunk_rate : std::nullopt,
+                            inherited > Rate{} ? std::optional{inherited} : std::nullopt)
+                          .value_or(Rate{});
+    if (!subscriber->terms.trunk)
+      feed.fair_rate = fair_rate(stream.following, pool_.load_for(context_.mesh.reach(to)));
+  }
 
   if (stream.own() || stream.standby == to ||
       (subscriber && (subscriber->terms.trunk || subscriber->terms.dependents > 1)))
@@ -163,9 +170,19 @@ void Audience::review(Instant now) {
       return now - s.renewed_at > kSubscriptionLifetime || !context_.mesh.is_on_site(s.peer);
     });
     for (Subscriber& subscriber : stream.subscribers) measure(stream, subscriber);
+    tell_of_shortage(now, stream);
     std::ranges::sort(stream.subscribers, {}, [](const Subscriber& s) { return std::pair{s.slack, s.peer}; });
   }
   share_out_own_upload();
+}
+
+// Without waiting to be asked, since frames are lost until the source hears of it.
+void Audience::tell_of_shortage(Instant now, StreamRoute& stream) {
+  if (stream.own() || !stream.feeds_receivers() || stream.following == Rate{}) return;
+  const Rate fair = std::min(fair_rate(stream.following, pool_.load_for(Reach::cone)), stream.following);
+  const bool fell = fair < Target::overloaded_below(std::min(stream.announced_rate, stream.following));
+  if (fell || fair > stream.announced_rate) stream.announced_rate = fair;
+  if (fell) tell_all(now, stream);
 }
 
 void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const {
@@ -174,10 +191,11 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   const std::optional<Duration> relayed = pool_.quickest_path(subscriber.peer);
   subscriber.detour = relayed ? *relayed - subscriber.hop : context_.deadline;
   subscriber.loss = link.loss_out;
-  subscriber.persistence = context_.mesh.losses_in_runs() ? context_.mesh.loss_persistence() : 0;
+  const bool in_runs = subscriber.terms.persistence > kRunsAbove;
+  subscriber.persistence = in_runs ? std::min(subscriber.terms.persistence, kMostPersistence) : 0;
   subscriber.slack = context_.deadline - stream.age - subscriber.hop -
                      std::max(subscriber.terms.onward, subscriber.terms.to_wards) - link.rtt;
-  subscriber.paths = context_.mesh.losses_in_runs() ? paths_against_runs(subscriber, link.rtt) : Paths::one;
+  subscriber.paths = in_runs ? paths_against_runs(subscriber, link.rtt) : Paths::one;
 }
 
 // First come repair and one copy for each group, the groups as small as can be afforded. What is left goes
@@ -187,40 +205,47 @@ void Audience::share_out_own_upload() {
   struct Claim {
     Subscriber* subscriber;
     Rate cost;
+    Cost worth;  // of sending it directly
   };
   std::vector<Claim> claims;
   Rate demand;
-  double need = 0;
   for (StreamRoute& stream : context_.streams) {
     for (Subscriber& subscriber : stream.subscribers) {
       subscriber.direct = false;
       // Even direct copies would come too late, and be taken from those that they can save.
       if (stream.age + subscriber.hop + SourceClock::kUsualMargin > context_.deadline) continue;
       demand = demand + stream.rate;
-      need = std::max(need, subscriber.need_of_direct());
-      claims.push_back({&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1)});
+      const Cost relayed = price_at(pool_.priced_load_for(context_.mesh.reach(subscriber.peer)));
+      claims.push_back(
+          {&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1),
+           kCopiesThroughRelay * relayed + kCostOfRelayHop + subscriber.need_of_direct() * kCostWithNoTime});
     }
   }
-  const double most = std::max(kMostOwnShare - context_.uplink.walled, kOwnShare);
-  // Runs of loss call for the room that this would take, and make direct copies worth less.
-  const double busy =
-      context_.mesh.losses_in_runs() ? 0 : ramp(pool_.utilisation(), kRelaysBusyFrom, kRelaysBusyTo);
-  const double share = std::lerp(kOwnShare, most, std::max(busy, need * kWayToMostIfNeeded));
-  Rate budget = (context_.uplink.capacity - context_.mixing) * share - demand * kRepairCopiesPerSubscriber;
+  const auto budget_at = [&](Cost worth) {
+    const Offer& uplink = context_.uplink;
+    const double load = std::min(load_at(worth), load_goal()) / context_.load_scale;
+    const double share = load - kOtherLoad - (uplink.load - uplink.utilisation);
+    return uplink.capacity * share - context_.mixing - demand * kRepairCopiesPerSubscriber;
+  };
+  const Rate budget =
+      budget_at(kCopiesThroughRelay * price_at(pool_.priced_load_for(Reach::cone)) + kCostOfRelayHop);
   const double quick = pool_.typical_capacity().bytes_in(kGroupBurst) / kTypicalPacketBytes;
   const double affordable = budget > Rate{} ? demand / budget : kLargeGroup;
   context_.group_size =
       static_cast<size_t>(std::clamp(std::max(quick, affordable), kSmallGroup, kLargeGroup) + 0.5);
-  budget = budget - demand * (1.0 / static_cast<double>(context_.group_size));
+  Rate spent = demand * (1.0 / static_cast<double>(context_.group_size));
 
-  std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
-    return std::pair{!claim.subscriber->terms.trunk, claim.subscriber->slack - claim.subscriber->detour};
+  std::ranges::stable_sort(claims, {}, [&](const Claim& claim) {
+    const Duration price = from_ms(claim.worth * to_ms(context_.deadline));
+    return std::pair{!claim.subscriber->terms.trunk,
+                     claim.subscriber->slack - claim.subscriber->detour - price};
   });
   for (const Claim& claim : claims) {
-    budget = budget - claim.cost;
-    claim.subscriber->direct = budget >= Rate{};
+    spent = spent + claim.cost;
+    claim.subscriber->direct = spent <= budget_at(claim.worth);
   }
-  has_room_ = budget > Rate{} && context_.uplink.utilisation < kRoomBelow;
+  context_.has_room_for_trunks = std::ranges::all_of(
+      claims, [](const Claim& claim) { return claim.subscriber->direct || !claim.subscriber->terms.trunk; });
 }
 
 }  // namespace tidemesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "route/context.h"
+#include "route/quotes.h"
 #include "route/relay_pool.h"
 
 namespace tidemesh {
@@ -9,7 +10,8 @@ namespace tidemesh {
 // which of them it serves from its own uplink.
 class Audience {
  public:
-  Audience(RouteContext& context, const RelayPool& pool) : context_(context), pool_(pool) {}
+  Audience(RouteContext& context, const RelayPool& pool, const Quotes& quotes)
+      : context_(context), pool_(pool), quotes_(quotes) {}
 
   // Returns whether the subscriber is new.
   bool admit(Instant now, StreamRoute& stream, Peer from, const Subscribe& terms);
@@ -30,12 +32,13 @@ class Audience {
   Duration queue_doubt(Instant now, const StreamRoute& stream) const;
   bool live(Instant now, const StreamRoute& stream) const;
   std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;
+  void tell_of_shortage(Instant now, StreamRoute& stream);
   void measure(const StreamRoute& stream, Subscriber& subscriber) const;
   void share_out_own_upload();
 
   RouteContext& context_;
   const RelayPool& pool_;
-  bool has_room_ = false;  // for more direct copies
+  const Quotes& quotes_;
 };
 
 }  // namespace tidemesh

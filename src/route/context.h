@@ -17,10 +17,19 @@ struct Letter {
   Duration may_wait;
 };
 
+// Nobody else can do a bridge's work, and its uplink may narrow at any time. So it is priced as if that work
+// were far more, which sends all other work elsewhere.
+inline double reserved_for(double crossing_load) {
+  constexpr double kTimes = 2.5;
+  constexpr double kMostLoad = 1.2;
+  return std::min(kTimes * crossing_load, kMostLoad);
+}
+
 // What the parts of the router share.
 struct RouteContext {
   // A queue up to this long does not count as distance.
   static constexpr Duration kPassingQueue = 25ms;
+  static constexpr Duration kNearWithin = 10ms;
   // A gateway that loses 3% more than others is left for one as near, as if it were 12 ms further.
   static constexpr double kMsPerLoss = 400;
   static constexpr float kLossNoiseFactor = 1.5f;
@@ -45,10 +54,19 @@ struct RouteContext {
   Rate mixing;              // what it spends on its wards
   double cpu_pressure = 0;  // for this and the next, see CpuLimit
   Duration cpu_stall{};
-  double ration = 1;     // the share of its cameras that this node takes
-  float usual_loss = 1;  // on the links to its neighbours
-  Room room = Room::free;
-  std::vector<Peer> convicted;  // by Trust: relays that are believed in nobody's name, and given no work
+  // Prices go by the load that cameras would make at their aims, so that a cut does not take away the reason
+  // to move. This is that load over the present one.
+  double load_scale = 1;
+  double crossing_load = 0;  // as in Ways
+  double ration = 1;         // the share of its cameras that this node takes
+  float usual_loss = 1;      // on the links to its neighbours
+  bool swamped = false;      // the uplink is far too small for what it has to carry
+  bool cut_off = false;      // it has seen for itself that some source is out of its reach
+  bool departing = false;
+  bool has_room_for_trunks = false;  // for more direct copies
+  bool stalled = false;              // see StallDetector
+  float usual_stalls = 0;            // of the steadier among its neighbours
+  std::vector<Peer> convicted;       // by Trust: relays that are believed in nobody's name, and given no work
   std::optional<Peer> site_gateway;  // nothing if it is this node
   std::vector<Letter> outbox;
 
@@ -56,9 +74,16 @@ struct RouteContext {
     outbox.push_back({to, std::move(message), may_wait});
   }
 
-  bool leaving() const { return room == Room::leaving; }
+  float priced_load() const { return static_cast<float>(uplink.load * load_scale); }
+  bool leaving() const { return departing; }
   // To more subscribers.
-  bool closed() const { return room >= Room::swamped; }
+  bool closed() const { return swamped || departing; }
+  // What serving every subscriber directly would take.
+  Rate demand() const {
+    Rate total;
+    for (const StreamRoute& stream : streams) total = total + stream.demand();
+    return total;
+  }
 
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
@@ -73,6 +98,10 @@ struct RouteContext {
     std::vector<float> losses;
     for (const Peer peer : mesh.neighbours()) losses.push_back(loss_of(peer));
     usual_loss = median(std::move(losses)).value_or(1);
+    std::vector<float> stalls;
+    for (const Peer peer : mesh.neighbours()) stalls.push_back(mesh.member(peer).stalls);
+    std::ranges::sort(stalls);
+    usual_stalls = stalls.empty() ? 0 : stalls[stalls.size() / 4];
   }
 
   Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
@@ -84,10 +113,13 @@ struct RouteContext {
     return std::max(link.base_rtt, link.rtt - kPassingQueue) + from_ms(kMsPerLoss * excess_loss(peer));
   }
 
-  // What a peer's own last mile seems to lose, beyond what the estimates' noise explains.
+  // What a peer's own last mile seems to lose, beyond what the estimates' noise explains. What a stall holds
+  // is as good as lost.
   float excess_loss(Peer peer) const {
-    return std::max(loss_of(peer) - usual_loss * kLossNoiseFactor - kLossNoise, 0.f);
+    return std::max(loss_of(peer) - usual_loss * kLossNoiseFactor - kLossNoise, 0.f) +
+           excess_stalls(mesh.member(peer));
   }
+  float excess_stalls(const Member& member) const { return std::max(member.stalls - usual_stalls, 0.f); }
   float loss_of(Peer peer) const { return std::min(mesh.link(peer).loss_in, mesh.link(peer).loss_out); }
 
   // Of the way from the source to this node, on idle links.
@@ -101,6 +133,8 @@ struct RouteContext {
     const auto neighbours = mesh.neighbours();
     return neighbours.empty() ? Duration{} : distance(neighbours.front());
   }
+  // In the same place: no further than a slow last mile would explain.
+  bool is_near(Peer peer) const { return distance(peer) <= nearest() + kNearWithin; }
 };
 
 }  // namespace tidemesh

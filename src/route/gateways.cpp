@@ -3,6 +3,8 @@
 #include <cmath>
 #include <limits>
 
+#include "mesh/directory.h"
+
 namespace tidemesh {
 namespace {
 
@@ -15,12 +17,14 @@ constexpr double kMsPerLogStrength = 4;
 // 1.5 Mbit/s became gateways among lines of 10. Half of this was too little, and twice too much.
 constexpr double kBurstBytes = 4000;
 constexpr Rate kLeastStrength = Rate::from_kbps(100);
-// Enough to lose to a home line in the same town, or to a strong peer in the next.
-constexpr double kMsWhenCrowded = 30;
 constexpr double kMsPerDoublingOfDependents = 0.7;
 // A node has no round trip to itself. It ranks itself as a typical one of its nearest neighbours.
 constexpr Duration kSelfBeyondNearest = 4ms;
 constexpr double kUnfitnessPerLoad = 3;
+// A gateway fills its uplink with direct copies by choice, up to about this load. Beyond it, a tenth more is
+// enough to lose to a home line in the same town.
+constexpr double kFullByChoice = 0.85;
+constexpr double kUnfitnessPerOverload = 25;
 constexpr double kUnfitnessOfStranger = 2;  // a standby that lacks the stream cannot answer for repair
 constexpr double kUnfitnessOfChange = 1.5;
 constexpr double kWalledWorth = 0.02;
@@ -34,10 +38,9 @@ Rate strength(const Member& member) {
 
 double log_strength(const Member& member) { return std::log(std::max(strength(member).kbps(), 1.0)); }
 
-double weigh_remoteness_ms(const Member& member, Duration distance, Room room) {
+double weigh_remoteness_ms(const Member& member, Duration distance) {
   const Duration burst = std::max(member.strength, kLeastStrength).time_for(kBurstBytes);
-  return to_ms(distance + burst) - kMsPerLogStrength * log_strength(member) +
-         (room == Room::free ? 0 : kMsWhenCrowded);
+  return to_ms(distance + burst) - kMsPerLogStrength * log_strength(member);
 }
 
 // Gumbel noise that everybody draws alike: the highest of these plus log-weights is a weighted choice.
@@ -48,10 +51,20 @@ double shared_luck(StreamId stream, RunTag candidate) {
   return -std::log(-std::log(to_unit(scramble(pair))));
 }
 
+double dearness_of(double load, double relays_load) {
+  return kUnfitnessPerOverload * std::max(load - std::max(relays_load, kFullByChoice), 0.0);
+}
+
 }  // namespace
 
-Gateways::Gateways(RouteContext& context, const Watchdog& watchdog)
-    : context_(context), watchdog_(watchdog) {}
+Reach usual_reach(const Mesh& mesh, const StreamRoute& stream) {
+  const auto behind_symmetric = std::ranges::count(stream.subscribers, Reach::symmetric,
+                                                   [&](const Subscriber& s) { return mesh.reach(s.peer); });
+  return 2 * behind_symmetric > std::ssize(stream.subscribers) ? Reach::symmetric : Reach::cone;
+}
+
+Gateways::Gateways(RouteContext& context, const Watchdog& watchdog, const RelayPool& pool)
+    : context_(context), watchdog_(watchdog), pool_(pool) {}
 
 void Gateways::handle_advert(Instant now, Peer from, Advert advert) {
   adverts_[from] = {std::move(advert), now};
@@ -61,22 +74,51 @@ void Gateways::expire(Instant now) {
   std::erase_if(adverts_, [&](const auto& entry) { return now - entry.second.at > kAdvertLifetime; });
 }
 
-float Gateways::load_of(Peer peer) const {
+float Gateways::demand_of(Peer peer) const {
   const auto heard = adverts_.find(peer);
-  return heard == adverts_.end() ? 0 : heard->second.advert.load;
+  return heard == adverts_.end() ? 0 : heard->second.advert.demand;
 }
 
 bool Gateways::usable(Peer peer) const {
-  return watchdog_.prompt(peer) && !context_.mesh.is_on_site(peer) && room_of(peer) < Room::swamped;
+  const auto heard = adverts_.find(peer);
+  return watchdog_.prompt(peer) && !context_.mesh.is_on_site(peer) &&
+         (heard == adverts_.end() || !heard->second.advert.closed);
 }
 
-Room Gateways::room_of(Peer peer) const {
+std::vector<std::pair<Peer, Quote>> Gateways::advertised(const StreamRoute& stream) const {
+  std::vector<std::pair<Peer, Quote>> quotes;
+  for (const auto& [peer, heard] : adverts_) {
+    const Advert& advert = heard.advert;
+    const auto entry = std::ranges::find(advert.streams, stream.id, &Advert::Entry::stream);
+    if (entry == advert.streams.end()) continue;
+    quotes.emplace_back(peer, Quote{.age = entry->age,
+                                    .load = advert.load,
+                                    .relays_load = advert.relays_load,
+                                    .overhead = entry->overhead,
+                                    .gateway = entry->gateway});
+  }
+  return quotes;
+}
+
+// One that has said nothing is a relay like this node.
+Quote Gateways::likely_quote(Peer peer) const {
   const auto heard = adverts_.find(peer);
-  return heard == adverts_.end() ? Room::free : heard->second.advert.room;
+  if (heard != adverts_.end())
+    return {.load = heard->second.advert.load, .relays_load = heard->second.advert.relays_load};
+  const Relay* relay = pool_.relays().find(peer);
+  const auto around = static_cast<float>(pool_.priced_load_for(Reach::cone));
+  return {.load = relay ? static_cast<float>(relay->usual_load) : around, .relays_load = around};
+}
+
+// Only by what all of its neighbours hear, so that they agree.
+double Gateways::dearness(Peer peer) const {
+  const auto heard = adverts_.find(peer);
+  return heard == adverts_.end() ? 0
+                                 : dearness_of(heard->second.advert.load, heard->second.advert.relays_load);
 }
 
 double Gateways::remoteness_ms(Peer peer) const {
-  return weigh_remoteness_ms(context_.mesh.member(peer), context_.distance(peer), room_of(peer));
+  return weigh_remoteness_ms(context_.mesh.member(peer), context_.distance(peer));
 }
 
 std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream) const {
@@ -84,7 +126,9 @@ std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream
   double best_ms = kNone;
   for (const auto& [peer, heard] : adverts_) {
     const auto entry = std::ranges::find(heard.advert.streams, stream.id, &Advert::Entry::stream);
-    if (entry == heard.advert.streams.end() || !usable(stream, peer) || stream.subscriber(peer)) continue;
+    if (entry == heard.advert.streams.end() || !entry->gateway || !usable(stream, peer) ||
+        stream.subscriber(peer))
+      continue;
     const double ms =
         to_ms(context_.distance(peer)) - kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);
     if (ms < best_ms) {
@@ -113,15 +157,16 @@ double Gateways::unfitness(const StreamRoute& stream, const Member& member, doub
 
 std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   const Mesh& mesh = context_.mesh;
-  const double own_ms =
-      weigh_remoteness_ms(mesh.self(), context_.nearest() + kSelfBeyondNearest, context_.room);
+  const double own_ms = weigh_remoteness_ms(
+      mesh.self(), context_.nearest() + kSelfBeyondNearest +
+                       from_ms(RouteContext::kMsPerLoss * context_.excess_stalls(mesh.self())));
   const double best_ms = std::min(best_remoteness_ms(stream), own_ms);
 
   std::optional<Peer> best;
   double least = kNone;
   for (const Peer peer : mesh.neighbours()) {
     if (!usable(stream, peer) || peer == stream.source) continue;
-    const double score = unfitness(stream, mesh.member(peer), remoteness_ms(peer), best_ms);
+    const double score = unfitness(stream, mesh.member(peer), remoteness_ms(peer), best_ms) + dearness(peer);
     if (score < least) {
       least = score;
       best = peer;
@@ -130,7 +175,12 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   // A much weaker node would be alone in choosing itself, because it cannot see its own last mile.
   const bool in_the_running =
       best && strength(mesh.self()) >= strength(mesh.member(*best)) * kLeastStrengthToStand;
-  if (in_the_running && unfitness(stream, mesh.self(), own_ms, best_ms) < least) return std::nullopt;
+  if (in_the_running &&
+      unfitness(stream, mesh.self(), own_ms, best_ms) +
+              dearness_of(context_.priced_load(), pool_.priced_load_for(Reach::cone)) <
+          least &&
+      !context_.closed())
+    return std::nullopt;
   return best;
 }
 
@@ -144,16 +194,16 @@ double Gateways::pledged_load(const StreamRoute& stream, Peer peer) const {
   return pledged / std::max(context_.mesh.member(peer).strength, Rate::from_kbps(1));
 }
 
-std::optional<Peer> Gateways::standby_for(const StreamRoute& stream, Among among) const {
+std::optional<Peer> Gateways::standby_for(const StreamRoute& stream) const {
+  const Reach audience = usual_reach(context_.mesh, stream);
   const double best_ms = best_remoteness_ms(stream);
   std::optional<Peer> best;
   double least = kNone;
   for (const Peer peer : context_.mesh.neighbours()) {
     if (!usable(stream, peer) || peer == stream.source) continue;
-    const bool open = context_.mesh.member(peer).reach == Reach::open;
-    if (among != Among::all && open != (among == Among::open)) continue;
+    if (!reaches_allow_link(audience, context_.mesh.reach(peer))) continue;
     const double score = unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
-                         kUnfitnessPerLoad * (load_of(peer) + pledged_load(stream, peer)) +
+                         kUnfitnessPerLoad * (demand_of(peer) + pledged_load(stream, peer)) + dearness(peer) +
                          (stream.subscriber(peer) ? 0 : kUnfitnessOfStranger) +
                          (stream.standby == peer ? 0 : kUnfitnessOfChange);
     if (score < least) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "route/context.h"
+#include "route/relay_pool.h"
 #include "route/watchdog.h"
 
 namespace tidemesh {
@@ -14,7 +15,7 @@ namespace tidemesh {
 // the rest round.
 class Gateways {
  public:
-  Gateways(RouteContext& context, const Watchdog& watchdog);
+  Gateways(RouteContext& context, const Watchdog& watchdog, const RelayPool& pool);
 
   void handle_advert(Instant now, Peer from, Advert advert);
   void expire(Instant now);
@@ -28,18 +29,21 @@ class Gateways {
   std::optional<Incumbent> incumbent(const StreamRoute& stream) const;
   // The neighbour best fitted to be the stream's gateway. None if that is this node.
   std::optional<Peer> nominee(const StreamRoute& stream) const;
-  enum class Among : uint8_t { all, open, behind_nats };
   // The neighbour best fitted to take the stream over from this node, given who is already busy.
-  std::optional<Peer> standby_for(const StreamRoute& stream, Among among = Among::all) const;
+  std::optional<Peer> standby_for(const StreamRoute& stream) const;
+  // The quotes of all that advertise the stream.
+  std::vector<std::pair<Peer, Quote>> advertised(const StreamRoute& stream) const;
+  // The loads that a neighbour would quote for any stream, as far as this node has heard.
+  Quote likely_quote(Peer peer) const;
 
   // It answers, and is neither swamped nor leaving.
   bool usable(Peer peer) const;
   // Nor has it lately failed to get the stream.
   bool usable(const StreamRoute& stream, Peer peer) const { return usable(peer) && !stream.avoids(peer); }
-  // Its round trip, less an allowance for strength and plus one for being crowded.
+  // Its round trip, less an allowance for strength.
   double remoteness_ms(Peer peer) const;
   // As in its latest Advert; zero if it has sent none.
-  float load_of(Peer peer) const;
+  float demand_of(Peer peer) const;
 
  private:
   struct Heard {
@@ -47,14 +51,18 @@ class Gateways {
     Instant at;
   };
 
-  Room room_of(Peer peer) const;
   double pledged_load(const StreamRoute& stream, Peer peer) const;
   double best_remoteness_ms(const StreamRoute& stream) const;
+  double dearness(Peer peer) const;
   double unfitness(const StreamRoute& stream, const Member& member, double remoteness, double best_ms) const;
 
   RouteContext& context_;
   const Watchdog& watchdog_;
+  const RelayPool& pool_;
   std::map<Peer, Heard> adverts_;
 };
+
+// That of most of the stream's subscribers.
+Reach usual_reach(const Mesh& mesh, const StreamRoute& stream);
 
 }  // namespace tidemesh

@@ -8,9 +8,9 @@
 namespace tidemesh {
 namespace {
 
-// A stream is tight if fewer rounds of repair than this fit. At 2 the daily call's worst receiver was 5 ms
-// later, for 0.3% less upload.
-constexpr double kRounds = 2.5;
+// A stream is tight if fewer rounds of repair than this fit. At 2.5 the worst receiver is up to 5 ms
+// sooner, for 0.8% more useless bytes.
+constexpr double kRounds = 2.1;
 // Or if even one would end within this last share of the deadline.
 constexpr double kTailShare = 0.18;
 constexpr Duration kUsualExcess = 32ms;  // of the age at which a frame is overdue, beyond its way's length
@@ -41,6 +41,8 @@ constexpr Duration kDismissedFor = 20s;
 constexpr double kLeastCover = 0.5;
 // The same weight that gateways are chosen by, for a choice that spreads wards over all the strong.
 constexpr double kMsPerLogStrength = 4;
+// Mixes take a tenth of all upload in a lossy meeting, so they go where it is cheap.
+constexpr double kMsPerLogPrice = 6;
 
 constexpr double kWindowShare = 0.17;  // of the deadline: how long a loss can typically wait for mixes
 constexpr double kTypicalSymbolBytes = 900;
@@ -95,7 +97,9 @@ double Guardians::scarcity(const StreamRoute& stream) const {
   const bool cut = stream.following < stream.range.max * kCutBelow;
   const double from = cut ? kBusyFromWhenCut : kBusyFrom;
   const double own = ramp(context_.uplink.utilisation, from, from + kBusyRamp);
-  const double region = cut ? 1 : ramp(stream.feeding()->feed.room, kAmpleRoom, kScantRoom);
+  const double region = cut ? 1
+                            : ramp(load_goal() / std::max(stream.feeding()->feed.quote.relays_load, 0.1f),
+                                   kAmpleRoom, kScantRoom);
   return std::max(std::min(own, region), ramp(context_.cpu_pressure, 0, RouteContext::kLightPressure));
 }
 
@@ -184,8 +188,9 @@ void Guardians::recruit(Instant now) {
       const bool taken = contains(guardians_, peer, &Guardian::peer) ||
                          contains(dismissed_, peer, &StreamRoute::Avoided::peer);
       if (taken || !gateways_.usable(peer)) continue;
-      const double ms =
-          gateways_.remoteness_ms(peer) + kMsPerLogStrength * std::log(-std::log(context_.random.unit()));
+      const double ms = gateways_.remoteness_ms(peer) +
+                        kMsPerLogPrice * relative_price(stream.feeding()->feed.quote.load, load_goal()) +
+                        kMsPerLogStrength * std::log(-std::log(context_.random.unit()));
       if (best && ms >= least_ms) continue;
       best = peer;
       least_ms = ms;

@@ -15,6 +15,24 @@ constexpr uint64_t kMaxShareUnits = 16'000;
 constexpr uint64_t kMaxKbps = 100'000'000;
 constexpr int64_t kMaxClockOffsetUs = INT64_MAX / 64;
 
+template <typename Record, typename Kind>
+concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
+template <typename T>
+concept Part =
+    Is<T, Ways::Entry> || Is<T, Advert::Entry> || Is<T, Sibling> || Is<T, Quote> || Is<T, RateReport>;
+
+void each(auto& code, auto&... values) { (code(values), ...); }
+
+void fields(auto& code, Is<Advert::Entry> auto& m) {
+  each(code, m.stream, m.dependents, m.age, m.overhead, m.gateway);
+}
+void fields(auto& code, Is<Ways::Entry> auto& m) { each(code, m.stream, m.length, m.dependents, m.crossed); }
+void fields(auto& code, Is<Sibling> auto& m) { each(code, m.run, m.hop); }
+void fields(auto& code, Is<Quote> auto& m) {
+  each(code, m.run, m.age, m.load, m.relays_load, m.overhead, m.trunk_price, m.gateway);
+}
+void fields(auto& code, Is<RateReport> auto& m) { each(code, m.viewer, m.rate, m.period, m.tag); }
+
 class Encoder {
  public:
   explicit Encoder(Writer& out) : out_(out) {}
@@ -24,7 +42,6 @@ class Encoder {
   void operator()(uint16_t value) { out_.varint(value); }
   void operator()(uint32_t value) { out_.varint(value); }
   void operator()(Handover value) { out_.u8(static_cast<uint8_t>(value)); }
-  void operator()(Room value) { out_.u8(static_cast<uint8_t>(value)); }
   void operator()(StreamId value) { out_.u32(static_cast<uint32_t>(value)); }
   void operator()(RunTag value) { out_.u32(static_cast<uint32_t>(value)); }
   void operator()(float share) { bounded(std::round(share / kShareUnit), kMaxShareUnits); }
@@ -36,18 +53,12 @@ class Encoder {
     (*this)(clock.wander);
     (*this)(clock.queue_doubt);
   }
-  void operator()(const std::optional<RunTag>& run) {
-    (*this)(run.has_value());
-    if (run) (*this)(*run);
+  template <typename T>
+  void operator()(const std::optional<T>& item) {
+    (*this)(item.has_value());
+    if (item) (*this)(*item);
   }
-  void operator()(const Advert::Entry& entry) {
-    (*this)(entry.stream);
-    (*this)(entry.dependents);
-  }
-  void operator()(const Sibling& sibling) {
-    (*this)(sibling.run);
-    (*this)(sibling.hop);
-  }
+  void operator()(const Part auto& part) { fields(*this, part); }
   template <typename T>
   void list(const std::vector<T>& items, size_t most) {
     const size_t count = std::min(items.size(), most);
@@ -74,11 +85,11 @@ class Decoder {
   void operator()(Handover& value) {
     value = static_cast<Handover>(bounded(static_cast<uint8_t>(Handover::required)));
   }
-  void operator()(Room& value) { value = static_cast<Room>(bounded(static_cast<uint8_t>(Room::leaving))); }
   void operator()(StreamId& value) { value = StreamId{in_.u32()}; }
   void operator()(RunTag& value) { value = RunTag{in_.u32()}; }
-  void operator()(std::optional<RunTag>& run) {
-    if (bounded(1)) run = RunTag{in_.u32()};
+  template <typename T>
+  void operator()(std::optional<T>& item) {
+    if (bounded(1)) (*this)(item.emplace());
   }
   void operator()(float& share) { share = static_cast<float>(bounded(kMaxShareUnits)) * kShareUnit; }
   void operator()(Rate& rate) { rate = Rate::from_kbps(static_cast<double>(bounded(kMaxKbps))); }
@@ -91,14 +102,7 @@ class Decoder {
     (*this)(clock.wander);
     (*this)(clock.queue_doubt);
   }
-  void operator()(Advert::Entry& entry) {
-    (*this)(entry.stream);
-    (*this)(entry.dependents);
-  }
-  void operator()(Sibling& sibling) {
-    (*this)(sibling.run);
-    (*this)(sibling.hop);
-  }
+  void operator()(Part auto& part) { fields(*this, part); }
   template <typename T>
   void list(std::vector<T>& items, size_t most) {
     items.resize(bounded(most));
@@ -116,18 +120,16 @@ class Decoder {
   Reader& in_;
 };
 
-template <typename Record, typename Kind>
-concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
-
-void each(auto& code, auto&... values) { (code(values), ...); }
-
 void fields(auto& code, Is<Subscribe> auto& m) {
-  each(code, m.stream, m.trunk, m.dependents, m.onward, m.first_ask, m.last_ask, m.guarded_within, m.to_wards,
-       m.parity_room, m.tail_price, m.miss_price, m.price, m.news, m.layers, m.resume_at);
+  each(code, m.stream, m.trunk, m.cut_off, m.bridge, m.dependents, m.onward, m.first_ask, m.last_ask,
+       m.guarded_within, m.to_wards, m.parity_room, m.tail_price, m.miss_price, m.layers, m.resume_at,
+       m.limit, m.trunk_rate, m.typical_rate, m.persistence);
+  code.list(m.reports, kMaxRateReports);
+  code.list(m.quotes, kMaxQuotes);
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {
-  each(code, m.capacity, m.utilisation, m.queue, m.lasting, m.walled, m.carried, m.dozing);
+  each(code, m.capacity, m.utilisation, m.queue, m.load, m.needed, m.confined, m.carried, m.dozing);
 }
 void fields(auto& code, Is<Refusal> auto& m) { code(m.relay); }
 void fields(auto& code, Is<Barred> auto& m) { code(m.relay); }
@@ -135,14 +137,16 @@ void fields(auto& code, Is<Decline> auto& m) { code(m.distributor); }
 void fields(auto& code, Is<KeyRequest> auto& m) { code(m.stream); }
 
 void fields(auto& code, Is<Feed> auto& m) {
-  each(code, m.stream, m.live, m.source_has_room, m.handover, m.standby, m.clock, m.hidden_queue, m.age,
-       m.length, m.following, m.range.min, m.range.max, m.room, m.going_rate, m.deputy);
+  each(code, m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.clock, m.hidden_queue,
+       m.age, m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate, m.trunk_rate, m.quote,
+       m.entry, m.deputy);
   code.list(m.path, kMaxPathLength);
   code.list(m.siblings, kMaxSiblings);
+  code.list(m.quotes, kMaxQuotes);
 }
 
 void fields(auto& code, Is<Advert> auto& m) {
-  each(code, m.load, m.room);
+  each(code, m.load, m.relays_load, m.demand, m.closed);
   code.list(m.streams, kMaxAdvertised);
 }
 
@@ -162,6 +166,13 @@ void fields(auto& code, Is<Guard> auto& m) {
 }
 
 void fields(auto& code, Is<Cover> auto& m) { code.list(m.streams, kMaxGuardedStreams); }
+
+void fields(auto& code, Is<Seek> auto& m) { code.list(m.streams, kMaxSought); }
+
+void fields(auto& code, Is<Ways> auto& m) {
+  each(code, m.capacity, m.load);
+  code.list(m.streams, kMaxSought);
+}
 
 template <size_t kPlace = 0>
 std::optional<Message> blank_message(size_t type) {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "control/shedder.h"
 #include "mesh/peer.h"
-#include "rate/shedder.h"
 
 // The routing records, as docs/protocol.md lays them out. Each states all of its subject and is repeated,
 // so a lost one costs only time.
@@ -14,14 +14,38 @@ namespace tidemesh {
 
 inline constexpr size_t kMaxPathLength = 5;
 inline constexpr size_t kMaxAdvertised = 128;
+inline constexpr size_t kMaxSought = 96;
 inline constexpr size_t kMaxSiblings = 16;
+inline constexpr size_t kMaxQuotes = 8;
+inline constexpr size_t kMaxRateReports = 16;
 inline constexpr size_t kMaxSeats = 160;
 inline constexpr size_t kMaxGuardedStreams = 64;
+
+// Where a stream can be had, and at what cost.
+struct Quote {
+  RunTag run{};
+  Duration age{};         // of a typical frame there
+  float load = 0;         // of that member's own uplink
+  float relays_load = 0;  // of its relays' taken together
+  float overhead = 0;     // each subscriber's share of what it costs to bring the stream there
+  float trunk_price = 0;  // what each dependent of one more trunk would pay, for the rate that it takes away
+  bool gateway = false;   // it is near enough to the source to serve trunks
+};
+
+// A viewer's word to a source, which those between them can drop but not forge.
+struct RateReport {
+  RunTag viewer{};
+  Rate rate;           // the highest that its upstreams can bear
+  uint8_t period = 0;  // when it was made, by the source's clock
+  uint32_t tag = 0;
+};
 
 // Subscriber to upstream: send me this stream.
 struct Subscribe {
   StreamId stream{};
   bool trunk = false;           // I am a gateway, and you are the source or stand in for it
+  bool cut_off = false;         // and I cannot reach the source
+  bool bridge = false;          // I serve some who cannot
   uint16_t dependents = 0;      // how many play what I get, myself included
   Duration onward{};            // how long a frame still needs from me to the furthest of them
   Duration first_ask{};         // the age at which I ask for what a frame lacks
@@ -31,10 +55,15 @@ struct Subscribe {
   float parity_room = 1;        // below 1 while my downlink or processor has little room for parity
   uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
   uint8_t miss_price = 0;       // the same, that it needs no repair; above zero while I am missing frames
-  Rate price;                   // the highest camera rate that my dependents can bear; zero for no limit
-  bool news = false;            // the upload behind that price has just changed, or the number who share it
   uint8_t layers = kAllLayers;  // how many to send, from the base up
   FrameNumber resume_at = 0;    // after a failure, the frame to begin with; zero to begin with the next
+  float limit = 0;  // I have another upstream, so refuse me if your price is above this; zero if I have none
+  Rate trunk_rate;  // the camera rate that my own uplink can bear on its trunks; zero if I serve none
+  Rate typical_rate;  // the camera rate that the one in the middle of my dependents can bear; zero for no
+                      // limit
+  std::vector<RateReport> reports;  // the lowest of theirs
+  std::vector<Quote> quotes;        // mine, and a public subscriber's
+  float persistence = 0;  // the chance that one of your datagrams to me is lost if the one before was
 };
 
 // Subscriber to upstream: stop.
@@ -58,7 +87,10 @@ struct Sibling {
 // Upstream to subscriber, in answer to each Subscribe.
 struct Feed {
   StreamId stream{};
-  bool live = false;  // an unbroken chain of subscriptions leads from me to the source
+  bool live = false;     // an unbroken chain of subscriptions leads from me to the source
+  bool refused = false;  // my price is above your limit
+  bool crossed = false;  // I am cut off from the source, or somebody on that chain is
+  bool bridge = false;   // I bridge some stream, so say so if you are cut off from this one's source
   Handover handover = Handover::none;
   RunTag standby{};               // who takes over from me, and answers second requests for repair
   ClockOffset clock;              // from the source's clock to mine; only if live
@@ -67,20 +99,15 @@ struct Feed {
   std::vector<RunTag> path;       // those between the source and me
   std::vector<Sibling> siblings;  // for gateways and standbys
   Rate following;                 // the target that the source's encoder is following
+  Rate aim;                       // and the one that it could have if load were even
   RateRange range;                // within which that moves
-  float room = 0;   // the share of the cameras wanted in these parts that my relays have room for
-  Rate going_rate;  // the price at my relays, as I alone see them; zero if I have none
-  bool source_has_room = false;  // for more direct copies; or whoever stands in for it has
-  std::optional<RunTag> deputy;  // the gateway that a weak source asks the others to take from
+  Rate fair_rate;                 // the camera rate that my relays can bear; zero if you are a trunk
+  Rate trunk_rate;                // and that the trunks between the source and you can; zero for no limit
+  Quote quote;                    // mine
+  std::optional<Quote> entry;     // the source's, or its proxy's
+  std::vector<Quote> quotes;      // a sample of the others
+  std::optional<RunTag> deputy;   // the gateway that a weak source asks the others to take from
   Duration hidden_queue{};  // the most that may stand unseen on my uplink, beyond what `clock` allows for
-};
-
-// Whether a gateway can take more subscribers, from best to worst.
-enum class Room : uint8_t {
-  free,
-  crowded,  // my uplink is full: choose others as gateways, even if they are further away
-  swamped,  // it is far too small for what it has to carry: go elsewhere if you can
-  leaving,
 };
 
 // Gateway to those near it: the streams that I bring into these parts.
@@ -88,9 +115,14 @@ struct Advert {
   struct Entry {
     StreamId stream{};
     uint16_t dependents = 0;
+    Duration age{};  // this and the next two are as in Quote
+    float overhead = 0;
+    bool gateway = false;
   };
-  float load = 0;  // what serving all my subscribers myself would take, as a share of my upload
-  Room room = Room::free;
+  float load = 0;  // these two as well
+  float relays_load = 0;
+  float demand = 0;     // what serving all my subscribers myself would take, as a share of my upload
+  bool closed = false;  // I am leaving, or swamped: go elsewhere if you can
   std::vector<Entry> streams;
 };
 
@@ -113,10 +145,11 @@ struct Offer {
   Rate capacity;
   float utilisation = 0;  // smoothed; above 1 while more is asked of it than it carries
   Duration queue{};       // the backlog that symbols have lately met
-  float lasting = 0;      // the utilisation without the parity and repair that will pass or can yield
-  float walled = 0;       // the part of that which goes to peers behind symmetric NATs
-  Rate carried;           // the typical rate of the cameras that make up the load
-  bool dozing = false;    // my next offer will be later than usual, unless you send me a symbol
+  float load = 0;         // what my price goes by: see load_of()
+  float needed = 0;  // the same without the parity and repair that will pass or can yield, for the fair rate
+  float confined = 0;   // the share of it that only a public member can carry
+  Rate carried;         // the typical rate of the cameras that make up the load
+  bool dozing = false;  // my next offer will be later than usual, unless you send me a symbol
 };
 
 // Subscriber to upstream, and so on to the source.
@@ -151,8 +184,26 @@ struct Decline {
   RunTag distributor{};
 };
 
+// Gateway to its links: I am cut off from the sources of these streams.
+struct Seek {
+  std::vector<StreamId> streams;
+};
+
+// In answer: those of them that I can bring you.
+struct Ways {
+  struct Entry {
+    StreamId stream{};
+    Duration length{};  // as in Feed
+    uint16_t dependents = 0;
+    bool crossed = false;  // I am cut off too, and take it from a bridge
+  };
+  Rate capacity;   // of my uplink
+  float load = 0;  // the share of it that the streams I bridge would take, at their ceilings
+  std::vector<Entry> streams;
+};
+
 using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest, Guard,
-                             Cover, Refusal, Barred, Decline>;
+                             Cover, Refusal, Barred, Decline, Seek, Ways>;
 
 // A record's first byte is its place in Message. Values from here up belong to the relay layer.
 inline constexpr uint8_t kFirstRelayRecord = 0x40;

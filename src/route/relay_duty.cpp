@@ -69,8 +69,8 @@ void RelayDuty::review(Instant now) {
 }
 
 void RelayDuty::renew_offer(Duty& duty) {
-  const bool dozing =
-      !std::exchange(duty.worked, false) && duty.seats.size() > kDozeAboveSeats && !context_.leaving();
+  const bool sparing = duty.seats.size() > kDozeAboveSeats || context_.crossing_load > 0;
+  const bool dozing = !std::exchange(duty.worked, false) && sparing && !context_.leaving();
   const bool was_dozing = duty.reviews_to_doze > 0;
   if (dozing && was_dozing && --duty.reviews_to_doze > 0) return;
   duty.reviews_to_doze = dozing ? kReviewsPerDoze : 0;

@@ -5,6 +5,8 @@
 #include <map>
 #include <utility>
 
+#include "mesh/directory.h"
+
 namespace tidemesh {
 namespace {
 
@@ -19,15 +21,12 @@ constexpr Duration kDeafAfter = 450ms;
 constexpr Duration kDoze = 300ms;
 constexpr Duration kCloggedBeyond = 40ms;
 constexpr Duration kOfferLifetime = 600ms;
-// In runs of seven, two of five outlast an offer, and one of 25 this much more.
-constexpr Duration kRunOfLostOffers = 1500ms;
 constexpr Duration kKeepUnchosenFor = 2s;
-// A relay's weight falls as this power of its idle share, which evens out a region's utilisation.
-constexpr double kReluctance = 3.5;
-constexpr float kLeastIdleShare = 0.04f;
-// Near full load that power is so steep that distributors, who all hear the same reports a little late, swing
-// between relays together. So it goes by a relay's usual load, and the latest counts only this much.
-constexpr double kQuickReluctance = 4;
+// A relay's weight falls as this power of its price, which evens out a region's load.
+constexpr double kReluctance = 1.3;
+// Distributors all hear the same reports a little late, and would swing between relays together. So that
+// price is of a relay's usual load, and the latest counts only this much.
+constexpr double kQuickReluctance = 3;
 constexpr double kOffersInUsualLoad = 25;
 
 // A relay's weight falls by e for each of these that it loses beyond the others.
@@ -35,6 +34,15 @@ constexpr float kLossPerE = 0.025f;
 
 // A relay further off is used less, so it counts for less: by e for each of these in its round trip.
 constexpr Duration kReach = 32ms;
+// A relay that is too clogged to be drawn still counts: it is the first sign of a shortage.
+constexpr Duration kOfferCountsFor = 800ms;
+
+// Copies that only public members can send bring trunks, repair, mixes and queues that cannot move either.
+constexpr double kLoadWithConfined = 2.1;
+constexpr double kMostLoadThatMoves = 0.2;
+// However large an uplink claims to be, it counts for no more than this many typical ones, so that a few
+// liars cannot outweigh a region.
+constexpr double kMostOverTypical = 10;
 
 constexpr size_t kHubs = 6;
 constexpr Duration kHubBeyondNearest = 12ms;
@@ -43,20 +51,20 @@ constexpr size_t kMostRelaysPerCell = 112;
 // A larger audience is split by hash into cells, the same at every gateway, which bounds a relay's links.
 constexpr size_t kCellSize = 128;
 constexpr Duration kLocalBeyondNearest = 7ms;
-constexpr Duration kReceiverRelayBeyondNearest = 30ms;
-constexpr float kBorrowAbove = 0.76f;
-constexpr Duration kBorrowFor = 20s;
+constexpr Duration kReceiverRelayBeyondNearest = 20ms;
+// A receiver further away than that is served by only the strongest few, which bounds everybody's links.
+constexpr size_t kRelaysForTheFar = 18;
 constexpr Rate kWeakestRelay = Rate::from_kbps(900);
 // Offers alone take 60 kbit/s, which a weak source needs for its key frames.
 constexpr Rate kWeakestRelayWithCamera = Rate::from_kbps(1800);
 // A relay in use counts as this much nearer, so that the choice does not flap.
 constexpr Duration kHubLoyalty = 2ms;
 
-float weight_of(const Relay& relay) {
-  const double idle = std::max<double>(1 - relay.usual_load, kLeastIdleShare);
-  const double surge = std::clamp(relay.offer.utilisation - relay.usual_load, -1.0, 2.0);
-  return static_cast<float>(relay.offer.capacity.kbps() * std::pow(idle, kReluctance) *
-                            std::exp(-kQuickReluctance * surge));
+float weight_of(const Relay& relay, double load_scale) {
+  const double surge = std::clamp(relay.offer.load * load_scale - relay.usual_load, -1.0, 2.0);
+  const double dearness = relative_price(std::min(relay.usual_load, 1.5), load_goal());
+  return static_cast<float>(relay.offer.capacity.kbps() *
+                            std::exp(-kReluctance * dearness - kQuickReluctance * surge));
 }
 
 }  // namespace
@@ -133,7 +141,8 @@ void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
     return;
   }
   const bool first = !relay->has_offer(now);
-  relay->usual_load += (offer.utilisation - relay->usual_load) / (first ? 1 : kOffersInUsualLoad);
+  relay->usual_load +=
+      (offer.load * context_.load_scale - relay->usual_load) / (first ? 1 : kOffersInUsualLoad);
   relay->offer = offer;
   relay->offered_at = now;
   relay->given_work_at = kNever;
@@ -150,7 +159,6 @@ void RelayPool::handle_refusal(Peer from, const Refusal& refusal) {
 }
 
 void RelayPool::forget(Peer peer) {
-  counted_.erase(peer);
   relays_.erase_if([&](const Relay& relay) { return relay.peer == peer; });
   for (Relay& relay : relays_) relay.unseat(peer);
 }
@@ -172,11 +180,18 @@ void RelayPool::recruit(Instant now) {
   const auto cell_of = [&](Peer peer) {
     return static_cast<uint32_t>(context_.mesh.member(peer).run) % cells;
   };
-  std::vector<std::vector<Peer>> members(cells);
-  for (const Peer receiver : receivers) members[cell_of(receiver)].push_back(receiver);
-  for (const Peer relay : local_relays(now, receivers)) {
-    const std::vector<Peer>& cell = members[cell_of(relay)];
-    rosters[relay].insert(rosters[relay].end(), cell.begin(), cell.end());
+  std::vector<Peer> relays = local_relays(receivers);
+  std::ranges::stable_sort(relays, std::greater{},
+                           [&](Peer peer) { return context_.mesh.member(peer).strength; });
+  for (const Peer receiver : receivers) {
+    size_t places = is_local(receiver) ? relays.size() : kRelaysForTheFar;
+    for (const Peer relay : relays) {
+      if (cell_of(relay) != cell_of(receiver) ||
+          !reaches_allow_link(context_.mesh.reach(relay), context_.mesh.reach(receiver)))
+        continue;
+      rosters[relay].push_back(receiver);
+      if (--places == 0) break;
+    }
   }
 
   for (auto& [peer, roster] : rosters) {
@@ -187,6 +202,10 @@ void RelayPool::recruit(Instant now) {
     context_.mesh.want_link(now, peer);
   }
   relays_.erase_if([&](const Relay& relay) { return now - relay.chosen_at > kKeepUnchosenFor; });
+}
+
+bool RelayPool::is_local(Peer peer) const {
+  return context_.distance(peer) <= context_.nearest() + kReceiverRelayBeyondNearest;
 }
 
 bool RelayPool::fit(Peer peer) const {
@@ -214,23 +233,22 @@ std::vector<Peer> RelayPool::hubs(const std::vector<Peer>& gateways) const {
 }
 
 // The receivers themselves, for whom a symbol to pass on is also one to keep, and the neighbours in the
-// same place. Neighbours next door join them when these are too few or too busy.
-std::vector<Peer> RelayPool::local_relays(Instant now, const std::vector<Peer>& receivers) {
+// same place. Neighbours next door join them when these are too few.
+std::vector<Peer> RelayPool::local_relays(const std::vector<Peer>& receivers) {
   if (receivers.empty()) return {};
-  if (utilisation() > kBorrowAbove) borrowing_until_ = now + kBorrowFor;
   const Duration nearest = context_.nearest();
   const size_t most = kMostRelaysPerCell * divide_up(receivers.size(), kCellSize);
 
   std::vector<Peer> relays;
   for (const Peer peer : receivers) {
-    if (fit(peer) && context_.distance(peer) <= nearest + kReceiverRelayBeyondNearest) relays.push_back(peer);
+    if (fit(peer) && is_local(peer)) relays.push_back(peer);
   }
   std::ranges::stable_sort(relays, std::greater{},
                            [&](Peer peer) { return context_.mesh.member(peer).strength; });
   relays.resize(std::min(relays.size(), most));
 
   for (const Peer peer : context_.mesh.neighbours()) {
-    const bool needed = relays.size() < std::min(kFewestRelays, receivers.size()) || now < borrowing_until_;
+    const bool needed = relays.size() < std::min(kFewestRelays, receivers.size());
     const bool local = context_.distance(peer) <= nearest + kLocalBeyondNearest;
     if (fit(peer) && (local || needed) && !contains(relays, peer)) relays.push_back(peer);
   }
@@ -242,7 +260,9 @@ void RelayPool::review(Instant now) {
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
     const bool alive = relay.is_alive(now, link) && !contains(context_.convicted, relay.peer);
-    relay.weight = alive ? weight_of(relay) * std::exp(-context_.excess_loss(relay.peer) / kLossPerE) : 0;
+    relay.weight = alive ? weight_of(relay, context_.load_scale) *
+                               std::exp(-context_.excess_loss(relay.peer) / kLossPerE)
+                         : 0;
     // However small its weight, it would still be drawn for those that no other relay can reach.
     if (relay.offer.queue > 2 * queue_ + kCloggedBeyond) relay.weight = 0;
     relay.hop_ms = static_cast<float>(to_ms(link.rtt / 2));
@@ -254,27 +274,38 @@ void RelayPool::review(Instant now) {
     if (auto roster = relay.poll_roster(now, context_.mesh)) context_.send(relay.peer, std::move(*roster));
   }
   queue_ = from_ms(capacity > 0 ? queue_ms / capacity : 0);
-  measure_supply(now);
 }
 
-// By idle round trips, since a queue on the way is no reason to overlook the relay that has it.
-double RelayPool::worth_of(Peer relay) const {
+void RelayPool::measure_loads(Instant now) {
+  all_ = {measure(now, Reach::cone, &Offer::load).load, measure(now, Reach::cone, &Offer::needed)};
+  public_ = {measure(now, Reach::symmetric, &Offer::load).load,
+             measure(now, Reach::symmetric, &Offer::needed)};
+  // Public uplinks are everybody's favourites, and most of their load will go elsewhere before they fill.
+  const double whole = public_.needed.load;
+  const double confined = measure(now, Reach::symmetric, &Offer::confined).load * kLoadWithConfined;
+  public_.needed.load = std::max(all_.needed.load, std::clamp(confined, whole - kMostLoadThatMoves, whole));
+}
+
+const RelayPool::Supply& RelayPool::supply_for(Reach subscriber) const {
+  return reaches_allow_link(subscriber, Reach::cone) ? all_ : public_;
+}
+
+// Distance is by idle round trips, since a queue on the way is no reason to overlook the relay that has it.
+PooledLoad RelayPool::measure(Instant now, Reach subscriber, float Offer::*load) const {
   const Mesh& mesh = context_.mesh;
-  if (mesh.neighbours().empty()) return 1;
-  const Duration beyond = mesh.link(relay).base_rtt - mesh.link(mesh.neighbours().front()).base_rtt;
-  return std::exp(-std::max(to_ms(beyond), 0.0) / to_ms(kReach));
-}
-
-void RelayPool::measure_supply(Instant now) {
-  Rate before = context_.uplink.capacity, after = before;
-  const Instant lately = now - (context_.mesh.losses_in_runs() ? kRunOfLostOffers : 0ms);
+  const Duration nearest =
+      mesh.neighbours().empty() ? Duration{} : mesh.link(mesh.neighbours().front()).base_rtt;
+  const Rate most = std::max(typical_capacity() * kMostOverTypical, context_.uplink.capacity);
+  std::vector<UplinkReport> reports{
+      {context_.uplink.capacity, context_.uplink.*load, context_.uplink.carried}};
   for (const Relay& relay : relays_) {
-    if (relay.offered_at == kLongAgo) continue;
-    const Rate offered = relay.has_offer(lately) ? relay.offer.capacity * worth_of(relay.peer) : Rate{};
-    before = before + std::exchange(counted_.try_emplace(relay.peer, offered).first->second, offered);
-    after = after + offered;
+    if (now - relay.offered_at >= kOfferCountsFor || !reaches_allow_link(subscriber, mesh.reach(relay.peer)))
+      continue;
+    const double worth =
+        std::exp(-std::max(to_ms(mesh.link(relay.peer).base_rtt - nearest), 0.0) / to_ms(kReach));
+    reports.push_back({std::min(relay.offer.capacity, most) * worth, relay.offer.*load, relay.offer.carried});
   }
-  if (before > Rate{} && after > Rate{}) log_supply_ += std::log(after / before);
+  return pooled(std::move(reports));
 }
 
 Rate RelayPool::typical_capacity() const {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/prefetch.h"
+#include "control/fair_rate.h"
 #include "route/context.h"
 
 namespace tidemesh {
@@ -43,7 +44,7 @@ class Relay {
   Instant offered_at = kLongAgo;
   Instant given_work_at = kNever;  // first since that offer
   Instant chosen_at;
-  double usual_load = 0;  // its utilisation over the last few seconds
+  double usual_load = 0;  // that its price goes by, over the last few seconds
   float hop_ms = 0;
   float weight = 0;               // its claim on the next symbol, delay aside; zero while it is silent
   Instant busy_until = kLongAgo;  // with what this node alone has given it
@@ -78,6 +79,8 @@ class RelayPool {
   void recruit(Instant now);
   // Call every few tens of milliseconds.
   void review(Instant now);
+  // Call ten times a second.
+  void measure_loads(Instant now);
 
   const FlatMap<Peer, Relay>& relays() const { return relays_; }
   // Of the relays in use, weighted by their capacity.
@@ -85,26 +88,31 @@ class RelayPool {
   Duration queue() const { return queue_; }
   // The median capacity of the relays in use.
   Rate typical_capacity() const;
-  // What a relay's upload counts for: 1 if it is as near as any, and less the further off it is.
-  double worth_of(Peer relay) const;
-  // How the relays' upload has grown or shrunk as they change it, turn slow, fall silent or come back.
-  // Recruiting and dismissing them leaves it alone.
-  double log_supply() const { return log_supply_; }
+  // Of this node's uplink together with those of the relays that can reach such a subscriber.
+  double priced_load_for(Reach subscriber) const { return supply_for(subscriber).load * context_.load_scale; }
+  // The part of that load which cannot go to any other uplink here, or all of theirs if that is the fuller.
+  const PooledLoad& load_for(Reach subscriber) const { return supply_for(subscriber).needed; }
   // One way to the subscriber through the relay that is quickest for it, queues aside.
   std::optional<Duration> quickest_path(Peer subscriber) const;
 
  private:
-  std::vector<Peer> local_relays(Instant now, const std::vector<Peer>& receivers);
+  struct Supply {
+    double load = 0;
+    PooledLoad needed;
+  };
+
+  std::vector<Peer> local_relays(const std::vector<Peer>& receivers);
   std::vector<Peer> hubs(const std::vector<Peer>& gateways) const;
+  bool is_local(Peer peer) const;
   bool fit(Peer peer) const;
-  void measure_supply(Instant now);
+  const Supply& supply_for(Reach subscriber) const;
+  PooledLoad measure(Instant now, Reach subscriber, float Offer::*load) const;
 
   RouteContext& context_;
   FlatMap<Peer, Relay> relays_;
   Duration queue_{};
-  double log_supply_ = 0;
-  std::map<Peer, Rate> counted_;  // towards that, when each was last a relay
-  Instant borrowing_until_ = kLongAgo;
+  Supply all_;
+  Supply public_;
 };
 
 }  // namespace tidemesh

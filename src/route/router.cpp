@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kQuickTick = 20ms;
 constexpr size_t kMaxRoutes = 512;
+
 // A tick this overdue means that the node itself was frozen, and what it knows of its links is stale.
 constexpr Duration kFrozenAfter = 200ms;
 constexpr Duration kThaw = 300ms;
@@ -62,6 +63,8 @@ std::optional<Resumption> Router::handle_message(Instant now, Peer from, Message
                  [&](Refusal& refusal) { handle_refusal(now, from, refusal); },
                  [&](Barred& barred) { trust_.handle_barred(from, barred); },
                  [&](Decline& decline) { duty_.handle_decline(now, from, decline); },
+                 [&](Seek& seek) { crossings_.handle_seek(now, from, seek); },
+                 [&](Ways& ways) { crossings_.handle_ways(now, from, std::move(ways)); },
              },
              message);
   return resumption;
@@ -76,6 +79,11 @@ std::optional<Resumption> Router::handle_subscribe(Instant now, Peer from, const
     audience_.send_feed(now, *stream, from);
     return std::nullopt;
   }
+  if (terms.limit > 0 && !stream->subscriber(from) && !quotes_.admit(*stream, from, terms.limit)) {
+    context_.send(from, Feed{.stream = terms.stream, .refused = true});
+    return std::nullopt;
+  }
+  quotes_.hear(now, *stream, terms.quotes);
   const bool is_new = audience_.admit(now, *stream, from, terms);
   if (is_new) {
     audience_grew_ = true;
@@ -89,9 +97,11 @@ std::optional<Resumption> Router::handle_subscribe(Instant now, Peer from, const
 void Router::handle_feed(Instant now, Peer from, Feed feed) {
   StreamRoute* stream = route(feed.stream);
   const bool handing_over = feed.handover != Handover::none;
+  if (stream && stream->takes_from(from)) quotes_.hear(now, *stream, feed.quotes);
   subscriptions_.handle_feed(now, from, std::move(feed));
   if (!stream || stream->own()) return;
-  if (handing_over && may_choose(now)) subscriptions_.reconsider(now, *stream);
+  if (may_choose(now)) subscriptions_.look_for_cheaper(now, *stream);
+  if ((handing_over || stream->planned) && may_choose(now)) subscriptions_.reconsider(now, *stream);
   audience_.tell_if_changed(now, *stream);
 }
 
@@ -104,6 +114,9 @@ void Router::handle_gone(Peer peer) {
   context_.streams.erase_if([&](const StreamRoute& stream) { return stream.source == peer; });
   for (StreamRoute& stream : context_.streams) {
     audience_.remove(stream, peer);
+    std::erase_if(stream.heard_quotes, [&](const HeardQuote& heard) { return heard.peer == peer; });
+    if (stream.planned && stream.planned->peer == peer) stream.planned.reset();
+    if (stream.way == peer) stream.way.reset();
     if (stream.standby == peer) stream.standby.reset();
     if (stream.previous && stream.previous->peer == peer) stream.previous.reset();
     if (stream.upstream && stream.upstream->peer == peer) {
@@ -114,7 +127,8 @@ void Router::handle_gone(Peer peer) {
   std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });
   watchdog_.forget(peer);
   gateways_.forget(peer);
-  subscriptions_.forget(peer);
+  crossings_.forget(peer);
+  fair_rates_.forget(peer);
   pool_.forget(peer);
   duty_.forget(peer);
   guardians_.forget(peer);
@@ -129,6 +143,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     hold_choices_until_ = now + kThaw;
   }
   context_.uplink = uplink;
+  context_.uplink.load = std::max(uplink.load, static_cast<float>(reserved_for(context_.crossing_load)));
   const bool quick = quick_.due(now);
   if (quick) context_.streams.prefetch_values();
   if (quick || now >= watchdog_.next_wake()) follow_up(now);
@@ -138,8 +153,11 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   const bool tenth = tenth_.due(now);
   if (half) context_.measure_usual_loss();
   if (tenth) {
+    pool_.measure_loads(now);
+    crossings_.review(now);
     audience_.review(now);
-    prices_.review(now);
+    fair_rates_.review(now);
+    quotes_.review(now);
     close_unneeded_routes();
     duty_.review(now);
     guardians_.review(now);
@@ -200,7 +218,7 @@ void Router::handle_refusal(Instant now, Peer from, const Refusal& refusal) {
 }
 
 void Router::leave(Instant now) {
-  context_.room = Room::leaving;
+  context_.departing = true;
   set_watched({});
   succession_.review(now);
   duty_.review(now);

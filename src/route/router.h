@@ -5,9 +5,10 @@
 #include "base/periodic.h"
 #include "route/audience.h"
 #include "route/context.h"
+#include "route/crossings.h"
+#include "route/fair_rates.h"
 #include "route/gateways.h"
 #include "route/guardians.h"
-#include "route/prices.h"
 #include "route/relay_duty.h"
 #include "route/relay_pool.h"
 #include "route/spreader.h"
@@ -39,8 +40,9 @@ class Router {
     context_.cpu_stall = stall;
   }
   void set_site_gateway(Instant now, std::optional<Peer> gateway);
+  void set_stalled(bool stalled) { context_.stalled = stalled; }
   void set_ration(double share) { context_.ration = share; }
-  void count_upload(StreamId stream, size_t bytes) { route(stream)->bytes_pushed += bytes; }
+  CopyCount& copies_of(StreamId stream) { return route(stream)->copies; }
 
   // What it returns is valid until the next call.
   std::optional<Resumption> handle_message(Instant now, Peer from, Message message);
@@ -61,7 +63,7 @@ class Router {
   const FlatMap<StreamId, StreamRoute>& routes() const { return context_.streams; }
   Spreader& spreader() { return spreader_; }
   const RelayPool& pool() const { return pool_; }
-  const Prices& prices() const { return prices_; }
+  const FairRates& fair_rates() const { return fair_rates_; }
   Trust& trust() { return trust_; }
   RelayDuty& duty() { return duty_; }
   Guardians& guardians() { return guardians_; }
@@ -81,14 +83,16 @@ class Router {
 
   RouteContext context_;
   Watchdog watchdog_{context_};
-  Gateways gateways_{context_, watchdog_};
-  Subscriptions subscriptions_{context_, watchdog_, gateways_};
   RelayPool pool_{context_};
-  Audience audience_{context_, pool_};
+  Gateways gateways_{context_, watchdog_, pool_};
+  Subscriptions subscriptions_{context_, watchdog_, gateways_};
+  Crossings crossings_{context_, watchdog_, gateways_};
+  Quotes quotes_{context_, pool_};
+  Audience audience_{context_, pool_, quotes_};
   Succession succession_{context_, gateways_, pool_, audience_};
   RelayDuty duty_{context_};
   Spreader spreader_{context_, pool_};
-  Prices prices_{context_, pool_};
+  FairRates fair_rates_{context_, pool_};
   Guardians guardians_{context_, gateways_};
   Wards wards_{context_};
   Trust trust_{context_};

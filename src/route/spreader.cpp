@@ -39,8 +39,7 @@ constexpr Duration kCostOfAnyRelay = 45ms;
 constexpr float kFullAbove = 0.9f;
 constexpr float kFarDetourMs = 60;
 constexpr double kDetourForSparesMs = 30;
-constexpr float kWalledShare = 0.05f;
-constexpr float kBusierBy = 0.05f;
+constexpr double kTooDear = 0.5;
 
 }  // namespace
 
@@ -199,7 +198,8 @@ void Spreader::add_group(Instant now, const Job& job, std::span<const Subscriber
                                   .addressees = addressees_});
   if (!relay) return;
   taken_.push_back(relay->peer);
-  groups_.push_back({relay, {.to = relay->peer}});
+  groups_.push_back(
+      {relay, pool_.priced_load_for(context_.mesh.reach(likely.front()->peer)), {.to = relay->peer}});
   if (frame.relays_used.size() < frame.relays_used.static_capacity) frame.relays_used.push_back(relay->peer);
 }
 
@@ -220,10 +220,10 @@ bool Spreader::needs_another_path(const Job& job, const Subscriber& subscriber) 
   return job.parity && subscriber.paths != Paths::one && pool_.utilisation() < kSparesApartBelow;
 }
 
-// An open relay is drawn for those behind symmetric NATs however busy it is, having few rivals. Others must
-// not fill up its group: at 72% utilisation that cost the walled 8.5% of their frames, against 0.7%.
-bool Spreader::kept_for_the_walled(const Relay& relay) const {
-  return relay.offer.walled > kWalledShare && relay.offer.utilisation > pool_.utilisation() + kBusierBy;
+// A dear relay is drawn for those who have no cheaper one. Others must not fill up its group.
+bool Spreader::has_cheaper_relays(const Subscriber& subscriber, const Group& group) const {
+  const double usual = pool_.priced_load_for(context_.mesh.reach(subscriber.peer));
+  return usual < group.usual_load && relative_price(group.relay->usual_load, usual) > kTooDear;
 }
 
 // Going through a relay costs at least the round trip to it, and only the rest is a detour. But even that
@@ -259,13 +259,12 @@ bool Spreader::too_long_a_queue(Instant now, const Job& job, const Subscriber& s
 }
 
 bool Spreader::join_group(Instant now, const Job& job, const Subscriber& subscriber, size_t quota) {
-  const bool walled = context_.mesh.reach(subscriber.peer) == Reach::symmetric;
   Group* best = nullptr;
   float best_ms = 0;
   for (Group& group : groups_) {
     const std::optional<float> path_ms = group.relay->path_ms(subscriber.peer);
     if (!path_ms || group.send.seats.size() >= quota || (best && *path_ms >= best_ms)) continue;
-    if (kept_for_the_walled(*group.relay) && !walled) continue;
+    if (has_cheaper_relays(subscriber, group)) continue;
     best = &group;
     best_ms = *path_ms;
   }

@@ -55,6 +55,7 @@ class Spreader {
  private:
   struct Group {
     Relay* relay;
+    double usual_load;  // of the relays that it was drawn among
     Send send;
     boost::container::static_vector<const Subscriber*, kMaxGroupSize> seated;
   };
@@ -71,7 +72,7 @@ class Spreader {
   bool serve_as_relay(const Subscriber& subscriber);
   const Subscriber* addressee(Peer peer) const;
   bool needs_another_path(const Job& job, const Subscriber& subscriber) const;
-  bool kept_for_the_walled(const Relay& relay) const;
+  bool has_cheaper_relays(const Subscriber& subscriber, const Group& group) const;
   double fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool too_far_round(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool too_long_a_queue(Instant now, const Job& job, const Subscriber& subscriber, const Relay& relay) const;

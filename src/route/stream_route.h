@@ -6,6 +6,7 @@
 
 #include "base/algorithms.h"
 #include "base/ramp.h"
+#include "control/price.h"
 #include "route/messages.h"
 #include "route/source_clock.h"
 
@@ -23,6 +24,46 @@ inline constexpr float kSparesApartBelow = 0.66f;
 
 // What a trunk takes, parity included, as a multiple of its stream.
 inline constexpr double kTrunkCopies = 1.7;
+
+// What a distributor costs, whatever its audience: its parity, its control traffic, and its relays'. One on a
+// trunk also costs the source's uplink, on which every viewer depends.
+constexpr double kUpkeepOfTrunk = 1.2;
+constexpr double kUpkeepOfBranch = 0.4;
+// In copies of the stream, at its upstream's price.
+constexpr double kCopiesForTrunk = 2.5;
+constexpr double kCopiesForBranch = 0.5;
+
+struct HeardQuote {
+  Peer peer;
+  Quote quote;
+  Instant at;
+};
+
+// To another upstream.
+struct Move {
+  Peer peer;
+  Quote quote;
+  bool trunk = false;
+  Cost limit = 0;  // as in Subscribe
+};
+
+// How many copies of each byte of a stream this node must send itself.
+class CopyCount {
+ public:
+  void add(size_t bytes, double copies) {
+    bytes_ += static_cast<double>(bytes);
+    copied_ += static_cast<double>(bytes) * copies;
+  }
+  void fade(double share) {
+    bytes_ *= 1 - share;
+    copied_ *= 1 - share;
+  }
+  double mean() const { return bytes_ >= 1 ? copied_ / bytes_ : 0; }
+
+ private:
+  double bytes_ = 0;
+  double copied_ = 0;
+};
 
 // Somebody to whom this node distributes a stream.
 struct Subscriber {
@@ -42,8 +83,6 @@ struct Subscriber {
   float persistence = 0;  // the chance that one loss follows another here; zero unless they come in runs
   bool direct = false;    // worth this node's own upload, rather than a relay's
   Paths paths = Paths::one;
-  bool hopeless = false;          // no rate would satisfy it
-  Instant binding_at = kLongAgo;  // when its price was last about the lowest
 
   // What a typical frame has to spare if it needs no repair.
   Duration leeway() const { return slack + 2 * hop; }
@@ -67,12 +106,13 @@ struct Upstream {
   Peer peer{};
   bool trunk = false;  // as in Subscribe
   Instant since;
-  Instant asked_at = kLongAgo;     // of the latest Subscribe
-  Instant answered_at = kLongAgo;  // of the latest Feed
-  Instant live_since = kNever;     // while its Feeds say that it gets the stream
-  Instant live_at = kLongAgo;      // when one last did
-  Instant far_since = kNever;      // while it is much further away than another that would do
-  bool told_of_asking = false;     // that this node has time to ask for repair
+  Instant asked_at = kLongAgo;       // of the latest Subscribe
+  Instant answered_at = kLongAgo;    // of the latest Feed
+  Instant live_since = kNever;       // while its Feeds say that it gets the stream
+  Instant live_at = kLongAgo;        // when one last did
+  Cost limit = 0;                    // as in Subscribe
+  std::optional<Rate> told_of_rate;  // the last that this node reported
+  bool told_of_asking = false;       // that this node has time to ask for repair
   Feed feed;
 
   bool live() const { return live_since != kNever; }
@@ -102,7 +142,6 @@ struct StreamRoute {
   bool source_answered = false;
   std::vector<Sibling> siblings;
   std::optional<RunTag> deputy;  // as in Feed
-  bool bypassing = false;        // its upstream was chosen for being quicker than any gateway
   SourceClock clock;
 
   std::vector<Subscriber> subscribers;  // least slack first
@@ -110,6 +149,7 @@ struct StreamRoute {
   std::optional<Peer> standby;
   Handover handover = Handover::none;
   Instant handover_at = kLongAgo;
+  Rate announced_rate;  // fair, up to the camera's own
   bool announced_live = false;
   bool announced_sure = false;  // of the clock
   Duration announced_doubt{};
@@ -119,13 +159,25 @@ struct StreamRoute {
   Duration to_wards{};
 
   Rate following;  // this and the range are as the source announces them
+  Rate aim;
   RateRange range;
-  std::optional<Rate> price;
-  bool news = false;                    // as in Subscribe
-  Instant trunk_binding_at = kLongAgo;  // when this node's own uplink last set that price
-  float room = 1;                       // as in Feed
-  Rate going_rate;          // the price at this node's relays, as it alone sees them; zero if it has none
-  size_t bytes_pushed = 0;  // from this node, every copy counted, since prices were last reviewed
+
+  // Kept up to date by Quotes.
+  Quote quote;  // this node's own
+  std::vector<Quote> quotes_to_pass_up;
+  std::vector<HeardQuote> heard_quotes;
+  // By PathChoice.
+  std::optional<Move> planned;
+  Instant planned_at = kLongAgo;
+  // By Crossings.
+  bool cut_off = false;     // this node needs a trunk, and can reach neither the source nor its proxy
+  std::optional<Peer> way;  // whom it should turn to for one
+  // By FairRates.
+  std::optional<Rate> own_trunk_rate;  // that this node's uplink can bear, if the stream sets out from here
+  std::optional<Rate> bearable;        // by this node as a viewer
+  std::vector<RateReport> reports;     // this and the next are as in Subscribe
+  std::optional<Rate> typical_rate;
+  CopyCount copies;
 
   // Kept up to date by the relay layer.
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
@@ -152,6 +204,8 @@ struct StreamRoute {
   bool passed_on() const { return !subscribers.empty() || !lan_subscribers.empty(); }
   // What it would take at its ceiling. A route that fits only while the camera is cut would end the cut.
   Rate full_rate() const { return rate + std::max(range.max - following, Rate{}); }
+  // What serving every subscriber directly would take.
+  Rate demand() const { return rate * static_cast<double>(subscribers.size()); }
   bool own() const { return !source; }
   bool on_trunk() const { return upstream && upstream->trunk; }
 
@@ -172,6 +226,11 @@ struct StreamRoute {
 
   bool feeds_trunks() const {
     return std::ranges::any_of(subscribers, [](const Subscriber& s) { return s.terms.trunk; });
+  }
+  // Whether this node passes the stream to a part of the meeting that is cut off from its source.
+  bool bridges_to(const Subscriber& s) const { return s.terms.cut_off && !own() && !cut_off; }
+  bool bridged_here() const {
+    return std::ranges::any_of(subscribers, [&](const Subscriber& s) { return bridges_to(s); });
   }
   bool feeds_receivers() const {
     return std::ranges::any_of(subscribers, [](const Subscriber& s) { return !s.terms.trunk; });

@@ -3,6 +3,8 @@
 #include <ranges>
 #include <utility>
 
+#include "control/target.h"
+
 namespace tidemesh {
 namespace {
 
@@ -56,6 +58,13 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
       stream->upstream && stream->upstream->peer == from ? stream->upstream : stream->previous;
   if (!upstream || upstream->peer != from) return;
 
+  if (feed.refused) {
+    if (upstream->live() || !stream->previous || &upstream != &stream->upstream) return;
+    std::erase_if(stream->heard_quotes, [&](const HeardQuote& heard) { return heard.peer == from; });
+    stream->upstream = std::exchange(stream->previous, std::nullopt);
+    return;
+  }
+
   const LinkView& link = context_.mesh.link(from);
   // A way must have room for this node's own subscribers too.
   const bool loops =
@@ -70,6 +79,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
     stream->following = feed.following;
+    stream->aim = feed.aim;
     stream->range = feed.range;
     stream->clock.learn(now, feed.clock + context_.mesh.clock_from(from, feed.hidden_queue));
     // With nothing arriving, which may be because it would all be late, this is the only estimate there is.
@@ -116,6 +126,7 @@ void Subscriptions::reconsider(Instant now, StreamRoute& stream) {
     return;
   }
 
+  stream.planned.reset();
   if (stream.upstream) ++context_.counters.route_changes;
   if (!context_.leaving()) stream.handover = Handover::none;  // that advice was for the old place
   if (stream.previous && stream.previous->peer == choice->peer) {
@@ -124,7 +135,8 @@ void Subscriptions::reconsider(Instant now, StreamRoute& stream) {
   } else {
     if (stream.upstream && stream.upstream->live()) std::swap(stream.upstream, stream.previous);
     drop(stream, stream.upstream);
-    stream.upstream = Upstream{.peer = choice->peer, .trunk = choice->trunk, .since = now};
+    stream.upstream =
+        Upstream{.peer = choice->peer, .trunk = choice->trunk, .since = now, .limit = choice->limit};
   }
   subscribe(now, stream, *stream.upstream);
 }
@@ -158,7 +170,12 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
   const Duration patience = urgent ? 0ms : context_.mesh.link(upstream.peer).rtt + kRetryMargin;
   // Until its upstream hears this, every frame comes with parity.
   const bool can_ask_now = stream.last_ask > Duration{} && !upstream.told_of_asking;
-  if ((waiting && now - upstream.asked_at > patience) || can_ask_now) subscribe(now, stream, upstream);
+  const bool overloaded_now =
+      stream.bearable && *stream.bearable < stream.following &&
+      *stream.bearable < Target::overloaded_below(upstream.told_of_rate.value_or(stream.range.max)) &&
+      now - upstream.asked_at > kRetryMargin * 3;
+  if ((waiting && now - upstream.asked_at > patience) || can_ask_now || overloaded_now)
+    subscribe(now, stream, upstream);
 }
 
 // The link may be new, and if it grows sure, or finds that it was wrong, that must not wait for the next
@@ -176,7 +193,8 @@ bool Subscriptions::settled(Instant now, const StreamRoute& stream) const {
   if (!stream.upstream || !stream.upstream->live()) return false;
   if (!stream.on_trunk() && !watchdog_.prompt(stream.upstream->peer)) return false;
   const bool seeking_trunk = !stream.on_trunk() && now < stream.seeking_until;
-  return !seeking_trunk && stream.upstream->feed.handover != Handover::required;
+  return !seeking_trunk && !stream.way && !stream.planned &&
+         stream.upstream->feed.handover != Handover::required;
 }
 
 void Subscriptions::renew(Instant now, StreamRoute& stream) {
@@ -187,24 +205,32 @@ void Subscriptions::renew(Instant now, StreamRoute& stream) {
 void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& upstream) {
   context_.mesh.want_link(now, upstream.peer);
   upstream.asked_at = now;
+  upstream.told_of_rate = stream.bearable;
   upstream.told_of_asking |= stream.last_ask > Duration{};
-  context_.send(upstream.peer,
-                Subscribe{.stream = stream.id,
-                          .trunk = upstream.trunk,
-                          .dependents = stream.dependents(),
-                          .onward = onward(stream, context_.deadline - SourceClock::kUsualMargin -
-                                                       context_.length_through(upstream)),
-                          .first_ask = stream.first_ask,
-                          .last_ask = stream.last_ask,
-                          .guarded_within = stream.guarded_within,
-                          .to_wards = stream.to_wards,
-                          .parity_room = context_.parity_room(),
-                          .tail_price = with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
-                          .miss_price = with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
-                          .price = stream.price.value_or(Rate{}),
-                          .news = stream.news,
-                          .layers = stream.layers_needed(),
-                          .resume_at = resume_at(now, stream)});
+  context_.send(
+      upstream.peer,
+      Subscribe{.stream = stream.id,
+                .trunk = upstream.trunk,
+                .cut_off = upstream.trunk && stream.cut_off,
+                .bridge = stream.bridged_here(),
+                .dependents = stream.dependents(),
+                .onward = onward(stream, context_.deadline - SourceClock::kUsualMargin -
+                                             context_.length_through(upstream)),
+                .first_ask = stream.first_ask,
+                .last_ask = stream.last_ask,
+                .guarded_within = stream.guarded_within,
+                .to_wards = stream.to_wards,
+                .parity_room = context_.parity_room(),
+                .tail_price = with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
+                .miss_price = with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
+                .layers = stream.layers_needed(),
+                .resume_at = resume_at(now, stream),
+                .limit = static_cast<float>(upstream.live() || !stream.feeding() ? 0 : upstream.limit),
+                .trunk_rate = stream.own_trunk_rate.value_or(Rate{}),
+                .typical_rate = stream.typical_rate.value_or(Rate{}),
+                .reports = stream.reports,
+                .quotes = stream.quotes_to_pass_up,
+                .persistence = context_.mesh.link(upstream.peer).persistence_in});
 }
 
 void Subscriptions::request_key_frame(Instant now, StreamRoute& stream) {

@@ -16,6 +16,8 @@ class Subscriptions {
 
   // Chooses afresh.
   void reconsider(Instant now, StreamRoute& stream);
+  // Call twice a second, before reconsider().
+  void look_for_cheaper(Instant now, StreamRoute& stream) { choice_.look_for_cheaper(now, stream); }
   // Call every few tens of milliseconds: sees changes through, and repeats what went unanswered.
   void follow_up(Instant now, StreamRoute& stream);
   // Call a few times a second, for all streams at once, so that their records share datagrams.
@@ -23,7 +25,6 @@ class Subscriptions {
 
   void request_key_frame(Instant now, StreamRoute& stream);
   void cancel(StreamRoute& stream);
-  void forget(Peer peer) { choice_.forget(peer); }
 
  private:
   void subscribe(Instant now, const StreamRoute& stream, Upstream& upstream);

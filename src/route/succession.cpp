@@ -1,27 +1,24 @@
 #include "route/succession.h"
 
+#include "control/path_cost.h"
+#include "mesh/directory.h"
+#include "route/quotes.h"
+
 namespace tidemesh {
 namespace {
 
-constexpr Duration kTwinBeyondNearest = 8ms;
 constexpr size_t kMostDependentsMerged = 160;
+// Two gateways merge unless the one that would stay is clearly dearer.
+constexpr double kTwinMayCost = 1.3;
+constexpr Cost kTwinMayAdd = 0.04;
 constexpr Duration kHandoverLasts = 2s;
-// One stream at a time, and by chance, so that several busy gateways do not all pick the same idle one.
-constexpr Duration kShedInterval = 1500ms;
-constexpr double kShedChance = 0.5;
-constexpr double kWalledShedChance = 0.15;  // for each stream that only the walled take
-// With a queue like this, one stream at a time took 4 s, and its receivers' requests tripled the load.
-constexpr Duration kCloggedAbove = 15ms;
-constexpr double kCloggedShedChance = 0.25;
-constexpr float kLoadWorthEvening = 0.7f;
-// Short of this, a stream does not move to a member with a slower last mile.
-constexpr float kOverload = 2;
-constexpr Duration kEqualBeyondNearest = 5ms;
-constexpr Duration kPressedBelow = 30ms;
-constexpr float kLoadGainWorthMoving = 0.25f;
-// Busier than its relays by this much, a gateway's trouble is its own, and not a shortage all round.
-constexpr float kOverloadedAbove = 0.88f;
-constexpr float kOverloadedBeyondRelays = 0.15f;
+// A gateway with more subscribers than it can serve itself costs them a relay's detour. This much, for each
+// time that their demand would fill its uplink.
+constexpr double kCostOfDemand = 0.4;
+constexpr double kDemandServedDirectly = 0.5;
+// By chance, so that several busy gateways do not all pick the same idle one.
+constexpr double kChancePerGain = 1.5;
+constexpr double kMostChance = 0.5;
 // Shedding a stream at a time would take seconds. At 2, gateways that all shrank together drove their
 // receivers onto home lines, and missed more (journal/crowded-gateways.md).
 constexpr float kSwampedAbove = 4;
@@ -29,15 +26,8 @@ constexpr float kSwampedBeyondRelays = 0.3f;
 // So is one that waits for a core this much longer than its relays take. With a share of its streams, its
 // region still missed ten times as many frames as before.
 constexpr Duration kStallBeyondRelays = 8ms;
-// Receivers come back as soon as it has room again, so it must first have had plenty for a long time.
-constexpr float kRoomyBelow = 0.5f;
-constexpr Duration kRoomyFor = 10s;
 constexpr Duration kAdvertRadiusBeyondNearest = 24ms;
 constexpr Duration kAdvertMayWait = 40ms;
-// Open peers that gave 60% to the walled ran at 95% with their other viewers, and at 75% without.
-constexpr float kKeptAbove = 0.4f;
-constexpr float kKeptWhenBusierThan = 0.7f;
-constexpr Duration kKeptShedInterval = 400ms;
 // Of its ceiling. With one threshold, gateways went back and forth every 2 s.
 constexpr double kCopiesOfAWeakSource = 7;
 constexpr double kCopiesThatEndADeputy = 10;
@@ -46,20 +36,16 @@ constexpr Duration kDeputyBeyondNearest = 15ms;
 // While one takes over from another the source serves both, and loses frames.
 constexpr double kDeputyLoyalty = 4;
 
-// What serving all of a stream's subscribers directly would take.
-Rate demand(const StreamRoute& stream) {
-  return stream.rate * static_cast<double>(stream.subscribers.size());
-}
-
 }  // namespace
 
 void Succession::review(Instant now) {
-  judge_room(now);
-  const float load = own_load();
+  context_.swamped = swamped();
+  Rate demand = context_.demand();
   const std::optional<RunTag> deputy = choose_deputy();
   for (StreamRoute& stream : context_.streams) {
     if (stream.own()) stream.deputy = deputy;
-    const Plan plan = plan_for(now, stream, load);
+    const Plan plan = plan_for(now, stream, demand);
+    if (plan.handover != Handover::none) demand = demand - stream.demand();
     const bool changed = plan.handover != stream.handover || plan.standby != stream.standby;
     if (plan.handover != stream.handover) stream.handover_at = now;
     stream.standby = plan.standby;
@@ -70,7 +56,7 @@ void Succession::review(Instant now) {
       audience_.send_feed(now, stream, *plan.standby);
     }
   }
-  advertise(load);
+  advertise();
 }
 
 bool Succession::urgent() const { return context_.leaving() || (!context_.closed() && swamped()); }
@@ -82,45 +68,19 @@ bool Succession::swamped() const {
   return context_.tuning.yield_when_full && (context_.uplink.utilisation > above || stalling);
 }
 
-void Succession::judge_room(Instant now) {
-  const float utilisation = context_.uplink.utilisation;
-  overloaded_ = context_.tuning.yield_when_full &&
-                utilisation > std::max(kOverloadedAbove, pool_.utilisation() + kOverloadedBeyondRelays);
-  if (utilisation > kRoomyBelow || (context_.room != Room::free && context_.cpu_stall > Duration{}))
-    busy_at_ = now;
-  if (context_.leaving()) return;
-  if (swamped()) {
-    context_.room = Room::swamped;
-  } else if (overloaded_ || context_.closed() || kept_for_the_walled()) {
-    context_.room = Room::crowded;
-  }
-  if (now - busy_at_ > kRoomyFor) context_.room = Room::free;
-}
-
-Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, float load) {
+Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, Rate demand) {
   if (stream.own() || !stream.upstream || !stream.feeds_receivers()) return {};
   const Handover asked = context_.closed() ? Handover::required : Handover::suggested;
-  if (overloaded_ && feeds_only_the_walled(stream)) return plan_for_the_walled(stream, asked);
-  if (!stream.on_trunk()) {
-    // Unless it is about to take over, whoever can reach this node's own gateway is better off there.
-    if (now < stream.seeking_until) return {};
-    return {stream.upstream->peer, asked};
-  }
-  if (const auto twin = senior_twin(stream)) return {twin, asked};
   const bool under_way = stream.handover != Handover::none && now - stream.handover_at < kHandoverLasts;
+  if (const auto twin = senior_twin(stream)) return {twin, asked};
   if (under_way && stream.standby) return {stream.standby, asked};
 
   const std::optional<Peer> standby = gateways_.standby_for(stream);
   if (context_.closed()) return {standby, asked};
-  if (const std::optional<Peer> other = make_way_for_the_walled(now, stream)) return {other, asked};
-  const bool clogged = overloaded_ && context_.uplink.queue > kCloggedAbove;
-  const bool due = now - shed_at_ > (overloaded_ ? Duration{} : kShedInterval) ||
-                   (clogged && context_.random.chance(kCloggedShedChance));
-  if (standby && stream.feeding() && due && lighter_at(*standby, stream, load)) {
-    shed_at_ = now;
-    if (overloaded_ || context_.random.chance(kShedChance)) return {standby, asked};
-  }
-  return {standby, Handover::none};
+  if (!standby || !stream.on_trunk() || !stream.feeding() || !context_.tuning.yield_when_full)
+    return {standby};
+  const double chance = std::min(kChancePerGain * gain_of_handover(stream, *standby, demand), kMostChance);
+  return {standby, context_.random.chance(chance) ? asked : Handover::none};
 }
 
 // Each trunk costs a source parity, repair and control traffic. One that cannot afford them all sends its
@@ -139,6 +99,9 @@ std::optional<RunTag> Succession::choose_deputy() const {
     const bool fit = subscriber.terms.trunk && member.reach != Reach::symmetric &&
                      member.strength > capacity * kDeputyStrength && gateways_.usable(subscriber.peer) &&
                      context_.distance(subscriber.peer) < context_.nearest() + kDeputyBeyondNearest;
+    // One that says that it can bear less than the source could by itself is no help.
+    const Rate bears = subscriber.terms.trunk_rate;
+    if (bears > Rate{} && bears < capacity * (1 / kCopiesThatEndADeputy)) continue;
     const Rate strength = member.strength * (member.run == camera.deputy ? kDeputyLoyalty : 1);
     if (!fit || strength <= strongest) continue;
     strongest = strength;
@@ -147,38 +110,18 @@ std::optional<RunTag> Succession::choose_deputy() const {
   return best;
 }
 
-// Few can serve those behind symmetric NATs, so one that is busy with them leaves other viewers to others.
-bool Succession::kept_for_the_walled() const {
-  return context_.uplink.walled > kKeptAbove && context_.uplink.utilisation > kKeptWhenBusierThan;
-}
-
-// Who should take the stream's other viewers, if it is time for that.
-std::optional<Peer> Succession::make_way_for_the_walled(Instant now, const StreamRoute& stream) {
-  const bool due = kept_for_the_walled() && now - shed_at_ > kKeptShedInterval;
-  if (!due || feeds_only_the_walled(stream) || !stream.feeding()) return std::nullopt;
-  const std::optional<Peer> other = gateways_.standby_for(stream, Gateways::Among::behind_nats);
-  if (other) shed_at_ = now;
-  return other;
-}
-
-bool Succession::feeds_only_the_walled(const StreamRoute& stream) const {
-  return std::ranges::all_of(stream.subscribers, [&](const Subscriber& s) {
-    return context_.mesh.member(s.peer).reach == Reach::symmetric;
-  });
-}
-
-// They cannot follow the usual advice, which seldom names an open peer. A stream has only a few of them, so
-// several streams go at once.
-Succession::Plan Succession::plan_for_the_walled(const StreamRoute& stream, Handover asked) {
-  const bool chosen = context_.closed() || context_.random.chance(kWalledShedChance);
-  return {gateways_.standby_for(stream, Gateways::Among::open), chosen ? asked : Handover::none};
-}
-
 // Another gateway for the same stream in the same place, to which this one should yield.
 std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
   const auto twin = gateways_.incumbent(stream);
-  if (!twin || context_.distance(twin->peer) > context_.nearest() + kTwinBeyondNearest) return std::nullopt;
-  const uint16_t dependents = stream.dependents();
+  if (!twin || !context_.is_near(twin->peer)) return std::nullopt;
+  const Reach audience = usual_reach(context_.mesh, stream);
+  const PathTerms here{.price = price_of(stream.quote, audience)};
+  const PathTerms there{.price = price_of(gateways_.likely_quote(twin->peer), audience)};
+  if (!reaches_allow_link(audience, context_.mesh.reach(twin->peer)) ||
+      there.price > here.price * kTwinMayCost + kTwinMayAdd)
+    return std::nullopt;
+  const auto dependents = static_cast<uint16_t>(
+      std::ranges::count(stream.subscribers, false, [](const Subscriber& s) { return s.terms.trunk; }));
   if (size_t{dependents} + twin->dependents > kMostDependentsMerged) return std::nullopt;
   // The counts are half a second old, so near ties go by name, on which both agree.
   const bool tied = 2 * twin->dependents < 3 * dependents && 2 * dependents < 3 * twin->dependents;
@@ -187,40 +130,41 @@ std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
   return senior ? std::optional{twin->peer} : std::nullopt;
 }
 
-bool Succession::lighter_at(Peer standby, const StreamRoute& stream, float load) const {
+// To a typical subscriber.
+Cost Succession::gain_of_handover(const StreamRoute& stream, Peer standby, Rate demand) const {
   const Rate strength = context_.mesh.member(standby).strength;
-  if (load < kLoadWorthEvening || strength <= Rate{} || track_of(stream.id) != Track::video) return false;
-  // Under runs of loss, viewers with no time to ask cannot afford a gateway with a slower last mile as well.
-  const bool pressed = context_.mesh.losses_in_runs() &&
-                       stream.subscribers[stream.subscribers.size() / 2].slack < kPressedBelow;
-  if (pressed && context_.distance(standby) > context_.nearest() + kEqualBeyondNearest) return false;
-  const Duration radius = load > kOverload ? kTwinBeyondNearest : kEqualBeyondNearest;
-  const bool near = context_.distance(standby) <= context_.nearest() + radius;
-  if (!(near || overloaded_) || stream.subscribers.size() < 2) return false;
-  return gateways_.load_of(standby) + demand(stream) / strength < load - kLoadGainWorthMoving;
+  if (strength <= Rate{} || track_of(stream.id) != Track::video || stream.subscribers.size() < 2) return 0;
+  const Reach audience = usual_reach(context_.mesh, stream);
+  const auto path = [&](const Quote& quote, double share_of_upload, Duration detour) {
+    return PathTerms{.arrival = stream.age + stream.subscribers[stream.subscribers.size() / 2].hop + detour,
+                     .price = price_of(quote, audience) +
+                              kCostOfDemand * std::max(share_of_upload - kDemandServedDirectly, 0.0)};
+  };
+  Quote there = gateways_.likely_quote(standby);
+  there.relays_load = stream.quote.relays_load;
+  const Duration detour = std::max(context_.distance(standby) - context_.nearest(), Duration{});
+  return gain_of(path(stream.quote, demand / context_.uplink.capacity, {}),
+                 path(there, gateways_.demand_of(standby) + stream.demand() / strength, detour),
+                 context_.deadline);
 }
 
-float Succession::own_load() const {
-  Rate total;
-  for (const StreamRoute& stream : context_.streams) total = total + demand(stream);
-  return static_cast<float>(total / std::max(context_.uplink.capacity, Rate::from_kbps(1)));
-}
-
-bool Succession::open_to_more(const StreamRoute& stream) const {
-  if (!stream.on_trunk() || stream.handover != Handover::none || context_.closed() || overloaded_)
-    return false;
-  if (!stream.feeding() && stream.source_lost_at != kLongAgo) return false;
-  // One that stands in for a source can hand over its receivers but not its trunks, which go on counting as
-  // dependents and would win them all back.
-  return !stream.feeds_trunks() || (context_.room == Room::free && stream.feeds_receivers());
-}
-
-void Succession::advertise(float load) {
-  Advert advert{.load = load, .room = context_.room};
+void Succession::advertise() {
+  Advert advert{.load = context_.priced_load(),
+                .relays_load = static_cast<float>(pool_.priced_load_for(Reach::cone)),
+                .demand = static_cast<float>(context_.demand() /
+                                             std::max(context_.uplink.capacity, Rate::from_kbps(1))),
+                .closed = context_.closed()};
   for (const StreamRoute& stream : context_.streams) {
-    if (open_to_more(stream)) advert.streams.push_back({stream.id, stream.dependents()});
+    const bool lost = !stream.feeding() && stream.source_lost_at != kLongAgo;
+    const bool distributes =
+        !stream.own() && (stream.feeds_receivers() || (stream.on_trunk() && !stream.feeds_trunks()));
+    if (!distributes || lost || stream.handover != Handover::none || context_.closed()) continue;
+    const auto receivers =
+        std::ranges::count(stream.subscribers, false, [](const Subscriber& s) { return s.terms.trunk; });
+    advert.streams.push_back({stream.id, static_cast<uint16_t>(receivers), stream.quote.age,
+                              stream.quote.overhead, stream.on_trunk()});
   }
-  if (advert.streams.empty() && load == 0 && advert.room == Room::free) return;
+  if (advert.streams.empty() && advert.demand == 0 && !advert.closed) return;
 
   std::vector<Peer> hearers;
   const Duration radius = context_.nearest() + kAdvertRadiusBeyondNearest;

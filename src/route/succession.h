@@ -7,7 +7,7 @@
 namespace tidemesh {
 
 // A gateway's own part in keeping the choice of gateways good: it advertises its streams, names a standby
-// for each, and hands a stream over to merge with another gateway, to even out load, or to leave.
+// for each, and hands a stream over to merge with another gateway, to a cheaper one, or to leave.
 class Succession {
  public:
   Succession(RouteContext& context, const Gateways& gateways, const RelayPool& pool, Audience& audience)
@@ -25,26 +25,16 @@ class Succession {
   };
 
   bool swamped() const;
-  void judge_room(Instant now);
-  Plan plan_for(Instant now, const StreamRoute& stream, float load);
+  Plan plan_for(Instant now, const StreamRoute& stream, Rate demand);
   std::optional<RunTag> choose_deputy() const;
-  bool kept_for_the_walled() const;
-  std::optional<Peer> make_way_for_the_walled(Instant now, const StreamRoute& stream);
-  bool feeds_only_the_walled(const StreamRoute& stream) const;
-  Plan plan_for_the_walled(const StreamRoute& stream, Handover asked);
   std::optional<Peer> senior_twin(const StreamRoute& stream) const;
-  bool lighter_at(Peer standby, const StreamRoute& stream, float load) const;
-  float own_load() const;
-  bool open_to_more(const StreamRoute& stream) const;
-  void advertise(float load);
+  Cost gain_of_handover(const StreamRoute& stream, Peer standby, Rate demand) const;
+  void advertise();
 
   RouteContext& context_;
   const Gateways& gateways_;
   const RelayPool& pool_;
   Audience& audience_;
-  Instant shed_at_ = kLongAgo;
-  Instant busy_at_ = kLongAgo;
-  bool overloaded_ = false;
 };
 
 }  // namespace tidemesh

@@ -7,27 +7,17 @@ namespace {
 
 using Choice = UpstreamChoice::Choice;
 
-// A receiver follows a suggestion to a gateway this much further away, and leaves of its own accord only
-// for one nearer by more than that. The gap between the two is what keeps it from flapping.
-constexpr Duration kFollowWithin = 7ms;
-constexpr Duration kLeaveBeyond = 10ms;
-// A few dependents, such as those behind symmetric NATs, are fed through a near gateway: that saves the
-// source a subscriber and its parity. More deserve a trunk of their own.
+// A viewer takes a gateway that is advertised or suggested if it is no further than this beyond the nearest
+// that it could have. From there on the path's cost decides.
+constexpr Duration kFollowWithin = 8ms;
+// With no more dependents than this, a node that has no stream yet takes it nearby, as a viewer would.
 constexpr uint16_t kMostDependentsOffTrunk = 8;
-constexpr Duration kSlackOffTrunk = -35ms;
-constexpr Duration kSlackToLeaveTrunk = -12ms;
-constexpr Duration kNearGatewayBeyondNearest = 8ms;
 // Time for a link to open through two NATs across an ocean, before other ways are tried.
 constexpr Duration kLinkPatience = 500ms;
 constexpr Duration kAnchorPatience = 250ms;
 constexpr double kLateShare = 0.75;  // of the deadline, for a typical frame
 constexpr Duration kStallPatience = 400ms;
 constexpr Duration kPredecessorFades = 2500ms;
-// Longer than a gauge needs to drain a queue. Without the wait, one untold shrink sent a whole region to one
-// gateway.
-constexpr Duration kLeaveAfter = 450ms;
-constexpr Duration kLeastStay = 1s;
-constexpr Duration kFarAnchorShunned = 60s;
 constexpr Duration kSeekingLapses = 2s;
 // On 86 small chaos meetings, serving directly took the median delay from 42 to 31 ms and misses to a
 // quarter.
@@ -37,6 +27,8 @@ constexpr double kDirectShare = 0.25;
 constexpr double kClearlyStronger = 2;
 constexpr double kShareAmongEquals = 2.4;
 constexpr double kDirectLoyalty = 1.4;
+// A limit all the same, so that an upstream that is itself on the move refuses.
+constexpr Cost kAnyPrice = 60;
 
 bool stalled(Instant now, const Upstream& upstream) {
   return !upstream.live() && now - std::max(upstream.since, upstream.live_at) > kStallPatience;
@@ -76,26 +68,66 @@ std::optional<Choice> UpstreamChoice::choose(Instant now, StreamRoute& stream) {
       stream.avoided.push_back({predecessor, now + kPredecessorFades});
     return from_source(now, stream);
   }
-  if (stream.feeds_trunks()) {
+  const bool delivered = stream.upstream && is_delivering(stream, *stream.upstream);
+  if (stream.feeds_trunks() && (!delivered || is_proxy(stream) || stream.bridged_here())) {
     // This node stands in for the source, which is of use only if it can reach the source itself.
     seek_source(now, stream);
     if (watchdog_.responsive(*stream.source)) return Choice{*stream.source, true};
   }
+  if (const std::optional<Peer> way = std::exchange(stream.way, std::nullopt)) {
+    seek_source(now, stream);
+    return Choice{*way, true, delivered ? kAnyPrice : 0};
+  }
   if (source_serves_all(stream)) return from_source(now, stream);
-  if (const std::optional<Peer> quicker = detours_.bypass(now, stream)) {
-    stream.bypassing = true;
-    return Choice{*quicker, true};
+  if (delivered) return while_delivered(now, stream);
+  const bool moving = stream.previous && stream.upstream && stream.upstream->limit > 0 &&
+                      is_delivering(stream, *stream.previous);
+  if (moving || (!stream.wanted() && stream.subscribers.empty())) return std::nullopt;
+  const bool for_many = stream.dependents() > kMostDependentsOffTrunk || stream.feeds_trunks();
+  return for_many || (stream.on_trunk() && !stream.subscribers.empty()) ? from_source(now, stream)
+                                                                        : nearby(now, stream);
+}
+
+void UpstreamChoice::look_for_cheaper(Instant now, StreamRoute& stream) {
+  const bool free_to_move = stream.upstream && !stream.previous && is_delivering(stream, *stream.upstream) &&
+                            !(is_proxy(stream) && stream.feeds_trunks()) && !source_serves_all(stream) &&
+                            !on_site(stream);
+  const bool crosses =
+      stream.bridged_here() || (stream.cut_off && stream.upstream && !stream.upstream->feed.crossed);
+  if (free_to_move && !crosses) paths_.plan(now, stream);
+}
+
+bool UpstreamChoice::is_delivering(const StreamRoute& stream, const Upstream& upstream) const {
+  if (!upstream.live()) return false;
+  if (upstream.peer == stream.source) return true;
+  return gateways_.usable(stream, upstream.peer) &&
+         (upstream.trunk || upstream.feed.handover != Handover::required);
+}
+
+bool UpstreamChoice::is_proxy(const StreamRoute& stream) const {
+  const RunTag self = context_.mesh.self().run;
+  const Member& source = context_.mesh.member(*stream.source);
+  return stream.deputy == self || (source.reach == Reach::symmetric && contains(source.anchors, self));
+}
+
+std::optional<Choice> UpstreamChoice::while_delivered(Instant now, StreamRoute& stream) {
+  const Upstream& upstream = *stream.upstream;
+  if (upstream.feed.bridge) seek_source(now, stream);
+  if (upstream.trunk) {
+    // A source that has a proxy decides who that is.
+    const bool has_proxy = stream.deputy || context_.mesh.reach(*stream.source) == Reach::symmetric;
+    if (!has_proxy || upstream.feed.path.size() > 1) {
+      seek_source(now, stream);
+    } else if (const std::optional<Choice> choice = from_source(now, stream);
+               choice && choice->peer != upstream.peer) {
+      return choice;
+    }
+  } else if (const std::optional<Peer> standby = standby_of_upstream(stream)) {
+    const bool as_near = context_.distance(*standby) <= context_.distance(upstream.peer) + kFollowWithin;
+    if (upstream.feed.handover == Handover::suggested && as_near) return Choice{*standby, false};
   }
-  if (stream.bypassing && stream.upstream && detours_.is_hopeless(*stream.upstream) &&
-      !stream.takes_from(*stream.source)) {
-    // The anchor has turned out to be far from its source.
-    stream.avoided.push_back({stream.upstream->peer, now + kFarAnchorShunned});
-  }
-  stream.bypassing = stays_on_bypass(now, stream);
-  if (stream.bypassing) return std::nullopt;
-  if (stream.feeds_receivers()) return as_gateway(now, stream);
-  if (stream.wanted()) return as_receiver(now, stream);
-  return std::nullopt;
+  const std::optional<Move> move = paths_.poll_move(now, stream);
+  return move ? std::optional{Choice{move->peer, move->trunk, move->limit}} : std::nullopt;
 }
 
 // A second copy down the site's line would take from every member on it, and gain this one nothing. So it
@@ -120,51 +152,28 @@ bool UpstreamChoice::source_serves_all(const StreamRoute& stream) const {
   return affordable && reachable && (stream.wanted() || !stream.subscribers.empty());
 }
 
-std::optional<Choice> UpstreamChoice::as_gateway(Instant now, StreamRoute& stream) {
-  const uint16_t dependents = stream.dependents();
+// Quickly, and where the neighbours would look too.
+std::optional<Choice> UpstreamChoice::nearby(Instant now, StreamRoute& stream) {
   const std::optional<Upstream>& current = stream.upstream;
-  const bool let_down =
-      current && !current->trunk && (stalled(now, *current) || !gateways_.usable(stream, current->peer));
-  // The extra hop is too much for subscribers who could not ask for repair as it is.
-  const Duration least_slack = stream.on_trunk() ? kSlackToLeaveTrunk : kSlackOffTrunk;
-  const bool pressed = stream.subscribers.front().slack < least_slack && stream.source_lost_at == kLongAgo;
-  if (let_down && !stream.avoids(current->peer))
+  const bool depended_on = !stream.subscribers.empty();
+  if (current && !current->trunk && gateways_.usable(stream, current->peer) &&
+      current->feed.handover != Handover::required) {
+    // It may be waiting for this node in turn.
+    if (!depended_on || !(stalled(now, *current) || stream.subscriber(current->peer))) return std::nullopt;
     stream.avoided.push_back({current->peer, now + kPredecessorFades});
-  if (dependents > kMostDependentsOffTrunk || let_down || pressed) return from_source(now, stream);
-
-  const auto senior = gateways_.incumbent(stream);
-  if (senior && senior->dependents > std::max(dependents, kMostDependentsOffTrunk) &&
-      context_.distance(senior->peer) <= context_.nearest() + kNearGatewayBeyondNearest) {
-    return Choice{senior->peer, false};
+    return from_source(now, stream);
   }
-  return from_source(now, stream);
-}
+  if (const std::optional<Peer> standby = standby_of_upstream(stream)) return Choice{*standby, false};
 
-std::optional<Choice> UpstreamChoice::as_receiver(Instant now, StreamRoute& stream) {
-  const std::optional<Peer> standby = standby_of_upstream(stream);
   const auto incumbent = gateways_.incumbent(stream);
   const std::optional<Peer> nominee = gateways_.nominee(stream);
   const Duration attainable = nominee ? context_.distance(*nominee) : context_.nearest();
-  const auto near_enough = [&](Peer peer, Duration margin) {
-    return context_.distance(peer) <= attainable + margin;
-  };
-
-  const std::optional<Upstream>& current = stream.upstream;
-  if (current && !current->trunk && gateways_.usable(stream, current->peer)) {
-    const Handover handover = current->feed.handover;
-    const bool free_to_move = now - current->since > kLeastStay;
-    if (handover == Handover::suggested && free_to_move && standby && near_enough(*standby, kFollowWithin)) {
-      return Choice{*standby, false};
-    }
-    stream.upstream->far_since =
-        near_enough(current->peer, kLeaveBeyond) ? kNever : std::min(current->far_since, now);
-    const bool too_far = now - current->far_since >= kLeaveAfter;
-    if (handover != Handover::required && !(free_to_move && too_far)) return std::nullopt;
+  if (incumbent && context_.distance(incumbent->peer) <= attainable + kFollowWithin &&
+      (!depended_on || incumbent->dependents > stream.dependents())) {
+    return Choice{incumbent->peer, false};
   }
-  if (standby && near_enough(*standby, kLeaveBeyond)) return Choice{*standby, false};
-  if (incumbent && near_enough(incumbent->peer, kFollowWithin)) return Choice{incumbent->peer, false};
   // Having once taken the stream from the source, it waits for an advert, lest two nominate each other.
-  if (nominee && !stream.on_trunk()) return Choice{*nominee, false};
+  if (nominee && !stream.on_trunk() && !depended_on) return Choice{*nominee, false};
   return from_source(now, stream);
 }
 
@@ -179,7 +188,7 @@ std::optional<Choice> UpstreamChoice::from_source(Instant now, StreamRoute& stre
   if (const std::optional<Peer> deputy = detours_.deputy(now, stream)) return Choice{*deputy, true};
   if (hidden || !stream.source_answered) return around_source(now, stream, hidden);
 
-  return Choice{detours_.shortcut(now, stream).value_or(source), true};
+  return Choice{source, true};
 }
 
 // The source is not to be had, or not yet. Each way is given its time before the next is tried: the source
@@ -200,7 +209,6 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
   if (stream.on_trunk() && stream.upstream->peer != stream.source &&
       gateways_.usable(stream, stream.upstream->peer)) {
     if (const auto first = hidden ? better_anchor(now, stream) : std::nullopt) return Choice{*first, true};
-    if (const auto quicker = detours_.straighten(now, stream)) return Choice{*quicker, true};
     if (!dead_end(now, stream,
                   !hidden && contains(stream.siblings, context_.mesh.member(stream.upstream->peer).run,
                                       &Sibling::run)))
@@ -248,23 +256,20 @@ bool UpstreamChoice::is_lost(RunTag anchor) const {
   return !peer || (context_.mesh.link(*peer).up && !watchdog_.responsive(*peer));
 }
 
-bool UpstreamChoice::stays_on_bypass(Instant now, const StreamRoute& stream) const {
-  return stream.bypassing && stream.on_trunk() && gateways_.usable(stream, stream.upstream->peer) &&
-         !stalled(now, *stream.upstream);
-}
-
 // The upstream has failed or is handing over, and its standby is this node.
 bool UpstreamChoice::named_successor(const StreamRoute& stream) const {
   const std::optional<Upstream>& upstream = stream.upstream;
   return !context_.closed() && upstream && !upstream->trunk &&
          upstream->feed.standby == context_.mesh.self().run &&
-         (upstream->feed.handover != Handover::none || !watchdog_.prompt(upstream->peer));
+         (upstream->feed.handover != Handover::none || !watchdog_.prompt(upstream->peer) ||
+          std::ranges::any_of(stream.subscribers, [](const Subscriber& s) { return s.terms.resume_at > 0; }));
 }
 
 std::optional<Peer> UpstreamChoice::standby_of_upstream(const StreamRoute& stream) const {
   if (!stream.upstream || stream.upstream->trunk) return std::nullopt;
   const std::optional<Peer> standby = context_.mesh.find(stream.upstream->feed.standby);
-  return standby && gateways_.usable(stream, *standby) ? standby : std::nullopt;
+  return standby && gateways_.usable(stream, *standby) && !stream.subscriber(*standby) ? standby
+                                                                                       : std::nullopt;
 }
 
 void UpstreamChoice::seek_source(Instant now, StreamRoute& stream) {

@@ -3,6 +3,7 @@
 #include "route/context.h"
 #include "route/detours.h"
 #include "route/gateways.h"
+#include "route/path_choice.h"
 #include "route/watchdog.h"
 
 namespace tidemesh {
@@ -11,28 +12,35 @@ namespace tidemesh {
 class UpstreamChoice {
  public:
   UpstreamChoice(RouteContext& context, const Watchdog& watchdog, const Gateways& gateways)
-      : context_(context), watchdog_(watchdog), gateways_(gateways), detours_(context, gateways) {}
+      : context_(context),
+        watchdog_(watchdog),
+        gateways_(gateways),
+        detours_(context, gateways),
+        paths_(context, gateways) {}
 
   struct Choice {
     Peer peer;
     bool trunk;
+    Cost limit = 0;  // as in Subscribe
   };
   // None: stay as things are, for now.
   std::optional<Choice> choose(Instant now, StreamRoute& stream);
-  void forget(Peer peer) { detours_.forget(peer); }
+  // Call twice a second, before choose().
+  void look_for_cheaper(Instant now, StreamRoute& stream);
 
  private:
   std::optional<Peer> on_site(const StreamRoute& stream) const;
   bool source_serves_all(const StreamRoute& stream) const;
-  std::optional<Choice> as_gateway(Instant now, StreamRoute& stream);
-  std::optional<Choice> as_receiver(Instant now, StreamRoute& stream);
+  bool is_delivering(const StreamRoute& stream, const Upstream& upstream) const;
+  bool is_proxy(const StreamRoute& stream) const;
+  std::optional<Choice> while_delivered(Instant now, StreamRoute& stream);
+  std::optional<Choice> nearby(Instant now, StreamRoute& stream);
   std::optional<Choice> from_source(Instant now, StreamRoute& stream);
   std::optional<Peer> better_anchor(Instant now, const StreamRoute& stream);
   std::optional<Choice> from_anchor(Instant now, const StreamRoute& stream);
   std::optional<Choice> around_source(Instant now, StreamRoute& stream, bool hidden);
 
   bool is_lost(RunTag anchor) const;
-  bool stays_on_bypass(Instant now, const StreamRoute& stream) const;
   bool named_successor(const StreamRoute& stream) const;
   std::optional<Peer> standby_of_upstream(const StreamRoute& stream) const;
   void seek_source(Instant now, StreamRoute& stream);
@@ -41,6 +49,7 @@ class UpstreamChoice {
   const Watchdog& watchdog_;
   const Gateways& gateways_;
   Detours detours_;
+  PathChoice paths_;
 };
 
 }  // namespace tidemesh

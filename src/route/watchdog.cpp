@@ -18,6 +18,9 @@ constexpr Duration kProbeInterval = 15ms;
 constexpr int kProbesIfLifeless = 2;
 constexpr Duration kHastyProbeInterval = 6ms;
 constexpr Duration kAnswerMargin = 10ms;
+// With the probes themselves, this outlasts a stall of 100 ms, for a peer that has announced that it has
+// them.
+constexpr Duration kStallPatience = 80ms;
 constexpr Duration kFailedProbeInterval = 200ms;
 // A peer whose datagrams keep coming has its answers stuck behind them, unless it has gone deaf.
 constexpr Duration kStillHeard = 20ms;
@@ -72,7 +75,13 @@ void Watchdog::check(Instant now) {
 
 // Probes, or gives the verdict. Returns when the next step is due, if that cannot wait for the next check.
 Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
+  if (context_.stalled && !doubt.failed) {
+    doubt = {.since = doubt.since};
+    return kNever;
+  }
   const LinkView& link = context_.mesh.link(peer);
+  const Duration extra_wait =
+      std::max(extra_wait_, context_.mesh.member(peer).stalls > 0 ? kStallPatience : 0ms);
   const bool hasty = doubt.stirred_at != kLongAgo && now - doubt.stirred_at > kStillHeard && !doubt.failed &&
                      !context_.mesh.losses_in_runs();
   const auto probes_done = [&] {
@@ -80,7 +89,7 @@ Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
   };
   const auto step_due = [&] {
     if (doubt.failed) return doubt.probed_at + kFailedProbeInterval;
-    return doubt.probed_at + (probes_done() ? link.rtt + kAnswerMargin + extra_wait_
+    return doubt.probed_at + (probes_done() ? link.rtt + kAnswerMargin + extra_wait
                               : hasty       ? kHastyProbeInterval
                                             : kProbeInterval);
   };

@@ -75,9 +75,12 @@ bool is_signed_by(const PeerId& id, ByteView message, const Signature& signature
   return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), id.key.data()) == 0;
 }
 
-bool is_exchange_key_of(const PeerId& id, const Key& shown) {
-  Key expected;
-  return crypto_sign_ed25519_pk_to_curve25519(expected.data(), id.key.data()) == 0 && expected == shown;
+std::optional<Key> exchange_key_of(const PeerId& id) {
+  Key key;
+  if (crypto_sign_ed25519_pk_to_curve25519(key.data(), id.key.data()) != 0) return std::nullopt;
+  return key;
 }
+
+bool is_exchange_key_of(const PeerId& id, const Key& shown) { return exchange_key_of(id) == shown; }
 
 }  // namespace tidemesh

@@ -56,6 +56,8 @@ class Identity {
 };
 
 bool is_signed_by(const PeerId& id, ByteView message, const Signature& signature);
+// None if the id is no key at all.
+std::optional<Key> exchange_key_of(const PeerId& id);
 bool is_exchange_key_of(const PeerId& id, const Key& shown);
 
 }  // namespace tidemesh

@@ -7,7 +7,7 @@ endfunction()
 set(folder ${CMAKE_SOURCE_DIR}/scenarios)
 file(GLOB scenarios RELATIVE ${folder} CONFIGURE_DEPENDS ${folder}/quick/*.toml ${folder}/nasty/*.toml)
 list(TRANSFORM scenarios REPLACE "\\.toml$" "")
-foreach(scenario small-call cameras-together narrow-crossing short-downlinks lines/office ${scenarios})
+foreach(scenario small-call cameras-together narrow-crossing short-downlinks lines/mtu lines/office ${scenarios})
   call_test(${scenario} 1)
 endforeach()
 

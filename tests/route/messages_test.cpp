@@ -15,8 +15,16 @@ Bytes written(const Message& message) {
   return bytes;
 }
 
-const Feed kFeed{StreamId{77}, true, Handover::suggested,   RunTag{5}, {-3h, 1200us},
-                 41ms,         25ms, {RunTag{8}, RunTag{9}}};
+const Feed kFeed{.stream = StreamId{77},
+                 .live = true,
+                 .handover = Handover::suggested,
+                 .standby = RunTag{5},
+                 .clock = {-3h, 1200us},
+                 .age = 41ms,
+                 .length = 25ms,
+                 .path = {RunTag{8}, RunTag{9}},
+                 .entry = Quote{RunTag{8}, 3ms, 0.5f},
+                 .quotes = {{RunTag{4}, 30ms, 0.8f, 0.7f}}};
 
 TEST(Messages, AFeedArrivesAsItWasSent) {
   const Bytes bytes = written(kFeed);

@@ -24,7 +24,8 @@ struct ANewUpstreamBehindAQueue : Rig {
   size_t newcomer = 0;
   StreamRoute& stream = route(1, Track::video);
   Watchdog watchdog{*context};
-  Gateways gateways{*context, watchdog};
+  RelayPool pool{*context};
+  Gateways gateways{*context, watchdog, pool};
   Subscriptions subscriptions{*context, watchdog, gateways};
 };
 

@@ -1,0 +1,64 @@
+#include "control/camera_rate.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+constexpr double kWorthTelling = 0.01;
+constexpr double kResumeAt = 1.5;  // times the floor
+constexpr Duration kSuspensionDelay = 2s;
+constexpr Duration kLongestWait = 30s;
+constexpr int kWaitGrows = 4;
+// A target at its ceiling says that nobody is short, so an excess harms nobody yet. This lets through an
+// encoder that budgets for half of the frame rate that it gets.
+constexpr double kLeniencyAtCeiling = 1.6;
+constexpr Duration kLeniencyReturnsAfter = 5s;  // one that overruns even that forfeits it
+
+}  // namespace
+
+CameraRate::CameraRate(RateRange range, Rate start, Instant now) : range_(range), target_(range, start, now) {
+  meter_.update(now, start);
+}
+
+void CameraRate::set_range(RateRange range, Instant now) {
+  range_ = range;
+  target_.set_range(range, now);
+  told_.reset();
+}
+
+bool CameraRate::admit(Instant now, size_t bytes) {
+  const Rate target = std::max(meter_.highest_recent_target(), wanted());
+  const bool lenient = target == range_.max && now - refused_at_ > kLeniencyReturnsAfter;
+  if (!policer_.admit(now, bytes, target * (lenient ? kLeniencyAtCeiling : 1))) {
+    refused_at_ = now;
+    return false;
+  }
+  meter_.on_frame(now, bytes);
+  return true;
+}
+
+void CameraRate::update(Instant now, const RateLimit& limit, Rate spare) {
+  // It hears of no limit while it is stopped, and must start again gently.
+  target_.update(now, suspended_ ? RateLimit{.own = Rate{}} : limit);
+
+  const bool no_room = spare < range_.min * (suspended_ ? kResumeAt : 1);
+  in_doubt_since_ = no_room != suspended_ ? std::min(in_doubt_since_, now) : kNever;
+  if (now - in_doubt_since_ >= (suspended_ ? resumes_after_ : kSuspensionDelay)) {
+    suspended_ = no_room;
+    // Its viewers cost it control traffic, so there may be room only for as long as it is stopped.
+    if (suspended_) resumes_after_ = std::clamp(resumes_after_ * kWaitGrows, kSuspensionDelay, kLongestWait);
+  }
+  meter_.update(now, wanted());
+}
+
+std::optional<Rate> CameraRate::poll_target() {
+  const Rate rate = wanted();
+  if (told_ == rate) return std::nullopt;
+  const bool at_an_end = rate == range_.max || rate <= range_.min;
+  if (told_ && !at_an_end && std::abs(*told_ / rate - 1) < kWorthTelling) return std::nullopt;
+  return told_ = rate;
+}
+
+}  // namespace tidemesh

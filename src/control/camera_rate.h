@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "control/encoder_meter.h"
+#include "control/policer.h"
+#include "control/target.h"
+
+namespace tidemesh {
+
+// The rate of this node's own camera: sets its target, and holds the application to it.
+class CameraRate {
+ public:
+  CameraRate(RateRange range, Rate start, Instant now);
+
+  void set_range(RateRange range, Instant now);
+  RateRange range() const { return range_; }
+
+  // Whether the frame may be sent.
+  bool admit(Instant now, size_t bytes);
+  // `spare` is what this node's uplink has for its own tracks. Call about ten times a second.
+  void update(Instant now, const RateLimit& limit, Rate spare);
+
+  // The target, each time that it has moved enough to tell the application. Zero: stop for now.
+  std::optional<Rate> poll_target();
+  Rate target() const { return told_.value_or(Rate{}); }
+  // The target that the encoder is in fact following.
+  Rate following() const { return meter_.following(); }
+
+ private:
+  Rate wanted() const { return suspended_ ? Rate{} : target_.rate(); }
+
+  RateRange range_;
+  Target target_;
+  EncoderMeter meter_;
+  Policer policer_;
+  Instant refused_at_ = kLongAgo;
+  std::optional<Rate> told_;
+  bool suspended_ = false;
+  Duration resumes_after_{};         // of room
+  Instant in_doubt_since_ = kNever;  // whether it should be
+};
+
+}  // namespace tidemesh

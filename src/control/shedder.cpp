@@ -1,0 +1,102 @@
+#include "control/shedder.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/algorithms.h"
+
+namespace tidemesh {
+namespace {
+
+// Headers, parity and repair, on top of a camera's own rate.
+constexpr double kOverhead = 1.3;
+// A downlink with half as much again as the cameras' rates is promised all of them. It is measured a little
+// low.
+constexpr double kAmple = 1.45;
+constexpr Rate kControl = Rate::from_kbps(250);
+// For those who talk at one time, however many microphones are on.
+constexpr Rate kSpeech = Rate::from_kbps(120);
+// The allowance may be overdrawn this much if that keeps every camera. On 3,600 kbit/s, eight just did not
+// fit.
+constexpr double kSqueeze = 1.08;
+constexpr double kBytesRemembered = 400'000;
+
+// What was shed comes back only with this to spare and after this long, so that it does not flap.
+constexpr double kReturnMargin = 0.95;
+constexpr Duration kReturnDelay = 2s;
+
+}  // namespace
+
+Rate Shedder::Camera::cost(uint8_t layer) const {
+  return rate * (kOverhead * bytes[layer] / std::reduce(bytes.begin(), bytes.end()));
+}
+
+void Shedder::set_rate(StreamId camera, Rate rate) {
+  if (Camera* found = cameras_.find(camera)) found->rate = rate;
+}
+
+void Shedder::on_frame(StreamId stream, uint8_t layer, size_t bytes) {
+  Camera* found = cameras_.find(stream);
+  if (!found || found->layers < kAllLayers || layer >= kAllLayers) return;
+  std::array<double, kAllLayers>& seen = found->bytes;
+  for (double& each : seen) each /= 1 + static_cast<double>(bytes) / kBytesRemembered;
+  seen[layer] += static_cast<double>(bytes);
+}
+
+uint8_t Shedder::layers(StreamId stream) const {
+  const Camera* found = cameras_.find(stream);
+  return found ? found->layers : kAllLayers;
+}
+
+void Shedder::keep_only(std::span<const StreamId> streams) {
+  cameras_.erase_if([&](const Camera& camera) { return !contains(streams, camera.id); });
+}
+
+bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
+                  double ration) {
+  std::vector<Camera*> cameras;
+  Rate wanted;
+  for (const StreamId stream : streams) {
+    if (track_of(stream) != Track::video) continue;
+    cameras.push_back(&cameras_.obtain(stream, stream));
+    wanted = wanted + cameras.back()->rate * kOverhead;
+  }
+  if (cameras_.size() > cameras.size()) keep_only(streams);
+
+  Rate room = ration < 1 ? wanted * ration : wanted * 2;
+  Rate squeezed = room;
+  // A full line makes frames late, and what is done about late frames can keep even an ample one full.
+  if (downlink && (downlink->stays_full || downlink->capacity < wanted * (kAmple / kOverhead))) {
+    room = std::min(room, downlink->allowance - kControl - kSpeech);
+    squeezed = std::min(squeezed, downlink->allowance * kSqueeze - kControl - kSpeech);
+  }
+  const std::vector<uint8_t> at_most = plan(cameras, wanted - room, squeezed - room);
+  const std::vector<uint8_t> at_least = plan(cameras, wanted - room * kReturnMargin, squeezed - room);
+
+  const bool may_return = now - shed_at_ >= kReturnDelay;
+  bool changed = false;
+  for (size_t at = 0; at < cameras.size(); ++at) {
+    const uint8_t before = cameras[at]->layers;
+    const uint8_t after = std::min(at_most[at], may_return ? std::max(before, at_least[at]) : before);
+    if (after < before) shed_at_ = now;
+    changed = changed || after != before;
+    cameras[at]->layers = after;
+  }
+  return changed;
+}
+
+std::vector<uint8_t> Shedder::plan(std::span<Camera* const> cameras, Rate excess, Rate reserve) {
+  std::vector<uint8_t> layers(cameras.size(), kAllLayers);
+  for (uint8_t layer = kAllLayers; layer-- > 0;) {
+    if (layer == 0 && excess <= reserve) return layers;
+    for (size_t at = cameras.size(); at-- > 0;) {
+      if (excess <= Rate{}) return layers;
+      if (layer > 0 && cameras[at]->bytes[layer] == 0) continue;
+      excess = excess - cameras[at]->cost(layer);
+      layers[at] = layer;
+    }
+  }
+  return layers;
+}
+
+}  // namespace tidemesh

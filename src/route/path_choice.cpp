@@ -1,0 +1,139 @@
+#include "route/path_choice.h"
+
+#include <utility>
+
+#include "route/quotes.h"
+
+namespace tidemesh {
+namespace {
+
+// Prices are for a copy of this.
+constexpr Rate kUsualCamera = Rate::from_kbps(450);
+// What relays and queues typically add to the last hop.
+constexpr Duration kLastHopExtra = 10ms;
+// A new link costs handshakes and keep-alives, here and at the gateway's relays.
+constexpr double kCostOfNewLink = 0.03;
+// Each answer to a renewal brings fresh quotes, and this is a little less than the time between two.
+constexpr Duration kBetweenLooks = 400ms;
+// A move costs some frames twice, and control traffic. So a node may move all of its streams at once, but in
+// the long run each only this often.
+constexpr Duration kTimeToMoveAll = 12000ms;
+// Time for a link to open through two NATs.
+constexpr Duration kPlanLasts = 1500ms;
+// Reports show the effect of a move by then.
+constexpr Duration kLeastStay = 900ms;
+
+// Of the subscriber in the middle.
+Duration typical_onward(const StreamRoute& stream) {
+  return stream.subscribers.empty() ? Duration{} : stream.subscribers[stream.subscribers.size() / 2].hop;
+}
+
+double copies_of(const StreamRoute& stream, const Move& move) {
+  return stream.full_rate() / kUsualCamera * (move.trunk ? kCopiesForTrunk : 1);
+}
+
+}  // namespace
+
+void PathChoice::plan(Instant now, StreamRoute& stream) {
+  if (stream.planned || (stream.upstream->limit > 0 && now - stream.upstream->since < kLeastStay) ||
+      stream.handover != Handover::none)
+    return;
+  if (now - stream.planned_at < kBetweenLooks) return;
+  stream.planned_at = now;
+  const Duration per_move = kTimeToMoveAll / std::ssize(context_.streams);
+  const PathTerms present = present_path(stream);
+  std::optional<Move> best;
+  PathTerms cheapest;
+  for (const Move& move : candidates(stream)) {
+    const PathTerms path = path_of(stream, move);
+    if (best && cost_of(path, context_.deadline) >= cost_of(cheapest, context_.deadline)) continue;
+    best = move;
+    cheapest = path;
+  }
+  const double chance = best ? chance_of_moving(present, cheapest, context_.deadline) : 0;
+  const bool over_budget = budget_full_at_ - now > kTimeToMoveAll;
+  if ((over_budget && chance < 1) || !context_.random.chance(chance)) return;
+  stream.planned = best;
+  budget_full_at_ = std::max(budget_full_at_, now) + per_move;
+  context_.mesh.want_link(now, best->peer);
+}
+
+std::optional<Move> PathChoice::poll_move(Instant now, StreamRoute& stream) {
+  if (now - stream.planned_at > kPlanLasts) stream.planned.reset();
+  if (!stream.planned || !gateways_.usable(stream, stream.planned->peer)) return std::nullopt;
+  Move move = *std::exchange(stream.planned, std::nullopt);
+  const Cost gain = gain_of(present_path(stream), path_of(stream, move), context_.deadline);
+  if (gain <= 0 || !is_candidate(stream, move.peer)) return std::nullopt;
+  move.limit =
+      price_of(move.quote, context_.mesh.self().reach) + gain * stream.dependents() / copies_of(stream, move);
+  return move;
+}
+
+std::vector<Move> PathChoice::candidates(const StreamRoute& stream) const {
+  std::vector<Move> moves;
+  const std::optional<Quote> entry = stream.upstream ? stream.upstream->feed.entry : std::nullopt;
+  if (const std::optional<Peer> peer = entry ? context_.mesh.find(entry->run) : std::nullopt) {
+    if (context_.tuning.shortcuts || !stream.subscribers.empty()) moves.push_back({*peer, *entry, true});
+  }
+  // One that serves other gateways stays next to the source, which keeps every path short and free of loops.
+  if (!stream.feeds_trunks()) {
+    const auto add = [&](Peer peer, const Quote& quote) {
+      if (peer == stream.source) return;
+      moves.push_back({peer, quote, false});
+      if (quote.gateway && stream.dependents() > 1 && context_.tuning.shortcuts)
+        moves.push_back({peer, quote, true});
+    };
+    for (const HeardQuote& heard : stream.heard_quotes) add(heard.peer, heard.quote);
+    const size_t from_afar = moves.size();
+    for (const auto& [peer, quote] : gateways_.advertised(stream)) add(peer, quote);
+    const bool none_near = std::none_of(moves.begin() + static_cast<ptrdiff_t>(from_afar), moves.end(),
+                                        [&](const Move& move) { return context_.is_near(move.peer); });
+    if (none_near && stream.subscribers.empty()) {
+      if (const std::optional<Move> opening = new_gateway(stream)) moves.push_back(*opening);
+    }
+  }
+  std::erase_if(moves, [&](const Move& move) { return !is_candidate(stream, move.peer); });
+  return moves;
+}
+
+// At the neighbour that the others here would pick too, so its upkeep is shared with them.
+std::optional<Move> PathChoice::new_gateway(const StreamRoute& stream) const {
+  const Mesh& mesh = context_.mesh;
+  const std::optional<Peer> nominee = gateways_.nominee(stream);
+  const std::optional<Duration> to_source = mesh.likely_rtt(*stream.source);
+  if (!nominee || !to_source || !stream.upstream || !stream.upstream->feed.entry) return std::nullopt;
+  const auto sharers =
+      1 + std::ranges::count_if(mesh.neighbours(), [&](Peer peer) { return context_.is_near(peer); });
+  Quote quote = gateways_.likely_quote(*nominee);
+  quote.age = stream.upstream->feed.entry->age + *to_source / 2 + kLastHopExtra;
+  quote.overhead = static_cast<float>(kUpkeepOfTrunk / static_cast<double>(sharers));
+  return Move{*nominee, quote, false};
+}
+
+bool PathChoice::is_candidate(const StreamRoute& stream, Peer peer) const {
+  const Mesh& mesh = context_.mesh;
+  return !stream.takes_from(peer) && !stream.subscriber(peer) && !stream.avoids(peer) &&
+         mesh.could_link(peer) &&
+         (mesh.link(peer).up ? gateways_.usable(peer) : mesh.likely_rtt(peer).has_value());
+}
+
+PathTerms PathChoice::path_of(const StreamRoute& stream, const Move& move) const {
+  const Mesh& mesh = context_.mesh;
+  const bool linked = mesh.link(move.peer).up;
+  const Duration round_trip =
+      linked ? context_.distance(move.peer) : mesh.likely_rtt(move.peer).value_or(context_.deadline);
+  const Cost of_copy =
+      price_of(move.quote, mesh.self().reach) * copies_of(stream, move) + (move.trunk ? kUpkeepOfTrunk : 0);
+  return {.arrival = move.quote.age + round_trip / 2 + typical_onward(stream) + kLastHopExtra,
+          .round_trip = move.trunk ? Duration{} : round_trip,
+          .price = of_copy / std::max<double>(stream.dependents(), 1) +
+                   (move.trunk ? move.quote.trunk_price : move.quote.overhead) +
+                   (linked ? 0 : kCostOfNewLink)};
+}
+
+PathTerms PathChoice::present_path(const StreamRoute& stream) const {
+  const Upstream& upstream = *stream.upstream;
+  return path_of(stream, {upstream.peer, upstream.feed.quote, upstream.trunk});
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,89 @@
+#include "control/camera_rate.h"
+
+#include <gmock/gmock.h>
+
+namespace tidemesh {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Rate kbps(double rate) { return Rate::from_kbps(rate); }
+
+class Camera : public testing::Test {
+ protected:
+  // The targets that the application is told meanwhile.
+  std::vector<double> run(Duration time, std::optional<Rate> price, Rate spare = kbps(5000)) {
+    std::vector<double> told;
+    for (const Instant end = now_ + time; now_ < end; now_ += 100ms) {
+      camera_.update(now_, {.worst = price, .typical = widespread_ ? price : std::nullopt}, spare);
+      if (const std::optional<Rate> target = camera_.poll_target()) told.push_back(target->kbps());
+    }
+    return told;
+  }
+
+  Instant now_{};
+  bool widespread_ = true;
+  CameraRate camera_{{kbps(100), kbps(400)}, kbps(400), now_};
+};
+
+TEST_F(Camera, StartsAtItsCeilingAndIsToldSoOnce) { EXPECT_THAT(run(10s, std::nullopt), ElementsAre(400)); }
+
+TEST_F(Camera, NoPriceTakesItBelowItsFloor) { EXPECT_EQ(run(5s, kbps(10)).back(), 100); }
+
+TEST_F(Camera, FollowsALargeFallWithinAThirdOfASecond) {
+  run(5s, kbps(800));
+  EXPECT_NEAR(run(300ms, kbps(250)).back(), 250, 1);
+}
+
+TEST_F(Camera, ReturnsToItsCeilingAsSoonAsThePriceAllows) {
+  run(10s, kbps(330));
+  EXPECT_EQ(run(2s, kbps(420)).back(), 400);
+}
+
+TEST_F(Camera, AtRestIgnoresALimitThatWandersWithinItsDeadBand) {
+  run(12s, kbps(250));
+  for (const double limit : {235, 280, 240, 285}) EXPECT_THAT(run(10s, kbps(limit)), ElementsAre());
+}
+
+TEST_F(Camera, AnswersAnOverloadWithinASecondHoweverLongItHasRested) {
+  run(60s, kbps(300));
+  EXPECT_NEAR(run(1s, kbps(200)).back(), 200, 3);
+}
+
+TEST_F(Camera, GivesAShortageOfAFewViewersTimeToMoveAndThenHeedsIt) {
+  widespread_ = false;
+  run(12s, std::nullopt);
+  EXPECT_THAT(run(2s, kbps(150)), ElementsAre());
+  EXPECT_THAT(run(3s, std::nullopt), ElementsAre());
+  EXPECT_NEAR(run(4s, kbps(150)).back(), 150, 3);
+}
+
+TEST_F(Camera, TakesACutBackWithinTwoSecondsOfRoomReturning) {
+  run(30s, kbps(150));
+  EXPECT_NEAR(run(2s, kbps(315)).back(), 315, 5);
+  run(30s, kbps(315));
+  EXPECT_EQ(run(2s, std::nullopt).back(), 400);
+}
+
+TEST_F(Camera, DoesNotFollowALimitThatCreepsUpAsRoutesSettle) {
+  double limit = 250;
+  run(12s, kbps(limit));
+  for (int second = 0; second < 20; ++second) EXPECT_THAT(run(1s, kbps(limit *= 1.01)), ElementsAre());
+}
+
+TEST_F(Camera, StartsAgainFromItsFloorAfterAStop) {
+  run(5s, kbps(50), kbps(60));
+  run(5s, std::nullopt, kbps(60));
+  EXPECT_EQ(run(5s, std::nullopt, kbps(300)).front(), 100);
+}
+
+TEST_F(Camera, StopsWhileItsOwnUplinkCannotCarryTheFloor) {
+  run(5s, kbps(50));
+  EXPECT_THAT(run(1s, kbps(50), kbps(60)), ElementsAre());
+  EXPECT_THAT(run(5s, kbps(50), kbps(60)), ElementsAre(0));
+  EXPECT_THAT(run(5s, kbps(50), kbps(110)), ElementsAre());
+  EXPECT_THAT(run(5s, kbps(50), kbps(300)), ElementsAre(100));
+}
+
+}  // namespace
+}  // namespace tidemesh

@@ -1,0 +1,91 @@
+#include "control/shedder.h"
+
+#include <gmock/gmock.h>
+
+#include "control/ration.h"
+
+namespace tidemesh {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr StreamId kSpeech = stream_of(RunTag{9}, Track::speech);
+constexpr StreamId kFirst = stream_of(RunTag{3}, Track::video);
+constexpr StreamId kSecond = stream_of(RunTag{1}, Track::video);
+constexpr StreamId kThird = stream_of(RunTag{2}, Track::video);
+constexpr std::array kWanted{kSpeech, kFirst, kSecond, kThird};
+
+ShortDownlink link_allowing(double kbps) { return {Rate::from_kbps(kbps * 0.9), Rate::from_kbps(kbps)}; }
+
+// Three cameras of 400 kbit/s, of which the first and the third have three layers.
+class Shedding : public testing::Test {
+ protected:
+  Shedding() {
+    fit(std::nullopt);
+    for (const StreamId camera : {kFirst, kThird}) {
+      shedder_.on_frame(camera, 0, 2000);
+      shedder_.on_frame(camera, 1, 1000);
+      shedder_.on_frame(camera, 2, 1000);
+    }
+  }
+
+  std::vector<int> fit(std::optional<double> allowance_kbps, double ration = 1, Duration after = 5s) {
+    now_ += after;
+    shedder_.fit(now_, kWanted, allowance_kbps ? std::optional{link_allowing(*allowance_kbps)} : std::nullopt,
+                 ration);
+    EXPECT_EQ(shedder_.layers(kSpeech), kAllLayers);
+    return {shedder_.layers(kFirst), shedder_.layers(kSecond), shedder_.layers(kThird)};
+  }
+
+  Shedder shedder_;
+  Instant now_{};
+};
+
+TEST_F(Shedding, TopLayersGoFirstAndThenWholeCamerasFromTheEndOfTheList) {
+  EXPECT_THAT(fit(2000), ElementsAre(kAllLayers, kAllLayers, kAllLayers));
+  EXPECT_THAT(fit(1850), ElementsAre(kAllLayers, kAllLayers, 2));
+  EXPECT_THAT(fit(1450), ElementsAre(1, kAllLayers, 1));
+  EXPECT_THAT(fit(1000), ElementsAre(1, 0, 0));
+  EXPECT_THAT(fit(200), ElementsAre(0, 0, 0));
+}
+
+TEST_F(Shedding, CamerasComeBackOnlyAfterAWhileAndWithRoomToSpare) {
+  fit(1000);
+  EXPECT_THAT(fit(5000, 1, 500ms), ElementsAre(1, 0, 0));
+  EXPECT_THAT(fit(1160), ElementsAre(1, 0, 0));
+  EXPECT_THAT(fit(std::nullopt), testing::Each(kAllLayers));
+}
+
+TEST_F(Shedding, AShortMeetingShedsInTheSameOrder) {
+  EXPECT_THAT(fit(std::nullopt, 0.55), ElementsAre(1, kAllLayers, 0));
+}
+
+TEST(Ration, WaitsForTheSourcesToCutTheirRatesAndEndsWhenRoomReturns) {
+  Ration ration;
+  Instant now{};
+  const auto run = [&](Duration time, double room) {
+    for (const Instant end = now + time; now < end; now += 100ms) ration.update(now, room);
+    return ration.share();
+  };
+  EXPECT_EQ(run(2s, 0.5), 1);
+  EXPECT_EQ(run(20s, 0.95), 1);
+  EXPECT_NEAR(run(14s, 0.5), 0.5, 0.02);
+  EXPECT_EQ(run(2s, 2), 1);
+}
+
+TEST(Shedder, ALineThatShouldBeAmpleButStaysFullShedsUntilItDrains) {
+  const std::vector<StreamId> cameras{stream_of(RunTag{2}, Track::video), stream_of(RunTag{4}, Track::video)};
+  Shedder shedder;
+  ShortDownlink downlink{Rate::from_kbps(2000), Rate::from_kbps(1000)};
+  shedder.fit(Instant{0s}, cameras, downlink, 1);
+  EXPECT_EQ(shedder.layers(cameras.back()), kAllLayers);
+  downlink.stays_full = true;
+  shedder.fit(Instant{1s}, cameras, downlink, 1);
+  EXPECT_EQ(shedder.layers(cameras.back()), 0);
+  downlink.stays_full = false;
+  shedder.fit(Instant{4s}, cameras, downlink, 1);
+  EXPECT_EQ(shedder.layers(cameras.back()), kAllLayers);
+}
+
+}  // namespace
+}  // namespace tidemesh
