@@ -145,6 +145,12 @@ std::optional<Peer> Mesh::find(const PeerId& id) const {
   return parts_->gate.hide(parts_->directory.find(id));
 }
 std::optional<Duration> Mesh::likely_rtt(Peer peer) const { return parts_->survey.likely_rtt(peer); }
+bool Mesh::may_share_line(Peer a, Peer b) const {
+  const std::vector<Address>& first = parts_->directory.entry(a).announcement.addresses;
+  const std::vector<Address>& second = parts_->directory.entry(b).announcement.addresses;
+  return !first.empty() && !second.empty() && first.front().has_network_of(second.front());
+}
+
 bool Mesh::could_link(Peer peer) const { return parts_->dialer.could_link(peer) || link(peer).on_site; }
 std::span<const Peer> Mesh::members() const { return parts_->gate.members(); }
 std::span<const Peer> Mesh::linked() const { return parts_->gate.linked(); }

@@ -96,6 +96,8 @@ class Mesh {
   std::optional<Peer> find(const PeerId& id) const;
   // False if the two NATs are known to rule out a direct link.
   bool could_link(Peer peer) const;
+  // Whether two members are seen at one address, and so may well be behind one line.
+  bool may_share_line(Peer a, Peer b) const;
   std::span<const Peer> members() const;  // all but this node
   std::span<const Peer> linked() const;   // those whose link is up
   // Linked members worth relaying through: the nearest and strongest, nearest first, up to 24. None is on the

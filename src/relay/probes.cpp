@@ -17,6 +17,7 @@ constexpr size_t kReportEntryBytes = 6;
 constexpr size_t kMostLetters = 32;
 
 constexpr size_t kLanes = 5;
+constexpr size_t kMostCandidates = 3 * kLanes;
 constexpr size_t kFewestInALane = 4;
 // The first link is to a member whom all newcomers call on, and who must not get all of their probes.
 constexpr Duration kWaitForLanes = 500ms;
@@ -84,24 +85,32 @@ void Probes::handle_report(Instant now, Peer from, Reader& in) {
   }
 }
 
-std::span<const Peer> Probes::candidates() const {
+// One for each line. Lanes that end in one office would all measure its downlink, agree, and fill it.
+std::vector<Peer> Probes::candidates() const {
   // No neighbour is on the site, where a probe would measure the LAN.
-  return mesh_.neighbours().size() < kLanes && mesh_.on_site().empty() ? mesh_.linked() : mesh_.neighbours();
+  const bool few = mesh_.neighbours().size() < kLanes && mesh_.on_site().empty();
+  std::vector<Peer> apart;
+  for (const Peer peer : few ? mesh_.linked() : mesh_.neighbours()) {
+    if (apart.size() == kMostCandidates) break;
+    if (std::ranges::none_of(apart, [&](Peer other) { return mesh_.may_share_line(peer, other); }))
+      apart.push_back(peer);
+  }
+  return apart;
 }
 
 // The next few in turn, in case one of them is what held up the last probe.
 std::vector<Peer> Probes::take_turns(size_t count) {
-  const std::span<const Peer> all = candidates();
-  const size_t among = std::min(all.size(), 3 * kLanes);
+  const std::vector<Peer> all = candidates();
   std::vector<Peer> chosen;
-  while (chosen.size() < std::min(count, among)) chosen.push_back(all[turn_++ % among]);
+  while (chosen.size() < std::min(count, all.size())) chosen.push_back(all[turn_++ % all.size()]);
   return chosen;
 }
 
 bool Probes::can_probe(Instant now) {
-  if (!probe_.empty() || !mesh_.is_serving() || candidates().empty()) return false;
+  if (!probe_.empty() || !mesh_.is_serving() || (mesh_.neighbours().empty() && candidates().empty()))
+    return false;
   first_peer_at_ = std::min(first_peer_at_, now);
-  return candidates().size() >= kLanes || now >= first_peer_at_ + kWaitForLanes;
+  return now >= first_peer_at_ + kWaitForLanes || candidates().size() >= kLanes;
 }
 
 void Probes::start(Instant now, std::span<const size_t> sizes) {
@@ -132,6 +141,7 @@ std::optional<std::vector<ProbeDatagram>> Probes::poll_result(Instant now) {
 }
 
 void Probes::ask_for(size_t bytes) {
+  if (bytes == 0) return;
   const size_t datagrams = divide_up(bytes, kPaddingBytes);
   const std::vector<Peer> peers = take_turns(std::min(kLanes, divide_up(datagrams, kUsualRequest)));
   for (const Peer peer : peers) {

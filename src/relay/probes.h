@@ -30,7 +30,7 @@ class Probes {
   bool poll_transmit(Instant now, Datagram& out);
 
  private:
-  std::span<const Peer> candidates() const;
+  std::vector<Peer> candidates() const;
   std::vector<Peer> take_turns(size_t count);
   void note_arrival(Instant arrived, Peer from, uint16_t number);
   void handle_report(Instant now, Peer from, Reader& in);

@@ -132,5 +132,12 @@ TEST(ASite, ShedsTheSameCamerasForAllWhenItsDownlinkIsShort) {
   }
 }
 
+TEST(ASite, DoesNotPassItsShortDownlinkOffAsOtherMembersUplinks) {
+  const Office office{kUsualOffice,
+                      "{ at_s = 16, do = 'set', who = { group = 'office' }, down_kbps = 2500 }"};
+  for (const Status& status : office.outside) EXPECT_GT(status.line.up.value().kbps(), 18'000);
+  EXPECT_GT(office.figure("rate_kbps"), 390);
+}
+
 }  // namespace
 }  // namespace tidemesh::lab
