@@ -14,11 +14,18 @@ if(TIDEMESH_TESTS)
   include(GoogleTest)
 endif()
 
+if(WIN32)
+  set(other_system linux)
+else()
+  set(other_system windows)
+endif()
+
 # tidemesh_module(DIR DEPENDENCY...) makes the library tm_DIR from the sources in DIR, except main.cpp,
 # and the program test_DIR from those in tests/DIR. A module can link only what it names here.
 function(tidemesh_module name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${name}/*.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  list(FILTER sources EXCLUDE REGEX "/platform/${other_system}/")
   set(scope PUBLIC)
   if(sources)
     add_library(tm_${name} STATIC ${sources})

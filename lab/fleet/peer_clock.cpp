@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include "client/clock.h"
+#include "platform/clock.h"
 
 asm(".pushsection .rodata\n"
     "tidemesh_shim_begin: .incbin \"" TIDEMESH_SHIM_FILE

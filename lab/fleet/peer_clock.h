@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "client/posix.h"
+#include "platform/descriptor.h"
 #include "scenario/cast.h"
 #include "shim/clock_error.h"
 

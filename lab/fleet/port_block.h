@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "client/posix.h"
 #include "network/addresses.h"
+#include "platform/descriptor.h"
 
 namespace tidemesh::lab {
 

@@ -10,8 +10,8 @@
 #include <cstring>
 #include <fstream>
 
-#include "client/clock.h"
-#include "client/posix.h"
+#include "platform/clock.h"
+#include "platform/descriptor.h"
 
 namespace tidemesh::lab {
 namespace {

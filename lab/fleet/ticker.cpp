@@ -3,7 +3,7 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
-#include "client/clock.h"
+#include "platform/clock.h"
 
 namespace tidemesh::lab {
 namespace {

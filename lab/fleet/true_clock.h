@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "client/clock.h"
+#include "platform/clock.h"
 
 namespace tidemesh::lab {
 

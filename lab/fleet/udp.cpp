@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/clock.h"
+#include "platform/clock.h"
 
 namespace tidemesh::lab {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "client/posix.h"
+#include "platform/descriptor.h"
 
 // IPv4 UDP sockets that speak for many addresses at once, a batch of datagrams to a system call.
 namespace tidemesh::lab {

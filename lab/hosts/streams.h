@@ -4,8 +4,8 @@
 #include <list>
 
 #include "client/codec.h"
-#include "client/posix.h"
 #include "hosts/layout.h"
+#include "platform/descriptor.h"
 
 namespace tidemesh::lab {
 

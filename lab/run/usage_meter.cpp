@@ -4,9 +4,9 @@
 
 #include <fstream>
 
-#include "client/clock.h"
 #include "fleet/process.h"
 #include "fleet/ticker.h"
+#include "platform/clock.h"
 
 namespace tidemesh::lab {
 

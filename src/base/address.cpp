@@ -1,7 +1,7 @@
 #include "base/address.h"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
+#include "platform/inet.h"
 
 #include <algorithm>
 #include <charconv>

@@ -3,6 +3,8 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <iterator>
+#include <sstream>
 
 namespace tidemesh {
 namespace {
@@ -44,6 +46,15 @@ std::string printable(std::string_view text) {
     text.remove_prefix(next.bytes);
   }
   return result;
+}
+
+std::vector<std::vector<std::string>> read_table(std::istream&& in) {
+  std::vector<std::vector<std::string>> rows;
+  for (std::string line; std::getline(in, line);) {
+    std::istringstream words{line};
+    rows.emplace_back(std::istream_iterator<std::string>{words}, std::istream_iterator<std::string>{});
+  }
+  return rows;
 }
 
 }  // namespace tidemesh

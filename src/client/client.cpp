@@ -1,11 +1,8 @@
 #include "client/client.h"
 
-#include <poll.h>
-#include <sys/socket.h>
-#include <sys/un.h>
-
 #include <algorithm>
-#include <cstdlib>
+
+#include "platform/sockets.h"
 
 namespace tidemesh {
 namespace {
@@ -17,36 +14,25 @@ constexpr size_t kMaxUnsentBytes = 4 << 20;
 tl::unexpected<Error> node_gone() {
   return fail("the node has stopped; start it again with `tidemesh join`");
 }
-bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
-
-std::filesystem::path default_state_folder() {
-  if (const char* state = std::getenv("XDG_STATE_HOME"); state && *state) {
-    return std::filesystem::path{state} / "tidemesh";
-  }
-  const char* home = std::getenv("HOME");
-  return std::filesystem::path{home ? home : "."} / ".local/state/tidemesh";
-}
 
 std::filesystem::path socket_in(const std::filesystem::path& state_folder) {
   return state_folder / "api.sock";
 }
 
 Result<Client> Client::connect(const std::filesystem::path& socket, Clock clock) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  if (socket.native().size() >= sizeof address.sun_path) {
-    return fail("the path {} is too long for a socket; choose a shorter one with --socket", socket.native());
+  if (!fits_a_socket(socket)) {
+    return fail("the path {} is too long for a socket; choose a shorter one with --socket", socket.string());
   }
-  std::ranges::copy(socket.native(), address.sun_path);
-  Fd fd{::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  if (!fd || ::connect(fd.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+  Result<Fd> fd = connect_locally(socket);
+  if (!fd) {
     return fail(
         "no node answers at {} ({}); start one with `tidemesh host` or `tidemesh join`, or name its folder "
         "with --state",
-        socket.native(), errno_text());
+        socket.string(), fd.error().message);
   }
-  return Client{std::move(fd), std::move(clock)};
+  return Client{std::move(*fd), std::move(clock)};
 }
 
 Client::Client(Fd socket, Clock clock) : socket_(std::move(socket)), clock_(std::move(clock)) {
@@ -73,7 +59,7 @@ Result<Instant> Client::publish(Track track, const FrameInfo& info, ByteView dat
 
 Result<> Client::flush() {
   if (unsent_.empty()) return {};
-  const ssize_t sent = ::send(fd(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  const ptrdiff_t sent = send_some(fd(), unsent_);
   if (sent < 0 && !would_block()) {
     unsent_.clear();
     return node_gone();
@@ -88,7 +74,7 @@ Result<> Client::pump() {
   // A short read has emptied the socket, so no further call is spent on learning that.
   for (size_t total = 0; total < kMaxPumpBytes; total += kReadBytes) {
     const MutableBytes room = received_.prepare(kReadBytes);
-    const ssize_t count = recv(fd(), room.data(), room.size(), MSG_DONTWAIT);
+    const ptrdiff_t count = receive_some(fd(), room);
     if (total == 0 && (count == 0 || (count < 0 && !would_block()))) return node_gone();
     if (count > 0) received_.commit(static_cast<size_t>(count));
     if (count < std::ssize(room)) break;
@@ -117,9 +103,8 @@ std::optional<api::Notice> Client::next() {
 }
 
 Result<> Client::pump_when_ready(Instant until) {
-  pollfd ready{.fd = fd(), .events = static_cast<short>(POLLIN | (wants_write() ? POLLOUT : 0))};
-  const Duration left = std::clamp<Duration>(until - clock_(), 0s, 1h);
-  poll(&ready, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count()));
+  Awaited node{.fd = fd(), .to_write = wants_write()};
+  wait_for({&node, 1}, std::clamp<Duration>(until - clock_(), 0s, 1h));
   return pump();
 }
 

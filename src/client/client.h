@@ -4,14 +4,14 @@
 #include <filesystem>
 #include <functional>
 
-#include "client/clock.h"
 #include "client/codec.h"
-#include "client/posix.h"
+#include "platform/clock.h"
+#include "platform/descriptor.h"
+#include "platform/process.h"
 
 namespace tidemesh {
 
-// Where a node keeps its state unless told otherwise, and where in that folder it listens.
-std::filesystem::path default_state_folder();
+// Where in its state folder a node listens.
 std::filesystem::path socket_in(const std::filesystem::path& state_folder);
 
 // An application's connection to its node. For one thread at a time. Only wait() and ask() ever block.

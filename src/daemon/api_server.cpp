@@ -1,17 +1,17 @@
 #include "daemon/api_server.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/un.h>
 
 #include <boost/asio/write.hpp>
 
 #include "client/client.h"
 #include "daemon/api_session.h"
+#include "platform/sockets.h"
 
 namespace tidemesh {
 namespace {
 
-using Local = asio::local::stream_protocol;
+using Socket = LocalListener::Socket;
 
 constexpr size_t kMaxClients = 64;
 
@@ -20,7 +20,7 @@ constexpr size_t kMaxClients = 64;
 // Lives for as long as a read or a write of its own is under way.
 class ApiServer::Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Local::socket socket, Hub& hub) : socket_(std::move(socket)) {
+  Connection(Socket socket, Hub& hub) : socket_(std::move(socket)) {
     socket_.non_blocking(true);
     session_.emplace(hub, [this] { write(); });
   }
@@ -49,7 +49,7 @@ class ApiServer::Connection : public std::enable_shared_from_this<Connection> {
     const size_t written = output_.empty() ? 0 : socket_.write_some(asio::buffer(output_), error);
     if (written < output_.size()) return write_slowly(written);
     // This ends the read, which closes the connection; the session may not be destroyed from here.
-    if (session_->ended()) socket_.shutdown(Local::socket::shutdown_both, error);
+    if (session_->ended()) socket_.shutdown(Socket::shutdown_both, error);
   }
 
   void write_slowly(size_t from) {
@@ -62,72 +62,55 @@ class ApiServer::Connection : public std::enable_shared_from_this<Connection> {
                       });
   }
 
-  Local::socket socket_;
+  Socket socket_;
   std::optional<ApiSession> session_;
   std::array<uint8_t, 16 * 1024> input_;
   Bytes output_;
   bool writing_ = false;
 };
 
+ApiServer::ApiServer(asio::io_context& io, Hub& hub)
+    : hub_(hub), listener_(io, [this](Socket socket) { take(std::move(socket)); }) {}
+
 ApiServer::~ApiServer() {
   for (const auto& weak : connections_) {
     if (const auto connection = weak.lock()) connection->close();
   }
-  if (!path_.empty()) unlink(path_.c_str());
 }
 
 Result<> ApiServer::listen(const std::filesystem::path& path) {
-  if (path.native().size() >= sizeof(sockaddr_un::sun_path) - 1) {
-    return fail("the path {} is too long for a socket; choose a shorter one with --socket", path.native());
+  if (!fits_a_socket(path)) {
+    return fail("the path {} is too long for a socket; choose a shorter one with --socket", path.string());
   }
   if (Client::connect(path))
-    return fail("another node answers at {}; stop it, or choose another --socket", path.native());
-  std::error_code ignored;
-  if (std::filesystem::is_socket(path, ignored)) unlink(path.c_str());
-
-  ErrorCode error;
-  acceptor_.open(Local{}, error);
-  if (!error) acceptor_.bind(Local::endpoint{path.native()}, error);
-  // Nobody can connect before listen(), so the mode is set in time.
-  if (!error) std::filesystem::permissions(path, std::filesystem::perms{0600}, ignored);
-  if (!error) acceptor_.listen(Local::socket::max_listen_connections, error);
+    return fail("another node answers at {}; stop it, or choose another --socket", path.string());
+  const ErrorCode error = listener_.listen(path);
   if (error == boost::system::errc::no_space_on_device) {
     spdlog::warn(
         "there is no room for {}, so `tidemesh status` and other tools cannot reach this node; free some "
         "space and restart it",
-        path.native());
+        path.string());
     return {};
   }
   if (error)
-    return fail("cannot make the socket {} ({}); choose another path with --socket", path.native(),
+    return fail("cannot make the socket {} ({}); choose another path with --socket", path.string(),
                 error.message());
-  path_ = path;
-  accept();
   return {};
 }
 
-void ApiServer::accept() {
-  acceptor_.async_accept([this](ErrorCode error, Local::socket socket) {
-    if (error == asio::error::operation_aborted) return;
-    if (error) {  // out of descriptors, most likely: trying again at once would spin
-      pause_.expires_after(100ms);
-      return pause_.async_wait([this](ErrorCode cancelled) {
-        if (!cancelled) accept();
-      });
-    }
-    std::erase_if(connections_, [](const auto& weak) { return weak.expired(); });
-    if (connections_.size() < kMaxClients) {
-      const auto connection = std::make_shared<Connection>(std::move(socket), hub_);
-      connections_.push_back(connection);
-      connection->read();
-    } else {
-      Bytes refusal;
-      api::encode(api::Refused{api::type_of(api::Hello{}), "this node has too many clients; close one"},
-                  refusal);
-      socket.write_some(asio::buffer(refusal), error);
-    }
-    accept();
-  });
+void ApiServer::take(Socket socket) {
+  std::erase_if(connections_, [](const auto& weak) { return weak.expired(); });
+  if (connections_.size() < kMaxClients) {
+    const auto connection = std::make_shared<Connection>(std::move(socket), hub_);
+    connections_.push_back(connection);
+    connection->read();
+  } else {
+    Bytes refusal;
+    api::encode(api::Refused{api::type_of(api::Hello{}), "this node has too many clients; close one"},
+                refusal);
+    ErrorCode ignored;
+    socket.write_some(asio::buffer(refusal), ignored);
+  }
 }
 
 }  // namespace tidemesh

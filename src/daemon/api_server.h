@@ -1,19 +1,17 @@
 #pragma once
 
-#include "daemon/asio.h"
-
-#include <boost/asio/local/stream_protocol.hpp>
 #include <filesystem>
 #include <memory>
 
 #include "daemon/hub.h"
+#include "platform/listeners.h"
 
 namespace tidemesh {
 
-// Carries sessions over a Unix socket that only this user can open.
+// Carries sessions over a local socket that only this user can open.
 class ApiServer {
  public:
-  ApiServer(asio::io_context& io, Hub& hub) : hub_(hub), acceptor_(io), pause_(io) {}
+  ApiServer(asio::io_context& io, Hub& hub);
   ~ApiServer();
 
   // Replaces a socket that a killed node left behind, but never a live one or another kind of file.
@@ -21,12 +19,10 @@ class ApiServer {
 
  private:
   class Connection;
-  void accept();
+  void take(LocalListener::Socket socket);
 
   Hub& hub_;
-  asio::local::stream_protocol::acceptor acceptor_;
-  asio::steady_timer pause_;
-  std::filesystem::path path_;
+  LocalListener listener_;
   std::vector<std::weak_ptr<Connection>> connections_;
 };
 

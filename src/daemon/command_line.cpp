@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 
 #include "client/client.h"
 #include "daemon/commands.h"
@@ -19,7 +18,8 @@ namespace {
 
 constexpr const char* kInvitationVariable = "TIDEMESH_INVITATION";
 
-CLI::Option* add_path(CLI::App& command, const char* flag, std::filesystem::path& path, const char* help) {
+CLI::Option* add_path(CLI::App& command, const char* flag, std::filesystem::path& path,
+                      const std::string& help) {
   return command.add_option(flag, path, help)->option_text("PATH");
 }
 
@@ -110,9 +110,10 @@ class CommandLine {
     command.require_subcommand(0, 1);
     command.footer("");
     actions_[&command] = std::move(action);
-    add_path(command, "--state", options_.state, "The node's folder (default: ~/.local/state/tidemesh)");
+    add_path(command, "--state", options_.state,
+             fmt::format("The node's folder (default: {})", kUsualStateFolder));
     add_path(command, "--socket", options_.socket, "The node's API socket (default: api.sock in its folder)");
-    add_path(command, "--config", config_, "Defaults for flags (default: ~/.config/tidemesh/config.toml)");
+    add_path(command, "--config", config_, fmt::format("Defaults for flags (default: {})", kUsualConfigFile));
     return command;
   }
 
@@ -162,7 +163,7 @@ class CommandLine {
     } else if (!invitation_file_.empty()) {
       std::ifstream file{invitation_file_};
       if (!file)
-        return fail("cannot read {} ({}); check --invitation-file", invitation_file_.native(), errno_text());
+        return fail("cannot read {} ({}); check --invitation-file", invitation_file_.string(), errno_text());
       invitation_ = last_word_of_first_line(file);
     } else if (!app_.get_subcommand("join")->count("invitation")) {
       const char* variable = std::getenv(kInvitationVariable);
@@ -183,7 +184,7 @@ class CommandLine {
     if (!settings) throw CLI::ValidationError{settings.error().message};
     for (const auto& [key, values] : *settings) {
       if (!app_.get_subcommand("host")->get_option_no_throw("--" + key)) {
-        throw CLI::ValidationError{path.native(), fmt::format("there is no setting '{}'", key)};
+        throw CLI::ValidationError{path.string(), fmt::format("there is no setting '{}'", key)};
       }
       // A second command has flags of its own, such as the name in `chair admit`, which are no settings.
       const auto is_given = [&, flag = "--" + key](const CLI::App* command) {
@@ -195,7 +196,7 @@ class CommandLine {
         for (const std::string& value : values) option->add_result(option->get_flag_value(key, value));
         option->run_callback();
       } catch (const CLI::Error& error) {
-        throw CLI::ValidationError{path.native(), error.what()};
+        throw CLI::ValidationError{path.string(), error.what()};
       }
     }
   }
@@ -217,7 +218,7 @@ class CommandLine {
 }  // namespace
 
 int run_command_line(int argc, char** argv) {
-  std::signal(SIGPIPE, SIG_IGN);  // a closed pipe is an error to handle, and no reason to drop out of a call
+  prepare_process();
   return CommandLine{}.run(argc, argv);
 }
 

@@ -9,8 +9,8 @@
 #include "daemon/meeting_wording.h"
 #include "daemon/metrics.h"
 #include "daemon/port_mapping.h"
-#include "daemon/udp_socket.h"
 #include "daemon/wording.h"
+#include "platform/udp_socket.h"
 
 namespace tidemesh {
 namespace {

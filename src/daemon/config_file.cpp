@@ -3,7 +3,6 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace tidemesh {
 namespace {
@@ -18,20 +17,12 @@ std::optional<std::string> as_typed(const toml::node& value) {
 
 }  // namespace
 
-std::filesystem::path default_config_file() {
-  const char* config = std::getenv("XDG_CONFIG_HOME");
-  const char* home = std::getenv("HOME");
-  const auto folder = config && *config ? std::filesystem::path{config}
-                                        : std::filesystem::path{home ? home : "."} / ".config";
-  return folder / "tidemesh/config.toml";
-}
-
 Result<Settings> read_config_file(const std::filesystem::path& path) {
   toml::table table;
   try {
-    table = toml::parse_file(path.native());
+    table = toml::parse_file(path.string());
   } catch (const toml::parse_error& error) {
-    return fail("{}:{}: {}; correct the file, or name another with --config", path.native(),
+    return fail("{}:{}: {}; correct the file, or name another with --config", path.string(),
                 error.source().begin.line, error.description());
   }
   Settings settings;
@@ -41,7 +32,7 @@ Result<Settings> read_config_file(const std::filesystem::path& path) {
     const toml::array values = value.is_array() ? *value.as_array() : toml::array{value};
     for (const toml::node& one : values) {
       const std::optional<std::string> typed = as_typed(one);
-      if (!typed) return fail("{}: give {} a string, a number, or true or false", path.native(), key.str());
+      if (!typed) return fail("{}: give {} a string, a number, or true or false", path.string(), key.str());
       settings[flag].push_back(*typed);
     }
   }

@@ -7,9 +7,6 @@
 #include "base/result.h"
 
 namespace tidemesh {
-
-std::filesystem::path default_config_file();
-
 // A flat TOML file whose keys are the names of flags. Each value is given as it would be typed after its
 // flag.
 using Settings = std::map<std::string, std::vector<std::string>>;

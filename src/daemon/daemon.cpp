@@ -2,15 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "daemon/api_server.h"
-
-#include <boost/asio/signal_set.hpp>
-#include <csignal>
-
-#include "client/clock.h"
 #include "client/messages.h"
+#include "daemon/api_server.h"
 #include "daemon/door_finder.h"
-#include "daemon/heap.h"
 #include "daemon/http_server.h"
 #include "daemon/interfaces.h"
 #include "daemon/meeting_choice.h"
@@ -18,17 +12,16 @@
 #include "daemon/node_loop.h"
 #include "daemon/port_mapping.h"
 #include "daemon/wording.h"
+#include "platform/clock.h"
+#include "platform/heap.h"
+#include "platform/process.h"
+#include "platform/stop_requests.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr Duration kChoreGap = 1s;
 constexpr Duration kKnockPatience = 10s;
-
-std::string user_name() {
-  const char* user = std::getenv("USER");
-  return user ? user : "";
-}
 
 // Everything around a running node: its clients, its addresses, its state folder and its user's terminal.
 class Daemon {
@@ -59,9 +52,6 @@ class Daemon {
     // Last of all that can fail, so that a node which does not start leaves the stored meeting alone.
     keeper_.emplace(folder_, loop_.node(), invitation_);
     spdlog::info("listening on UDP {}", bound_.to_string());
-    // Closing the terminal leaves the meeting, except under nohup.
-    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) signals_.add(SIGHUP);
-    await_signal();
     map_port();
     do_chores();
     loop_.run([this](Instant now) {
@@ -144,13 +134,6 @@ class Daemon {
     std::fflush(stdout);
   }
 
-  void await_signal() {
-    signals_.async_wait([this](ErrorCode, int) {
-      loop_.leave();
-      await_signal();
-    });
-  }
-
   void do_chores() {
     const Status status = loop_.hub().status();
     refresh_addresses();
@@ -191,7 +174,7 @@ class Daemon {
   const Invitation invitation_;
   const bool is_new_;
   asio::io_context io_{1};
-  asio::signal_set signals_{io_, SIGTERM, SIGINT};
+  StopRequests stop_requests_{io_, [this] { loop_.leave(); }};
   asio::steady_timer chores_{io_};
   StateFolder folder_;
   const Address bound_;

@@ -1,11 +1,9 @@
 #include "daemon/door_finder.h"
 
-#include <netdb.h>
-
 #include <thread>
 
 #include "base/algorithms.h"
-#include "daemon/socket_address.h"
+#include "platform/socket_address.h"
 
 namespace tidemesh {
 namespace {

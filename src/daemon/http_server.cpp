@@ -15,11 +15,11 @@
 #include "daemon/metrics.h"
 #include "daemon/page_access.h"
 #include "daemon/page_files.h"
+#include "platform/listeners.h"
 
 namespace tidemesh {
 namespace {
 
-namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using boost::beast::error_code;
 using Tcp = asio::ip::tcp;
@@ -230,7 +230,8 @@ Result<std::unique_ptr<HttpServer>> HttpServer::start(asio::io_context& io, Hub&
   const int first = port.value_or(kFirstPort + Reader{hub.node().id().key}.u32() % kPortCount);
   for (int attempt = 0;; ++attempt) {
     try {
-      Tcp::acceptor acceptor{io, {asio::ip::address_v4::loopback(), static_cast<uint16_t>(first + attempt)}};
+      Tcp::acceptor acceptor =
+          listen_tcp(io, {asio::ip::address_v4::loopback(), static_cast<uint16_t>(first + attempt)});
       return std::make_unique<Listener>(std::move(acceptor), hub, std::move(token));
     } catch (const boost::system::system_error& error) {
       if (!port && attempt < kPortAttempts) continue;

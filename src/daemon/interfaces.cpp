@@ -1,11 +1,9 @@
 #include "daemon/interfaces.h"
 
-#include <ifaddrs.h>
-#include <net/if.h>
-
 #include <algorithm>
 
-#include "daemon/socket_address.h"
+#include "platform/inet.h"
+#include "platform/network.h"
 
 namespace tidemesh {
 namespace {
@@ -39,16 +37,10 @@ Scope scope_of(const Address& address) {
 std::vector<Address> addresses_of(const Address& bound) {
   if (!is_any(bound)) return {bound};
   std::vector<Address> found;
-  ifaddrs* interfaces = nullptr;
-  if (getifaddrs(&interfaces) != 0) interfaces = nullptr;
-  for (const ifaddrs* entry = interfaces; entry; entry = entry->ifa_next) {
-    const int family =
-        entry->ifa_addr && (entry->ifa_flags & IFF_RUNNING) ? entry->ifa_addr->sa_family : AF_UNSPEC;
-    if (family != AF_INET && (family != AF_INET6 || bound.is_v4())) continue;
-    const Address address{to_address(*entry->ifa_addr).ip, bound.port};
-    if (scope_of(address) != Scope::machine) found.push_back(address);
+  for (const Address& own : interface_addresses()) {
+    if (scope_of(own) != Scope::machine && (own.is_v4() || !bound.is_v4()))
+      found.push_back({own.ip, bound.port});
   }
-  freeifaddrs(interfaces);
 
   std::ranges::stable_sort(found, std::greater{}, [](const Address& a) {
     return std::pair{scope_of(a), a.is_v4()};

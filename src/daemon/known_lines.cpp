@@ -4,40 +4,17 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
-#include <iterator>
 #include <sstream>
 
-#include <arpa/inet.h>
-
+#include "base/text.h"
 #include "estimate/prober.h"
+#include "platform/network.h"
 
 namespace tidemesh {
 namespace {
 
 constexpr size_t kMostNetworks = 16;
 constexpr double kWorthStoring = 0.1;  // a change by this share
-
-std::vector<std::vector<std::string>> read_table(std::istream&& in) {
-  std::vector<std::vector<std::string>> rows;
-  for (std::string line; std::getline(in, line);) {
-    std::istringstream words{line};
-    rows.emplace_back(std::istream_iterator<std::string>{words}, std::istream_iterator<std::string>{});
-  }
-  return rows;
-}
-
-std::optional<std::string> router_hardware_address() {
-  for (const auto& route : read_table(std::ifstream{"/proc/net/route"})) {
-    if (route.size() < 3 || route[1] != "00000000") continue;
-    const auto router = static_cast<in_addr_t>(std::strtoul(route[2].c_str(), nullptr, 16));
-    for (const auto& entry : read_table(std::ifstream{"/proc/net/arp"})) {
-      const bool complete = entry.size() >= 4 && entry[2] != "0x0";
-      if (complete && inet_addr(entry[0].c_str()) == router) return entry[3];
-    }
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 

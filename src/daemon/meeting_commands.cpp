@@ -122,7 +122,7 @@ Result<> print_attendance(const Path& socket) {
 Result<> print_meetings(const Path& state) {
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
   if (known.empty())
-    return fail("{} holds no meeting; run `tidemesh host` or `tidemesh join INVITATION`", state.native());
+    return fail("{} holds no meeting; run `tidemesh host` or `tidemesh join INVITATION`", state.string());
   for (const StateFolder::KnownMeeting& each : known)
     fmt::print("{}{}\n", each.title.empty() ? "(no title)" : each.title,
                each.hosted ? "  (hosted here)" : "");

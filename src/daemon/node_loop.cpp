@@ -1,7 +1,7 @@
 #include "daemon/node_loop.h"
 
-#include "client/clock.h"
-#include "daemon/scheduling.h"
+#include "platform/clock.h"
+#include "platform/scheduling.h"
 
 namespace tidemesh {
 namespace {
@@ -21,21 +21,19 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
       hub_(node_, {.now = host_now, .on_request = [this] { turn_soon(); }, .leave = [this] { leave(); }}),
       batch_(batch),
       metronome_(io, [this](Duration late) { on_beat(late); }),
-      readable_(io),
       wake_rule_(host_now()) {}
 
-NodeLoop::~NodeLoop() { watch_socket(false); }
-
 void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
-  ask_for_short_slices();
+  ask_for_prompt_turns();
   for (turn(); !node_.has_left() && host_now() < give_up_at_; turn()) {
     after_turn(host_now());
     const bool batching = wake_rule_.batching();
-    watch_socket(!batching);
     metronome_.set_period(batching ? batch_.length() : 0s);
     if (batching) {
+      socket_.stop_watching();
       wait_for_beat();
     } else {
+      socket_.watch(io_, [this] { turn_soon(); });
       wait(std::min(node_.next_wake() - host_now(), kLongestWait));
     }
   }
@@ -82,22 +80,6 @@ void NodeLoop::transmit() {
     socket_.send(std::span{outbox_}.first(count));
     if (count > 0) node_.report_send_delay(host_now() - now);
   }
-}
-
-// Asio keeps a descriptor in its epoll set, where every datagram wakes it, until the descriptor is released.
-void NodeLoop::watch_socket(bool wanted) {
-  if (!wanted) {
-    if (readable_.is_open()) readable_.release();
-    awaiting_socket_ = false;
-    return;
-  }
-  if (std::exchange(awaiting_socket_, true)) return;
-  if (!readable_.is_open()) readable_.assign(socket_.fd());
-  readable_.async_wait(readable_.wait_read, [this](ErrorCode cancelled) {
-    if (cancelled) return;
-    awaiting_socket_ = false;
-    turn_soon();
-  });
 }
 
 void NodeLoop::on_beat(Duration late) {

@@ -1,15 +1,14 @@
 #pragma once
 
-#include "daemon/asio.h"
+#include "platform/asio.h"
 
 #include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "base/wake_rule.h"
 #include "daemon/batch.h"
 #include "daemon/hub.h"
-#include "daemon/metronome.h"
-#include "daemon/udp_socket.h"
+#include "platform/metronome.h"
+#include "platform/udp_socket.h"
 
 namespace tidemesh {
 
@@ -17,12 +16,11 @@ namespace tidemesh {
 // and hands its events to the clients.
 //
 // While little arrives, each datagram starts a turn at once. Under load, waking up costs more than the work
-// itself, so the loop stops watching the socket and takes a turn every `batch`. The kernel's receive stamps
+// itself, so the loop stops watching the socket and takes a turn every `batch`. The socket's receive stamps
 // keep that wait out of what the node measures. A client's request always starts a turn at once.
 class NodeLoop {
  public:
   NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Duration batch);
-  ~NodeLoop();
 
   Node& node() { return node_; }
   Hub& hub() { return hub_; }
@@ -38,7 +36,6 @@ class NodeLoop {
   void turn();
   size_t receive();
   void transmit();
-  void watch_socket(bool wanted);
   void on_beat(Duration late);
   void wait_for_beat();
   void wait(Duration longest);
@@ -52,8 +49,6 @@ class NodeLoop {
   Metronome metronome_;
   std::vector<Datagram> outbox_{UdpSocket::kBatch};
 
-  asio::posix::stream_descriptor readable_;  // holds the socket only while it is watched
-  bool awaiting_socket_ = false;
   bool turn_wanted_ = false;
   Instant give_up_at_ = kNever;  // set while leaving
 

@@ -1,16 +1,16 @@
 #include "daemon/port_mapping.h"
 
-#include <arpa/inet.h>
 #include <miniupnpc/miniupnpc.h>
 #include <miniupnpc/upnpcommands.h>
 #include <natpmp.h>
-#include <poll.h>
 
 #include <condition_variable>
 #include <memory>
 #include <utility>
 
 #include "base/time.h"
+#include "platform/inet.h"
+#include "platform/sockets.h"
 
 namespace tidemesh {
 namespace {
@@ -20,7 +20,7 @@ constexpr std::chrono::seconds kLease = 10min;
 constexpr std::chrono::seconds kRenewal = 2min;
 // A router on the same network answers in milliseconds. `tidemesh host` waits this long if none does.
 constexpr int kNatPmpPolls = 8;
-constexpr int kNatPmpPollMs = 100;
+constexpr Duration kNatPmpPoll = 100ms;
 constexpr int kUpnpDiscoveryMs = 1000;
 constexpr uint16_t kUpnpPortsTried = 4;
 
@@ -53,8 +53,8 @@ class NatPmp {
     natpmpresp_t answer;
     int result = sent < 0 ? sent : NATPMP_TRYAGAIN;
     for (int i = 0; i < kNatPmpPolls && result == NATPMP_TRYAGAIN; ++i) {
-      pollfd readable{.fd = client_.s, .events = POLLIN};
-      poll(&readable, 1, kNatPmpPollMs);
+      Awaited router{.fd = client_.s};
+      wait_for({&router, 1}, kNatPmpPoll);
       result = readnatpmpresponseorretry(&client_, &answer);
     }
     return result == 0 ? std::optional{answer} : std::nullopt;

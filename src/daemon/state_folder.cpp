@@ -1,11 +1,8 @@
 #include "daemon/state_folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-#include <sys/stat.h>
 
 #include <fstream>
 #include <thread>
@@ -45,19 +42,10 @@ std::string stem_of(const Invitation& meeting) {
   return "meeting-" + to_hex(std::span{hash}.first(6));
 }
 
-bool write_all(const Fd& file, std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t count = ::write(file.get(), text.data(), text.size());
-    if (count < 0) return false;
-    text.remove_prefix(static_cast<size_t>(count));
-  }
-  return true;
-}
-
-// Waits a moment for a node that is just stopping. Where the file system has no locks, we do without.
-bool lock(const Fd& folder) {
+// Waits a moment for a node that is just stopping.
+bool lock(Folder& folder) {
   for (int tries = 0; tries < 50; ++tries) {
-    if (flock(folder.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return true;
+    if (folder.try_lock()) return true;
     std::this_thread::sleep_for(10ms);
   }
   return false;
@@ -91,27 +79,16 @@ Result<Seed> organiser_key_from_text(std::string text) {
 }
 
 Result<StateFolder> StateFolder::open(const std::filesystem::path& path) {
-  const auto unusable = [&](const std::string& reason) {
-    return fail("cannot use {} as the state folder ({}); choose another with --state", path.native(), reason);
-  };
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error.value() == ENOSPC || error.value() == EDQUOT) return StateFolder{path, Fd{}};
-  if (error) return unusable(error.message());
-
-  Fd folder{::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  struct stat about;
-  if (!folder || fstat(folder.get(), &about) != 0 || access(path.c_str(), W_OK | X_OK) != 0)
-    return unusable(errno_text());
-  // Root could, but must not, make a folder such as /tmp private.
-  if (about.st_uid != geteuid() || (about.st_mode & S_ISVTX))
-    return unusable("other users own it or share it");
-  if (fchmod(folder.get(), 0700) != 0) return unusable(errno_text());
-  if (!lock(folder)) {
-    return fail("another node is using {}; stop it with `tidemesh leave`, or give this one its own --state",
-                path.native());
+  Result<Folder> folder = Folder::make(path);
+  if (!folder) {
+    return fail("cannot use {} as the state folder ({}); choose another with --state", path.string(),
+                folder.error().message);
   }
-  return StateFolder{path, std::move(folder)};
+  if (!lock(*folder)) {
+    return fail("another node is using {}; stop it with `tidemesh leave`, or give this one its own --state",
+                path.string());
+  }
+  return StateFolder{path, std::move(*folder)};
 }
 
 std::string StateFolder::page_token() { return to_hex(secret("page-token")).substr(0, 32); }
@@ -127,7 +104,7 @@ std::optional<Seed> StateFolder::load_secret(const std::string& name, const char
   const std::optional<std::string> line = read(name);
   const std::optional<Seed> stored = line ? secret_from_line(*line) : std::nullopt;
   if (stored || !line || *line == kForgotten) return stored;
-  spdlog::warn("{} is damaged; it is kept as {}.damaged, and the call goes on {}", (path_ / name).native(),
+  spdlog::warn("{} is damaged; it is kept as {}.damaged, and the call goes on {}", (path_ / name).string(),
                name, consequence);
   put_aside(name, ".damaged");
   return std::nullopt;
@@ -140,12 +117,12 @@ std::optional<std::string> StateFolder::load_name() const {
 
 std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::filesystem::path& path) {
   namespace fs = std::filesystem;
-  const StateFolder folder{path, Fd{::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)}};
+  const StateFolder folder{path, Folder::look_at(path)};
   std::vector<std::pair<fs::file_time_type, std::string>> files{{fs::file_time_type::max(), "meeting"}};
   std::error_code ignored;
   for (const fs::directory_entry& file : fs::directory_iterator{path, ignored}) {
     if (file.path().extension() == ".link")
-      files.emplace_back(file.last_write_time(ignored), file.path().filename());
+      files.emplace_back(file.last_write_time(ignored), file.path().filename().string());
   }
   std::ranges::sort(files, std::greater{});
   std::vector<KnownMeeting> known;
@@ -162,11 +139,11 @@ std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::fi
 
 Result<Invitation> StateFolder::load_meeting() const {
   const std::optional<std::string> line = read("meeting");
-  if (!line) return fail("{} holds no meeting to rejoin; run `tidemesh join INVITATION`", path_.native());
+  if (!line) return fail("{} holds no meeting to rejoin; run `tidemesh join INVITATION`", path_.string());
   Result<Invitation> meeting = Invitation::parse(*line);
   if (!meeting) {
     return fail("{} is damaged; ask any member for an invitation, and run `tidemesh join INVITATION`",
-                (path_ / "meeting").native());
+                (path_ / "meeting").string());
   }
   return meeting;
 }
@@ -176,7 +153,7 @@ void StateFolder::save_meeting(const Invitation& meeting) {
   if (stored && stored->secret != meeting.secret) put_aside("meeting", ".previous");
   if (!stored && read("meeting")) {
     spdlog::warn("{} is damaged; it is kept as meeting.damaged, and the call goes on",
-                 (path_ / "meeting").native());
+                 (path_ / "meeting").string());
     put_aside("meeting", ".damaged");
   }
   write(stem_of(meeting) + ".link", meeting.to_string());
@@ -209,55 +186,35 @@ std::optional<size_t> StateFolder::save_log(const Invitation& meeting, ByteView 
   const std::string_view contents{reinterpret_cast<const char*>(records.data()), records.size()};
   if (afresh)
     return replace(name, contents, name + ".previous") ? std::optional{records.size()} : std::nullopt;
-  const Fd file{
-      openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC, 0600)};
-  const off_t before = lseek(file.get(), 0, SEEK_END);
-  const bool saved = file && (records.empty() || (write_all(file, contents) && fdatasync(file.get()) == 0 &&
-                                                  (before > 0 || fsync(folder_.get()) == 0)));
-  if (note_outcome(saved)) return static_cast<size_t>(before) + records.size();
-  // Half a write would hold the space that the next try needs.
-  if (before >= 0) std::ignore = ftruncate(file.get(), before);
-  return std::nullopt;
+  const std::optional<size_t> size = folder_.append(name, contents);
+  note_outcome(size.has_value());
+  return size;
 }
 
 // Nothing if there is no such file. One that cannot be read counts as empty, and so as damaged.
 std::optional<std::string> StateFolder::read(const std::string& name) const {
-  const Fd file{openat(folder_.get(), name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
-  if (!folder_ || (!file && errno == ENOENT)) return std::nullopt;
-  std::string text(kMaxFileBytes, '\0');
-  text.resize(static_cast<size_t>(std::max<ssize_t>(::read(file.get(), text.data(), text.size()), 0)));
-  if (text.ends_with('\n')) text.pop_back();
+  std::optional<std::string> text = folder_.read(name, kMaxFileBytes);
+  if (text && text->ends_with('\n')) text->pop_back();
   return text;
 }
 
 bool StateFolder::replace(const std::string& name, std::string_view contents, const std::string& keep_as) {
-  const int folder = folder_.get();
-  const std::string draft = name + ".new";
-  unlinkat(folder, draft.c_str(), 0);  // left by a kill in mid-write
-  const Fd file{openat(folder, draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
-  const bool drafted = file && write_all(file, contents) && fsync(file.get()) == 0;
-  if (drafted && !keep_as.empty()) {
-    unlinkat(folder, keep_as.c_str(), 0);
-    std::ignore = linkat(folder, name.c_str(), folder, keep_as.c_str(), 0);
-  }
-  return note_outcome(drafted && renameat(folder, draft.c_str(), folder, name.c_str()) == 0 &&
-                      fsync(folder) == 0);
+  return note_outcome(folder_.replace(name, contents, keep_as));
 }
 
 bool StateFolder::note_outcome(bool saved) {
-  if (!folder_) errno = ENOSPC;
   if (!saved && !warned_of_failure_) {
     spdlog::warn(
         "cannot save to {} ({}); the call goes on, but free some space or a restart may need a fresh "
         "invitation",
-        path_.native(), errno_text());
+        path_.string(), folder_.why_not());
   }
   warned_of_failure_ = !saved;
   return saved;
 }
 
 void StateFolder::put_aside(const std::string& name, const std::string& suffix) {
-  renameat(folder_.get(), name.c_str(), folder_.get(), (name + suffix).c_str());
+  folder_.rename(name, name + suffix);
 }
 
 }  // namespace tidemesh

@@ -5,8 +5,8 @@
 #include "base/bytes.h"
 #include "base/random.h"
 #include "base/result.h"
-#include "client/posix.h"
 #include "daemon/known_lines.h"
+#include "platform/folder.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -60,7 +60,8 @@ class StateFolder {
   std::optional<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
 
  private:
-  StateFolder(std::filesystem::path path, Fd folder) : path_(std::move(path)), folder_(std::move(folder)) {}
+  StateFolder(std::filesystem::path path, Folder folder)
+      : path_(std::move(path)), folder_(std::move(folder)) {}
 
   Seed secret(const std::string& name);
   std::optional<Seed> load_secret(const std::string& name, const char* consequence);
@@ -72,7 +73,7 @@ class StateFolder {
   void put_aside(const std::string& name, const std::string& suffix);
 
   std::filesystem::path path_;
-  Fd folder_;  // holds the lock; closed if the disk had no room even for the folder
+  Folder folder_;  // holds the lock
   bool warned_of_failure_ = false;
 };
 

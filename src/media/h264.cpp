@@ -2,7 +2,7 @@
 
 #include "media/h264.h"
 
-#include <arpa/inet.h>
+#include "platform/inet.h"
 
 #include <algorithm>
 

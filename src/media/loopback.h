@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "client/posix.h"
+#include "platform/descriptor.h"
 
 namespace tidemesh::media {
 

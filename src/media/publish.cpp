@@ -1,11 +1,10 @@
 #include "media/publish.h"
 
-#include <sys/stat.h>
-
 #include "media/ivf.h"
 #include "media/loopback.h"
 #include "media/publisher.h"
 #include "media/rtp_reader.h"
+#include "platform/sockets.h"
 
 namespace tidemesh::media {
 namespace {
@@ -14,16 +13,13 @@ constexpr size_t kReadBytes = 64 * 1024;  // holds any datagram
 
 class IvfFeed {
  public:
-  explicit IvfFeed(Publisher& publisher) : publisher_(publisher) {
-    struct stat input {};
-    from_file_ = fstat(STDIN_FILENO, &input) == 0 && S_ISREG(input.st_mode);
-  }
+  explicit IvfFeed(Publisher& publisher) : publisher_(publisher) {}
 
   Result<> run() {
     Bytes buffer(kReadBytes);
     while (true) {
-      if (const Result<> waited = publisher_.wait(std::array{STDIN_FILENO}); !waited) return waited;
-      const ssize_t count = read(STDIN_FILENO, buffer.data(), buffer.size());
+      if (const Result<> waited = publisher_.wait(std::array{kStandardInput}); !waited) return waited;
+      const ssize_t count = read(kStandardInput, buffer.data(), buffer.size());
       if (count < 0) return unusable({errno_text()});
       if (count == 0) return reader_.finish().or_else(unusable);
       reader_.append(ByteView{buffer}.first(static_cast<size_t>(count)));
@@ -53,7 +49,7 @@ class IvfFeed {
 
   Publisher& publisher_;
   IvfReader reader_;
-  bool from_file_;
+  bool from_file_ = input_is_a_file();
   std::optional<Instant> origin_;
 };
 

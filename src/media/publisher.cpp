@@ -1,8 +1,8 @@
 #include "media/publisher.h"
 
-#include <poll.h>
-
 #include <algorithm>
+
+#include "platform/sockets.h"
 
 namespace tidemesh::media {
 namespace {
@@ -39,16 +39,15 @@ void Publisher::publish(const Format& format, const FeedFrame& frame) {
 }
 
 Result<> Publisher::wait(std::span<const int> inputs, Instant until) {
-  std::vector<pollfd> watched;
-  for (const int input : inputs) watched.push_back({.fd = input, .events = POLLIN});
-  watched.push_back({.fd = client_.fd(), .events = POLLIN});
+  std::vector<Awaited> watched;
+  for (const int input : inputs) watched.push_back({.fd = input});
+  watched.push_back({.fd = client_.fd()});
   while (true) {
     if (const Result<> read = read_notices(); !read) return read;
     const Duration left = std::min<Duration>(until - host_now(), 1s);
     if (left <= 0us) return {};
-    poll(watched.data(), watched.size(),
-         static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count()));
-    if (std::any_of(watched.begin(), watched.end() - 1, [](const pollfd& input) { return input.revents; }))
+    wait_for(watched, left);
+    if (std::any_of(watched.begin(), watched.end() - 1, [](const Awaited& input) { return input.ready; }))
       return {};
   }
 }

@@ -1,6 +1,6 @@
 #include "media/rtp.h"
 
-#include <arpa/inet.h>
+#include "platform/inet.h"
 
 #include <array>
 

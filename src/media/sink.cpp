@@ -7,6 +7,7 @@
 #include "media/ivf.h"
 #include "media/loopback.h"
 #include "media/rtp_writer.h"
+#include "platform/process.h"
 
 namespace tidemesh::media {
 namespace {
@@ -15,7 +16,7 @@ constexpr Duration kReportInterval = 1s;
 
 Result<Sink::Outcome> write_out(const void* data, size_t size) {
   if (std::fwrite(data, 1, size, stdout) == size && std::fflush(stdout) == 0) return Sink::Outcome::taken;
-  if (errno == EPIPE) return Sink::Outcome::closed;
+  if (output_was_closed()) return Sink::Outcome::closed;
   return fail("cannot write to standard output: {}", errno_text());
 }
 
@@ -82,8 +83,7 @@ class RtpSink final : public Sink {
     for (const auto& [track, outlet] : outlets_) tracks.push_back(outlet.track);
     const std::string sdp = describe(tracks);
     const Result<Outcome> outcome = write_out(sdp.data(), sdp.size());
-    if (!std::freopen("/dev/null", "w", stdout))
-      return fail("cannot close standard output: {}", errno_text());
+    if (!close_output()) return fail("cannot close standard output: {}", errno_text());
     return outcome;
   }
 

@@ -113,7 +113,7 @@ Result<std::unique_ptr<Sink>> make_sink(const WatchOptions& options) {
   if (options.video_port || options.speech_port)
     return make_rtp_sink(options.video_port, options.speech_port);
   if (!options.ivf) return fail("say where it should go: --ivf, or --video or --speech with a port");
-  if (isatty(STDOUT_FILENO)) return fail("IVF is not text; send it to a file with > or to a program with |");
+  if (output_is_a_terminal()) return fail("IVF is not text; send it to a file with > or to a program with |");
   return make_ivf_sink();
 }
 

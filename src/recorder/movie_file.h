@@ -4,7 +4,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "client/posix.h"
+#include "platform/descriptor.h"
 #include "recorder/picture.h"
 
 namespace tidemesh::recorder {

@@ -1,6 +1,6 @@
 #include "daemon/process.h"
-#include "daemon/udp_socket.h"
 #include "daemon/wording.h"
+#include "platform/udp_socket.h"
 
 namespace tidemesh {
 namespace {

@@ -1,9 +1,10 @@
-#include "daemon/udp_socket.h"
+#include "platform/udp_socket.h"
 
 #include <netinet/in.h>
 
 #include "daemon/interfaces.h"
 #include "daemon/namespaces.h"
+#include "platform/linux/arrival_clock.h"
 
 namespace tidemesh {
 namespace {

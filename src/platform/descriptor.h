@@ -9,7 +9,7 @@
 
 namespace tidemesh {
 
-// Owns a file descriptor.
+// Owns a file descriptor. On Windows it owns only sockets, whose handles fit in an int.
 class Fd {
  public:
   explicit Fd(int fd = -1) : fd_(fd) {}
@@ -19,7 +19,7 @@ class Fd {
     return *this;
   }
   ~Fd() {
-    if (fd_ >= 0) close(fd_);
+    if (fd_ >= 0) close_descriptor(fd_);
   }
 
   explicit operator bool() const { return fd_ >= 0; }
@@ -27,10 +27,12 @@ class Fd {
   int release() { return std::exchange(fd_, -1); }
 
  private:
+  static void close_descriptor(int fd);
+
   int fd_;
 };
 
 // Why the last system call failed, in words.
-inline std::string errno_text() { return std::generic_category().message(errno); }
+std::string errno_text();
 
 }  // namespace tidemesh

@@ -1,4 +1,4 @@
-#include "daemon/heap.h"
+#include "platform/heap.h"
 
 #ifdef TIDEMESH_MIMALLOC  // the sanitizers bring their own allocator
 

@@ -1,19 +1,24 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "base/datagram.h"
 #include "base/result.h"
-#include "client/posix.h"
-#include "daemon/arrival_clock.h"
+#include "base/time.h"
+#include "platform/descriptor.h"
+
+namespace boost::asio {
+class io_context;
+}
 
 namespace tidemesh {
 
 inline constexpr uint16_t kUsualPort = 7400;
 
-// The node's one UDP socket. It never blocks, and moves many datagrams with each system call.
+// The node's one UDP socket. It never blocks, and knows when each datagram came, however late it is read.
 class UdpSocket {
  public:
   static constexpr size_t kBatch = 32;
@@ -34,20 +39,25 @@ class UdpSocket {
   // Up to kBatch datagrams. Any that the kernel refuses are lost, as they might have been further on.
   void send(std::span<const Datagram> datagrams);
 
+  // Has `io` call `on_readable` once, when there is something to receive. Does nothing if it is waiting
+  // already.
+  void watch(boost::asio::io_context& io, std::function<void()> on_readable);
+  // Datagrams no longer wake `io`.
+  void stop_watching();
+
   int fd() const { return fd_.get(); }
   const Address& bound() const { return bound_; }
 
  private:
-  struct Inbox;
-  UdpSocket(Fd fd, int family);
-  bool allow_fragments();
+  struct State;  // each system's own
+  UdpSocket(Fd fd, int family, const Address& bound);
+  static void set_options(const Fd& fd);
+  static bool port_was_taken();
 
   Fd fd_;
   int family_;
-  bool fragments_ = false;
   Address bound_;
-  ArrivalClock clock_;
-  std::unique_ptr<Inbox> inbox_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace tidemesh

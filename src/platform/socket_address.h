@@ -1,10 +1,9 @@
 #pragma once
 
-#include <netinet/in.h>
-
 #include <cstring>
 
 #include "base/address.h"
+#include "platform/inet.h"
 
 namespace tidemesh {
 
@@ -17,8 +16,12 @@ union SocketAddress {
 
 // `family` is the socket's: an IPv6 socket reaches IPv4 through mapped addresses.
 inline SocketAddress to_socket_address(const Address& address, int family) {
-  if (family == AF_INET) return {.v4 = {AF_INET, htons(address.port), {htonl(address.v4_ip())}}};
   SocketAddress out{.v6 = {AF_INET6, htons(address.port)}};
+  if (family == AF_INET) {
+    out.v4 = {AF_INET, htons(address.port)};
+    out.v4.sin_addr.s_addr = htonl(address.v4_ip());
+    return out;
+  }
   std::memcpy(&out.v6.sin6_addr, address.ip.data(), address.ip.size());
   return out;
 }

@@ -1,4 +1,4 @@
-#include "daemon/scheduling.h"
+#include "platform/scheduling.h"
 
 #include <sched.h>
 #include <sys/syscall.h>
@@ -26,7 +26,8 @@ struct Attributes {
 
 }  // namespace
 
-void ask_for_short_slices() {
+// Short slices give no larger share of the processor. Linux before 6.12 ignores the request.
+void ask_for_prompt_turns() {
   Attributes attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
   if (attributes.policy != SCHED_OTHER) return;  // the user has chosen otherwise

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "daemon/asio.h"
+#include "platform/asio.h"
 
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <functional>
+#include <memory>
 
 #include "base/time.h"
 
@@ -17,18 +17,19 @@ class Metronome {
   using OnBeat = std::function<void(Duration late)>;
 
   Metronome(asio::io_context& io, OnBeat on_beat);
+  ~Metronome();
 
   // Zero stops it.
   void set_period(Duration period);
 
  private:
+  struct Timer;  // each system's own
   void await_beat();
 
-  asio::posix::stream_descriptor timer_;
+  std::unique_ptr<Timer> timer_;
   OnBeat on_beat_;
   Duration period_{};
   Duration next_beat_{};  // by steady_now()
-  uint64_t beats_ = 0;    // since the last that was heard
 };
 
 }  // namespace tidemesh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace tidemesh {
+
+// A folder of small files that only this user can read. A write has reached the disk when it returns, and
+// after one that failed, why_not() says why.
+class Folder {
+ public:
+  // Makes it if need be, and makes it private. A failure is a few words that say why. If the disk has no room
+  // even for the folder, it gives one that holds nothing and takes nothing.
+  static Result<Folder> make(const std::filesystem::path& path);
+  // Changes nothing, and is for reading only.
+  static Folder look_at(const std::filesystem::path& path);
+
+  // Until this is destroyed or the process dies. False if another holds it. Where the file system has no
+  // locks, we do without.
+  bool try_lock();
+
+  // Nothing if there is no such file. One that cannot be read counts as empty.
+  std::optional<std::string> read(const std::string& name, size_t most) const;
+  // Whole or not at all, whenever the process or the power dies. With `keep_as`, the file that it replaces
+  // stays under that name.
+  bool replace(const std::string& name, std::string_view contents, const std::string& keep_as);
+  // Gives the file's new size. A failure leaves the old one: half a write would hold the space that the next
+  // try needs.
+  std::optional<size_t> append(const std::string& name, std::string_view contents);
+  void rename(const std::string& name, const std::string& to);
+  const std::string& why_not() const { return why_not_; }
+
+ private:
+  struct Handle;  // each system's own
+  explicit Folder(std::shared_ptr<Handle> handle) : handle_(std::move(handle)) {}
+  bool note(bool saved);
+
+  std::shared_ptr<Handle> handle_;
+  std::string why_not_;
+};
+
+}  // namespace tidemesh

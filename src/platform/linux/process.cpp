@@ -1,0 +1,61 @@
+#include "platform/process.h"
+
+#include <sys/stat.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "platform/descriptor.h"
+
+namespace tidemesh {
+namespace {
+
+std::filesystem::path xdg_folder(const char* variable, const char* usual) {
+  if (const char* chosen = std::getenv(variable); chosen && *chosen) return chosen;
+  const char* home = std::getenv("HOME");
+  return std::filesystem::path{home ? home : "."} / usual;
+}
+
+}  // namespace
+
+const char* const kUsualStateFolder = "~/.local/state/tidemesh";
+const char* const kUsualConfigFile = "~/.config/tidemesh/config.toml";
+
+void prepare_process() { std::signal(SIGPIPE, SIG_IGN); }
+
+std::filesystem::path default_state_folder() {
+  return xdg_folder("XDG_STATE_HOME", ".local/state") / "tidemesh";
+}
+
+std::filesystem::path default_config_file() {
+  return xdg_folder("XDG_CONFIG_HOME", ".config") / "tidemesh/config.toml";
+}
+
+std::string user_name() {
+  const char* user = std::getenv("USER");
+  return user ? user : "";
+}
+
+bool input_is_a_file() {
+  struct stat input {};
+  return fstat(STDIN_FILENO, &input) == 0 && S_ISREG(input.st_mode);
+}
+
+bool output_is_a_terminal() { return isatty(STDOUT_FILENO); }
+
+bool output_was_closed() { return errno == EPIPE; }
+
+bool close_output() { return std::freopen("/dev/null", "w", stdout); }
+
+Result<> become_program(const std::string& name, const std::vector<std::string>& arguments) {
+  std::error_code unknown;
+  const std::filesystem::path program =
+      std::filesystem::read_symlink("/proc/self/exe", unknown).replace_filename(name);
+  std::vector<const char*> words{program.c_str()};
+  for (const std::string& argument : arguments) words.push_back(argument.c_str());
+  words.push_back(nullptr);
+  execv(program.c_str(), const_cast<char**>(words.data()));
+  return fail("cannot run {} ({}); install it beside tidemesh", program.native(), errno_text());
+}
+
+}  // namespace tidemesh
