@@ -39,7 +39,7 @@ class Retrial {
       FrameSeries series{record_.scenario.duration};
       for (size_t index = 0; index < playbacks.size(); ++index) {
         const Feed& feed = evidence_.feeds.all()[index];
-        if (feed.track != track || feed.source == receiver) continue;
+        if (feed.medium() != track || feed.source == receiver) continue;
         const Pair pair{evidence_, feed, receiver, playbacks[index]};
         Tally promised;
         for (const ScoredFrame& frame : pair.frames()) {

@@ -15,6 +15,8 @@ class Audience {
   void set_camera(PeerIndex source, bool on);
   // The viewer swaps one camera for another, if there is another.
   void rewatch(PeerIndex peer);
+  // To another camera, which all who watch it and have a large tile show there.
+  void move_spotlight();
 
   // Fills every list that is short, and cues each that has changed. Call it once all of a moment's changes
   // are in, so that cameras which start together have their fair chance.
@@ -26,13 +28,18 @@ class Audience {
     bool present = false;
     bool changed = false;
     std::vector<PeerIndex> cameras;
+    std::vector<PeerIndex> pins;  // its own choices for its large tiles
   };
 
-  std::optional<PeerIndex> draw_camera(PeerIndex peer);
+  std::optional<PeerIndex> draw_camera(PeerIndex peer, const std::vector<PeerIndex>& among,
+                                       const std::vector<PeerIndex>& but);
+  cue::Watching arrange_tiles(PeerIndex peer);
 
   const Cast& cast_;
   std::vector<Viewer> viewers_;
   std::vector<PeerIndex> cameras_on_;
+  Random random_;
+  std::optional<PeerIndex> spotlight_;
 };
 
 }  // namespace tidemesh::lab

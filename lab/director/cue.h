@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -46,6 +47,8 @@ struct CameraOff {};
 struct Watching {
   bool all = false;
   std::vector<PeerIndex> cameras;
+  bool tiles = false;            // the viewer can show thumbnails
+  std::vector<PeerIndex> small;  // those of `cameras` whose thumbnail it takes
 };
 
 // The cues below also come while the peer is down or frozen.
@@ -73,6 +76,9 @@ struct Flooding {
 };
 
 }  // namespace cue
+
+// What to tell a node. `id_of` gives nothing for a source that is not known yet.
+Watch watch_for(const cue::Watching& watching, const std::function<std::optional<PeerId>(PeerIndex)>& id_of);
 
 struct Cue {
   using What = std::variant<cue::Start, cue::Kill, cue::Quit, cue::TurnCheat, cue::Freeze, cue::Thaw,

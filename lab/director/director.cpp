@@ -42,6 +42,7 @@ Director::Director(const Scenario& scenario, const Cast& cast)
     agenda_.insert({camera.start, Step::camera, camera.peer});
     agenda_.insert({camera.stop, Step::camera, camera.peer});
   }
+  if (scenario.spotlight_every > 0s) agenda_.insert({scenario.spotlight_every, Step::spotlight});
   for (size_t event = 0; event < scenario.events.size(); ++event) {
     agenda_.insert({scenario.events[event].at, Step::event, event});
   }
@@ -74,6 +75,9 @@ void Director::take(const Entry& entry, const RecentBytes& recent_bytes) {
     case Step::rewatch:
       agenda_.insert({now_ + cast_.peers[peer].rewatch, Step::rewatch, peer});
       return audience_.rewatch(peer);
+    case Step::spotlight:
+      agenda_.insert({now_ + scenario_.spotlight_every, Step::spotlight});
+      return audience_.move_spotlight();
   }
 }
 

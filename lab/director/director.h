@@ -27,7 +27,7 @@ class Director {
 
  private:
   // At one moment, in this order: what is undone can be chosen again, and a camera needs its peer.
-  enum class Step : uint8_t { undo, arrive, event, camera, rewatch };
+  enum class Step : uint8_t { undo, arrive, event, camera, rewatch, spotlight };
   struct Entry {
     Duration at;
     Step step;

@@ -14,11 +14,13 @@ Performer::Performer(const Camera& camera, uint64_t seed, EncoderHabits habits)
     : camera_(camera),
       habits_(habits),
       random_(scramble(seed ^ kPerformerDraws) + camera.peer),
-      position_(camera.trace_start) {}
+      video_{camera.trace_start},
+      thumbnail_{camera.trace_start} {}
 
 void Performer::start(Duration now) {
   on_ = true;
-  has_reference_ = false;
+  video_.has_reference = thumbnail_.has_reference = false;
+  next_thumbnail_at_ = Duration::max();
   target_ = camera_.rates.min;
   coming_targets_.clear();
   // Cameras that are switched on together still do not tick together.
@@ -35,8 +37,13 @@ void Performer::set_target(Duration now, Rate target) {
       target > Rate{} ? std::clamp(target, camera_.rates.min, camera_.rates.max) : Rate{});
 }
 
+void Performer::request_key_frame(Track picture) {
+  size_t& position = encoder_of(picture).position;
+  while (!camera_.trace->at(position, target_).key) ++position;
+}
+
 Duration Performer::next_at() const {
-  return on_ ? std::min(next_video_at(), next_speech_at_) : Duration::max();
+  return on_ ? std::min({next_video_at(), next_thumbnail_at_, next_speech_at_}) : Duration::max();
 }
 
 std::optional<CapturedFrame> Performer::capture() {
@@ -45,19 +52,28 @@ std::optional<CapturedFrame> Performer::capture() {
     next_speech_at_ += kSpeechInterval;
     return CapturedFrame{at, Track::speech, {}, noise(kSpeechFrameBytes)};
   }
+  // A trace has a frame for each picture, so each of half as many is twice the size.
+  if (at == std::exchange(next_thumbnail_at_, Duration::max()))
+    return encode(at, Track::thumbnail, camera_.thumbnail * 2);
   ++video_ticks_;
   for (; !coming_targets_.empty() && coming_targets_.front().first <= at; coming_targets_.pop_front())
     target_ = coming_targets_.front().second;
   if (target_ == Rate{}) return std::nullopt;
-  const TraceFrame frame = camera_.trace->at(position_++, target_ * camera_.overshoot * habits_.overshoot);
-  return CapturedFrame{at, Track::video, describe(frame.key), noise(frame.bytes)};
+  if (camera_.thumbnail > Rate{} && video_ticks_ % 2 == 1) next_thumbnail_at_ = at;
+  return encode(at, Track::video, target_ * camera_.overshoot * habits_.overshoot);
 }
 
-FrameInfo Performer::describe(bool key) {
-  const bool refers = std::exchange(has_reference_, true) && !key;
-  since_key_ = refers ? since_key_ + 1 : 0;
+CapturedFrame Performer::encode(Duration at, Track picture, Rate scale) {
+  Encoder& encoder = encoder_of(picture);
+  const TraceFrame frame = camera_.trace->at(encoder.position++, scale);
+  return {at, picture, describe(encoder, frame.key), noise(frame.bytes)};
+}
+
+FrameInfo Performer::describe(Encoder& encoder, bool key) const {
+  const bool refers = std::exchange(encoder.has_reference, true) && !key;
+  encoder.since_key = refers ? encoder.since_key + 1 : 0;
   if (!refers || !habits_.layered) return {.key = key, .refers_back = refers};
-  return since_key_ % 2 ? FrameInfo{.layer = 1, .refers_back = 1} : FrameInfo{.refers_back = 2};
+  return encoder.since_key % 2 ? FrameInfo{.layer = 1, .refers_back = 1} : FrameInfo{.refers_back = 2};
 }
 
 Duration Performer::next_video_at() const {

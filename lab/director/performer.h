@@ -34,6 +34,8 @@ class Performer {
   void stop();
   // Zero: no video, though speech goes on. Anything else is kept within the camera's range.
   void set_target(Duration now, Rate target);
+  // The next frame of that track is its trace's next key frame.
+  void request_key_frame(Track picture);
 
   // Duration::max() while stopped.
   Duration next_at() const;
@@ -43,8 +45,16 @@ class Performer {
   const Camera& camera() const { return camera_; }
 
  private:
+  struct Encoder {
+    size_t position = 0;  // in the trace
+    bool has_reference = false;
+    uint64_t since_key = 0;
+  };
+
   Duration next_video_at() const;
-  FrameInfo describe(bool key);
+  CapturedFrame encode(Duration at, Track picture, Rate scale);
+  FrameInfo describe(Encoder& encoder, bool key) const;
+  Encoder& encoder_of(Track picture) { return picture == Track::video ? video_ : thumbnail_; }
   Bytes noise(size_t size);
 
   const Camera& camera_;
@@ -52,12 +62,12 @@ class Performer {
   Random random_;
   Rate target_;
   std::deque<std::pair<Duration, Rate>> coming_targets_;  // and when the encoder takes them up
-  size_t position_;                                       // in the trace
+  Encoder video_;
+  Encoder thumbnail_;  // it takes every second picture
   bool on_ = false;
-  bool has_reference_ = false;
-  uint64_t since_key_ = 0;
   Duration first_video_at_{};
   uint64_t video_ticks_ = 0;
+  Duration next_thumbnail_at_ = Duration::max();
   Duration next_speech_at_ = Duration::max();
 };
 

@@ -34,7 +34,6 @@ Shard::Shard(const Scenario& scenario, const Cast& cast, std::span<const PeerInd
     const std::unique_ptr<Line>& first = lines_[cast.first_on_line_of(peer)];
     lines_[peer] = std::make_unique<Line>(Port{scenario, cast, peer, plan, first ? &first->port : nullptr},
                                           Stranger{scenario.seed, peer, plan});
-    lines_[peer]->in_site = cast.peers[peer].site.has_value();
   }
   // The first socket is read at every tick anyway, and watching it would tax each sender.
   for (uint32_t i = 1; i < sockets_.size(); ++i) {
@@ -154,7 +153,7 @@ void Shard::cross_last_mile(std::unique_ptr<Held> held) {
   Line& line = *lines_[held->envelope.receiver];
   // Not when it is posted, or its replay would cross an ocean in no time.
   if (!held->forged) line.stranger.overhear(held->envelope, held->datagram);
-  if (line.in_site && !held->envelope.is_on_lan())
+  if (!held->envelope.is_on_lan())
     line.inbound.add(held->envelope.due, held->datagram.size() + kPacketHeaderBytes);
   const auto arrival = line.port.receive(held->envelope, held->datagram);
   held->past_last_mile = true;

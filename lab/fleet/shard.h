@@ -50,7 +50,6 @@ class Shard {
     Stranger stranger;
     OfferedBytes offered;
     OfferedBytes inbound;
-    bool in_site = false;
   };
   struct Held {
     Envelope envelope;

@@ -9,7 +9,7 @@
 namespace tidemesh::lab {
 
 static auto fields(Fault& f) { return std::tie(f.kind, f.span, f.who, f.from, f.one_way); }
-static auto fields(WatchChange& w) { return std::tie(w.at, w.all, w.cameras); }
+static auto fields(WatchChange& w) { return std::tie(w.at, w.all, w.cameras, w.small); }
 static auto fields(TrunkTally& t) {
   return std::tie(t.sent, t.received, t.late, t.silences, t.clock_uncertainty, t.delay);
 }
@@ -34,7 +34,7 @@ void for_each_list(auto& log, const auto& visit) {
 // spelt out once in an instalment and then goes by its place, which takes 4 bytes where the whole takes 24.
 struct FrameName {
   StreamId stream;
-  FrameNumber number;
+  uint64_t number;  // wide, to leave no padding
   uint64_t hash;
 
   bool operator==(const FrameName&) const = default;
@@ -60,7 +60,8 @@ void read_played(Reader& in, std::vector<FrameName>& names, std::deque<PlayedFra
     const uint64_t place = in.varint();
     if (place == names.size()) unpack(in, names.emplace_back());
     if (place >= names.size()) return in.reject();
-    played.push_back({at, names[place].stream, names[place].number, names[place].hash});
+    played.push_back(
+        {at, names[place].stream, static_cast<FrameNumber>(names[place].number), names[place].hash});
   }
 }
 

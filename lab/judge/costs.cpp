@@ -52,7 +52,7 @@ std::optional<double> site_copies(const Record& record, Span window) {
       for (const SentFrame& frame : during(record.peers[camera.peer].sent, window)) {
         const auto wants = [&](PeerIndex peer) {
           const WatchChange* watch = in_force(record.peers[peer].watches, frame.at);
-          return watch && (track_of(frame.stream) == Track::speech || includes(*watch, camera.peer));
+          return watch && includes(*watch, camera.peer, track_of(frame.stream));
         };
         if (std::ranges::any_of(site, wants)) needed += frame.bytes;
       }
@@ -62,6 +62,24 @@ std::optional<double> site_copies(const Record& record, Span window) {
     if (needed > 0) keep_highest(most, {sent / needed});
   }
   return most;
+}
+
+Downloads downloads(const Record& record, Span window) {
+  Downloads found;
+  double all_bytes = 0;
+  Duration all_time{};
+  for (const PeerLog& log : record.peers) {
+    const Duration time = running_time(log, window);
+    if (time == 0s) continue;
+    double bytes = 0;
+    for (const Span& run : intersection(log.runs, {window}))
+      bytes += static_cast<double>(log.inbound.total(run));
+    keep_highest(found.worst_kbps, {Rate::of(bytes, time).kbps()});
+    all_bytes += bytes;
+    all_time += time;
+  }
+  if (all_time > 0s) found.mean_kbps = Rate::of(all_bytes, all_time).kbps();
+  return found;
 }
 
 Duration running_time(const PeerLog& log, Span window) {

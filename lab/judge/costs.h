@@ -23,4 +23,11 @@ struct ProcessCosts {
 };
 ProcessCosts process_costs(const Record& record, Span window);
 
+// All that was offered to each peer's downlink while it ran.
+struct Downloads {
+  std::optional<double> mean_kbps;
+  std::optional<double> worst_kbps;
+};
+Downloads downloads(const Record& record, Span window);
+
 }  // namespace tidemesh::lab

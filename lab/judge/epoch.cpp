@@ -33,14 +33,21 @@ std::pair<Duration, double> transit(const LinkSpec& link) {
   return {2 * link.access + link.asymmetry + standing_queue(link), link.loss};
 }
 
+// `sum` with the sizes of a camera for which `watched` holds.
+RateRange with_camera(RateRange sum, const Camera& camera, const auto& watched) {
+  if (watched(Track::video)) sum = {sum.min + camera.rates.min, sum.max + camera.rates.max};
+  if (watched(Track::thumbnail)) sum = {sum.min + camera.thumbnail, sum.max + camera.thumbnail};
+  return sum;
+}
+
 // The rates of the cameras that a watch takes in, of those for which `counts` holds.
 template <typename Counts>
 RateRange watched_rates(const Cast& cast, const WatchChange& watch, const Counts& counts) {
   RateRange sum;
   for (CameraIndex index = 0; index < cast.cameras.size(); ++index) {
     const Camera& camera = cast.cameras[index];
-    if (!counts(index) || !includes(watch, camera.peer)) continue;
-    sum = {sum.min + camera.rates.min, sum.max + camera.rates.max};
+    if (counts(index))
+      sum = with_camera(sum, camera, [&](Track size) { return includes(watch, camera.peer, size); });
   }
   return sum;
 }
@@ -131,11 +138,12 @@ Epoch::Demand Epoch::demand_on(std::span<const PeerIndex> line, const Timeline& 
         !span_at(timeline.sending[index], span_.from)) {
       continue;
     }
-    const bool watched = std::ranges::any_of(line, [&](PeerIndex peer) {
-      const WatchChange* watch = in_force(record_->peers[peer].watches, span_.from);
-      return watch && includes(*watch, camera.peer);
+    demand.video = with_camera(demand.video, camera, [&](Track size) {
+      return std::ranges::any_of(line, [&](PeerIndex peer) {
+        const WatchChange* watch = in_force(record_->peers[peer].watches, span_.from);
+        return watch && includes(*watch, camera.peer, size);
+      });
     });
-    if (watched) demand.video = {demand.video.min + camera.rates.min, demand.video.max + camera.rates.max};
     if (camera.talking) demand.speech = demand.speech + Rate::of(kSpeechFrameBytes, kSpeechInterval);
   }
   return demand;

@@ -6,8 +6,9 @@ namespace tidemesh::lab {
 
 Feeds::Feeds(const Record& record) {
   for (CameraIndex camera = 0; camera < record.cast.cameras.size(); ++camera) {
-    for (const Track track : {Track::video, Track::speech}) {
+    for (const Track track : kTracks) {
       if (track == Track::speech && !record.cast.cameras[camera].talking) continue;
+      if (track == Track::thumbnail && record.cast.cameras[camera].thumbnail == Rate{}) continue;
       Feed feed{.camera = camera, .source = record.cast.cameras[camera].peer, .track = track};
       for (const SentFrame& frame : record.peers[feed.source].sent) {
         if (track_of(frame.stream) != track) continue;
@@ -42,7 +43,8 @@ std::span<const Feeds::Numbered> Feeds::Stream::between(FrameNumber first, Frame
 }
 
 std::string name_of(const Feed& feed, const Cast& cast) {
-  return cast.peers[feed.source].name + (feed.track == Track::video ? "'s video" : "'s speech");
+  constexpr std::array kNames{"'s video", "'s speech", "'s thumbnail"};
+  return cast.peers[feed.source].name + kNames[static_cast<size_t>(feed.track)];
 }
 
 }  // namespace tidemesh::lab

@@ -13,6 +13,9 @@ struct Feed {
   PeerIndex source = 0;
   Track track = Track::video;
   std::vector<SentFrame> frames;
+
+  // A receiver's thumbnails are scored with its video.
+  Track medium() const { return track == Track::speech ? Track::speech : Track::video; }
 };
 
 // Everything that was sent, and a way to find a frame by the name that a receiver gives it.

@@ -17,8 +17,8 @@ std::optional<double> in_units(std::optional<Duration> time, double (*convert)(D
 
 // A figure that has no value because nothing of its kind happened cannot miss a goal. Any other can.
 bool may_be_absent(std::string_view key) {
-  constexpr std::array<std::string_view, 7> kKeys{"recovery_s", "settle_s",   "join_s",    "cores_per_peer",
-                                                  "max_cores",  "max_rss_mb", "lab_lag_ms"};
+  constexpr std::array<std::string_view, 8> kKeys{"switch_s",       "recovery_s", "settle_s",   "join_s",
+                                                  "cores_per_peer", "max_cores",  "max_rss_mb", "lab_lag_ms"};
   return std::ranges::find(kKeys, key) != kKeys.end();
 }
 
@@ -41,6 +41,9 @@ Figures make_figures(const Evidence& evidence, Span window, const WindowScore& s
   const Counters counters = counted(record, window);
   const ProcessCosts process = process_costs(record, window);
   const auto join = score.joins.empty() ? std::nullopt : std::optional{percentile(score.joins, 95)};
+  const auto switching =
+      score.switches.empty() ? std::nullopt : std::optional{percentile(score.switches, 95)};
+  const Downloads download = downloads(record, window);
   const auto count = [&](Breach breach) { return static_cast<double>(breaches.count(breach, counted_span)); };
 
   return {{
@@ -72,6 +75,9 @@ Figures make_figures(const Evidence& evidence, Span window, const WindowScore& s
       {"max_rss_mb", process.max_rss_mb},
       {"lab_lag_ms", in_units(record.lag.near_worst(), to_ms)},
       {"site_copies", site_copies(record, window)},
+      {"switch_s", in_units(switching, to_seconds)},
+      {"download_kbps", download.mean_kbps},
+      {"worst_download_kbps", download.worst_kbps},
   }};
 }
 

@@ -1,5 +1,7 @@
 #include "judge/pair.h"
 
+#include "judge/rules.h"
+
 namespace tidemesh::lab {
 namespace {
 
@@ -13,7 +15,7 @@ const T* advance_to(std::span<const T>& rest, Duration at, SpanOf span_of) {
 }  // namespace
 
 Pair::Pair(const Evidence& evidence, const Feed& feed, PeerIndex receiver, const Playback& playback)
-    : evidence_(evidence), feed_(feed), playback_(playback) {
+    : evidence_(evidence), feed_(feed), receiver_(receiver), playback_(playback) {
   const Spans scored = evidence.standings.scored(feed.camera, receiver, feed.track);
   std::span<const Standing> standings = evidence.standings.of(feed.camera, receiver);
   for (const Standing& standing : standings) {
@@ -59,6 +61,7 @@ bool Pair::served(Span window) const {
   if (frames.empty() || !count.reaches(rules::kOnTimePercent) || !bytes.reaches(rules::kServedBytesPercent)) {
     return false;
   }
+  if (feed_.track == Track::thumbnail) return true;  // it has only one rate
   // "A mean target" may be the source's over the window, or over this pair's part of it. Both must do.
   const Targets& targets = evidence_.targets;
   return std::ranges::all_of(
@@ -114,6 +117,23 @@ void Pair::add_to(WindowScore& score, Span window) const {
   }
   keep_highest(score.freeze, longest_freeze(window));
   score.played_bytes += played_bytes(window);
+  if (feed_.track == Track::video) add_switches(score, window);
+}
+
+void Pair::add_switches(WindowScore& score, Span window) const {
+  const PeerLog& log = evidence_.record.peers[receiver_];
+  const Spans small = watched_spans(log, feed_.source, Track::thumbnail);
+  for (const Span& large : watched_spans(log, feed_.source, Track::video)) {
+    const Span* scored = span_at(eligible_, large.from + rules::kAfterWatching);
+    if (!scored || !window.contains(large.from) || !span_at(small, large.from - 1us)) continue;
+    Duration shown_at = scored->to;
+    for (const SentFrame& sent :
+         during(feed_.frames, {large.from - evidence_.record.scenario.deadline, scored->to})) {
+      const auto played = playback_[&sent - feed_.frames.data()];
+      if (sent.key && played >= large.from) shown_at = std::min(shown_at, *played);
+    }
+    score.switches.push_back(shown_at - large.from);
+  }
 }
 
 }  // namespace tidemesh::lab

@@ -28,10 +28,12 @@ class Pair {
 
  private:
   uint64_t played_bytes(Span window) const;
+  void add_switches(WindowScore& score, Span window) const;
   std::optional<Duration> longest_freeze(Span window) const;
 
   const Evidence& evidence_;
   const Feed& feed_;
+  PeerIndex receiver_;
   const Playback& playback_;
   Spans eligible_;  // and scored
   std::vector<ScoredFrame> frames_;

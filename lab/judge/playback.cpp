@@ -16,8 +16,8 @@ class Follower {
         unbroken_(record.peers[receiver].runs),
         reported_at_(feed.frames.size(), kOpenEnded),
         playback_(feed.frames.size()) {
-    if (feed.track == Track::video) {
-      unbroken_ = intersection(unbroken_, watched_spans(record.peers[receiver], feed.source));
+    if (feed.track != Track::speech) {
+      unbroken_ = intersection(unbroken_, watched_spans(record.peers[receiver], feed.source, feed.track));
     }
   }
 
@@ -109,7 +109,8 @@ std::vector<Playback> check_playback(const Record& record, const Feeds& feeds, P
     }
     breaches.add(Breach::wrong_frame, frame.at, receiver, 0, [&] {
       return fmt::format("{} played frame {} of stream {:08x}, which nobody sent",
-                         record.cast.peers[receiver].name, frame.number, static_cast<uint32_t>(frame.stream));
+                         record.cast.peers[receiver].name, FrameNumber{frame.number},
+                         static_cast<uint64_t>(frame.stream));
     });
   }
 

@@ -33,10 +33,10 @@ void Recovery::check(PeerIndex peer, End end, Track track, FrameSeries series, B
     breaches.add(Breach::slow_recovery, window.front().from, peer, -*frames.share(), [&] {
       return fmt::format("after a grace, {} {} only {:.2f}% of {} {} frames", record_.cast.peers[peer].name,
                          end == End::receiver ? "played" : "got across", 100 * *frames.share(), frames.all,
-                         track == Track::video ? "video" : "speech");
+                         track == Track::speech ? "speech" : "video");
     });
   }
-  if (track != Track::video) return;
+  if (track == Track::speech) return;
   for (int64_t i = 0; i < std::ssize(failing_); ++i) {
     if (series.within({i * kGrid, i * kGrid + rules::kRecoveryWindow}).starved()) failing_[i] = true;
   }

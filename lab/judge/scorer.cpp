@@ -30,7 +30,7 @@ void Scorer::score_receiver(PeerIndex receiver) {
     FrameSeries series{record.scenario.duration};
     for (size_t index = 0; index < playbacks.size(); ++index) {
       const Feed& feed = evidence_.feeds.all()[index];
-      if (feed.track != track || feed.source == receiver) continue;
+      if (feed.medium() != track || feed.source == receiver) continue;
       const Pair pair{evidence_, feed, receiver, playbacks[index]};
       for (const ScoredFrame& frame : pair.frames()) {
         const Tally one{frame.delay.has_value(), 1};
@@ -105,7 +105,7 @@ std::optional<Duration> Scorer::join_time(PeerIndex receiver, Span run,
     const Feed& feed = evidence_.feeds.all()[index];
     const bool reachable = std::ranges::any_of(evidence_.standings.of(feed.camera, receiver),
                                                [&](const Standing& s) { return s.span.contains(run.from); });
-    if (feed.track != Track::video || !reachable || !includes(watches.front(), feed.source) ||
+    if (feed.track == Track::speech || !reachable || !includes(watches.front(), feed.source, feed.track) ||
         !span_at(evidence_.timeline.sending[feed.camera], run.from)) {
       continue;
     }

@@ -22,6 +22,7 @@ struct WindowScore {
   std::optional<double> worst_receiver_p99_ms;
   std::optional<Duration> freeze;
   std::vector<Duration> joins;
+  std::vector<Duration> switches;  // from each change to a large tile until a key frame of it is played
 
   WindowScore& operator+=(const WindowScore& other);
 };

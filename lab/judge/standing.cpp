@@ -79,8 +79,8 @@ Spans Standings::scored(CameraIndex camera, PeerIndex receiver, Track track) con
   require(record_.peers[source].runs, rules::kAfterStart, deadline);
   require(record_.peers[receiver].runs, rules::kAfterStart, deadline);
   require(record_.peers[source].cameras, rules::kAfterWatching, 0s);
-  if (track == Track::video) {
-    require(watched_spans(record_.peers[receiver], source), rules::kAfterWatching, deadline);
+  if (track != Track::speech) {
+    require(watched_spans(record_.peers[receiver], source, track), rules::kAfterWatching, deadline);
   }
   return spans;
 }

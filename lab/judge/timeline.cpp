@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/algorithms.h"
 #include "judge/rules.h"
 
 namespace tidemesh::lab {
@@ -57,15 +58,17 @@ Timeline::Timeline(const Record& record) : awake(find_awake(record)) {
   changes.push_back(end);
 }
 
-bool includes(const WatchChange& watch, PeerIndex source) {
-  return watch.all || std::ranges::find(watch.cameras, source) != watch.cameras.end();
+bool includes(const WatchChange& watch, PeerIndex source, Track track) {
+  if (track == Track::speech) return true;
+  if (contains(watch.small, source)) return track == Track::thumbnail;
+  return track == Track::video && (watch.all || contains(watch.cameras, source));
 }
 
-Spans watched_spans(const PeerLog& receiver, PeerIndex source) {
+Spans watched_spans(const PeerLog& receiver, PeerIndex source, Track picture) {
   const auto& watches = receiver.watches;
   std::vector<Span> spans;
   for (size_t i = 0; i < watches.size(); ++i) {
-    if (!includes(watches[i], source)) continue;
+    if (!includes(watches[i], source, picture)) continue;
     spans.push_back({watches[i].at, i + 1 < watches.size() ? watches[i + 1].at : kOpenEnded});
   }
   return merged(std::move(spans));

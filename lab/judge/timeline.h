@@ -17,9 +17,10 @@ struct Timeline {
   std::vector<Duration> changes;    // those, joins, and cameras starting and stopping; the last is the end
 };
 
-bool includes(const WatchChange& watch, PeerIndex source);
-// Each unbroken watch of a source's camera.
-Spans watched_spans(const PeerLog& receiver, PeerIndex source);
+// Speech is always heard, and a camera is watched in one size at a time.
+bool includes(const WatchChange& watch, PeerIndex source, Track track);
+// Each unbroken watch of a source's camera in one size.
+Spans watched_spans(const PeerLog& receiver, PeerIndex source, Track picture);
 
 const LinkSpec& link_at(const Record& record, PeerIndex peer, Duration at);
 

@@ -40,10 +40,13 @@ struct SentFrame {
 
 // A frame that the client library handed to the application, at the library's own clock reading.
 struct PlayedFrame {
-  Duration at{};
-  StreamId stream{};
-  FrameNumber number = 0;
-  uint64_t hash = 0;
+  PlayedFrame(Duration played_at, StreamId of, FrameNumber numbered, uint64_t hashed = 0)
+      : at(played_at), stream(of), number(numbered & INT32_MAX), hash(hashed) {}
+
+  Duration at;
+  StreamId stream : 33;  // packed, since there are tens of millions
+  FrameNumber number : 31;
+  uint64_t hash;
 
   bool operator==(const PlayedFrame&) const = default;
 };
@@ -71,6 +74,7 @@ struct WatchChange {
   Duration at{};
   bool all = false;
   std::vector<PeerIndex> cameras;  // unless `all`
+  std::vector<PeerIndex> small;    // those of them whose thumbnail is watched instead of their video
 
   bool operator==(const WatchChange&) const = default;
 };
@@ -125,11 +129,11 @@ struct PeerLog {
   std::vector<WatchChange> watches;
   std::vector<LinkChange> links;
   std::vector<TargetChange> targets;
-  std::vector<SentFrame> sent;     // video and speech
+  std::vector<SentFrame> sent;     // of all its tracks
   std::deque<PlayedFrame> played;  // tens of millions in all, so it must grow without copying
   std::vector<MissedRange> missed;
   OfferedBytes offered;  // but for those that stay in its site
-  OfferedBytes inbound;  // for a peer in a site: what was offered to the downlink for it
+  OfferedBytes inbound;  // what was offered to the downlink for it
   std::vector<CounterSample> counters;
   std::vector<ProcessSample> process;
 };

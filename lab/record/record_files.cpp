@@ -12,8 +12,26 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr int kFormat = 2;
-static_assert(sizeof(PlayedFrame) == 24 && std::has_unique_object_representations_v<PlayedFrame>,
-              "played frames are written as they lie in memory");
+
+// A played frame as it lies in its file.
+struct PlayedRow {
+  static constexpr uint32_t kThumbnail = 1u << 31;  // in `number`
+
+  Duration at;
+  uint32_t stream;
+  uint32_t number;
+  uint64_t hash;
+
+  static PlayedRow of(const PlayedFrame& frame) {
+    const uint32_t flag = track_of(frame.stream) == Track::thumbnail ? kThumbnail : 0;
+    return {frame.at, static_cast<uint32_t>(frame.stream), frame.number | flag, frame.hash};
+  }
+  PlayedFrame frame() const {
+    return {at, number & kThumbnail ? other_size(StreamId{stream}) : StreamId{stream}, number & ~kThumbnail,
+            hash};
+  }
+};
+static_assert(sizeof(PlayedRow) == 24 && sizeof(PlayedFrame) == 24);
 
 fs::path peer_file(const fs::path& folder, size_t peer, std::string_view extension) {
   return folder / fmt::format("peer-{:05}.{}", peer, extension);
@@ -47,16 +65,16 @@ void write_peer(const Record& record, size_t peer, const fs::path& folder) {
     tenths.push_back(log.offered.total({at, at + 100ms}));
   write_bytes(peer_file(folder, peer, "json"), out.dump());
 
-  const std::vector<PlayedFrame> played(log.played.begin(), log.played.end());
+  std::vector<PlayedRow> played;
+  std::ranges::transform(log.played, std::back_inserter(played), PlayedRow::of);
   write_bytes(peer_file(folder, peer, "played"),
-              {reinterpret_cast<const char*>(played.data()), played.size() * sizeof(PlayedFrame)});
+              {reinterpret_cast<const char*>(played.data()), played.size() * sizeof(PlayedRow)});
 }
 
 PeerLog read_peer(const fs::path& folder, size_t peer) {
   PeerLog log = read_json(peer_file(folder, peer, "json"));
   auto in = open<std::ifstream>(peer_file(folder, peer, "played"));
-  for (PlayedFrame frame; in.read(reinterpret_cast<char*>(&frame), sizeof frame);)
-    log.played.push_back(frame);
+  for (PlayedRow row; in.read(reinterpret_cast<char*>(&row), sizeof row);) log.played.push_back(row.frame());
   require(in.gcount() == 0, "a file of played frames is cut short");
   return log;
 }

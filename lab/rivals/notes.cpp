@@ -11,7 +11,7 @@ Bytes write_note(const Note& note) {
   Bytes record;
   Writer out{record};
   out.u8(static_cast<uint8_t>(note.index()));
-  out.u32(std::visit([](const auto& any) { return static_cast<uint32_t>(any.stream); }, note));
+  write_stream(out, std::visit([](const auto& any) { return any.stream; }, note));
   out.u8(std::visit([](const auto& any) { return any.slot; }, note));
   if (const auto* adopt = std::get_if<Adopt>(&note)) out.u8(adopt->above_depth);
   if (const auto* answer = std::get_if<Answer>(&note)) {
@@ -26,7 +26,7 @@ bool starts_note(const Reader& in) { return in.rest().front() <= kRelease; }
 
 std::optional<Note> read_note(Reader& in) {
   const uint8_t kind = in.u8();
-  const StreamId stream{in.u32()};
+  const StreamId stream = read_stream(in);
   const uint8_t slot = in.u8();
   Note note = Release{stream, slot};
   if (kind == kAdopt) note = Adopt{stream, slot, in.u8()};

@@ -36,11 +36,10 @@ void User::apply(const Cue::What& cue) {
 
 void User::renew_watch() {
   if (!welcome_) return;
-  Watch watch{.all_others = watching_.all};
-  for (const PeerIndex source : watching_.cameras) {
+  const Watch watch = watch_for(watching_, [this](PeerIndex source) {
     const auto known = desk_.sources.find(source);
-    if (known != desk_.sources.end()) watch.cameras.push_back(known->second);
-  }
+    return known == desk_.sources.end() ? std::nullopt : std::optional{known->second};
+  });
   if (std::exchange(watch_sent_, watch) != watch) send(watch);
 }
 
@@ -95,6 +94,7 @@ void User::tell_cap() {
 void User::switch_camera() {
   const Camera& camera = performer_->camera();
   send(api::SetCamera{filming_ ? std::optional{camera.rates} : std::nullopt});
+  if (filming_ && camera.thumbnail > Rate{}) send(api::SetThumbnail{camera.thumbnail});
   if (camera.talking) send(api::SetMicrophone{filming_});
   if (!filming_) return performer_->stop();
   const Duration now = true_time(clock_.now());
@@ -108,7 +108,7 @@ void User::publish(const CapturedFrame& frame) {
   const Duration at = true_time(*handed_at);
   desk_.lag.add(desk_.clock.now() - frame.at);
   unanswered_.push_back({.at = at,
-                         .stream = frame.track == Track::video ? welcome_->video : welcome_->speech,
+                         .stream = stream_of(run_of(welcome_->video), frame.track),
                          .hash = frame_hash(welcome_->id, frame.info, frame.data),
                          .bytes = static_cast<uint32_t>(frame.data.size()),
                          .key = frame.info.key});
@@ -140,6 +140,10 @@ void User::note(const api::Notice& notice, Duration since) {
   } else if (const auto* target = get_if<TargetRate>(&notice); target && filming_) {
     notes_.targets.push_back({now, target->rate});
     performer_->set_target(now, target->rate);
+  } else if (holds_alternative<KeyFrameWanted>(notice) && filming_) {
+    performer_->request_key_frame(Track::video);
+  } else if (holds_alternative<ThumbnailKeyWanted>(notice) && filming_) {
+    performer_->request_key_frame(Track::thumbnail);
   } else if (const auto* status = get_if<Status>(&notice)) {
     notes_.counters.push_back({now, status->counters});
     last_status_ = *status;

@@ -65,6 +65,7 @@ PeerSpec draw_peer(const Group& group, Random& random) {
       .clock = {from_ms(draw(group.clock_offset_ms, random)), draw(group.clock_drift_ppm, random)},
       .start = from_seconds(draw(group.start_s.high > 0 ? group.start_s : kUsualStartSeconds, random)),
       .rewatch = from_seconds(draw(group.rewatch_s, random))};
+  peer.large = group.large;
   peer.start = std::max(peer.start, from_seconds(kUsualStartSeconds.low));
   if (group.watch)
     peer.watch = static_cast<uint32_t>(draw({group.watch->low, group.watch->high + 1}, random));
@@ -135,6 +136,7 @@ Camera draw_camera(const CameraSpec& spec, PeerIndex peer, Random& random) {
                 .trace = spec.traces[random.below(spec.traces.size())],
                 .start = from_seconds(draw(spec.start_s, random)),
                 .stop = from_seconds(draw(spec.stop_s, random))};
+  camera.thumbnail = Rate::from_kbps(spec.thumbnail_kbps);
   camera.trace_start = random.below(camera.trace->frames.size());
   return camera;
 }

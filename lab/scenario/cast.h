@@ -60,7 +60,8 @@ struct PeerSpec {
   std::optional<SiteIndex> site;  // nothing if it has its line to itself
   Duration stall{};               // the longest
   Duration stall_every = 5s;
-  Duration hiccup{};  // the longest
+  Duration hiccup{};              // the longest
+  std::optional<uint32_t> large;  // how many of its tiles; none means all
 
   // What its node is told when it starts.
   std::optional<Rate> first_cap() const {
@@ -80,6 +81,7 @@ struct Camera {
   uint32_t rank = 0;  // in popularity, from 0: its Zipf weight is 1 / (rank + 1)
   Duration lag{};     // before its encoder takes up a new target
   double overshoot = 1;
+  Rate thumbnail;  // zero if it sends none
 };
 
 struct Cast {

@@ -19,7 +19,7 @@ constexpr std::string_view kFigures[] = {
     "watchable", "freeze_ms", "delay_p50_ms", "delay_p99_ms", "worst_receiver_p99_ms", "excess_p99_ms",
     "upload_per_useful", "useless_share", "recovery_s", "settle_s", "join_s", "wrong_frames",
     "misordered_frames", "late_frames", "unreported_misses", "cap_breaches", "cores_per_peer", "max_cores",
-    "max_rss_mb", "lab_lag_ms", "site_copies"};
+    "max_rss_mb", "lab_lag_ms", "site_copies", "switch_s", "download_kbps", "worst_download_kbps"};
 // clang-format on
 
 std::vector<double> read_region_weights(Fields& group, const std::vector<std::string>& regions) {
@@ -77,6 +77,8 @@ Group read_group(Fields fields, const Scenario& scenario) {
               .rewatch_s = or_zero("rewatch_s", kMoment),
               .start_s = or_zero("start_s", {0, to_seconds(scenario.duration)})};
   group.buffer_ms = fields.range("buffer_ms", kDelay).value_or(group.buffer_ms);
+  if (const auto large = fields.integer("large", {0, kPeerCount.max}))
+    group.large = static_cast<uint32_t>(*large);
   read_real_line(fields, group);
   if (std::ranges::count(scenario.groups, group.name, &Group::name) > 0)
     fields.reject("name", "is used twice");
@@ -100,6 +102,7 @@ CameraSpec read_camera(Fields fields, const Scenario& scenario, const std::files
   if (camera.stop_s.low <= camera.start_s.high) fields.reject("stop_s", "must be after start_s");
   camera.lag_ms = fields.range("lag_ms", {0, 60'000}).value_or(camera.lag_ms);
   camera.overshoot = fields.range("overshoot", {0.1, 10}).value_or(camera.overshoot);
+  camera.thumbnail_kbps = fields.number("thumbnail_kbps", {1, 200}).value_or(0);
 
   const double fps = std::midpoint(camera.fps.low, camera.fps.high);
   const auto traces = find_traces(fields.text("trace").value_or("mixed"), folder, fps);
@@ -150,6 +153,7 @@ Scenario read_scenario(Fields fields, const std::filesystem::path& file) {
                     .duration = fields.seconds("duration_s", kPeriod).value_or(1s),
                     .warmup = fields.seconds("warmup_s", kMoment).value_or(0s),
                     .deadline = from_ms(fields.number("deadline_ms", {10, kDelay.max}).value_or(150))};
+  scenario.spotlight_every = fields.seconds("spotlight_every_s", {0.1, kPeriod.max}).value_or(0s);
   if (scenario.warmup >= scenario.duration) fields.reject("warmup_s", "must be less than duration_s");
 
   const std::filesystem::path folder = file.parent_path();

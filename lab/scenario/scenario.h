@@ -66,6 +66,7 @@ struct Group {
   Range stall_ms;
   Range stall_every_s{5, 5};
   Range hiccup_ms;
+  std::optional<uint32_t> large;  // how many of its tiles; none means all
 };
 
 enum class Role : uint8_t { any, source, relay, invite };
@@ -91,6 +92,7 @@ struct CameraSpec {
   Range stop_s;
   Range lag_ms;
   Range overshoot{1, 1};
+  double thumbnail_kbps = 0;
 };
 
 enum class Disk : uint8_t { keep, empty, old };
@@ -160,6 +162,7 @@ struct Scenario {
   Duration duration{};
   Duration warmup{};
   Duration deadline = 150ms;
+  Duration spotlight_every{};  // zero: there is no spotlight
   NetworkSpec network;
   std::vector<Group> groups;
   std::vector<CameraSpec> cameras;

@@ -48,6 +48,7 @@ void Application::hand_over(Duration now, Node& node) {
       publish(reading, *frame, node);
     } else if (const auto* camera = get_if<CameraSwitch>(&what)) {
       node.set_camera(reading, camera->on ? std::optional{performer_->camera().rates} : std::nullopt);
+      if (camera->on) node.set_thumbnail(reading, performer_->camera().thumbnail);
       if (performer_->camera().talking) node.set_microphone(reading, camera->on);
     } else if (const auto* cap = get_if<Rate>(&what)) {
       node.set_cap(reading, *cap);
@@ -66,6 +67,10 @@ void Application::take_events(Duration now, Node& node) {
     } else if (const auto* target = get_if<TargetRate>(&*event); target && performer_) {
       log_.targets.push_back({now, target->rate});
       performer_->set_target(now, target->rate);
+    } else if (holds_alternative<KeyFrameWanted>(*event) && performer_) {
+      performer_->request_key_frame(Track::video);
+    } else if (holds_alternative<ThumbnailKeyWanted>(*event) && performer_) {
+      performer_->request_key_frame(Track::thumbnail);
     }
   }
 }

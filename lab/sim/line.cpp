@@ -88,7 +88,7 @@ void Line::step() {
     return put_on_air(next.at, std::move(next.packet));
   }
   PacketPtr packet = next_from_outside();
-  if (in_site_) log_.inbound.add(packet->envelope.due, packet->datagram.size + kPacketHeaderBytes);
+  log_.inbound.add(packet->envelope.due, packet->datagram.size + kPacketHeaderBytes);
   admit(std::move(packet));
 }
 

@@ -130,9 +130,8 @@ class Simulation {
   void obey(Machine&, cue::WallClock) {}
 
   void obey(Machine& machine, const cue::Watching& watching) {
-    Watch watch{.all_others = watching.all};
-    for (const PeerIndex source : watching.cameras) watch.cameras.push_back(machines_[source].node()->id());
-    machine.application().watch(now_, std::move(watch));
+    const auto id_of = [this](PeerIndex source) { return machines_[source].node()->id(); };
+    machine.application().watch(now_, watch_for(watching, id_of));
   }
 
   std::optional<Invitation> invitation_for(const cue::Start& start) const {

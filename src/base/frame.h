@@ -12,6 +12,9 @@ namespace tidemesh {
 
 inline constexpr size_t kMaxFrameBytes = 256 * 1024;
 
+// For 320x180 at 15 frames a second.
+inline constexpr Rate kUsualThumbnailRate = Rate::from_kbps(60);
+
 enum class Codec : uint8_t { opaque, vp8, h264, opus };
 
 // What an application says about a frame. It is sealed with the frame and reaches receivers unchanged.
@@ -51,17 +54,24 @@ struct TargetRate {
 
 // Viewers of this node's camera need a key frame. Already merged and limited.
 struct KeyFrameWanted {};
+// The same, for its thumbnail.
+struct ThumbnailKeyWanted {};
 
 // Somebody joined or left, or turned a camera or a microphone on or off.
 struct MembersChanged {};
 
 // What a node has to tell its application, in order.
-using Event = std::variant<PlayFrame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged>;
+using Event =
+    std::variant<PlayFrame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged, ThumbnailKeyWanted>;
 
 // The cameras that a user wants. Speech is always heard.
 struct Watch {
   std::vector<PeerId> cameras;  // most important first: a short downlink sheds from the end
   bool all_others = false;      // also every camera that is not listed
+  // Whether the user can show thumbnails. If so, a short downlink falls back to them before it sheds a
+  // camera.
+  bool takes_thumbnails = false;
+  std::vector<PeerId> small;  // those of `cameras` whose thumbnail will do, if they send one
 
   bool operator==(const Watch&) const = default;
 };

@@ -18,4 +18,20 @@ std::optional<PeerId> PeerId::parse(std::string_view hex) {
   return id;
 }
 
+constexpr uint32_t kThumbnailFollows = 1;
+
+void write_stream(Writer& out, StreamId stream) {
+  if (track_of(stream) != Track::thumbnail) return out.u32(static_cast<uint32_t>(stream));
+  out.u32(kThumbnailFollows);
+  out.u32(static_cast<uint32_t>(run_of(stream)));
+}
+
+StreamId read_stream(Reader& in) {
+  const uint32_t first = in.u32();
+  if (first != kThumbnailFollows) return StreamId{first};
+  const uint32_t run = in.u32();
+  if (run >> 31) in.reject();
+  return stream_of(RunTag{run}, Track::thumbnail);
+}
+
 }  // namespace tidemesh

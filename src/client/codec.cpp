@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/algorithms.h"
 #include "client/json.h"
 
 namespace tidemesh::api {
@@ -26,6 +27,9 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, SetMicrophone>)     code(m.on);
   else if constexpr (Is<M, Publish>)           code(m.track, m.info, m.handed_at, m.data);
   else if constexpr (Is<M, Watch>)             code(m.all_others, m.cameras);
+  else if constexpr (Is<M, WatchTiles>)        code(m.all_others, m.tiles);
+  else if constexpr (Is<M, WatchTiles::Tile>)  code(m.source, m.small);
+  else if constexpr (Is<M, SetThumbnail>)      code(m.rate);
   else if constexpr (Is<M, RequestKeyFrame>)   code(m.source);
   else if constexpr (Is<M, SetCap>)            code(m.cap);
   else if constexpr (Is<M, SetName>)           code(m.name);
@@ -68,6 +72,7 @@ class Encoder {
   void put(Instant instant) { put(instant.time_since_epoch()); }
   void put(Rate rate) { put(static_cast<uint32_t>(std::llround(std::clamp(rate.kbps(), 0.0, 1e9)))); }
   void put(const PeerId& id) { writer_.bytes(id.key); }
+  void put(StreamId stream) { write_stream(writer_, stream); }
 
   // These run to the end of their message.
   void put(ByteView bytes) { writer_.bytes(bytes); }
@@ -77,8 +82,9 @@ class Encoder {
   }
   void put(const Members& members) { put(members_to_json(members.all)); }
   void put(const Status& status) { put(status_to_json(status)); }
-  void put(const std::vector<PeerId>& ids) {
-    for (const PeerId& id : ids) put(id);
+  template <typename T>
+  void put(const std::vector<T>& items) {
+    for (const T& item : items) put(item);
   }
 
   Writer writer_;
@@ -105,7 +111,7 @@ class Decoder {
     if (!present) value.reset();
   }
   void get(bool& flag) { flag = byte_up_to(true); }
-  void get(Track& track) { track = byte_up_to(Track::speech); }
+  void get(Track& track) { track = byte_up_to(Track::thumbnail); }
   void get(Codec& codec) { codec = byte_up_to(Codec::opus); }
   void get(Duration& duration) {
     duration = std::clamp(Duration{static_cast<int64_t>(reader_.u64())}, kLongAgo.time_since_epoch(),
@@ -118,6 +124,7 @@ class Decoder {
   }
   void get(Rate& rate) { rate = Rate::from_kbps(reader_.u32()); }
   void get(PeerId& id) { reader_.fill(id.key); }
+  void get(StreamId& stream) { stream = read_stream(reader_); }
 
   void get(ByteView& bytes) { bytes = rest(); }
   void get(Bytes& bytes) {
@@ -127,8 +134,9 @@ class Decoder {
   void get(std::string& text) { text = rest_as_text(); }
   void get(Members& members) { take(members_from_json(rest_as_text()), members.all); }
   void get(Status& status) { take(status_from_json(rest_as_text()), status); }
-  void get(std::vector<PeerId>& ids) {
-    while (!reader_.empty()) get(ids.emplace_back());
+  template <typename T>
+  void get(std::vector<T>& items) {
+    while (!reader_.empty()) get(items.emplace_back());
   }
 
   template <typename T>
@@ -199,6 +207,14 @@ Result<> check(const Watch& request) {
   return {};
 }
 
+Result<> check(const WatchTiles& request) { return check(watch_of(request)); }
+
+Result<> check(const SetThumbnail& request) {
+  if (request.rate > kMaxThumbnailRate)
+    return fail("a thumbnail may have at most {} kbit/s", kMaxThumbnailRate.kbps());
+  return {};
+}
+
 Result<> check(const SetCap& request) {
   if (request.cap && *request.cap < kMinCap) return fail("a cap must be at least {} kbit/s", kMinCap.kbps());
   return {};
@@ -209,9 +225,26 @@ Result<> check(const SetName& request) {
   return {};
 }
 
+WatchTiles tiles_of(const Watch& watch) {
+  WatchTiles request{watch.all_others};
+  for (const PeerId& source : watch.cameras) request.tiles.push_back({source, contains(watch.small, source)});
+  return request;
+}
+
 }  // namespace
 
+Watch watch_of(const WatchTiles& request) {
+  Watch watch{.all_others = request.all_others, .takes_thumbnails = true};
+  for (const auto& [source, small] : request.tiles) {
+    watch.cameras.push_back(source);
+    if (small) watch.small.push_back(source);
+  }
+  return watch;
+}
+
 void encode(const Request& request, Bytes& out) {
+  if (const auto* watch = get_if<Watch>(&request); watch && watch->takes_thumbnails)
+    return encode(Request{tiles_of(*watch)}, out);
   std::visit([&](const auto& message) { encode_message(request.index(), message, out); }, request);
 }
 

@@ -34,7 +34,7 @@ Enum read_enum(const Json& json, const auto& names) {
   return static_cast<Enum>(found - names.begin());
 }
 
-Json write_stream(const StreamStatus& stream) {
+Json write_stream_status(const StreamStatus& stream) {
   return {{"source", stream.source.to_string()},
           {"track", kTrackNames[static_cast<size_t>(stream.track)]},
           {"state", kStreamStateNames[static_cast<size_t>(stream.state)]},
@@ -43,7 +43,7 @@ Json write_stream(const StreamStatus& stream) {
           {"frames_missed", stream.frames_missed}};
 }
 
-StreamStatus read_stream(const Json& json) {
+StreamStatus read_stream_status(const Json& json) {
   return {.source = read_id(json.at("source")),
           .track = read_enum<Track>(json.at("track"), kTrackNames),
           .state = read_enum<StreamState>(json.at("state"), kStreamStateNames),
@@ -84,7 +84,7 @@ Status read_status(const Json& json) {
   if (json.contains("line")) status.line = read_line(json["line"]);
   for (const Json& id : json.value("site", Json::array())) status.site.push_back(read_id(id));
   if (!json.value("site_gateway", Json()).is_null()) status.site_gateway = read_id(json["site_gateway"]);
-  for (const Json& stream : json.at("streams")) status.streams.push_back(read_stream(stream));
+  for (const Json& stream : json.at("streams")) status.streams.push_back(read_stream_status(stream));
   for (const CounterField& field : kCounterFields) {
     status.counters.*field.value = json.at("counters").value(field.name, uint64_t{0});
   }
@@ -120,7 +120,7 @@ std::string status_to_json(const Status& status) {
             {"site_gateway", status.site_gateway ? Json(status.site_gateway->to_string()) : Json()},
             {"streams", Json::array()}};
   for (const PeerId& id : status.site) json["site"].push_back(id.to_string());
-  for (const StreamStatus& stream : status.streams) json["streams"].push_back(write_stream(stream));
+  for (const StreamStatus& stream : status.streams) json["streams"].push_back(write_stream_status(stream));
   for (const CounterField& field : kCounterFields)
     json["counters"][field.name] = status.counters.*field.value;
   return dump(json);

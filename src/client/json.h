@@ -15,7 +15,7 @@ std::optional<std::vector<MemberStatus>> members_from_json(std::string_view text
 
 // The words for each value, in the order of their enums.
 inline constexpr std::array kReachNames{"unknown", "open", "cone", "symmetric"};
-inline constexpr std::array kTrackNames{"video", "speech"};
+inline constexpr std::array kTrackNames{"video", "speech", "thumbnail"};
 inline constexpr std::array kStreamStateNames{"connecting", "playing", "thinned",
                                               "shed",       "too_far", "unreachable"};
 

@@ -11,6 +11,7 @@ namespace tidemesh::api {
 inline constexpr uint16_t kVersion = 1;
 inline constexpr size_t kMaxNameBytes = 64;
 inline constexpr size_t kMaxWatchedCameras = 4096;
+inline constexpr Rate kMaxThumbnailRate = Rate::from_kbps(200);
 inline constexpr Rate kMinCap = Rate::from_kbps(64);
 
 // From a client to its node.
@@ -50,11 +51,24 @@ struct Act {
 };
 struct FollowMeeting {};
 struct GetAttendance {};
+// A Watch from a client that can show thumbnails. Sending such a Watch sends this.
+struct WatchTiles {
+  struct Tile {
+    PeerId source;
+    bool small = false;
+  };
+  bool all_others = false;
+  std::vector<Tile> tiles;
+};
+Watch watch_of(const WatchTiles& request);
+struct SetThumbnail {
+  Rate rate;  // zero turns it off
+};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
-using Request =
-    std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
-                 GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance>;
+using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
+                             SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act,
+                             FollowMeeting, GetAttendance, WatchTiles, SetThumbnail>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -102,8 +116,8 @@ struct Attendance {
   std::string csv;
 };
 
-using Notice =
-    std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
-                 Members, Status, InvitationText, ClockReading, Done, MeetingState, Chat, Attendance>;
+using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
+                            MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
+                            Chat, Attendance, ThumbnailKeyWanted>;
 
 }  // namespace tidemesh::api

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/algorithms.h"
 
@@ -48,20 +49,22 @@ uint8_t Shedder::layers(StreamId stream) const {
   return found ? found->layers : kAllLayers;
 }
 
-void Shedder::keep_only(std::span<const StreamId> streams) {
-  cameras_.erase_if([&](const Camera& camera) { return !contains(streams, camera.id); });
-}
-
 bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
-                  double ration) {
+                  double ration, std::span<const StreamId> fallbacks) {
   std::vector<Camera*> cameras;
   Rate wanted;
   for (const StreamId stream : streams) {
-    if (track_of(stream) != Track::video) continue;
+    if (!is_picture(stream)) continue;
     cameras.push_back(&cameras_.obtain(stream, stream));
+    cameras.back()->is_fallback = false;
     wanted = wanted + cameras.back()->rate * kOverhead;
+    if (const StreamId small = other_size(stream); contains(fallbacks, small) && !contains(streams, small)) {
+      cameras.push_back(&cameras_.obtain(small, small));
+      cameras.back()->is_fallback = true;
+    }
   }
-  if (cameras_.size() > cameras.size()) keep_only(streams);
+  if (cameras_.size() > cameras.size())
+    cameras_.erase_if([&](const Camera& camera) { return !contains(cameras, &camera); });
 
   Rate room = ration < 1 ? wanted * ration : wanted * 2;
   Rate squeezed = room;
@@ -87,15 +90,28 @@ bool Shedder::fit(Instant now, std::span<const StreamId> streams, std::optional<
 
 std::vector<uint8_t> Shedder::plan(std::span<Camera* const> cameras, Rate excess, Rate reserve) {
   std::vector<uint8_t> layers(cameras.size(), kAllLayers);
-  for (uint8_t layer = kAllLayers; layer-- > 0;) {
-    if (layer == 0 && excess <= reserve) return layers;
-    for (size_t at = cameras.size(); at-- > 0;) {
-      if (excess <= Rate{}) return layers;
-      if (layer > 0 && cameras[at]->bytes[layer] == 0) continue;
-      excess = excess - cameras[at]->cost(layer);
+  const auto from_the_end = [&](const auto& give_up) {
+    for (size_t at = cameras.size(); at-- > 0 && excess > Rate{};)
+      excess = excess - give_up(at, *cameras[at]);
+  };
+  for (uint8_t layer = kAllLayers - 1; layer > 0; --layer) {
+    from_the_end([&](size_t at, const Camera& camera) {
+      if (camera.is_fallback || camera.bytes[layer] == 0) return Rate{};
       layers[at] = layer;
-    }
+      return camera.cost(layer);
+    });
   }
+  if (excess <= reserve) return layers;
+  from_the_end([&](size_t at, const Camera& camera) {
+    if (!camera.is_fallback) return Rate{};
+    layers[at - 1] = 0;
+    return cameras[at - 1]->cost(0) - camera.rate * kOverhead;
+  });
+  if (excess <= reserve) return layers;
+  from_the_end([&](size_t at, const Camera& camera) {
+    if (std::exchange(layers[at], 0) == 0) return Rate{};
+    return camera.is_fallback ? camera.rate * kOverhead : camera.cost(0);
+  });
   return layers;
 }
 

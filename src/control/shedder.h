@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/flat_map.h"
-#include "base/ids.h"
+#include "base/frame.h"
 #include "base/rate.h"
 #include "estimate/downlink_capacity.h"
 
@@ -15,7 +15,8 @@ namespace tidemesh {
 inline constexpr uint8_t kAllLayers = 4;
 
 // Chooses what a receiver does without when not all that its user wants will fit. Speech is always kept.
-// Every camera loses its top layers before any is shed whole, each time from the end of the user's list.
+// Every camera loses its top layers, and then falls back to its thumbnail, before any is shed whole, each
+// time from the end of the user's list.
 class Shedder {
  public:
   // What there is to go on: each camera's rate as its source announces it, and how its frames divide.
@@ -24,26 +25,30 @@ class Shedder {
   void expect_turn() const { cameras_.prefetch_keys(); }
 
   // `streams` are all that the user wants, most important first. `ration` is
-  // the share that the relays have room for. Returns whether any stream's layers have changed.
+  // the share that the relays have room for. `fallbacks` are thumbnails that may be taken if their video is
+  // shed. Returns whether any stream's layers have changed.
   bool fit(Instant now, std::span<const StreamId> streams, std::optional<ShortDownlink> downlink,
-           double ration);
+           double ration, std::span<const StreamId> fallbacks = {});
 
-  // How many layers to take, from the base up. None: it is shed.
+  // How many layers to take, from the base up. None: it is shed. A fallback has none if it
+  // would not fit either.
   uint8_t layers(StreamId stream) const;
 
  private:
   struct Camera {
-    explicit Camera(StreamId stream) : id(stream) {}
+    explicit Camera(StreamId stream) : id(stream) {
+      if (track_of(stream) == Track::thumbnail) rate = kUsualThumbnailRate;
+    }
 
     StreamId id;
     Rate rate = Rate::from_kbps(400);  // until announced
     std::array<double, kAllLayers> bytes{1};
     uint8_t layers = kAllLayers;
+    bool is_fallback = false;  // it then comes just after its video in a plan
 
     Rate cost(uint8_t layer) const;
   };
 
-  void keep_only(std::span<const StreamId> streams);
   static std::vector<uint8_t> plan(std::span<Camera* const> cameras, Rate excess, Rate reserve);
 
   FlatMap<StreamId, Camera> cameras_;

@@ -95,6 +95,14 @@ Result<> ApiSession::handle(const Watch& request) {
   return {};
 }
 
+Result<> ApiSession::handle(const api::WatchTiles& request) { return handle(api::watch_of(request)); }
+
+Result<> ApiSession::handle(const api::SetThumbnail& request) {
+  if (!hub_.publishes(*this, Track::video)) return fail("turn the camera on before its thumbnail");
+  hub_.node().set_thumbnail(hub_.host().now(), request.rate);
+  return {};
+}
+
 Result<> ApiSession::handle(const api::RequestKeyFrame& request) {
   if (request.source == hub_.node().id()) hub_.deliver(KeyFrameWanted{});
   hub_.node().request_key_frame(hub_.host().now(), request.source);
@@ -172,7 +180,7 @@ void ApiSession::deliver(const Event& event) {
 }
 
 bool ApiSession::wants(const PeerId& source, StreamId stream) const {
-  if (!watch_) return false;
+  if (!watch_ || (track_of(stream) == Track::thumbnail && !watch_->takes_thumbnails)) return false;
   return track_of(stream) == Track::speech || watch_->all_others ||
          std::ranges::find(watch_->cameras, source) != watch_->cameras.end();
 }

@@ -45,6 +45,8 @@ class ApiSession {
   Result<> handle(const api::SetMicrophone& request);
   Result<> handle(const api::Publish& request);
   Result<> handle(const Watch& request);
+  Result<> handle(const api::WatchTiles& request);
+  Result<> handle(const api::SetThumbnail& request);
   Result<> handle(const api::RequestKeyFrame& request);
   Result<> handle(const api::SetCap& request);
   Result<> handle(const api::SetName& request);

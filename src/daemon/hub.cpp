@@ -12,12 +12,17 @@ namespace {
 
 constexpr size_t kDoorsForAPerson = 3;
 
-constexpr size_t slot(Track track) { return static_cast<size_t>(track); }
+constexpr size_t slot(Track track) { return track == Track::speech; }
+
+bool wants_in_full(const Watch& watch, const PeerId& camera) {
+  return (watch.all_others || contains(watch.cameras, camera)) && !contains(watch.small, camera);
+}
 
 }  // namespace
 
 void Hub::deliver(const Event& event) {
-  if (std::holds_alternative<TargetRate>(event) || std::holds_alternative<KeyFrameWanted>(event)) {
+  if (std::holds_alternative<TargetRate>(event) || std::holds_alternative<KeyFrameWanted>(event) ||
+      std::holds_alternative<ThumbnailKeyWanted>(event)) {
     if (ApiSession* camera = publishers_[slot(Track::video)]) camera->deliver(event);
     return;
   }
@@ -68,7 +73,8 @@ Result<> Hub::claim(ApiSession& session, Track track, bool on) {
 void Hub::echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
                FrameNumber number) {
   for (ApiSession* session : sessions_) {
-    if (session == &publisher || !session->watch() || !contains(session->watch()->cameras, node_.id()))
+    if (session == &publisher || published.track == Track::thumbnail || !session->watch() ||
+        !contains(session->watch()->cameras, node_.id()))
       continue;
     session->deliver(PlayFrame{node_.id(),
                                node_.own_stream(published.track),
@@ -87,13 +93,19 @@ void Hub::merge_watches() {
   for (size_t rank = 0, longest = 1; rank < longest; ++rank) {
     for (const ApiSession* session : sessions_) {
       if (!session->watch()) continue;
-      const auto& [cameras, all_others] = *session->watch();
+      const auto& [cameras, all_others, takes_thumbnails, small] = *session->watch();
       merged.all_others |= all_others;
+      merged.takes_thumbnails |= takes_thumbnails;
       longest = std::max(longest, cameras.size());
       if (rank < cameras.size() && listed.insert(cameras[rank]).second)
         merged.cameras.push_back(cameras[rank]);
     }
   }
+  std::ranges::copy_if(merged.cameras, std::back_inserter(merged.small), [&](const PeerId& camera) {
+    return std::ranges::none_of(sessions_, [&](const ApiSession* session) {
+      return session->watch() && wants_in_full(*session->watch(), camera);
+    });
+  });
   if (merged == merged_) return;
   merged_ = merged;
   node_.watch(host_.now(), std::move(merged));

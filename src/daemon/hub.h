@@ -55,7 +55,7 @@ class Hub {
   Host host_;
   Duration deadline_;
   std::vector<ApiSession*> sessions_;
-  std::array<ApiSession*, 2> publishers_{};  // by track
+  std::array<ApiSession*, 2> publishers_{};  // of the camera, with its thumbnail, and of the microphone
   bool key_exported_ = false;
   Watch merged_;
   std::map<meeting::Signal::Kind, std::set<const ApiSession*>> flags_;  // who holds each

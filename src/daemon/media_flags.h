@@ -21,7 +21,9 @@ inline void add_publish_flags(CLI::App& command, media::PublishOptions& options)
   auto* vp8 = add_rtp_port(command, "--vp8", options.vp8_port, "Take VP8 as RTP on this port of 127.0.0.1");
   auto* h264 = add_rtp_port(command, "--h264", options.h264_port, "The same for H.264, without B-frames");
   auto* opus = add_rtp_port(command, "--opus", options.opus_port, "The same for Opus speech");
-  ivf->excludes(vp8, h264, opus);
+  auto* thumbnail = add_rtp_port(command, "--thumbnail", options.thumbnail_port,
+                                 "The same for a copy of the video at 60 kbit/s, for small tiles");
+  ivf->excludes(vp8, h264, opus, thumbnail);
   vp8->excludes(h264);
   command.add_option("--kbps", options.kbps, "The rate at which the video is encoded (default: 400)")
       ->type_name("N")

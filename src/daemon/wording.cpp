@@ -62,7 +62,7 @@ std::string describe_site(const Status& status, const std::vector<MemberStatus>&
 
 std::string describe_streams(const Status& status, const std::vector<MemberStatus>& members) {
   if (status.streams.empty()) return "";
-  constexpr auto kRow = "{:<20} {:<7} {:>7} {:>9} {:>7}  {}\n";
+  constexpr auto kRow = "{:<20} {:<9} {:>7} {:>9} {:>7}  {}\n";
   std::string text = "\n" + fmt::format(kRow, "SOURCE", "TRACK", "DELAY", "PLAYED", "MISSED", "STATE");
   for (const StreamStatus& stream : status.streams) {
     text += fmt::format(kRow, name_of(stream.source, members),

@@ -43,7 +43,7 @@ class IvfFeed {
         origin_ = origin_.value_or(host_now() - frame.time);
         if (const Result<> waited = publisher_.wait({}, *origin_ + frame.time); !waited) return waited;
       }
-      publisher_.publish(kVp8, frame);
+      publisher_.publish(Track::video, frame);
     }
   }
 
@@ -55,6 +55,7 @@ class IvfFeed {
 
 struct RtpFeed {
   const Format& format;
+  Track track;
   uint16_t port;
   LoopbackSocket socket;
   RtpReader reader{format};
@@ -64,7 +65,7 @@ struct RtpFeed {
     if (!datagram) return {};
     const Result<std::optional<FeedFrame>> frame = reader.read(*datagram);
     if (!frame) return fail("cannot publish what comes to port {}: {}", port, frame.error().message);
-    if (*frame) publisher.publish(format, **frame);
+    if (*frame) publisher.publish(track, **frame);
     return {};
   }
 };
@@ -73,7 +74,8 @@ Result<> run_rtp(Publisher& publisher, std::span<RtpFeed> feeds) {
   std::vector<int> sockets;
   for (const RtpFeed& feed : feeds) {
     sockets.push_back(feed.socket.fd());
-    fmt::print(stderr, "Publishing the {} that comes to rtp://127.0.0.1:{}\n", feed.format.name, feed.port);
+    fmt::print(stderr, "Publishing the {} that comes to rtp://127.0.0.1:{}\n",
+               feed.track == Track::thumbnail ? "thumbnail" : feed.format.name, feed.port);
   }
   Bytes buffer(kReadBytes);
   while (true) {
@@ -91,16 +93,24 @@ Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptio
   if (!client) return tl::unexpected{client.error()};
   Publisher publisher{*client};
   const Rate rate = Rate::from_kbps(options.kbps);
-  if (options.ivf) return publisher.turn_on(kVp8, rate).and_then([&] { return IvfFeed{publisher}.run(); });
+  if (options.ivf)
+    return publisher.turn_on(Track::video, Codec::vp8, rate).and_then([&] {
+      return IvfFeed{publisher}.run();
+    });
 
+  if (options.thumbnail_port && !options.vp8_port && !options.h264_port)
+    return fail("--thumbnail goes with --vp8 or --h264");
   std::vector<RtpFeed> feeds;
-  for (const auto& [format, port] :
-       {std::pair{&kVp8, options.vp8_port}, {&kH264, options.h264_port}, {&kOpus, options.opus_port}}) {
+  for (const auto& [format, track, port] :
+       {std::tuple{&kVp8, Track::video, options.vp8_port},
+        {&kH264, Track::video, options.h264_port},
+        {&kOpus, Track::speech, options.opus_port},
+        {options.h264_port ? &kH264 : &kVp8, Track::thumbnail, options.thumbnail_port}}) {
     if (!port) continue;
     Result<LoopbackSocket> socket = LoopbackSocket::listening_on(*port);
     if (!socket) return tl::unexpected{socket.error()};
-    if (const Result<> on = publisher.turn_on(*format, rate); !on) return on;
-    feeds.push_back({*format, *port, std::move(*socket)});
+    if (const Result<> on = publisher.turn_on(track, format->codec, rate); !on) return on;
+    feeds.push_back({*format, track, *port, std::move(*socket)});
   }
   if (feeds.empty()) return fail("say what to publish: --ivf, or --vp8, --h264 or --opus with a port");
   return run_rtp(publisher, feeds);

@@ -10,7 +10,8 @@ struct PublishOptions {
   std::optional<uint16_t> vp8_port;
   std::optional<uint16_t> h264_port;
   std::optional<uint16_t> opus_port;
-  unsigned kbps = 400;  // of the video
+  std::optional<uint16_t> thumbnail_port;  // for a small copy of the video, in the same codec
+  unsigned kbps = 400;                     // of the video
 };
 
 // `tidemesh publish`: makes another program's output this node's camera and microphone.

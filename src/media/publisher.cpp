@@ -12,15 +12,16 @@ constexpr Duration kKeyFramePatience = 4s;  // twice the interval that docs/ffmp
 
 }  // namespace
 
-Result<> Publisher::turn_on(const Format& format, Rate rate) {
-  labellers_.emplace(format.track, format.codec);
-  if (format.track == Track::speech) return client_.send(api::SetMicrophone{true});
+Result<> Publisher::turn_on(Track track, Codec codec, Rate rate) {
+  labellers_.emplace(track, codec);
+  if (track == Track::speech) return client_.send(api::SetMicrophone{true});
+  if (track == Track::thumbnail) return client_.send(api::SetThumbnail{kUsualThumbnailRate});
   rate_ = rate;
   return client_.send(api::SetCamera{RateRange{rate, rate}});
 }
 
-void Publisher::publish(const Format& format, const FeedFrame& frame) {
-  Labeller& labeller = labellers_.at(format.track);
+void Publisher::publish(Track track, const FeedFrame& frame) {
+  Labeller& labeller = labellers_.at(track);
   const Instant now = host_now();
   const std::optional<FrameInfo> info = labeller.label(frame, now);
   if (!info) {
@@ -31,7 +32,7 @@ void Publisher::publish(const Format& format, const FeedFrame& frame) {
   if (info->key) stuck_since_.reset();
   // The next frame's label depends on the answer, which takes well under a millisecond.
   const Result<api::Published> published =
-      client_.ask<api::Published>(api::Publish{format.track, *info, now, frame.data});
+      client_.ask<api::Published>(api::Publish{track, *info, now, frame.data});
   if (published) return;
   labeller.break_chain();
   warn(fmt::format("a frame was left out: {}. The feed must keep to --kbps {:.0f}, in real time (-re)",

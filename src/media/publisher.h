@@ -13,9 +13,9 @@ class Publisher {
  public:
   explicit Publisher(Client& client) : client_(client) {}
 
-  // A feed cannot be told to change its rate, so it asks the meeting for exactly `rate`.
-  Result<> turn_on(const Format& format, Rate rate);
-  void publish(const Format& format, const FeedFrame& frame);
+  // A feed cannot be told to change its rate, so it asks the meeting for exactly `rate` of video.
+  Result<> turn_on(Track track, Codec codec, Rate rate);
+  void publish(Track track, const FeedFrame& frame);
   // Attends to the node until one of `inputs` can be read, or `until`. Fails once the node is gone.
   Result<> wait(std::span<const int> inputs, Instant until = kNever);
 

@@ -10,6 +10,7 @@ namespace tidemesh {
 namespace {
 
 constexpr uint8_t kTopStrengthStep = 50;
+constexpr uint8_t kThumbnailFlag = 0x80;  // in the same byte
 
 uint8_t strength_step(Rate upload) {
   return static_cast<uint8_t>(
@@ -33,7 +34,7 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
   const auto stall_step = std::ranges::upper_bound(kStallSteps, member.stalls) - kStallSteps.begin() - 1;
   out.u8(static_cast<uint8_t>(stall_step << 6 | static_cast<int>(announcement.stage) << 4 |
                               static_cast<int>(member.reach) << 2 | member.camera << 1 | member.microphone));
-  out.u8(strength_step(member.strength));
+  out.u8(strength_step(member.strength) | (member.thumbnail ? kThumbnailFlag : 0));
   out.u8(static_cast<uint8_t>(member.name.size()));
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
   out.u8(static_cast<uint8_t>(member.anchors.size()));
@@ -75,7 +76,11 @@ Announcement Announcement::read(Reader& in) {
   member.reach = static_cast<Reach>(flags >> 2 & 3);
   member.camera = flags & 2;
   member.microphone = flags & 1;
-  member.strength = strength_at(static_cast<uint8_t>(read_up_to(in, kTopStrengthStep)));
+  const uint8_t strength = in.u8();
+  member.thumbnail = strength & kThumbnailFlag;
+  const auto step = static_cast<uint8_t>(strength & ~kThumbnailFlag);
+  if (step > kTopStrengthStep) in.reject();
+  member.strength = strength_at(step);
   const ByteView name = in.bytes(read_up_to(in, kMaxNameBytes));
   member.name.assign(name.begin(), name.end());
   if (member.name != printable(member.name)) in.reject();

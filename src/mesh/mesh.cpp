@@ -183,8 +183,8 @@ void Mesh::set_stalls(Instant now, double share) {
   parts_->propagate(now);
 }
 
-void Mesh::set_tracks(Instant now, bool camera, bool microphone) {
-  parts_->self.set_tracks(camera, microphone);
+void Mesh::set_tracks(Instant now, bool camera, bool microphone, bool thumbnail) {
+  parts_->self.set_tracks(camera, microphone, thumbnail);
   parts_->propagate(now);
 }
 

@@ -59,9 +59,10 @@ void OwnAnnouncement::set_stalls(double share) {
   change(draft_.member.stalls, step, Haste::leisurely);
 }
 
-void OwnAnnouncement::set_tracks(bool camera, bool microphone) {
+void OwnAnnouncement::set_tracks(bool camera, bool microphone, bool thumbnail) {
   change(draft_.member.camera, camera, Haste::at_once);
   change(draft_.member.microphone, microphone, Haste::at_once);
+  change(draft_.member.thumbnail, thumbnail, Haste::at_once);
 }
 
 void OwnAnnouncement::set_reach(Reach reach, std::vector<Address> addresses) {

@@ -26,7 +26,8 @@ struct Member {
   bool camera = false;
   bool microphone = false;
   std::vector<RunTag> anchors;  // up to three near, strong, open members that it keeps links to
-  float stalls = 0;  // the share of the time that its line or its process holds datagrams up, coarsely
+  float stalls = 0;        // the share of the time that its line or its process holds datagrams up, coarsely
+  bool thumbnail = false;  // its camera sends one
 };
 
 // Add `offset` to a time on the other clock to get this host's. Lopsided last miles aside, which cancel

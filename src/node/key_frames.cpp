@@ -14,14 +14,20 @@ constexpr Duration kPleaCredit = 2 * kPleaCost;
 
 }  // namespace
 
-void KeyFrameLimiter::key_frame_sent(Instant now) {
+void KeyFrameLimiter::key_frame_sent() {
   wanted_ = false;
-  quiet_until_ = now + kKeyFrameGap;
+  wanted_since_ = kNever;
 }
 
+// When many turn to a camera at once, the nearest ask before the furthest have subscribed, and the furthest
+// ask while the key frame is on its way to them. So it waits for the one, and then ignores the other.
 bool KeyFrameLimiter::poll(Instant now) {
-  if (!wanted_ || now < quiet_until_) return false;
-  key_frame_sent(now);
+  if (now < asked_at_ + 2 * crossing_) wanted_ = false;
+  if (!wanted_) return false;
+  wanted_since_ = std::min(wanted_since_, now);
+  if (now < wanted_since_ + crossing_ || now < asked_at_ + kKeyFrameGap) return false;
+  key_frame_sent();
+  asked_at_ = now;
   return true;
 }
 

@@ -12,14 +12,19 @@ namespace tidemesh {
 // At a source: merges all viewers' requests into one a second at most.
 class KeyFrameLimiter {
  public:
+  // `crossing` is the longest that a frame, or a request, takes between the source and a viewer.
+  explicit KeyFrameLimiter(Duration crossing = {}) : crossing_(crossing) {}
+
   void request() { wanted_ = true; }
-  void key_frame_sent(Instant now);
+  void key_frame_sent();
   // Whether to ask the encoder now.
   bool poll(Instant now);
 
  private:
+  Duration crossing_;
   bool wanted_ = false;
-  Instant quiet_until_ = kLongAgo;
+  Instant wanted_since_ = kNever;
+  Instant asked_at_ = kLongAgo;
 };
 
 // At a viewer: for each camera, three pleas at once, and after those one every six seconds.

@@ -2,11 +2,13 @@
 
 #include <deque>
 
+#include "base/algorithms.h"
 #include "base/periodic.h"
 #include "control/camera_rate.h"
 #include "control/ration.h"
 #include "control/shedder.h"
 #include "estimate/downlink_capacity.h"
+#include "node/size_changes.h"
 #include "relay/delivery.h"
 
 namespace tidemesh {
@@ -17,6 +19,8 @@ class RateKeeper {
   RateKeeper(const DeliveryContext& context, Delivery& delivery, std::deque<Event>& events, Instant now);
 
   void set_camera(Instant now, std::optional<RateRange> range);
+  // It is too small to be worth adapting, so it keeps its rate and the video yields. Zero: none is sent.
+  void set_thumbnail(Rate rate);
   // Whether one of this node's own frames may be sent.
   bool admit(Instant now, Track track, size_t bytes);
   Rate target() const { return camera_ ? camera_->target() : Rate{}; }
@@ -27,12 +31,19 @@ class RateKeeper {
   void on_received(Instant now, Instant arrived, size_t bytes_on_line);
   // False unless it is a report from the site.
   bool handle_payload(Instant arrived, Peer from, ByteView payload);
-  void on_delivered(const DeliveredFrame& frame);
+  // Returns whether a key frame of its stream should be asked for.
+  bool on_delivered(const DeliveredFrame& frame);
+  // Drops the old size of each picture whose new one has come, or is overdue.
+  void end_size_changes(Instant now);
   void take_delay_samples();
   void expect_turn() const { shedder_.expect_turn(); }
 
   // All that the user wants, most important first. The delivery is told to fetch as much of it as fits.
-  void set_wanted(Instant now, std::span<const StreamId> streams);
+  void set_wanted(Instant now, std::span<const StreamId> streams, bool takes_thumbnails);
+  // Whether the delivery fetches it: as wanted, as a fallback, or as the old size of a picture.
+  bool takes(StreamId stream) const { return contains(taken_, stream); }
+  // The size in which a camera is fetched, or is about to be.
+  StreamId picture_of(RunTag source) const;
   // Streams that have been shed since the last call.
   std::vector<StreamId> take_newly_shed() { return std::exchange(newly_shed_, {}); }
   uint8_t layers(StreamId stream) const;
@@ -46,6 +57,7 @@ class RateKeeper {
   Rate starting_rate_for(RateRange range) const;
   void steer_camera(Instant now);
   std::map<StreamId, uint8_t> choose_what_to_shed(Instant now);
+  std::optional<StreamId> fallback_for(StreamId stream) const;
   void fit_wanted(Instant now, bool changed);
 
   const DeliveryContext context_;
@@ -56,11 +68,16 @@ class RateKeeper {
   std::optional<CameraRate> camera_;
   Instant camera_on_at_;
   Policer speech_;
+  Rate thumbnail_rate_;
+  Policer thumbnail_;
   DownlinkCapacity downlink_;
   Ration ration_;
   Shedder shedder_;
   std::map<StreamId, uint8_t> shed_;  // as in SiteReport
   std::vector<StreamId> wanted_;
+  bool takes_thumbnails_ = false;
+  std::vector<StreamId> fitting_;  // of those, or their fallbacks
+  SizeChanges size_changes_;
   std::vector<StreamId> taken_;
   std::vector<StreamId> newly_shed_;
   bool line_announced_ = false;

@@ -62,7 +62,8 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
     if (!member.camera || !may_send_(member, Track::video)) continue;
     const size_t place = std::ranges::find(watch_.cameras, member.id) - watch_.cameras.begin();
     if (place < watch_.cameras.size()) {
-      chosen.emplace_back(place, stream_of(member.run, Track::video));
+      const bool small = member.thumbnail && contains(watch_.small, member.id);
+      chosen.emplace_back(place, stream_of(member.run, small ? Track::thumbnail : Track::video));
     } else if (watch_.all_others) {
       others.push_back(stream_of(member.run, Track::video));
     }

@@ -25,8 +25,9 @@ class WatchList {
 
   // If anything has changed, brings streams() up to date and returns those that have dropped out of it.
   std::optional<std::vector<StreamId>> refresh();
-  // Speech first, then cameras in the user's order.
+  // Speech first, then cameras in the user's order, each in the size that the user wants.
   const std::vector<StreamId>& streams() const { return streams_; }
+  bool takes_thumbnails() const { return watch_.takes_thumbnails; }
 
  private:
   // `streams` are in the order in which they became known.

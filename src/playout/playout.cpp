@@ -5,7 +5,7 @@
 namespace tidemesh {
 namespace {
 
-// Both tracks of 4,096 people. Streams are remembered after stop() too, so that their order survives it.
+// Two tracks each of 4,096 people. Streams are remembered after stop() too, so that their order survives it.
 constexpr size_t kMaxStreams = 8192;
 
 }  // namespace

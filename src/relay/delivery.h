@@ -55,11 +55,11 @@ class Delivery {
   virtual Instant next_wake() const = 0;
 
   virtual void request_key_frame(Instant, StreamId) {}
-  // Whether anybody has asked for a key frame of this node's camera since the last call.
-  virtual bool poll_key_request() { return false; }
+  // Whether anybody has asked for a key frame of that track since the last call.
+  virtual bool poll_key_request(Track /*own*/) { return false; }
 
   // Rates. A delivery that has no prices leaves every camera at its ceiling.
-  virtual void set_camera_rate(Rate /*following*/, RateRange) {}
+  virtual void set_rate(Track /*own*/, Rate /*following*/, RateRange) {}
   virtual RateLimit rate_limit() const { return {}; }                           // for this node's camera
   virtual std::optional<Rate> rate_of(StreamId) const { return std::nullopt; }  // a watched camera's
   virtual void set_layers(StreamId, uint8_t) {}

@@ -26,11 +26,11 @@ class Overlay : public Delivery {
   Instant next_wake() const override { return std::min(router_.next_wake(), next_ask_); }
 
   void request_key_frame(Instant now, StreamId stream) override;
-  bool poll_key_request() override { return router_.poll_key_request(); }
+  bool poll_key_request(Track own) override { return router_.poll_key_request(own); }
   void leave(Instant now) override;
   bool handed_over() const override { return router_.handed_over(); }
 
-  void set_camera_rate(Rate following, RateRange range) override;
+  void set_rate(Track own, Rate following, RateRange range) override;
   RateLimit rate_limit() const override { return router_.fair_rates().limit(); }
   std::optional<Rate> rate_of(StreamId stream) const override;
   void set_layers(StreamId stream, uint8_t layers) override;
@@ -47,9 +47,6 @@ class Overlay : public Delivery {
   void unmix(Instant now);
   void handle_ask(Instant now, Peer from, const Ask& ask);
   StreamFrames& frames_of(const StreamRoute& route);
-  StreamRoute& own_camera() const {
-    return *router_.route(stream_of(context_.mesh.self().run, Track::video));
-  }
   void ask_for_repairs(Instant now);
   void tidy(Instant now);
   void post_letters(Instant now);

@@ -80,7 +80,7 @@ double scarcity_for(const Subscriber& subscriber, Track track, double weight) {
     const double dependents = std::clamp<double>(subscriber.terms.dependents, 1, kFewDependents);
     weight = std::min(weight * kFewDependents / dependents, 1.0);
   }
-  return std::min(track == Track::video ? weight * weight_of_downlink(subscriber) : weight, 1.0);
+  return std::min(track != Track::speech ? weight * weight_of_downlink(subscriber) : weight, 1.0);
 }
 
 }  // namespace

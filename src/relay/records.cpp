@@ -14,6 +14,7 @@ constexpr uint8_t kMix = 0x60, kPartsMask = 31;
 constexpr int kSeatBits = 6;
 static_assert(kMaxGuardedStreams == 1 << kSeatBits && kMaxMixParts <= kPartsMask);
 constexpr uint8_t kSymbol = 0x80, kLayerMask = 3, kKey = 4, kAskedFor = 8, kSeeded = 16, kRelayed = 32;
+constexpr uint8_t kThumbnail = 64;
 
 constexpr uint64_t kMaxWireMs = 16'000;
 
@@ -36,6 +37,10 @@ std::optional<Symbol> read_symbol_header(uint8_t first, Reader& in) {
   symbol.asked_for = first & kAskedFor;
   if (first & kRelayed) symbol.distributor = RunTag{in.u32()};
   frame.stream = StreamId{in.u32()};
+  if (first & kThumbnail) {
+    if (!is_picture(frame.stream)) return std::nullopt;
+    frame.stream = other_size(frame.stream);
+  }
   frame.number = read_number(in);
   frame.stamp = Stamp{in.u16()};
   const uint64_t bytes = in.varint();
@@ -89,7 +94,7 @@ std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
 }
 
 std::optional<MediaRecord> read_ask(uint8_t first, Reader& in) {
-  Ask ask{StreamId{in.u32()}, read_number(in), (first & kLast) != 0};
+  Ask ask{read_stream(in), read_number(in), (first & kLast) != 0};
   const ByteView ranks = in.bytes(in.u8());
   if (!in.ok() || ranks.size() > kMaxGenerations) return std::nullopt;
   ask.ranks.assign(ranks.begin(), ranks.end());
@@ -102,7 +107,8 @@ void write_symbol_header(Writer& out, const Symbol& symbol) {
   const FrameHeader& frame = symbol.frame;
   const bool relayed = symbol.distributor != RunTag{};
   out.u8(kSymbol | (frame.layer & kLayerMask) | flag(frame.key, kKey) | flag(symbol.asked_for, kAskedFor) |
-         flag(symbol.seed.has_value(), kSeeded) | flag(relayed, kRelayed));
+         flag(symbol.seed.has_value(), kSeeded) | flag(relayed, kRelayed) |
+         flag(track_of(frame.stream) == Track::thumbnail, kThumbnail));
   if (relayed) out.u32(static_cast<uint32_t>(symbol.distributor));
   out.u32(static_cast<uint32_t>(frame.stream));
   out.varint(frame.number);
@@ -138,7 +144,7 @@ Bytes relayed_record(const Forward& order, RunTag distributor) {
 
 void write_ask(Writer& out, const Ask& ask) {
   out.u8(kAsk | flag(ask.last, kLast));
-  out.u32(static_cast<uint32_t>(ask.stream));
+  write_stream(out, ask.stream);
   out.varint(ask.number);
   out.u8(static_cast<uint8_t>(ask.ranks.size()));
   out.bytes({ask.ranks.data(), ask.ranks.size()});

@@ -48,11 +48,14 @@ Bytes SiteReport::encode() const {
   out.u8(line.busy);
   write_rate(out, shortage ? std::optional{shortage->capacity} : std::nullopt);
   if (shortage) write_rate(out, shortage->allowance);
-  out.varint(std::min(wanted.size(), kMaxReportedCameras));
-  for (const StreamId camera : wanted | std::views::take(kMaxReportedCameras))
-    out.u32(static_cast<uint32_t>(camera));
-  for (const auto& [camera, layers] : shed | std::views::take(kMaxReportedCameras)) {
-    out.u32(static_cast<uint32_t>(camera));
+  size_t count = 0, words = 0;
+  while (count < wanted.size() && (words += words_of(wanted[count])) <= kMaxReportedCameras) ++count;
+  out.varint(count);
+  for (const StreamId camera : wanted | std::views::take(count)) write_stream(out, camera);
+  words = 0;
+  for (const auto& [camera, layers] : shed) {
+    if ((words += words_of(camera)) > kMaxReportedCameras) break;
+    write_stream(out, camera);
     out.u8(layers);
   }
   return payload;
@@ -72,9 +75,9 @@ std::optional<SiteReport> SiteReport::decode(ByteView payload) {
   report.line.queue = 1ms * std::min(in.varint(), kLongestQueueMs);
   report.line.busy = in.u8() != 0;
   if (const std::optional<Rate> capacity = read_rate(in)) report.shortage = {*capacity, read_needed_rate(in)};
-  for (uint64_t left = in.varint(); left > 0 && in.ok(); --left) report.wanted.push_back(StreamId{in.u32()});
+  for (uint64_t left = in.varint(); left > 0 && in.ok(); --left) report.wanted.push_back(read_stream(in));
   while (!in.empty()) {
-    const StreamId camera{in.u32()};
+    const StreamId camera = read_stream(in);
     report.shed[camera] = std::min(in.u8(), kAllLayers);
   }
   return in.ok() ? std::optional{report} : std::nullopt;

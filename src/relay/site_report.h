@@ -23,7 +23,7 @@ struct LineState {
 };
 
 // The most cameras that one report names, of those wanted and of those shed.
-inline constexpr size_t kMaxReportedCameras = 118;
+inline constexpr size_t kMaxReportedCameras = 118;  // a thumbnail counts for two
 
 // What each member of a site tells the others, twenty times a second.
 struct SiteReport {

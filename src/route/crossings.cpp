@@ -33,7 +33,7 @@ uint64_t shared_luck(StreamId stream, RunTag bridge) {
 }
 
 Rate at_ceiling(const StreamRoute& stream) {
-  return track_of(stream.id) == Track::video ? with_overhead(stream.range.max) : stream.rate;
+  return is_picture(stream.id) ? with_overhead(stream.range.max) : stream.rate;
 }
 
 }  // namespace
@@ -210,7 +210,7 @@ std::optional<Peer> Crossings::better_way(Instant now, const StreamRoute& stream
 bool Crossings::should_balance(Instant now, const StreamRoute& stream, const Way& from, const Way& to) {
   const Answer& there = answers_.at(to.peer);
   const bool settled = now - std::max(answers_.at(from.peer).resized_at, there.resized_at) > kResizeSettles;
-  if (to.entry.crossed || !settled || track_of(stream.id) != Track::video) return false;
+  if (to.entry.crossed || !settled || !is_picture(stream.id)) return false;
   const double added = at_ceiling(stream) / std::max(there.ways.capacity, Rate::from_kbps(1));
   const bool near_enough =
       cost_of(path_of({to.peer, to.entry, 0}), context_.deadline) < cost_of(path_of(from), context_.deadline);

@@ -32,9 +32,7 @@ constexpr Rate kHeadersOfACamera = Rate::from_kbps(45);
 constexpr double kWithKeyFrames = 1.24;
 constexpr double kControlPerReview = 0.02;
 
-bool is_video(const StreamRoute& stream) {
-  return track_of(stream.id) == Track::video && stream.following > Rate{};
-}
+bool is_video(const StreamRoute& stream) { return is_picture(stream.id) && stream.following > Rate{}; }
 bool sets_out_here(const StreamRoute& stream) {
   return is_video(stream) && (stream.own() || stream.feeds_trunks());
 }
@@ -258,7 +256,7 @@ uint32_t FairRates::tag_of(Peer other, StreamId stream, const RateReport& report
     known = keys_.emplace(other, context_.mesh.key_shared_with(other, "rate reports")).first;
   Bytes message;
   Writer out{message};
-  out.u32(static_cast<uint32_t>(stream));
+  write_stream(out, stream);
   out.u32(static_cast<uint32_t>(report.viewer));
   out.u32(static_cast<uint32_t>(report.rate.kbps()));
   out.u64(static_cast<uint64_t>(period));

@@ -107,8 +107,7 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   const Upstream* upstream = stream.feeding();
   // One stream that does not come would spoil the mixes for all the others.
   const bool flowing = upstream && now - stream.pushed_at < kQuietAfter && stream.layers == kAllLayers;
-  if (!context_.tuning.mixes || !flowing || !stream.subscribers.empty() ||
-      track_of(stream.id) != Track::video) {
+  if (!context_.tuning.mixes || !flowing || !stream.subscribers.empty() || !is_picture(stream.id)) {
     return false;
   }
   const LinkView& link = context_.mesh.link(upstream->peer);

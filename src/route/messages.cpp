@@ -33,6 +33,12 @@ void fields(auto& code, Is<Quote> auto& m) {
 }
 void fields(auto& code, Is<RateReport> auto& m) { each(code, m.viewer, m.rate, m.period, m.tag); }
 
+// The longest lists fill a datagram, so in them a thumbnail's longer name takes two places.
+size_t places_of(const auto& item) {
+  if constexpr (requires { item.stream; }) return words_of(item.stream);
+  return 1;
+}
+
 class Encoder {
  public:
   explicit Encoder(Writer& out) : out_(out) {}
@@ -42,7 +48,7 @@ class Encoder {
   void operator()(uint16_t value) { out_.varint(value); }
   void operator()(uint32_t value) { out_.varint(value); }
   void operator()(Handover value) { out_.u8(static_cast<uint8_t>(value)); }
-  void operator()(StreamId value) { out_.u32(static_cast<uint32_t>(value)); }
+  void operator()(StreamId value) { write_stream(out_, value); }
   void operator()(RunTag value) { out_.u32(static_cast<uint32_t>(value)); }
   void operator()(float share) { bounded(std::round(share / kShareUnit), kMaxShareUnits); }
   void operator()(Rate rate) { bounded(rate.kbps(), kMaxKbps); }
@@ -61,7 +67,8 @@ class Encoder {
   void operator()(const Part auto& part) { fields(*this, part); }
   template <typename T>
   void list(const std::vector<T>& items, size_t most) {
-    const size_t count = std::min(items.size(), most);
+    size_t count = 0;
+    for (size_t places = 0; count < items.size() && (places += places_of(items[count])) <= most;) ++count;
     out_.varint(count);
     for (size_t i = 0; i < count; ++i) (*this)(items[i]);
   }
@@ -85,7 +92,7 @@ class Decoder {
   void operator()(Handover& value) {
     value = static_cast<Handover>(bounded(static_cast<uint8_t>(Handover::required)));
   }
-  void operator()(StreamId& value) { value = StreamId{in_.u32()}; }
+  void operator()(StreamId& value) { value = read_stream(in_); }
   void operator()(RunTag& value) { value = RunTag{in_.u32()}; }
   template <typename T>
   void operator()(std::optional<T>& item) {

@@ -13,7 +13,7 @@ constexpr Duration kFrozenAfter = 200ms;
 constexpr Duration kThaw = 300ms;
 // Until measured.
 constexpr Rate kUsualVideoRate = Rate::from_kbps(450);
-constexpr Rate kUsualSpeechRate = Rate::from_kbps(70);
+constexpr Rate kUsualSmallRate = Rate::from_kbps(70);  // speech, or a thumbnail
 
 }  // namespace
 
@@ -31,9 +31,9 @@ StreamRoute* Router::open_route(StreamId stream) {
   if (StreamRoute* known = route(stream)) return known;
   const std::optional<Peer> source = context_.mesh.find(run_of(stream));
   const bool own = run_of(stream) == context_.mesh.self().run;
-  if ((!source && !own) || context_.streams.size() >= kMaxRoutes) return nullptr;
+  if (!own && (!source || context_.streams.size() >= kMaxRoutes)) return nullptr;
   StreamRoute& opened = context_.streams.obtain(stream, stream, own ? std::nullopt : source);
-  opened.rate = track_of(stream) == Track::video ? kUsualVideoRate : kUsualSpeechRate;
+  opened.rate = track_of(stream) == Track::video ? kUsualVideoRate : kUsualSmallRate;
   return &opened;
 }
 
@@ -203,9 +203,9 @@ bool Router::may_choose(Instant now) const { return context_.mesh.settled() && n
 
 void Router::request_key_frame(Instant now, StreamId id) {
   StreamRoute* stream = route(id);
-  if (!stream || track_of(id) != Track::video) return;
+  if (!stream || !is_picture(id)) return;
   if (stream->own()) {
-    key_requested_ = true;
+    key_requested_[static_cast<size_t>(track_of(id))] = true;
   } else {
     subscriptions_.request_key_frame(now, *stream);
   }

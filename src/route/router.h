@@ -52,7 +52,8 @@ class Router {
 
   void request_key_frame(Instant now, StreamId stream);
   // Whether anybody has asked for a key frame of this node's camera since the last call.
-  bool poll_key_request() { return std::exchange(key_requested_, false); }
+  bool poll_key_request(Track own) { return std::exchange(key_requested_[static_cast<size_t>(own)], false); }
+  StreamRoute& own_route(Track track) { return *open_route(stream_of(context_.mesh.self().run, track)); }
 
   // Starts to hand this node's subscribers over to others. It can go once handed_over().
   void leave(Instant now);
@@ -103,7 +104,7 @@ class Router {
   Periodic half_;
   Instant hold_choices_until_ = kLongAgo;
   bool audience_grew_ = false;
-  bool key_requested_ = false;
+  std::array<bool, kTracks.size()> key_requested_{};
 };
 
 }  // namespace tidemesh

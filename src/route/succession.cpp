@@ -94,7 +94,9 @@ std::optional<RunTag> Succession::choose_deputy() const {
 
   std::optional<RunTag> best;
   Rate strongest;
-  for (const Subscriber& subscriber : camera.subscribers) {
+  const StreamRoute* thumbnail = context_.streams.find(other_size(camera.id));
+  const bool mostly_small = thumbnail && thumbnail->subscribers.size() > camera.subscribers.size();
+  for (const Subscriber& subscriber : (mostly_small ? *thumbnail : camera).subscribers) {
     const Member& member = mesh.member(subscriber.peer);
     const bool fit = subscriber.terms.trunk && member.reach != Reach::symmetric &&
                      member.strength > capacity * kDeputyStrength && gateways_.usable(subscriber.peer) &&
@@ -133,7 +135,7 @@ std::optional<Peer> Succession::senior_twin(const StreamRoute& stream) const {
 // To a typical subscriber.
 Cost Succession::gain_of_handover(const StreamRoute& stream, Peer standby, Rate demand) const {
   const Rate strength = context_.mesh.member(standby).strength;
-  if (strength <= Rate{} || track_of(stream.id) != Track::video || stream.subscribers.size() < 2) return 0;
+  if (strength <= Rate{} || !is_picture(stream.id) || stream.subscribers.size() < 2) return 0;
   const Reach audience = usual_reach(context_.mesh, stream);
   const auto path = [&](const Quote& quote, double share_of_upload, Duration detour) {
     return PathTerms{.arrival = stream.age + stream.subscribers[stream.subscribers.size() / 2].hop + detour,

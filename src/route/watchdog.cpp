@@ -158,10 +158,10 @@ void Watchdog::notice_troubled_anchors(Instant now) {
     return subscriber.terms.trunk && (overdue || subscriber.since > looked_at);
   };
   const auto shows_sign = [&](Track track) {
-    return std::ranges::any_of(context_.streams.find(stream_of(mesh.self().run, track))->subscribers,
-                               is_sign);
+    const StreamRoute* own = context_.streams.find(stream_of(mesh.self().run, track));
+    return own && std::ranges::any_of(own->subscribers, is_sign);
   };
-  if (!shows_sign(Track::video) && !shows_sign(Track::speech)) return;
+  if (std::ranges::none_of(kTracks, shows_sign)) return;
   for (const RunTag run : mesh.self().anchors) {
     const std::optional<Peer> anchor = mesh.find(run);
     if (anchor && mesh.link(*anchor).up) doubts_.try_emplace(*anchor, Doubt{.since = now});

@@ -81,10 +81,10 @@ TEST(Codec, ValuesOutOfRangeAreErrors) {
   const Bytes huge(kMaxFrameBytes + 1);
   for (const Request& request : std::vector<Request>{
            SetCamera{RateRange{Rate::from_kbps(400), Rate::from_kbps(100)}}, SetCamera{RateRange{}},
-           Publish{}, Publish{.data = huge}, Publish{.track = Track{2}, .data = kData},
+           Publish{}, Publish{.data = huge}, Publish{.track = Track{3}, .data = kData},
            Publish{.info = {.layer = 4}, .data = kData},
            Publish{.info = {.capture_lead = -1us}, .data = kData}, SetCap{Rate{}},
-           SetName{std::string(65, 'x')}}) {
+           SetThumbnail{kMaxThumbnailRate * 2}, SetName{std::string(65, 'x')}}) {
     EXPECT_FALSE(decode_request(without_length(bytes_of(request)))) << request.index();
   }
   EXPECT_FALSE(decode_request(Bytes{0}));

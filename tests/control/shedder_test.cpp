@@ -41,6 +41,24 @@ class Shedding : public testing::Test {
   Instant now_{};
 };
 
+TEST_F(Shedding, CamerasFallBackToTheirThumbnailsBeforeAnyIsShed) {
+  const std::array fallbacks{other_size(kFirst), other_size(kSecond), other_size(kThird)};
+  const auto sizes_on = [&](double allowance_kbps) {
+    shedder_.fit(now_ += 5s, kWanted, link_allowing(allowance_kbps), 1, fallbacks);
+    std::vector<std::string> sizes;
+    for (const StreamId small : fallbacks)
+      sizes.push_back(shedder_.layers(other_size(small)) ? "video"
+                      : shedder_.layers(small)           ? "small"
+                                                         : "none");
+    return sizes;
+  };
+  EXPECT_THAT(sizes_on(1450), ElementsAre("video", "video", "video"));
+  EXPECT_THAT(sizes_on(1000), ElementsAre("video", "small", "small"));
+  EXPECT_THAT(sizes_on(650), ElementsAre("small", "small", "small"));
+  EXPECT_THAT(sizes_on(500), ElementsAre("small", "none", "none"));
+  EXPECT_THAT(sizes_on(2500), ElementsAre("video", "video", "video"));
+}
+
 TEST_F(Shedding, TopLayersGoFirstAndThenWholeCamerasFromTheEndOfTheList) {
   EXPECT_THAT(fit(2000), ElementsAre(kAllLayers, kAllLayers, kAllLayers));
   EXPECT_THAT(fit(1850), ElementsAre(kAllLayers, kAllLayers, 2));

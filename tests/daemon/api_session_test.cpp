@@ -86,6 +86,36 @@ TEST_F(SessionTest, EachClientGetsOnlyItsOwnCamerasAndAllSpeech) {
   EXPECT_THAT(monitor.read_frame_numbers(), IsEmpty());
 }
 
+TEST_F(SessionTest, OnlyAClientThatCanShowThumbnailsGetsThem) {
+  Application page{hub}, recorder{hub};
+  page.send(Watch{.cameras = {kAda}, .takes_thumbnails = true, .small = {kAda}});
+  recorder.send(Watch{.all_others = true});
+  hub.deliver(frame_of(kAda, Track::video, 1));
+  hub.deliver(frame_of(kAda, Track::thumbnail, 2));
+
+  const std::vector<api::Frame> frames = page.read_only<api::Frame>();
+  ASSERT_EQ(frames.size(), 2);
+  EXPECT_EQ(frames[1].stream, frame_of(kAda, Track::thumbnail, 2).stream);
+  EXPECT_THAT(recorder.read_frame_numbers(), ElementsAre(1));
+}
+
+TEST_F(SessionTest, AThumbnailGoesWithItsCamera) {
+  Application page{hub}, other{hub};
+  const auto publishes = [&] {
+    page.send(api::Publish{Track::thumbnail, {}, now, kData});
+    return page.read_only<api::Published>().size() == 1;
+  };
+  page.send(api::SetCamera{kRange});
+  other.send(api::SetThumbnail{kUsualThumbnailRate});
+  EXPECT_THAT(other.read_only<api::Refused>(), ElementsAre(RefusedFor("turn the camera on")));
+  EXPECT_FALSE(publishes());
+  page.send(api::SetThumbnail{kUsualThumbnailRate});
+  EXPECT_TRUE(publishes());
+  page.send(api::SetCamera{});
+  page.send(api::SetCamera{kRange});
+  EXPECT_FALSE(publishes());
+}
+
 TEST_F(SessionTest, OnlyAClientThatWatchesItsOwnNodeByIdGetsWhatIsPublishedThere) {
   Application page{hub}, recorder{hub}, second_tab{hub};
   page.send(Watch{{node.id()}});

@@ -148,6 +148,22 @@ class Vp8AndOpus(Meeting):
         self.assert_same_speech("recording.mkv")
 
 
+class Thumbnail(Meeting):
+    def test_it_reaches_a_small_tile_and_the_video_is_unchanged(self):
+        self.send("send-thumbnail")
+        self.record_until_interrupted("record-ivf", "recording.ivf")
+        self.assert_same_vp8("recording.ivf")
+
+        def status(member):
+            return json.loads(self.run_as(member, "tidemesh status --json").stdout)
+
+        hello, small_tile = b"\x01\x01\x00", b"\x11\x00" + bytes.fromhex(status("Drone")["id"]) + b"\x01"
+        api = self.enterContext(socket.socket(socket.AF_UNIX))
+        api.connect(str(next((self.folder / "Desk").rglob("api.sock"))))
+        api.sendall(b"".join(len(request).to_bytes(4, "little") + request for request in (hello, small_tile)))
+        self.wait_for(lambda: any(s["track"] == "thumbnail" and s["frames_played"] > 15 for s in status("Desk")["streams"]))
+
+
 class H264(Meeting):
     def test_pictures_come_out_of_the_other_node_unchanged(self):
         self.send("send-h264")

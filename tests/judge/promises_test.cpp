@@ -60,8 +60,8 @@ TEST_F(Promises, TwoSwappedFramesAreCaught) {
   const auto first = played(5, 1, 20s);
   const auto second = played(5, 1, 20s + kFrameInterval);
   record.peers[5].missed.push_back({first->at, first->stream, first->number, first->number});
-  std::swap(first->number, second->number);
-  std::swap(first->hash, second->hash);
+  std::swap(*first, *second);
+  std::swap(first->at, second->at);
   EXPECT_EQ(expect_only("out of order", "which was sent later").figures["misordered_frames"], 1);
 }
 

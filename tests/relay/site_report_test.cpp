@@ -7,13 +7,13 @@
 namespace tidemesh {
 namespace {
 
-SiteReport full_report() {
+SiteReport full_report(Track size = Track::video) {
   const Rate fast = Rate::from_kbps(1e8);
   SiteReport report{RunTag{7}, true, fast, fast, fast};
   report.line = {fast, fast, fast, 10s};
-  for (uint32_t camera = 0; camera < 500; ++camera) {
-    report.wanted.push_back(StreamId{camera});
-    report.shed[StreamId{camera}] = 1;
+  for (uint32_t camera = 1; camera <= 500; ++camera) {
+    report.wanted.push_back(stream_of(RunTag{camera}, size));
+    report.shed[report.wanted.back()] = 1;
   }
   return report;
 }
@@ -24,6 +24,10 @@ TEST(SiteReport, FitsOneDatagramHoweverManyCamerasThereAre) {
   const SiteReport read = SiteReport::decode(payload).value();
   EXPECT_EQ(read.wanted.size(), kMaxReportedCameras);
   EXPECT_EQ(read.encode(), payload);
+
+  const Bytes of_thumbnails = full_report(Track::thumbnail).encode();
+  EXPECT_LE(of_thumbnails.size(), kMaxPayloadBytes);
+  EXPECT_EQ(SiteReport::decode(of_thumbnails).value().encode(), of_thumbnails);
 }
 
 TEST(SiteReport, IsRefusedIfCutShort) {

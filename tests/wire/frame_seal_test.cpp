@@ -55,6 +55,7 @@ TEST(FrameSeal, AFrameCannotPassForAnotherNumberTrackRunSourceOrMeeting) {
   const Bytes sealed = camera_seal().seal(kIdentity, 5, usual_frame());
   EXPECT_FALSE(camera_seal().open(6, sealed));
   EXPECT_FALSE((FrameSeal{kSecret, kSource, stream_of(RunTag{3}, Track::speech)}.open(5, sealed)));
+  EXPECT_FALSE((FrameSeal{kSecret, kSource, other_size(kCamera)}.open(5, sealed)));
   EXPECT_FALSE((FrameSeal{kSecret, kSource, stream_of(RunTag{4}, Track::video)}.open(5, sealed)));
   EXPECT_FALSE((FrameSeal{kSecret, Identity{Seed{9}}.id(), kCamera}.open(5, sealed)));
   EXPECT_FALSE((FrameSeal{Seed{9}, kSource, kCamera}.open(5, sealed)));
