@@ -44,7 +44,10 @@ void Canvas::place(Point origin, double radians, double scale) {
 
 void Canvas::copy(const Canvas& other) {
   cairo_identity_matrix(pen_.get());
+  const double scale = static_cast<double>(height_px()) / other.height_px();
+  cairo_scale(pen_.get(), scale, scale);
   cairo_set_source_surface(pen_.get(), other.surface_.get(), 0, 0);
+  cairo_pattern_set_filter(cairo_get_source(pen_.get()), CAIRO_FILTER_BILINEAR);
   cairo_paint(pen_.get());
   place({});
 }

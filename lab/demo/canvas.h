@@ -33,7 +33,7 @@ class Canvas {
 
   // Later shapes are drawn about `origin`, turned by `radians` and scaled.
   void place(Point origin, double radians = 0, double scale = 1);
-  void copy(const Canvas& other);
+  void copy(const Canvas& other);  // scaled to fit
   void wash(Colour top, Colour bottom);
   void box(Colour colour, Point corner, Point size, double rounding = 0);
   void oval(Colour colour, Point centre, Point radii);

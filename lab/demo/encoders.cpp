@@ -30,11 +30,11 @@ constexpr unsigned kMaxKeyFramePercent = 450;  // of an average frame
 
 }  // namespace
 
-Vp8Encoder::Vp8Encoder(int width_px, int height_px) {
+Vp8Encoder::Vp8Encoder(int width_px, int height_px, int frames_per_second) {
   TM_CHECK(vpx_codec_enc_config_default(vpx_codec_vp8_cx(), &config_, 0) == VPX_CODEC_OK);
   config_.g_w = width_px;
   config_.g_h = height_px;
-  config_.g_timebase = {1, kFramesPerSecond};
+  config_.g_timebase = {1, frames_per_second};
   config_.g_error_resilient = VPX_ERROR_RESILIENT_DEFAULT;
   config_.rc_end_usage = VPX_CBR;
   config_.rc_min_quantizer = 2;

@@ -23,7 +23,7 @@ struct EncodedFrame {
 // VP8 as the page makes it: real time, constant rate, and temporal layers that run 0 2 1 2.
 class Vp8Encoder {
  public:
-  Vp8Encoder(int width_px, int height_px);
+  Vp8Encoder(int width_px, int height_px, int frames_per_second);
   ~Vp8Encoder();
   Vp8Encoder(const Vp8Encoder&) = delete;
 

@@ -11,6 +11,7 @@ namespace {
 constexpr RateRange kRates{Rate::from_kbps(100), Rate::from_kbps(400)};
 constexpr Duration kPictureInterval = Duration{1s} / kFramesPerSecond;
 constexpr Duration kKeyFrameInterval = 10s;
+constexpr int kThumbnailHeightPx = 180;
 constexpr Duration kMaxBehind = 200ms;
 
 // Gives the tick that is due and moves on. A host that cannot keep up skips ticks, as a camera would.
@@ -18,6 +19,12 @@ Instant take_tick(Instant& next, Duration interval) {
   const Duration behind = host_now() - next;
   if (behind > kMaxBehind) next += behind / interval * interval;
   return std::exchange(next, next + interval);
+}
+
+bool take_key(Instant& next, Instant at) {
+  if (at < next) return false;
+  next = at + kKeyFrameInterval;
+  return true;
 }
 
 }  // namespace
@@ -28,15 +35,18 @@ Speaker::Speaker(Client client, size_t index, int height_px, const Conversation&
       conversation_(conversation),
       start_(start),
       portrait_(persona_of(index).hair, index, height_px),
-      video_(height_px * 16 / 9, height_px),
+      video_(height_px * 16 / 9, height_px, kFramesPerSecond),
+      small_picture_(kThumbnailHeightPx),
+      thumbnail_(small_picture_.width_px(), kThumbnailHeightPx, kFramesPerSecond / 2),
       // Real cameras do not tick together.
       next_picture_(start + from_ms(Random{index}.between(0, to_ms(kPictureInterval)))),
       next_speech_(conversation.has_part(index) ? start + kSpeechInterval : kNever) {}
 
 Result<> Speaker::run(std::stop_token stop) {
-  Result<> fine = client_.send(api::SetCamera{kRates}).and_then([&] {
-    return client_.send(api::SetMicrophone{conversation_.has_part(index_)});
-  });
+  Result<> fine =
+      client_.send(api::SetCamera{kRates})
+          .and_then([&] { return client_.send(api::SetThumbnail{kUsualThumbnailRate}); })
+          .and_then([&] { return client_.send(api::SetMicrophone{conversation_.has_part(index_)}); });
   while (fine && !stop.stop_requested()) {
     fine = listen_until(std::min(next_picture_, next_speech_)).and_then([&] {
       return next_speech_ <= next_picture_ ? send_speech() : send_picture();
@@ -52,16 +62,20 @@ Result<> Speaker::listen_until(Instant until) {
     if (!*notice) return {};
     if (const auto* target = std::get_if<TargetRate>(&**notice)) target_ = target->rate;
     if (std::holds_alternative<KeyFrameWanted>(**notice)) next_key_frame_ = kLongAgo;
+    if (std::holds_alternative<ThumbnailKeyWanted>(**notice)) next_thumbnail_key_ = kLongAgo;
   }
 }
 
 Result<> Speaker::send_picture() {
   const Instant at = take_tick(next_picture_, kPictureInterval);
   if (target_ == Rate{}) return {};
-  const bool key = at >= next_key_frame_;
-  if (key) next_key_frame_ = at + kKeyFrameInterval;
   const Canvas& picture = portrait_.draw(at - start_, conversation_.loudness(index_, at - start_));
-  return publish(Track::video, video_.encode(picture, target_, key), at);
+  const Result<> sent =
+      publish(Track::video, video_.encode(picture, target_, take_key(next_key_frame_, at)), at);
+  if (!sent || pictures_++ % 2 == 1) return sent;
+  small_picture_.copy(picture);
+  const bool key = take_key(next_thumbnail_key_, at);
+  return publish(Track::thumbnail, thumbnail_.encode(small_picture_, kUsualThumbnailRate, key), at);
 }
 
 Result<> Speaker::send_speech() {

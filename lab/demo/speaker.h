@@ -30,11 +30,15 @@ class Speaker {
   Instant start_;
   Portrait portrait_;
   Vp8Encoder video_;
+  Canvas small_picture_;
+  Vp8Encoder thumbnail_;
+  size_t pictures_ = 0;
   SpeechEncoder speech_;
   Rate target_;
   Instant next_picture_;
   Instant next_speech_;
   Instant next_key_frame_ = kLongAgo;
+  Instant next_thumbnail_key_ = kLongAgo;
 };
 
 }  // namespace tidemesh::lab

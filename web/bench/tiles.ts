@@ -8,6 +8,7 @@ import { owning, quantile, report, sum } from "./script";
 
 const [SECONDS, SCREENSHOT] = [Number(process.argv[2] ?? 20), process.argv[3]];
 const TILES = 40;
+const PINS = 10;
 const SETTLE_MS = 10_000;
 
 /** Runs in the page. Notes how long after "Join" each tile had a picture. */
@@ -39,6 +40,26 @@ async function cpuSeconds(browser: Browser): Promise<number> {
   return processInfo.reduce((sum, { cpuTime }) => sum + cpuTime, 0);
 }
 
+/** Pins tiles in turn, and waits for each to show more lines than a thumbnail has. */
+async function timePins(page: Page) {
+  const waits: number[] = [];
+  for (let place = 0; place < PINS; place++) {
+    waits.push(
+      await page.evaluate(async (place) => {
+        const tile = document.querySelectorAll("#grid .tile")[place]!;
+        const start = performance.now();
+        tile.querySelector<HTMLElement>(".pin")!.click();
+        while (tile.querySelector("video")!.videoHeight <= 180 && performance.now() - start < 5000)
+          await new Promise(requestAnimationFrame);
+        return performance.now() - start;
+      }, place),
+    );
+    await page.waitForTimeout(1000);
+  }
+  if (SCREENSHOT) await page.screenshot({ path: SCREENSHOT.replace(/\.png$/, "-pinned.png") });
+  return { median_ms: quantile(waits, 0.5), last_ms: Math.max(...waits) };
+}
+
 await owning(async (owner) => {
   const demo = await startDemo(owner, `--speakers ${TILES}`);
   const browser = await launch(owner);
@@ -68,5 +89,6 @@ await owning(async (owner) => {
     played: sum(streams.map((s) => s.frames_played)),
     missed: sum(streams.map((s) => s.frames_missed)),
   });
+  report("from a pin to the full picture", await timePins(page));
   report("first picture", { median_ms: quantile(waits, 0.5), last_ms: Math.max(...waits) });
 });

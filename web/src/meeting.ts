@@ -2,7 +2,7 @@ import { OwnMedia } from "./capture/own_media";
 import { Chat } from "./chat";
 import { recall, remember } from "./memory";
 import type { Connection } from "./node/connection";
-import type { Action, MeetingState, Member, PeerId, Person, Status, StreamStatus, Track } from "./node/model";
+import type { Action, MeetingState, Member, PeerId, Person, Status, StreamStatus } from "./node/model";
 import { Players } from "./play/players";
 import { Signal } from "./signal";
 
@@ -28,6 +28,15 @@ const byName = new Intl.Collator(undefined, { numeric: true }).compare;
 /** Whether somebody takes part at this node, which may instead be there only to relay. */
 export const takesPart = ({ present, camera, microphone }: Person): boolean =>
   present || camera || microphone;
+
+/** Leaves out each video that has been shed for its thumbnail. */
+export const withoutReplaced = (streams: StreamStatus[]): StreamStatus[] =>
+  streams.filter(
+    ({ source, track, state }) =>
+      track !== "video" ||
+      state !== "shed" ||
+      !streams.some((other) => other.source === source && other.track === "thumbnail"),
+  );
 
 /** All that the views show, and all that they can do. */
 export class Meeting {
@@ -126,8 +135,12 @@ export class Meeting {
     );
   }
 
-  stream(source: PeerId, track: Track): StreamStatus | undefined {
-    return this.status?.streams.find((stream) => stream.source === source && stream.track === track);
+  /** A face may come as a thumbnail, and a screen only as video. */
+  picture(source: PeerId, screen: boolean): StreamStatus | undefined {
+    const streams = this.status?.streams.filter((stream) => stream.source === source) ?? [];
+    return screen
+      ? streams.find(({ track }) => track === "video")
+      : withoutReplaced(streams).find(({ track }) => track !== "speech");
   }
 
   private setJoined(joined: boolean): void {

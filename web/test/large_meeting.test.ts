@@ -8,7 +8,7 @@ import { scratchFolder, startNode } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { jsonMessage, Tap } from "./harness/tap";
 
-const [SET_CAMERA, PUBLISH, WATCH, MEMBERS, STATUS, MEETING, ACT] = [2, 4, 5, 9, 10, 14, 14];
+const [SET_CAMERA, PUBLISH, MEMBERS, STATUS, MEETING, ACT] = [2, 4, 9, 10, 14, 14];
 
 const OTHERS = Array.from({ length: 599 }, (_, i) => ({
   id: (i + 1).toString(16).padStart(64, "0"),
@@ -53,8 +53,8 @@ test("in a meeting of 600", async (t) => {
       });
     return message;
   };
-  const watched = (): string[] =>
-    tap.requestsOfType(WATCH).at(-1)?.subarray(2).toString("hex").match(/.{64}/g) ?? [];
+  const watched = (): string[] => tap.watched.map(({ source }) => source);
+  const inFull = (): string[] => tap.watched.filter(({ small }) => !small).map(({ source }) => source);
   const sent = (track: number) =>
     tap.requestsOfType(PUBLISH).filter((message) => message[1] === track).length;
 
@@ -94,6 +94,7 @@ test("in a meeting of 600", async (t) => {
     );
     await page.setViewportSize({ width: 1280, height: 720 });
     await eventually("all forty are again", () => watched().length === 40);
+    assert.deepEqual(inFull(), []);
   });
 
   await t.test("a tile is reached and pinned by keyboard, and then comes first", async () => {
@@ -101,6 +102,7 @@ test("in a meeting of 600", async (t) => {
     for (const key of ["Shift+Tab", "End", "ArrowLeft", "Enter"]) await page.keyboard.press(key);
     await page.locator("#large").getByText("Person 38").waitFor();
     await eventually("the pinned camera comes first", () => watched()[0] === OTHERS[38]!.id);
+    assert.deepEqual(inFull(), [OTHERS[38]!.id]);
     await page.keyboard.press("Enter");
     await page.locator("#grid").getByText("Person 38").waitFor();
   });

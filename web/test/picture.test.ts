@@ -26,7 +26,7 @@ function spyOnCodecs(): void {
   }
   const configure = VideoEncoder.prototype.configure;
   VideoEncoder.prototype.configure = function (config) {
-    spy.bitrate = config.bitrate ?? 0;
+    if (config.framerate === 30) spy.bitrate = config.bitrate ?? 0;
     configure.call(this, config);
   };
 }
@@ -115,10 +115,10 @@ test("pictures", async (t) => {
     await ada.getByText("Not sent: the meeting has no room").waitFor();
     const speech = sent(1);
     await eventually("what was under way has passed", () => sent(1) > speech + 25);
-    const video = sent(0);
+    const [video, thumbnails] = [sent(0), sent(2)];
     await eventually("speech goes on", () => sent(1) > speech + 75);
-    assert.equal(sent(0), video);
+    assert.deepEqual([sent(0), sent(2)], [video, thumbnails]);
     setTarget(400);
-    await eventually("video resumes", () => sent(0) > video);
+    await eventually("video resumes", () => sent(0) > video && sent(2) > thumbnails);
   });
 });

@@ -82,7 +82,7 @@ test("a shared screen", async (t) => {
   await t.test("is not fetched for audio only, and the user is told what they miss", async () => {
     await button(ben, "Devices").click();
     await ben.getByLabel("Audio only").check();
-    await eventually("nothing is watched", () => toBen.requestsOfType(5).at(-1)?.length === 2);
+    await eventually("nothing is watched", () => toBen.requestsOfType(17).at(-1)?.length === 2);
     await ben.getByText("Ada is sharing a screen, and you have chosen audio only.").waitFor();
     await button(ben, "Show video").click();
     await reads(ben, 2);

@@ -5,7 +5,7 @@ import { Signal } from "../signal";
 import { Input } from "./input";
 import { Layers } from "./layers";
 import { SpeechSender } from "./speech_sender";
-import { divide, rangeFor } from "./video_plan";
+import { divide, rangeFor, THUMBNAIL } from "./video_plan";
 import { VideoSender } from "./video_sender";
 
 const RETRY_MS = 1000;
@@ -22,7 +22,7 @@ export class OwnMedia {
   targetKbps: number | null = null;
 
   private video: VideoSender | null = null;
-  private readonly layers = new Layers();
+  private readonly layers = { video: new Layers(), thumbnail: new Layers() };
   private onAir = false;
   private announced = { showing: false, audible: false, sharing: false };
   private retry = 0;
@@ -32,9 +32,9 @@ export class OwnMedia {
     this.screen.changed.listen(() => this.followScreen());
     this.microphone.changed.listen(() => this.followMicrophone());
     node.target.listen((kbps) => this.setTarget(kbps));
-    node.keyFrameWanted.listen(() => {
-      this.video?.requestKeyFrame();
-      this.sharing?.repeat();
+    node.keyFrameWanted.listen((size) => {
+      this.video?.requestKeyFrame(size);
+      if (size === "video") this.sharing?.repeat();
     });
     // Another tab or tool holds a track. It may let go at any time.
     node.trackRefused.listen(() => {
@@ -81,7 +81,7 @@ export class OwnMedia {
   private followScreen(): void {
     const { track } = this.screen;
     this.sharing?.stop();
-    this.sharing = track && new ScreenSender(track, this.layers, (frame) => this.node.publish(frame));
+    this.sharing = track && new ScreenSender(track, this.layers.video, (frame) => this.node.publish(frame));
     this.announce();
   }
 
@@ -101,6 +101,7 @@ export class OwnMedia {
     // A page that has turned nothing on says nothing, since the tracks may be another tab's.
     if (sharing || announced.sharing) void node.act({ do: "screen", on: sharing, only: !this.video });
     if (showing || announced.showing) node.setCamera(showing ? rangeFor(sharing) : null);
+    if (showing) node.setThumbnail(this.video ? THUMBNAIL.kbps : 0);
     if (audible || announced.audible) node.setMicrophone(audible);
     this.announced = { showing, audible, sharing };
     this.changed.raise();

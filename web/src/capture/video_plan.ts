@@ -3,6 +3,7 @@ import type { RateRange } from "../node/model";
 export const FPS = 30;
 /** The most pixels of a camera worth encoding: normally, and when the target is near its floor. */
 export const PIXELS = { full: 640 * 360, reduced: 384 * 216 };
+export const THUMBNAIL = { pixels: 320 * 180, fps: 15, kbps: 60 };
 
 const CAMERA: RateRange = { minKbps: 100, maxKbps: 400 };
 const SCREEN: RateRange = { minKbps: 100, maxKbps: 800 };

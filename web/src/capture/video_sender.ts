@@ -1,94 +1,47 @@
-import type { OwnFrame } from "../node/model";
+import type { OwnFrame, Size } from "../node/model";
 import type { Layers } from "./layers";
-import { bytesOf, readPictures } from "./read_track";
-import { fit, FPS, Overspend, PIXELS, wantsReduced } from "./video_plan";
+import { PictureEncoder } from "./picture_encoder";
+import { readPictures } from "./read_track";
+import { FPS, PIXELS, THUMBNAIL, wantsReduced } from "./video_plan";
 
-// Viewers ask for key frames. These few more serve a recorder that does not.
-const KEY_FRAME_EVERY_MS = 10_000;
-const MAX_ENCODE_QUEUE = 2;
+// Pictures come unevenly, so one that is a little early for the thumbnail is taken all the same.
+const THUMBNAIL_GAP_MS = 0.8 * (1000 / THUMBNAIL.fps);
 
-/** Encodes a camera as VP8 in three temporal layers, at the node's target. */
+/** Sends a camera in two sizes: its video at the node's target, and its thumbnail at a steady rate. */
 export class VideoSender {
   private readonly stopped = new AbortController();
-  private readonly overspend = new Overspend();
-  private encoder: VideoEncoder | null = null;
-  private config: VideoEncoderConfig | null = null;
-  private targetKbps = 0;
+  private readonly encoders: Record<Size, PictureEncoder>;
   private reduced = false;
-  private keyFrameDue = 0;
+  private thumbnailAt = -Infinity;
 
-  constructor(
-    track: MediaStreamTrack,
-    private readonly layers: Layers,
-    private readonly send: (frame: OwnFrame) => void,
-  ) {
+  constructor(track: MediaStreamTrack, layers: Record<Size, Layers>, send: (frame: OwnFrame) => void) {
+    this.encoders = {
+      video: new PictureEncoder("video", FPS, layers.video, send),
+      thumbnail: new PictureEncoder("thumbnail", THUMBNAIL.fps, layers.thumbnail, send),
+    };
     void readPictures(track, FPS, this.stopped.signal, (picture, at) => this.take(picture, at));
   }
 
-  /** Zero pauses the encoder. */
+  /** Zero pauses both encoders. */
   setTarget(kbps: number): void {
-    if (this.targetKbps === 0) this.requestKeyFrame();
-    this.targetKbps = kbps;
     if (kbps > 0) this.reduced = wantsReduced(this.reduced, kbps);
+    this.encoders.video.setTarget(kbps, PIXELS[this.reduced ? "reduced" : "full"]);
+    this.encoders.thumbnail.setTarget(kbps > 0 ? THUMBNAIL.kbps : 0, THUMBNAIL.pixels);
   }
 
-  requestKeyFrame(): void {
-    this.keyFrameDue = 0;
+  requestKeyFrame(size: Size): void {
+    this.encoders[size].requestKeyFrame();
   }
 
   stop(): void {
     this.stopped.abort();
-    if (this.encoder?.state === "configured") this.encoder.close();
+    for (const encoder of Object.values(this.encoders)) encoder.stop();
   }
 
   private take(picture: VideoFrame, capturedAt: number): void {
-    if (this.targetKbps === 0 || this.overspend.tooMuch(capturedAt)) return;
-    const encoder = this.encoderFor(picture);
-    if (encoder.encodeQueueSize >= MAX_ENCODE_QUEUE) return;
-    const keyFrame = capturedAt >= this.keyFrameDue;
-    if (keyFrame) this.keyFrameDue = capturedAt + KEY_FRAME_EVERY_MS;
-    const stamped = new VideoFrame(picture, { timestamp: Math.round(capturedAt * 1000) });
-    encoder.encode(stamped, { keyFrame });
-    stamped.close();
-  }
-
-  private encoderFor(picture: VideoFrame): VideoEncoder {
-    if (this.encoder?.state !== "configured") {
-      this.encoder = new VideoEncoder({
-        output: (chunk, metadata) => this.emit(chunk, metadata?.svc?.temporalLayerId ?? 0),
-        error: console.warn,
-      });
-      this.config = null;
-    }
-    const pixels = PIXELS[this.reduced ? "reduced" : "full"];
-    const { width, height } = fit(picture.displayWidth, picture.displayHeight, pixels);
-    const bitrate = Math.round(this.targetKbps) * 1000;
-    const resized = width !== this.config?.width || height !== this.config.height;
-    if (resized) this.requestKeyFrame();
-    if (resized || bitrate !== this.config?.bitrate) {
-      this.config = {
-        codec: "vp8",
-        width,
-        height,
-        bitrate,
-        bitrateMode: "constant",
-        framerate: FPS,
-        latencyMode: "realtime",
-        scalabilityMode: "L1T3",
-        // Layers describes libvpx. A hardware encoder may choose other references.
-        hardwareAcceleration: "prefer-software",
-      };
-      this.encoder.configure(this.config);
-    }
-    return this.encoder;
-  }
-
-  private emit(chunk: EncodedVideoChunk, layer: number): void {
-    if (this.targetKbps === 0) return;
-    const key = chunk.type === "key";
-    const capturedAt = chunk.timestamp / 1000;
-    const refersBack = this.layers.refersBack(key, layer);
-    this.overspend.spend(chunk.byteLength, this.targetKbps, capturedAt);
-    this.send({ track: "video", codec: "vp8", key, layer, refersBack, capturedAt, data: bytesOf(chunk) });
+    this.encoders.video.take(picture, capturedAt);
+    if (capturedAt - this.thumbnailAt < THUMBNAIL_GAP_MS) return;
+    this.thumbnailAt = capturedAt;
+    this.encoders.thumbnail.take(picture, capturedAt);
   }
 }

@@ -10,7 +10,9 @@ import type {
   OwnFrame,
   PeerId,
   RateRange,
+  Size,
   Status,
+  Watched,
 } from "./model";
 
 const RECONNECT_MS = 500;
@@ -35,7 +37,7 @@ export class Connection {
   readonly closed = new Signal();
   readonly frame = new Signal<Frame>();
   readonly target = new Signal<number>();
-  readonly keyFrameWanted = new Signal();
+  readonly keyFrameWanted = new Signal<Size>();
   readonly trackRefused = new Signal();
   readonly members = new Signal<Member[]>();
   readonly status = new Signal<Status>();
@@ -72,7 +74,9 @@ export class Connection {
 
   setCamera = (range: RateRange | null) => this.changeSelf(request.setCamera(range));
   setMicrophone = (on: boolean) => this.changeSelf(request.setMicrophone(on));
-  watch = (cameras: PeerId[]) => this.send(request.watch(cameras));
+  /** After the camera is on. Zero turns it off. */
+  setThumbnail = (kbps: number) => this.send(request.setThumbnail(kbps));
+  watch = (cameras: Watched[]) => this.send(request.watch(cameras));
   requestKeyFrame = (source: PeerId) => this.send(request.requestKeyFrame(source));
   setCap = (kbps: number | null) => this.send(request.setCap(kbps));
   setName = (name: string) => this.changeSelf(request.setName(name));
@@ -149,7 +153,7 @@ export class Connection {
       case "target":
         return this.target.raise(notice.kbps);
       case "keyFrameWanted":
-        return this.keyFrameWanted.raise();
+        return this.keyFrameWanted.raise(notice.size);
       case "membersChanged":
         return this.refreshMembers();
       case "members":

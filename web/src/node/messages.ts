@@ -11,13 +11,20 @@ import type {
   OwnFrame,
   PeerId,
   RateRange,
+  Size,
   Status,
+  Track,
+  Watched,
 } from "./model";
 
 const VERSION = 1;
 const MAX_NAME_BYTES = 64;
 const MAX_CAPTURE_LEAD_MS = 1000;
 const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
+
+const TRACKS: Track[] = ["video", "speech", "thumbnail"];
+// In place of a stream. The source's run comes next.
+const THUMBNAIL_FOLLOWS = 1;
 
 export const RequestType = { hello: 1, setCamera: 2, setMicrophone: 3, publish: 4, act: 14 };
 
@@ -42,9 +49,11 @@ export const request = {
       u16(frame.refersBack),
       time(lead),
     ];
-    return message(RequestType.publish, u8(frame.track === "speech"), ...info, time(handedAt), frame.data);
+    return message(RequestType.publish, u8(TRACKS.indexOf(frame.track)), ...info, time(handedAt), frame.data);
   },
-  watch: (cameras: PeerId[]) => message(5, u8(false), ...cameras.map(id)),
+  setThumbnail: (kbps: number) => message(18, u32(kbps)),
+  watch: (cameras: Watched[]) =>
+    message(17, u8(false), ...cameras.flatMap(({ source, small }) => [id(source), u8(small)])),
   requestKeyFrame: (source: PeerId) => message(6, id(source)),
   setCap: (kbps: number | null) => message(7, u8(kbps !== null), u32(kbps ?? 0)),
   setName: (name: string) => message(8, text(name, MAX_NAME_BYTES)),
@@ -62,7 +71,8 @@ export type Notice =
   | { type: "refused"; request: number; reason: string }
   | { type: "frame"; frame: Frame }
   | { type: "target"; kbps: number }
-  | { type: "keyFrameWanted" | "membersChanged" | "done" }
+  | { type: "keyFrameWanted"; size: Size }
+  | { type: "membersChanged" | "done" }
   | { type: "members"; members: Member[] }
   | { type: "status"; status: Status }
   | { type: "invitation" | "attendance"; text: string }
@@ -70,8 +80,14 @@ export type Notice =
   | { type: "chat"; messages: ChatMessage[] }
   | { type: "clock"; now: number };
 
+function readStream(from: Reader): { stream: number; track: Track } {
+  const stream = from.u32();
+  if (stream === THUMBNAIL_FOLLOWS) return { stream: 2 ** 32 + 2 * from.u32(), track: "thumbnail" };
+  return { stream, track: stream & 1 ? "speech" : "video" };
+}
+
 function readFrame(from: Reader): Frame {
-  const [source, stream, number] = [from.id(), from.u32(), from.u32()];
+  const [source, { stream, track }, number] = [from.id(), readStream(from), from.u32()];
   const [key, layer, codec, refersBack] = [
     from.u8() === 1,
     from.u8(),
@@ -79,7 +95,7 @@ function readFrame(from: Reader): Frame {
     from.u16(),
   ];
   const [captureLead, sentAt, playBy] = [from.time(), from.time(), from.time()];
-  const [track, capturedAt] = [stream & 1 ? "speech" : "video", sentAt - captureLead] as const;
+  const capturedAt = sentAt - captureLead;
   return {
     source,
     stream,
@@ -114,7 +130,7 @@ function readNotice(from: Reader): Notice | null {
     case 6:
       return { type: "target", kbps: from.u32() };
     case 7:
-      return { type: "keyFrameWanted" };
+      return { type: "keyFrameWanted", size: "video" };
     case 8:
       return { type: "membersChanged" };
     case 9:
@@ -133,6 +149,8 @@ function readNotice(from: Reader): Notice | null {
       return { type: "chat", messages: readJson(from) };
     case 16:
       return { type: "attendance", text: from.text() };
+    case 17:
+      return { type: "keyFrameWanted", size: "thumbnail" };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;

@@ -1,7 +1,9 @@
 // What the page knows of the meeting. Times are milliseconds on the page's clock, performance.now().
 
 export type PeerId = string;
-export type Track = "video" | "speech";
+/** A thumbnail is a camera's picture once more, small. */
+export type Track = "video" | "speech" | "thumbnail";
+export type Size = Exclude<Track, "speech">;
 export type Codec = "opaque" | "vp8" | "h264" | "opus";
 
 export interface FrameInfo {
@@ -24,6 +26,13 @@ export interface Frame extends OwnFrame {
   stream: number;
   number: number;
   playBy: number;
+}
+
+/** A camera to watch. */
+export interface Watched {
+  source: PeerId;
+  /** Its thumbnail will do. */
+  small: boolean;
 }
 
 export interface Member {

@@ -1,5 +1,5 @@
 import type { Connection } from "../node/connection";
-import type { Frame, PeerId } from "../node/model";
+import type { Frame, PeerId, Watched } from "../node/model";
 import { isScreen } from "../screen/format";
 import { ScreenPlayer } from "../screen/player";
 import { Signal } from "../signal";
@@ -24,7 +24,7 @@ export class Players {
   /** Its one listener takes the picture over. */
   readonly pictureDue = new Signal<{ source: PeerId; picture: VideoFrame }>();
   private readonly sources = new Map<PeerId, SourcePlayer>();
-  private watched: PeerId[] = [];
+  private watched: Watched[] = [];
   private listening = false;
 
   constructor(private readonly node: Connection) {
@@ -43,15 +43,19 @@ export class Players {
   }
 
   /** Most important first. */
-  watch(cameras: PeerId[]): void {
-    if (cameras.join() === this.watched.join()) return;
+  watch(cameras: Watched[]): void {
+    if (JSON.stringify(cameras) === JSON.stringify(this.watched)) return;
     this.watched = cameras;
     this.node.watch(cameras);
     for (const [id, source] of this.sources) {
-      if (cameras.includes(id)) continue;
+      if (this.isWatched(id)) continue;
       source.video?.close();
       source.video = source.screen = null;
     }
+  }
+
+  private isWatched(id: PeerId): boolean {
+    return this.watched.some(({ source }) => source === id);
   }
 
   private take(frame: Frame): void {
@@ -63,7 +67,7 @@ export class Players {
 
   private playerFor(frame: Frame, source: SourcePlayer) {
     if (frame.track === "speech") return source.speech;
-    if (!this.watched.includes(frame.source)) return null;
+    if (!this.isWatched(frame.source)) return null;
     if (isScreen(frame))
       return (source.screen ??= new ScreenPlayer(() => this.node.requestKeyFrame(frame.source)));
     return (source.video ??= this.openVideo(frame.source, source.timeline));

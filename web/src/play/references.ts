@@ -12,7 +12,8 @@ type Named = Pick<Frame, "stream" | "number" | "key" | "layer" | "refersBack">;
 export class References {
   /** True while only a key frame can bring the picture back. */
   broken = true;
-  private stream = -1;
+  /** Of the latest frame. */
+  stream = -1;
   private decoded: number[] = [];
 
   /** Says whether the frame can be decoded exactly. If so, the caller must decode it. */

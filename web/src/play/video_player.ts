@@ -13,7 +13,10 @@ const STALLED_AFTER_MS = 3000;
 
 export type PictureState = "waiting" | "live" | "held" | "stalled" | "unplayable";
 
-/** Decodes one source's video, and gives out each picture when its timeline says. It never guesses one. */
+/**
+ * Decodes one source's camera, in whichever size last gave a key frame, and gives out each picture when its
+ * timeline says. It never guesses one.
+ */
 export class VideoPlayer {
   private readonly references = new References();
   private decoder: VideoDecoder | null = null;
@@ -22,6 +25,7 @@ export class VideoPlayer {
   private waiting: VideoFrame[] = [];
   private timer = 0;
   private lastDecodedAt: number | null = null;
+  private admittedAt = -Infinity;
   private lastAskedAt = -Infinity;
 
   constructor(
@@ -40,6 +44,7 @@ export class VideoPlayer {
   /** Returns false if this computer was too slow for the frame. */
   take(frame: Frame): boolean {
     if (frame.key) this.prepareDecoder(frame);
+    else if (this.isOtherSize(frame)) return true;
     if (this.unplayable) return true;
     const type = frame.key ? "key" : "delta";
     const chunk = new EncodedVideoChunk({ type, timestamp: frame.capturedAt * 1000, data: frame.data });
@@ -48,6 +53,7 @@ export class VideoPlayer {
     if (room <= 0 || now > frame.playBy) return false;
 
     if (this.references.admit(frame)) {
+      this.admittedAt = now;
       this.decoder?.decode(chunk);
     } else if (this.references.broken && now - this.lastAskedAt > ASK_AGAIN_MS) {
       this.lastAskedAt = now;
@@ -60,6 +66,14 @@ export class VideoPlayer {
     this.closeDecoder();
     clearTimeout(this.timer);
     for (const picture of this.waiting.splice(0)) picture.close();
+  }
+
+  /** While a tile changes size both come, and the old one is shown for as long as it moves. */
+  private isOtherSize({ stream }: Frame): boolean {
+    const { references, admittedAt } = this;
+    return (
+      stream !== references.stream && !references.broken && performance.now() - admittedAt < ASK_AGAIN_MS
+    );
   }
 
   private prepareDecoder(keyFrame: Frame): void {

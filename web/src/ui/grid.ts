@@ -1,20 +1,11 @@
 import { type Meeting, takesPart } from "../meeting";
 import type { Person } from "../node/model";
 import { byId, setChildren, setHidden, Views } from "./dom";
-import {
-  arrange,
-  byLastSpoken,
-  capacity,
-  compose,
-  type Scene,
-  showsFace,
-  type Subject,
-  type Wishes,
-} from "./layout";
+import { arrange, capacity, compose, type Scene, type Subject, watched } from "./layout";
 import { Pager } from "./pager";
 import { Tile } from "./tile";
 
-/** The tiles. It watches the video of those that can be seen, and no others. */
+/** The tiles. It watches those that can be seen, each in the size that it needs, and no others. */
 export class Grid {
   private readonly grid = byId("grid");
   private readonly large = byId("large");
@@ -22,6 +13,7 @@ export class Grid {
   private readonly pager: Pager;
   private box = { width: 0, height: 0 };
   private columns = 1;
+  private tileWidth = 0;
   /** The grid is one stop for the Tab key, and this tile is it. */
   private current: Tile | undefined;
 
@@ -52,7 +44,7 @@ export class Grid {
       tile.update(subject, now);
     for (const [id, tile] of before) if (!this.tiles.all.has(id)) tile.close();
     this.place(scene);
-    players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes));
+    players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes, this.tileWidth));
   }
 
   /** As this user is to see them: their own camera shows even while it waits for a place. */
@@ -87,7 +79,7 @@ export class Grid {
     setHidden(byId("strip"), large !== undefined && others.length === 0);
 
     const { columns, tileWidth } = arrange(others.length, this.box.width, this.box.height);
-    this.columns = columns;
+    [this.columns, this.tileWidth] = [columns, tileWidth];
     this.grid.style.setProperty("--tile-width", `${tileWidth}px`);
     this.current = others.find((tile) => tile === (focused ?? this.current)) ?? others[0];
     for (const tile of [...main, ...others])
@@ -111,12 +103,4 @@ export class Grid {
     const to = buttons.indexOf(event.target as HTMLButtonElement) + step;
     buttons[Math.max(0, Math.min(to, buttons.length - 1))]?.focus();
   }
-}
-
-/** Most important first, which is the order in which a short line keeps them. */
-function watched({ large, small }: Scene, wishes: Wishes): string[] {
-  const pictured = [...(large ? [large] : []), ...byLastSpoken(small, wishes)].filter(
-    ({ person, screen }) => person.id !== wishes.self && (screen || showsFace(person)),
-  );
-  return [...new Set(pictured.map(({ person }) => person.id))];
 }

@@ -1,4 +1,4 @@
-import type { Meeting } from "../meeting";
+import { type Meeting, withoutReplaced } from "../meeting";
 import type { Member, Status } from "../node/model";
 import type { SourcePlayer } from "../play/players";
 import { byId, element, List, setAttribute, setText } from "./dom";
@@ -46,13 +46,15 @@ class Reception {
     const played = streams.reduce((sum, { framesPlayed }) => sum + framesPlayed, 0);
     const missed = streams.reduce((sum, { framesMissed }) => sum + framesMissed, 0);
     const delayMs = Math.max(0, ...streams.map((stream) => stream.delayMs));
-    const reasons = streams.map((stream) => explainStream(stream, status.deadlineMs)).filter(Boolean);
+    const coming = withoutReplaced(streams);
+    const reasons = coming.map((stream) => explainStream(stream, status.deadlineMs)).filter(Boolean);
+    if (coming.length < streams.length) reasons.push("Shown less sharp, to fit your download.");
 
     let tone: Tone = reasons.length > 0 || missed + dropped > ACCEPTABLE_MISSES * played ? "warn" : "good";
     if (streams.some(({ state }) => state === "too_far" || state === "unreachable")) tone = "bad";
     if (dropped > ACCEPTABLE_MISSES * played)
       reasons.push(`This computer was too busy to play ${count(dropped, "frame")} in time.`);
-    if (member.camera && !streams.some(({ track }) => track === "video"))
+    if (member.camera && !streams.some(({ track }) => track !== "speech"))
       reasons.push("Their video is not fetched while their tile is out of sight.");
 
     setText(this.name, member.name);

@@ -1,4 +1,4 @@
-import type { PeerId, Person } from "../node/model";
+import type { PeerId, Person, Watched } from "../node/model";
 
 // Forty cameras, with the user's own tile and the speaker's.
 const MAX_TILES = 42;
@@ -7,6 +7,8 @@ const ROOMY_GRID = 6;
 const GAP_PX = 6;
 // Smaller tiles show no face, so the grid is cut into pages instead.
 const MIN_TILE_PX = 140;
+// A thumbnail is 320 wide, and can be stretched a little.
+const MAX_THUMBNAIL_PX = 360;
 
 /** The columns that give `count` 16:9 tiles the most room in a box, and the width of one tile. */
 export function arrange(
@@ -104,4 +106,19 @@ export function compose(people: Person[], wishes: Wishes, room: number, wantedPa
   if (!large && all.length === 0)
     small.push(...faces.filter((face) => face !== speaker).slice(0, ROOMY_GRID - small.length));
   return { large, small, page, pages };
+}
+
+/** Most important first, which is the order in which a short line keeps them. */
+export function watched({ large, small }: Scene, wishes: Wishes, tileWidth: number): Watched[] {
+  const pictured = [...(large ? [large] : []), ...byLastSpoken(small, wishes)].filter(
+    ({ person, screen }) => person.id !== wishes.self && (screen || showsFace(person)),
+  );
+  // A screen travels only in the video.
+  const inFull = pictured.filter(
+    (subject) => subject === large || subject.screen || tileWidth > MAX_THUMBNAIL_PX,
+  );
+  return [...new Set(pictured.map(({ person }) => person.id))].map((source) => ({
+    source,
+    small: !inFull.some(({ person }) => person.id === source),
+  }));
 }

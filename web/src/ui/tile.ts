@@ -107,7 +107,7 @@ export class Tile {
     const player = meeting.players.of(person.id)?.[screen ? "screen" : "video"];
     const on = !meeting.audioOnly && (screen ? person.camera : showsFace(person));
     const state = player?.state(now) ?? "waiting";
-    setText(this.note, on ? tileNote(state, meeting.stream(person.id, "video")?.state) : "");
+    setText(this.note, on ? tileNote(state, meeting.picture(person.id, screen)?.state) : "");
     setAttribute(this.root, "data-picture", on ? state : "off");
     if (!screen) return (this.painted &&= on);
     const density = devicePixelRatio * (visualViewport?.scale ?? 1);

@@ -1,6 +1,6 @@
 // What the page says about the state of things, in words for someone who is not an engineer.
 
-import type { Meeting } from "../meeting";
+import { type Meeting, withoutReplaced } from "../meeting";
 import type { Status, StreamState, StreamStatus } from "../node/model";
 import type { PictureState } from "../play/video_player";
 import type { ScreenState } from "../screen/player";
@@ -30,12 +30,12 @@ export function tileNote(picture: PictureState | ScreenState, stream: StreamStat
 
 /** Why a stream is not all that it should be; nothing if it is. */
 export function explainStream({ state, track, delayMs }: StreamStatus, deadlineMs: number): string {
-  const what = track === "video" ? "video" : "speech";
+  const what = track === "speech" ? "speech" : "video";
   switch (state) {
     case "playing":
       return "";
     case "connecting":
-      return track === "video" ? "Finding a route for their video." : "";
+      return track === "speech" ? "" : "Finding a route for their video.";
     case "thinned":
       return "Shown with fewer frames a second, to fit your download.";
     case "shed":
@@ -119,7 +119,9 @@ export function summarise(
 ): { tone: Tone; text: string } {
   if (!node.connected || !status) return { tone: "bad", text: "Not connected" };
   if (!status.joined) return { tone: "warn", text: "Looking for the meeting…" };
-  const off = status.streams.filter(({ state }) => ["shed", "too_far", "unreachable"].includes(state));
+  const off = withoutReplaced(status.streams).filter(({ state }) =>
+    ["shed", "too_far", "unreachable"].includes(state),
+  );
   const sources = new Set(off.map(({ source }) => source)).size;
   if (sources > 0) return { tone: "warn", text: `${count(sources, "person", "people")} not coming through` };
   const delayMs = Math.max(0, ...people.map(({ id }) => players.of(id)?.timeline.speechDelay(now) ?? 0));

@@ -1,6 +1,9 @@
 import type { Page, WebSocketRoute } from "playwright-core";
 import { Reader } from "../../src/node/bytes";
 import { type Notice, readNotices } from "../../src/node/messages";
+import type { Watched } from "../../src/node/model";
+
+const WATCH_TILES = 17;
 
 /** Stands between a page and its node, to see and to spoil what passes. Messages here begin at their type. */
 export class Tap {
@@ -23,6 +26,12 @@ export class Tap {
 
   requestsOfType(type: number): Buffer[] {
     return this.requests.filter((message) => message[0] === type);
+  }
+
+  /** What the page last asked to watch. */
+  get watched(): Watched[] {
+    const tiles = this.requestsOfType(WATCH_TILES).at(-1)?.subarray(2).toString("hex").match(/.{66}/g) ?? [];
+    return tiles.map((tile) => ({ source: tile.slice(0, 64), small: tile.endsWith("01") }));
   }
 
   private connect(page: WebSocketRoute): void {
