@@ -44,8 +44,8 @@ Speaker::Speaker(Client client, size_t index, int height_px, const Conversation&
 
 Result<> Speaker::run(std::stop_token stop) {
   Result<> fine =
-      client_.send(api::SetCamera{kRates})
-          .and_then([&] { return client_.send(api::SetThumbnail{kUsualThumbnailRate}); })
+      client_.send(api::SetThumbnail{kUsualThumbnailRate})
+          .and_then([&] { return client_.send(api::SetCamera{kRates}); })
           .and_then([&] { return client_.send(api::SetMicrophone{conversation_.has_part(index_)}); });
   while (fine && !stop.stop_requested()) {
     fine = listen_until(std::min(next_picture_, next_speech_)).and_then([&] {

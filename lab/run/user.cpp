@@ -93,8 +93,8 @@ void User::tell_cap() {
 
 void User::switch_camera() {
   const Camera& camera = performer_->camera();
+  send(api::SetThumbnail{camera.thumbnail});
   send(api::SetCamera{filming_ ? std::optional{camera.rates} : std::nullopt});
-  if (filming_ && camera.thumbnail > Rate{}) send(api::SetThumbnail{camera.thumbnail});
   if (camera.talking) send(api::SetMicrophone{filming_});
   if (!filming_) return performer_->stop();
   const Duration now = true_time(clock_.now());

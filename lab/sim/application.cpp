@@ -47,8 +47,8 @@ void Application::hand_over(Duration now, Node& node) {
     if (const auto* frame = get_if<CapturedFrame>(&what)) {
       publish(reading, *frame, node);
     } else if (const auto* camera = get_if<CameraSwitch>(&what)) {
+      node.set_thumbnail(reading, performer_->camera().thumbnail);
       node.set_camera(reading, camera->on ? std::optional{performer_->camera().rates} : std::nullopt);
-      if (camera->on) node.set_thumbnail(reading, performer_->camera().thumbnail);
       if (performer_->camera().talking) node.set_microphone(reading, camera->on);
     } else if (const auto* cap = get_if<Rate>(&what)) {
       node.set_cap(reading, *cap);

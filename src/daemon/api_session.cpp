@@ -98,8 +98,8 @@ Result<> ApiSession::handle(const Watch& request) {
 Result<> ApiSession::handle(const api::WatchTiles& request) { return handle(api::watch_of(request)); }
 
 Result<> ApiSession::handle(const api::SetThumbnail& request) {
-  if (!hub_.publishes(*this, Track::video)) return fail("turn the camera on before its thumbnail");
-  hub_.node().set_thumbnail(hub_.host().now(), request.rate);
+  thumbnail_ = request.rate;
+  if (hub_.publishes(*this, Track::video)) hub_.node().set_thumbnail(hub_.host().now(), thumbnail_);
   return {};
 }
 

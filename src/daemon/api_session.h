@@ -37,6 +37,8 @@ class ApiSession {
   void deliver(const Event& event);
   void flush();
   const std::optional<Watch>& watch() const { return watch_; }
+  // The rate of the thumbnail that goes with this client's camera.
+  Rate thumbnail() const { return thumbnail_; }
 
  private:
   void handle_message(ByteView message);
@@ -74,6 +76,7 @@ class ApiSession {
   bool greeted_ = false;
   bool ended_ = false;
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
+  Rate thumbnail_;
   std::optional<MeetingFollower> follower_;
 
   // What a stalled client is told once it reads again, in place of all that it was not sent.

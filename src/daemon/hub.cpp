@@ -45,6 +45,7 @@ void Hub::remove(ApiSession& session) {
 Result<> Hub::set_camera(ApiSession& session, std::optional<RateRange> range) {
   const bool was_off = !publishers_[slot(Track::video)];
   return claim(session, Track::video, range.has_value()).map([&] {
+    if (range) node_.set_thumbnail(host_.now(), session.thumbnail());
     node_.set_camera(host_.now(), range);
     // The node tells only of changes, and this client may not have heard the last one.
     const Rate target = status().target;

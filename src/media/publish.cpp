@@ -102,10 +102,10 @@ Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptio
     return fail("--thumbnail goes with --vp8 or --h264");
   std::vector<RtpFeed> feeds;
   for (const auto& [format, track, port] :
-       {std::tuple{&kVp8, Track::video, options.vp8_port},
+       {std::tuple{options.h264_port ? &kH264 : &kVp8, Track::thumbnail, options.thumbnail_port},
+        {&kVp8, Track::video, options.vp8_port},
         {&kH264, Track::video, options.h264_port},
-        {&kOpus, Track::speech, options.opus_port},
-        {options.h264_port ? &kH264 : &kVp8, Track::thumbnail, options.thumbnail_port}}) {
+        {&kOpus, Track::speech, options.opus_port}}) {
     if (!port) continue;
     Result<LoopbackSocket> socket = LoopbackSocket::listening_on(*port);
     if (!socket) return tl::unexpected{socket.error()};

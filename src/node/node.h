@@ -57,7 +57,8 @@ class Node {
 
   // From the application.
   void set_camera(Instant now, std::optional<RateRange> range);  // nothing turns it off
-  // A thumbnail at this steady rate goes with the camera, until that is turned off. Zero: none.
+  // A thumbnail at this steady rate goes with the camera whenever that is on. Zero: none. Set it first, or
+  // viewers begin by taking the video.
   void set_thumbnail(Instant now, Rate rate);
   void set_microphone(Instant now, bool on);
   // The track must be on. `handed_at`, at or before `now`, is where the frame's deadline runs from.

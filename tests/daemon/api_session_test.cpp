@@ -107,13 +107,13 @@ TEST_F(SessionTest, AThumbnailGoesWithItsCamera) {
   };
   page.send(api::SetCamera{kRange});
   other.send(api::SetThumbnail{kUsualThumbnailRate});
-  EXPECT_THAT(other.read_only<api::Refused>(), ElementsAre(RefusedFor("turn the camera on")));
   EXPECT_FALSE(publishes());
   page.send(api::SetThumbnail{kUsualThumbnailRate});
   EXPECT_TRUE(publishes());
   page.send(api::SetCamera{});
-  page.send(api::SetCamera{kRange});
   EXPECT_FALSE(publishes());
+  page.send(api::SetCamera{kRange});
+  EXPECT_TRUE(publishes());
 }
 
 TEST_F(SessionTest, OnlyAClientThatWatchesItsOwnNodeByIdGetsWhatIsPublishedThere) {

@@ -100,8 +100,8 @@ export class OwnMedia {
     const [audible, sharing] = [this.onAir && this.speech !== null, showing && this.sharing !== null];
     // A page that has turned nothing on says nothing, since the tracks may be another tab's.
     if (sharing || announced.sharing) void node.act({ do: "screen", on: sharing, only: !this.video });
-    if (showing || announced.showing) node.setCamera(showing ? rangeFor(sharing) : null);
     if (showing) node.setThumbnail(this.video ? THUMBNAIL.kbps : 0);
+    if (showing || announced.showing) node.setCamera(showing ? rangeFor(sharing) : null);
     if (audible || announced.audible) node.setMicrophone(audible);
     this.announced = { showing, audible, sharing };
     this.changed.raise();

@@ -74,7 +74,7 @@ export class Connection {
 
   setCamera = (range: RateRange | null) => this.changeSelf(request.setCamera(range));
   setMicrophone = (on: boolean) => this.changeSelf(request.setMicrophone(on));
-  /** After the camera is on. Zero turns it off. */
+  /** Before the camera is turned on, or viewers begin by taking its video. Zero: none. */
   setThumbnail = (kbps: number) => this.send(request.setThumbnail(kbps));
   watch = (cameras: Watched[]) => this.send(request.watch(cameras));
   requestKeyFrame = (source: PeerId) => this.send(request.requestKeyFrame(source));
