@@ -46,7 +46,7 @@ async function timePins(page: Page) {
   for (let place = 0; place < PINS; place++) {
     waits.push(
       await page.evaluate(async (place) => {
-        const tile = document.querySelectorAll("#grid .tile")[place]!;
+        const tile = document.querySelectorAll("#grid .tile")[place % 5]!;
         const start = performance.now();
         tile.querySelector<HTMLElement>(".pin")!.click();
         while (tile.querySelector("video")!.videoHeight <= 180 && performance.now() - start < 5000)
@@ -54,7 +54,7 @@ async function timePins(page: Page) {
         return performance.now() - start;
       }, place),
     );
-    await page.waitForTimeout(1000);
+    await page.waitForTimeout(1500);
   }
   if (SCREENSHOT) await page.screenshot({ path: SCREENSHOT.replace(/\.png$/, "-pinned.png") });
   return { median_ms: quantile(waits, 0.5), last_ms: Math.max(...waits) };
