@@ -1,3 +1,4 @@
+import { THUMBNAIL } from "../capture/video_plan";
 import type { Frame } from "../node/model";
 import { codecName } from "./codec_name";
 import { References } from "./references";
@@ -8,6 +9,8 @@ const MAX_DECODE_QUEUE = { upper: 4, base: 12 };
 const MAX_WAITING = 30;
 // From here to the glass. With 25, bench/delay.ts found the sound 15 ms ahead on average.
 const DISPLAY_MS = 38;
+// Thumbnails all change on one beat, so that the browser draws the grid 15 times a second, and not at every refresh.
+const BEAT_MS = 1000 / THUMBNAIL.fps;
 const ASK_AGAIN_MS = 500;
 const STALLED_AFTER_MS = 3000;
 
@@ -24,6 +27,7 @@ export class VideoPlayer {
   private unplayable = false;
   private waiting: VideoFrame[] = [];
   private timer = 0;
+  private small = false;
   private lastDecodedAt: number | null = null;
   private admittedAt = -Infinity;
   private lastAskedAt = -Infinity;
@@ -54,6 +58,7 @@ export class VideoPlayer {
 
     if (this.references.admit(frame)) {
       this.admittedAt = now;
+      this.small = frame.track === "thumbnail";
       this.decoder?.decode(chunk);
     } else if (this.references.broken && now - this.lastAskedAt > ASK_AGAIN_MS) {
       this.lastAskedAt = now;
@@ -96,7 +101,26 @@ export class VideoPlayer {
     this.lastDecodedAt = performance.now();
     this.timeline.notePicture(picture.timestamp / 1000, this.lastDecodedAt + DISPLAY_MS);
     if (this.waiting.push(picture) > MAX_WAITING) this.waiting.shift()?.close();
-    this.showWhatIsDue();
+    if (!this.onBeat(this.lastDecodedAt)) this.showWhatIsDue();
+    else if (this.waiting.length === 1) this.awaitBeat(this.lastDecodedAt);
+  }
+
+  /** Lips cannot wait for the beat. */
+  private onBeat(now: number): boolean {
+    return this.small && this.timeline.speechDelay(now) === null;
+  }
+
+  private awaitBeat(after: number): void {
+    clearTimeout(this.timer);
+    const beat = Math.ceil(after / BEAT_MS) * BEAT_MS;
+    this.timer = window.setTimeout(() => this.showOnBeat(beat), beat - performance.now());
+  }
+
+  /** One picture a beat evens out their arrivals by itself. More than one in hand would only be delay. */
+  private showOnBeat(beat: number): void {
+    while (this.waiting.length > 2) this.waiting.shift()!.close();
+    this.show(this.waiting.shift()!);
+    if (this.waiting[0]) this.awaitBeat(Math.max(beat + 1, performance.now()));
   }
 
   private showWhatIsDue(): void {
