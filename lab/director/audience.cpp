@@ -38,9 +38,11 @@ void Audience::rewatch(PeerIndex peer) {
 
 void Audience::move_spotlight() {
   std::vector<PeerIndex> others = cameras_on_;
-  std::erase(others, spotlight_);
+  if (!spotlights_.empty()) std::erase(others, spotlights_.front());
   if (others.empty()) return;
-  spotlight_ = others[random_.below(others.size())];
+  const PeerIndex next = others[random_.below(others.size())];
+  std::erase(spotlights_, next);
+  spotlights_.insert(spotlights_.begin(), next);
   for (PeerIndex peer = 0; peer < viewers_.size(); ++peer)
     viewers_[peer].changed |= cast_.peers[peer].large > 0u;
 }
@@ -68,7 +70,7 @@ cue::Watching Audience::arrange_tiles(PeerIndex peer) {
   std::vector<PeerIndex> watched = cast_.peers[peer].watch ? viewer.cameras : cameras_on_;
   std::erase(watched, peer);
   std::erase_if(viewer.pins, [&](PeerIndex pin) { return !contains(watched, pin); });
-  while (viewer.pins.size() < std::min<size_t>(large, watched.size()))
+  while (viewer.pins.size() < std::min<size_t>(cast_.peers[peer].pins, watched.size()))
     viewer.pins.push_back(*draw_camera(peer, watched, viewer.pins));
 
   cue::Watching watching{.tiles = true};
@@ -78,8 +80,8 @@ cue::Watching Audience::arrange_tiles(PeerIndex peer) {
       watching.small.push_back(source);
     watching.cameras.push_back(source);
   };
-  if (spotlight_) show(*spotlight_);
   std::ranges::for_each(viewer.pins, show);
+  std::ranges::for_each(spotlights_, show);
   std::ranges::for_each(watched, show);
   return watching;
 }

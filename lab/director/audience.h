@@ -15,7 +15,7 @@ class Audience {
   void set_camera(PeerIndex source, bool on);
   // The viewer swaps one camera for another, if there is another.
   void rewatch(PeerIndex peer);
-  // To another camera, which all who watch it and have a large tile show there.
+  // To another camera, for a large tile of all who watch it.
   void move_spotlight();
 
   // Fills every list that is short, and cues each that has changed. Call it once all of a moment's changes
@@ -39,7 +39,7 @@ class Audience {
   std::vector<Viewer> viewers_;
   std::vector<PeerIndex> cameras_on_;
   Random random_;
-  std::optional<PeerIndex> spotlight_;
+  std::vector<PeerIndex> spotlights_;  // each camera that has had it, the latest first
 };
 
 }  // namespace tidemesh::lab

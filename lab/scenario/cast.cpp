@@ -66,6 +66,7 @@ PeerSpec draw_peer(const Group& group, Random& random) {
       .start = from_seconds(draw(group.start_s.high > 0 ? group.start_s : kUsualStartSeconds, random)),
       .rewatch = from_seconds(draw(group.rewatch_s, random))};
   peer.large = group.large;
+  peer.pins = group.pins;
   peer.start = std::max(peer.start, from_seconds(kUsualStartSeconds.low));
   if (group.watch)
     peer.watch = static_cast<uint32_t>(draw({group.watch->low, group.watch->high + 1}, random));

@@ -79,6 +79,8 @@ Group read_group(Fields fields, const Scenario& scenario) {
   group.buffer_ms = fields.range("buffer_ms", kDelay).value_or(group.buffer_ms);
   if (const auto large = fields.integer("large", {0, kPeerCount.max}))
     group.large = static_cast<uint32_t>(*large);
+  group.pins = static_cast<uint32_t>(fields.integer("pins", {0, kPeerCount.max}).value_or(0));
+  if (group.pins > group.large.value_or(0)) fields.reject("pins", "is above `large`");
   read_real_line(fields, group);
   if (std::ranges::count(scenario.groups, group.name, &Group::name) > 0)
     fields.reject("name", "is used twice");
