@@ -1,5 +1,7 @@
 #include "relay/distributor.h"
 
+#include <cmath>
+
 #include "wire/session.h"
 
 namespace tidemesh {
@@ -36,16 +38,26 @@ constexpr size_t kMaxHeldAsks = 64;
 // However much is asked, one frame costs its subscribers' worth of copies, and a few more, at most.
 constexpr size_t kExtraRepairCopies = 64;
 constexpr size_t kRoomForHeader = 50;  // of a record, so that writing it allocates once
-// A distributor runs fuller than its relays by choice, and can stop at once.
-constexpr float kFullerByChoice = 0.1f;
-constexpr ParityBudget::Limits kViewersParity{
-    .from = 0.2, .to = 0.95, .ample = 2.4, .least = 0.04, .lavish = 3};
-// A trunk's is a small part of its relays' load, and yields only when it fills this node's own uplink. What
-// the node forwards does not count, since other relays can take that: whole regions lost frames to it.
-constexpr ParityBudget::Limits kTrunksParity{.from = 0.7, .to = 1, .ample = 3, .least = 0.1, .lavish = 3};
+// Requests come in rushes, which the price does not show yet. So that grows by e with each of these in the
+// backlog, in deadlines.
+constexpr double kBacklogPerE = 0.05;
+// An answer, or a symbol that is still awaited, is this much likelier to be lost or late than another.
+constexpr double kLateLoss = 2;
 
 Duration lag_of(Parcel::Purpose purpose, Duration onward) {
   return purpose == Parcel::Purpose::parity && onward == Duration{} ? kParityLag : Duration{};
+}
+
+Recourse recourse_of(const Subscriber& subscriber, Duration due) {
+  const Subscribe& terms = subscriber.terms;
+  return {.due = due,
+          .first_ask = terms.first_ask,
+          .last_ask = terms.last_ask,
+          .round_trip = 2 * subscriber.hop,
+          .onward = terms.onward,
+          .loss = subscriber.loss,
+          .persistence = terms.persistence,
+          .clock_doubt = terms.clock_doubt};
 }
 
 // How many copies of a symbol count against the camera's rate. Those sent by choice give way to relays, so
@@ -79,18 +91,8 @@ Distributor::Distributor(const DeliveryContext& context, Router& router, Mixer& 
     : context_(context),
       router_(router),
       mixer_(mixer),
-      protection_(context.tuning, context.deadline),
-      random_(context.seed + 1),
-      viewers_budget_(kViewersParity),
-      trunks_budget_(kTrunksParity) {}
-
-void Distributor::measure() {
-  // Where the processor cannot keep up, every spare is one more datagram for it, however small.
-  const bool swamped = context_.uplink.cpu().swamped();
-  const float own = swamped ? 1 : context_.uplink.state().utilisation;
-  viewers_budget_.review(std::max(router_.pool().utilisation(), own - kFullerByChoice));
-  trunks_budget_.review(swamped ? 1 : own - context_.uplink.forwarded() / context_.uplink.capacity());
-}
+      redundancy_(usable(context.deadline)),
+      random_(context.seed + 1) {}
 
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, Symbol symbol) {
   // With its coefficients spelt out it would leave no room for seats. finish_frame() makes up for it.
@@ -147,12 +149,8 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   spares_.clear();
   for (const Subscriber& subscriber : route.subscribers) {
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
-    Protection::Frame frame = frame_for(route, slot, sent);
-    frame.symbols = size;
-    const bool crowds_out = is_crowded_bridge(route, subscriber);
-    spares_.push_back(sent.symbols > 0 && !crowds_out
-                          ? protection_.spares(frame, subscriber, budget_for(subscriber).weight())
-                          : 0);
+    spares_.push_back(
+        sent.symbols > 0 && !is_crowded_bridge(route, subscriber) ? spares_for(slot, subscriber, sent) : 0);
   }
 
   for (size_t spare = 0;; ++spare) {
@@ -172,18 +170,27 @@ bool Distributor::is_crowded_bridge(const StreamRoute& route, const Subscriber& 
   return route.bridges_to(subscriber) && context_.uplink.backlog() > kBridgeParityBelow;
 }
 
-Protection::Frame Distributor::frame_for(const StreamRoute& route, const FrameSlot& slot,
-                                         const Ledger::Outlook& sent) const {
+size_t Distributor::spares_for(const FrameSlot& slot, const Subscriber& subscriber,
+                               const Ledger::Outlook& sent) const {
+  const Subscribe& terms = subscriber.terms;
+  if (context_.tuning.last_hop_spares && !terms.trunk) return *context_.tuning.last_hop_spares;
+  Recourse recourse = recourse_of(subscriber, sent.last - slot.sent_at);
+  if (slot.assembly->layout().symbols <= kMaxMixedSymbols) recourse.mixes_within = terms.guarded_within;
+  return repair_symbols({.symbols = static_cast<double>(sent.symbols),
+                         .paths = static_cast<double>(sent.paths),
+                         .loss = sent.loss,
+                         .persistence = terms.persistence,
+                         .second_path = !subscriber.direct || subscriber.paths != Paths::one},
+                        worth_of(recourse, slot, subscriber));
+}
+
+// The harm of a shortfall to all that depend on the subscriber, over the cost of one of this frame's symbols.
+double Distributor::worth_of(const Recourse& recourse, const FrameSlot& slot,
+                             const Subscriber& subscriber) const {
   const FrameHeader& header = slot.assembly->header();
-  return {.symbols = sent.symbols,
-          .symbol_bytes = slot.assembly->layout().symbol_bytes,
-          .mixed = slot.assembly->layout().symbols <= kMaxMixedSymbols,
-          .key = header.key,
-          .layer = header.layer,
-          .track = track_of(route.id),
-          .arrival = sent.last - slot.sent_at,
-          .loss = sent.loss,
-          .together = sent.together};
+  return redundancy_.harm_of_shortfall(recourse) * importance_of(header.key, header.layer) *
+         subscriber.total_loss_weight() /
+         (subscriber.symbol_price * size_in_symbols(slot.assembly->layout().symbol_bytes));
 }
 
 void Distributor::address_all(const StreamRoute& route, uint8_t layer) {
@@ -197,16 +204,17 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
   const auto& [record, generation, purpose] = symbol;
   const Instant due = last_playable(slot);
   const size_t packet_bytes = record->size() + kPacketOverheadBytes;
-  const Spreader::Job job{.stream = route.id,
-                          .frame_bytes = packet_bytes * slot.assembly->layout().symbols,
-                          .packet_bytes = packet_bytes,
-                          .parity = purpose == Parcel::Purpose::parity,
-                          .lateness = now - slot.sent_at - route.age,
-                          .backlog = context_.uplink.backlog()};
+  const Spreader::Job job{
+      .stream = route.id,
+      .frame_bytes = packet_bytes * slot.assembly->layout().symbols,
+      .packet_bytes = packet_bytes,
+      .parity = purpose == Parcel::Purpose::parity,
+      .lateness = now - slot.sent_at - route.age,
+      .backlog = context_.uplink.backlog(),
+      .importance = importance_of(slot.assembly->header().key, slot.assembly->header().layer)};
   const Spreader::Plan& plan = router_.spreader().plan(now, job, addressees_, slot.spread);
   for (const auto& [subscriber, first_hop, after, loss] : plan.arrivals) {
     slot.ledger.add({subscriber->peer, first_hop, static_cast<uint8_t>(generation), loss, now + after});
-    budget_for(*subscriber).spend(record->size(), job.parity);
   }
   if (!job.parity) router_.copies_of(route.id).add(packet_bytes, copies_in_price(route, plan));
   for (const Spreader::Send& send : plan.sends) {
@@ -243,7 +251,7 @@ void Distributor::forward(Instant now, Instant arrived, Peer distributor, const 
   const Track track = track_of(order.symbol.frame.stream);
   const Duration onward = std::min(order.onward, context_.deadline);
   const Duration lag = lag_of(purpose, onward) + (work.beyond_share ? kSpeechLead + context_.deadline : 0ms);
-  context_.uplink.forward(order.following, record->size() * work.to.size());
+  context_.uplink.carry(order.following, record->size() * work.to.size());
   for (const Peer seat : work.to) {
     const Duration path = mesh.link(seat).base_rtt / 2;
     context_.uplink.send(now,
@@ -295,24 +303,25 @@ void Distributor::catch_up(Instant now, const Subscriber& subscriber, const Stre
 }
 
 // As many as this node's rank exceeds the asker's, less those that had yet to arrive when the request left.
-// With no time to ask again, those may be worth a spare.
+// With little time to ask again, they may be worth spares of their own.
 size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
-                                 size_t generation, const Ask& ask) {
+                                 size_t generation, const Ask& ask) const {
   const size_t rank = slot.assembly->generation(generation).rank();
-  const size_t lacking = rank - std::min(rank, ask.rank_of(generation));
-  const Subscriber* subscriber = route.subscriber(to);
+  size_t wanted = rank - std::min(rank, ask.rank_of(generation));
   // In a queue, symbols leave later than was planned, and sending them again would only lengthen it.
-  const bool crowded = subscriber && is_crowded_bridge(route, *subscriber);
-  const Instant asked_at = now - context_.mesh.link(to).rtt / 2 - (crowded ? context_.uplink.backlog() : 0ms);
+  const Duration backlog = context_.uplink.backlog();
+  const Instant asked_at = now - context_.mesh.link(to).rtt / 2 - backlog;
   const Ledger::Outlook coming =
       slot.ledger.outlook(to, generation, asked_at - (ask.last ? Duration{} : kCrossingMargin));
-  size_t wanted = lacking;
-  if (subscriber && !crowded && ask.last && lacking > 0 && coming.symbols > 0) {
-    Protection::Frame frame = frame_for(route, slot, coming);
-    frame.symbols = lacking;
-    wanted += protection_.last_spares(frame, *subscriber, budget_for(*subscriber).weight());
-    budget_for(*subscriber)
-        .spend((wanted - std::min(wanted, std::max(lacking, coming.symbols))) * frame.symbol_bytes, true);
+  const Subscriber* subscriber = route.subscriber(to);
+  if (subscriber && !is_crowded_bridge(route, *subscriber) && wanted > (ask.last ? 0 : coming.symbols)) {
+    Recourse recourse = recourse_of(*subscriber, now + subscriber->hop - slot.sent_at);
+    if (ask.last) recourse.last_ask = {};
+    const double crowding = std::exp(to_ms(backlog) / (kBacklogPerE * to_ms(context_.deadline)));
+    wanted += repair_symbols({.symbols = static_cast<double>(wanted),
+                              .loss = std::max(coming.loss, subscriber->loss) * kLateLoss,
+                              .persistence = subscriber->terms.persistence},
+                             worth_of(recourse, slot, *subscriber) / crowding);
   }
   return wanted - std::min(wanted, coming.symbols);
 }

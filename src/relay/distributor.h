@@ -1,9 +1,8 @@
 #pragma once
 
+#include "control/redundancy.h"
 #include "relay/delivery.h"
 #include "relay/mixer.h"
-#include "relay/parity_budget.h"
-#include "relay/protection.h"
 #include "relay/stream_frames.h"
 #include "route/router.h"
 
@@ -27,9 +26,6 @@ class Distributor {
   // As a relay: passes another distributor's symbol to the seats that it names.
   void forward(Instant now, Instant arrived, Peer distributor, const Forward& order);
 
-  // Call ten times a second.
-  void measure();
-
  private:
   struct Outgoing {
     SharedBytes record;
@@ -40,16 +36,13 @@ class Distributor {
   void push(Instant now, const StreamRoute& route, FrameSlot& slot, const Outgoing& symbol);
   void push_over_lan(Instant now, const StreamRoute& route, FrameSlot& slot);
   void push_parity(Instant now, const StreamRoute& route, FrameSlot& slot, size_t generation);
-  ParityBudget& budget_for(const Subscriber& subscriber) {
-    return subscriber.terms.trunk ? trunks_budget_ : viewers_budget_;
-  }
   void address_all(const StreamRoute& route, uint8_t layer);
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
   size_t symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
-                      size_t generation, const Ask& ask);
+                      size_t generation, const Ask& ask) const;
   bool is_crowded_bridge(const StreamRoute& route, const Subscriber& subscriber) const;
-  Protection::Frame frame_for(const StreamRoute& route, const FrameSlot& slot,
-                              const Ledger::Outlook& sent) const;
+  size_t spares_for(const FrameSlot& slot, const Subscriber& subscriber, const Ledger::Outlook& sent) const;
+  double worth_of(const Recourse& recourse, const FrameSlot& slot, const Subscriber& subscriber) const;
   bool may_send(Instant now, const FrameSlot& slot) const;
   Instant last_playable(const FrameSlot& slot) const;
   Instant leave_by(Instant now, Instant due, Duration path, Duration onward, Track track) const;
@@ -57,11 +50,9 @@ class Distributor {
   const DeliveryContext& context_;
   Router& router_;
   Mixer& mixer_;
-  const Protection protection_;
+  const Redundancy redundancy_;
   Random random_;
 
-  ParityBudget viewers_budget_;
-  ParityBudget trunks_budget_;
   std::vector<const Subscriber*> addressees_;
   std::vector<size_t> spares_;
 };

@@ -25,7 +25,7 @@ class Ledger {
     size_t symbols = 0;
     float loss = 0;  // their mean
     Instant last = kLongAgo;
-    size_t together = 0;  // at most this many share a path
+    size_t paths = 0;  // that they take
   };
   Outlook outlook(Peer to, size_t generation, Instant after = kLongAgo) const {
     Outlook outlook;
@@ -36,7 +36,7 @@ class Ledger {
       outlook.last = std::max(outlook.last, entry.arrives);
       first_hops |= uint64_t{1} << index(entry.first_hop) % 64;
     }
-    outlook.together = outlook.symbols + 1 - static_cast<size_t>(std::popcount(first_hops));
+    outlook.paths = static_cast<size_t>(std::popcount(first_hops));
     return outlook;
   }
 

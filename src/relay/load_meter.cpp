@@ -16,9 +16,9 @@ constexpr Duration kQuickMemory = 500ms;
 // Together with the 300 ms that cameras' rates take to get here, the same age as the needed load.
 constexpr Duration kCarriedMemory = 100ms;
 constexpr Duration kWaitMemory = 200ms;
-// Parity and repair count as load up to this share of what is needed. Any more is either filling room that
-// nobody else wants, or was set off by an overload and will pass with it.
-constexpr double kMostRedundancy = 0.18;
+// Parity and repair give way to the price, so what is left of them at the goal is needed too. More than this
+// share of the rest was set off by an overload, and will pass with it.
+constexpr double kMostRedundancy = 0.35;
 
 }  // namespace
 
@@ -47,7 +47,6 @@ void LoadMeter::update(Instant now, const Counters& counters) {
   follow(needed_, tally.needed + new_control_bytes, kQuickMemory);
   follow(confined_, tally.confined, kQuickMemory);
   follow(redundant_, tally.redundant, kQuickMemory);
-  follow(forwarded_, tally.forwarded);
   carried_.fade(weight_of(elapsed, kCarriedMemory));
 
   // The backlog, not the wait of those that were sent: that would hide the parcels that never get a turn.

@@ -23,7 +23,6 @@ class LoadMeter {
   void on_sent(size_t packet_bytes) { tally_.sent += packet_bytes; }
   // The counters take a probe for control traffic, but it is no load.
   void on_probed(size_t packet_bytes) { control_bytes_ += packet_bytes; }
-  void on_forwarded(size_t bytes) { tally_.forwarded += bytes; }
   void on_carried(Rate camera, size_t bytes) { carried_.add(camera, bytes); }
 
   // Call every few tens of milliseconds.
@@ -32,8 +31,8 @@ class LoadMeter {
   // `stall` is how long the node waits for a core, which delays symbols as a queue does.
   Offer offer(Rate capacity, Duration stall) const;
   Rate upload() const { return upload_; }
+  Rate redundant() const { return redundant_; }
   Rate control() const { return control_; }
-  Rate forwarded() const { return forwarded_; }
 
  private:
   // Since the last update.
@@ -43,7 +42,6 @@ class LoadMeter {
     size_t needed = 0;
     size_t redundant = 0;
     size_t confined = 0;
-    size_t forwarded = 0;
     int parcels = 0;
     Duration backlog{};  // that those met, in all
   };
@@ -59,7 +57,6 @@ class LoadMeter {
   Rate redundant_;
   Rate confined_;
   Rate control_;
-  Rate forwarded_;
   CarriedRate carried_;
   Duration wait_{};
 };

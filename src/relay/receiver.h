@@ -4,7 +4,6 @@
 #include "relay/distributor.h"
 #include "relay/repair.h"
 #include "relay/stream_frames.h"
-#include "relay/tail_price.h"
 #include "relay/unchecked.h"
 
 namespace tidemesh {
@@ -22,7 +21,7 @@ class Receiver {
   // A frame that was worked out from mixes. If it is false, nobody can tell which of them made it so.
   void absorb_whole(Instant now, StreamRoute& route, StreamFrames& frames, Assembly whole);
   // Drops what is past its deadline.
-  void expire(Instant now, StreamFrames& frames);
+  void expire(Instant now, const StreamRoute& route, StreamFrames& frames);
 
  private:
   // A frame's time on this host's clock, as its header claims it.
@@ -44,7 +43,6 @@ class Receiver {
   Distributor& distributor_;
   Repair& repair_;
   Router& router_;
-  TailPrice tail_price_{context_.deadline};
   Bytes scratch_;
 };
 

@@ -1,36 +1,15 @@
 #include "relay/repair.h"
 
-#include <cmath>
-#include <utility>
+#include "control/redundancy.h"
 
 namespace tidemesh {
 namespace {
 
-// A setting for when requests are all needed, and for when too many prove needless.
-struct ByCaution {
-  double bold, cautious;
-  double at(double caution) const { return std::lerp(bold, cautious, caution); }
-};
-// A frame is overdue this many mean deviations past its stream's usual age.
-constexpr ByCaution kOverdueDeviations{3, 5};
-// If repair can still end within this share of the deadline, it waits, up to the limit below.
-constexpr ByCaution kPatientShare{0.62, 0.9};
-constexpr ByCaution kMostPatienceDeviations{7, 12};
-// Past this a symbol is likelier lost than slow, even to one who cannot see what is on its way.
-constexpr ByCaution kSureDeviations{2.2, 4};
-// From here on it asks if waiting would leave only the last request, whose answer busy relays often make
-// late. That took a third off their misses. At 3 when cautious, needless answers prolonged an overload.
-constexpr ByCaution kHastyDeviations{1.5, 4};
+// Past this many mean deviations beyond its stream's usual age, a symbol is likelier lost than slow.
+constexpr double kSureDeviations = 2.2;
 // With no time to wait until a frame is overdue, it asks at the last moment if that is at least this late.
 constexpr double kEarliestDeviations = 0.3;
 
-// Caution holds still when one request in five is needless.
-constexpr double kCautionPerNeedless = 0.02;
-constexpr double kCautionPerAsk = -0.004;
-// At full caution it moves this much faster, or it would outlast an overload by seconds.
-constexpr double kMostHaste = 12;
-
-constexpr Duration kOverdueMargin = 2ms;
 // A frame's symbols leave together, so the rest should follow any one of them within this.
 constexpr Duration kPause = 6ms;
 constexpr Duration kLargeFramePause = 14ms;
@@ -61,49 +40,38 @@ Ask request_for(StreamId stream, const FrameSlot& slot) {
 Repair::Repair(const DeliveryContext& context) : context_(context) {}
 
 void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
-  route.overdue = frames.arrival.beyond(kSureDeviations.bold);
-  route.first_ask = first_age(route, frames);
+  route.overdue = frames.arrival.beyond(kSureDeviations);
   const Duration last = last_age(route);
   route.last_ask =
       context_.tuning.repair && last >= frames.arrival.beyond(kEarliestDeviations) ? last : Duration{};
+  route.first_ask = frames.arrival.beyond(frames.patience);
 }
 
-double Repair::haste() const { return std::lerp(1, kMostHaste, caution_); }
-
-void Repair::came_unasked(FrameSlot& slot) {
-  if (slot.asks > 0 && !std::exchange(slot.asked_needlessly, true)) {
-    caution_ = std::min(caution_ + kCautionPerNeedless * haste(), 1.0);
-  }
+void Repair::plan_requests(const StreamRoute& route, StreamFrames& frames, const Routes& routes) const {
+  frames.second_opinion = second_opinion(route, routes);
+  const Upstream& upstream = *route.feeding();
+  const LinkView& link = context_.mesh.link(upstream.peer);
+  const Recourse recourse{.due = frames.arrival.mean(),
+                          .last_ask = route.last_ask,
+                          .round_trip = link.rtt,
+                          .onward = route.subscribers.empty() ? Duration{} : route.subscribers.front().hop,
+                          .loss = link.loss_in,
+                          .persistence = link.persistence_in,
+                          .clock_doubt = route.uncertainty};
+  const double price = std::max<double>(upstream.feed.symbol_price, symbol_price(0, 1));
+  frames.patience = Redundancy{usable(context_.deadline)}.deviations_to_wait(
+      recourse, frames.arrival.deviation(), route.total_loss_weight() / price);
 }
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
   if (route.last_ask == Duration{} || slot.asked_last) return;
   const bool large = slot.assembly && slot.assembly->layout().symbols >= kLargeFrameSymbols;
-  const bool awaits_mixes = route.guarded_within > Duration{} && !large;
+  const bool awaits_mixes = route.guarded_within > Duration{} && !large && route.upstream &&
+                            route.guarded_within < context_.mesh.link(route.upstream->peer).rtt;
   const Duration age = std::max(route.first_ask, awaits_mixes ? route.overdue + route.guarded_within : 0ms);
   const Instant at = std::max(slot.sent_at + age, slot.symbol_at + (large ? kLargeFramePause : kPause));
   slot.ask_at = std::min(at, slot.sent_at + route.last_ask);
   frames.next_ask = std::min(frames.next_ask, slot.ask_at);
-}
-
-Duration Repair::overdue_age(const StreamFrames& frames) const {
-  return frames.arrival.beyond(kOverdueDeviations.at(caution_)) + kOverdueMargin;
-}
-
-// For a frame that nobody else waits for.
-Duration Repair::patient_age(const StreamFrames& frames, Duration rtt) const {
-  const Duration affordable = from_ms(kPatientShare.at(caution_) * to_ms(context_.deadline)) - rtt;
-  const Duration longest = frames.arrival.beyond(kMostPatienceDeviations.at(caution_)) + kOverdueMargin;
-  return std::clamp(affordable, overdue_age(frames), longest);
-}
-
-Duration Repair::first_age(const StreamRoute& route, const StreamFrames& frames) const {
-  const Duration rtt = context_.mesh.link(route.upstream->peer).rtt;
-  const Duration age = route.subscribers.empty() ? patient_age(frames, rtt) : overdue_age(frames);
-  // One request with time for another is cheaper than a last one, which is answered twice.
-  const Duration last_but_one = last_age(route) - rtt - kRetryMargin;
-  const Duration soonest = frames.arrival.beyond(kHastyDeviations.at(caution_));
-  return std::min({age, std::max(last_but_one, soonest), last_age(route)});
 }
 
 // After this a request cannot be answered in time.
@@ -166,20 +134,16 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;
   const bool answer_due = slot.asks > 0 && now - slot.asked_at < rtt;
   const bool reminder = answer_due && !slot.asked_last;
-  // Losses may come in runs on one path, so the standby is asked too. But only the upstream knows what is
+  // Losses may come in runs on one path, so a second peer is asked too. But only the upstream knows what is
   // still on its way, so it alone hears what may be a false alarm.
-  const bool sure = now - slot.sent_at >= frames.arrival.beyond(kSureDeviations.at(caution_));
-  const Peer other = sure ? second_opinion(route).value_or(upstream->peer) : upstream->peer;
+  const bool sure = now - slot.sent_at >= route.overdue;
+  const Peer other = sure ? frames.second_opinion.value_or(upstream->peer) : upstream->peer;
   const bool doubtful = !answer_due || context_.mesh.losses_in_runs();
-  const bool twice = route.on_trunk() || (slot.asked_last && doubtful && route.guarded_within == Duration{});
-  if (twice && !reminder) {
-    send(now, upstream->peer, request);
-    send(now, other, request);
-  } else {
-    send(now, slot.asks % 2 == 1 && !answer_due ? other : upstream->peer, request);
-  }
+  const bool last_chance = slot.asked_last && doubtful && route.guarded_within == Duration{};
+  const bool unanswered = slot.asks > 0 && !answer_due && other != upstream->peer;
+  send(now, upstream->peer, request);
+  if (!reminder && (route.on_trunk() || last_chance || unanswered)) send(now, other, request);
 
-  if (slot.asks == 0) caution_ = std::max(caution_ + kCautionPerAsk * haste(), 0.0);
   if (!reminder) {
     ++slot.asks;
     slot.asked_at = now;
@@ -189,10 +153,26 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   if (!slot.asked_last) slot.ask_at = std::min(time_to_remind ? now + kReminderAfter : retry_at, last);
 }
 
-std::optional<Peer> Repair::second_opinion(const StreamRoute& route) const {
-  if (context_.mesh.is_on_site(route.feeding()->peer)) return std::nullopt;
-  const std::optional<Peer> standby = context_.mesh.find(route.feeding()->feed.standby);
-  return standby && context_.mesh.link(*standby).up ? standby : std::nullopt;
+// The standby surely has the stream. A gateway that brings this node another stream probably has, and is
+// asked if the standby is too far away to answer as soon as the upstream.
+std::optional<Peer> Repair::second_opinion(const StreamRoute& route, const Routes& routes) const {
+  const Mesh& mesh = context_.mesh;
+  const Peer upstream = route.feeding()->peer;
+  if (mesh.is_on_site(upstream)) return std::nullopt;
+  const Duration longest = mesh.link(upstream).rtt + 2 * kAnswerMargin;
+  const auto in_reach = [&](Peer peer) { return mesh.link(peer).up && mesh.link(peer).rtt <= longest; };
+  const std::optional<Peer> standby = mesh.find(route.feeding()->feed.standby);
+  if (standby && in_reach(*standby)) return standby;
+
+  std::optional<Peer> nearest;
+  for (const StreamRoute& other : routes) {
+    const Upstream* gateway = other.feeding();
+    if (!gateway || gateway->trunk || gateway->peer == upstream || !in_reach(gateway->peer) ||
+        route.subscriber(gateway->peer) || mesh.is_on_site(gateway->peer))
+      continue;
+    if (!nearest || mesh.link(gateway->peer).rtt < mesh.link(*nearest).rtt) nearest = gateway->peer;
+  }
+  return nearest;
 }
 
 void Repair::send(Instant now, Peer to, const Ask& ask) {

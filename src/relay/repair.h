@@ -10,13 +10,16 @@ namespace tidemesh {
 // because a third of all frames are a single packet.
 class Repair {
  public:
+  using Routes = FlatMap<StreamId, StreamRoute>;
+
   explicit Repair(const DeliveryContext& context);
 
   // Brings up to date what the upstream is told of when this node asks.
   void note_ages(StreamRoute& route, const StreamFrames& frames) const;
 
-  // Call when a symbol of the frame comes that was not asked for.
-  void came_unasked(FrameSlot& slot);
+  // Decides how long to wait before asking. Call ten times a second, while the stream has an upstream.
+  void plan_requests(const StreamRoute& route, StreamFrames& frames, const Routes& routes) const;
+
   // Call when a frame is first heard of, and when a symbol has raised its rank.
   void schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const;
   // A frame is done, which shows that those before it exist, and when the next is likely.
@@ -26,18 +29,13 @@ class Repair {
   void handle_timeout(Instant now, const StreamRoute& route, StreamFrames& frames);
 
  private:
-  double haste() const;
-  Duration overdue_age(const StreamFrames& frames) const;
-  Duration patient_age(const StreamFrames& frames, Duration rtt) const;
-  Duration first_age(const StreamRoute& route, const StreamFrames& frames) const;
   Duration last_age(const StreamRoute& route) const;
   void expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number, Instant sent_at) const;
   void ask(Instant now, const StreamRoute& route, const StreamFrames& frames, FrameSlot& slot);
   void send(Instant now, Peer to, const Ask& ask);
-  std::optional<Peer> second_opinion(const StreamRoute& route) const;
+  std::optional<Peer> second_opinion(const StreamRoute& route, const Routes& routes) const;
 
   const DeliveryContext& context_;
-  double caution_ = 0;  // 0 to 1: rises while requests prove needless, as they do when relays queue
 };
 
 }  // namespace tidemesh

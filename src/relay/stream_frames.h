@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/flat_map.h"
+#include "control/loss_weight.h"
 #include "relay/assembly.h"
 #include "relay/ledger.h"
-#include "relay/miss_price.h"
 #include "route/spreader.h"
 
 namespace tidemesh {
@@ -37,7 +37,6 @@ struct FrameSlot {
   Instant asked_at = kLongAgo;
   int asks = 0;
   bool asked_last = false;
-  bool asked_needlessly = false;
 
   std::optional<Assembly> assembly;  // after the small fields, so that those share one cache line
 
@@ -67,6 +66,7 @@ class AgeEstimate {
   void note_stall(Instant at) { stalled_at_ = at; }
   bool has_stalled_since(Instant at) const { return stalled_at_ > at; }
   Duration mean() const { return mean_; }
+  Duration deviation() const { return deviation_; }
   Duration beyond(double deviations) const { return mean_ + from_ms(deviations * to_ms(deviation_)); }
 
  private:
@@ -98,9 +98,11 @@ struct StreamFrames {
   FlatMap<FrameNumber, FrameSlot> slots;
   size_t held_bytes = 0;
   std::optional<FrameNumber> newest_done;
-  AgeEstimate arrival;  // the age of symbols that come unasked
+  AgeEstimate arrival;                 // the age of symbols that come unasked
+  double patience = 3;                 // how many of its deviations to wait before asking
+  std::optional<Peer> second_opinion;  // whom to ask besides the upstream
   Instant next_ask = kNever;
-  MissPrice miss_price;
+  LossWeight loss_weight;
 
   size_t bytes_seen = 0;  // since the rate was last measured
 };

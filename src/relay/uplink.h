@@ -39,11 +39,6 @@ class Uplink {
   }
   // Notes that so many bytes of the load are for a camera at this rate. Prices need to know.
   void carry(Rate camera, size_t bytes) { load_.on_carried(camera, bytes); }
-  // The same, for what this node passes on as another's relay.
-  void forward(Rate camera, size_t bytes) {
-    carry(camera, bytes);
-    load_.on_forwarded(bytes);
-  }
 
   // Dropped, and counted, if it has expired or the queue is full.
   void send(Instant now, Parcel parcel);
@@ -75,8 +70,8 @@ class Uplink {
   Rate strength() const { return within_limit(capacity_); }
   // What is left for media after control traffic.
   Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
+  Rate redundant() const { return load_.redundant(); }
   Rate upload() const { return load_.upload(); }
-  Rate forwarded() const { return load_.forwarded(); }
   // How long the parcels now waiting will take to leave.
   Duration backlog() const { return capacity_.time_for(static_cast<double>(parcels_.bytes())); }
 

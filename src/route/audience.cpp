@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "base/ramp.h"
+#include "control/loss_weight.h"
+#include "control/redundancy.h"
 #include "control/target.h"
 
 namespace tidemesh {
@@ -16,32 +18,29 @@ constexpr Duration kNearRelay = 20ms;
 constexpr Duration kPressedBelow = 35ms;
 constexpr double kTimingBytes = 120;  // on the link, with a record or two for company
 constexpr Rate kSlowestUplink = Rate::from_kbps(100);
-constexpr float kMostPersistence = 0.96f;  // a run of 25 is an outage
+// A distributor runs fuller than its relays by choice, and can stop at once.
+constexpr double kFullerByChoice = 0.15;
 constexpr size_t kMaxSubscribers = 1024;
 // A distributor sends a copy itself for as long as its own price is below its relays', which take more copies
 // to do the same, plus what the hop through them costs: this, or more for those who have no time for it.
 constexpr double kCopiesThroughRelay = 1.4;
 constexpr double kCostOfRelayHop = 0.25;
 constexpr double kCostWithNoTime = 0.4;
-// The load that comes with those copies: control traffic and parity.
-constexpr double kOtherLoad = 0.05;
 // A relay's queue grows with how long each group holds its uplink.
 constexpr Duration kGroupBurst = 1700us;
 constexpr double kTypicalPacketBytes = 950;
 constexpr double kSmallGroup = 3;
 constexpr double kLargeGroup = 16;
-constexpr double kRepairCopiesPerSubscriber = 0.05;
 
 Paths paths_against_runs(const Subscriber& subscriber, Duration rtt) {
   const bool trunk = subscriber.terms.trunk;
-  const bool has_parity = trunk || subscriber.slack < kTightBelow;
-  // Mixes come by other paths anyway.
-  if (!has_parity || subscriber.terms.guarded_within > Duration{}) return Paths::one;
+  const bool has_parity =
+      (trunk || subscriber.slack < kTightBelow) && subscriber.terms.guarded_within == Duration{};
   // A detour that is too long only for a gateway's furthest dependents still serves the rest.
   if (subscriber.detour + kApartMargin > subscriber.leeway() + subscriber.terms.onward / 2) return Paths::one;
   const bool pressed = trunk ? subscriber.slack < Duration{} : subscriber.slack + rtt < kPressedBelow;
   const bool far = subscriber.detour > std::max(subscriber.slack, kNearRelay);
-  return pressed || far ? Paths::parity_apart : Paths::all_apart;
+  return !has_parity || pressed || far ? Paths::parity_apart : Paths::all_apart;
 }
 
 }  // namespace
@@ -54,6 +53,7 @@ bool Audience::admit(Instant now, StreamRoute& stream, Peer from, const Subscrib
     known = stream.subscribers.insert(known, Subscriber{.peer = from, .since = now});
   }
   known->terms = terms;
+  known->terms.loss_weight = std::min(terms.loss_weight, LossWeight::kMost);
   known->renewed_at = now;
   measure(stream, *known);
   context_.mesh.want_link(now, from);
@@ -98,6 +98,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
   }
   allow_for_queues(stream, to, feed);
   const Subscriber* subscriber = stream.subscriber(to);
+  if (subscriber) feed.symbol_price = subscriber->symbol_price;
   if (subscriber) feed.quotes = quotes_.sample_for(stream, *subscriber);
   if (subscriber && feed.live && !stream.own() && stream.following > Rate{}) {
     const Rate inherited = context_.cut_off ? stream.feeding()->feed.trunk_rate : Rate{};
@@ -163,6 +164,9 @@ void Audience::tell_if_changed(Instant now, StreamRoute& stream) {
 }
 
 void Audience::review(Instant now) {
+  measure_usual_loss_weight();
+  has_viewers_ = false;
+  for (const StreamRoute& stream : context_.streams) has_viewers_ |= stream.feeds_receivers();
   for (StreamRoute& stream : context_.streams) {
     std::erase_if(stream.subscribers,
                   [&](const Subscriber& s) { return now - s.renewed_at > kSubscriptionLifetime; });
@@ -192,15 +196,35 @@ void Audience::measure(const StreamRoute& stream, Subscriber& subscriber) const 
   subscriber.detour = relayed ? *relayed - subscriber.hop : context_.deadline;
   subscriber.loss = link.loss_out;
   const bool in_runs = subscriber.terms.persistence > kRunsAbove;
-  subscriber.persistence = in_runs ? std::min(subscriber.terms.persistence, kMostPersistence) : 0;
+  subscriber.symbol_price = symbol_price_for(subscriber);
   subscriber.slack = context_.deadline - stream.age - subscriber.hop -
                      std::max(subscriber.terms.onward, subscriber.terms.to_wards) - link.rtt;
   subscriber.paths = in_runs ? paths_against_runs(subscriber, link.rtt) : Paths::one;
 }
 
-// First come repair and one copy for each group, the groups as small as can be afforded. What is left goes
-// on direct copies, which save a hop and halve the loss: to trunks first, and among those to whoever a relay
-// would leave the least slack.
+// A viewer's symbol may leave by any uplink here that can reach it. A trunk's must leave by this one.
+float Audience::symbol_price_for(const Subscriber& subscriber) const {
+  const double own = context_.priced_load() - kFullerByChoice;
+  const double relays = subscriber.terms.trunk
+                            ? 0
+                            : std::max(pool_.priced_load_for(Reach::cone),
+                                       pool_.load_for(context_.mesh.reach(subscriber.peer)).load);
+  return static_cast<float>(
+      symbol_price(context_.cpu_swamped ? 1 : std::max(own, relays), usual_loss_weight_));
+}
+
+// Of the subscriber in the middle, so that a few cannot raise it.
+void Audience::measure_usual_loss_weight() {
+  std::vector<float> weights;
+  for (const StreamRoute& stream : context_.streams) {
+    for (const Subscriber& subscriber : stream.subscribers) weights.push_back(subscriber.terms.loss_weight);
+  }
+  usual_loss_weight_ = median(std::move(weights)).value_or(1);
+}
+
+// First come repair symbols and one copy for each group, the groups as small as can be afforded. What is left
+// goes on direct copies, which save a hop and halve the loss: to trunks first, and among those to whoever a
+// relay would leave the least slack.
 void Audience::share_out_own_upload() {
   struct Claim {
     Subscriber* subscriber;
@@ -217,15 +241,14 @@ void Audience::share_out_own_upload() {
       demand = demand + stream.rate;
       const Cost relayed = price_at(pool_.priced_load_for(context_.mesh.reach(subscriber.peer)));
       claims.push_back(
-          {&subscriber, stream.rate * (subscriber.terms.trunk ? kTrunkCopies : 1),
+          {&subscriber, stream.rate,
            kCopiesThroughRelay * relayed + kCostOfRelayHop + subscriber.need_of_direct() * kCostWithNoTime});
     }
   }
   const auto budget_at = [&](Cost worth) {
     const Offer& uplink = context_.uplink;
     const double load = std::min(load_at(worth), load_goal()) / context_.load_scale;
-    const double share = load - kOtherLoad - (uplink.load - uplink.utilisation);
-    return uplink.capacity * share - context_.mixing - demand * kRepairCopiesPerSubscriber;
+    return uplink.capacity * (load - (uplink.load - uplink.utilisation)) - context_.redundant;
   };
   const Rate budget =
       budget_at(kCopiesThroughRelay * price_at(pool_.priced_load_for(Reach::cone)) + kCostOfRelayHop);

@@ -27,6 +27,8 @@ class Audience {
   // Call ten times a second.
   void review(Instant now);
 
+  bool has_viewers() const { return has_viewers_; }
+
  private:
   void allow_for_queues(const StreamRoute& stream, Peer to, Feed& feed) const;
   Duration queue_doubt(Instant now, const StreamRoute& stream) const;
@@ -34,11 +36,15 @@ class Audience {
   std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;
   void tell_of_shortage(Instant now, StreamRoute& stream);
   void measure(const StreamRoute& stream, Subscriber& subscriber) const;
+  float symbol_price_for(const Subscriber& subscriber) const;
+  void measure_usual_loss_weight();
   void share_out_own_upload();
 
   RouteContext& context_;
   const RelayPool& pool_;
   const Quotes& quotes_;
+  bool has_viewers_ = false;
+  float usual_loss_weight_ = 1;
 };
 
 }  // namespace tidemesh

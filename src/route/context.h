@@ -34,12 +34,11 @@ struct RouteContext {
   static constexpr double kMsPerLoss = 400;
   static constexpr float kLossNoiseFactor = 1.5f;
   static constexpr float kLossNoise = 0.01f;
-  // As the pressure on the processor rises to this, a viewer gives up the guardians that it can do without.
-  // Beyond it, it gives up parity.
-  static constexpr double kLightPressure = 1.0 / 3;
-  // It also gives up parity as the queue on its downlink grows from one of these to the other.
+  // Parity counts for less as the queue on the downlink grows from one of these to the other, down to the
+  // third.
   static constexpr Duration kStrainFrom = 3ms;
   static constexpr Duration kStrainTo = 7ms;
+  static constexpr double kLeastRoom = 0.004;
 
   Mesh& mesh;
   Counters& counters;
@@ -51,9 +50,10 @@ struct RouteContext {
   Offer uplink;             // this node's own, as last measured
   size_t group_size = 12;   // how many subscribers one relay should serve with one symbol
   Rate spare;               // what the uplink has left after control traffic
-  Rate mixing;              // what it spends on its wards
+  Rate redundant;           // what it spends on repair symbols of every kind
   double cpu_pressure = 0;  // for this and the next, see CpuLimit
   Duration cpu_stall{};
+  bool cpu_swamped = false;
   // Prices go by the load that cameras would make at their aims, so that a cut does not take away the reason
   // to move. This is that load over the present one.
   double load_scale = 1;
@@ -87,10 +87,10 @@ struct RouteContext {
 
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
-  float parity_room() const {
+  double parity_room(const StreamRoute& stream) const {
     const double downlink = ramp(to_ms(mesh.downlink_strain()), to_ms(kStrainTo), to_ms(kStrainFrom));
-    const double processor = ramp(cpu_pressure, 1, kLightPressure);
-    return static_cast<float>(std::min(downlink, processor));
+    const double room = is_picture(stream.id) ? std::min(downlink, 1 - cpu_pressure) : 1;
+    return std::max(room * room, kLeastRoom);
   }
 
   // Call a few times a second.

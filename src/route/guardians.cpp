@@ -3,31 +3,14 @@
 #include <cmath>
 #include <utility>
 
-#include "base/ramp.h"
-
 namespace tidemesh {
 namespace {
 
-// A stream is tight if fewer rounds of repair than this fit. At 2.5 the worst receiver is up to 5 ms
-// sooner, for 0.8% more useless bytes.
-constexpr double kRounds = 2.1;
-// Or if even one would end within this last share of the deadline.
-constexpr double kTailShare = 0.18;
-constexpr Duration kUsualExcess = 32ms;  // of the age at which a frame is overdue, beyond its way's length
-// Where upload or the processor is scarce, those who can just ask once must make do with that.
-constexpr double kLeastRounds = 1.1;
-constexpr Duration kTightLoyalty = 6ms;
+// Making up for a loss takes about this many mixes, since they are sent whether it comes or not.
+constexpr double kMixesPerLoss = 6;
+// A stream that has a seat counts as worth this much more, so that the choice does not flap.
+constexpr double kLoyalty = 2.5;
 constexpr Duration kQuietAfter = 1s;
-
-// Upload is scarce when this node's own utilisation and the room that its gateways report both say so. The
-// daily call's London, at about half, must not count as that, and shared-relays, at two thirds, must.
-constexpr double kBusyFrom = 0.55;
-constexpr double kBusyRamp = 0.17;
-constexpr double kAmpleRoom = 1.4;
-constexpr double kScantRoom = 1.15;
-// Once rates are cut, relays are run less full, and are scarce all the same.
-constexpr double kCutBelow = 0.95;
-constexpr double kBusyFromWhenCut = 0.35;
 
 // With fewer, a mix has too little company in the time that it can wait, and plain parity is as cheap.
 constexpr size_t kFewestStreams = 6;
@@ -46,8 +29,11 @@ constexpr double kMsPerLogPrice = 6;
 
 constexpr double kWindowShare = 0.17;  // of the deadline: how long a loss can typically wait for mixes
 constexpr double kTypicalSymbolBytes = 900;
+// A gateway brings about three streams.
+constexpr double kPathsPerStream = 0.3;
+// The share of losses for which no later window has time.
+constexpr double kLastChance = 0.5;
 constexpr double kLeastLoss = 0.001;
-constexpr double kLeastShareOfMixes = 0.15;  // however full its downlink or processor
 // A guardian has a frame later than its ward would, by a hop.
 constexpr Duration kGuardianLag = 8ms;
 constexpr int kMixesToRepair = 2;
@@ -74,7 +60,6 @@ void Guardians::forgive_silence(Instant now) {
 }
 
 void Guardians::review(Instant now) {
-  margin_.review(now, context_.cpu_pressure);
   const bool changed = assign_seats(now);
   dismiss_the_useless(now);
   if (seated_ > 0) recruit(now);
@@ -91,16 +76,22 @@ void Guardians::review(Instant now) {
   mark_guarded(now, interval);
 }
 
-// From 0 to 1. A viewer that relays nothing takes no part in a region's shortage, and is among the few that
-// cannot ask. One that is only busy itself is no sign of a shortage.
-double Guardians::scarcity(const StreamRoute& stream) const {
-  const bool cut = stream.following < stream.range.max * kCutBelow;
-  const double from = cut ? kBusyFromWhenCut : kBusyFrom;
-  const double own = ramp(context_.uplink.utilisation, from, from + kBusyRamp);
-  const double region = cut ? 1
-                            : ramp(load_goal() / std::max(stream.feeding()->feed.quote.relays_load, 0.1f),
-                                   kAmpleRoom, kScantRoom);
-  return std::max(std::min(own, region), ramp(context_.cpu_pressure, 0, RouteContext::kLightPressure));
+// The harm that making up for one loss would prevent, over the cost of a mix.
+double Guardians::worth_of_mixes(const StreamRoute& stream) const {
+  const Upstream& upstream = *stream.feeding();
+  const LinkView& link = context_.mesh.link(upstream.peer);
+  const Redundancy redundancy{context_.deadline};
+  Recourse recourse{.due = stream.overdue,
+                    .first_ask = stream.first_ask,
+                    .last_ask = stream.last_ask,
+                    .round_trip = link.rtt,
+                    .loss = link.loss_in,
+                    .persistence = link.persistence_in,
+                    .clock_doubt = stream.uncertainty};
+  const Harm without = redundancy.harm_of_shortfall(recourse);
+  recourse.mixes_within = 2 * kGuardianLag;
+  return (without - redundancy.harm_of_shortfall(recourse)) * stream.loss_weight *
+         context_.parity_room(stream) / std::max<double>(upstream.feed.symbol_price, symbol_price(0, 1));
 }
 
 bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
@@ -112,15 +103,8 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
   }
   const LinkView& link = context_.mesh.link(upstream->peer);
   if (link.on_site) return false;
-  const Duration loyalty = contains(seats_, stream.id) ? kTightLoyalty : 0ms;
-  const Duration time = context_.deadline - loyalty;
-  const bool in_reach = stream.overdue + kGuardianLag - loyalty < context_.deadline;
-  const bool cannot_ask = stream.overdue + link.rtt * kLeastRounds > time;
-  // Queues do not count for this, or they would bring on the mixes that lengthen them.
-  const Duration overdue = std::min(stream.overdue, context_.length_through(*upstream) + kUsualExcess);
-  const double rounds_ms = std::max(kRounds * to_ms(link.rtt), to_ms(link.rtt) + kTailShare * to_ms(time));
-  const bool slow_to_ask = overdue + from_ms(std::lerp(rounds_ms, to_ms(link.rtt), scarcity(stream))) > time;
-  return link.loss_in >= kLeastLoss && in_reach && (cannot_ask || slow_to_ask);
+  const double loyalty = contains(seats_, stream.id) ? kLoyalty : 1;
+  return link.loss_in >= kLeastLoss && worth_of_mixes(stream) * loyalty > kMixesPerLoss;
 }
 
 // Returns whether they changed. Seats are given out in turn, so a mix on its way seldom names a reused one.
@@ -146,19 +130,29 @@ bool Guardians::assign_seats(Instant now) {
   return seats_ != before;
 }
 
-// Square-root staffing: within the window, as many mixes as losses, and a margin of their deviation.
+// The symbols of all seated streams that come within one window are a block, and mixes are its repair
+// symbols.
 Duration Guardians::mix_interval() const {
-  double losses_per_ms = 0;
+  const Duration window = from_ms(kWindowShare * to_ms(context_.deadline));
+  Block block{.paths = 0, .second_path = true};
+  double losses = 0, worth = 0;
   for (const StreamId id : seats_) {
     const StreamRoute* stream = context_.streams.find(id);
     if (!stream) continue;
-    const double loss = context_.mesh.link(stream->feeding()->peer).loss_in;
-    losses_per_ms += loss * stream->rate.bytes_in(1ms) / kTypicalSymbolBytes;
+    const LinkView& link = context_.mesh.link(stream->feeding()->peer);
+    const double symbols = stream->rate.bytes_in(window) / kTypicalSymbolBytes;
+    block.symbols += symbols;
+    block.paths += kPathsPerStream;
+    block.persistence += symbols * link.persistence_in;
+    losses += symbols * link.loss_in;
+    worth += symbols * worth_of_mixes(*stream);
   }
-  const double window_ms = kWindowShare * to_ms(context_.deadline);
-  const double mixes_per_ms = losses_per_ms + margin_.deviations() * std::sqrt(losses_per_ms / window_ms);
-  return from_ms(std::min(1 / mixes_per_ms, window_ms) /
-                 std::max<double>(context_.parity_room(), kLeastShareOfMixes));
+  if (losses == 0) return window;
+  block.loss = losses / block.symbols;
+  block.persistence /= block.symbols;
+  // Too few mixes leave every loss in the window unsolved.
+  const size_t mixes = repair_symbols(block, worth / block.symbols * (1 + losses) * kLastChance);
+  return window / std::max<int64_t>(static_cast<int64_t>(mixes), 1);
 }
 
 void Guardians::dismiss_the_useless(Instant now) {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "control/redundancy.h"
 #include "route/context.h"
 #include "route/gateways.h"
-#include "route/mix_margin.h"
 
 namespace tidemesh {
 
@@ -20,8 +20,6 @@ class Guardians {
   // Call ten times a second.
   void review(Instant now);
 
-  // A guarded frame's deadline has passed.
-  void count_frame(bool missed) { margin_.count_frame(missed); }
   bool is_guardian(Peer peer) const { return contains(guardians_, peer, &Guardian::peer); }
   // The streams that mixes name by seat. Zero is an empty one.
   std::span<const StreamId> seats() const { return seats_; }
@@ -35,7 +33,7 @@ class Guardians {
     std::vector<StreamId> covered;
   };
 
-  double scarcity(const StreamRoute& stream) const;
+  double worth_of_mixes(const StreamRoute& stream) const;
   bool needs_guard(Instant now, const StreamRoute& stream) const;
   bool assign_seats(Instant now);
   Duration mix_interval() const;
@@ -51,7 +49,6 @@ class Guardians {
   size_t next_seat_ = 0;
   std::vector<Guardian> guardians_;
   std::vector<StreamRoute::Avoided> dismissed_;
-  MixMargin margin_;
 };
 
 }  // namespace tidemesh

@@ -12,6 +12,9 @@ constexpr Duration kTimeUnit = 100us;
 constexpr uint64_t kMaxTimeUnits = 100'000;
 constexpr float kShareUnit = 1.f / 250;
 constexpr uint64_t kMaxShareUnits = 16'000;
+// A factor goes as its logarithm, in one byte: from 1/256 up to about 60,000.
+constexpr float kStepsPerDoubling = 10.5f;
+constexpr float kStepsBelowOne = 84;
 constexpr uint64_t kMaxKbps = 100'000'000;
 constexpr int64_t kMaxClockOffsetUs = INT64_MAX / 64;
 
@@ -65,6 +68,10 @@ class Encoder {
     if (item) (*this)(*item);
   }
   void operator()(const Part auto& part) { fields(*this, part); }
+  void factor(float value) {
+    out_.u8(static_cast<uint8_t>(
+        std::clamp(std::round(std::log2(value) * kStepsPerDoubling) + kStepsBelowOne, 0.f, 255.f)));
+  }
   template <typename T>
   void list(const std::vector<T>& items, size_t most) {
     size_t count = 0;
@@ -110,6 +117,7 @@ class Decoder {
     (*this)(clock.queue_doubt);
   }
   void operator()(Part auto& part) { fields(*this, part); }
+  void factor(float& value) { value = std::exp2((in_.u8() - kStepsBelowOne) / kStepsPerDoubling); }
   template <typename T>
   void list(std::vector<T>& items, size_t most) {
     items.resize(bounded(most));
@@ -129,8 +137,9 @@ class Decoder {
 
 void fields(auto& code, Is<Subscribe> auto& m) {
   each(code, m.stream, m.trunk, m.cut_off, m.bridge, m.dependents, m.onward, m.first_ask, m.last_ask,
-       m.guarded_within, m.to_wards, m.parity_room, m.tail_price, m.miss_price, m.layers, m.resume_at,
-       m.limit, m.trunk_rate, m.typical_rate, m.persistence);
+       m.clock_doubt, m.guarded_within, m.to_wards, m.layers, m.resume_at, m.limit, m.trunk_rate,
+       m.typical_rate, m.persistence);
+  code.factor(m.loss_weight);
   code.list(m.reports, kMaxRateReports);
   code.list(m.quotes, kMaxQuotes);
 }
@@ -147,6 +156,7 @@ void fields(auto& code, Is<Feed> auto& m) {
   each(code, m.stream, m.live, m.refused, m.crossed, m.bridge, m.handover, m.standby, m.clock, m.hidden_queue,
        m.age, m.length, m.following, m.aim, m.range.min, m.range.max, m.fair_rate, m.trunk_rate, m.quote,
        m.entry, m.deputy);
+  code.factor(m.symbol_price);
   code.list(m.path, kMaxPathLength);
   code.list(m.siblings, kMaxSiblings);
   code.list(m.quotes, kMaxQuotes);

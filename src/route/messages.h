@@ -50,11 +50,10 @@ struct Subscribe {
   Duration onward{};            // how long a frame still needs from me to the furthest of them
   Duration first_ask{};         // the age at which I ask for what a frame lacks
   Duration last_ask{};          // and past which no answer would be in time; zero if I cannot ask at all
+  Duration clock_doubt{};       // what I take off the deadline for my clock
   Duration guarded_within{};    // how soon my guardians' mixes make up for a loss; zero if I have none
   Duration to_wards{};          // how long a frame still needs from me, in mixes, to those that I guard
-  float parity_room = 1;        // below 1 while my downlink or processor has little room for parity
-  uint8_t tail_price = 0;       // what it is worth to me, in symbols, that a frame is not nearly late
-  uint8_t miss_price = 0;       // the same, that it needs no repair; above zero while I am missing frames
+  float loss_weight = 1;        // the mean of my dependents' LossWeights; less if I have no room for parity
   uint8_t layers = kAllLayers;  // how many to send, from the base up
   FrameNumber resume_at = 0;    // after a failure, the frame to begin with; zero to begin with the next
   float limit = 0;  // I have another upstream, so refuse me if your price is above this; zero if I have none
@@ -103,6 +102,7 @@ struct Feed {
   RateRange range;                // within which that moves
   Rate fair_rate;                 // the camera rate that my relays can bear; zero if you are a trunk
   Rate trunk_rate;                // and that the trunks between the source and you can; zero for no limit
+  float symbol_price = 1;         // what one more symbol for you costs me: see symbol_price()
   Quote quote;                    // mine
   std::optional<Quote> entry;     // the source's, or its proxy's
   std::vector<Quote> quotes;      // a sample of the others

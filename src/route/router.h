@@ -34,8 +34,13 @@ class Router {
   void set_watched(std::span<const StreamId> streams);
 
   // What the router cannot measure itself: see RouteContext.
-  void set_spare(Rate spare) { context_.spare = spare; }
-  void set_cpu(double pressure, Duration stall) {
+  bool is_gateway() const { return audience_.has_viewers(); }
+  void set_spare(Rate spare, Rate redundant) {
+    context_.redundant = redundant;
+    context_.spare = spare;
+  }
+  void set_cpu(double pressure, Duration stall, bool swamped) {
+    context_.cpu_swamped = swamped;
     context_.cpu_pressure = pressure;
     context_.cpu_stall = stall;
   }

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/ramp.h"
+#include "control/redundancy.h"
 
 namespace tidemesh {
 namespace {
@@ -35,8 +36,8 @@ constexpr Duration kUsualRelayCost = 24ms;
 // A relay that would make a frame late is of no use, unless any would: then one cannot do without.
 constexpr Duration kArrivalMargin = 10ms;
 constexpr Duration kCostOfAnyRelay = 45ms;
-// Above this, sending a symbol itself would only make others late.
-constexpr float kFullAbove = 0.9f;
+// A frame is in time only if all its symbols are, so one of them earns only this share of what is saved.
+constexpr double kSymbolsPartInFrame = 0.3;
 constexpr float kFarDetourMs = 60;
 constexpr double kDetourForSparesMs = 30;
 constexpr double kTooDear = 0.5;
@@ -217,7 +218,7 @@ const Subscriber* Spreader::addressee(Peer peer) const {
 
 // Where losses come in runs, a spare that follows its frame down the direct path is mostly lost with it.
 bool Spreader::needs_another_path(const Job& job, const Subscriber& subscriber) const {
-  return job.parity && subscriber.paths != Paths::one && pool_.utilisation() < kSparesApartBelow;
+  return job.parity && subscriber.paths != Paths::one;
 }
 
 // A dear relay is drawn for those who have no cheaper one. Others must not fill up its group.
@@ -250,12 +251,18 @@ bool Spreader::too_far_round(const Job& job, const Subscriber& subscriber, const
   return from_ms(path_ms) - subscriber.hop > std::max(longest_detour, kCostOfAnyRelay);
 }
 
-// The frame would be late through the relay's queue, and in time if this node sent it itself, which it can.
-bool Spreader::too_long_a_queue(Instant now, const Job& job, const Subscriber& subscriber,
-                                const Relay& relay) const {
-  const Duration spare = subscriber.leeway() - job.lateness;
-  const Duration added = from_ms(*relay.path_ms(subscriber.peer)) + relay.wait(now) - subscriber.hop;
-  return added > spare && job.backlog + kArrivalMargin < spare && context_.uplink.utilisation < kFullAbove;
+// The frame may be late through the relay, and is enough likelier to be in time if this node sends it itself.
+bool Spreader::worth_a_direct_copy(Instant now, const Job& job, const Subscriber& subscriber,
+                                   const Relay& relay) const {
+  if (job.parity) return false;
+  const Duration due = context_.deadline - subscriber.leeway() + job.lateness;
+  const Duration relayed = from_ms(*relay.path_ms(subscriber.peer)) + relay.wait(now) - subscriber.hop;
+  const size_t ahead = job.packet_bytes * (direct_.size() + groups_.size());
+  const Duration direct = job.backlog + context_.uplink.capacity.time_for(static_cast<double>(ahead));
+  const Redundancy redundancy{context_.deadline};
+  const Harm saved = redundancy.harm_at(due + relayed) - redundancy.harm_at(due + direct);
+  return saved * job.importance * subscriber.terms.dependents * kSymbolsPartInFrame >
+         symbol_price(context_.priced_load(), 1) * size_in_symbols(job.packet_bytes);
 }
 
 bool Spreader::join_group(Instant now, const Job& job, const Subscriber& subscriber, size_t quota) {
@@ -270,7 +277,7 @@ bool Spreader::join_group(Instant now, const Job& job, const Subscriber& subscri
   }
   if (!best) return false;
   const bool too_slow =
-      too_far_round(job, subscriber, *best->relay) || too_long_a_queue(now, job, subscriber, *best->relay);
+      too_far_round(job, subscriber, *best->relay) || worth_a_direct_copy(now, job, subscriber, *best->relay);
   if (too_slow && context_.tuning.delay_aware) return false;
 
   Send& send = best->send;

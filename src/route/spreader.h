@@ -29,6 +29,7 @@ class Spreader {
     bool parity;
     Duration lateness;  // how much older than usual the frame is
     Duration backlog;   // of this node's uplink
+    double importance = 1;
   };
   struct Send {
     Peer to;
@@ -75,7 +76,8 @@ class Spreader {
   bool has_cheaper_relays(const Subscriber& subscriber, const Group& group) const;
   double fair_cost_ms(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
   bool too_far_round(const Job& job, const Subscriber& subscriber, const Relay& relay) const;
-  bool too_long_a_queue(Instant now, const Job& job, const Subscriber& subscriber, const Relay& relay) const;
+  bool worth_a_direct_copy(Instant now, const Job& job, const Subscriber& subscriber,
+                           const Relay& relay) const;
   bool join_group(Instant now, const Job& job, const Subscriber& subscriber, size_t quota);
   void send_group(Instant now, const Job& job, Group& group);
   Duration wait_here(const Job& job) const;

@@ -18,9 +18,6 @@ enum class Paths : uint8_t {
   all_apart,     // every symbol takes a path of its own, which needs the least parity
   parity_apart,  // there is no time for a relay unless something is lost
 };
-// Above this utilisation of the relays, keeping every last spare off the direct path loses more than it
-// saves.
-inline constexpr float kSparesApartBelow = 0.66f;
 
 // What a trunk takes, parity included, as a multiple of its stream.
 inline constexpr double kTrunkCopies = 1.7;
@@ -76,12 +73,12 @@ struct Subscriber {
   Instant renewed_at;
 
   // Worked out from the above and the link, ten times a second.
-  Duration hop{};         // one way, by the direct link
-  Duration slack{};       // what a typical frame has to spare after reaching its dependents with one repair
-  Duration detour{};      // what the quickest relay adds to the hop; a whole deadline if there is none
-  float loss = 0;         // on the direct link
-  float persistence = 0;  // the chance that one loss follows another here; zero unless they come in runs
-  bool direct = false;    // worth this node's own upload, rather than a relay's
+  Duration hop{};          // one way, by the direct link
+  Duration slack{};        // what a typical frame has to spare after reaching its dependents with one repair
+  Duration detour{};       // what the quickest relay adds to the hop; a whole deadline if there is none
+  float loss = 0;          // on the direct link
+  float symbol_price = 1;  // of one more symbol for it
+  bool direct = false;     // worth this node's own upload, rather than a relay's
   Paths paths = Paths::one;
 
   // What a typical frame has to spare if it needs no repair.
@@ -90,6 +87,7 @@ struct Subscriber {
   double need_of_direct(Duration lateness = {}) const {
     return ramp(to_ms(leeway() - lateness - detour), kAmpleAfterRelayMs, kScantAfterRelayMs);
   }
+  double total_loss_weight() const { return terms.loss_weight * static_cast<double>(terms.dependents); }
   bool takes(uint8_t layer) const { return layer < terms.layers; }
 };
 
@@ -184,8 +182,7 @@ struct StreamRoute {
   FrameNumber next_frame = 0;    // after the newest that is done
   Duration frame_interval = 33ms;
   Duration age{};          // of a typical frame when it is complete here
-  uint8_t tail_price = 0;  // this and the next are as in Subscribe
-  uint8_t miss_price = 0;
+  float loss_weight = 1;   // of this node as a viewer
   Duration uncertainty{};  // of the source's clock, which comes off the deadline
   Duration overdue{};      // the age past which a symbol is more likely lost than slow
   Duration first_ask{};    // this and the next are as in Subscribe
@@ -240,6 +237,13 @@ struct StreamRoute {
     size_t count = wanted();
     for (const Subscriber& s : subscribers) count += s.terms.dependents;
     return static_cast<uint16_t>(std::min<size_t>(count, UINT16_MAX));
+  }
+
+  // Of its dependents together.
+  double total_loss_weight() const {
+    double total = wanted() ? loss_weight : 0;
+    for (const Subscriber& s : subscribers) total += s.total_loss_weight();
+    return total;
   }
 
   bool avoids(Peer peer) const { return contains(avoided, peer, &Avoided::peer); }

@@ -20,13 +20,6 @@ constexpr Duration kAgeLapses = 1s;
 constexpr Duration kKeyRequestInterval = 400ms;
 constexpr Duration kRelayHop = 12ms;  // what going through a relay typically adds
 
-// A wait for repair here is a wait for every subscriber too.
-uint8_t with_subscribers(const StreamRoute& stream, uint8_t own, uint8_t Subscribe::*price) {
-  int sum = own;
-  for (const Subscriber& s : stream.subscribers) sum += s.terms.*price;
-  return static_cast<uint8_t>(std::min(sum, UINT8_MAX));
-}
-
 // To the furthest of those that can be reached in the time that is left.
 Duration onward(const StreamRoute& stream, Duration left) {
   Duration longest{};
@@ -218,11 +211,11 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
                                              context_.length_through(upstream)),
                 .first_ask = stream.first_ask,
                 .last_ask = stream.last_ask,
+                .clock_doubt = stream.uncertainty,
                 .guarded_within = stream.guarded_within,
                 .to_wards = stream.to_wards,
-                .parity_room = context_.parity_room(),
-                .tail_price = with_subscribers(stream, stream.tail_price, &Subscribe::tail_price),
-                .miss_price = with_subscribers(stream, stream.miss_price, &Subscribe::miss_price),
+                .loss_weight = static_cast<float>(stream.total_loss_weight() * context_.parity_room(stream) /
+                                                  std::max<int>(stream.dependents(), 1)),
                 .layers = stream.layers_needed(),
                 .resume_at = resume_at(now, stream),
                 .limit = static_cast<float>(upstream.live() || !stream.feeding() ? 0 : upstream.limit),

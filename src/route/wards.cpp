@@ -36,10 +36,10 @@ void Wards::handle_guard(Instant now, Peer from, Guard terms) {
 void Wards::share_out_upload() {
   Rate wanted;
   for (const Ward& ward : wards_) wanted = wanted + cost_of(ward.terms);
-  context_.mixing = std::min(wanted, context_.uplink.capacity * kMostShare);
+  const Rate allowed = std::min(wanted, context_.uplink.capacity * kMostShare);
   for (Ward& ward : wards_) {
     ward.interval = from_ms(to_ms(std::max(ward.terms.interval, kShortestInterval)) *
-                            (wanted / std::max(context_.mixing, kLeastMixing)));
+                            (wanted / std::max(allowed, kLeastMixing)));
   }
 }
 
