@@ -1,0 +1,136 @@
+#include "webrtc/dtls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include "base/check.h"
+#include "base/datagram.h"
+#include "webrtc/big_endian.h"
+
+namespace tidemesh::webrtc {
+namespace {
+
+// DER, with a gap for the key. The certificate is for "tidemesh". Its signature is a dummy: WebRTC goes by
+// the fingerprint alone, and a real one would differ from node to node. web/src/guest/certificate.ts has the
+// same bytes.
+constexpr const char* kBeforeScalar = "30310201010420";
+constexpr const char* kAfterScalar = "a00a06082a8648ce3d030107";
+constexpr const char* kBeforeKey =
+    "3081d33081b9a003020102020101300a06082a8648ce3d04030230133111300f06035504030c08746964656d657368"
+    "301e170d3230303130313030303030305a170d3439313233313233353935395a"
+    "30133111300f06035504030c08746964656d657368";
+constexpr const char* kAfterKey = "300a06082a8648ce3d0403020309003006020101020101";
+
+constexpr unsigned kFirstRetryUs = 200'000;
+
+Bytes between(const char* before, ByteView middle, const char* after) {
+  Bytes bytes;
+  const auto append_hex = [&](const char* hex) {
+    for (; *hex; hex += 2)
+      bytes.push_back(static_cast<uint8_t>(OPENSSL_hexchar2int(hex[0]) << 4 | OPENSSL_hexchar2int(hex[1])));
+  };
+  append_hex(before);
+  Writer{bytes}.bytes(middle);
+  append_hex(after);
+  return bytes;
+}
+
+// OpenSSL 3.0 ends the connection on a record that is too short to hold its tag, which anybody could forge.
+bool has_short_record(ByteView datagram) {
+  constexpr size_t kHeaderBytes = 13;
+  for (Reader in{datagram}; !in.empty();) {
+    in.bytes(3);
+    const bool encrypted = read16(in) != 0;
+    in.bytes(6);
+    const size_t length = in.bytes(read16(in)).size();
+    if (!in.ok() || (encrypted && kHeaderBytes + length < Dtls::kOverheadBytes)) return true;
+  }
+  return false;
+}
+
+Key fingerprint_of(const X509* certificate) {
+  Key digest{};
+  if (certificate) X509_digest(certificate, EVP_sha256(), digest.data(), nullptr);
+  return digest;
+}
+
+}  // namespace
+
+Certificate::Certificate(const Seed& meeting_secret) : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) {
+  Key scalar = derive_key(meeting_secret, "tidemesh 1 dtls");
+  scalar[0] &= 0x7f;  // below the order of P-256
+  const Bytes secret = between(kBeforeScalar, scalar, kAfterScalar);
+  const uint8_t* from = secret.data();
+  const std::shared_ptr<EVP_PKEY> key{d2i_PrivateKey(EVP_PKEY_EC, nullptr, &from, std::ssize(secret)),
+                                      EVP_PKEY_free};
+  TM_CHECK(context_ && key);
+  Bytes shown(static_cast<size_t>(i2d_PUBKEY(key.get(), nullptr)));
+  uint8_t* to = shown.data();
+  i2d_PUBKEY(key.get(), &to);
+  const Bytes der = between(kBeforeKey, shown, kAfterKey);
+
+  SSL_CTX* context = context_.get();
+  TM_CHECK(SSL_CTX_use_certificate_ASN1(context, static_cast<int>(der.size()), der.data()) == 1);
+  TM_CHECK(SSL_CTX_use_PrivateKey(context, key.get()) == 1);
+  TM_CHECK(SSL_CTX_set_cipher_list(context, "ECDHE-ECDSA-AES128-GCM-SHA256") == 1);
+  SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
+  SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_max_cert_list(context, 4096);
+  // Any certificate will do: the guest goes on to sign its fingerprint.
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(
+      context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+  fingerprint_ = fingerprint_of(SSL_CTX_get0_certificate(context));
+}
+
+Dtls::Dtls(const Certificate& certificate, Role role) : ssl_(SSL_new(certificate.context_.get()), SSL_free) {
+  TM_CHECK(ssl_);
+  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_set_mtu(ssl_.get(), kMaxDatagramBytes);
+  DTLS_set_timer_cb(ssl_.get(), [](SSL*, unsigned last_us) { return last_us ? 2 * last_us : kFirstRetryUs; });
+  if (role == Role::server) {
+    SSL_set_accept_state(ssl_.get());
+  } else {
+    SSL_set_connect_state(ssl_.get());
+    SSL_do_handshake(ssl_.get());
+  }
+}
+
+std::vector<Bytes> Dtls::open(ByteView datagram) {
+  std::vector<Bytes> texts;
+  if (failed_ || datagram.empty() || has_short_record(datagram)) return texts;
+  BIO_write(SSL_get_rbio(ssl_.get()), datagram.data(), static_cast<int>(datagram.size()));
+  std::array<uint8_t, 2048> text;
+  ERR_clear_error();
+  int size = 0;
+  while ((size = SSL_read(ssl_.get(), text.data(), text.size())) > 0)
+    texts.emplace_back(text.begin(), text.begin() + size);
+  failed_ = SSL_get_error(ssl_.get(), size) != SSL_ERROR_WANT_READ;
+  return texts;
+}
+
+Bytes Dtls::seal(ByteView text) {
+  SSL_write(ssl_.get(), text.data(), static_cast<int>(text.size()));
+  return take_output();
+}
+
+Bytes Dtls::poll_handshake() {
+  if (!failed_ && !is_established()) failed_ = DTLSv1_handle_timeout(ssl_.get()) < 0;
+  return take_output();
+}
+
+// A flight of this handshake fits in one datagram. Anything longer is several copies of one.
+Bytes Dtls::take_output() {
+  BIO* output = SSL_get_wbio(ssl_.get());
+  Bytes datagram(BIO_ctrl_pending(output));
+  if (!datagram.empty()) BIO_read(output, datagram.data(), static_cast<int>(datagram.size()));
+  datagram.resize(std::min(datagram.size(), kMaxDatagramBytes));
+  return datagram;
+}
+
+bool Dtls::is_established() const { return SSL_is_init_finished(ssl_.get()); }
+
+Key Dtls::peer_fingerprint() const { return fingerprint_of(SSL_get0_peer_certificate(ssl_.get())); }
+
+}  // namespace tidemesh::webrtc

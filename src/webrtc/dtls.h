@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "wire/keys.h"
+
+struct ssl_st;
+struct ssl_ctx_st;
+
+namespace tidemesh::webrtc {
+
+// A meeting's one certificate. It follows from the meeting's secret, so a page can work out its fingerprint
+// from an ordinary invitation, and that holds at whichever node a door leads to.
+class Certificate {
+ public:
+  explicit Certificate(const Seed& meeting_secret);
+  const Key& fingerprint() const { return fingerprint_; }
+
+ private:
+  friend class Dtls;
+  std::shared_ptr<ssl_ctx_st> context_;
+  Key fingerprint_{};
+};
+
+// One end of DTLS 1.2, from OpenSSL, with no socket. OpenSSL times the handshake by its own clock.
+class Dtls {
+ public:
+  static constexpr size_t kOverheadBytes = 37;
+  enum class Role : uint8_t { server, client };
+  Dtls(const Certificate& certificate, Role role);
+
+  // Returns what the datagram's authentic records hold.
+  std::vector<Bytes> open(ByteView datagram);
+  // Only once established.
+  Bytes seal(ByteView text);
+  // The next of the handshake's datagrams, or none. Call it every few tens of milliseconds until established.
+  Bytes poll_handshake();
+
+  bool is_established() const;
+  bool has_failed() const { return failed_; }
+  // Of the certificate that the other end has shown.
+  Key peer_fingerprint() const;
+
+ private:
+  Bytes take_output();
+
+  std::shared_ptr<ssl_st> ssl_;
+  bool failed_ = false;
+};
+
+}  // namespace tidemesh::webrtc

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+
+#include "base/datagram.h"
+#include "base/random.h"
+#include "webrtc/dtls.h"
+#include "webrtc/sctp.h"
+
+namespace tidemesh::webrtc {
+
+// Where a packet comes from or goes to.
+struct Path {
+  Address address;
+  bool tcp = false;
+  auto operator<=>(const Path&) const = default;
+};
+
+// Takes browsers' data channels with no signalling: ICE-lite, then DTLS, then SCTP. It has no socket. Only a
+// check made with the meeting's password is answered, or makes it keep any state.
+class Endpoint {
+ public:
+  using Id = uint32_t;
+  struct Event {
+    enum class Kind : uint8_t { opened, closed, message };
+    Kind kind;
+    Id id;
+    Message message;
+    Key fingerprint{};  // of the browser's certificate, when it has opened
+  };
+
+  Endpoint(const Seed& meeting_secret, uint64_t seed);
+  static std::string password_of(const Seed& meeting_secret);
+
+  // False if the packet is not WebRTC's.
+  bool handle_packet(Instant now, const Path& from, ByteView packet);
+  // Call it every few tens of milliseconds.
+  void handle_timeout(Instant now);
+  std::optional<Event> poll_event();
+  bool is_idle() const { return connections_.empty() && answers_.empty(); }
+  bool knows(const Path& path) const { return paths_.contains(path); }
+
+  struct Packet {
+    Path to;
+    Bytes bytes;
+  };
+  // The connections take turns. `can_take` says whether a path has room for a packet.
+  using CanTake = std::function<bool(const Path&)>;
+  std::optional<Packet> poll_packet(Instant now, const CanTake& can_take);
+  Instant next_packet_at(const CanTake& can_take) const;
+
+  // Null once it has closed.
+  Sctp* association(Id id);
+  void close(Id id);
+
+ private:
+  struct Connection {
+    std::string username;
+    Dtls dtls;
+    Sctp sctp;
+    Path path;               // where its last authentic packet came from
+    std::deque<Path> paths;  // those that have passed a check
+    Instant heard_at;
+    Bytes handshake;  // to send
+    bool announced = false;
+  };
+
+  void handle_check(Instant now, const Path& from, ByteView packet);
+  void handle_records(Instant now, Id id, const Path& from, ByteView packet);
+  bool make_room();
+
+  Certificate certificate_;
+  std::string password_;
+  Random random_;
+  std::map<Id, Connection> connections_;
+  std::map<Path, Id> paths_;
+  std::deque<Packet> answers_;
+  std::deque<Event> events_;
+  Id next_id_ = 1;
+  Id served_last_ = 0;
+  bool answered_last_ = false;
+};
+
+}  // namespace tidemesh::webrtc

@@ -1,0 +1,131 @@
+#include "webrtc/sctp.h"
+
+#include <boost/crc.hpp>
+
+namespace tidemesh::webrtc {
+namespace {
+
+constexpr uint16_t kPort = 5000;
+constexpr uint16_t kChannels = 16;
+constexpr size_t kLongestEcho = 512;
+enum Parameter : uint16_t { cookie = 7, extensions = 0x8008, forward_tsn_supported = 0xc000 };
+
+using Crc32c = boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true>;
+
+void write_parameter(Bytes& out, Parameter type, const Bytes& value) {
+  out.resize(padded(out.size()));
+  write16(out, type);
+  write16(out, 4 + value.size());
+  Writer{out}.bytes(value);
+}
+
+}  // namespace
+
+void Sctp::connect() { their_tag_ == 0 ? write_init(Chunk::init) : reply(Chunk::cookie_echo, Bytes(4)); }
+
+void Sctp::handle_packet(Instant now, ByteView packet) {
+  Reader in{packet};
+  in.bytes(kPacketHeaderBytes);
+  while (!in.empty() && !ended_) {
+    const Chunk type{in.u8()};
+    const uint8_t flags = in.u8();
+    const ByteView body = read_padded(in, static_cast<uint16_t>(read16(in) - 4));
+    if (in.ok()) handle_chunk(now, type, flags, Reader{body});
+  }
+}
+
+void Sctp::handle_chunk(Instant now, Chunk type, uint8_t flags, Reader body) {
+  switch (type) {
+    case Chunk::init:
+      if (read_init(body)) write_init(Chunk::init_ack);
+      break;
+    case Chunk::init_ack:
+      if (read_init(body)) reply(Chunk::cookie_echo, Bytes(4));
+      break;
+    case Chunk::cookie_echo:
+      if (their_tag_ != 0) reply(Chunk::cookie_ack, {});
+      [[fallthrough]];
+    case Chunk::cookie_ack:
+      open_ = their_tag_ != 0;
+      break;
+    case Chunk::data:
+      ended_ = open_ && !receiver_.handle_data(flags, body);
+      break;
+    case Chunk::forward_tsn:
+      if (open_) receiver_.handle_forward(body);
+      break;
+    case Chunk::sack:
+      if (open_) sender_.handle_ack(now, body);
+      break;
+    case Chunk::heartbeat:
+      if (open_ && body.rest().size() <= kLongestEcho) reply(Chunk::heartbeat_ack, body.rest());
+      break;
+    case Chunk::abort:
+    case Chunk::shutdown:
+      ended_ = true;
+      break;
+    default:
+      break;
+  }
+}
+
+bool Sctp::read_init(Reader& body) {
+  const uint32_t tag = read32(body);
+  const uint32_t window = read32(body);
+  read32(body);  // how many channels it has
+  const uint32_t first = read32(body);
+  if (!body.ok() || tag == 0 || open_) return false;
+  their_tag_ = tag;
+  sender_.set_window(window);
+  receiver_ = SctpReceiver{first};
+  return true;
+}
+
+void Sctp::write_init(Chunk type) {
+  Bytes body;
+  write32(body, tag_);
+  write32(body, SctpReceiver::kWindowBytes);
+  write16(body, kChannels);
+  write16(body, kChannels);
+  write32(body, tag_);
+  // The cookie holds nothing, since DTLS has done its job.
+  if (type == Chunk::init_ack) write_parameter(body, cookie, Bytes(4));
+  write_parameter(body, extensions, {static_cast<uint8_t>(Chunk::forward_tsn)});
+  write_parameter(body, forward_tsn_supported, {});
+  reply(type, body);
+}
+
+void Sctp::reply(Chunk type, ByteView body) {
+  reply_.clear();
+  write_chunk(reply_, type, 0, [&] { Writer{reply_}.bytes(body); });
+}
+
+Bytes Sctp::poll_packet(Instant now) {
+  if (now < next_wake()) return {};
+  Bytes packet;
+  packet.reserve(kMaxPacketBytes);
+  write16(packet, kPort);
+  write16(packet, kPort);
+  write32(packet, !reply_.empty() && Chunk{reply_[0]} == Chunk::init ? 0 : their_tag_);
+  write32(packet, 0);
+  if (!reply_.empty()) {
+    Writer{packet}.bytes(std::exchange(reply_, {}));
+  } else {
+    if (receiver_.owes_ack()) receiver_.write_ack(packet);
+    sender_.write(now, packet);
+  }
+  if (packet.size() == kPacketHeaderBytes) return {};
+  Crc32c crc;
+  crc.process_bytes(packet.data(), packet.size());
+  const uint32_t checksum = crc.checksum();
+  std::memcpy(&packet[8], &checksum, sizeof checksum);
+  return packet;
+}
+
+Instant Sctp::next_wake() const {
+  if (ended_) return kNever;
+  if (!reply_.empty() || receiver_.owes_ack()) return kLongAgo;
+  return open_ ? sender_.next_wake() : kNever;
+}
+
+}  // namespace tidemesh::webrtc

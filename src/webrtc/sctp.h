@@ -1,0 +1,45 @@
+#pragma once
+
+#include "webrtc/sctp_receiver.h"
+#include "webrtc/sctp_sender.h"
+
+namespace tidemesh::webrtc {
+
+// As much of SCTP (RFC 9260) as carries data channels that both ends have agreed on beforehand. It runs
+// inside DTLS, which has proved who is at the other end and that its packets are whole. A value with no
+// clock.
+class Sctp {
+ public:
+  explicit Sctp(uint32_t random) : tag_(random | 1), sender_(tag_) {}
+
+  // A browser does this, so a node need not. Repeat it until is_open().
+  void connect();
+  void handle_packet(Instant now, ByteView packet);
+  // Empty if there is nothing to send.
+  Bytes poll_packet(Instant now);
+  Instant next_wake() const;
+
+  void send(Message message) { sender_.send(std::move(message)); }
+  std::optional<Message> poll_message() { return receiver_.poll_message(); }
+  size_t reliable_bytes() const { return sender_.reliable_bytes(); }
+  LineReport take_report() { return sender_.take_report(); }
+
+  bool is_open() const { return open_; }
+  bool has_ended() const { return ended_; }
+
+ private:
+  void handle_chunk(Instant now, Chunk type, uint8_t flags, Reader body);
+  bool read_init(Reader& body);
+  void write_init(Chunk type);
+  void reply(Chunk type, ByteView body);
+
+  uint32_t tag_;  // and the first TSN
+  uint32_t their_tag_ = 0;
+  SctpSender sender_;
+  SctpReceiver receiver_;
+  Bytes reply_;  // one chunk, which travels alone
+  bool open_ = false;
+  bool ended_ = false;
+};
+
+}  // namespace tidemesh::webrtc

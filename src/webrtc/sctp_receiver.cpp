@@ -1,0 +1,102 @@
+#include "webrtc/sctp_receiver.h"
+
+#include <algorithm>
+
+namespace tidemesh::webrtc {
+namespace {
+
+constexpr Tsn kMostFragments = 1024;
+constexpr size_t kMostGaps = 64;
+
+}  // namespace
+
+bool SctpReceiver::handle_data(uint8_t flags, Reader body) {
+  const Tsn tsn = read_tsn(body, through_);
+  const uint16_t channel = read16(body);
+  body.bytes(6);  // its number in the channel, which the TSN implies, and whether it is text
+  owes_ack_ = true;
+  if (body.empty() || tsn <= through_ || tsn > through_ + kMostFragments || !beyond_.insert(tsn).second)
+    return true;
+  held_bytes_ += body.rest().size();
+  const auto added =
+      fragments_.emplace(tsn, Fragment{flags, channel, {body.rest().begin(), body.rest().end()}});
+  if (flags & kUnordered) assemble_around(added.first);
+  advance();
+  return held_bytes_ <= 2 * kWindowBytes && std::ssize(fragments_) <= 2 * kMostFragments;
+}
+
+void SctpReceiver::handle_forward(Reader body) {
+  const Tsn tsn = read_tsn(body, through_);
+  owes_ack_ = true;
+  if (!body.ok() || tsn <= through_) return;
+  through_ = tsn;
+  beyond_.erase(beyond_.begin(), beyond_.upper_bound(tsn));
+  for (auto at = fragments_.begin(); at != fragments_.end() && at->first <= tsn;) {
+    const auto one = at++;
+    if (one->second.flags & kUnordered) erase(one, at);
+  }
+  advance();
+}
+
+// An ordered message is handed over once nothing before it is missing, on any channel.
+void SctpReceiver::advance() {
+  while (!beyond_.empty() && *beyond_.begin() == through_ + 1)
+    through_ = beyond_.extract(beyond_.begin()).value();
+  for (auto at = fragments_.begin(); at != fragments_.end() && at->first <= through_;) {
+    const auto one = at++;
+    if (!(one->second.flags & kEnds)) continue;
+    assemble_around(one);
+    erase(fragments_.begin(), at);  // whatever is left there can never be whole
+  }
+}
+
+void SctpReceiver::assemble_around(Fragments::iterator one) {
+  auto last = one;
+  for (; !(last->second.flags & kEnds); ++last) {
+    const auto next = std::next(last);
+    if (next == fragments_.end() || next->first != last->first + 1) return;
+  }
+  auto first = one;
+  for (; !(first->second.flags & kBegins); --first) {
+    if (first == fragments_.begin() || std::prev(first)->first != first->first - 1) return;
+  }
+  Message& message = messages_.emplace_back(Message{first->second.channel});
+  const auto end = std::next(last);
+  for (auto at = first; at != end; ++at) Writer{message.bytes}.bytes(at->second.bytes);
+  erase(first, end);
+}
+
+void SctpReceiver::erase(Fragments::iterator first, Fragments::iterator end) {
+  for (; first != end; first = fragments_.erase(first)) held_bytes_ -= first->second.bytes.size();
+}
+
+void SctpReceiver::write_ack(Bytes& packet) {
+  owes_ack_ = false;
+  std::vector<std::pair<Tsn, Tsn>> runs;
+  for (const Tsn tsn : beyond_) {
+    if (!runs.empty() && runs.back().second + 1 == tsn) {
+      runs.back().second = tsn;
+    } else if (runs.size() < kMostGaps) {
+      runs.emplace_back(tsn, tsn);
+    }
+  }
+  write_chunk(packet, Chunk::sack, 0, [&] {
+    write32(packet, through_);
+    write32(packet, kWindowBytes - std::min(held_bytes_, kWindowBytes));
+    write16(packet, runs.size());
+    write16(packet, 0);
+    for (const auto& [first, last] : runs) {
+      write16(packet, first - through_);
+      write16(packet, last - through_);
+    }
+  });
+}
+
+std::optional<Message> SctpReceiver::poll_message() {
+  if (messages_.empty()) return std::nullopt;
+  Message message = std::move(messages_.front());
+  messages_.pop_front();
+  return message;
+}
+
+}  // namespace tidemesh::webrtc

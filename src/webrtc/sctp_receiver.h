@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "webrtc/sctp_chunk.h"
+
+namespace tidemesh::webrtc {
+
+// Puts messages together from their fragments, and says which of those have come.
+class SctpReceiver {
+ public:
+  static constexpr size_t kWindowBytes = 1 << 20;
+
+  explicit SctpReceiver(Tsn first = 0) : through_(first - 1) {}
+
+  // False if the other end has overrun the window.
+  bool handle_data(uint8_t flags, Reader body);
+  void handle_forward(Reader body);
+  bool owes_ack() const { return owes_ack_; }
+  void write_ack(Bytes& packet);
+  std::optional<Message> poll_message();
+
+ private:
+  struct Fragment {
+    uint8_t flags;
+    uint16_t channel;
+    Bytes bytes;
+  };
+  using Fragments = std::map<Tsn, Fragment>;
+
+  void advance();
+  void assemble_around(Fragments::iterator one);
+  void erase(Fragments::iterator first, Fragments::iterator end);
+
+  Tsn through_;           // all up to here has come, or has been given up
+  std::set<Tsn> beyond_;  // what has come after a gap
+  Fragments fragments_;
+  size_t held_bytes_ = 0;
+  std::deque<Message> messages_;
+  bool owes_ack_ = false;
+};
+
+}  // namespace tidemesh::webrtc

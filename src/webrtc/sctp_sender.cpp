@@ -1,0 +1,181 @@
+#include "webrtc/sctp_sender.h"
+
+#include <algorithm>
+
+namespace tidemesh::webrtc {
+namespace {
+
+constexpr uint32_t kBinaryMessage = 53;
+constexpr size_t kMostWaiting = 2048;
+constexpr size_t kMostInFlight = 4096;
+// A browser acknowledges every second packet, and a lone one after 200 ms unless it is asked to hurry.
+constexpr Duration kAskSpacing = 5ms;
+constexpr int kMostDoublings = 4;
+
+}  // namespace
+
+void SctpSender::send(Message message) {
+  if (message.bytes.empty()) return;
+  if (message.expires == kNever) {
+    reliable_bytes_ += message.bytes.size();
+    reliable_.push_back(std::move(message));
+  } else if (expiring_.size() < kMostWaiting) {
+    const auto place =
+        message.urgent ? std::ranges::find(expiring_, false, &Message::urgent) : expiring_.end();
+    expiring_.insert(place, std::move(message));
+  }
+}
+
+bool SctpSender::may_begin() const {
+  return (!expiring_.empty() || !reliable_.empty()) && flight_.size() < kMostInFlight &&
+         (flight_.empty() || flight_bytes_ < window_);
+}
+
+// The two kinds take turns. A message's fragments must have consecutive numbers, so all get theirs now.
+bool SctpSender::begin_message(Instant now) {
+  for (; !expiring_.empty() && expiring_.front().expires < now + rtt_ / 2; expiring_.pop_front())
+    report_.lost_bytes += expiring_.front().bytes.size();
+  if (!may_begin()) return false;
+  reliable_went_last_ = expiring_.empty() || (!reliable_.empty() && !reliable_went_last_);
+  std::deque<Message>& queue = reliable_went_last_ ? reliable_ : expiring_;
+  const auto message = std::make_shared<const Message>(std::move(queue.front()));
+  queue.pop_front();
+
+  const uint16_t number = reliable_went_last_ ? numbers_[message->channel]++ : 0;
+  for (ByteView rest = message->bytes; !rest.empty();) {
+    const ByteView bytes = rest.first(std::min(rest.size(), kMaxFragmentBytes));
+    const int flags = (rest.size() == message->bytes.size() ? kBegins : 0) |
+                      (rest.size() == bytes.size() ? kEnds : 0) | (reliable_went_last_ ? 0 : kUnordered);
+    flight_.push_back({message, bytes, static_cast<uint8_t>(flags), number});
+    rest = rest.subspan(bytes.size());
+  }
+  flight_bytes_ += message->bytes.size();
+  return true;
+}
+
+void SctpSender::handle_ack(Instant now, Reader body) {
+  const Tsn through = read_tsn(body, first_);
+  const uint32_t window = read32(body);
+  uint16_t runs = read16(body);
+  read16(body);
+  if (!body.ok() || through < first_ - 1 || through >= next_) return;
+  window_ = window;
+
+  std::optional<Duration> rtt;
+  const auto acknowledge = [&](Tsn from, Tsn to) {
+    for (Tsn tsn = from; tsn <= std::min(to, next_ - 1); ++tsn) {
+      Fragment& fragment = at(tsn);
+      if (std::exchange(fragment.acked, true)) continue;
+      probes_ = 0;
+      // One that was given up may never have come.
+      if (fragment.sends == 0 || (fragment.message->expires < now && tsn <= through && forward_at_ > now))
+        continue;
+      report_.delivered_bytes += fragment.bytes.size();
+      if (fragment.sends == 1) rtt = now - fragment.sent_at;
+      if (fragment.sends == 1 || now - fragment.sent_at >= rtt_ / 2)
+        acked_turn_ = std::max(acked_turn_, fragment.turn);
+    }
+  };
+  acknowledge(first_, through);
+  for (Tsn done = through; runs > 0 && body.ok(); --runs) {
+    const Tsn from = std::max(through + read16(body), done + 1);
+    done = std::max(done, through + read16(body));
+    acknowledge(from, done);
+  }
+  for (; first_ <= through; ++first_, flight_.pop_front()) {
+    const Fragment& fragment = flight_.front();
+    flight_bytes_ -= fragment.bytes.size();
+    if (fragment.message->expires == kNever) reliable_bytes_ -= fragment.bytes.size();
+  }
+  if (rtt) measure(*rtt);
+  probe_at_ = first_ == next_ ? kNever : std::min(probe_at_, now + patience());
+  find_losses(now);
+}
+
+void SctpSender::measure(Duration rtt) {
+  report_.least_rtt = std::min(report_.least_rtt.value_or(rtt), rtt);
+  if (!std::exchange(measured_, true)) rtt_ = rtt, deviation_ = rtt / 4;
+  deviation_ += (std::chrono::abs(rtt - rtt_) - deviation_) / 4;
+  rtt_ += (rtt - rtt_) / 8;
+}
+
+Duration SctpSender::patience() const {
+  return (rtt_ + 4 * deviation_ + 2 * kAskSpacing) * (1 << std::min(probes_, kMostDoublings));
+}
+
+// A fragment is lost once one that was sent after it has come, and it is overdue (RFC 8985).
+void SctpSender::find_losses(Instant now) {
+  review_at_ = kNever;
+  for (Tsn tsn = first_; tsn < next_; ++tsn) {
+    const Fragment& fragment = at(tsn);
+    if (fragment.acked || fragment.message->expires < now) continue;
+    if (fragment.turn >= acked_turn_ && fragment.sends == 1) break;
+    if (fragment.turn >= acked_turn_) continue;
+    const Instant overdue_at = fragment.sent_at + rtt_ + deviation_;
+    if (overdue_at > now) review_at_ = std::min(review_at_, overdue_at);
+    if (overdue_at <= now && lost_.insert(tsn).second) report_.lost_bytes += fragment.bytes.size();
+  }
+}
+
+// Tells the other end to stop waiting for what has expired (RFC 3758).
+void SctpSender::write_forward(Instant now, Bytes& packet) {
+  if (now < forward_at_) return;
+  Tsn through = first_ - 1;
+  for (Tsn tsn = first_; tsn < next_ && (at(tsn).acked || at(tsn).message->expires < now); ++tsn) {
+    if (at(tsn).message->expires < now && (at(tsn).flags & kEnds)) through = tsn;
+  }
+  if (through < first_) return;
+  write_chunk(packet, Chunk::forward_tsn, 0, [&] { write32(packet, through); });
+  forward_at_ = now + patience();
+}
+
+// False if it has to wait for the next packet.
+bool SctpSender::write_fragment(Instant now, Tsn tsn, Bytes& packet) {
+  Fragment& fragment = at(tsn);
+  if (fragment.acked || fragment.message->expires < now) return true;
+  if (packet.size() + kDataHeaderBytes + fragment.bytes.size() > kMaxPacketBytes) return false;
+  const bool ask = fragment.sends > 0 || ((fragment.flags & kEnds) && now >= asked_at_ + kAskSpacing);
+  if (ask) asked_at_ = now;
+  write_chunk(packet, Chunk::data, fragment.flags | (ask ? kAckAtOnce : 0), [&] {
+    write32(packet, tsn);
+    write16(packet, fragment.message->channel);
+    write16(packet, fragment.number);
+    write32(packet, kBinaryMessage);
+    Writer{packet}.bytes(fragment.bytes);
+  });
+  ++fragment.sends;
+  fragment.turn = ++turns_;
+  fragment.sent_at = now;
+  probe_at_ = now + patience();
+  return true;
+}
+
+void SctpSender::write(Instant now, Bytes& packet) {
+  if (now >= review_at_) find_losses(now);
+  // Nothing has followed the last fragment to show whether it came, and the answer to a copy of it tells all.
+  // The first goes too, since an answer lists only so many gaps.
+  if (now >= probe_at_) {
+    std::optional<Tsn> last;
+    for (Tsn tsn = first_; tsn < next_; ++tsn) {
+      if (at(tsn).acked || at(tsn).message->expires < now) continue;
+      if (!std::exchange(last, tsn)) lost_.insert(tsn);
+    }
+    if (last) lost_.insert(*last);
+    ++probes_;
+    probe_at_ = now + patience();
+  }
+  write_forward(now, packet);
+  for (; !lost_.empty(); lost_.erase(lost_.begin())) {
+    if (*lost_.begin() >= first_ && !write_fragment(now, *lost_.begin(), packet)) return;
+  }
+  while ((next_ < end() || begin_message(now)) && write_fragment(now, next_, packet)) {
+    ++next_;
+    probe_at_ = std::min(probe_at_, now + patience());
+  }
+}
+
+Instant SctpSender::next_wake() const {
+  return !lost_.empty() || next_ < end() || may_begin() ? kLongAgo : std::min(review_at_, probe_at_);
+}
+
+}  // namespace tidemesh::webrtc

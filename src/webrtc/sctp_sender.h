@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+
+#include "base/line_report.h"
+#include "webrtc/sctp_chunk.h"
+
+namespace tidemesh::webrtc {
+
+// Cuts messages into fragments, and sends each again until it has come or has expired. It has no congestion
+// window, which random loss would close: its user paces it, and offers less when the reports call for that.
+class SctpSender {
+ public:
+  explicit SctpSender(Tsn first) : first_(first), next_(first) {}
+
+  void set_window(size_t bytes) { window_ = bytes; }
+  void send(Message message);
+  void handle_ack(Instant now, Reader body);
+  // Adds what fits.
+  void write(Instant now, Bytes& packet);
+  Instant next_wake() const;
+
+  // Of the messages that do not expire, all that has not been acknowledged.
+  size_t reliable_bytes() const { return reliable_bytes_; }
+  // Covers the time since the last call.
+  LineReport take_report() { return std::exchange(report_, {}); }
+
+ private:
+  struct Fragment {
+    std::shared_ptr<const Message> message;
+    ByteView bytes;
+    uint8_t flags = 0;
+    uint16_t number = 0;  // of its message in an ordered channel
+    bool acked = false;
+    int sends = 0;
+    uint64_t turn = 0;  // counts every sending of any fragment
+    Instant sent_at;
+  };
+
+  Fragment& at(Tsn tsn) { return flight_[static_cast<size_t>(tsn - first_)]; }
+  Tsn end() const { return first_ + std::ssize(flight_); }
+  bool may_begin() const;
+  bool begin_message(Instant now);
+  void measure(Duration rtt);
+  Duration patience() const;
+  void find_losses(Instant now);
+  void write_forward(Instant now, Bytes& packet);
+  bool write_fragment(Instant now, Tsn tsn, Bytes& packet);
+
+  std::deque<Message> expiring_;
+  std::deque<Message> reliable_;
+  bool reliable_went_last_ = false;
+  size_t reliable_bytes_ = 0;
+  std::map<uint16_t, uint16_t> numbers_;  // by channel
+
+  std::deque<Fragment> flight_;  // from the first that the other end is not yet past
+  Tsn first_;
+  Tsn next_;  // the first that has never been sent
+  std::set<Tsn> lost_;
+  size_t flight_bytes_ = 0;
+  size_t window_ = 0;
+
+  uint64_t turns_ = 0;
+  uint64_t acked_turn_ = 0;
+  Duration rtt_ = 100ms;
+  Duration deviation_ = 25ms;
+  bool measured_ = false;
+  Instant review_at_ = kNever;  // when a fragment that was overtaken will count as lost
+  Instant probe_at_ = kNever;
+  int probes_ = 0;  // since anything was acknowledged
+  Instant forward_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
+  LineReport report_;
+};
+
+}  // namespace tidemesh::webrtc

@@ -1,0 +1,101 @@
+#include "webrtc/stun.h"
+
+#include <openssl/hmac.h>
+
+#include <boost/crc.hpp>
+
+#include "webrtc/big_endian.h"
+#include "wire/keys.h"
+
+namespace tidemesh::webrtc {
+namespace {
+
+constexpr size_t kHeaderBytes = 20;
+constexpr size_t kLongestCheck = 512;
+constexpr uint32_t kMagic = 0x2112a442;
+constexpr uint32_t kFingerprintMask = 0x5354554e;
+enum Type : uint16_t { request = 0x0001, success = 0x0101 };
+enum Attribute : uint16_t { username = 0x0006, integrity = 0x0008, mapped = 0x0020, fingerprint = 0x8028 };
+
+using Digest = std::array<uint8_t, 20>;
+
+// Of all that comes before the attribute that carries it, with a length that counts that attribute.
+Digest integrity_of(Bytes& message, std::string_view password) {
+  Digest digest{};
+  overwrite16(message, 2, message.size() - kHeaderBytes + 4 + digest.size());
+  HMAC(EVP_sha1(), password.data(), static_cast<int>(password.size()), message.data(), message.size(),
+       digest.data(), nullptr);
+  return digest;
+}
+
+void append(Bytes& message, Attribute type, ByteView value) {
+  write16(message, type);
+  write16(message, value.size());
+  Writer{message}.bytes(value);
+  message.resize(padded(message.size()));
+}
+
+Bytes begin(Type type, const Check& check) {
+  Bytes message;
+  write16(message, type);
+  write16(message, 0);
+  write32(message, kMagic);
+  Writer{message}.bytes(check.transaction);
+  return message;
+}
+
+Bytes finish(Bytes message, std::string_view password) {
+  append(message, integrity, integrity_of(message, password));
+  overwrite16(message, 2, message.size() - kHeaderBytes + 8);
+  boost::crc_32_type crc;
+  crc.process_bytes(message.data(), message.size());
+  Bytes value;
+  write32(value, crc.checksum() ^ kFingerprintMask);
+  append(message, fingerprint, value);
+  return message;
+}
+
+}  // namespace
+
+bool looks_like_check(ByteView packet) {
+  Reader in{packet};
+  return read16(in) == request && read16(in) + kHeaderBytes == packet.size() && read32(in) == kMagic;
+}
+
+std::optional<Check> read_check(ByteView packet, std::string_view password) {
+  if (!looks_like_check(packet) || packet.size() > kLongestCheck) return std::nullopt;
+  Check check;
+  Reader in{packet.subspan(8)};
+  in.fill(check.transaction);
+  while (!in.empty()) {
+    const ByteView before = packet.first(packet.size() - in.rest().size());
+    const uint16_t type = read16(in);
+    const ByteView value = read_padded(in, read16(in));
+    if (type == username) check.username.assign(value.begin(), value.end());
+    if (type != integrity) continue;
+    Bytes covered(before.begin(), before.end());
+    if (check.username.empty() || !same_secret(value, integrity_of(covered, password))) break;
+    return check;
+  }
+  return std::nullopt;
+}
+
+Bytes write_check(const Check& check, std::string_view password) {
+  Bytes message = begin(request, check);
+  append(message, username, Bytes(check.username.begin(), check.username.end()));
+  return finish(std::move(message), password);
+}
+
+Bytes write_answer(const Check& check, const Address& from, std::string_view password) {
+  Bytes message = begin(success, check);
+  Bytes value;
+  write16(value, from.is_v4() ? 1 : 2);
+  write16(value, from.port ^ kMagic >> 16);
+  size_t mask_at = 4;  // the magic number, and then the transaction
+  for (const uint8_t byte : ByteView{from.ip}.last(from.is_v4() ? 4 : 16))
+    value.push_back(byte ^ message[mask_at++]);
+  append(message, mapped, value);
+  return finish(std::move(message), password);
+}
+
+}  // namespace tidemesh::webrtc

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/address.h"
+#include "base/bytes.h"
+
+// All the STUN that an ICE-lite agent needs (RFC 8445, 8489): it answers checks, and makes none.
+namespace tidemesh::webrtc {
+
+struct Check {
+  std::string username;  // the same on every path of one connection
+  std::array<uint8_t, 12> transaction{};
+};
+
+bool looks_like_check(ByteView packet);
+// Nothing unless it is a binding request from somebody who knows the password.
+std::optional<Check> read_check(ByteView packet, std::string_view password);
+Bytes write_check(const Check& check, std::string_view password);
+Bytes write_answer(const Check& check, const Address& from, std::string_view password);
+
+}  // namespace tidemesh::webrtc

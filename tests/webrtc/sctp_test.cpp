@@ -1,0 +1,113 @@
+#include "webrtc/sctp.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace tidemesh::webrtc {
+namespace {
+
+// Two ends, 15 ms apart.
+class Wire {
+ public:
+  explicit Wire(double loss) : loss_(loss) {
+    while (!host.is_open() || !guest.is_open()) {
+      guest.connect();
+      run_for(100ms);
+    }
+  }
+
+  void run_for(Duration time) {
+    for (const Instant end = now + time; now < end; now += 1ms) {
+      while (!flying_.empty() && flying_.begin()->first <= now) {
+        const auto [to, packet] = flying_.extract(flying_.begin()).mapped();
+        to->handle_packet(now, packet);
+      }
+      for (const auto& [from, to] : {std::pair{&host, &guest}, {&guest, &host}}) {
+        for (Bytes packet; !(packet = from->poll_packet(now)).empty();) {
+          ASSERT_LE(packet.size(), kMaxPacketBytes);
+          if (from == &host) sent_bytes += packet.size();
+          if (!cut && !random_.chance(loss_))
+            flying_.emplace(now + from_ms(random_.between(15, 17)), std::pair{to, packet});
+        }
+      }
+      while (std::optional<Message> message = guest.poll_message()) came.emplace_back(now, message->bytes);
+    }
+  }
+
+  Instant now{1000s};
+  Sctp host{0xfffffff0};  // its numbers soon wrap
+  Sctp guest{7};
+  bool cut = false;
+  size_t sent_bytes = 0;
+  std::vector<std::pair<Instant, Bytes>> came;
+
+ private:
+  double loss_;
+  Random random_{1};
+  std::multimap<Instant, std::pair<Sctp*, Bytes>> flying_;
+};
+
+Bytes numbered(uint32_t number, size_t size) {
+  Bytes bytes;
+  Writer{bytes}.u32(number);
+  while (bytes.size() < size) bytes.push_back(static_cast<uint8_t>(number + bytes.size()));
+  return bytes;
+}
+
+TEST(Sctp, CarriesSixteenMegabitsInTimeAtTwoPercentLoss) {
+  Wire wire{0.02};
+  const auto size_of = [](uint32_t number) -> size_t { return number % 100 == 0 ? 20'000 : 1800; };
+  constexpr Duration kLeft = 80ms;
+  constexpr uint32_t kFrames = 10'000;
+  const Instant start = wire.now;
+  size_t offered = 0;
+  for (uint32_t number = 0; number < kFrames; ++number, wire.run_for(1ms)) {
+    wire.host.send({1, numbered(number, size_of(number)), wire.now + kLeft});
+    offered += size_of(number);
+  }
+  wire.run_for(1s);
+
+  std::set<uint32_t> seen;
+  size_t in_time = 0;
+  for (const auto& [at, bytes] : wire.came) {
+    const uint32_t number = Reader{bytes}.u32();
+    ASSERT_EQ(bytes, numbered(number, size_of(number)));
+    ASSERT_TRUE(seen.insert(number).second);
+    in_time += at <= start + 1ms * number + kLeft;
+  }
+  EXPECT_GE(in_time, kFrames * 0.995);
+  EXPECT_LE(wire.sent_bytes, offered * 1.08);
+  EXPECT_EQ(wire.host.next_wake(), kNever);
+}
+
+TEST(Sctp, ALoneFrameThatIsLostIsSentAgain) {
+  Wire wire{0};
+  wire.host.send({1, numbered(0, 100), wire.now + 150ms});
+  wire.run_for(1s);
+  wire.cut = true;
+  wire.host.send({1, numbered(1, 100), wire.now + 150ms});
+  wire.run_for(5ms);
+  wire.cut = false;
+  wire.run_for(145ms);
+  EXPECT_EQ(wire.came.size(), 2u);
+}
+
+TEST(Sctp, ReliableMessagesComeInOrderAmongFramesThatAreGivenUp) {
+  Wire wire{0.25};
+  constexpr uint32_t kMessages = 500;
+  for (uint32_t number = 0; number < kMessages; ++number, wire.run_for(10ms)) {
+    wire.cut = number > 200 && number < 300;
+    wire.host.send({0, numbered(number, 3000)});
+    wire.host.send({1, numbered(number, 2000), wire.now + 40ms});
+  }
+  wire.run_for(20s);
+  uint32_t next = 0;
+  for (const auto& [at, bytes] : wire.came)
+    ASSERT_EQ(bytes, bytes.size() == 3000 ? numbered(next++, 3000) : numbered(Reader{bytes}.u32(), 2000));
+  EXPECT_EQ(next, kMessages);
+  EXPECT_EQ(wire.host.reliable_bytes(), 0u);
+}
+
+}  // namespace
+}  // namespace tidemesh::webrtc
