@@ -21,6 +21,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"sent_repair_bytes", &Counters::sent_repair_bytes},
     {"sent_routing_bytes", &Counters::sent_routing_bytes},
     {"sent_mesh_bytes", &Counters::sent_mesh_bytes},
+    {"sent_guest_bytes", &Counters::sent_guest_bytes},
     {"sent_header_bytes", &Counters::sent_header_bytes},
     {"meeting_bytes_sent", &Counters::meeting_bytes_sent},
     {"lan_bytes", &Counters::lan_bytes},

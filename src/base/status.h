@@ -23,6 +23,7 @@ struct Counters {
   uint64_t sent_routing_bytes = 0;  // subscriptions, offers, requests and prices
   uint64_t sent_mesh_bytes = 0;     // handshakes, membership, keep-alives and probes
   uint64_t sent_header_bytes = 0;   // IP, UDP and sealing around symbols and routing
+  uint64_t sent_guest_bytes = 0;    // all that goes to guests
   uint64_t lan_bytes = 0;           // sent to members on the same LAN, and so in none of the above
 
   uint64_t meeting_bytes_sent = 0;      // the part of sent_mesh_bytes that is orders, chat and attendance

@@ -32,6 +32,7 @@ inline constexpr CounterField kCounterFields[] = {
     {"sent_routing_bytes", &Counters::sent_routing_bytes,
      "Upload spent on subscriptions, requests and prices."},
     {"sent_mesh_bytes", &Counters::sent_mesh_bytes, "Upload spent on handshakes, membership and probes."},
+    {"sent_guest_bytes", &Counters::sent_guest_bytes, "Upload spent on guests."},
     {"sent_header_bytes", &Counters::sent_header_bytes, "Upload spent on IP, UDP and sealing."},
     {"meeting_bytes_sent", &Counters::meeting_bytes_sent,
      "The part of sent_mesh_bytes that is orders, chat and attendance."},

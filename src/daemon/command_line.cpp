@@ -46,7 +46,13 @@ class CommandLine {
     add_join();
     add_status();
     add_command("invite", "Print a fresh invitation to the running node's meeting",
-                [this] { return print_invitation(options_.socket); });
+                [this] { return print_invitation(options_.socket, guest_page_); })
+        .add_option("--guest-page", guest_page_,
+                    "Make it a link for browsers, to the guests' page at this address")
+        ->option_text("URL");
+    add_command("guest-page", "Write the one file with which guests join from a browser", [this] {
+      return write_guest_page(guest_file_);
+    }).add_option("FILE", guest_file_, "Where to (default: tidemesh-guest.html)");
     add_command("leave", "Make the running node hand over its duties and stop",
                 [this] { return ask_to_leave(options_.socket); });
     add_meeting_commands(
@@ -204,6 +210,8 @@ class CommandLine {
   CLI::App app_{"Tidemesh carries a live meeting between its members' own machines, with no server.\n",
                 "tidemesh"};
   std::map<const CLI::App*, std::function<Result<>()>> actions_;
+  std::string guest_page_;
+  std::string guest_file_ = "tidemesh-guest.html";
   NodeOptions options_{.state = default_state_folder()};
   std::string invitation_;
   std::filesystem::path invitation_file_;

@@ -1,5 +1,6 @@
 #include "daemon/commands.h"
 
+#include <fstream>
 #include <future>
 #include <nlohmann/json.hpp>
 
@@ -8,6 +9,7 @@
 #include "daemon/interfaces.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/metrics.h"
+#include "daemon/page_files.h"
 #include "daemon/port_mapping.h"
 #include "daemon/wording.h"
 #include "platform/udp_socket.h"
@@ -56,9 +58,22 @@ Result<> print_status(const std::filesystem::path& socket, StatusFormat format) 
   return {};
 }
 
-Result<> print_invitation(const std::filesystem::path& socket) {
+Result<> print_invitation(const std::filesystem::path& socket, const std::string& guest_page) {
   return ask<api::InvitationText>(socket, api::GetInvitation{})
-      .map([](const api::InvitationText& invitation) { fmt::print("{}\n", invitation.text); });
+      .map([&](const api::InvitationText& invitation) {
+        fmt::print("{}{}{}\n", guest_page, guest_page.empty() ? "" : "#", invitation.text);
+      });
+}
+
+Result<> write_guest_page(const std::filesystem::path& file) {
+  std::ofstream out{file, std::ios::binary};
+  if (!(out << *page_file("tidemesh-guest.html") << std::flush))
+    return fail("cannot write {}", file.string());
+  fmt::print(
+      "Wrote {}. Send it to guests, who open it and paste the invitation. Or put it on any HTTPS site,\nand "
+      "send them what `tidemesh invite --guest-page URL` prints.\n",
+      file.string());
+  return {};
 }
 
 Result<> ask_to_leave(const std::filesystem::path& socket) {

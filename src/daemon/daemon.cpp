@@ -43,6 +43,7 @@ class Daemon {
                .remembered_uplink = folder_.load_lines().uplink(name_network(addresses_)),
                .local_addresses = addresses_,
                .meeting = std::move(meeting.config),
+               .most_guests = options.most_guests,
                .hosts = options.hosts},
               options.batch) {}
 

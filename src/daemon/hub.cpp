@@ -130,15 +130,15 @@ Result<std::string> Hub::act(ApiSession& session, const FlagRequest& request) {
   return done_json();
 }
 
-Result<std::string> Hub::act(ApiSession&, const KeyRequest& request) {
+Result<std::string> Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   meeting::Meeting& meeting = node_.meeting();
-  if (request.verb == KeyRequest::Verb::import_key) {
+  if (request.verb == OrganiserKeyRequest::Verb::import_key) {
     return organiser_key_from_text(request.text)
         .and_then([&](const Seed& key) { return meeting.import_organiser_key(host_.now(), key); })
         .map([] { return done_json(); });
   }
   if (!meeting.organiser_key()) return fail("this node does not hold the organiser's key");
-  if (request.verb == KeyRequest::Verb::export_key) {
+  if (request.verb == OrganiserKeyRequest::Verb::export_key) {
     key_exported_ = true;
     return done_json("key", organiser_key_to_text(*meeting.organiser_key()));
   }

@@ -37,7 +37,7 @@ class Hub {
   // Each returns the JSON of its answer.
   Result<std::string> act(ApiSession& session, const meeting::Action& action);
   Result<std::string> act(ApiSession& session, const FlagRequest& request);
-  Result<std::string> act(ApiSession& session, const KeyRequest& request);
+  Result<std::string> act(ApiSession& session, const OrganiserKeyRequest& request);
   // A frame that one client has published goes to the others that watch this node by its id, as a recorder
   // does.
   void echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,

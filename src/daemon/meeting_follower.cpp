@@ -11,20 +11,22 @@ constexpr size_t kMostMessagesAtOnce = 500;
 
 }  // namespace
 
-std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeting& meeting) {
+std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeting& meeting,
+                                               const Member* guest) {
   if (now < again_at_ || version_ == meeting.version()) return {};
   again_at_ = now + kSpacing;
   version_ = meeting.version();
   std::vector<api::Notice> notices;
-  if (meeting::View view = meeting.view(now); view != view_) {
+  if (meeting::View view = meeting.view(now, guest); view != view_) {
     notices.push_back(api::MeetingState{view_to_json(view)});
     view_ = std::move(view);
   }
-  if (std::optional<api::Chat> chat = poll_chat(meeting)) notices.push_back(std::move(*chat));
+  if (guest && view_->standing != meeting::Standing::admitted) return notices;
+  if (std::optional<api::Chat> chat = poll_chat(meeting, guest)) notices.push_back(std::move(*chat));
   return notices;
 }
 
-std::optional<api::Chat> MeetingFollower::poll_chat(const meeting::Meeting& meeting) {
+std::optional<api::Chat> MeetingFollower::poll_chat(const meeting::Meeting& meeting, const Member* guest) {
   const bool first = !messages_;
   auto& told = first ? messages_.emplace() : *messages_;
   const meeting::Log::ById& held = meeting.log().by_id(meeting::Section::chat);
@@ -33,7 +35,7 @@ std::optional<api::Chat> MeetingFollower::poll_chat(const meeting::Meeting& meet
   for (const auto& [id, message] : held) {
     while (known != told.end() && known->first < id) known = told.erase(known);
     const bool was_told = known != told.end() && known->first == id;
-    if (!was_told || known->second != meeting.state_of(*message)) news.push_back(message);
+    if (!was_told || known->second != meeting.state_of(*message, guest)) news.push_back(message);
     if (was_told) ++known;
   }
   std::ranges::sort(news, {}, &meeting::Entry::order);
@@ -41,9 +43,9 @@ std::optional<api::Chat> MeetingFollower::poll_chat(const meeting::Meeting& meet
     news.resize(kMostMessagesAtOnce);
     version_.reset();
   }
-  for (const meeting::Entry* message : news) told[message->id] = meeting.state_of(*message);
+  for (const meeting::Entry* message : news) told[message->id] = meeting.state_of(*message, guest);
   if (news.empty() && !first) return std::nullopt;
-  return api::Chat{chat_to_json(meeting, news)};
+  return api::Chat{chat_to_json(meeting, news, guest)};
 }
 
 }  // namespace tidemesh

@@ -8,10 +8,11 @@ namespace tidemesh {
 // Remembers what one client has been told of the meeting, and tells it what has changed since.
 class MeetingFollower {
  public:
-  std::vector<api::Notice> poll(Instant now, const meeting::Meeting& meeting);
+  // The client is this node's user, or else that guest.
+  std::vector<api::Notice> poll(Instant now, const meeting::Meeting& meeting, const Member* guest = nullptr);
 
  private:
-  std::optional<api::Chat> poll_chat(const meeting::Meeting& meeting);
+  std::optional<api::Chat> poll_chat(const meeting::Meeting& meeting, const Member* guest);
 
   std::optional<uint64_t> version_;
   Instant again_at_ = kLongAgo;

@@ -121,6 +121,7 @@ Json people_to_json(const std::vector<Person>& people) {
       if (on) json[key] = true;
     };
     flag("chair", person.chair);
+    flag("guest", person.guest);
     flag("vouched", person.vouched_until != 0);
     if (person.vouched_until != 0) json["vouched_until"] = person.vouched_until;
     flag("muted", person.muted);
@@ -160,8 +161,8 @@ Result<ActRequest> parse_act(std::string_view text) {
   if (const auto flag = place_among(kFlagVerbs, word))
     return fields.finish(take_flag(flag_kind(*flag), fields));
   if (const auto verb = place_among(kKeyVerbs, word)) {
-    KeyRequest request{static_cast<KeyRequest::Verb>(*verb)};
-    if (request.verb == KeyRequest::Verb::import_key) fields.take("text", request.text);
+    OrganiserKeyRequest request{static_cast<OrganiserKeyRequest::Verb>(*verb)};
+    if (request.verb == OrganiserKeyRequest::Verb::import_key) fields.take("text", request.text);
     return fields.finish(request);
   }
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));
@@ -183,12 +184,14 @@ std::string view_to_json(const View& view) {
                {"people", people_to_json(view.people)},
                {"waiting", people_to_json(view.waiting)},
                {"removed", people_to_json(view.removed)},
+               {"no_room", people_to_json(view.no_room)},
                {"hands", ids_to_json(view.hands)},
                {"line", ids_to_json(view.line)},
                {"recording", ids_to_json(view.recording)}});
 }
 
-std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>& messages) {
+std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>& messages,
+                         const Member* guest) {
   Json json = Json::array();
   for (const Entry* entry : messages) {
     const Chat& chat = *entry->as<Chat>();
@@ -200,7 +203,7 @@ std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>
                     {"vouched", vouched != nullptr},
                     {"time", chat.time},
                     {"text", chat.text},
-                    {"state", word_for(meeting.state_of(*entry), kChatStates)}});
+                    {"state", word_for(meeting.state_of(*entry, guest), kChatStates)}});
   }
   return dump(json);
 }

@@ -10,19 +10,20 @@ namespace tidemesh {
 struct FlagRequest {
   std::vector<std::pair<meeting::Signal::Kind, bool>> flags;
 };
-struct KeyRequest {
+struct OrganiserKeyRequest {
   enum class Verb : uint8_t { export_key, import_key, forget_key };
   Verb verb;
   std::string text;
 };
-using ActRequest = std::variant<meeting::Action, FlagRequest, KeyRequest>;
+using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 
 std::string done_json(const char* key = nullptr, const std::string& value = "");
 std::string message_id(meeting::EntryId id);
 std::string view_to_json(const meeting::View& view);
-std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<const meeting::Entry*>& messages);
+std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<const meeting::Entry*>& messages,
+                         const Member* guest = nullptr);
 std::string attendance_to_csv(const std::vector<meeting::Attendee>& attendees);
 
 }  // namespace tidemesh

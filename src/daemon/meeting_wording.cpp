@@ -55,6 +55,7 @@ std::string describe_meeting(const Json& state) {
                                      {"Hands", "hands"},
                                      {"In line for a camera place", "line"},
                                      {"Waiting", "waiting"},
+                                     {"Guests for whom no member has upload to spare", "no_room"},
                                      {"Removed", "removed"},
                                      {"Present", "people"}}) {
     text += describe_list(heading, state[key], people);

@@ -64,6 +64,10 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
   add_number(command, "--cap-kbps", {api::kMinCap.kbps(), 1e8},
              "Never upload more than this (default: find out what the link can spare)",
              [&](double kbps) { options.cap = Rate::from_kbps(kbps); });
+  add_number(
+      command, "--guests", {0, 64},
+      "Take in at most this many guests, who join from a browser (default: as many as the upload bears)",
+      [&](double count) { options.most_guests = static_cast<size_t>(count); });
   add_network_flags(command, options);
   add_addresses(command, "--advertise",
                 "Where others reach this node, if you forward a port; may be repeated",

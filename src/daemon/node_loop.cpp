@@ -19,6 +19,7 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
       socket_(std::move(socket)),
       node_(std::move(config), host_now()),
       hub_(node_, {.now = host_now, .on_request = [this] { turn_soon(); }, .leave = [this] { leave(); }}),
+      guests_(io, socket_.bound(), node_, [this] { turn_soon(); }),
       batch_(batch),
       metronome_(io, [this](Duration late) { on_beat(late); }),
       wake_rule_(host_now()) {}
@@ -34,7 +35,7 @@ void NodeLoop::run(const std::function<void(Instant)>& after_turn) {
       wait_for_beat();
     } else {
       socket_.watch(io_, [this] { turn_soon(); });
-      wait(std::min(node_.next_wake() - host_now(), kLongestWait));
+      wait(std::min(std::min(node_.next_wake(), guests_.next_wake()) - host_now(), kLongestWait));
     }
   }
 }
@@ -52,6 +53,7 @@ void NodeLoop::turn() {
   const size_t datagrams = receive();
   const Instant now = host_now();
   if (now >= node_.next_wake()) node_.handle_timeout(now);
+  guests_.tend(now);
   transmit();
   while (const std::optional<Event> event = node_.poll_event()) hub_.deliver(*event);
   hub_.flush();
@@ -66,7 +68,9 @@ size_t NodeLoop::receive() {
     const std::span<const UdpSocket::Arrival> arrivals = socket_.receive();
     const Instant now = host_now();
     for (const UdpSocket::Arrival& arrival : arrivals) node_.expect_datagram(arrival.bytes);
-    for (const auto& [from, at, bytes] : arrivals) node_.handle_datagram(now, at, from, bytes);
+    for (const auto& [from, at, bytes] : arrivals) {
+      if (!guests_.handle_datagram(now, from, bytes)) node_.handle_datagram(now, at, from, bytes);
+    }
     count += arrivals.size();
     more = arrivals.size() == UdpSocket::kBatch;
   }
@@ -76,7 +80,12 @@ size_t NodeLoop::receive() {
 void NodeLoop::transmit() {
   for (size_t count = outbox_.size(); count == outbox_.size();) {
     const Instant now = host_now();
-    for (count = 0; count < outbox_.size() && node_.poll_transmit(now, outbox_[count]);) ++count;
+    // The node's turn may come to nothing, and so end the guests' wait for theirs.
+    const auto poll = [&](Datagram& out) {
+      return guests_.poll_transmit(now, out) || node_.poll_transmit(now, out) ||
+             guests_.poll_transmit(now, out);
+    };
+    for (count = 0; count < outbox_.size() && poll(outbox_[count]);) ++count;
     socket_.send(std::span{outbox_}.first(count));
     if (count > 0) node_.report_send_delay(host_now() - now);
   }

@@ -6,6 +6,7 @@
 
 #include "base/wake_rule.h"
 #include "daemon/batch.h"
+#include "daemon/guest_port.h"
 #include "daemon/hub.h"
 #include "platform/metronome.h"
 #include "platform/udp_socket.h"
@@ -45,6 +46,7 @@ class NodeLoop {
   UdpSocket socket_;
   Node node_;
   Hub hub_;
+  GuestPort guests_;
   Batch batch_;
   Metronome metronome_;
   std::vector<Datagram> outbox_{UdpSocket::kBatch};

@@ -27,6 +27,7 @@ struct NodeOptions {
   bool port_mapping = true;
   std::optional<std::string> name;  // nothing: the one that it had last time
   std::optional<Rate> cap;
+  size_t most_guests = SIZE_MAX;
   Duration batch = kUsualBatch;
 
   bool page = true;

@@ -33,6 +33,7 @@ class Author {
   void set_signal(Signal::Kind kind, bool on) { signals_[static_cast<size_t>(kind)] = on; }
   // Writes whatever the log does not yet say of this run. Its visit begins once it is `admitted`.
   void restate(Moment at, bool admitted);
+  void host(Moment at, const Hosting& guest) { write(at, guest); }
   void witness(Moment at, const Member& gone);
   void leave(Moment at);
 

@@ -29,6 +29,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Chat>)         code(m.time, m.name, m.text);
   else if constexpr (Is<M, Visit>)        code(m.run, m.name, m.arrived, m.left);
   else if constexpr (Is<M, Departure>)    code(m.who, m.run, m.time);
+  else if constexpr (Is<M, Hosting>)      code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail);
   else static_assert(sizeof(M) == 0, "list this entry's fields");
   // clang-format on
 }
@@ -60,6 +61,11 @@ bool in_range(const Body& body) {
                    is_plain_text(m.text, true);
           },
           [](const Visit& m) { return is_label(m.name) && std::max(m.arrived, m.left) <= kLatestDate; },
+          [](const Hosting& m) {
+            const auto run = static_cast<uint32_t>(m.pass.run);
+            return m.stage <= Hosting::Stage::gone && is_label(m.pass.name) && m.pass.since <= kLatestDate &&
+                   run != 0 && run >> 31 == 0;
+          },
           [](const Departure& m) { return m.time <= kLatestDate; }, [](const auto&) { return true; }},
       body);
 }
@@ -87,6 +93,21 @@ Fingerprint fingerprint_of(const PeerId& id) {
 
 uint64_t RollPage::page_of(const Fingerprint& member, uint64_t pages) { return Reader{member}.u64() % pages; }
 
+Bytes Pass::signed_part(const Key& meeting, const PeerId& host_id) const {
+  Bytes bytes;
+  Writer out{bytes};
+  Packer{out}(std::string{"tidemesh 1 pass"}, meeting, host_id, who, run, host, since, name);
+  return bytes;
+}
+
+void Pass::write(Writer& out) const { Packer{out}(who, run, host, since, name, signature); }
+
+Pass Pass::read(Reader& in) {
+  Pass pass;
+  Unpacker{in}(pass.who, pass.run, pass.host, pass.since, pass.name, pass.signature);
+  return pass;
+}
+
 Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body body) {
   Entry entry{author.id(), std::min(stamp, kLatestStamp), std::move(body)};
   entry.signature = author.sign(signed_part(entry, meeting));
@@ -98,8 +119,10 @@ bool Entry::is_in_range() const { return stamp <= kLatestStamp && in_range(body)
 
 bool Entry::is_authentic(const Key& meeting) const {
   const Ticket* ticket = as<Ticket>();
+  const Pass* pass = as<Hosting>() ? &as<Hosting>()->pass : nullptr;
   return is_signed_by(author, signed_part(*this, meeting), signature) &&
-         (!ticket || is_signed_by(ticket->key, author.key, ticket->proof));
+         (!ticket || is_signed_by(ticket->key, author.key, ticket->proof)) &&
+         (!pass || is_signed_by(pass->who, pass->signed_part(meeting, author), pass->signature));
 }
 
 void Entry::write(Writer& out) const { Packer{out}(author, stamp, body, signature); }
@@ -113,7 +136,7 @@ Entry Entry::read(Reader& in) {
 }
 
 Section Entry::section() const {
-  if (as<Signal>() || as<Ticket>()) return Section::signals;
+  if (as<Signal>() || as<Ticket>() || as<Hosting>()) return Section::signals;
   if (as<Visit>() || as<Departure>()) return Section::visits;
   return as<Chat>() ? Section::chat : Section::orders;
 }
@@ -138,6 +161,9 @@ Subject Entry::subject() const {
                                },
                                [&](const Departure& m) {
                                  return Subject{topic, author, static_cast<uint64_t>(m.run)};
+                               },
+                               [&](const Hosting& m) {
+                                 return Subject{topic, author, static_cast<uint64_t>(m.pass.run)};
                                },
                                [&](const auto& m) {
                                  Subject subject{topic};

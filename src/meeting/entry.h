@@ -129,9 +129,32 @@ struct Departure {
   Date time = 0;
 };
 
+// A guest's word that it has come to one run of one node.
+struct Pass {
+  PeerId who;
+  RunTag run{};
+  RunTag host{};
+  Date since = 0;  // of a guest's passes, the latest counts
+  std::string name;
+  Signature signature{};
+
+  Bytes signed_part(const Key& meeting, const PeerId& host_id) const;
+  void write(Writer& out) const;
+  static Pass read(Reader& in);
+};
+// A host's word for how a guest stands with it. It holds only for as long as that run of the host is present.
+struct Hosting {
+  enum class Stage : uint8_t { here, no_room, gone };
+  Pass pass;
+  Stage stage = Stage::here;
+  bool camera = false;
+  bool microphone = false;
+  bool thumbnail = false;
+};
+
 // An entry's type on the wire is its place in this list. Only ever append.
 using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
-                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure>;
+                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting>;
 
 // Each is bounded and compared with other nodes' by itself, so that chat cannot hold up or push out an order.
 enum class Section : uint8_t { orders, signals, chat, visits };

@@ -73,12 +73,14 @@ void Meeting::set_date(Instant now, Date date) {
 Present Meeting::present() const {
   Present members{&mesh_.self()};
   for (const Peer peer : mesh_.members()) members.push_back(&mesh_.member(peer));
+  for (const Member& guest : mesh_.guests()) members.push_back(&guest);
   return members;
 }
 
 Present Meeting::outside() const {
   Present members;
   for (const Peer peer : mesh_.outsiders()) members.push_back(&mesh_.member(peer));
+  for (const Member& guest : guests_.outside) members.push_back(&guest);
   return members;
 }
 
@@ -110,8 +112,14 @@ void Meeting::handle(Instant now, const MeshEvent& event) {
   replicator_.forget(event.peer);
   if (mesh_.is_outsider(event.peer)) replicator_.turn_away(now, event.peer);
   const Member& gone = mesh_.member(event.peer);
-  if (standing(now) == Standing::admitted && is_witness(mesh_.self().id, gone.id, present()))
+  Present nodes = present();
+  nodes.resize(nodes.size() - mesh_.guests().size());
+  if (standing(now) == Standing::admitted && is_witness(mesh_.self().id, gone.id, nodes)) {
     author_.witness(moment(now), gone);
+    for (const GuestMember& guest : mesh_.guests()) {
+      if (guest.host == gone.run) author_.witness(moment(now), guest);
+    }
+  }
 }
 
 void Meeting::handle_timeout(Instant now) {
@@ -126,6 +134,7 @@ void Meeting::handle_timeout(Instant now) {
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
+    if (cameras_stale_) review_guests();
     if (cameras_stale_) review_cameras();
   }
   follow_log(now);
@@ -137,6 +146,7 @@ void Meeting::follow_log(Instant now) {
   const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
   const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
   if (ordered || (signalled && !log_.all<NewLink>().empty())) review_admission(now);
+  if (signalled) review_guests();
   cameras_stale_ |= signalled;
   if (ordered) review_cameras();
   floor_changed_ |= ordered;
@@ -150,7 +160,51 @@ void Meeting::review_admission(Instant now) {
   floor_changed_ |= std::exchange(own_standing_, standing) != standing;
   mesh_.set_admission(
       now, [this](const PeerId& id) { return standing_of(log_, id, today_) == Standing::admitted; });
+  review_guests();
   ++changes_;
+}
+
+void Meeting::review_guests() {
+  if (log_.all<Hosting>().empty() && guests_.latest.empty()) return;
+  guests_ = list_guests(log_, mesh_, today_);
+  if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
+  mesh_.set_guests(guests_.admitted);
+  floor_changed_ = cameras_stale_ = true;
+  ++changes_;
+}
+
+void Meeting::host(Instant now, const Hosting& guest) {
+  author_.host(moment(now), guest);
+  if (guest.stage == Hosting::Stage::gone) author_.witness(moment(now), {guest.pass.who, guest.pass.run});
+  follow_log(now);
+  review_cameras();
+}
+
+Result<> Meeting::submit(Instant now, Entry entry) {
+  if (entry.section() == Section::orders || entry.as<Departure>() || entry.as<Hosting>())
+    return fail("a guest cannot say that; to chair, install Tidemesh");
+  if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
+  if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
+    return admitted;
+  const auto [id, is_chat] = std::pair{entry.id, entry.as<Chat>() != nullptr};
+  replicator_.publish(now, moment(now).today, std::move(entry));
+  if (is_chat && !log_.by_id(Section::chat).contains(id))
+    return fail("the chat does not take that message; check this machine's clock");
+  if (is_chat) custody_.add(now, id);
+  follow_log(now);
+  review_cameras();
+  return {};
+}
+
+bool Meeting::is_outdated(const Pass& pass) const {
+  const auto latest = guests_.latest.find(pass.who);
+  return latest != guests_.latest.end() && latest->second.pass.since > pass.since;
+}
+
+Stamp Meeting::next_stamp(Instant now) {
+  const Date today = moment(now).today;
+  return std::max({log_.next_stamp(Section::orders, today), log_.next_stamp(Section::signals, today),
+                   log_.next_stamp(Section::chat, today)});
 }
 
 void Meeting::review_cameras() {
@@ -234,12 +288,23 @@ Standing Meeting::standing(Instant now) const {
                                                                             : own_standing_;
 }
 
-View Meeting::view(Instant now) const {
-  const bool inside = own_standing_ == Standing::admitted;
-  View view =
-      view_of(log_, inside ? present() : Present{&mesh_.self()}, inside ? outside() : Present{}, today_);
-  view.standing = standing(now);
-  view.organiser = organiser_key().has_value();
+View Meeting::view(Instant now, const Member* guest) const {
+  const Member& viewer = guest ? *guest : mesh_.self();
+  const bool inside = own_standing_ == Standing::admitted && standing(viewer.id) == Standing::admitted;
+  Present people = inside ? present() : Present{};
+  std::erase_if(people, [&](const Member* each) { return each->id == viewer.id; });
+  people.insert(people.begin(), &viewer);
+  View view = view_of(log_, people, inside ? outside() : Present{}, today_);
+  view.standing = guest ? standing(guest->id) : standing(now);
+  if (guest && !inside) view.removed.clear();
+  view.organiser = !guest && organiser_key().has_value();
+  for (Person& person : view.people) {
+    person.guest = person.id == viewer.id ? guest != nullptr : guests_.latest.contains(person.id);
+    person.chair &= !person.guest;
+  }
+  for (const auto& [id, latest] : guests_.latest) {
+    if (inside && latest.stage == Hosting::Stage::no_room) view.no_room.push_back({id, latest.pass.name});
+  }
   return view;
 }
 
@@ -248,8 +313,9 @@ const std::string* Meeting::vouched_name(const PeerId& id) const {
   return certificate ? &certificate->name : nullptr;
 }
 
-ChatState Meeting::state_of(const Entry& message) const {
-  return message.author == mesh_.self().id ? custody_.state_of(message.id) : ChatState::received;
+ChatState Meeting::state_of(const Entry& message, const Member* guest) const {
+  return message.author == (guest ? *guest : mesh_.self()).id ? custody_.state_of(message.id)
+                                                              : ChatState::received;
 }
 
 std::vector<Attendee> Meeting::attendance() const { return meeting::attendance(log_, present(), today_); }

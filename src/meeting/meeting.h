@@ -5,6 +5,7 @@
 #include "meeting/author.h"
 #include "meeting/config.h"
 #include "meeting/custody.h"
+#include "meeting/guest_list.h"
 #include "meeting/view.h"
 
 namespace tidemesh::meeting {
@@ -32,6 +33,18 @@ class Meeting {
   // True if that may have changed for anybody since the last call.
   bool take_change() { return std::exchange(floor_changed_, false); }
 
+  // For the guests of this node.
+
+  // The pass must have been checked.
+  void host(Instant now, const Hosting& guest);
+  // Publishes what a guest has signed.
+  Result<> submit(Instant now, Entry entry);
+  Standing standing(const PeerId& guest) const { return standing_of(log_, guest, today_); }
+  // It has since gone to another node, or opened another page.
+  bool is_outdated(const Pass& pass) const;
+  // The earliest stamp that a guest's next entry should have.
+  Stamp next_stamp(Instant now);
+
   // For the application.
 
   // Returns the id of a chat message, and zero for anything else.
@@ -46,10 +59,11 @@ class Meeting {
   bool has_current_link() const;
 
   Standing standing(Instant now) const;
-  View view(Instant now) const;
+  // As this node's user sees it, or else one of its guests.
+  View view(Instant now, const Member* guest = nullptr) const;
   // The name that a chair has vouched for, or null.
   const std::string* vouched_name(const PeerId& id) const;
-  ChatState state_of(const Entry& message) const;
+  ChatState state_of(const Entry& message, const Member* guest = nullptr) const;
   std::vector<Attendee> attendance() const;
   const Log& log() const { return log_; }
   // Goes up whenever any of these may have changed.
@@ -77,6 +91,7 @@ class Meeting {
   Present outside() const;
   void follow_log(Instant now);
   void review_admission(Instant now);
+  void review_guests();
   void review_cameras();
 
   Seed secret_;
@@ -99,6 +114,7 @@ class Meeting {
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
+  GuestList guests_;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;
   uint64_t changes_ = 0;

@@ -11,6 +11,7 @@ struct Person {
   PeerId id;
   std::string name;  // the one that a chair has vouched for, if any
   bool chair = false;
+  bool guest = false;
   Date vouched_until = 0;  // zero if the name is only claimed
   bool muted = false;
   bool camera = false;
@@ -33,6 +34,7 @@ struct View {
   std::vector<Person> people;  // this node first
   std::vector<Person> waiting;
   std::vector<Person> removed;
+  std::vector<Person> no_room;  // guests for whom no node has upload to spare
   std::vector<PeerId> hands;
   std::vector<PeerId> line;
   std::vector<PeerId> recording;

@@ -144,6 +144,27 @@ std::optional<Peer> Mesh::find(RunTag run) const { return parts_->gate.hide(part
 std::optional<Peer> Mesh::find(const PeerId& id) const {
   return parts_->gate.hide(parts_->directory.find(id));
 }
+
+const GuestMember* Mesh::guest(RunTag run) const {
+  const auto found = std::ranges::lower_bound(guests_, run, {}, &Member::run);
+  return found != guests_.end() && found->run == run ? &*found : nullptr;
+}
+
+const Member* Mesh::participant(RunTag run) const {
+  if (const std::optional<Peer> peer = find(run)) return &member(*peer);
+  return run == self().run ? &self() : guest(run);
+}
+
+const Member* Mesh::participant(const PeerId& id) const {
+  if (const std::optional<Peer> peer = find(id)) return &member(*peer);
+  const auto found = std::ranges::find(guests_, id, &Member::id);
+  return id == self().id ? &self() : found != guests_.end() ? &*found : nullptr;
+}
+
+std::span<const Address> Mesh::addresses(Peer peer) const {
+  return parts_->directory.entry(peer).announcement.addresses;
+}
+
 std::optional<Duration> Mesh::likely_rtt(Peer peer) const { return parts_->survey.likely_rtt(peer); }
 bool Mesh::may_share_line(Peer a, Peer b) const {
   const std::vector<Address>& first = parts_->directory.entry(a).announcement.addresses;

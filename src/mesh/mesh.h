@@ -94,6 +94,17 @@ class Mesh {
   Key key_shared_with(Peer peer, std::string_view purpose) const;
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
+  // The guests who are admitted, in the order of their runs. The meeting's log tells who they are.
+  void set_guests(std::vector<GuestMember> guests) { guests_ = std::move(guests); }
+  std::span<const GuestMember> guests() const { return guests_; }
+  const GuestMember* guest(RunTag run) const;
+  // The member or guest with that run or key, which may be this node. Null if there is none.
+  const Member* participant(RunTag run) const;
+  const Member* participant(const PeerId& id) const;
+  // The run at which that one's streams enter the overlay.
+  RunTag origin_of(RunTag run) const { return guest(run) ? guest(run)->host : run; }
+  // Where a member says that it is; the address that others see comes first.
+  std::span<const Address> addresses(Peer peer) const;
   // False if the two NATs are known to rule out a direct link.
   bool could_link(Peer peer) const;
   // Whether two members are seen at one address, and so may well be behind one line.
@@ -159,6 +170,7 @@ class Mesh {
   struct Parts;
   std::unique_ptr<Parts> parts_;
   PayloadTap* tap_ = nullptr;
+  std::vector<GuestMember> guests_;
 };
 
 }  // namespace tidemesh

@@ -30,6 +30,11 @@ struct Member {
   bool thumbnail = false;  // its camera sends one
 };
 
+// Somebody in a browser. It has no links: its streams enter the overlay at its host, on its host's clock.
+struct GuestMember : Member {
+  RunTag host{};
+};
+
 // Add `offset` to a time on the other clock to get this host's. Lopsided last miles aside, which cancel
 // along a path and are allowed for once at its end, the result is off by at most `uncertainty`. It may be too
 // late by `queue_doubt` as well, while a last mile on the way has not been shown to be idle.

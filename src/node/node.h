@@ -16,10 +16,14 @@ namespace tidemesh {
 namespace meeting {
 class Meeting;
 }
+namespace guest {
+class Guests;
+}
 class Delivery;
 class Mesh;
 class Uplink;
 struct DeliveryContext;
+struct Member;
 using DeliveryFactory = std::unique_ptr<Delivery> (*)(const DeliveryContext&, Instant now);
 
 struct NodeConfig {
@@ -33,6 +37,7 @@ struct NodeConfig {
   DeliveryFactory delivery = nullptr;     // a rival design, for the lab; null for Tidemesh's own
   Tuning tuning;
   meeting::Config meeting;
+  size_t most_guests = SIZE_MAX;  // as far as its upload goes
   bool hosts = false;  // it is in the meeting even if nobody else is, and others come in at its address
 };
 
@@ -75,6 +80,8 @@ class Node {
   // handle_timeout().
   meeting::Meeting& meeting();
   const meeting::Meeting& meeting() const;
+  // Those who join through this node from a browser. The same holds for what is done to them.
+  guest::Guests& guests();
   // Hands its duties over and says goodbye. The host keeps it running until has_left(), under a second.
   void leave(Instant now);
 
@@ -90,7 +97,8 @@ class Node {
   StreamId own_stream(Track track) const;
   bool has_left() const;
   Status status(Instant now) const;
-  std::vector<MemberStatus> members() const;  // this node among them
+  // Guests too. The first is this node, or else the guest that asks.
+  std::vector<MemberStatus> members(const Member* guest = nullptr) const;
   // A fresh invitation with up to `doors` members that are up and easy to reach. Three suit a person.
   // A host stores one with many, and starts from it after a restart.
   Invitation invitation(size_t doors) const;

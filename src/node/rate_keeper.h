@@ -7,8 +7,8 @@
 #include "control/camera_rate.h"
 #include "control/ration.h"
 #include "control/shedder.h"
+#include "control/size_changes.h"
 #include "estimate/downlink_capacity.h"
-#include "node/size_changes.h"
 #include "relay/delivery.h"
 
 namespace tidemesh {
@@ -40,7 +40,9 @@ class RateKeeper {
 
   // All that the user wants, most important first. The delivery is told to fetch as much of it as fits.
   void set_wanted(Instant now, std::span<const StreamId> streams, bool takes_thumbnails);
-  // Whether the delivery fetches it: as wanted, as a fallback, or as the old size of a picture.
+  // These are fetched too, and are the first to be shed.
+  void set_wanted_by_guests(Instant now, std::span<const StreamId> streams);
+  // Whether the delivery fetches it for the user: as wanted, as a fallback, or as the old size of a picture.
   bool takes(StreamId stream) const { return contains(taken_, stream); }
   // The size in which a camera is fetched, or is about to be.
   StreamId picture_of(RunTag source) const;
@@ -58,6 +60,7 @@ class RateKeeper {
   void steer_camera(Instant now);
   std::map<StreamId, uint8_t> choose_what_to_shed(Instant now);
   std::optional<StreamId> fallback_for(StreamId stream) const;
+  void follow_wanted(Instant now);
   void fit_wanted(Instant now, bool changed);
 
   const DeliveryContext context_;
@@ -75,6 +78,7 @@ class RateKeeper {
   Shedder shedder_;
   std::map<StreamId, uint8_t> shed_;  // as in SiteReport
   std::vector<StreamId> wanted_;
+  std::vector<StreamId> wanted_by_guests_;
   bool takes_thumbnails_ = false;
   std::vector<StreamId> fitting_;  // of those, or their fallbacks
   SizeChanges size_changes_;

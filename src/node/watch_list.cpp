@@ -55,8 +55,11 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
   std::vector<StreamId> streams;
   std::vector<std::pair<size_t, StreamId>> chosen;
   std::vector<StreamId> others;
-  for (const Peer source : sources_) {
-    const Member& member = mesh_.member(source);
+  std::vector<const Member*> sources;
+  for (const Peer source : sources_) sources.push_back(&mesh_.member(source));
+  for (const Member& guest : mesh_.guests()) sources.push_back(&guest);
+  for (const Member* source : sources) {
+    const Member& member = *source;
     if (member.microphone && may_send_(member, Track::speech))
       streams.push_back(stream_of(member.run, Track::speech));
     if (!member.camera || !may_send_(member, Track::video)) continue;

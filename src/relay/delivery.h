@@ -67,6 +67,11 @@ class Delivery {
   virtual std::optional<double> room() const { return std::nullopt; }
   virtual void set_ration(double) {}
 
+  // The streams of this node's guests. A guest's frame has been opened, and carries its signature.
+  virtual void publish_for_guest(Instant, StreamId, FrameNumber, const PlainFrame&) {}
+  virtual bool poll_guests_key_request(StreamId) { return false; }
+  virtual RateLimit steer_guests_camera(StreamId, Rate /*following*/, RateRange) { return {}; }
+
   // Starts to hand over whatever others depend on this node for. It can go once handed_over().
   virtual void leave(Instant) {}
   virtual bool handed_over() const { return true; }

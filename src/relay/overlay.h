@@ -26,7 +26,9 @@ class Overlay : public Delivery {
   Instant next_wake() const override { return std::min(router_.next_wake(), next_ask_); }
 
   void request_key_frame(Instant now, StreamId stream) override;
-  bool poll_key_request(Track own) override { return router_.poll_key_request(own); }
+  bool poll_key_request(Track own) override {
+    return router_.poll_key_request(stream_of(context_.mesh.self().run, own));
+  }
   void leave(Instant now) override;
   bool handed_over() const override { return router_.handed_over(); }
 
@@ -36,6 +38,10 @@ class Overlay : public Delivery {
   void set_layers(StreamId stream, uint8_t layers) override;
   std::optional<double> room() const override { return router_.fair_rates().room(); }
   void set_ration(double share) override { router_.set_ration(share); }
+
+  void publish_for_guest(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame) override;
+  bool poll_guests_key_request(StreamId stream) override { return router_.poll_key_request(stream); }
+  RateLimit steer_guests_camera(StreamId stream, Rate following, RateRange range) override;
 
   StreamState diagnose(Instant now, StreamId stream) const override;
   size_t streams_relayed() const override;

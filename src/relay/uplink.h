@@ -61,6 +61,17 @@ class Uplink {
   void left_late(Duration by) { pacer_.left_late(by); }
   Instant next_wake() const;
 
+  // Guests' datagrams are queued elsewhere, but share the pace. While both wait, they have two turns in
+  // three.
+  bool is_guests_turn(Instant now) const {
+    return pacer_.ready(now) && (guest_turns_ < 2 || next_wake() > now);
+  }
+  Instant ready_at() const { return pacer_.ready_at(); }
+  void sent_to_guest(Instant now, size_t packet_bytes, bool more_waits);
+  // What guests take is offered to nobody else.
+  void set_aside(Rate for_guests) { for_guests_ = for_guests; }
+  Rate capacity_with_guests() const { return capacity_with_guests_; }
+
   // Brings the measurements up to date. Call every few tens of milliseconds.
   void measure(Instant now);
   Offer state() const;
@@ -71,7 +82,7 @@ class Uplink {
   // What is left for media after control traffic.
   Rate spare() const { return std::max(capacity_ - load_.control(), Rate{}); }
   Rate redundant() const { return load_.redundant(); }
-  Rate upload() const { return load_.upload(); }
+  Rate upload() const { return load_.upload() + for_guests_; }
   // How long the parcels now waiting will take to leave.
   Duration backlog() const { return capacity_.time_for(static_cast<double>(parcels_.bytes())); }
 
@@ -109,6 +120,9 @@ class Uplink {
   Instant caught_up_at_ = kLongAgo;
   Pacer pacer_;
   Rate capacity_;
+  Rate capacity_with_guests_;
+  Rate for_guests_;
+  int guest_turns_ = 0;  // in a row
   std::optional<Rate> most_offered_;
   Duration downlink_queue_{};
 

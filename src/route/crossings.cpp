@@ -128,7 +128,7 @@ void Crossings::handle_seek(Instant now, Peer from, const Seek& seek) {
   Mesh& mesh = context_.mesh;
   Ways ways{.capacity = context_.uplink.capacity, .load = static_cast<float>(context_.crossing_load)};
   for (const StreamId id : seek.streams) {
-    const std::optional<Peer> source = mesh.find(run_of(id));
+    const std::optional<Peer> source = mesh.find(mesh.origin_of(run_of(id)));
     if (!source) continue;
     // What bridges one stream can probably bridge another.
     if (context_.crossing_load > 0 && mesh.could_link(*source)) mesh.want_link(now, *source);

@@ -65,7 +65,8 @@ void FairRates::review(Instant now) {
   share_out_crossing();
   weigh_upstreams();
   for (StreamRoute& stream : context_.streams) {
-    if (stream.own() && track_of(stream.id) == Track::video) limit_ = judge_reports(now, stream);
+    if (stream.own() && track_of(stream.id) == Track::video)
+      (stream.guest ? stream.guests_limit : limit_) = judge_reports(now, stream);
     if (!stream.own() && is_video(stream)) gather_reports(now, stream);
   }
   measure_load_scale();
@@ -76,7 +77,8 @@ void FairRates::measure_load_scale() {
   Rate aimed, present;
   for (StreamRoute& stream : context_.streams) {
     if (!is_video(stream)) continue;
-    if (stream.own()) stream.aim = *lower(lower(limit_.own, limit_.typical), stream.range.max);
+    const RateLimit& limit = stream.guest ? stream.guests_limit : limit_;
+    if (stream.own()) stream.aim = *lower(lower(limit.own, limit.typical), stream.range.max);
     aimed = aimed + with_overhead(std::max(stream.aim, stream.following));
     present = present + with_overhead(stream.following);
   }

@@ -29,11 +29,13 @@ Router::Router(Mesh& mesh, Counters& counters, const Tuning& tuning, Duration de
 
 StreamRoute* Router::open_route(StreamId stream) {
   if (StreamRoute* known = route(stream)) return known;
-  const std::optional<Peer> source = context_.mesh.find(run_of(stream));
-  const bool own = run_of(stream) == context_.mesh.self().run;
+  const RunTag origin = context_.mesh.origin_of(run_of(stream));
+  const std::optional<Peer> source = context_.mesh.find(origin);
+  const bool own = origin == context_.mesh.self().run;
   if (!own && (!source || context_.streams.size() >= kMaxRoutes)) return nullptr;
   StreamRoute& opened = context_.streams.obtain(stream, stream, own ? std::nullopt : source);
   opened.rate = track_of(stream) == Track::video ? kUsualVideoRate : kUsualSmallRate;
+  if (const Member* guest = context_.mesh.guest(run_of(stream))) opened.guest = guest->id;
   return &opened;
 }
 
@@ -193,7 +195,9 @@ void Router::renew(Instant now, bool all) {
 
 void Router::close_unneeded_routes() {
   context_.streams.erase_if([&](StreamRoute& stream) {
-    if (stream.own() || stream.watched || stream.passed_on()) return false;
+    const GuestMember* guest = stream.guest ? context_.mesh.guest(run_of(stream.id)) : nullptr;
+    const bool deserted = stream.guest && (!guest || guest->id != stream.guest);
+    if (!deserted && (stream.own() || stream.watched || stream.passed_on())) return false;
     subscriptions_.cancel(stream);
     return true;
   });
@@ -205,7 +209,7 @@ void Router::request_key_frame(Instant now, StreamId id) {
   StreamRoute* stream = route(id);
   if (!stream || !is_picture(id)) return;
   if (stream->own()) {
-    key_requested_[static_cast<size_t>(track_of(id))] = true;
+    stream->key_wanted = true;
   } else {
     subscriptions_.request_key_frame(now, *stream);
   }

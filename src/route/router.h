@@ -31,6 +31,8 @@ class Router {
  public:
   Router(Mesh& mesh, Counters& counters, const Tuning& tuning, Duration deadline, uint64_t seed, Instant now);
 
+  // Null if its source is unknown.
+  StreamRoute* open_route(StreamId stream);
   void set_watched(std::span<const StreamId> streams);
 
   // What the router cannot measure itself: see RouteContext.
@@ -56,8 +58,11 @@ class Router {
   Instant next_wake() const { return std::min(quick_.next(), watchdog_.next_wake()); }
 
   void request_key_frame(Instant now, StreamId stream);
-  // Whether anybody has asked for a key frame of this node's camera since the last call.
-  bool poll_key_request(Track own) { return std::exchange(key_requested_[static_cast<size_t>(own)], false); }
+  // Whether anybody has asked for a key frame of a stream that starts here, since the last call.
+  bool poll_key_request(StreamId own) {
+    StreamRoute* stream = route(own);
+    return stream && std::exchange(stream->key_wanted, false);
+  }
   StreamRoute& own_route(Track track) { return *open_route(stream_of(context_.mesh.self().run, track)); }
 
   // Starts to hand this node's subscribers over to others. It can go once handed_over().
@@ -78,7 +83,6 @@ class Router {
   std::vector<Letter>& outbox() { return context_.outbox; }
 
  private:
-  StreamRoute* open_route(StreamId stream);
   std::optional<Resumption> handle_subscribe(Instant now, Peer from, const Subscribe& terms);
   void handle_feed(Instant now, Peer from, Feed feed);
   void handle_refusal(Instant now, Peer from, const Refusal& refusal);
@@ -109,7 +113,6 @@ class Router {
   Periodic half_;
   Instant hold_choices_until_ = kLongAgo;
   bool audience_grew_ = false;
-  std::array<bool, kTracks.size()> key_requested_{};
 };
 
 }  // namespace tidemesh

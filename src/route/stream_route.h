@@ -7,6 +7,7 @@
 #include "base/algorithms.h"
 #include "base/ramp.h"
 #include "control/price.h"
+#include "control/target.h"
 #include "route/messages.h"
 #include "route/source_clock.h"
 
@@ -122,6 +123,10 @@ struct StreamRoute {
 
   const StreamId id;
   const std::optional<Peer> source;  // none for this node's own streams
+  // Whose frames they are, if a guest's. Its host stands in for it as the source.
+  std::optional<PeerId> guest;
+  RateLimit guests_limit;   // at that host
+  bool key_wanted = false;  // where it starts
   bool watched = false;
   uint8_t layers = kAllLayers;  // that this node watches
 

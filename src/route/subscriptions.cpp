@@ -41,7 +41,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   StreamRoute* stream = context_.streams.find(feed.stream);
   const RunTag self = context_.mesh.self().run;
   if (!stream) {
-    const std::optional<Peer> source = context_.mesh.find(run_of(feed.stream));
+    const std::optional<Peer> source = context_.mesh.find(context_.mesh.origin_of(run_of(feed.stream)));
     if (!source || feed.standby != self) return;
     if (context_.mesh.could_link(*source)) context_.mesh.want_link(now, *source);
     open_ways_to_anchors(now, *source);

@@ -15,6 +15,7 @@ struct PlainFrame {
   Instant sent_at;          // on the source's clock; carried to 0.1 ms, rounded down
   Duration since_previous;  // from the stream's previous frame to this one, rounded up to 1 ms; saturates
   Bytes data;
+  Signature signature{};  // its source's, once it has been opened
 };
 
 inline constexpr size_t kMaxSealedFrameBytes = kMaxFrameBytes + 96;
@@ -33,6 +34,8 @@ class FrameSeal {
   Bytes seal(const Identity& source, FrameNumber number, const PlainFrame& frame);
   // The second half of that, for what is already laid out.
   Bytes seal_text(const Identity& source, FrameNumber number, Bytes text);
+  // The bytes from which this frame was opened.
+  Bytes reseal(FrameNumber number, const PlainFrame& frame);
   std::optional<PlainFrame> open(FrameNumber number, ByteView sealed);
   void prefetch() const { aead_.prefetch(); }
 

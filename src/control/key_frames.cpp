@@ -1,4 +1,4 @@
-#include "node/key_frames.h"
+#include "control/key_frames.h"
 
 #include <algorithm>
 

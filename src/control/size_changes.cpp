@@ -1,4 +1,4 @@
-#include "node/size_changes.h"
+#include "control/size_changes.h"
 
 #include "base/algorithms.h"
 

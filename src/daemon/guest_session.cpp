@@ -1,0 +1,79 @@
+#include "daemon/guest_session.h"
+
+#include "base/overloaded.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kStatusSpacing = 500ms;
+constexpr Rate kMostRate = Rate::from_kbps(400);
+constexpr Duration kLongestBurst = 4s;  // the people of a meeting of a thousand
+// Writing out a list that has hardly changed costs no upload, but it does cost the processor.
+constexpr size_t kUnsentBytesPerByte = 16;
+
+}  // namespace
+
+void GuestSession::handle(Instant now, ByteView bytes) {
+  const Result<api::Request> request =
+      bytes.size() > 4 ? api::decode_request(bytes.subspan(4)) : fail("empty");
+  if (!request) return;
+  guest::Guests& guests = node_.guests();
+  std::visit(Overloaded{[&](const api::SetCamera& m) { guests.set_camera(now, id_, m.range); },
+                        [&](const api::SetMicrophone& m) { guests.set_microphone(now, id_, m.on); },
+                        [&](const api::SetThumbnail& m) { guests.set_thumbnail(now, id_, m.rate); },
+                        [&](const api::WatchTiles& m) { guests.watch(id_, api::watch_of(m)); },
+                        [&](const Watch& m) { guests.watch(id_, m); },
+                        [&](const api::RequestKeyFrame& m) { guests.request_key_frame(now, id_, m.source); },
+                        [&](api::GetMembers) { status_at_ = kLongAgo; },
+                        [&](api::FollowMeeting) { follower_.emplace(); }, [](const auto&) {}},
+             *request);
+}
+
+Bytes GuestSession::poll(Instant now) {
+  const std::optional<Member> guest =
+      follower_ && allowance_.has(now) ? node_.guests().member(id_) : std::nullopt;
+  Bytes out;
+  if (!guest) return out;
+  const meeting::Meeting& meeting = node_.meeting();
+  std::vector<api::Notice> notices = follower_->poll(now, meeting, &*guest);
+  if (std::exchange(version_, meeting.version()) != version_ || now >= status_at_) {
+    status_at_ = now + kStatusSpacing;
+    notices.push_back(api::Members{node_.members(&*guest)});
+    Status status;
+    for (const PeerId& source : node_.guests().shed_for(id_))
+      status.streams.push_back({source, Track::video, StreamState::shed});
+    notices.push_back(std::move(status));
+  }
+  size_t written = 0;
+  for (const api::Notice& notice : notices) {
+    tell(notice, out);
+    written += told_[static_cast<uint8_t>(notice.index() + 1)].size();
+  }
+  allowance_.spend(now, kMostRate.time_for(static_cast<double>(out.size() + written / kUnsentBytesPerByte)),
+                   kLongestBurst);
+  return out;
+}
+
+// Only what lies between the beginning and the end that it shares with the last of its type.
+void GuestSession::tell(const api::Notice& notice, Bytes& out) {
+  Bytes body;
+  api::encode(notice, body);
+  const uint8_t type = body[4];
+  body.erase(body.begin(), body.begin() + 5);
+  Bytes& last = told_[type];
+  if (body == last) return;
+  const auto front = std::ranges::mismatch(body, last).in1 - body.begin();
+  const auto back =
+      std::mismatch(body.rbegin(), body.rend() - front, last.rbegin(), last.rend() - front).first -
+      body.rbegin();
+  const ByteView middle{body.begin() + front, body.end() - back};
+  Writer writer{out};
+  writer.u32(static_cast<uint32_t>(9 + middle.size()));
+  writer.u8(type);
+  writer.u32(static_cast<uint32_t>(front));
+  writer.u32(static_cast<uint32_t>(back));
+  writer.bytes(middle);
+  last = std::move(body);
+}
+
+}  // namespace tidemesh

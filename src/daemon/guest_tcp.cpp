@@ -1,0 +1,138 @@
+#include "daemon/guest_tcp.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "platform/accept_loop.h"
+#include "platform/clock.h"
+
+namespace tidemesh {
+namespace {
+
+using Tcp = asio::ip::tcp;
+
+// Well within the descriptors that a process may have.
+constexpr size_t kMostStreams = 256;
+constexpr Duration kStrangersPatience = 3s;
+constexpr size_t kLongestPacket = 1500;
+// 5 Mbit/s over 100 ms. Whatever the system holds beyond that is late, and cannot be taken back.
+constexpr int kSystemBufferBytes = 64 << 10;
+constexpr size_t kMostWaitingBytes = 16 << 10;
+
+Tcp::endpoint endpoint_of(const Address& address) {
+  if (address.is_v4()) return {asio::ip::address_v4{address.v4_ip()}, address.port};
+  return {asio::ip::address_v6{address.ip}, address.port};
+}
+
+Address address_of(const Tcp::endpoint& endpoint) {
+  if (endpoint.address().is_v4()) return Address::v4(endpoint.address().to_v4().to_uint(), endpoint.port());
+  return {endpoint.address().to_v6().to_bytes(), endpoint.port()};
+}
+
+}  // namespace
+
+struct GuestTcp::Stream {
+  Tcp::socket socket;
+  Address address;
+  Instant opened_at = host_now();
+  std::array<uint8_t, kLongestPacket> input{};
+  Bytes waiting;
+  Bytes writing;
+
+  void close() {
+    ErrorCode ignored;
+    socket.close(ignored);
+  }
+  // Once it is closed, its owner may be gone too.
+  bool goes_on_after(ErrorCode error) {
+    if (error) close();
+    return socket.is_open();
+  }
+};
+
+GuestTcp::GuestTcp(asio::io_context& io, const Address& where, Owner owner)
+    : owner_(std::move(owner)), acceptor_(io), pause_(io) {
+  try {
+    acceptor_ = listen_tcp(io, endpoint_of(where));
+    keep_accepting(acceptor_, pause_, [this](Tcp::socket socket) { take(std::move(socket)); });
+  } catch (const boost::system::system_error& error) {
+    spdlog::info("guests can come by UDP only: TCP {} is not to be had ({})", where.to_string(),
+                 error.code().message());
+  }
+}
+
+GuestTcp::~GuestTcp() {
+  for (auto& [address, stream] : streams_) stream->close();
+}
+
+void GuestTcp::take(Tcp::socket socket) {
+  ErrorCode error;
+  const Address from = address_of(socket.remote_endpoint(error));
+  if (error) return;
+  if (streams_.size() >= kMostStreams) {
+    // The stranger who has had the longest to say something gives way.
+    const auto rank = [&](const auto& each) {
+      return std::pair{owner_.is_known(each.first), each.second->opened_at};
+    };
+    const auto oldest = std::ranges::min_element(streams_, {}, rank);
+    if (rank(*oldest).first) return;
+    streams_.extract(oldest).mapped()->close();
+  }
+  socket.set_option(Tcp::no_delay{true}, error);
+  socket.set_option(Tcp::socket::send_buffer_size{kSystemBufferBytes}, error);
+  std::shared_ptr<Stream>& stream = streams_[from];
+  if (stream) stream->close();
+  read(stream = std::make_shared<Stream>(Stream{std::move(socket), from}));
+}
+
+void GuestTcp::read(const std::shared_ptr<Stream>& stream) {
+  asio::async_read(stream->socket, asio::buffer(stream->input, 2), [this, stream](ErrorCode error, size_t) {
+    if (!stream->goes_on_after(error)) return;
+    const size_t length = size_t{stream->input[0]} << 8 | stream->input[1];
+    if (length == 0 || length > kLongestPacket) return stream->close();
+    asio::async_read(stream->socket, asio::buffer(stream->input, length),
+                     [this, stream](ErrorCode failure, size_t size) {
+                       if (!stream->goes_on_after(failure)) return;
+                       owner_.on_packet(stream->address, ByteView{stream->input}.first(size));
+                       owner_.is_known(stream->address) ? read(stream) : stream->close();
+                     });
+  });
+}
+
+bool GuestTcp::has_room(const Address& to) const {
+  const auto found = streams_.find(to);
+  return found != streams_.end() && found->second->socket.is_open() &&
+         found->second->waiting.size() < kMostWaitingBytes;
+}
+
+void GuestTcp::send(const Address& to, ByteView packet) {
+  if (!has_room(to)) return;
+  const std::shared_ptr<Stream>& stream = streams_.at(to);
+  stream->waiting.push_back(static_cast<uint8_t>(packet.size() >> 8));
+  stream->waiting.push_back(static_cast<uint8_t>(packet.size()));
+  Writer{stream->waiting}.bytes(packet);
+  write(stream);
+}
+
+void GuestTcp::write(const std::shared_ptr<Stream>& stream) {
+  if (!stream->writing.empty() || stream->waiting.empty()) return;
+  stream->writing.swap(stream->waiting);
+  asio::async_write(stream->socket, asio::buffer(stream->writing), [this, stream](ErrorCode error, size_t) {
+    if (!stream->goes_on_after(error)) return;
+    stream->writing.clear();
+    if (stream->waiting.size() >= kMostWaitingBytes) owner_.on_room();
+    write(stream);
+  });
+}
+
+void GuestTcp::sweep(Instant now) {
+  std::erase_if(streams_, [&](const auto& each) {
+    Stream& stream = *each.second;
+    if (!owner_.is_known(stream.address) && now - stream.opened_at > kStrangersPatience) stream.close();
+    return !stream.socket.is_open();
+  });
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "platform/listeners.h"
+
+#include <map>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace tidemesh {
+
+// Packets over TCP, each led by its length (RFC 4571), for guests whose networks block UDP.
+class GuestTcp {
+ public:
+  struct Owner {
+    std::function<void(const Address&, ByteView)> on_packet;
+    std::function<void()> on_room;
+    std::function<bool(const Address&)> is_known;  // it has shown that it has the invitation
+  };
+  // Without the port, it takes nobody.
+  GuestTcp(asio::io_context& io, const Address& where, Owner owner);
+  ~GuestTcp();
+
+  // While a stream has none, its packets should wait where they can still be dropped for lateness.
+  bool has_room(const Address& to) const;
+  void send(const Address& to, ByteView packet);
+  // Closes the streams of strangers and of those who have gone.
+  void sweep(Instant now);
+
+ private:
+  struct Stream;
+  void take(asio::ip::tcp::socket socket);
+  void read(const std::shared_ptr<Stream>& stream);
+  void write(const std::shared_ptr<Stream>& stream);
+
+  Owner owner_;
+  asio::ip::tcp::acceptor acceptor_;
+  asio::steady_timer pause_;
+  std::map<Address, std::shared_ptr<Stream>> streams_;
+};
+
+}  // namespace tidemesh

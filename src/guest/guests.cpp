@@ -1,0 +1,286 @@
+#include "guest/guests.h"
+
+#include <cmath>
+
+#include "base/overloaded.h"
+
+// Taking guests in, and passing on what they send. forwarding.cpp has the other direction.
+namespace tidemesh::guest {
+namespace {
+
+using meeting::Hosting;
+
+constexpr Duration kTick = 100ms;
+constexpr double kBlend = 0.1;  // of rates, in a tick
+constexpr size_t kNearDoors = 4;
+constexpr size_t kDoors = 10;
+// A guest's entries spread on its host's credit, so it may make about as many as a member's node would.
+constexpr Duration kEntrySpacing = 250ms;
+constexpr int kEntryBurst = 40;
+
+bool afford(Instant now, Allowance& work) {
+  if (!work.has(now)) return false;
+  work.spend(now, kEntrySpacing, kEntrySpacing * kEntryBurst);
+  return true;
+}
+
+}  // namespace
+
+Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, size_t most,
+               Instant now)
+    : context_(context),
+      delivery_(delivery),
+      meeting_(meeting),
+      most_(std::min(most, meeting::kMostGuestsOfOneHost)),
+      random_(~context.seed),
+      tick_(kTick, now) {}
+
+void Guests::connect(GuestId id, const Key& connection) {
+  guests_.emplace(id, Guest{connection, RunTag{static_cast<uint32_t>(1 + random_.below(INT32_MAX))}});
+}
+
+void Guests::handle(Instant now, GuestId id, Request request) {
+  const auto found = guests_.find(id);
+  if (found == guests_.end()) return;
+  Guest& guest = found->second;
+  if (!guest.greeted && !std::holds_alternative<Hello>(request)) return;
+  std::visit(Overloaded{[&](Hello& m) {
+                          if (afford(now, guest.work)) greet(id, guest, m);
+                        },
+                        [&](Ping& m) {
+                          const Pong pong{m.number, now, meeting_.next_stamp(now), price_for(guest)};
+                          outbox_.push_back({id, pong, now + 1s, true});
+                        },
+                        [&](Arrive& m) { take_in(now, id, guest, m); },
+                        [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
+                        [&](Publish& m) { publish(now, guest, m); }, [&](Depart) { see_off(now, guest); }},
+             request);
+}
+
+void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
+  if (!same_secret(hello.proof, hello_for(context_.secret, guest.connection).proof)) {
+    ++context_.counters.bad_messages;
+    return;
+  }
+  guest.greeted = true;
+  const Member& self = context_.mesh.self();
+  tell(id, Greeting{self.id, self.run, guest.run, choose_doors()});
+}
+
+// Some that are near this node, which let a guest close in on its own region, and some from anywhere, drawn
+// by their upload.
+std::vector<Door> Guests::choose_doors() {
+  const Mesh& mesh = context_.mesh;
+  std::vector<Door> doors;
+  const auto draw = [&](std::span<const Peer> peers, size_t up_to) {
+    std::vector<std::pair<double, Peer>> ranked;
+    for (const Peer peer : peers) {
+      const Member& member = mesh.member(peer);
+      if (member.reach > Reach::open || mesh.addresses(peer).empty() ||
+          contains(doors, member.run, &Door::run))
+        continue;
+      ranked.emplace_back(-std::log1p(-random_.unit()) / std::max(member.strength.kbps(), 1.0), peer);
+    }
+    std::ranges::sort(ranked);
+    for (size_t i = 0; i < ranked.size() && doors.size() < up_to; ++i) {
+      const std::span<const Address> addresses = mesh.addresses(ranked[i].second);
+      doors.push_back({mesh.member(ranked[i].second).run, {addresses.begin(), addresses.end()}});
+    }
+  };
+  draw(mesh.neighbours(), kNearDoors);
+  draw(mesh.members(), kDoors);
+  return doors;
+}
+
+size_t Guests::count() const {
+  return static_cast<size_t>(
+      std::ranges::count_if(guests_, [](const auto& each) { return each.second.is_here(); }));
+}
+
+// Those who wait or have been removed are sent no media, so they need none of the room.
+std::optional<Duration> Guests::price_for(const Guest& guest) const {
+  const Mesh& mesh = context_.mesh;
+  if (count() + !guest.is_here() > most_ || !meeting_.is_admitted()) return std::nullopt;
+  const auto others = std::ranges::count_if(mesh.guests(), [&](const GuestMember& each) {
+    return each.host == mesh.self().run && each.run != guest.run;
+  });
+  const size_t cameras =
+      mesh.cameras() + mesh.self().camera + std::ranges::count(mesh.guests(), true, &Member::camera);
+  return price_of(static_cast<size_t>(others) + 1, usual_need(cameras),
+                  room_in(context_.uplink.capacity_with_guests()), context_.deadline);
+}
+
+void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival) {
+  const meeting::Pass& pass = arrival.pass;
+  const Member& self = context_.mesh.self();
+  const bool sound =
+      afford(now, guest.work) && pass.run == guest.run && pass.host == self.run &&
+      (!guest.hosting || guest.hosting->pass.who == pass.who) &&
+      meeting::Entry{.body = Hosting{pass}}.is_in_range() &&
+      is_signed_by(pass.who, pass.signed_part(meeting_.log().key(), self.id), pass.signature) &&
+      is_signed_by(pass.who, proof_of_arrival(guest.connection, guest.run), arrival.proof);
+  if (!sound) {
+    ++context_.counters.bad_messages;
+    return;
+  }
+  // A page that is reloaded need not wait for its last connection to fall silent.
+  for (auto& [other_id, other] : guests_) {
+    if (other_id == id || !other.is_here() || other.hosting->pass.who != pass.who) continue;
+    see_off(now, other);
+    tell(other_id, Answer{Answer::Verdict::displaced});
+  }
+  const bool fits = guest.is_here() || price_for(guest);
+  Hosting hosting = guest.hosting.value_or(Hosting{});
+  hosting.pass = pass;
+  hosting.stage = fits ? Hosting::Stage::here : Hosting::Stage::no_room;
+  meeting_.host(now, *(guest.hosting = hosting));
+  tell(id, Answer{fits ? Answer::Verdict::taken_in : Answer::Verdict::no_room});
+}
+
+void Guests::see_off(Instant now, Guest& guest) {
+  if (!guest.hosting || guest.hosting->stage == Hosting::Stage::gone) return;
+  guest.hosting = Hosting{guest.hosting->pass, Hosting::Stage::gone};
+  guest.intake.camera.reset();
+  guest.intake.rate.reset();
+  guest.intake.microphone = false;
+  guest.watch.reset();
+  meeting_.host(now, *guest.hosting);
+  stale_ = true;
+}
+
+void Guests::disconnect(Instant now, GuestId id) {
+  if (auto gone = guests_.extract(id)) see_off(now, gone.mapped());
+  stale_ = true;
+}
+
+void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry) {
+  if (!guest.is_here() || entry.author != guest.hosting->pass.who) return;
+  const bool is_chat = entry.as<meeting::Chat>();
+  const Result<> done = afford(now, guest.work) ? meeting_.submit(now, std::move(entry))
+                                                : fail("you are sending too fast; wait a moment");
+  if (is_chat) tell(id, Receipt{done ? "" : done.error().message});
+}
+
+Guests::Guest* Guests::find_here(GuestId id) {
+  const auto found = guests_.find(id);
+  return found != guests_.end() && found->second.is_here() ? &found->second : nullptr;
+}
+
+std::optional<Member> Guests::member(GuestId id) const {
+  const auto found = guests_.find(id);
+  if (found == guests_.end() || !found->second.is_here()) return std::nullopt;
+  const Guest& guest = found->second;
+  const meeting::Pass& pass = guest.hosting->pass;
+  return Member{.id = pass.who,
+                .run = pass.run,
+                .name = pass.name,
+                .camera = guest.intake.camera.has_value(),
+                .microphone = guest.intake.microphone};
+}
+
+void Guests::set_camera(Instant now, GuestId id, std::optional<RateRange> range) {
+  Guest* guest = find_here(id);
+  if (!guest) return;
+  guest->intake.camera = range;
+  if (range && guest->intake.rate) guest->intake.rate->set_range(*range, now);
+  follow_tracks(now, id, *guest);
+  if (range && !guest->intake.rate) tell(id, Target{});
+}
+
+void Guests::set_thumbnail(Instant now, GuestId id, Rate rate) {
+  Guest* guest = find_here(id);
+  if (!guest) return;
+  guest->intake.thumbnail = rate;
+  follow_tracks(now, id, *guest);
+}
+
+void Guests::set_microphone(Instant now, GuestId id, bool on) {
+  Guest* guest = find_here(id);
+  if (!guest) return;
+  guest->intake.microphone = on;
+  follow_tracks(now, id, *guest);
+}
+
+bool Guests::may_send(const Guest& guest, Track track) const {
+  const GuestMember* member = guest.is_here() ? context_.mesh.guest(guest.run) : nullptr;
+  return member && member->id == guest.hosting->pass.who && meeting_.may_send(*member, track) &&
+         (track == Track::speech ? guest.intake.microphone : guest.intake.camera.has_value()) &&
+         (track != Track::thumbnail || guest.intake.thumbnail > Rate{});
+}
+
+// The meeting is told of the tracks that the guest has on and the chairs allow.
+void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
+  Intake& intake = guest.intake;
+  const bool camera = may_send(guest, Track::video);
+  const bool microphone = may_send(guest, Track::speech);
+  if (camera && !intake.rate) intake.rate.emplace(*intake.camera, intake.camera->max, now);
+  if (!camera && intake.rate) {
+    intake.rate.reset();
+    if (intake.camera) tell(id, Target{});
+  }
+  Hosting& told = *guest.hosting;
+  const std::tuple sent{camera, microphone, may_send(guest, Track::thumbnail)};
+  auto announced = std::tie(told.camera, told.microphone, told.thumbnail);
+  if (announced == sent || !afford(now, guest.work)) return;
+  announced = sent;
+  meeting_.host(now, told);
+}
+
+void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
+  CameraRate& rate = *guest.intake.rate;
+  const StreamId stream = stream_of(guest.run, Track::video);
+  rate.update(now, delivery_.steer_guests_camera(stream, rate.following(), rate.range()),
+              context_.uplink.spare());
+  if (const std::optional<Rate> target = rate.poll_target()) tell(id, Target{*target});
+  if (const Rate small = guest.intake.thumbnail; small > Rate{})
+    delivery_.steer_guests_camera(other_size(stream), small, {small, small});
+  for (const Track size : {Track::video, Track::thumbnail}) {
+    KeyFrameLimiter& limiter = guest.intake.key_frames.try_emplace(size, context_.deadline).first->second;
+    if (delivery_.poll_guests_key_request(stream_of(guest.run, size))) limiter.request();
+    if (limiter.poll(now)) tell(id, KeyWanted{size});
+  }
+}
+
+void Guests::publish(Instant now, Guest& guest, const Publish& published) {
+  if (!may_send(guest, published.track)) return;
+  std::optional<PlainFrame> frame =
+      guest.intake.open(now, context_.secret, guest.hosting->pass, context_.deadline, published);
+  if (!frame) return;
+  const StreamId stream = stream_of(guest.run, published.track);
+  delivery_.publish_for_guest(now, stream, published.number, *frame);
+  context_.delivered.push_back({{}, stream, published.number, std::move(*frame), {.wander = {}}});
+}
+
+void Guests::handle_timeout(Instant now) {
+  if (now < next_wake() || !tick_.due(now)) return;
+  for (auto& [id, guest] : guests_) {
+    if (guest.is_here() && meeting_.is_outdated(guest.hosting->pass)) {
+      see_off(now, guest);
+      tell(id, Answer{Answer::Verdict::displaced});
+    }
+    if (guest.is_here()) follow_tracks(now, id, guest);
+    if (guest.intake.rate) steer_camera(now, id, guest);
+  }
+  const auto follow = [](Rate& rate, size_t& bytes) {
+    rate = rate + (Rate::of(static_cast<double>(std::exchange(bytes, 0)), kTick) - rate) * kBlend;
+  };
+  for (auto& [id, stream] : streams_) follow(stream.rate, stream.bytes);
+  follow(upload_, sent_bytes_);
+  if (guests_.empty()) upload_ = {};
+  context_.uplink.set_aside(upload_);
+  stale_ = true;
+}
+
+void Guests::count_sent(Instant now, size_t packet_bytes, bool more_waits) {
+  sent_bytes_ += packet_bytes;
+  context_.uplink.sent_to_guest(now, packet_bytes, more_waits);
+}
+
+std::optional<Outgoing> Guests::poll_notice() {
+  if (outbox_.empty()) return std::nullopt;
+  Outgoing outgoing = std::move(outbox_.front());
+  outbox_.pop_front();
+  return outgoing;
+}
+
+}  // namespace tidemesh::guest

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <deque>
+
+#include "base/algorithms.h"
+#include "base/periodic.h"
+#include "control/key_frames.h"
+#include "control/size_changes.h"
+#include "guest/intake.h"
+#include "guest/room.h"
+#include "meeting/meeting.h"
+#include "relay/delivery.h"
+
+namespace tidemesh::guest {
+
+// The host's own name for one connection, never used again.
+using GuestId = uint32_t;
+
+struct Outgoing {
+  GuestId to;
+  Notice notice;
+  Instant expires = kNever;  // it is of no use if it arrives later; otherwise it must arrive, and in order
+  bool urgent = false;
+};
+
+// The guests of one node: whom it takes in, what it sends them, and what it passes on for them. A value with
+// no clock or socket, which knows nothing of WebRTC. Whatever carries its messages must have proved that they
+// come over the connection that connect() named.
+class Guests {
+ public:
+  Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, size_t most,
+         Instant now);
+
+  // For the transport. Calls about an unknown id do nothing.
+
+  void connect(GuestId id, const Key& connection);
+  void handle(Instant now, GuestId id, Request request);
+  void report(Instant now, GuestId id, const LineReport& report);
+  void disconnect(Instant now, GuestId id);
+  std::optional<Outgoing> poll_notice();
+  // Every packet to a guest needs a turn, and must then be counted with all its headers.
+  bool has_turn(Instant now) const { return context_.uplink.is_guests_turn(now); }
+  Instant next_turn() const { return context_.uplink.ready_at(); }
+  void count_sent(Instant now, size_t packet_bytes, bool more_waits);
+
+  // What a guest asks through the local API, once it has been taken in.
+
+  void watch(GuestId id, Watch watch);
+  void set_camera(Instant now, GuestId id, std::optional<RateRange> range);
+  void set_thumbnail(Instant now, GuestId id, Rate rate);
+  void set_microphone(Instant now, GuestId id, bool on);
+  void request_key_frame(Instant now, GuestId id, const PeerId& source);
+  // Nothing until it has been taken in.
+  std::optional<Member> member(GuestId id) const;
+  // The cameras that it wants and is not sent.
+  std::vector<PeerId> shed_for(GuestId id) const;
+
+  // For the node.
+
+  // A frame that has passed its seal, or one of this node's own.
+  void forward(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame,
+               const ClockOffset& clock);
+  // Who is there, or may be seen and heard, has changed.
+  void invalidate() { stale_ = true; }
+  // Brings wanted() up to date, and says whether it has changed.
+  bool refresh(Instant now);
+  // All that they are to be sent, most important first.
+  const std::vector<StreamId>& wanted() const { return wanted_; }
+  void handle_timeout(Instant now);
+  Instant next_wake() const {
+    return !context_.delivered.empty() || (stale_ && !guests_.empty()) ? kLongAgo
+           : guests_.empty() && upload_ == Rate{}                      ? kNever
+                                                                       : tick_.next();
+  }
+  // Sends them elsewhere.
+  void leave() { most_ = 0; }
+  size_t count() const;
+
+ private:
+  struct Taken {
+    Instant since = kNever;
+    Instant named_at = kLongAgo;  // when a frame last said whose it was
+  };
+  struct Guest {
+    Key connection;
+    RunTag run;
+    bool greeted = false;
+    Allowance work;
+    std::optional<meeting::Hosting> hosting;  // as the meeting has been told
+    Intake intake;
+
+    std::optional<Watch> watch;
+    Downlink downlink;
+    std::map<StreamId, Taken> taken;
+    KeyFrameAllowance key_frames;
+    std::vector<StreamId> fitting;   // those of `taken` that are not the old size of a picture
+    std::vector<StreamId> left_out;  // cameras in the size that it wants, if it gets none or a smaller
+    SizeChanges size_changes;
+
+    bool is_here() const { return hosting && hosting->stage == meeting::Hosting::Stage::here; }
+  };
+  // One that some guest wants.
+  struct Stream {
+    PeerId source;
+    FrameSeal seal;
+    Rate rate;
+    size_t bytes = 0;  // since the last tick
+  };
+
+  Guest* find_here(GuestId id);
+  void tell(GuestId id, Notice notice) { outbox_.push_back({id, std::move(notice)}); }
+  void greet(GuestId id, Guest& guest, const Hello& hello);
+  std::vector<Door> choose_doors();
+  std::optional<Duration> price_for(const Guest& guest) const;
+  void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
+  void see_off(Instant now, Guest& guest);
+  void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);
+  void publish(Instant now, Guest& guest, const Publish& published);
+  bool may_send(const Guest& guest, Track track) const;
+  void follow_tracks(Instant now, GuestId id, Guest& guest);
+  void steer_camera(Instant now, GuestId id, Guest& guest);
+  std::vector<StreamId> wishes_of(const Guest& guest) const;
+  Rate rate_of(StreamId stream) const;
+  std::vector<StreamId> fit(Guest& guest, Rate allowed) const;
+  std::vector<StreamId> follow_wishes(Instant now, Guest& guest, Rate share);
+  void ask_for_key_frame(Instant now, Guest& guest, StreamId stream);
+
+  const DeliveryContext context_;
+  Delivery& delivery_;
+  meeting::Meeting& meeting_;
+  size_t most_;
+  Random random_;
+  Periodic tick_;
+
+  std::map<GuestId, Guest> guests_;
+  std::map<StreamId, Stream> streams_;
+  std::vector<StreamId> wanted_;
+  std::deque<Outgoing> outbox_;
+  bool stale_ = false;
+  size_t sent_bytes_ = 0;  // since the last tick
+  Rate upload_;
+};
+
+}  // namespace tidemesh::guest

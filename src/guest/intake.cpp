@@ -1,0 +1,33 @@
+#include "guest/intake.h"
+
+namespace tidemesh::guest {
+namespace {
+
+// Speech or a thumbnail, with their signatures.
+constexpr Rate kMostForOthers = Rate::from_kbps(256);
+
+}  // namespace
+
+std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const meeting::Pass& pass,
+                                       Duration deadline, const Publish& published) {
+  const auto& [track, number, sealed] = published;
+  auto found = tracks_.find(track);
+  if (found == tracks_.end())
+    found = tracks_.emplace(track, Incoming{{secret, pass.who, stream_of(pass.run, track)}}).first;
+  Incoming& incoming = found->second;
+  if (incoming.numbers.seen(number)) return std::nullopt;
+  // Before the signature, which costs far more.
+  const bool allowed = track == Track::video ? rate && rate->admit(now, sealed.size())
+                                             : incoming.policer.admit(now, sealed.size(), kMostForOthers);
+  std::optional<PlainFrame> frame = allowed ? incoming.seal.open(number, sealed) : std::nullopt;
+  // A guest's guess at this clock errs on the early side, so a frame from the future is a lie. Only the one
+  // way of writing a header can be passed on, and another would bring this node the blame.
+  if (!frame || frame->sent_at > now || now - frame->sent_at > deadline || number == UINT32_MAX ||
+      incoming.seal.reseal(number, *frame) != sealed)
+    return std::nullopt;
+  incoming.numbers.insert(number);
+  if (frame->info.key && key_frames.contains(track)) key_frames.at(track).key_frame_sent();
+  return frame;
+}
+
+}  // namespace tidemesh::guest

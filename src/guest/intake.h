@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "control/camera_rate.h"
+#include "control/key_frames.h"
+#include "guest/messages.h"
+#include "wire/frame_seal.h"
+#include "wire/replay_window.h"
+
+namespace tidemesh::guest {
+
+// What one guest sends. Nothing of it goes further unless it is signed, new, in time and within its target.
+class Intake {
+ public:
+  std::optional<PlainFrame> open(Instant now, const Seed& secret, const meeting::Pass& pass,
+                                 Duration deadline, const Publish& published);
+
+  std::optional<RateRange> camera;  // as its user has them
+  Rate thumbnail;
+  bool microphone = false;
+  std::optional<CameraRate> rate;  // while its camera has a place
+  std::map<Track, KeyFrameLimiter> key_frames;
+
+ private:
+  struct Incoming {
+    FrameSeal seal;
+    ReplayWindow numbers;
+    Policer policer;
+  };
+  std::map<Track, Incoming> tracks_;
+};
+
+}  // namespace tidemesh::guest

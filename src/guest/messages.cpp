@@ -1,0 +1,123 @@
+#include "guest/messages.h"
+
+#include "base/overloaded.h"
+#include "wire/fields.h"
+#include "wire/frame_seal.h"
+
+namespace tidemesh::guest {
+namespace {
+
+void write_run(Writer& out, RunTag run) { out.u32(static_cast<uint32_t>(run)); }
+void write_us(Writer& out, Duration time) { out.u32(static_cast<uint32_t>(std::max(time, 0us).count())); }
+void write_text(Writer& out, std::string_view text) {
+  out.bytes({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
+}
+
+Publish read_publish(Reader& in) {
+  Publish publish{Track{in.u8()}, in.u32()};
+  const ByteView sealed = in.bytes(in.rest().size());
+  if (publish.track > Track::thumbnail || sealed.size() > kMaxSealedFrameBytes) in.reject();
+  publish.sealed.assign(sealed.begin(), sealed.end());
+  return publish;
+}
+
+}  // namespace
+
+Bytes encode(const Request& request) {
+  Bytes bytes{static_cast<uint8_t>(request.index())};
+  Writer out{bytes};
+  std::visit(
+      Overloaded{[&](const Hello& m) { out.bytes(m.proof); }, [&](const Ping& m) { out.u32(m.number); },
+                 [&](const Arrive& m) {
+                   m.pass.write(out);
+                   out.bytes(m.proof);
+                 },
+                 [&](const Submit& m) { m.entry.write(out); },
+                 [&](const Publish& m) {
+                   out.u8(static_cast<uint8_t>(m.track));
+                   out.u32(m.number);
+                   out.bytes(m.sealed);
+                 },
+                 [](Depart) {}},
+      request);
+  return bytes;
+}
+
+std::optional<Request> decode_request(ByteView bytes) {
+  Reader in{bytes};
+  Request request;
+  switch (in.u8()) {
+    case 0:
+      in.fill(request.emplace<Hello>().proof);
+      break;
+    case 1:
+      request = Ping{in.u32()};
+      break;
+    case 2:
+      in.fill(request.emplace<Arrive>(Arrive{meeting::Pass::read(in)}).proof);
+      break;
+    case 3:
+      request = Submit{meeting::Entry::read(in)};
+      break;
+    case 4:
+      request = read_publish(in);
+      break;
+    case 5:
+      request = Depart{};
+      break;
+    default:
+      in.reject();
+  }
+  return in.ok() && in.empty() ? std::optional{std::move(request)} : std::nullopt;
+}
+
+Bytes encode(const Notice& notice) {
+  Bytes bytes{static_cast<uint8_t>(notice.index())};
+  Writer out{bytes};
+  std::visit(Overloaded{[&](const Greeting& m) {
+                          out.bytes(m.host.key);
+                          write_run(out, m.host_run);
+                          write_run(out, m.run);
+                          for (const Door& door : m.doors) {
+                            write_run(out, door.run);
+                            out.u8(static_cast<uint8_t>(door.addresses.size()));
+                            for (const Address& address : door.addresses) write_address(out, address);
+                          }
+                        },
+                        [&](const Pong& m) {
+                          out.u32(m.number);
+                          write_instant(out, m.now);
+                          out.varint(m.stamp);
+                          if (m.price) write_us(out, *m.price);
+                        },
+                        [&](const Answer& m) { out.u8(static_cast<uint8_t>(m.verdict)); },
+                        [&](const Frame& m) {
+                          write_stream(out, m.stream);
+                          out.u32(m.number);
+                          write_instant(out, Instant{m.offset});
+                          write_us(out, m.lasts);
+                          out.u8(m.source.has_value());
+                          if (m.source) out.bytes(m.source->key);
+                          out.bytes(m.sealed);
+                        },
+                        [&](const Target& m) { out.u32(static_cast<uint32_t>(m.rate.kbps())); },
+                        [&](const KeyWanted& m) { out.u8(static_cast<uint8_t>(m.track)); },
+                        [&](const Receipt& m) { write_text(out, m.refusal); }},
+             notice);
+  return bytes;
+}
+
+Hello hello_for(const Seed& meeting_secret, const Key& connection) {
+  return {mac_of(derive_key(meeting_secret, "tidemesh 1 guest"), connection)};
+}
+
+Bytes proof_of_arrival(const Key& connection, RunTag run) {
+  Bytes bytes;
+  Writer out{bytes};
+  write_text(out, "tidemesh 1 arrival");
+  out.bytes(connection);
+  write_run(out, run);
+  return bytes;
+}
+
+}  // namespace tidemesh::guest

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <variant>
+
+#include "base/address.h"
+#include "base/frame.h"
+#include "meeting/entry.h"
+
+// What a guest and its host say to each other, beside the local API. docs/protocol.md gives the bytes.
+namespace tidemesh::guest {
+
+// From a guest.
+
+// Shows that it has the invitation.
+struct Hello {
+  Mac proof{};
+};
+struct Ping {
+  uint32_t number = 0;
+};
+// Asks to be taken in, or, from one who is, to go by another name.
+struct Arrive {
+  meeting::Pass pass;
+  Signature proof{};  // that the pass's owner is at the other end of this very connection
+};
+struct Submit {
+  meeting::Entry entry;
+};
+struct Publish {
+  Track track = Track::video;
+  FrameNumber number = 0;
+  Bytes sealed;  // timed by the host's clock
+};
+struct Depart {};
+
+// A message's type on the wire is its place in its list. Only ever append.
+using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart>;
+
+// From a host.
+
+// Another node that a browser may be able to reach.
+struct Door {
+  RunTag run{};
+  std::vector<Address> addresses;
+};
+// Answers every hello.
+struct Greeting {
+  PeerId host;
+  RunTag host_run{};
+  RunTag run{};  // the guest's, should it stay
+  std::vector<Door> doors;
+};
+struct Pong {
+  uint32_t number = 0;
+  Instant now;
+  meeting::Stamp stamp = 0;
+  // What to add to the round trip in comparing hosts. Nothing: there is no room for this guest.
+  std::optional<Duration> price;
+};
+struct Answer {
+  enum class Verdict : uint8_t { taken_in, no_room, displaced };
+  Verdict verdict = Verdict::taken_in;
+};
+struct Frame {
+  StreamId stream{};
+  FrameNumber number = 0;
+  Duration offset{};             // from its source's clock to the host's
+  Duration lasts{};              // the deadline, with the doubt about that taken off
+  std::optional<PeerId> source;  // when a stream begins, and then once a second
+  Bytes sealed;
+};
+struct Target {
+  Rate rate;
+};
+struct KeyWanted {
+  Track track = Track::video;
+};
+// Answers each chat message, in order.
+struct Receipt {
+  std::string refusal;  // empty if it was taken
+};
+
+using Notice = std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt>;
+
+Bytes encode(const Request& request);
+Bytes encode(const Notice& notice);
+std::optional<Request> decode_request(ByteView bytes);
+
+// `connection` is the fingerprint of the guest's own DTLS certificate.
+Hello hello_for(const Seed& meeting_secret, const Key& connection);
+Bytes proof_of_arrival(const Key& connection, RunTag run);
+
+}  // namespace tidemesh::guest

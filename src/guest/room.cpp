@@ -1,0 +1,62 @@
+#include "guest/room.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidemesh::guest {
+namespace {
+
+constexpr Rate kSpeechAndControl = Rate::from_kbps(200);
+constexpr Rate kOneCamera = Rate::from_kbps(480);  // with its headers
+constexpr Rate kGallery = Rate::from_kbps(5000);   // two large tiles and 38 small
+constexpr int kPricesInDeadline = 8;               // at half full
+
+constexpr double kHeavyLoss = 0.15;
+constexpr int kQueuesInDeadline = 4;
+// Longer than a key frame or a busy page holds acknowledgements up.
+constexpr int kStrainInDeadlines = 3;
+constexpr double kBackOff = 0.8;
+constexpr double kGrowthPerSecond = 0.08;
+constexpr Rate kAmple = Rate::from_kbps(100'000);
+constexpr Duration kRttMemory = 15s;
+
+}  // namespace
+
+Rate usual_need(size_t cameras) {
+  return std::min(kSpeechAndControl + kOneCamera * static_cast<double>(std::max<size_t>(cameras, 1)),
+                  kGallery);
+}
+
+std::optional<Duration> price_of(size_t guests, Rate need, Rate room, Duration deadline) {
+  const double load = need * static_cast<double>(guests) / room;
+  if (load > 1) return std::nullopt;
+  return from_ms(to_ms(deadline) * std::min(load / std::max(1 - load, 1e-3) / kPricesInDeadline, 1.0));
+}
+
+void Downlink::add(Instant now, const LineReport& report, Duration deadline) {
+  const Instant since = std::exchange(reported_at_, now);
+  if (now >= forget_at_) {
+    least_rtt_before_ = std::exchange(least_rtt_, Duration::max());
+    forget_at_ = now + kRttMemory;
+  }
+  least_rtt_ = std::min(least_rtt_, report.least_rtt.value_or(least_rtt_));
+  const size_t bytes = report.delivered_bytes + report.lost_bytes;
+  if (since == kLongAgo || bytes == 0) return;
+
+  const bool queued = report.least_rtt && *report.least_rtt - std::min(least_rtt_, least_rtt_before_) >
+                                              deadline / kQueuesInDeadline;
+  if (!queued && static_cast<double>(report.lost_bytes) <= kHeavyLoss * static_cast<double>(bytes)) {
+    strained_since_ = kNever;
+    if (limit_) limit_ = *limit_ * (1 + kGrowthPerSecond * to_seconds(now - since));
+    if (limit_ > kAmple) limit_.reset();
+    return;
+  }
+  if (strained_since_ == kNever) strained_since_ = since, strained_bytes_ = 0;
+  strained_bytes_ += report.delivered_bytes;
+  if (now - strained_since_ < deadline * kStrainInDeadlines) return;
+  const Rate carried =
+      Rate::of(static_cast<double>(strained_bytes_), now - std::exchange(strained_since_, kNever));
+  limit_ = std::max(carried * kBackOff, kSpeechAndControl + kOneCamera);
+}
+
+}  // namespace tidemesh::guest

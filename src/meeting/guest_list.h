@@ -1,0 +1,21 @@
+#pragma once
+
+#include "meeting/log.h"
+#include "mesh/mesh.h"
+
+namespace tidemesh::meeting {
+
+// Guests cannot be knocked at, so this is also how many a member can make up.
+inline constexpr size_t kMostGuestsOfOneHost = 64;
+
+// Who the guests are, by the log and by which hosts are present.
+struct GuestList {
+  std::map<PeerId, Hosting> latest;   // each one's latest pass, and its host's word on that
+  std::vector<GuestMember> admitted;  // in the order of their runs
+  std::vector<GuestMember> outside;
+};
+GuestList list_guests(const Log& log, const Mesh& mesh, Date today);
+
+bool is_same_guest(const GuestMember& a, const GuestMember& b);
+
+}  // namespace tidemesh::meeting
