@@ -1,6 +1,7 @@
 include(GNUInstallDirs)
 install(TARGETS tidemesh tidemesh-record)
 install(FILES tidemesh.service DESTINATION lib/systemd/user)
+install(FILES ${CMAKE_BINARY_DIR}/tidemesh-guest.html DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemesh)
 install(FILES config.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES ../docs/usage.md ../docs/api.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 

@@ -3,14 +3,16 @@ find_program(ESBUILD esbuild REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/*)
 file(GLOB static CONFIGURE_DEPENDS static/*)
 set(out ${CMAKE_CURRENT_BINARY_DIR})
+set(guest_page ${CMAKE_BINARY_DIR}/tidemesh-guest.html)
 
 add_custom_command(
-  OUTPUT ${out}/page_files.cpp
-  COMMAND ${ESBUILD} page=src/main.ts page=src/style/page.css sound=src/sound/worklet.ts
+  OUTPUT ${out}/page_files.cpp ${guest_page}
+  COMMAND ${ESBUILD} page=src/main.ts guest=src/guest/main.ts page=src/style/page.css sound=src/sound/worklet.ts
           screen=src/screen/worker.ts --bundle --format=esm --target=es2022 --charset=utf8 --log-level=warning --outdir=${out}
-  COMMAND ${CMAKE_COMMAND} "-DFILES=${static};${out}/page.js;${out}/page.css;${out}/sound.js;${out}/screen.js"
+  COMMAND ${CMAKE_COMMAND} -DBUILT=${out} -DOUTPUT=${guest_page} -P one_file.cmake
+  COMMAND ${CMAKE_COMMAND} "-DFILES=${static};${guest_page};${out}/page.js;${out}/page.css;${out}/sound.js;${out}/screen.js"
           -DOUTPUT=${out}/page_files.cpp -P embed.cmake
-  DEPENDS ${sources} ${static} embed.cmake
+  DEPENDS ${sources} ${static} embed.cmake one_file.cmake
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
   COMMENT "Bundling the page"
   VERBATIM)
@@ -30,10 +32,14 @@ endfunction()
 page_test(tools npm ci --no-audit --no-fund)
 set_tests_properties(page.tools PROPERTIES FIXTURES_REQUIRED "" FIXTURES_SETUP npm)
 page_test(types npm run check)
-foreach(name units access)
+foreach(name units guest_units access)
   page_test(${name} ./run test/${name}.test.ts)
 endforeach()
 foreach(name call chairing demo feed firefox large_meeting meeting picture recovery screen sizes)
   page_test(${name} ./run test/${name}.test.ts)
   set_tests_properties(page.${name} PROPERTIES PROCESSORS 2)
+endforeach()
+foreach(name guest guest_gallery)
+  page_test(${name} ./isolated test/${name}.test.ts)
+  set_tests_properties(page.${name} PROPERTIES PROCESSORS 4 SKIP_RETURN_CODE 77)
 endforeach()

@@ -1,10 +1,10 @@
 import { Meeting } from "./meeting";
-import { Connection } from "./node/connection";
+import { LocalConnection } from "./node/local";
 import { byId } from "./ui/dom";
 import { showMeeting } from "./ui/page";
 
 if ("VideoDecoder" in window && "AudioDecoder" in window) {
-  showMeeting(new Meeting(new Connection(new URL("api", location.href))));
+  showMeeting(new Meeting(new LocalConnection(new URL("api", location.href))));
 } else {
   byId("unsupported").hidden = false;
 }

@@ -18,6 +18,7 @@ const UNKNOWN: MeetingState = {
   people: [],
   waiting: [],
   removed: [],
+  noRoom: [],
   hands: [],
   line: [],
   recording: [],

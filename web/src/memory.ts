@@ -7,6 +7,10 @@ export interface Choices {
   speakerDevice: string;
   audioOnly: boolean;
   name: string;
+  guestName: string;
+  guestKey: string;
+  /** Where the organisation keeps the guests' page. */
+  guestPage: string;
 }
 
 // What is on the air lasts as long as the tab, so that a reload carries on and tomorrow starts with all off.

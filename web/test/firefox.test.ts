@@ -1,31 +1,14 @@
-// Playwright drives only a Firefox of its own making, so Puppeteer drives Debian's.
-
-import { spawn } from "node:child_process";
-import { existsSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import puppeteer from "puppeteer-core";
 import type { Frame } from "../src/node/model";
-import { ADA, browserOf, joinAs, onPath, tileOf } from "./harness/browser";
+import { ADA, browserOf, joinAs, tileOf } from "./harness/browser";
 import { assertExactAfterLoss } from "./harness/exactness";
-import { scratchFolder, startPair, stop } from "./harness/nodes";
-import { eventually, type Owner, PATIENCE_MS } from "./harness/patience";
-import { hears, installEar } from "./harness/senses";
+import { openFirefox } from "./harness/firefox";
+import { startPair } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+import { hears } from "./harness/senses";
 import { installSlides } from "./harness/slides";
 import { Tap } from "./harness/tap";
-
-/** Firefox's audio does not run without a device, so it gets a sound server of its own. Returns its address. */
-async function startSoundServer(owner: Owner): Promise<string> {
-  const home = scratchFolder();
-  const socket = join(home, "socket");
-  const modules = [`module-native-protocol-unix auth-anonymous=1 socket=${socket}`, "module-null-sink"];
-  const flags = ["-n", "--exit-idle-time=-1", ...modules.map((module) => `--load=${module}`)];
-  const child = spawn("pulseaudio", flags, { env: { PATH: process.env.PATH, HOME: home }, stdio: "ignore" });
-  owner.after(() => stop(child));
-  await eventually("the sound server listens", () => existsSync(socket));
-  return `unix:${socket}`;
-}
 
 test("Firefox sees and hears, is seen and heard, and shares its screen", async (t) => {
   const { host, guest } = await startPair(t, "Fox");
@@ -35,17 +18,7 @@ test("Firefox sees and hears, is seen and heard, and shares its screen", async (
   toAda.toPage = (message, notice) => (notice?.type === "frame" && frames.push(notice.frame), message);
   await joinAs(ada, host.page, ADA.name);
 
-  const browser = await puppeteer.launch({
-    browser: "firefox",
-    executablePath: onPath("firefox-esr"),
-    timeout: PATIENCE_MS,
-    env: { ...process.env, PULSE_SERVER: await startSoundServer(t) },
-    extraPrefsFirefox: { "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true },
-  });
-  t.after(() => browser.close());
-  const fox = await browser.newPage();
-  fox.setDefaultTimeout(PATIENCE_MS);
-  await fox.evaluateOnNewDocument(installEar);
+  const fox = await openFirefox(t);
   await fox.goto(guest.page);
   await fox.waitForFunction(() => document.querySelector<HTMLInputElement>("#name")!.value === "Fox");
   await fox.click("#join .primary");

@@ -1,3 +1,5 @@
+import { scriptAt } from "../scripts";
+
 export const canCapture = (): boolean => "VideoEncoder" in window && "AudioEncoder" in window;
 
 const WINDOW_MS = 5000;
@@ -74,7 +76,7 @@ export async function readSound(
   const lend = lender(stop, take);
   if (canReadDirectly()) return readDirectly(track, stop, lend);
   const context = new AudioContext();
-  await context.audioWorklet.addModule("sound.js");
+  await context.audioWorklet.addModule(scriptAt("sound.js"));
   if (stop.aborted) return context.close();
   stop.addEventListener("abort", () => void context.close());
   const mono = { numberOfOutputs: 0, channelCount: 1, channelCountMode: "explicit" } as const;

@@ -3,6 +3,15 @@ import type { PeerId } from "./model";
 const ID_BYTES = 32;
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 
+export function toHex(bytes: Uint8Array): string {
+  let hex = "";
+  for (const byte of bytes) hex += HEX[byte];
+  return hex;
+}
+
+export const fromHex = (hex: string) => Uint8Array.from(hex.match(/../g) ?? [], (pair) => parseInt(pair, 16));
+export const utf8 = (text: string) => new TextEncoder().encode(text);
+
 /** Reads the fields of docs/api.md. Times are microseconds there and milliseconds here. */
 export class Reader {
   private readonly view: DataView;
@@ -33,9 +42,15 @@ export class Reader {
   }
 
   id(): PeerId {
-    let id = "";
-    for (const byte of this.bytes(ID_BYTES)) id += HEX[byte];
-    return id;
+    return toHex(this.bytes(ID_BYTES));
+  }
+
+  varint(): number {
+    for (let value = 0, scale = 1; ; scale *= 128) {
+      const byte = this.u8();
+      value += (byte & 127) * scale;
+      if (byte < 128) return value;
+    }
   }
 
   /** By default, all the rest. */
@@ -43,8 +58,8 @@ export class Reader {
     return this.data.subarray(this.skip(count), this.at);
   }
 
-  text(): string {
-    return new TextDecoder().decode(this.bytes());
+  text(count?: number): string {
+    return new TextDecoder().decode(this.bytes(count));
   }
 
   private skip(count: number): number {
@@ -70,7 +85,12 @@ export const write = {
   u16: (value: number) => integer(value, 2),
   u32: (value: number) => integer(value, 4),
   time: (ms: number) => integer(ms * 1000, 8),
-  id: (id: PeerId) => Uint8Array.from(id.match(/../g) ?? [], (pair) => parseInt(pair, 16)),
+  id: (id: PeerId) => fromHex(id),
+  varint(value: number): Uint8Array {
+    const bytes = [];
+    for (; value >= 128; value = Math.floor(value / 128)) bytes.push((value % 128) + 128);
+    return Uint8Array.of(...bytes, value);
+  },
   /** As many whole characters as fit. */
   text(text: string, maxBytes: number): Uint8Array {
     const bytes = new Uint8Array(maxBytes);

@@ -1,4 +1,4 @@
-// Both clocks tick on one machine, so they differ in rate only while NTP slews one: 500 ppm at most.
+// Two clocks that tick on one machine differ in rate only while NTP slews one: 500 ppm at most.
 const MAX_DRIFT = 500e-6;
 // Browsers blur performance.now() by up to a millisecond.
 const BLUR_MS = 1;
@@ -24,6 +24,8 @@ export class NodeClock {
   private most: { ahead: number; at: Reading } | null = null;
   private least = { ahead: -Infinity, at: 0 };
 
+  constructor(private readonly drift = MAX_DRIFT) {}
+
   learn(asked: Reading, nodeMs: number, heard: number): void {
     const [most, least] = [nodeMs - asked.page + BLUR_MS, nodeMs - heard - BLUR_MS];
     if (most < this.aheadAtMost(asked)) this.most = { ahead: most, at: asked };
@@ -46,10 +48,10 @@ export class NodeClock {
     const elapsed = now.page - at.page;
     // The page's clock may stand still during sleep, while the node's runs on.
     if (now.wall - at.wall - elapsed > SLEEP_MS) return Infinity;
-    return ahead + elapsed * MAX_DRIFT;
+    return ahead + elapsed * this.drift;
   }
 
   private aheadAtLeast(now: number): number {
-    return this.least.ahead - (now - this.least.at) * MAX_DRIFT;
+    return this.least.ahead - (now - this.least.at) * this.drift;
   }
 }

@@ -20,9 +20,8 @@ import type {
 const VERSION = 1;
 const MAX_NAME_BYTES = 64;
 const MAX_CAPTURE_LEAD_MS = 1000;
-const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
-
-const TRACKS: Track[] = ["video", "speech", "thumbnail"];
+export const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
+export const TRACKS: Track[] = ["video", "speech", "thumbnail"];
 // In place of a stream. The source's run comes next.
 const THUMBNAIL_FOLLOWS = 1;
 
@@ -66,6 +65,8 @@ export const request = {
   getAttendance: () => message(16),
 };
 
+export type Stream = Pick<Frame, "stream" | "track">;
+
 /** Times in a notice are still on the node's clock. */
 export type Notice =
   | { type: "refused"; request: number; reason: string }
@@ -80,9 +81,17 @@ export type Notice =
   | { type: "chat"; messages: ChatMessage[] }
   | { type: "clock"; now: number };
 
-function readStream(from: Reader): { stream: number; track: Track } {
+export const streamOf = (run: number, track: Track): Stream => ({
+  stream: 2 * run + { video: 0, speech: 1, thumbnail: 2 ** 32 }[track],
+  track,
+});
+
+export const writeStream = ({ stream, track }: Stream): Uint8Array =>
+  track === "thumbnail" ? concat([u32(THUMBNAIL_FOLLOWS), u32((stream - 2 ** 32) / 2)]) : u32(stream);
+
+export function readStream(from: Reader): Stream {
   const stream = from.u32();
-  if (stream === THUMBNAIL_FOLLOWS) return { stream: 2 ** 32 + 2 * from.u32(), track: "thumbnail" };
+  if (stream === THUMBNAIL_FOLLOWS) return streamOf(from.u32(), "thumbnail");
   return { stream, track: stream & 1 ? "speech" : "video" };
 }
 

@@ -47,6 +47,8 @@ export interface Standing {
   id: PeerId;
   name: string;
   chair?: boolean;
+  /** In a browser, with no node of their own. */
+  guest?: boolean;
   vouched?: boolean;
   muted?: boolean;
   presenter?: boolean;
@@ -73,6 +75,8 @@ export interface MeetingState {
   people: Standing[];
   waiting: Standing[];
   removed: Standing[];
+  /** Guests for whom no member has upload to spare. */
+  noRoom: Standing[];
   hands: PeerId[];
   line: PeerId[];
   recording: PeerId[];
@@ -126,6 +130,8 @@ export interface Status {
   uploadKbps: number;
   streamsRelayed: number;
   streams: StreamStatus[];
+  /** Only for a guest. `forged` counts the frames that failed their signatures. */
+  guest?: { host: PeerId; rttMs: number; forged: number };
 }
 
 export interface RateRange {

@@ -1,3 +1,4 @@
+import { scriptAt } from "../scripts";
 import { CaptureClock } from "../capture/read_track";
 import { recall, remember } from "../memory";
 import type { Sound } from "../sound/mixer";
@@ -78,7 +79,7 @@ export class Loudspeaker {
   private async open(latencyHint: AudioContextOptions["latencyHint"]): Promise<void> {
     this.mixer = null;
     this.context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint });
-    await this.context.audioWorklet.addModule("sound.js");
+    await this.context.audioWorklet.addModule(scriptAt("sound.js"));
     this.mixer = new AudioWorkletNode(this.context, "playing", { numberOfInputs: 0 });
     await this.route();
   }

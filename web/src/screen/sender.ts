@@ -1,3 +1,4 @@
+import { scriptAt } from "../scripts";
 import type { Layers } from "../capture/layers";
 import { readPictures } from "../capture/read_track";
 import type { OwnFrame } from "../node/model";
@@ -8,7 +9,7 @@ import type { ToWorker } from "./worker";
 export class ScreenSender {
   failed = false;
   private readonly stopped = new AbortController();
-  private readonly worker = new Worker("screen.js", { type: "module" });
+  private readonly worker = new Worker(scriptAt("screen.js"), { type: "module" });
   private kbps = 0;
 
   constructor(track: MediaStreamTrack, layers: Layers, send: (frame: OwnFrame) => void) {

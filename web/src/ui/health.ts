@@ -5,6 +5,7 @@ import { byId, element, List, setAttribute, setText } from "./dom";
 import {
   count,
   describeConnection,
+  describeHost,
   describeOwnVideo,
   describeUpload,
   explainStream,
@@ -84,7 +85,10 @@ export class Health {
   update(): void {
     const { status, people } = this.meeting;
     if (!status) return;
-    setText(byId("health-connection"), describeConnection(status));
+    setText(
+      byId("health-connection"),
+      status.guest ? describeHost(this.meeting) : describeConnection(status),
+    );
     setText(byId("health-camera"), describeOwnVideo(this.meeting));
     this.updateUpload(status);
 

@@ -40,6 +40,10 @@ function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
         text: `${sharer.name} is sharing a screen, and you have chosen audio only.`,
         offer: ["Show video", () => meeting.setAudioOnly(false)],
       });
+    if (state.chair && state.noRoom.length > 0)
+      warn.push(
+        `${count(state.noRoom.length, "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
+      );
     if (state.chair && state.waiting.length > 0 && panels.open !== "people")
       news.push({
         tone: "good",

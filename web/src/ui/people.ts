@@ -28,6 +28,7 @@ type Shortcut = [label: string, run: (who: PeerId) => void];
 function describe(person: Partial<Person>): string {
   const words = [
     person.chair && "Chair",
+    person.guest && "Guest",
     person.presenter && "Presenter",
     person.screen && "Sharing",
     person.muted && "Muted by a chair",

@@ -59,6 +59,15 @@ export function describeConnection({ joined, links, reach }: Status): string {
   return `Linked to ${count(links, "other computer")}.${reachable}`;
 }
 
+export function describeHost(meeting: Meeting): string {
+  const { host, rttMs, forged } = meeting.status!.guest!;
+  if (!host) return "You are a guest, and no member's computer has taken you in yet.";
+  const whose = `${meeting.person(host)?.name || "A member"}’s computer`;
+  const checks =
+    forged > 0 ? `${count(forged, "frame")} failed, and none of those was played` : "none has failed";
+  return `You are a guest. ${whose}, ${Math.round(rttMs)} ms away, brings you the meeting. Every frame’s signature is checked here; ${checks}.`;
+}
+
 /** A node keeps somewhat under its cap, so only a capacity well below it tells of the line. */
 const heldByCap = ({ capKbps, capacityKbps }: Status) => capKbps !== null && capacityKbps > 0.6 * capKbps;
 
@@ -89,7 +98,7 @@ export function ownVideoTrouble({ own, state, status }: Meeting): string {
 
   // The target is the lower of what this uplink and what the viewers' relays can bear.
   const why =
-    status.uploadKbps < 0.5 * status.capacityKbps && status.capacityKbps > 1000
+    status.guest || (status.uploadKbps < 0.5 * status.capacityKbps && status.capacityKbps > 1000)
       ? "the meeting is short of upload. Fewer cameras would help"
       : heldByCap(status)
         ? `your upload cap of ${rate(status.capKbps!)} leaves too little room. Raise it in Health`

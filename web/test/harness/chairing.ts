@@ -9,5 +9,5 @@ export async function open(page: Page, panel: "People" | "Chat" | "Chair"): Prom
 export async function order(chair: Page, { name }: Pick<Person, "name">, choice: string): Promise<void> {
   await open(chair, "People");
   await chair.locator("#people-list").getByLabel(`Options for ${name}`).click();
-  await button(chair, choice).click();
+  await chair.locator("#person").getByRole("button", { name: choice, exact: true }).click();
 }

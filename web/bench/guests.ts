@@ -1,0 +1,95 @@
+// Guests watching 40 cameras of 400 kbit/s at 2% loss and a deadline of 150 ms, and how long one is without its meeting
+// when its node is killed: web/isolated bench/guests.ts [SECONDS] [chromium] [firefox] [tcp] [move]
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { ADA, BEN, browserOf, button, joinAs } from "../test/harness/browser";
+import { installWitness, shoot } from "../test/harness/cameras";
+import { startGallery, watchGallery } from "../test/harness/gallery";
+import {
+  BLOCK_BROWSERS_UDP,
+  guestLink,
+  invitationOf,
+  LOSE_2_PERCENT,
+  spoilNetwork,
+  startMember,
+} from "../test/harness/guests";
+import { statusOf, stop } from "../test/harness/nodes";
+import { eventually, type Owner } from "../test/harness/patience";
+import { sees } from "../test/harness/senses";
+import { owning, quantile, report, sum } from "./script";
+
+const SECONDS = Number(process.argv[2] ?? 30);
+const chosen = (name: string) => process.argv.length <= 3 || process.argv.includes(name);
+const DEADLINE_MS = 150;
+const SETTLE_MS = 10_000;
+const MOVES = 5;
+
+async function watch(owner: Owner, runs: string[]): Promise<void> {
+  const { cameras, link, offices } = await startGallery(owner, await shoot("640x360", 30, 400), DEADLINE_MS);
+  const sentToGuests = async () =>
+    sum(await Promise.all(offices.map(async (each) => (await statusOf(each)).counters.sent_guest_bytes!)));
+  await sleep(SETTLE_MS);
+  for (const run of runs)
+    await owning(async (owner) => {
+      if (run === "tcp")
+        await spoilNetwork(owner, `${BLOCK_BROWSERS_UDP}; tcp sport 7400 numgen random mod 100 < 2 drop`);
+      const page = await watchGallery(owner, run === "firefox" ? run : "chromium", link);
+      await sleep(SETTLE_MS / 2);
+      const [from, bytesBefore] = [cameras.mark(), await sentToGuests()];
+      await sleep(SECONDS * 1000);
+      const [to, bytes] = [cameras.mark(), (await sentToGuests()) - bytesBefore];
+      await sleep(1000);
+      const { shares, delaysMs, ...broken } = cameras.judge(
+        await page.evaluate(() => window.sightings),
+        DEADLINE_MS,
+        from,
+        to,
+      );
+      report(run, {
+        on_time_percent: (100 * sum(shares)) / shares.length,
+        worst_camera_percent: 100 * Math.min(...shares),
+        delay_p50_ms: quantile(delaysMs, 0.5),
+        delay_p99_ms: quantile(delaysMs, 0.99),
+        mbit_s: (8 * bytes) / SECONDS / 1e6,
+        ...broken,
+      });
+      if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${run}.png` });
+    });
+}
+
+/** From the kill until a frame has been given to a player again, each way. */
+async function move(owner: Owner): Promise<void> {
+  const chair = await startMember(owner, "Ada", "host", "--guests", "0");
+  const offices = [];
+  for (let i = 0; i < MOVES + 1; i++)
+    offices.push(await startMember(owner, `Office ${i}`, "join", await invitationOf(chair)));
+  const [ada, ben] = [await browserOf(owner, ADA), await browserOf(owner, BEN)];
+  for (const page of [ada, ben]) await page.addInitScript(installWitness);
+  await joinAs(ada, chair.page, ADA.name);
+  await joinAs(ben, guestLink(await invitationOf(chair)), BEN.name);
+  await button(ben, "Health").click();
+  for (let i = 0; i < MOVES; i++) {
+    await Promise.all([sees(ada, BEN), sees(ben, ADA), sleep(SETTLE_MS / 2)]);
+    const text = await ben.locator("#health-connection").innerText();
+    const killedAt = Date.now();
+    await stop(offices.find(({ name }) => text.includes(name))!.child, "SIGKILL");
+    const backAt = (page: typeof ada) =>
+      eventually("frames come again", () =>
+        page.evaluate(
+          (after) => window.sightings.find((each) => each[3] > after)?.[3],
+          killedAt + DEADLINE_MS,
+        ),
+      );
+    report("after a kill", {
+      sees_ms: (await backAt(ben)) - killedAt,
+      is_seen_ms: (await backAt(ada)) - killedAt,
+    });
+  }
+}
+
+await owning(async (owner) => {
+  await spoilNetwork(owner, LOSE_2_PERCENT);
+  const runs = ["chromium", "firefox", "tcp"].filter(chosen);
+  if (runs.length > 0) await owning((owner) => watch(owner, runs));
+  if (chosen("move")) await owning(move);
+});

@@ -1,0 +1,154 @@
+// What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
+
+import { MAX_MESSAGE_BYTES } from "../chat";
+import { concat, utf8, write } from "../node/bytes";
+import { type Bytes, deriveKey, Identity } from "./keys";
+import type { Line } from "./line";
+import { ask } from "./messages";
+import type { Invitation } from "./invitation";
+
+const MAX_NAME_BYTES = 64;
+const [SIGNAL, TICKET, CHAT, VISIT] = [12, 13, 14, 15];
+const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
+export type SignalKind = (typeof SIGNALS)[number];
+
+// No entry may hold one of these, but for the ends of a message's lines.
+const CONTROLS = /[\p{Cc}\u2028-\u202e\u2066-\u2069]/gu;
+
+const { u8, u32, id, varint } = write;
+const counted = (bytes: Uint8Array) => concat([varint(bytes.length), bytes]);
+const label = (name: string) => counted(write.text(name.replace(CONTROLS, ""), MAX_NAME_BYTES));
+
+/** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
+export class Author {
+  private readonly key: Bytes;
+  private line: Line | null = null;
+  private stamp = 0;
+  private arrived = 0;
+  private queue: Promise<unknown> = Promise.resolve();
+  private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
+  /** Chat messages that three members do not yet have on their disks, by stamp. */
+  private readonly unsafe = new Map<number, Bytes>();
+
+  constructor(
+    private readonly identity: Identity,
+    private readonly invitation: Invitation,
+    public name: string,
+  ) {
+    this.key = deriveKey(invitation.secret, "tidemesh 1 entry");
+  }
+
+  /** Asks a node to take it in, or its host to change its name. */
+  arrive(line: Line): void {
+    if (line !== this.line) this.arrived = Date.now();
+    this.line = line;
+    const { host, hostRun, run } = line.greeting!;
+    const pass = concat([
+      id(this.identity.id),
+      u32(run),
+      u32(hostRun),
+      varint(this.nextStamp()),
+      label(this.name),
+    ]);
+    this.inTurn(async () => {
+      const signature = await this.identity.sign(counted(utf8("tidemesh 1 pass")), this.key, id(host), pass);
+      const proof = await this.identity.sign(utf8("tidemesh 1 arrival"), line.fingerprint, u32(run));
+      line.send(ask.arrive(concat([pass, signature]), proof));
+    });
+  }
+
+  showTicket(): void {
+    const { line, identity } = this;
+    const [seed, stamp] = [this.invitation.ticket, this.nextStamp()];
+    if (!seed) return;
+    this.inTurn(async () => {
+      const ticket = await Identity.of(seed);
+      line?.send(await this.sign(stamp, u8(TICKET), id(ticket.id), await ticket.sign(id(identity.id))));
+    });
+  }
+
+  /** Says all again at a new host. A raised hand or a camera keeps its place in the line. */
+  restate(): void {
+    for (const [kind, signal] of this.signals)
+      if (signal.on)
+        this.writeSignal(kind, true, (signal.stamp = signal.stamp ? signal.stamp + 1 : this.nextStamp()));
+    for (const message of this.unsafe.values()) this.line?.send(message);
+    this.noteVisit();
+  }
+
+  get unsafeCount(): number {
+    return this.unsafe.size;
+  }
+
+  noteVisit(): void {
+    if (this.line)
+      this.submit(
+        this.nextStamp(),
+        u8(VISIT),
+        u32(this.line.greeting!.run),
+        label(this.name),
+        varint(this.arrived),
+        varint(0),
+      );
+  }
+
+  setSignal(kind: SignalKind, on: boolean): void {
+    // A hand may have been lowered by a chair meanwhile.
+    if (kind !== "hand" && on === (this.signals.get(kind)?.on ?? false)) return;
+    const stamp = this.line ? this.nextStamp() : 0;
+    this.signals.set(kind, { on, stamp });
+    this.writeSignal(kind, on, stamp);
+  }
+
+  /** Returns its stamp. */
+  say(text: string): number {
+    const { line } = this;
+    const stamp = this.nextStamp();
+    this.inTurn(async () => {
+      const message = await this.sign(
+        stamp,
+        u8(CHAT),
+        varint(Date.now()),
+        label(this.name),
+        counted(
+          write.text(
+            text.replace(CONTROLS, (control) => (control === "\n" ? control : " ")),
+            MAX_MESSAGE_BYTES,
+          ),
+        ),
+      );
+      line?.send(message);
+      this.unsafe.set(stamp, message);
+    });
+    return stamp;
+  }
+
+  /** That message is safe, or was refused. */
+  forget(stamp: number): void {
+    this.unsafe.delete(stamp);
+  }
+
+  private writeSignal(kind: SignalKind, on: boolean, stamp: number): void {
+    if (this.line)
+      this.submit(stamp, u8(SIGNAL), u8(SIGNALS.indexOf(kind)), u32(this.line.greeting!.run), u8(on));
+  }
+
+  /** By the meeting's clock, since a phone's may be wrong. */
+  private nextStamp(): number {
+    return (this.stamp = Math.max(this.stamp + 1, this.line?.stamp ?? 0));
+  }
+
+  private submit(stamp: number, ...body: Uint8Array[]): void {
+    const { line } = this;
+    this.inTurn(async () => line?.send(await this.sign(stamp, ...body)));
+  }
+
+  private async sign(stamp: number, ...body: Uint8Array[]): Promise<Bytes> {
+    const entry = concat([id(this.identity.id), varint(stamp), ...body]);
+    return ask.submit(concat([entry, await this.identity.sign(this.key, entry)]));
+  }
+
+  private inTurn(work: () => Promise<unknown>): void {
+    this.queue = this.queue.then(work, work);
+  }
+}

@@ -1,0 +1,235 @@
+import { recall, remember } from "../memory";
+import { Connection } from "../node/connection";
+import { type Notice, request, RequestType, streamOf } from "../node/messages";
+import type { Action, Member, OwnFrame, RateRange, Status, Track, Watched } from "../node/model";
+import { Author } from "./author";
+import { Hosts, TICK_MS } from "./hosts";
+import { Inbox } from "./inbox";
+import type { Bytes, Identity } from "./keys";
+import { type Access, Line } from "./line";
+import { ask, type Told } from "./messages";
+import { FrameSeal } from "./seal";
+
+const STATUS_MS = 500;
+const COMPLAIN_AFTER_MS = 8000;
+
+const PROBLEMS = {
+  unreached:
+    "Nobody in the meeting answers. It may not have begun, the link may be out of date, or this network may block it. This page keeps trying.",
+  lost: "The computer that brought you the meeting has gone. This page is looking for another.",
+  full: "The meeting has no room for another guest: no member has upload to spare. The chair has been told, and this page goes on by itself when there is room.",
+  displaced: "You have opened this meeting somewhere else. Reload this page to go on here.",
+};
+
+/** The page's line to the meeting when it has no node of its own. It does the signing and checking itself. */
+export class GuestConnection extends Connection {
+  readonly isGuest = true;
+  private readonly hosts: Hosts<Line>;
+  private readonly author: Author;
+  private readonly inbox: Inbox;
+  private readonly timer: number;
+  private readonly startedAt = performance.now();
+  private trouble = "";
+  private refusedBy: Line | null = null;
+  private admitted = false;
+  private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
+  /** Chat messages that await their receipts, in order. One that is being repeated has no stamp. */
+  private saying: { stamp?: number; answer?: (done: boolean) => void }[] = [];
+  private everybody: Member[] = [];
+  private watched: Watched[] = [];
+  private hostsStatus: Status | null = null;
+
+  constructor(
+    private readonly access: Access,
+    private readonly identity: Identity,
+  ) {
+    super();
+    const { invitation } = access;
+    this.author = new Author(identity, invitation, recall("guestName") ?? "Guest");
+    this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
+    this.hosts = new Hosts(
+      invitation.doors.map((address) => ({ addresses: [address] })),
+      (door) => this.listenTo(new Line(access, door)),
+    );
+    this.hosts.moved.listen((line) => this.moveTo(line));
+    this.hosts.full.listen((line) => this.beRefusedBy(line));
+    this.timer = window.setInterval(() => this.hosts.tick(performance.now()), TICK_MS);
+    setInterval(() => this.report(), STATUS_MS);
+    addEventListener("pagehide", () => this.hosts.host?.send(ask.depart()));
+  }
+
+  get problem(): string {
+    if (this.connected || this.hosts.host?.closed === false) return "";
+    return this.trouble || (performance.now() - this.startedAt > COMPLAIN_AFTER_MS ? PROBLEMS.unreached : "");
+  }
+
+  override setCamera(range: RateRange | null): void {
+    this.author.setSignal("camera", range !== null);
+    super.setCamera(range);
+  }
+
+  override watch(cameras: Watched[]): void {
+    this.watched = cameras;
+    super.watch(cameras);
+  }
+
+  override setName(name: string): void {
+    if (name === this.author.name) return;
+    remember("guestName", (this.author.name = name));
+    const line = this.hosts.host ?? this.refusedBy;
+    if (line) this.author.arrive(line);
+    if (this.admitted) this.author.noteVisit();
+  }
+
+  /** Only the link that it came with. */
+  override requestInvitation(): void {
+    this.invitation.raise(this.access.invitation.text);
+  }
+
+  async act(action: Action): Promise<boolean> {
+    if (action.do === "say")
+      return (
+        this.connected &&
+        new Promise((answer) => this.saying.push({ stamp: this.author.say(action.text), answer }))
+      );
+    if (action.do === "screen") this.author.setSignal("screen_only", action.on && action.only);
+    if (!("on" in action)) return false;
+    this.author.setSignal(action.do, action.on);
+    return true;
+  }
+
+  publish({ track, capturedAt, ...content }: OwnFrame): void {
+    const line = this.hosts.host;
+    if (!this.connected || !line) return;
+    const { identity } = this;
+    const stream = streamOf(line.greeting!.run, track);
+    const own = this.tracks.get(track) ?? {
+      seal: new FrameSeal(this.access.invitation.secret, identity.id, stream),
+      number: 0,
+      sentAt: -Infinity,
+    };
+    const [now, number] = [performance.now(), own.number];
+    const sentAt = line.clock.nodeNow(now);
+    this.tracks.set(track, { seal: own.seal, number: number + 1, sentAt });
+    void own.seal
+      .seal(identity, number, {
+        ...content,
+        sentAt,
+        sincePrevious: sentAt - own.sentAt,
+        captureLead: now - capturedAt,
+      })
+      .then((sealed) => line.sendTimely(ask.publish(track, number, sealed)));
+  }
+
+  protected send(message: Bytes): void {
+    if (this.connected) this.hosts.host?.request(message);
+  }
+
+  protected override handle(notice: Notice): void {
+    if (notice.type === "status") return void (this.hostsStatus = notice.status);
+    if (notice.type === "members") this.everybody = notice.members;
+    if (notice.type === "meeting") this.followStanding(notice.state.standing === "admitted");
+    for (const { from, state, order } of notice.type === "chat" ? notice.messages : [])
+      if (from === this.identity.id && state === "sent")
+        this.author.forget(parseInt(order.slice(0, -16), 16));
+    // These would be frames that nobody here has checked, or an order to reload.
+    if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
+  }
+
+  private listenTo(line: Line): Line {
+    line.told.listen((told) => line === this.hosts.host && this.take(line, told));
+    line.notice.listen((notice) => line === this.hosts.host && this.handle(notice));
+    return line;
+  }
+
+  private take(line: Line, told: Told): void {
+    switch (told.type) {
+      case "frame":
+        return void this.inbox.take(told.frame, line.clock);
+      case "target":
+        return this.target.raise(told.kbps);
+      case "keyWanted":
+        return this.keyFrameWanted.raise(told.size);
+      case "receipt":
+        return this.takeReceipt(told.refusal);
+      case "answer":
+        if (told.verdict === "taken_in") return this.settleIn();
+        this.hosts.giveUp();
+        if (told.verdict === "no_room") return;
+        clearInterval(this.timer);
+        this.moveTo(null);
+        this.trouble = PROBLEMS.displaced;
+    }
+  }
+
+  private takeReceipt(refusal: string): void {
+    const { stamp, answer } = this.saying.shift() ?? {};
+    answer?.(!refusal);
+    if (!refusal || !stamp) return;
+    this.author.forget(stamp);
+    this.noteRefusal(RequestType.act, refusal);
+  }
+
+  private moveTo(line: Line | null): void {
+    // A message that was on its way is repeated at the next host.
+    for (const { answer } of this.saying.splice(0)) answer?.(true);
+    this.tracks.clear();
+    this.trouble = PROBLEMS.lost;
+    this.admitted = this.connected = false;
+    this.refusedBy = null;
+    this.closed.raise();
+    if (line) this.author.arrive(line);
+  }
+
+  /** Its refusal goes into the meeting's log, where the chairs see it. */
+  private beRefusedBy(line: Line): void {
+    this.trouble = PROBLEMS.full;
+    if (line !== this.refusedBy) this.author.arrive((this.refusedBy = line));
+  }
+
+  private settleIn(): void {
+    if (this.connected) return;
+    this.connected = true;
+    this.author.showTicket();
+    this.send(request.followMeeting());
+    this.opened.raise();
+  }
+
+  private followStanding(admitted: boolean): void {
+    if (admitted && !this.admitted) {
+      for (let left = this.author.unsafeCount; left > 0; left--) this.saying.push({});
+      this.author.restate();
+    }
+    this.admitted = admitted;
+  }
+
+  private report(): void {
+    const { id } = this.identity;
+    const now = performance.now();
+    const shed = new Set(this.hostsStatus?.streams.map(({ source }) => source));
+    const streams = this.everybody.flatMap(({ id: source, camera, microphone }) => {
+      const speech = microphone ? [this.inbox.statusOf(source, "speech", now)] : [];
+      const video =
+        camera && this.watched.some((each) => each.source === source)
+          ? [this.inbox.statusOf(source, this.inbox.sizeOf(source), now)]
+          : [];
+      for (const picture of shed.has(source) ? video : []) picture.state = "shed";
+      return source === id ? [] : [...speech, ...video];
+    });
+    const line = this.connected ? this.hosts.host : null;
+    this.status.raise({
+      id,
+      name: recall("guestName") ?? "",
+      joined: this.connected,
+      reach: "unknown",
+      deadlineMs: this.access.invitation.deadlineMs,
+      links: Number(this.connected),
+      capKbps: null,
+      capacityKbps: 0,
+      uploadKbps: 0,
+      streamsRelayed: 0,
+      streams,
+      guest: { host: line?.greeting!.host ?? "", rttMs: line?.rttMs ?? 0, forged: this.inbox.forged },
+    });
+  }
+}

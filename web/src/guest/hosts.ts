@@ -1,0 +1,179 @@
+import { Signal } from "../signal";
+import type { Door } from "./messages";
+
+export const TICK_MS = 100;
+// A host is given up once it has been silent for this long and the standby has not. That leaves over a second
+// for the others to find this guest's streams again.
+const SILENCE_MS = 500;
+// Ticks count as well as time, so that a page that was itself held up does not blame its host.
+const SILENT_PINGS = 3;
+const DEAD_AFTER_MS = 5000;
+const STANDBY_TICKS = 2;
+const SLOW_TICKS = 10;
+const DOORS_TICKS = 30;
+// A newcomer compares so many nodes at once, for so long after the first has answered.
+const LINES = 6;
+const COMPARE_MS = 1200;
+const DIAL_AGAIN_MS = 5000;
+// It is told that there is no room once this many nodes have none, or all that it knows of.
+const ENOUGH_REFUSALS = 18;
+const DOORS_KEPT = 200;
+// The guests of a host that has become too small leave it one at a time.
+const OVERBOOKED_MS = 10_000;
+
+/** As much of a line as the choice needs. */
+export interface Candidate {
+  readonly door: Door;
+  readonly greeting: { hostRun: number; doors: Door[] } | null;
+  readonly dialledAt: number;
+  readonly heardAt: number;
+  readonly unanswered: number;
+  readonly answers: boolean;
+  readonly closed: boolean;
+  readonly cost: number;
+  greet(): void;
+  ping(): void;
+  close(): void;
+}
+
+interface Known {
+  door: Door;
+  dialledAt: number;
+  /** As last measured. Until then, that of the node that told of it: the doors of a near node are near too. */
+  cost: number;
+}
+
+const nameOf = ({ addresses }: Door) => String(addresses[0]);
+
+/** Chooses the node that takes this guest in, by its distance and its price, and keeps a second one ready. */
+export class Hosts<Line extends Candidate> {
+  /** Null: the host is lost, and there is no other yet. */
+  readonly moved = new Signal<Line | null>();
+  /** A node that answers, though neither it nor any other has room. */
+  readonly full = new Signal<Line>();
+  host: Line | null = null;
+
+  private lines: Line[] = [];
+  private readonly doors = new Map<string, Known>();
+  private readonly heardFrom = new WeakSet<Line>();
+  private readonly refusals = new Set<number>();
+  private compareUntil = Infinity;
+  private refused = false;
+  private ticks = 0;
+
+  constructor(
+    private readonly given: Door[],
+    private readonly dial: (door: Door) => Line,
+  ) {
+    for (const door of given) this.learn(door, 0);
+  }
+
+  tick(now: number): void {
+    this.review(now);
+    const [best] = this.others.filter((line) => line.cost < Infinity);
+    if (this.host) this.watch(this.host, best, now);
+    else this.choose(best, now);
+    this.prune();
+    this.dialMore(now);
+    this.ticks++;
+    for (const line of this.lines)
+      if (line === this.host || !line.answers || this.ticks % STANDBY_TICKS === 0) line.ping();
+  }
+
+  /** The host turned out to have no room after all. */
+  giveUp(): void {
+    this.host?.close();
+  }
+
+  /** The nodes that answer, but for the host, the cheapest first. */
+  private get others(): Line[] {
+    return this.lines.filter((line) => line !== this.host && line.answers && line.unanswered < SILENT_PINGS);
+  }
+
+  private learn(door: Door, cost: number): void {
+    const known = this.doors.get(nameOf(door));
+    if (known) known.door = door;
+    else if (door.addresses.length > 0) this.doors.set(nameOf(door), { door, dialledAt: -Infinity, cost });
+    // The oldest goes, but the invitation's doors stay.
+    if (this.doors.size > DOORS_KEPT) this.doors.delete([...this.doors.keys()][this.given.length]!);
+  }
+
+  private review(now: number): void {
+    for (const line of this.lines) {
+      if (now - line.heardAt > DEAD_AFTER_MS && (!line.greeting || line.unanswered >= SILENT_PINGS))
+        line.close();
+      const known = this.doors.get(nameOf(line.door));
+      if (known) known.cost = line.unanswered < SILENT_PINGS ? line.cost : Infinity;
+      if (!line.answers) continue;
+      const { hostRun, doors } = line.greeting!;
+      if (line.cost === Infinity) this.refusals.add(hostRun);
+      for (const door of doors.splice(0)) this.learn(door, line.cost);
+      if (this.heardFrom.has(line)) continue;
+      // Two doors can lead to one node.
+      const twin = this.lines.some(
+        (other) => !other.closed && this.heardFrom.has(other) && other.greeting!.hostRun === hostRun,
+      );
+      this.heardFrom.add(line);
+      if (twin) line.close();
+    }
+    this.lines = this.lines.filter((line) => !line.closed).sort((a, b) => a.cost - b.cost || 0);
+  }
+
+  private choose(best: Line | undefined, now: number): void {
+    const [witness] = this.others;
+    if (!witness) return;
+    this.compareUntil = Math.min(this.compareUntil, now + COMPARE_MS);
+    const done =
+      this.lines.every((line) => line.answers || now - line.dialledAt > COMPARE_MS) &&
+      [...this.doors.values()].every((known) => known.dialledAt > -Infinity || this.isInUse(known.door));
+    if (best && (done || now >= this.compareUntil)) return this.moveTo(best);
+    this.refused ||= !best && (done || this.refusals.size >= ENOUGH_REFUSALS);
+    if (this.refused) this.full.raise(witness);
+  }
+
+  private watch(host: Line, standby: Line | undefined, now: number): void {
+    const silent = host.unanswered >= SILENT_PINGS && now - host.heardAt > SILENCE_MS;
+    const replaced = standby && silent && standby.heardAt - host.heardAt > SILENCE_MS / 2;
+    const overbooked = standby && host.cost === Infinity && Math.random() < TICK_MS / OVERBOOKED_MS;
+    if (host.closed || replaced || overbooked) this.moveTo(standby ?? null);
+  }
+
+  private moveTo(line: Line | null): void {
+    this.host?.close();
+    this.host = line;
+    this.refusals.clear();
+    this.refused = false;
+    this.moved.raise(line);
+  }
+
+  /** A guest that is in keeps one other. One that is not keeps two that have room, or one to be refused by. */
+  private prune(): void {
+    this.others.forEach(
+      (line, place) => place >= (this.host || line.cost === Infinity ? 1 : 2) && line.close(),
+    );
+  }
+
+  private isInUse(door: Door): boolean {
+    return this.lines.some(
+      (line) => nameOf(line.door) === nameOf(door) || (line.greeting?.hostRun ?? NaN) === door.run,
+    );
+  }
+
+  private dialMore(now: number): void {
+    if (this.host && this.others.some((line) => line.cost < Infinity)) return;
+    if (this.ticks % DOORS_TICKS === 0) for (const line of this.lines) if (line.answers) line.greet();
+    // Only a newcomer hurries, so that in a full meeting the search costs the nodes little.
+    const hurry = !this.host && !this.refused;
+    const wanted = Math.min(LINES - this.lines.length, hurry ? LINES : Number(this.ticks % SLOW_TICKS === 0));
+    if (wanted <= 0) return;
+    const byCost = (a: Known, b: Known) => a.cost - b.cost || 0;
+    const byAge = (a: Known, b: Known) => a.dialledAt - b.dialledAt || 0;
+    const doors = [...this.doors.values()]
+      .filter(({ door, dialledAt }) => now - dialledAt > DIAL_AGAIN_MS && !this.isInUse(door))
+      .sort((a, b) => (this.host ? byCost(a, b) || byAge(a, b) : byAge(a, b) || byCost(a, b)));
+    for (const known of doors.slice(0, wanted)) {
+      known.dialledAt = now;
+      this.lines.push(this.dial(known.door));
+    }
+  }
+}

@@ -1,0 +1,35 @@
+import { concat, fromHex, toHex, utf8 } from "../node/bytes";
+import type { PeerId } from "../node/model";
+import { blake2b } from "./blake2b";
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+export const deriveKey = (secret: Uint8Array, purpose: string): Bytes => blake2b(secret, utf8(purpose), 32);
+export const macOf = (key: Uint8Array, message: Uint8Array): Bytes => blake2b(key, message, 16);
+export const sha256 = async (bytes: Bytes): Promise<Bytes> =>
+  new Uint8Array(await crypto.subtle.digest("SHA-256", bytes));
+
+export const fromBase64 = (text: string): Bytes =>
+  Uint8Array.from(atob(text.replace(/-/g, "+").replace(/_/g, "/")), (letter) => letter.charCodeAt(0));
+
+const BEFORE_SEED = fromHex("302e020100300506032b657004220420");
+
+/** An Ed25519 key, like a member's. */
+export class Identity {
+  private constructor(
+    readonly id: PeerId,
+    private readonly key: CryptoKey,
+  ) {}
+
+  /** Fails in a browser that lacks Ed25519. */
+  static async of(seed: Uint8Array): Promise<Identity> {
+    const key = await crypto.subtle.importKey("pkcs8", concat([BEFORE_SEED, seed]), "Ed25519", true, [
+      "sign",
+    ]);
+    return new Identity(toHex(fromBase64((await crypto.subtle.exportKey("jwk", key)).x!)), key);
+  }
+
+  async sign(...parts: Uint8Array[]): Promise<Bytes> {
+    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.key, concat(parts)));
+  }
+}

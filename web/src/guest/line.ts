@@ -1,0 +1,177 @@
+import { fromHex, toHex } from "../node/bytes";
+import { NodeClock, readClocks, type Reading } from "../node/clock";
+import { type Notice, readNotices } from "../node/messages";
+import { Signal } from "../signal";
+import type { Address, Invitation } from "./invitation";
+import { type Bytes, deriveKey, macOf } from "./keys";
+import { ask, type Door, type Greeting, NoticeStream, readTold, type Told } from "./messages";
+
+// Two machines' clocks, each up to 1,000 ppm out.
+const MAX_DRIFT = 2000e-6;
+const PINGS_KEPT = 64;
+const MAX_MESSAGE_BYTES = 263_000;
+// Frames that would wait behind this much are late anyway.
+const MAX_UNSENT_BYTES = 100_000;
+
+/** What it takes to reach any node of one meeting. */
+export interface Access {
+  invitation: Invitation;
+  fingerprint: Uint8Array;
+}
+
+/** The answer that a signalling server would have brought. UDP comes first, and TCP serves where that is blocked. */
+function describeHost({ invitation, fingerprint }: Access, addresses: Address[], mid: string): string {
+  const candidates = addresses.flatMap(([host, port], i) => [
+    `a=candidate:${2 * i} 1 udp ${2130706431 - i} ${host} ${port} typ host`,
+    `a=candidate:${2 * i + 1} 1 tcp ${1015021823 - i} ${host} ${port} typ host tcptype passive`,
+  ]);
+  return [
+    "v=0",
+    "o=- 1 1 IN IP4 0.0.0.0",
+    "s=-",
+    "t=0 0",
+    "a=ice-lite",
+    `a=group:BUNDLE ${mid}`,
+    "m=application 9 UDP/DTLS/SCTP webrtc-datachannel",
+    "c=IN IP4 0.0.0.0",
+    `a=mid:${mid}`,
+    `a=ice-ufrag:${toHex(crypto.getRandomValues(new Uint8Array(8)))}`,
+    `a=ice-pwd:${toHex(deriveKey(invitation.secret, "tidemesh 1 ice"))}`,
+    `a=fingerprint:sha-256 ${toHex(fingerprint).toUpperCase().match(/../g)!.join(":")}`,
+    "a=setup:passive",
+    "a=sctp-port:5000",
+    `a=max-message-size:${MAX_MESSAGE_BYTES}`,
+    ...candidates,
+    "a=end-of-candidates",
+    "",
+  ].join("\r\n");
+}
+
+/** Data channels to one node, and what pinging it shows: its clock, its distance and its price. */
+export class Line {
+  readonly told = new Signal<Told>();
+  readonly notice = new Signal<Notice>();
+  readonly clock = new NodeClock(MAX_DRIFT);
+  readonly dialledAt = performance.now();
+  greeting: Greeting | null = null;
+  /** Of this page's own certificate. */
+  fingerprint: Uint8Array = new Uint8Array();
+  heardAt = this.dialledAt;
+  /** Pings sent since then. */
+  unanswered = 0;
+  rttMs = Infinity;
+  /** Infinite if it has no room. */
+  priceMs = Infinity;
+  /** The earliest that an entry should bear. */
+  stamp = 0;
+  closed = false;
+
+  private readonly peer = new RTCPeerConnection();
+  private readonly reliable: RTCDataChannel;
+  private readonly timely: RTCDataChannel;
+  private readonly api: RTCDataChannel;
+  private readonly notices = new NoticeStream();
+  private readonly pings = new Map<number, Reading>();
+  private nextPing = 0;
+
+  constructor(
+    private readonly access: Access,
+    readonly door: Door,
+  ) {
+    const { deadlineMs } = access.invitation;
+    const tell = (bytes: Bytes) => this.take(readTold(bytes));
+    this.reliable = this.open({ id: 0 }, tell);
+    this.timely = this.open({ id: 1, ordered: false, maxPacketLifeTime: Math.ceil(deadlineMs) }, tell);
+    this.api = this.open({ id: 2 }, (bytes) => {
+      for (const whole of this.notices.add(bytes))
+        for (const notice of readNotices(whole)) this.notice.raise(notice);
+    });
+    this.reliable.onopen = () => this.greet();
+    this.reliable.onclose = () => this.close();
+    this.dial().catch(() => this.close());
+  }
+
+  get answers(): boolean {
+    return !this.closed && this.rttMs < Infinity;
+  }
+
+  /** A guest takes the host where this is least: see src/guest/room.h. */
+  get cost(): number {
+    return this.closed ? Infinity : this.rttMs + this.priceMs;
+  }
+
+  send(message: Bytes): void {
+    if (this.reliable.readyState === "open") this.reliable.send(message);
+  }
+
+  /** It is sent again for one deadline at most. */
+  sendTimely(message: Bytes): void {
+    const { timely } = this;
+    if (
+      timely.readyState === "open" &&
+      timely.bufferedAmount < MAX_UNSENT_BYTES &&
+      message.length <= this.peer.sctp!.maxMessageSize
+    )
+      timely.send(message);
+  }
+
+  request(message: Bytes): void {
+    if (this.api.readyState === "open") this.api.send(message);
+  }
+
+  /** Each answer brings other doors. */
+  greet(): void {
+    this.send(
+      ask.hello(macOf(deriveKey(this.access.invitation.secret, "tidemesh 1 guest"), this.fingerprint)),
+    );
+  }
+
+  ping(): void {
+    if (!this.greeting) return;
+    this.pings.delete(this.nextPing - PINGS_KEPT);
+    this.pings.set(this.nextPing, readClocks());
+    this.sendTimely(ask.ping(this.nextPing++));
+    this.unanswered++;
+  }
+
+  close(): void {
+    this.closed = true;
+    this.peer.close();
+  }
+
+  private open(options: RTCDataChannelInit, take: (bytes: Bytes) => void): RTCDataChannel {
+    const channel = this.peer.createDataChannel("", { ...options, negotiated: true });
+    channel.binaryType = "arraybuffer";
+    channel.onmessage = ({ data }) => {
+      if (this.closed) return;
+      this.heardAt = performance.now();
+      this.unanswered = 0;
+      take(new Uint8Array(data));
+    };
+    return channel;
+  }
+
+  private async dial(): Promise<void> {
+    await this.peer.setLocalDescription();
+    const { sdp } = this.peer.localDescription!;
+    this.fingerprint = fromHex(sdp.match(/a=fingerprint:sha-256 (\S+)/)![1]!.replace(/:/g, ""));
+    const answer = describeHost(this.access, this.door.addresses, sdp.match(/a=mid:(\S+)/)![1]!);
+    await this.peer.setRemoteDescription({ type: "answer", sdp: answer });
+  }
+
+  private take(told: Told | null): void {
+    if (told?.type === "greeting") {
+      this.greeting = { ...(this.greeting ?? told.greeting), doors: told.greeting.doors };
+      this.ping();
+    }
+    const asked = told?.type === "pong" && this.pings.get(told.number);
+    if (asked) {
+      const rttMs = this.heardAt - asked.page;
+      // Near the least, so that a ping that was sent twice does not count.
+      this.rttMs = Math.min(rttMs, this.rttMs * 1.05 + 0.1);
+      [this.priceMs, this.stamp] = [told.priceMs, told.stamp];
+      this.clock.learn(asked, told.now, this.heardAt);
+    }
+    if (told) this.told.raise(told);
+  }
+}

@@ -1,0 +1,49 @@
+// The page as one static file, for somebody who has no node. The invitation is in the address's fragment, which a
+// browser sends to nobody.
+
+import { Meeting } from "../meeting";
+import { recall, remember } from "../memory";
+import { fromHex, toHex } from "../node/bytes";
+import { byId, setHidden } from "../ui/dom";
+import { showMeeting } from "../ui/page";
+import { fingerprintOf } from "./certificate";
+import { GuestConnection } from "./connection";
+import { type Invitation, parseInvitation } from "./invitation";
+import { Identity } from "./keys";
+
+/** This browser's, for good: a chair's word about a guest holds the next day too. */
+function ownIdentity(): Promise<Identity> {
+  const seed = recall("guestKey") ?? toHex(crypto.getRandomValues(new Uint8Array(32)));
+  remember("guestKey", seed);
+  return Identity.of(fromHex(seed));
+}
+
+function askForLink(): void {
+  const box = byId<HTMLTextAreaElement>("link");
+  setHidden(byId("link-form"), false);
+  setHidden(byId("link-wrong"), location.hash === "");
+  box.focus();
+  byId("link-form").addEventListener("submit", (event) => {
+    event.preventDefault();
+    const invitation = parseInvitation(box.value);
+    if (invitation) location.hash = invitation.text;
+    setHidden(byId("link-wrong"), invitation !== null);
+  });
+}
+
+async function enter(invitation: Invitation): Promise<void> {
+  const able = ["VideoDecoder", "AudioDecoder", "RTCPeerConnection"].every((name) => name in window);
+  const identity = able && (await ownIdentity().catch(() => null));
+  if (!identity) return setHidden(byId("unsupported"), false);
+  const fingerprint = await fingerprintOf(invitation.secret);
+  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprint }, identity)));
+}
+
+document.body.classList.add("guest");
+addEventListener("hashchange", () => {
+  remember("joined", false);
+  location.reload();
+});
+const invitation = parseInvitation(location.hash);
+if (invitation) void enter(invitation);
+else askForLink();

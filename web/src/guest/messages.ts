@@ -1,0 +1,129 @@
+// What a guest and its host say to each other beside the local API: see "Guests" in docs/protocol.md.
+
+import { concat, Reader, write } from "../node/bytes";
+import { readStream, type Stream, TRACKS } from "../node/messages";
+import type { PeerId, Size, Track } from "../node/model";
+import { type Address, readAddress } from "./invitation";
+import type { Bytes } from "./keys";
+
+const { u8, u32 } = write;
+
+export const ask = {
+  hello: (proof: Uint8Array) => concat([u8(0), proof]),
+  ping: (number: number) => concat([u8(1), u32(number)]),
+  arrive: (pass: Uint8Array, proof: Uint8Array) => concat([u8(2), pass, proof]),
+  submit: (entry: Uint8Array) => concat([u8(3), entry]),
+  publish: (track: Track, number: number, sealed: Uint8Array) =>
+    concat([u8(4), u8(TRACKS.indexOf(track)), u32(number), sealed]),
+  depart: () => concat([u8(5)]),
+};
+
+/** A node that may take guests. Those in an invitation have no known run. */
+export interface Door {
+  run?: number;
+  addresses: Address[];
+}
+
+export interface Greeting {
+  host: PeerId;
+  hostRun: number;
+  /** This guest's, at that host. */
+  run: number;
+  doors: Door[];
+}
+
+export interface SealedFrame {
+  stream: Stream;
+  number: number;
+  /** From its source's clock to the host's. */
+  offset: number;
+  /** The deadline, with the doubt about that taken off. */
+  lasts: number;
+  /** Given only now and then. */
+  source: PeerId | null;
+  sealed: Bytes;
+}
+
+const VERDICTS = ["taken_in", "no_room", "displaced"] as const;
+
+export type Told =
+  | { type: "greeting"; greeting: Greeting }
+  | { type: "pong"; number: number; now: number; stamp: number; priceMs: number }
+  | { type: "answer"; verdict: (typeof VERDICTS)[number] }
+  | { type: "frame"; frame: SealedFrame }
+  | { type: "target"; kbps: number }
+  | { type: "keyWanted"; size: Size }
+  | { type: "receipt"; refusal: string };
+
+function readGreeting(from: Reader): Greeting {
+  const greeting: Greeting = { host: from.id(), hostRun: from.u32(), run: from.u32(), doors: [] };
+  while (!from.empty)
+    greeting.doors.push({
+      run: from.u32(),
+      addresses: Array.from({ length: from.u8() }, () => readAddress(from)),
+    });
+  return greeting;
+}
+
+function readFrame(from: Reader): SealedFrame {
+  return {
+    stream: readStream(from),
+    number: from.u32(),
+    offset: from.time(),
+    lasts: from.u32() / 1000,
+    source: from.u8() ? from.id() : null,
+    sealed: from.bytes() as Bytes,
+  };
+}
+
+/** Throws if it is cut short. */
+export function readTold(bytes: Bytes): Told | null {
+  const from = new Reader(bytes);
+  switch (from.u8()) {
+    case 0:
+      return { type: "greeting", greeting: readGreeting(from) };
+    case 1:
+      return {
+        type: "pong",
+        number: from.u32(),
+        now: from.time(),
+        stamp: from.varint(),
+        priceMs: from.empty ? Infinity : from.u32() / 1000,
+      };
+    case 2:
+      return { type: "answer", verdict: VERDICTS[from.u8()] ?? "no_room" };
+    case 3:
+      return { type: "frame", frame: readFrame(from) };
+    case 4:
+      return { type: "target", kbps: from.u32() };
+    case 5:
+      return { type: "keyWanted", size: from.u8() === 0 ? "video" : "thumbnail" };
+    case 6:
+      return { type: "receipt", refusal: from.text() };
+    default:
+      return null;
+  }
+}
+
+/** Turns the API channel back into notices. Each is sent as what differs from the last of its type. */
+export class NoticeStream {
+  private unread = new Uint8Array();
+  private readonly last = new Map<number, Uint8Array>();
+
+  /** Gives each whole notice, with its length in front. */
+  *add(piece: Uint8Array): Generator<Uint8Array> {
+    this.unread = concat([this.unread, piece]);
+    while (this.unread.length >= 4) {
+      const all = new Reader(this.unread);
+      const length = all.u32();
+      if (this.unread.length < 4 + length) return;
+      const from = new Reader(all.bytes(length));
+      this.unread = all.bytes() as Bytes;
+      const [type, front, back] = [from.u8(), from.u32(), from.u32()];
+      const last = this.last.get(type) ?? new Uint8Array();
+      const body = concat([last.subarray(0, front), from.bytes(), last.subarray(last.length - back)]);
+      this.last.set(type, body);
+      yield concat([u32(1 + body.length), u8(type), body]);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+// A frame as its source encrypts and signs it: see "Media records" in docs/protocol.md.
+
+import { concat, Reader, utf8, write } from "../node/bytes";
+import { CODECS, type Stream, writeStream } from "../node/messages";
+import type { FrameInfo, PeerId } from "../node/model";
+import { blake2b } from "./blake2b";
+import { type Bytes, type Identity, macOf, sha256 } from "./keys";
+
+const SIGNATURE_BYTES = 64;
+const LONG_REFERENCE = 3;
+const MAX_LEAD_MS = 1000;
+const MAX_SINCE_PREVIOUS_MS = 16_383;
+
+/** Times are milliseconds, on the clock of the source's node. */
+export interface PlainFrame extends FrameInfo {
+  sentAt: number;
+  sincePrevious: number;
+  captureLead: number;
+  data: Uint8Array;
+}
+
+function writeText({
+  key,
+  layer,
+  codec,
+  refersBack,
+  sentAt,
+  sincePrevious,
+  captureLead,
+  data,
+}: PlainFrame): Bytes {
+  const reference = Math.min(refersBack, LONG_REFERENCE);
+  const leadUs = Math.floor(1000 * Math.max(0, Math.min(captureLead, MAX_LEAD_MS)));
+  const ticks = Math.floor(sentAt * 10);
+  return concat([
+    write.u8(
+      Number(key) | (layer << 1) | (CODECS.indexOf(codec) << 3) | (reference << 5) | (leadUs > 0 ? 128 : 0),
+    ),
+    write.varint(ticks < 0 ? -2 * ticks - 1 : 2 * ticks),
+    write.varint(Math.ceil(Math.max(0, Math.min(sincePrevious, MAX_SINCE_PREVIOUS_MS)))),
+    ...(reference === LONG_REFERENCE ? [write.varint(refersBack)] : []),
+    ...(leadUs > 0 ? [write.varint(leadUs)] : []),
+    data,
+  ]);
+}
+
+function readText(from: Reader): PlainFrame {
+  const [flags, zigzag, sincePrevious] = [from.u8(), from.varint(), from.varint()];
+  const reference = (flags >> 5) & 3;
+  return {
+    key: (flags & 1) === 1,
+    layer: (flags >> 1) & 3,
+    codec: CODECS[(flags >> 3) & 3]!,
+    sentAt: (zigzag % 2 ? -(zigzag + 1) : zigzag) / 20,
+    sincePrevious,
+    refersBack: reference === LONG_REFERENCE ? from.varint() : reference,
+    captureLead: flags & 128 ? from.varint() / 1000 : 0,
+    data: from.bytes(),
+  };
+}
+
+/** Seals or opens the frames of one stream. */
+export class FrameSeal {
+  private readonly cipher: Promise<CryptoKey>;
+  private readonly heading: Uint8Array;
+  private verifier: Promise<CryptoKey> | null = null;
+
+  constructor(
+    secret: Uint8Array,
+    private readonly source: PeerId,
+    stream: Stream,
+  ) {
+    const key = blake2b(
+      secret,
+      concat([utf8("tidemesh frame key 1"), write.id(source), writeStream(stream)]),
+      32,
+    );
+    this.cipher = crypto.subtle.importKey("raw", key, "AES-CTR", false, ["encrypt"]);
+    this.heading = concat([utf8("tidemesh frame 1"), macOf(key, new Uint8Array())]);
+  }
+
+  async seal(source: Identity, number: number, frame: PlainFrame): Promise<Bytes> {
+    const text = await this.mask(number, writeText(frame));
+    return concat([text, await source.sign(await this.statement(number, text))]);
+  }
+
+  /** Null unless its source has signed it, as this frame of this stream. */
+  async open(number: number, sealed: Bytes): Promise<PlainFrame | null> {
+    try {
+      const [text, signature] = [sealed.subarray(0, -SIGNATURE_BYTES), sealed.subarray(-SIGNATURE_BYTES)];
+      this.verifier ??= crypto.subtle.importKey("raw", write.id(this.source), "Ed25519", false, ["verify"]);
+      const [verifier, statement, plain] = await Promise.all([
+        this.verifier,
+        this.statement(number, text),
+        this.mask(number, text),
+      ]);
+      return (await crypto.subtle.verify("Ed25519", verifier, signature, statement))
+        ? readText(new Reader(plain))
+        : null;
+    } catch {
+      return null;
+    }
+  }
+
+  private async statement(number: number, text: Bytes): Promise<Bytes> {
+    return concat([this.heading, write.u32(number), await sha256(text)]);
+  }
+
+  private async mask(number: number, text: Bytes): Promise<Bytes> {
+    const counter = new DataView(new ArrayBuffer(16));
+    counter.setUint32(8, number);
+    counter.setUint32(12, 2);
+    return new Uint8Array(
+      await crypto.subtle.encrypt({ name: "AES-CTR", counter, length: 32 }, await this.cipher, text),
+    );
+  }
+}

@@ -1,0 +1,118 @@
+import { NodeClock, readClocks, type Reading } from "./clock";
+import { Connection } from "./connection";
+import { type Notice, readNotices, request, RequestType } from "./messages";
+import type { Action, Frame, OwnFrame } from "./model";
+
+const RECONNECT_MS = 500;
+const POLL_MS = 500;
+// A node that leaves this many polls unanswered is frozen. Nothing more is queued for it until it answers.
+const MAX_UNANSWERED = 8;
+const MAX_UNSENT_BYTES = 2_000_000;
+
+const PROBLEMS = {
+  gone: "Tidemesh is not running on this computer. Run “tidemesh join” to start it again, and this page will carry on by itself.",
+  frozen: "Tidemesh on this computer is not answering. This page will carry on when it does.",
+  stranger:
+    "This address no longer opens the meeting. Use the one that Tidemesh printed when it last started.",
+};
+
+/** The line to the node on this computer. It reconnects for ever. */
+export class LocalConnection extends Connection {
+  readonly isGuest = false;
+  private socket!: WebSocket;
+  private clock = new NodeClock();
+  private clockAsked: Reading[] = [];
+  /** Told whether their actions were done, in the order asked. */
+  private acting: ((done: boolean) => void)[] = [];
+  private lost = "";
+
+  constructor(private readonly url: URL) {
+    super();
+    this.connect();
+    setInterval(() => this.poll(), POLL_MS);
+  }
+
+  get problem(): string {
+    return this.clockAsked.length >= MAX_UNANSWERED ? PROBLEMS.frozen : this.lost;
+  }
+
+  act(action: Action): Promise<boolean> {
+    if (!this.connected) return Promise.resolve(false);
+    this.send(request.act(action));
+    return new Promise((answer) => this.acting.push(answer));
+  }
+
+  publish(frame: OwnFrame): void {
+    if (!this.connected) return;
+    // Frames name their references by counting, so a line that drops one must start afresh.
+    if (this.socket.bufferedAmount > MAX_UNSENT_BYTES) return this.socket.close();
+    const now = performance.now();
+    this.send(request.publish(frame, now - frame.capturedAt, this.clock.nodeNow(now)));
+  }
+
+  protected send(message: Uint8Array<ArrayBuffer>): void {
+    if (this.connected && this.socket.readyState === WebSocket.OPEN) this.socket.send(message);
+  }
+
+  private connect(): void {
+    this.socket = new WebSocket(this.url.href.replace(/^http/, "ws"));
+    this.socket.binaryType = "arraybuffer";
+    this.socket.onopen = () => {
+      this.socket.send(request.hello());
+      this.poll();
+    };
+    this.socket.onmessage = ({ data }) => {
+      for (const notice of readNotices(new Uint8Array(data))) this.handle(notice);
+    };
+    this.socket.onclose = () => {
+      this.connected = false;
+      this.clock = new NodeClock();
+      this.clockAsked = [];
+      for (const answer of this.acting.splice(0)) answer(false);
+      this.closed.raise();
+      void this.waitForNode();
+    };
+  }
+
+  /** Asks by HTTP, because a WebSocket hides why it failed, and browsers slow down one that keeps failing. */
+  private async waitForNode(): Promise<void> {
+    for (;;) {
+      await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
+      const answer = await fetch(new URL(".", this.url)).catch(() => null);
+      if (answer?.ok) return this.connect();
+      this.lost = answer ? PROBLEMS.stranger : PROBLEMS.gone;
+    }
+  }
+
+  private poll(): void {
+    if (this.socket.readyState !== WebSocket.OPEN || this.clockAsked.length >= MAX_UNANSWERED) return;
+    this.clockAsked.push(readClocks());
+    this.socket.send(request.getClock());
+    this.socket.send(request.getStatus());
+  }
+
+  protected override handle(notice: Notice): void {
+    if (notice.type === "frame") return this.frame.raise(this.onPageClock(notice.frame));
+    if (notice.type === "clock") return this.readClock(notice.now);
+    super.handle(notice);
+    if (notice.type === "done" || (notice.type === "refused" && notice.request === RequestType.act))
+      this.acting.shift()?.(notice.type === "done");
+  }
+
+  private onPageClock(frame: Frame): Frame {
+    const now = readClocks();
+    frame.capturedAt = this.clock.toPage(frame.capturedAt, now);
+    frame.playBy = this.clock.toPage(frame.playBy, now);
+    return frame;
+  }
+
+  private readClock(nodeMs: number): void {
+    this.clock.learn(this.clockAsked.shift()!, nodeMs, performance.now());
+    if (this.connected) return;
+    this.connected = true;
+    this.lost = "";
+    this.send(request.getMembers());
+    this.send(request.followMeeting());
+    this.opened.raise();
+  }
+}

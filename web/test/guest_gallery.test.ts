@@ -1,0 +1,60 @@
+// Guests watch 40 cameras at 2% loss. The cameras are slight and the deadline is long, so that a small machine can
+// keep it: bench/guests.ts has the same at 400 kbit/s and 150 ms. Run it with ./isolated.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { shoot } from "./harness/cameras";
+import { startGallery, watchGallery } from "./harness/gallery";
+import { LOSE_2_PERCENT, spoilNetwork } from "./harness/guests";
+import { eventually } from "./harness/patience";
+
+const DEADLINE_MS = 2000;
+const FRAMES = 50;
+
+/** Runs in the page. From now on, one in ten of the frames that it is sent has a bit turned over. */
+function spoilFrames(): void {
+  const data = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data")!.get!;
+  Object.defineProperty(MessageEvent.prototype, "data", {
+    get() {
+      const message = data.call(this);
+      const bytes = message instanceof ArrayBuffer && this.target.id === 1 ? new Uint8Array(message) : null;
+      if (bytes?.[0] === 3 && Math.random() < 0.1)
+        bytes[bytes.length - 1 - Math.floor(100 * Math.random())]! ^= 1;
+      return message;
+    },
+  });
+}
+
+test("forty cameras", async (t) => {
+  await spoilNetwork(t, LOSE_2_PERCENT);
+  const { cameras, link } = await startGallery(t, await shoot("160x90", 3, 30), DEADLINE_MS);
+
+  async function judge(page: Page) {
+    const from = cameras.mark();
+    const to = from.map((count) => count + FRAMES);
+    await eventually("the last of them is past", () =>
+      cameras.mark().every((count, i) => count > to[i]! + 7),
+    );
+    const { shares, wrong, misordered, late } = cameras.judge(
+      await page.evaluate(() => window.sightings),
+      DEADLINE_MS,
+      from,
+      to,
+    );
+    assert.deepEqual({ wrong, misordered, late }, { wrong: 0, misordered: 0, late: 0 });
+    return shares.reduce((sum, share) => sum + share) / shares.length;
+  }
+
+  for (const browser of ["chromium", "firefox"] as const)
+    await t.test(
+      `a guest in ${browser} plays 98% of frames, and none that has been tampered with`,
+      async (t) => {
+        const page = await watchGallery(t, browser, link);
+        const share = await judge(page);
+        assert(share >= 0.98, `only ${share} were played`);
+        await page.evaluate(spoilFrames);
+        assert((await judge(page)) < 0.95);
+      },
+    );
+});

@@ -1,0 +1,184 @@
+// The guest's rules, in virtual time where they have any.
+
+import assert from "node:assert/strict";
+import { createHash, webcrypto } from "node:crypto";
+import { test } from "node:test";
+import { type Candidate, Hosts, TICK_MS } from "../src/guest/hosts";
+import { Inbox } from "../src/guest/inbox";
+import { Identity } from "../src/guest/keys";
+import type { Door, SealedFrame } from "../src/guest/messages";
+import { FrameSeal } from "../src/guest/seal";
+import { Sequencer } from "../src/guest/sequencer";
+import { NodeClock } from "../src/node/clock";
+import { streamOf } from "../src/node/messages";
+import type { Frame } from "../src/node/model";
+
+Object.defineProperty(globalThis, "crypto", { value: webcrypto });
+
+const DEADLINE_MS = 150;
+
+test("a frame waits for an earlier one only while that could be played, and is never played late or twice", () => {
+  const played: number[] = [];
+  const sequencer = new Sequencer(({ number }) => played.push(number));
+  const offer = (number: number, now: number) =>
+    sequencer.offer({ number, playBy: 30 * number + DEADLINE_MS } as Frame, 30, now);
+  offer(0, 50);
+  offer(2, 110);
+  offer(1, 115);
+  offer(2, 116);
+  offer(4, 170);
+  assert.deepEqual(played, [0, 1, 2]);
+  sequencer.release(sequencer.wake);
+  offer(3, 241);
+  offer(5, 301);
+  offer(7, 302);
+  sequencer.release(361);
+  assert.deepEqual([played, sequencer.missed], [[0, 1, 2, 4], 4]);
+});
+
+test("whatever its host does, a guest plays only what the source has signed, and nothing late", async (t) => {
+  let now = 1000;
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(Date, "now", () => now);
+  const secret = createHash("sha256").digest();
+  const played: number[] = [];
+  const inbox = new Inbox(
+    { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null },
+    ({ data }) => played.push(data[0]!),
+  );
+  const [ada, host] = [await Identity.of(new Uint8Array(32).fill(1)), await Identity.of(secret)];
+  const clock = new NodeClock(0);
+  clock.learn({ page: now, wall: now }, now, now);
+  async function offer(
+    label: number,
+    number: number,
+    ageMs: number,
+    { signer = ada, run = 5, lie = {} as Partial<SealedFrame> } = {},
+  ) {
+    now += 200;
+    const stream = streamOf(run, "video");
+    const content = {
+      key: true,
+      layer: 0,
+      codec: "vp8",
+      refersBack: 0,
+      sincePrevious: 9999,
+      captureLead: 0,
+    } as const;
+    const sealed = await new FrameSeal(secret, ada.id, stream).seal(signer, number, {
+      ...content,
+      sentAt: now - ageMs,
+      data: Uint8Array.of(label),
+    });
+    await inbox.take({ stream, number, offset: 0, lasts: 144, source: ada.id, sealed, ...lie }, clock);
+  }
+  await offer(1, 0, 50);
+  await offer(0, 1, 50, { signer: host });
+  await offer(0, 1, 50, { lie: { number: 2 } });
+  await offer(0, 1, 50, { lie: { stream: streamOf(5, "speech") } });
+  await offer(0, 1, 50, { lie: { source: host.id } });
+  assert.equal(inbox.forged, 4);
+  await offer(0, 0, 50);
+  await offer(0, 1, 151, { lie: { lasts: 1000 } });
+  await offer(2, 2, 140);
+  await offer(3, 0, 50, { run: 6 });
+  // From the run before.
+  await offer(0, 3, 201);
+  assert.deepEqual(played, [1, 2, 3]);
+});
+
+interface FakeNode {
+  rttMs: number;
+  priceMs: number;
+  dead?: boolean;
+}
+
+/** The link leads to the first node alone. */
+function search(nodes: FakeNode[]) {
+  const doors: Door[] = nodes.map((_, run) => ({ run, addresses: [["node", run]] }));
+  const world = { now: 0, offline: false, toldFull: false, open: 0 };
+  class FakeLine implements Candidate {
+    readonly node: FakeNode;
+    readonly dialledAt = world.now;
+    greeting: Candidate["greeting"] = null;
+    heardAt = world.now;
+    unanswered = 0;
+    answers = false;
+    closed = false;
+    constructor(readonly door: Door) {
+      this.node = nodes[door.addresses[0]![1]]!;
+      world.open++;
+    }
+    get cost() {
+      return this.answers && !this.closed ? this.node.rttMs + this.node.priceMs : Infinity;
+    }
+    greet() {
+      this.greeting = { hostRun: nodes.indexOf(this.node), doors: [...doors] };
+    }
+    ping() {
+      this.unanswered += Number(this.answers);
+      if (this.node.dead || world.offline || world.now < this.dialledAt + 6 * this.node.rttMs) return;
+      if (!this.answers) this.greet();
+      [this.answers, this.heardAt, this.unanswered] = [true, world.now, 0];
+    }
+    close() {
+      world.open -= Number(!this.closed);
+      this.closed = true;
+    }
+  }
+  const hosts = new Hosts([{ addresses: doors[0]!.addresses }], (door) => new FakeLine(door));
+  hosts.full.listen(() => (world.toldFull = true));
+  const hostAfter = (ms: number) => {
+    for (const end = world.now + ms; world.now < end; ) hosts.tick((world.now += TICK_MS));
+    return hosts.host ? nodes.indexOf(hosts.host.node) : null;
+  };
+  return { world, hostAfter };
+}
+
+const SOME = (): FakeNode[] => [
+  { rttMs: 90, priceMs: 0 },
+  { rttMs: 10, priceMs: 100 },
+  { rttMs: 30, priceMs: 5 },
+  { rttMs: 5, priceMs: Infinity },
+  { rttMs: 40, priceMs: 10 },
+];
+
+test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {
+  const nodes = SOME();
+  const { world, hostAfter } = search(nodes);
+  assert.equal(hostAfter(2000), 2);
+  assert.equal(hostAfter(10_000), 2);
+  assert.equal(world.open, 2);
+  nodes[2]!.dead = true;
+  assert.equal(hostAfter(800), 4);
+  hostAfter(10_000);
+  nodes[4]!.dead = true;
+  assert([0, 1].includes(hostAfter(800)!));
+});
+
+test("a guest whose own line drops out stays with its host, or finds the meeting again", () => {
+  const { world, hostAfter } = search(SOME());
+  hostAfter(5000);
+  for (const [outageMs, meanwhile] of [
+    [2000, 2],
+    [30_000, null],
+  ] as const) {
+    world.offline = true;
+    assert.equal(hostAfter(outageMs), meanwhile);
+    world.offline = false;
+    assert.equal(hostAfter(3000), 2);
+  }
+});
+
+test("a guest is told that there is no room only when there is none, and comes in when there is", () => {
+  const nodes = Array.from({ length: 12 }, () => ({ rttMs: 50, priceMs: Infinity }));
+  nodes[11]!.priceMs = 50;
+  const lucky = search(nodes);
+  assert.deepEqual([lucky.hostAfter(5000), lucky.world.toldFull], [11, false]);
+
+  nodes[11]!.priceMs = Infinity;
+  const { world, hostAfter } = search(nodes);
+  assert.deepEqual([hostAfter(5000), world.toldFull], [null, true]);
+  nodes[7]!.priceMs = 50;
+  assert.equal(hostAfter(15_000), 7);
+});

@@ -1,0 +1,145 @@
+// Cameras that need no browser, and a judge of what a page makes of them that believes nothing that it says.
+
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { connect } from "node:net";
+import { join } from "node:path";
+import { NodeClock, readClocks } from "../../src/node/clock";
+import { readNotices, request } from "../../src/node/messages";
+import type { MemberNode } from "./guests";
+import { execute, scratchFolder } from "./nodes";
+import type { Owner } from "./patience";
+
+export interface Footage {
+  fps: number;
+  kbps: number;
+  frames: Buffer[];
+}
+
+/** Two seconds of VP8, with one key frame. */
+export async function shoot(size: string, fps: number, kbps: number): Promise<Footage> {
+  const file = join(scratchFolder(), "footage.ivf");
+  const rate = ["-b:v", "-minrate", "-maxrate"].flatMap((flag) => [flag, `${kbps}k`]);
+  const coding = `-t 2 -c:v libvpx -deadline realtime -lag-in-frames 0 -g 999 -bufsize ${kbps / 2}k -max-intra-rate 500`;
+  await execute("ffmpeg", [
+    "-v",
+    "error",
+    "-f",
+    "lavfi",
+    "-i",
+    `testsrc2=s=${size}:r=${fps}`,
+    ...coding.split(" "),
+    ...rate,
+    file,
+  ]);
+  const bytes = readFileSync(file);
+  const frames = [];
+  for (let at = 32; at < bytes.length; at += 12 + bytes.readUInt32LE(at))
+    frames.push(bytes.subarray(at + 12, at + 12 + bytes.readUInt32LE(at)));
+  return { fps, kbps, frames };
+}
+
+/** A frame as a page gave it to a player: which camera and frame it claims to be, a hash, and the time. */
+type Sighting = [camera: number, number: number, hash: number, at: number];
+
+declare global {
+  interface Window {
+    sightings: Sighting[];
+  }
+}
+
+/** Runs in the page, before its own script. */
+export function installWitness(): void {
+  window.sightings = [];
+  window.EncodedVideoChunk = new Proxy(EncodedVideoChunk, {
+    construct(Chunk, [init]) {
+      const data: Uint8Array = init.data;
+      const label = new DataView(data.buffer, data.byteOffset + data.length - 8);
+      let hash = 0;
+      for (let i = 0; i < data.length; i++) hash = (Math.imul(hash, 31) + data[i]!) | 0;
+      window.sightings.push([label.getUint32(0), label.getUint32(4), hash, Date.now()]);
+      return new Chunk(init);
+    },
+  });
+}
+
+export class Cameras {
+  /** By camera and number. */
+  private readonly sent: { at: number; data: Buffer }[][] = [];
+
+  constructor(private readonly footage: Footage) {}
+
+  /** Each frame ends in its camera's number and its own, which a decoder ignores. */
+  async add(owner: Owner, { socket: path }: MemberNode): Promise<void> {
+    const { fps, kbps, frames } = this.footage;
+    const camera = this.sent.push([]) - 1;
+    const sent = this.sent[camera]!;
+    const [socket, clock] = [connect(path).on("error", () => {}), new NodeClock()];
+    let [asked, unread] = [readClocks(), Buffer.alloc(0)];
+    socket.on("data", (more) => {
+      for (
+        unread = Buffer.concat([unread, more]);
+        unread.length >= 4 && unread.length >= 4 + unread.readUInt32LE();
+
+      ) {
+        const [notice] = readNotices(unread.subarray(0, 4 + unread.readUInt32LE()));
+        unread = unread.subarray(4 + unread.readUInt32LE());
+        if (notice?.type === "clock")
+          (clock.learn(asked, notice.now, performance.now()), socket.emit("timed"));
+      }
+    });
+    const askTime = () => ((asked = readClocks()), socket.write(request.getClock()), once(socket, "timed"));
+    socket.write(request.hello());
+    socket.write(request.setCamera({ minKbps: kbps, maxKbps: 1.3 * kbps }));
+    await askTime();
+    socket
+      .on("timed", () => setTimeout(() => socket.destroyed || askTime().catch(() => {}), 500).unref())
+      .emit("timed");
+
+    const timer = setInterval(() => {
+      const label = Buffer.alloc(8);
+      label.writeUInt32BE(camera, 0);
+      label.writeUInt32BE(sent.length, 4);
+      const place = sent.length % frames.length;
+      const data = Buffer.concat([frames[place]!, label]);
+      const handedAt = clock.nodeNow(performance.now());
+      sent.push({ at: Date.now(), data });
+      const frame = {
+        track: "video",
+        key: place === 0,
+        layer: 0,
+        codec: "vp8",
+        refersBack: Number(place > 0),
+        capturedAt: 0,
+        data,
+      } as const;
+      socket.write(request.publish(frame, 0, handedAt));
+    }, 1000 / fps);
+    owner.after(() => (clearInterval(timer), socket.destroy()));
+  }
+
+  /** How many frames each camera has sent. */
+  mark(): number[] {
+    return this.sent.map(({ length }) => length);
+  }
+
+  /** Promises 1 and 2 over all the sightings, and for each camera the share of its frames between two marks that were played. */
+  judge(sightings: Sighting[], deadlineMs: number, from: number[], to: number[]) {
+    const verdict = { wrong: 0, misordered: 0, late: 0, delaysMs: [] as number[] };
+    const [last, played] = [from.map(() => -1), from.map(() => 0)];
+    for (const [camera, number, hash, at] of sightings) {
+      const sent = this.sent[camera]?.[number];
+      if (!sent || sent.data.reduce((sum, byte) => (Math.imul(sum, 31) + byte) | 0, 0) !== hash) {
+        verdict.wrong++;
+        continue;
+      }
+      verdict.misordered += Number(number <= last[camera]!);
+      verdict.late += Number(at - sent.at > deadlineMs);
+      last[camera] = number;
+      if (number < from[camera]! || number >= to[camera]!) continue;
+      played[camera]!++;
+      verdict.delaysMs.push(at - sent.at);
+    }
+    return { ...verdict, shares: played.map((count, camera) => count / (to[camera]! - from[camera]!)) };
+  }
+}

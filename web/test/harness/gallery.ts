@@ -1,0 +1,43 @@
+// Forty cameras, each at a real node, for guests to watch.
+
+import type { Page } from "playwright-core";
+import { launch, openTab } from "./browser";
+import { Cameras, type Footage, installWitness } from "./cameras";
+import { openFirefox } from "./firefox";
+import { guestLink, invitationOf, type MemberNode, startMember } from "./guests";
+import { eventually, type Owner } from "./patience";
+
+export const CAMERAS = 40;
+
+export async function startGallery(owner: Owner, footage: Footage, deadlineMs: number) {
+  const founder = await startMember(owner, "Office 1", "host", "--deadline-ms", String(deadlineMs));
+  const join = async (name: string, ...flags: string[]) =>
+    startMember(owner, name, "join", await invitationOf(founder), ...flags);
+  const offices: MemberNode[] = [founder, await join("Office 2"), await join("Office 3")];
+  const link = guestLink(await invitationOf(founder));
+  const cameras = new Cameras(footage);
+  for (let i = 1; i <= CAMERAS; i++) await cameras.add(owner, await join(`Camera ${i}`, "--guests", "0"));
+  return { offices, cameras, link };
+}
+
+/** Joins, and waits until every camera has a picture. Only what Playwright and Puppeteer share is used. */
+export async function watchGallery(
+  owner: Owner,
+  browser: "chromium" | "firefox",
+  link: string,
+): Promise<Page> {
+  const page =
+    browser === "chromium"
+      ? await openTab(await launch(owner))
+      : ((await openFirefox(owner)) as unknown as Page);
+  const viewport = { width: 1440, height: 810 };
+  await (page.setViewportSize ?? Reflect.get(page, "setViewport")).call(page, viewport);
+  await (page.addInitScript ?? Reflect.get(page, "evaluateOnNewDocument")).call(page, installWitness);
+  await page.goto(link);
+  await page.waitForSelector("#lobby:not([hidden]) #name");
+  await page.type("#name", browser);
+  await page.click("#join .primary");
+  const live = () => page.evaluate(() => document.querySelectorAll('.tile[data-picture="live"]').length);
+  await eventually("every camera is seen", async () => (await live()) >= CAMERAS);
+  return page;
+}
