@@ -1,8 +1,13 @@
 #include "wire/field25519.h"
 
+#include <string_view>
+
+// GMP does the two rare and long jobs. It inverts in half the time that raising to a power takes. A build
+// that is one static file goes without it, since its licence would oblige us to supply the means to link that
+// file anew.
+#if __has_include(<gmpxx.h>)
 #include <gmpxx.h>
 
-// GMP does the two rare and long jobs. It inverts in half the time that raising to a power takes.
 namespace tidemesh::field25519 {
 namespace {
 
@@ -44,6 +49,40 @@ Element square_root(const Element& value) {
   const Element root = power(value, (modulus() + 3) / 8);
   return encode(root * root) == encode(value) ? root : root * power({{2}}, (modulus() - 1) / 4);
 }
+
+}  // namespace tidemesh::field25519
+
+#else
+
+namespace tidemesh::field25519 {
+namespace {
+
+// To the power whose binary digits are 250 ones and then those of `tail`.
+Element power(const Element& value, std::string_view tail) {
+  Element ten_ones = value;
+  for (int digits = 1; digits < 10; ++digits) ten_ones = ten_ones * ten_ones * value;
+  Element result = ten_ones;
+  for (int digits = 11; digits <= 250; ++digits)
+    result = digits % 10 ? result * result : result * result * ten_ones;
+  for (const char digit : tail) result = digit == '0' ? result * result : result * result * value;
+  return result;
+}
+
+}  // namespace
+
+Element inverse(const Element& value) { return power(value, "01011"); }  // p - 2
+
+// RFC 8032, section 5.1.1: the powers are (p + 3) / 8 and (p - 1) / 4.
+Element square_root(const Element& value) {
+  const Element root = power(value, "10");
+  return encode(root * root) == encode(value) ? root : root * power({{2}}, "011");
+}
+
+}  // namespace tidemesh::field25519
+
+#endif
+
+namespace tidemesh::field25519 {
 
 Element decode(const Encoding& bytes) {
   std::array<uint64_t, 4> words{};

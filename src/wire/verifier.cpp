@@ -186,8 +186,4 @@ bool Verifier::signed_message(ByteView message, const Signature& signature) cons
   return std::ranges::equal(found, commitment) && found != Encoding{1};
 }
 
-[[gnu::weak]] std::shared_ptr<const Verifier> make_verifier(const PeerId& signer) {
-  return std::make_shared<Verifier>(signer);
-}
-
 }  // namespace tidemesh

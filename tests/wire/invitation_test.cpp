@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <regex>
+
 namespace tidemesh {
 namespace {
 
@@ -18,7 +20,7 @@ TEST(Invitation, SurvivesBeingPastedWithSpaceAroundIt) {
 }
 
 TEST(Invitation, NeedsNoQuotingInAShell) {
-  EXPECT_THAT(example().to_string(), testing::MatchesRegex("[a-z][-_A-Za-z0-9]*"));
+  EXPECT_TRUE(std::regex_match(example().to_string(), std::regex{"[a-z][-_A-Za-z0-9]*"}));
 }
 
 TEST(Invitation, AnyOneMistypedOrMissingCharacterIsNoticed) {
