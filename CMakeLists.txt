@@ -10,8 +10,11 @@ include(cmake/modules.cmake)
 
 add_subdirectory(web)
 add_subdirectory(src)
-add_subdirectory(lab)
 add_subdirectory(packaging)
+if(CMAKE_CROSSCOMPILING)
+  return()  # the lab and the tests of whole programs run on the machine that builds them
+endif()
+add_subdirectory(lab)
 if(TIDEMESH_TESTS)
   add_subdirectory(bench)
   add_subdirectory(tests/calls)

@@ -3,7 +3,9 @@ find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(OpenSSL REQUIRED COMPONENTS Crypto SSL)
 find_library(IPSEC_MB IPSec_MB)  # optional: see wire/gcm.h
-pkg_check_modules(gmp REQUIRED IMPORTED_TARGET gmp)
+if(NOT WIN32)  # see wire/field25519.cpp
+  pkg_check_modules(gmp REQUIRED IMPORTED_TARGET gmp)
+endif()
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
@@ -16,6 +18,7 @@ endif()
 
 if(WIN32)
   set(other_system linux)
+  include(src/platform/windows/settings.cmake)
 else()
   set(other_system windows)
 endif()
@@ -37,6 +40,9 @@ function(tidemesh_module name)
   target_link_libraries(tm_${name} ${scope} ${ARGN})
 
   file(GLOB tests CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/${name}/*.cpp)
+  if(CMAKE_CROSSCOMPILING)  # these start processes, or use Linux's own calls
+    list(FILTER tests EXCLUDE REGEX "/tests/(daemon/|client/client_test|media/layers_test)")
+  endif()
   if(TIDEMESH_TESTS AND tests)
     add_executable(test_${name} ${tests})
     set_target_properties(test_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

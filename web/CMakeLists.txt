@@ -2,15 +2,18 @@
 find_program(ESBUILD esbuild REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/*)
 file(GLOB static CONFIGURE_DEPENDS static/*)
+if(WIN32)
+  list(APPEND static ${TIDEMESH_LIBRARIES}/NOTICES.txt)  # the program is passed on by itself
+endif()
 set(out ${CMAKE_CURRENT_BINARY_DIR})
 set(guest_page ${CMAKE_BINARY_DIR}/tidemesh-guest.html)
 
 add_custom_command(
   OUTPUT ${out}/page_files.cpp ${guest_page}
   COMMAND ${ESBUILD} page=src/main.ts guest=src/guest/main.ts page=src/style/page.css sound=src/sound/worklet.ts
-          screen=src/screen/worker.ts --bundle --format=esm --target=es2022 --charset=utf8 --log-level=warning --outdir=${out}
+          screen=src/screen/worker.ts start=src/start.ts --bundle --format=esm --target=es2022 --charset=utf8 --log-level=warning --outdir=${out}
   COMMAND ${CMAKE_COMMAND} -DBUILT=${out} -DOUTPUT=${guest_page} -P one_file.cmake
-  COMMAND ${CMAKE_COMMAND} "-DFILES=${static};${guest_page};${out}/page.js;${out}/page.css;${out}/sound.js;${out}/screen.js"
+  COMMAND ${CMAKE_COMMAND} "-DFILES=${static};${guest_page};${out}/page.js;${out}/page.css;${out}/sound.js;${out}/screen.js;${out}/start.js"
           -DOUTPUT=${out}/page_files.cpp -P embed.cmake
   DEPENDS ${sources} ${static} embed.cmake one_file.cmake
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
@@ -19,7 +22,7 @@ add_custom_command(
 add_library(tm_page_files STATIC ${out}/page_files.cpp)
 target_include_directories(tm_page_files PRIVATE ${CMAKE_SOURCE_DIR}/src)
 
-if(NOT TIDEMESH_TESTS)
+if(NOT TIDEMESH_TESTS OR CMAKE_CROSSCOMPILING)
   return()
 endif()
 
@@ -35,7 +38,7 @@ page_test(types npm run check)
 foreach(name units guest_units access)
   page_test(${name} ./run test/${name}.test.ts)
 endforeach()
-foreach(name call chairing demo feed firefox large_meeting meeting picture recovery screen sizes)
+foreach(name call chairing demo feed firefox large_meeting meeting picture recovery screen sizes start)
   page_test(${name} ./run test/${name}.test.ts)
   set_tests_properties(page.${name} PROPERTIES PROCESSORS 2)
 endforeach()

@@ -12,6 +12,8 @@
 #include "daemon/media_flags.h"
 #include "daemon/meeting_commands.h"
 #include "daemon/node_flags.h"
+#include "daemon/page_files.h"
+#include "daemon/start_page.h"
 
 namespace tidemesh {
 namespace {
@@ -38,12 +40,21 @@ class CommandLine {
   CommandLine() {
     app_.set_version_flag("--version",
                           fmt::format("tidemesh {} (API version {})", TIDEMESH_VERSION, api::kVersion));
+    if (const std::optional<std::string_view> notices = page_file("NOTICES.txt"))
+      app_.add_flag_callback(
+          "--notices",
+          [notices] {
+            throw CLI::CallForVersion{std::string{*notices}, 0};
+          },
+          "Print the notices of the libraries in this program");
     app_.footer(
         "To begin, one person runs `tidemesh host` and passes on the line that it prints.\n"
         "`tidemesh COMMAND --help` lists a command's flags.");
     app_.require_subcommand(0, 1);
     add_host();
     add_join();
+    add_running_flags(add_command("start", "Open a page on which to paste an invitation, or start a meeting",
+                                  [this] { return run_from_start_page(options_); }));
     add_status();
     add_command("invite", "Print a fresh invitation to the running node's meeting",
                 [this] { return print_invitation(options_.socket, guest_page_); })
@@ -76,7 +87,7 @@ class CommandLine {
 
   int run(int argc, char** argv) {
     try {
-      app_.parse(argc, argv);
+      argc == 1 && kStartsByDoubleClick ? app_.parse("start") : app_.parse(argc, argv);
       if (app_.get_subcommands().empty()) throw CLI::CallForHelp{};
       apply_config_file(chosen_commands());
     } catch (const CLI::Success& done) {
@@ -100,6 +111,7 @@ class CommandLine {
  private:
   static int complain(const std::string& message, int exit_code) {
     fmt::print(stderr, "tidemesh: {}\n", message);
+    let_last_words_be_read();
     return exit_code;
   }
 

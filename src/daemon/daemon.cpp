@@ -53,6 +53,7 @@ class Daemon {
     // Last of all that can fail, so that a node which does not start leaves the stored meeting alone.
     keeper_.emplace(folder_, loop_.node(), invitation_);
     spdlog::info("listening on UDP {}", bound_.to_string());
+    if (page_ && options_.on_page) options_.on_page(page_->url());
     map_port();
     do_chores();
     loop_.run([this](Instant now) {

@@ -30,11 +30,19 @@ constexpr Duration kRequestPatience = 10s;
 constexpr Duration kAcceptRetry = 100ms;
 // Below the ports that Linux hands out by itself.
 constexpr int kFirstPort = 20'000, kPortCount = 12'000, kPortAttempts = 20;
+constexpr size_t kMaxFormBytes = 16 * 1024;
 constexpr size_t kReadBytes = 64 * 1024;
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kContentSecurityPolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+// It has a hub or a form.
+struct Site {
+  std::string token;
+  Hub* hub = nullptr;
+  HttpServer::Form form;
+};
 
 const char* content_type(std::string_view name) {
   if (name.ends_with(".html")) return "text/html; charset=utf-8";
@@ -56,7 +64,7 @@ Response response_of(http::status status, std::string_view body, const char* typ
   return response;
 }
 
-PageRequest describe(const http::request<http::empty_body>& request) {
+PageRequest describe(const http::request<http::string_body>& request) {
   const auto view = [](auto text) { return std::string_view{text.data(), text.size()}; };
   PageRequest described{.target = view(request.target()),
                         .host = view(request[http::field::host]),
@@ -69,15 +77,16 @@ PageRequest describe(const http::request<http::empty_body>& request) {
 // socket keeps it alive.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Tcp::socket socket, Hub& hub, std::string token)
-      : stream_(std::move(socket)), patience_(stream_.get_executor()), hub_(hub), token_(std::move(token)) {}
+  Connection(Tcp::socket socket, Site site)
+      : stream_(std::move(socket)), patience_(stream_.get_executor()), site_(std::move(site)) {}
 
   void start() {
     patience_.expires_after(kRequestPatience);
     patience_.async_wait([self = shared_from_this()](error_code cancelled) {
       if (!cancelled) self->close();
     });
-    http::async_read(socket(), head_, request_, then([this](size_t) { route(); }));
+    parser_.body_limit(site_.form ? kMaxFormBytes : 0);
+    http::async_read(socket(), head_, parser_, then([this](size_t) { route(); }));
   }
 
   void close() {
@@ -101,16 +110,28 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void route() {
     const PageRequest request = describe(request_);
-    const Result<std::string_view> name = admit(request, token_);
-    if (name && *name == "api" && request.websocket) return upgrade();
-    response_ = name ? answer(*name) : response_of(http::status::forbidden, name.error().message);
+    const Result<std::string_view> name = admit(request, site_.token);
+    if (name && *name == "api" && request.websocket && site_.hub) return upgrade();
+    if (name && *name == "form" && request_.method() == http::verb::post && site_.form) {
+      return site_.form(request_.body(), [self = shared_from_this()](const Result<std::string>& reply) {
+        self->respond(reply ? response_of(http::status::ok, *reply)
+                            : response_of(http::status::bad_request, reply.error().message));
+      });
+    }
+    respond(name ? answer(*name) : response_of(http::status::forbidden, name.error().message));
+  }
+
+  void respond(Response response) {
+    response_ = std::move(response);
     http::async_write(socket(), response_, then([this](size_t) { close(); }));
   }
 
   Response answer(std::string_view name) const {
     if (request_.method() != http::verb::get)
       return response_of(http::status::method_not_allowed, "Use GET.");
-    if (name == "metrics") return response_of(http::status::ok, render_metrics(hub_.status()));
+    if (name == "metrics" && site_.hub)
+      return response_of(http::status::ok, render_metrics(site_.hub->status()));
+    if (name == "index.html" && site_.form) name = "start.html";
     if (const auto file = page_file(name)) return response_of(http::status::ok, *file, content_type(name));
     return response_of(http::status::not_found, "There is no such page.");
   }
@@ -122,7 +143,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     stream_.auto_fragment(false);
     auto opened = then([this](size_t) {
       patience_.cancel();
-      session_.emplace(hub_, [this] { write(); });
+      session_.emplace(*site_.hub, [this] { write(); });
       input_.resize(kReadBytes);
       read();
     });
@@ -153,10 +174,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   boost::beast::websocket::stream<Tcp::socket, /*deflateSupported=*/false> stream_;
   asio::steady_timer patience_;
-  Hub& hub_;
-  std::string token_;
+  Site site_;
   boost::beast::flat_buffer head_;
-  http::request<http::empty_body> request_;
+  http::request_parser<http::string_body> parser_;
+  const http::request<http::string_body>& request_ = parser_.get();
   Response response_;
   std::optional<ApiSession> session_;
   Bytes input_;
@@ -166,11 +187,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 class Listener : public HttpServer {
  public:
-  Listener(Tcp::acceptor acceptor, Hub& hub, std::string token)
-      : acceptor_(std::move(acceptor)),
-        retry_(acceptor_.get_executor()),
-        hub_(hub),
-        token_(std::move(token)) {
+  Listener(Tcp::acceptor acceptor, Site site)
+      : acceptor_(std::move(acceptor)), retry_(acceptor_.get_executor()), site_(std::move(site)) {
     accept();
   }
 
@@ -181,7 +199,7 @@ class Listener : public HttpServer {
   }
 
   std::string url() const override {
-    return fmt::format("http://127.0.0.1:{}/{}/", acceptor_.local_endpoint().port(), token_);
+    return fmt::format("http://127.0.0.1:{}/{}/", acceptor_.local_endpoint().port(), site_.token);
   }
 
  private:
@@ -200,7 +218,7 @@ class Listener : public HttpServer {
   void take(Tcp::socket socket) {
     std::erase_if(connections_, [](const auto& weak) { return weak.expired(); });
     if (connections_.size() >= kMaxConnections && !close_oldest_stranger()) return;
-    const auto connection = std::make_shared<Connection>(std::move(socket), hub_, token_);
+    const auto connection = std::make_shared<Connection>(std::move(socket), site_);
     connections_.push_back(connection);
     connection->start();
   }
@@ -217,8 +235,7 @@ class Listener : public HttpServer {
 
   Tcp::acceptor acceptor_;
   asio::steady_timer retry_;
-  Hub& hub_;
-  std::string token_;
+  Site site_;
   std::vector<std::weak_ptr<Connection>> connections_;      // oldest first
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // handlers can outlive the server
 };
@@ -232,12 +249,21 @@ Result<std::unique_ptr<HttpServer>> HttpServer::start(asio::io_context& io, Hub&
     try {
       Tcp::acceptor acceptor =
           listen_tcp(io, {asio::ip::address_v4::loopback(), static_cast<uint16_t>(first + attempt)});
-      return std::make_unique<Listener>(std::move(acceptor), hub, std::move(token));
+      return std::make_unique<Listener>(std::move(acceptor), Site{std::move(token), &hub});
     } catch (const boost::system::system_error& error) {
       if (!port && attempt < kPortAttempts) continue;
       return fail("cannot serve the page on port {} ({}); choose another with --page-port", first,
                   error.code().message());
     }
+  }
+}
+
+Result<std::unique_ptr<HttpServer>> HttpServer::start(asio::io_context& io, Form form, std::string token) {
+  try {
+    return std::make_unique<Listener>(listen_tcp(io, {asio::ip::address_v4::loopback(), 0}),
+                                      Site{.token = std::move(token), .form = std::move(form)});
+  } catch (const boost::system::system_error& error) {
+    return fail("cannot serve the start page ({}); use `tidemesh join INVITATION`", error.code().message());
   }
 }
 

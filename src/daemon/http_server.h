@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,11 @@ class HttpServer {
   // after a restart. `io` and `hub` must outlive the server.
   static Result<std::unique_ptr<HttpServer>> start(boost::asio::io_context& io, Hub& hub,
                                                    std::optional<uint16_t> port, std::string token);
+  // Before there is a node: serves the start page instead, on any port, and hands `form` what that page
+  // posts.
+  using Reply = std::function<void(const Result<std::string>&)>;
+  using Form = std::function<void(const std::string& body, Reply reply)>;
+  static Result<std::unique_ptr<HttpServer>> start(boost::asio::io_context& io, Form form, std::string token);
   // Closes every connection, and ends its session.
   virtual ~HttpServer() = default;
 

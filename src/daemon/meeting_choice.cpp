@@ -10,7 +10,9 @@ using Known = StateFolder::KnownMeeting;
 
 // Nothing if this folder has never hosted one.
 Result<std::optional<Invitation>> hosted_before(const NodeOptions& options, std::vector<Known> known) {
-  std::erase_if(known, [](const Known& each) { return !each.hosted; });
+  std::erase_if(known, [&](const Known& each) {
+    return !each.hosted || (options.invitation && each.invitation.secret != options.invitation->secret);
+  });
   if (options.new_meeting || known.empty()) return std::nullopt;
   auto found = std::ranges::find(known, options.title, &Known::title);
   if (options.title.empty() || (found == known.end() && known.front().title.empty())) found = known.begin();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,7 @@ struct NodeOptions {
 
   bool page = true;
   std::optional<uint16_t> page_port;
+  std::function<void(const std::string& url)> on_page;  // told its address, once the node has started
   bool quiet = false;  // print neither the invitation nor the page's address, which are secrets
 };
 

@@ -16,7 +16,7 @@ class Folder {
   // Makes it if need be, and makes it private. A failure is a few words that say why. If the disk has no room
   // even for the folder, it gives one that holds nothing and takes nothing.
   static Result<Folder> make(const std::filesystem::path& path);
-  // Changes nothing, and is for reading only.
+  // As it is, if it is there.
   static Folder look_at(const std::filesystem::path& path);
 
   // Until this is destroyed or the process dies. False if another holds it. Where the file system has no

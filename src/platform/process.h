@@ -28,6 +28,13 @@ bool output_was_closed();
 // Its reader sees the end, and whatever is written later is dropped.
 bool close_output();
 
+// Whether people here start a program with no arguments, and expect it to open a window.
+extern const bool kStartsByDoubleClick;
+// Only where other users cannot read the address from the browser's command line.
+void show_in_browser(const std::string& url);
+// Before exiting with an error: keeps open a window that would close with the process.
+void let_last_words_be_read();
+
 // Runs, in place of this one, a program that is installed beside it. Returns only if it cannot.
 Result<> become_program(const std::string& name, const std::vector<std::string>& arguments);
 

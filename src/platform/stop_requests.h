@@ -7,7 +7,7 @@
 
 namespace tidemesh {
 
-// While this exists, Ctrl-C, closing the terminal and shutting the system down do not end the process, but
+// While this exists, Ctrl-C, closing the terminal and a service manager's request do not end the process, but
 // call `on_request` from `io`.
 class StopRequests {
  public:

@@ -20,6 +20,7 @@ std::filesystem::path xdg_folder(const char* variable, const char* usual) {
 
 const char* const kUsualStateFolder = "~/.local/state/tidemesh";
 const char* const kUsualConfigFile = "~/.config/tidemesh/config.toml";
+const bool kStartsByDoubleClick = false;
 
 void prepare_process() { std::signal(SIGPIPE, SIG_IGN); }
 
@@ -46,6 +47,10 @@ bool output_is_a_terminal() { return isatty(STDOUT_FILENO); }
 bool output_was_closed() { return errno == EPIPE; }
 
 bool close_output() { return std::freopen("/dev/null", "w", stdout); }
+
+void show_in_browser(const std::string&) {}
+
+void let_last_words_be_read() {}
 
 Result<> become_program(const std::string& name, const std::vector<std::string>& arguments) {
   std::error_code unknown;

@@ -1,0 +1,128 @@
+#include "platform/folder.h"
+
+#include "platform/descriptor.h"
+#include "platform/windows/win32.h"
+
+#include <aclapi.h>
+#include <sddl.h>
+
+#include <thread>
+
+#include "base/check.h"
+#include "base/time.h"
+
+namespace tidemesh {
+namespace {
+
+OwnedHandle open_file(const std::filesystem::path& path, DWORD access, DWORD creation,
+                      DWORD sharing = FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE) {
+  return own(CreateFileW(path.c_str(), access, sharing, only_this_user(), creation, 0, nullptr));
+}
+
+bool write_to_disk(const OwnedHandle& file, std::string_view text) {
+  DWORD written = 0;
+  return WriteFile(file.get(), text.data(), text.size(), &written, nullptr) && written == text.size() &&
+         FlushFileBuffers(file.get());
+}
+
+// A file cannot be replaced while it is open, and virus scanners open every new one for a moment.
+bool move_file(const std::filesystem::path& from, const std::filesystem::path& to) {
+  for (int tries = 1;; ++tries) {
+    if (MoveFileExW(from.c_str(), to.c_str(), MOVEFILE_REPLACE_EXISTING | MOVEFILE_WRITE_THROUGH))
+      return true;
+    const bool busy = GetLastError() == ERROR_ACCESS_DENIED || GetLastError() == ERROR_SHARING_VIOLATION;
+    if (!busy || tries == 50) return false;
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+PSECURITY_DESCRIPTOR describe_only_this_user() {
+  alignas(TOKEN_USER) std::array<char, sizeof(TOKEN_USER) + SECURITY_MAX_SID_SIZE> user;
+  HANDLE token = nullptr;
+  DWORD size;
+  char* id = nullptr;
+  TM_CHECK(OpenProcessToken(GetCurrentProcess(), TOKEN_QUERY, &token) &&
+           GetTokenInformation(own(token).get(), TokenUser, user.data(), user.size(), &size) &&
+           ConvertSidToStringSidA(reinterpret_cast<TOKEN_USER*>(user.data())->User.Sid, &id));
+  const std::string text = fmt::format("D:P(A;OICI;FA;;;{})(A;OICI;FA;;;SY)", id);
+  LocalFree(id);
+  PSECURITY_DESCRIPTOR descriptor = nullptr;
+  TM_CHECK(ConvertStringSecurityDescriptorToSecurityDescriptorA(text.c_str(), SDDL_REVISION_1, &descriptor,
+                                                                nullptr));
+  return descriptor;
+}
+
+}  // namespace
+
+SECURITY_ATTRIBUTES* only_this_user() {
+  static SECURITY_ATTRIBUTES attributes{sizeof attributes, describe_only_this_user(), false};
+  return &attributes;
+}
+
+struct Folder::Handle {
+  std::filesystem::path path;
+  OwnedHandle lock;
+};
+
+Folder Folder::look_at(const std::filesystem::path& path) { return Folder{std::make_shared<Handle>(path)}; }
+
+// A folder that is there already is left as it is, since each file is made private too.
+Result<Folder> Folder::make(const std::filesystem::path& path) {
+  std::error_code ignored;
+  std::filesystem::create_directories(path.parent_path(), ignored);
+  CreateDirectoryW(path.c_str(), only_this_user());
+  const bool usable = open_file(path / "lock", 0, OPEN_ALWAYS) || GetLastError() == ERROR_DISK_FULL;
+  if (!usable) return fail("{}", errno_text());
+  return look_at(path);
+}
+
+bool Folder::try_lock() {
+  handle_->lock = open_file(handle_->path / "lock", GENERIC_WRITE, OPEN_ALWAYS, FILE_SHARE_READ);
+  return handle_->lock || GetLastError() != ERROR_SHARING_VIOLATION;
+}
+
+std::optional<std::string> Folder::read(const std::string& name, size_t most) const {
+  const OwnedHandle file = open_file(handle_->path / name, GENERIC_READ, OPEN_EXISTING);
+  if (!file && (GetLastError() == ERROR_FILE_NOT_FOUND || GetLastError() == ERROR_PATH_NOT_FOUND))
+    return std::nullopt;
+  std::string text(most, '\0');
+  DWORD size = 0;
+  if (file) ReadFile(file.get(), text.data(), text.size(), &size, nullptr);
+  text.resize(size);
+  return text;
+}
+
+bool Folder::replace(const std::string& name, std::string_view contents, const std::string& keep_as) {
+  const std::filesystem::path path = handle_->path / name, draft = handle_->path / (name + ".new");
+  DeleteFileW(draft.c_str());  // left by a kill in mid-write
+  if (const OwnedHandle file = open_file(draft, GENERIC_WRITE, CREATE_NEW);
+      !note(file && write_to_disk(file, contents)))
+    return false;
+  if (!keep_as.empty()) {
+    const std::filesystem::path kept = handle_->path / keep_as;
+    DeleteFileW(kept.c_str());
+    // A memory stick's file system has no links.
+    if (!CreateHardLinkW(kept.c_str(), path.c_str(), nullptr)) CopyFileW(path.c_str(), kept.c_str(), false);
+  }
+  return note(move_file(draft, path));
+}
+
+std::optional<size_t> Folder::append(const std::string& name, std::string_view contents) {
+  const OwnedHandle file = open_file(handle_->path / name, GENERIC_WRITE, OPEN_ALWAYS);
+  LARGE_INTEGER before;
+  if (!note(file && SetFilePointerEx(file.get(), {}, &before, FILE_END))) return std::nullopt;
+  if (note(contents.empty() || write_to_disk(file, contents))) return before.QuadPart + contents.size();
+  if (SetFilePointerEx(file.get(), before, nullptr, FILE_BEGIN)) SetEndOfFile(file.get());
+  return std::nullopt;
+}
+
+void Folder::rename(const std::string& name, const std::string& to) {
+  move_file(handle_->path / name, handle_->path / to);
+}
+
+bool Folder::note(bool saved) {
+  if (!saved) why_not_ = errno_text();
+  return saved;
+}
+
+}  // namespace tidemesh

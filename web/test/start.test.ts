@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import { button, launch, openTab } from "./harness/browser";
+import { scratchFolder, startNode, tidemesh } from "./harness/nodes";
+
+test("one person starts a meeting on the start page, and another pastes its link there", async (t) => {
+  const [hostState, guestState] = [scratchFolder(), scratchFolder()];
+  const browser = await launch(t);
+  const [hostTab, guestTab] = [await openTab(browser), await openTab(browser)];
+  const lobby = (tab: typeof hostTab) =>
+    tab.getByRole("heading", { name: "Flood response" }).first().waitFor();
+
+  let host = await startNode(t, hostState, "start");
+  await hostTab.goto(host.page);
+  await hostTab.getByLabel("Or start a new meeting").fill("Flood response");
+  await button(hostTab, "Start").click();
+  await lobby(hostTab);
+
+  const guest = await startNode(t, guestState, "start");
+  const link = (await tidemesh(hostState, "invite")).trim();
+  const paste = async (text: string) => {
+    await guestTab.getByLabel("Paste the link").fill(text);
+    await button(guestTab, "Continue").click();
+  };
+  await guestTab.goto(guest.page);
+
+  await t.test("a link that is cut short is explained", async () => {
+    await paste(link.slice(0, -5));
+    await guestTab.getByRole("alert").getByText("copy all of it").waitFor();
+  });
+
+  await t.test("no other site, and nobody without the address, can choose", async () => {
+    const choose = (url: URL, headers = {}) => fetch(url, { method: "POST", body: '{"host":"x"}', headers });
+    assert.equal((await choose(new URL("/form", guest.page))).status, 403);
+    assert.equal((await choose(new URL("form", guest.page), { origin: "http://evil.example" })).status, 403);
+  });
+
+  await t.test("the whole message that a link came in will do", async () => {
+    await paste(`Hello all, please run "tidemesh join ${link}". See you at nine.`);
+    await lobby(guestTab);
+  });
+
+  await t.test("starting it again leads to the running node's page", async () => {
+    assert.ok((await tidemesh(guestState, "start")).includes(guestTab.url()));
+  });
+
+  await t.test("the next day, the meeting is offered, and its host is its organiser still", async () => {
+    await Promise.all([once(host.child, "exit"), tidemesh(hostState, "leave")]);
+    host = await startNode(t, hostState, "start");
+    await hostTab.goto(host.page);
+    await button(hostTab, "Flood response").click();
+    await lobby(hostTab);
+    assert.match(await tidemesh(hostState, "chair", "export-key"), /^tidemesh-organiser1_/);
+  });
+});
