@@ -80,7 +80,7 @@ None was built then. Packing was later, without the parity: see [bytes.md](bytes
 ## On a busy machine
 
 A node that waits for a core is a slow relay. With 32 spinning processes of the same priority beside the 100 peers (commit `6959b19`), 82-86% of frames were on time.
-Asking the kernel for 0.5 ms time slices (`daemon/scheduling.h`; Linux 6.12 and later) raised that in each of three pairs of runs: 85.6 to 86.7%, 81.6 to 91.1%
+Asking the kernel for 0.5 ms time slices (`platform/scheduling.h`; Linux 6.12 and later) raised that in each of three pairs of runs: 85.6 to 86.7%, 81.6 to 91.1%
 and 83.6 to 94.1%, at the same cost. The lab itself lagged too much for the first pair to count. It is kept, but it is no cure, and it made no difference
 that I could see where the nodes competed only with each other. Here every relay is starved at once, which a real meeting should seldom see.
 

@@ -24,7 +24,7 @@ meanwhile, so one range is exact. Targets and other news are kept as the latest 
 A node that wakes every 2 ms, or has just been resumed, would take its own wait for network delay. The kernel's receive stamps avoid that, but they are on the wall
 clock, which anyone may step. Errors are not alike: an arrival put too late looks like queueing, which is filtered out, while one put too early looks like a quicker
 path and spoils the link's clock offset. So the two clocks' offset is read after every receive, and if it has moved, all that was then in the socket
-counts as arriving now (`daemon/arrival_clock.h`).
+counts as arriving now (`platform/linux/arrival_clock.h`).
 
 Sending has the same gap and no such cure: a node can lose its core between stamping a datagram and sending it. The first real run on an overloaded machine
 played 27 frames up to 45 ms late, all in its eighth second, while links were new. The links' clocks now claim less certainty when young.

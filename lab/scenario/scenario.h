@@ -67,7 +67,7 @@ struct Group {
   Range stall_every_s{5, 5};
   Range hiccup_ms;
   std::optional<uint32_t> large;  // how many of its tiles; none means all
-  uint32_t pins = 0;  // how many of those are its own choice
+  uint32_t pins = 0;              // how many of those are its own choice
 };
 
 enum class Role : uint8_t { any, source, relay, invite };
