@@ -234,6 +234,9 @@ void Mesh::Parts::review_admission(Instant now, Peer peer) {
 }
 
 void Mesh::Parts::member_gone(Instant now, Peer peer) {
+  // Whoever needed a member before it restarted will need it again.
+  const std::optional<Peer> next_run = directory.find(directory.member(peer).id);
+  if (next_run && links.is_wanted(now, peer)) dialer.want(now, *next_run);
   gate.forget(peer);
   links.forget(peer);
   budgets.forget(peer);
