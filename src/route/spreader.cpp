@@ -224,7 +224,8 @@ bool Spreader::needs_another_path(const Job& job, const Subscriber& subscriber) 
 // A dear relay is drawn for those who have no cheaper one. Others must not fill up its group.
 bool Spreader::has_cheaper_relays(const Subscriber& subscriber, const Group& group) const {
   const double usual = pool_.priced_load_for(context_.mesh.reach(subscriber.peer));
-  return usual < group.usual_load && relative_price(group.relay->usual_load, usual) > kTooDear;
+  const double load = std::max(group.relay->usual_load, group.relay->offer.load * context_.load_scale);
+  return usual < group.usual_load && relative_price(load, usual) > kTooDear;
 }
 
 // Going through a relay costs at least the round trip to it, and only the rest is a detour. But even that
