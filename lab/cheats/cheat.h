@@ -66,6 +66,7 @@ class Cheat : PayloadTap {
 std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, Instant now);
 
 std::unique_ptr<Cheat> make_beg(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_boast(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_crowd(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_forge(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_impersonate(Node::Insides node, Instant now);

@@ -1,3 +1,4 @@
+#include "base/overloaded.h"
 #include "cheats/cheat.h"
 
 namespace tidemesh::lab {
@@ -8,13 +9,50 @@ class Swallow : public Cheat {
  public:
   using Cheat::Cheat;
 
- private:
+ protected:
+  using Cheat::pass;
   bool pass(Instant, Peer, const MediaRecord& record, MutableBytes) override {
     return holds_alternative<Ask>(record);
   }
 };
 
+// Claims a hundred times its upload and no load, wherever a member says anything of either, and then
+// swallows.
+class Boast : public Swallow {
+ public:
+  Boast(Node::Insides node, Instant now) : Swallow(node, now), claimed_(mesh().self().strength * kTimes) {}
+
+ private:
+  static constexpr double kTimes = 100;
+
+  // The honest node keeps setting the truth, so this is said last, and as pressing news.
+  void act(Instant now) override { mesh().set_strength(now, claimed_, true); }
+
+  using Swallow::pass;
+  bool pass(Instant, Peer, Message& message) override {
+    const RunTag self = mesh().self().run;
+    const auto idle = [&](Quote& quote) {
+      if (quote.run == self) quote.load = quote.relays_load = quote.trunk_price = 0;
+    };
+    std::visit(
+        Overloaded{
+            [](Offer& offer) { offer = {.capacity = offer.capacity * kTimes, .carried = offer.carried}; },
+            [](Advert& advert) { advert.load = advert.relays_load = advert.demand = 0; },
+            [&](Feed& feed) { idle(feed.quote); },
+            [&](Subscribe& terms) { std::ranges::for_each(terms.quotes, idle); },
+            [](Ways& ways) { ways.capacity = ways.capacity * kTimes, ways.load = 0; }, [](auto&) {}},
+        message);
+    return true;
+  }
+
+  Rate claimed_;
+};
+
 }  // namespace
+
+std::unique_ptr<Cheat> make_boast(Node::Insides node, Instant now) {
+  return std::make_unique<Boast>(node, now);
+}
 
 std::unique_ptr<Cheat> make_swallow(Node::Insides node, Instant now) {
   return std::make_unique<Swallow>(node, now);

@@ -126,7 +126,7 @@ struct Flood {
 };
 // They are played in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
-    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "beg",
+    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast", "beg",
 };
 struct TurnCheat {
   std::string how;  // one of those
