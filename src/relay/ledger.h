@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bit>
+#include <span>
 #include <vector>
 
 #include "mesh/peer.h"
@@ -11,14 +12,19 @@ namespace tidemesh {
 // lost symbol from one that drew a slow relay. Its distributor can, since it made the draw.
 class Ledger {
  public:
+  // As far as requests for repair have shown. No request is good news.
+  enum class Fate : uint8_t { came, missed, unclear };
   struct Entry {
     Peer to;
     Peer first_hop;
     uint8_t generation;
     float loss;  // along its path
     Instant arrives;
+    Fate fate = Fate::came;
   };
   void add(const Entry& entry) { entries_.push_back(entry); }
+  std::span<Entry> entries() { return entries_; }
+  std::span<const Entry> entries() const { return entries_; }
 
   // Of one generation's symbols to one peer, those that arrive after some moment.
   struct Outlook {

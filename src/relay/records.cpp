@@ -96,6 +96,7 @@ std::optional<MediaRecord> read_forward(uint8_t first, Reader& in) {
 std::optional<MediaRecord> read_ask(uint8_t first, Reader& in) {
   Ask ask{read_stream(in), read_number(in), (first & kLast) != 0};
   const ByteView ranks = in.bytes(in.u8());
+  if (!ranks.empty()) ask.came_by = in.u16();
   if (!in.ok() || ranks.size() > kMaxGenerations) return std::nullopt;
   ask.ranks.assign(ranks.begin(), ranks.end());
   return ask;
@@ -148,6 +149,7 @@ void write_ask(Writer& out, const Ask& ask) {
   out.varint(ask.number);
   out.u8(static_cast<uint8_t>(ask.ranks.size()));
   out.bytes({ask.ranks.data(), ask.ranks.size()});
+  if (!ask.ranks.empty()) out.u16(ask.came_by);
 }
 
 void write_mix(Writer& out, const Mix& mix) {

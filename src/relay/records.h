@@ -94,7 +94,11 @@ struct Ask {
   bool last = false;  // there will be no time to ask again
 
   boost::container::static_vector<uint8_t, kMaxGenerations> ranks;  // none: nothing of the frame has come
+  uint16_t came_by = 0;  // the bit_of() each member whose datagrams brought something of it
 
+  static uint16_t bit_of(RunTag member) {
+    return static_cast<uint16_t>(1 << static_cast<uint32_t>(member) % 16);
+  }
   size_t rank_of(size_t generation) const { return generation < ranks.size() ? ranks[generation] : 0; }
 };
 

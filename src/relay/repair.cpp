@@ -2,6 +2,8 @@
 
 #include "control/redundancy.h"
 
+#include "relay/relay_audit.h"
+
 namespace tidemesh {
 namespace {
 
@@ -130,7 +132,8 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
     return;
   }
   slot.asked_last = now + kWakeMargin >= last || slot.asks + 1 >= kMostAsks;
-  const Ask request = request_for(route.id, slot);
+  Ask request = request_for(route.id, slot);
+  if (slot.assembly) request.came_by = came_by(context_.mesh, *slot.assembly);
   const Duration rtt = context_.mesh.link(upstream->peer).rtt;
   const bool answer_due = slot.asks > 0 && now - slot.asked_at < rtt;
   const bool reminder = answer_due && !slot.asked_last;

@@ -4,6 +4,7 @@
 #include "base/ramp.h"
 #include "base/random.h"
 #include "base/tuning.h"
+#include "estimate/failure_detector.h"
 #include "mesh/mesh.h"
 #include "route/messages.h"
 #include "route/stream_route.h"
@@ -46,6 +47,7 @@ struct RouteContext {
   Duration deadline;
   Random random;
 
+  FailureDetector failures{deadline};
   FlatMap<StreamId, StreamRoute> streams;
   Offer uplink;             // this node's own, as last measured
   size_t group_size = 12;   // how many subscribers one relay should serve with one symbol
@@ -64,7 +66,6 @@ struct RouteContext {
   bool cut_off = false;      // it has seen for itself that some source is out of its reach
   bool departing = false;
   bool has_room_for_trunks = false;  // for more direct copies
-  bool stalled = false;              // see StallDetector
   float usual_stalls = 0;            // of the steadier among its neighbours
   std::vector<Peer> convicted;       // by Trust: relays that are believed in nobody's name, and given no work
   std::optional<Peer> site_gateway;  // nothing if it is this node

@@ -85,6 +85,10 @@ bool Gateways::usable(Peer peer) const {
          (heard == adverts_.end() || !heard->second.advert.closed);
 }
 
+bool Gateways::may_be_given(const StreamRoute& stream, Peer peer) const {
+  return usable(stream, peer) && watchdog_.sound(peer) && peer != stream.source;
+}
+
 std::vector<std::pair<Peer, Quote>> Gateways::advertised(const StreamRoute& stream) const {
   std::vector<std::pair<Peer, Quote>> quotes;
   for (const auto& [peer, heard] : adverts_) {
@@ -142,7 +146,7 @@ std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream
 double Gateways::best_remoteness_ms(const StreamRoute& stream) const {
   double best = kNone;
   for (const Peer peer : context_.mesh.neighbours()) {
-    if (!usable(stream, peer)) continue;
+    if (!usable(stream, peer) || !watchdog_.sound(peer)) continue;
     best = std::min(best, remoteness_ms(peer));
   }
   return best;
@@ -165,7 +169,7 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   std::optional<Peer> best;
   double least = kNone;
   for (const Peer peer : mesh.neighbours()) {
-    if (!usable(stream, peer) || peer == stream.source) continue;
+    if (!may_be_given(stream, peer)) continue;
     const double score = unfitness(stream, mesh.member(peer), remoteness_ms(peer), best_ms) + dearness(peer);
     if (score < least) {
       least = score;
@@ -200,7 +204,7 @@ std::optional<Peer> Gateways::standby_for(const StreamRoute& stream) const {
   std::optional<Peer> best;
   double least = kNone;
   for (const Peer peer : context_.mesh.neighbours()) {
-    if (!usable(stream, peer) || peer == stream.source) continue;
+    if (!may_be_given(stream, peer)) continue;
     if (!reaches_allow_link(audience, context_.mesh.reach(peer))) continue;
     const double score = unfitness(stream, context_.mesh.member(peer), remoteness_ms(peer), best_ms) +
                          kUnfitnessPerLoad * (demand_of(peer) + pledged_load(stream, peer)) + dearness(peer) +

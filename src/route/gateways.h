@@ -51,6 +51,7 @@ class Gateways {
     Instant at;
   };
 
+  bool may_be_given(const StreamRoute& stream, Peer peer) const;
   double pledged_load(const StreamRoute& stream, Peer peer) const;
   double best_remoteness_ms(const StreamRoute& stream) const;
   double dearness(Peer peer) const;

@@ -94,6 +94,7 @@ struct Feed {
   RunTag standby{};               // who takes over from me, and answers second requests for repair
   ClockOffset clock;              // from the source's clock to mine; only if live
   Duration age{};                 // how old frames typically are when I have them
+  FrameNumber next_frame = 0;     // after the newest that I have
   Duration length{};              // of the way from the source to me, on idle links
   std::vector<RunTag> path;       // those between the source and me
   std::vector<Sibling> siblings;  // for gateways and standbys

@@ -43,6 +43,7 @@ constexpr double kMostLoadThatMoves = 0.2;
 // However large an uplink claims to be, it counts for no more than this many typical ones, so that a few
 // liars cannot outweigh a region.
 constexpr double kMostOverTypical = 10;
+constexpr double kStepOfBelief = 1.25;  // with each offer: ninefold in a second
 
 constexpr size_t kHubs = 6;
 constexpr Duration kHubBeyondNearest = 12ms;
@@ -143,9 +144,22 @@ void RelayPool::handle_offer(Instant now, Peer from, const Offer& offer) {
   const bool first = !relay->has_offer(now);
   relay->usual_load +=
       (offer.load * context_.load_scale - relay->usual_load) / (first ? 1 : kOffersInUsualLoad);
+  const Rate believed = believed_capacity(*relay, offer.capacity);
   relay->offer = offer;
+  relay->offer.capacity = believed;
   relay->offered_at = now;
   relay->given_work_at = kNever;
+}
+
+// Load follows capacity, so a relay is believed only a step beyond what it has been seen to carry. It earns
+// each step by work of which nothing is known to have gone missing.
+Rate RelayPool::believed_capacity(const Relay& relay, Rate claimed) const {
+  if (relay.offered_at == kLongAgo)
+    return std::min(claimed, std::max(typical_capacity(), context_.uplink.capacity) * kMostOverTypical);
+  const bool earned = relay.given_work_at != kNever &&
+                      !context_.failures.is_suspected(relay.peer, FailureDetector::Duty::relay);
+  return std::min(claimed,
+                  std::max(relay.offer.capacity * (earned ? kStepOfBelief : 1), context_.uplink.capacity));
 }
 
 void RelayPool::handle_seat_delays(Peer from, const SeatDelays& report) {
@@ -204,6 +218,12 @@ void RelayPool::recruit(Instant now) {
   relays_.erase_if([&](const Relay& relay) { return now - relay.chosen_at > kKeepUnchosenFor; });
 }
 
+bool RelayPool::has_failed(Instant now, Peer relay) const {
+  using Duty = FailureDetector::Duty;
+  return context_.failures.has_failed(now, relay, Duty::relay) ||
+         context_.failures.has_failed(now, relay, Duty::deliver) || contains(context_.convicted, relay);
+}
+
 bool RelayPool::is_local(Peer peer) const {
   return context_.distance(peer) <= context_.nearest() + kReceiverRelayBeyondNearest;
 }
@@ -259,7 +279,7 @@ void RelayPool::review(Instant now) {
   double queue_ms = 0, capacity = 0;
   for (Relay& relay : relays_) {
     const LinkView& link = context_.mesh.link(relay.peer);
-    const bool alive = relay.is_alive(now, link) && !contains(context_.convicted, relay.peer);
+    const bool alive = relay.is_alive(now, link) && !has_failed(now, relay.peer);
     relay.weight = alive ? weight_of(relay, context_.load_scale) *
                                std::exp(-context_.excess_loss(relay.peer) / kLossPerE)
                          : 0;
@@ -299,7 +319,8 @@ PooledLoad RelayPool::measure(Instant now, Reach subscriber, float Offer::*load)
   std::vector<UplinkReport> reports{
       {context_.uplink.capacity, context_.uplink.*load, context_.uplink.carried}};
   for (const Relay& relay : relays_) {
-    if (now - relay.offered_at >= kOfferCountsFor || !reaches_allow_link(subscriber, mesh.reach(relay.peer)))
+    if (now - relay.offered_at >= kOfferCountsFor || has_failed(now, relay.peer) ||
+        !reaches_allow_link(subscriber, mesh.reach(relay.peer)))
       continue;
     const double worth =
         std::exp(-std::max(to_ms(mesh.link(relay.peer).base_rtt - nearest), 0.0) / to_ms(kReach));

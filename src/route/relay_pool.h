@@ -103,6 +103,8 @@ class RelayPool {
 
   std::vector<Peer> local_relays(const std::vector<Peer>& receivers);
   std::vector<Peer> hubs(const std::vector<Peer>& gateways) const;
+  bool has_failed(Instant now, Peer relay) const;
+  Rate believed_capacity(const Relay& relay, Rate claimed) const;
   bool is_local(Peer peer) const;
   bool fit(Peer peer) const;
   const Supply& supply_for(Reach subscriber) const;

@@ -127,6 +127,7 @@ void Router::handle_gone(Peer peer) {
     std::erase_if(stream.avoided, [&](const StreamRoute::Avoided& avoided) { return avoided.peer == peer; });
   }
   std::erase_if(context_.outbox, [&](const Letter& letter) { return letter.to == peer; });
+  context_.failures.forget(peer);
   watchdog_.forget(peer);
   gateways_.forget(peer);
   crossings_.forget(peer);

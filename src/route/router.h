@@ -47,7 +47,6 @@ class Router {
     context_.cpu_stall = stall;
   }
   void set_site_gateway(Instant now, std::optional<Peer> gateway);
-  void set_stalled(bool stalled) { context_.stalled = stalled; }
   void set_ration(double share) { context_.ration = share; }
   CopyCount& copies_of(StreamId stream) { return route(stream)->copies; }
 
@@ -75,6 +74,7 @@ class Router {
   Spreader& spreader() { return spreader_; }
   const RelayPool& pool() const { return pool_; }
   const FairRates& fair_rates() const { return fair_rates_; }
+  FailureDetector& failures() { return context_.failures; }
   Trust& trust() { return trust_; }
   RelayDuty& duty() { return duty_; }
   Guardians& guardians() { return guardians_; }

@@ -113,6 +113,13 @@ struct Upstream {
   std::optional<Rate> told_of_rate;  // the last that this node reported
   bool told_of_asking = false;       // that this node has time to ask for repair
   Feed feed;
+  // Kept up to date by the relay layer.
+  Instant delivered_at = kLongAgo;  // when a symbol last came in its name
+  FrameNumber next_frame = 0;       // after the newest of those
+  // By the Watchdog.
+  FrameNumber owed_from = 0;  // the frames that it has said it has, and that have not come
+  FrameNumber owed_to = 0;
+  Instant owed_at = kLongAgo;  // when it said so
 
   bool live() const { return live_since != kNever; }
 };

@@ -68,7 +68,9 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
       !upstream->live() && stream->feeding() &&
       stream->age + (feed.clock + link.clock).uncertainty + SourceClock::kUsualMargin > context_.deadline &&
       link.clock.uncertainty > SourceClock::kMostLastingUncertainty;
-  if (feed.live && !loops && !blind && link.up) {
+  const bool believed =
+      from == stream->source || !context_.failures.has_failed(now, from, FailureDetector::Duty::deliver);
+  if (feed.live && !loops && !blind && link.up && believed) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
     stream->following = feed.following;
@@ -86,6 +88,7 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
   if (!feed.siblings.empty()) stream->siblings = std::exchange(feed.siblings, {});
   upstream->answered_at = now;
   upstream->feed = std::move(feed);
+  if (&upstream == &stream->upstream) watchdog_.audit(now, *stream, *upstream);
   if (!upstream->trunk) prepare_for_failure(now, *stream, from, upstream->feed.standby);
   if (upstream->trunk && from != stream->source) open_ways_to_anchors(now, *stream->source);
 }
@@ -137,13 +140,17 @@ void Subscriptions::reconsider(Instant now, StreamRoute& stream) {
 void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
   for (std::optional<Upstream>* each : {&stream.upstream, &stream.previous}) {
     if (!*each || !(*each)->live()) continue;
-    if (now - (*each)->answered_at > kFeedLifetime || !watchdog_.responsive((*each)->peer)) {
+    const Peer peer = (*each)->peer;
+    const bool works = peer == stream.source ? watchdog_.responsive(peer) : watchdog_.delivers(peer);
+    if (now - (*each)->answered_at > kFeedLifetime || !works) {
       (*each)->live_since = kNever;
     }
   }
   if (stream.previous && stream.upstream) {
     const Upstream& next = *stream.upstream;
-    if (now - next.live_since >= kOverlap) {
+    // Its word is not enough, unless nothing is coming the old way either.
+    const bool proven = next.delivered_at > next.since || now - stream.pushed_at > context_.deadline;
+    if (now - next.live_since >= kOverlap && proven) {
       drop(stream, stream.previous);
     } else if (!next.live() && stream.previous->live() && now - next.since > kGiveUpChangeAfter) {
       stream.avoided.push_back({next.peer, now + StreamRoute::Avoided::kUsualTime});
@@ -167,7 +174,8 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
       stream.bearable && *stream.bearable < stream.following &&
       *stream.bearable < Target::overloaded_below(upstream.told_of_rate.value_or(stream.range.max)) &&
       now - upstream.asked_at > kRetryMargin * 3;
-  if ((waiting && now - upstream.asked_at > patience) || can_ask_now || overloaded_now)
+  if ((waiting && now - upstream.asked_at > patience) || can_ask_now || overloaded_now ||
+      watchdog_.wants_account(now, stream, upstream))
     subscribe(now, stream, upstream);
 }
 

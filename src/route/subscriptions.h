@@ -9,7 +9,7 @@ namespace tidemesh {
 // upstream by making before breaking.
 class Subscriptions {
  public:
-  Subscriptions(RouteContext& context, const Watchdog& watchdog, const Gateways& gateways)
+  Subscriptions(RouteContext& context, Watchdog& watchdog, const Gateways& gateways)
       : context_(context), watchdog_(watchdog), choice_(context, watchdog, gateways) {}
 
   void handle_feed(Instant now, Peer from, Feed feed);
@@ -35,7 +35,7 @@ class Subscriptions {
   bool settled(Instant now, const StreamRoute& stream) const;
 
   RouteContext& context_;
-  const Watchdog& watchdog_;
+  Watchdog& watchdog_;
   UpstreamChoice choice_;
 };
 

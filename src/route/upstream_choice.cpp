@@ -253,7 +253,7 @@ std::optional<Choice> UpstreamChoice::from_anchor(Instant now, const StreamRoute
 // Unlike one whose link is still opening, it is not worth waiting for.
 bool UpstreamChoice::is_lost(RunTag anchor) const {
   const std::optional<Peer> peer = context_.mesh.find(anchor);
-  return !peer || (context_.mesh.link(*peer).up && !watchdog_.responsive(*peer));
+  return !peer || (context_.mesh.link(*peer).up && !watchdog_.delivers(*peer));
 }
 
 // The upstream has failed or is handing over, and its standby is this node.

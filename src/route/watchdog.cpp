@@ -1,6 +1,7 @@
 #include "route/watchdog.h"
 
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "mesh/link.h"
@@ -8,39 +9,20 @@
 namespace tidemesh {
 namespace {
 
-// Beyond one frame interval: the spread of arrival times over different relays.
-constexpr Duration kQuietMargin = 25ms;
-// At 2% loss in runs of three, four probes in a row go unanswered about once in a hundred doubts, and a
-// false alarm costs a few duplicate frames.
-constexpr int kProbesToFail = 4;
-constexpr Duration kProbeInterval = 15ms;
-// Where losses come singly, fewer and quicker probes will do for a peer of which there is no other sign.
-constexpr int kProbesIfLifeless = 2;
-constexpr Duration kHastyProbeInterval = 6ms;
-constexpr Duration kAnswerMargin = 10ms;
-// With the probes themselves, this outlasts a stall of 100 ms, for a peer that has announced that it has
-// them.
-constexpr Duration kStallPatience = 80ms;
-constexpr Duration kFailedProbeInterval = 200ms;
-// A peer whose datagrams keep coming has its answers stuck behind them, unless it has gone deaf.
-constexpr Duration kStillHeard = 20ms;
-constexpr Duration kLongestQueue = 500ms;
-// A peer that has gone deaf may still send its streams, and raise no doubt until its link goes down. So two
-// of the link's own questions, unanswered, count against it too.
-constexpr Duration kWorryAnswered = 120ms;
-constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
+using Duty = FailureDetector::Duty;
 
+// The spread of arrival times over different relays.
+constexpr Duration kQuietMargin = 25ms;
+// Jitter and the two ends' wake-ups. Probes leave about this far apart too, so that each is lost by itself.
+constexpr Duration kAnswerMargin = 10ms;
 // A gateway renews every 250 ms, and each renewal confirms what has reached it.
 constexpr Duration kRenewalOverdue = 320ms;
-// A change of anchors costs everybody a signature check, so a late answer gets this much longer.
-constexpr Duration kLostAfter = 50ms;
-
-// An answer later than this is from a peer that really was away.
-constexpr Duration kLongestLateness = 1s;
+constexpr Duration kLongestDoubt = 5s;  // by then the mesh has called the link down
+constexpr size_t kWitnesses = 4;
 
 // A gateway whose round trip has grown by this share of the deadline makes most of its frames late.
 constexpr double kSlowShare = 0.36;
-constexpr double kNormalShare = 0.12;
+constexpr double kNormalShare = kSlowShare / 3;
 constexpr int kMostlyPercent = 60;
 // Gateways that all turned slow together recover one by one, and the first must not get everybody's viewers.
 constexpr Duration kAllSlowPasses = 1s;
@@ -48,19 +30,23 @@ constexpr Duration kAllSlowPasses = 1s;
 }  // namespace
 
 void Watchdog::check(Instant now) {
-  checked_at_ = now;
-  extra_wait_ = patience_.at(now);
+  const Instant checked_before = std::exchange(checked_at_, now);
+  allowance_ = context_.failures.allowance(now);
+  for (const StreamRoute& stream : context_.streams) {
+    const std::optional<Upstream>& upstream = stream.upstream;
+    if (upstream && upstream->delivered_at >= checked_before)
+      context_.failures.on_arrived(upstream->peer, Duty::deliver, 0);
+  }
   notice_slow_gateways(now);
   notice_quiet_streams(now);
   notice_troubled_anchors(now);
-  notice_stirrings(now);
   std::erase_if(doubts_, [&](const auto& entry) {
     const auto& [peer, doubt] = entry;
     const Instant confirmed_at = context_.mesh.link(peer).confirmed_at;
-    // It has answered what was asked before the verdict, so it was only late.
-    if (doubt.failed && confirmed_at >= doubt.since && confirmed_at <= doubt.judged_at &&
-        now - doubt.since < kLongestLateness) {
-      patience_.on_false_verdict(now);
+    // It has answered what was asked before the verdict, so it was only late, or else away for long.
+    if (doubt.failed() && confirmed_at >= doubt.since && confirmed_at <= doubt.failed_at &&
+        now - doubt.since < kLongestDoubt / 5) {
+      context_.failures.on_false_verdict(now);
     }
     return confirmed_at >= doubt.since || now - doubt.since > kLongestDoubt;
   });
@@ -68,43 +54,83 @@ void Watchdog::check(Instant now) {
   wake_ = kNever;
   for (auto& [peer, doubt] : doubts_) {
     wake_ = std::min(wake_, pursue(now, peer, doubt));
-    if (doubt.failed && now > doubt.judged_at + kLostAfter && !std::exchange(doubt.reported, true))
+    // A change of anchors costs everybody a signature check, so a late answer gets a little longer.
+    if (now - context_.deadline / 3 > doubt.failed_at && !std::exchange(doubt.reported, true))
       context_.mesh.report_lost(now, peer);
   }
 }
 
+void Watchdog::doubt(Instant now, Peer peer) {
+  if (context_.mesh.link(peer).up) doubts_.try_emplace(peer, Doubt{.since = now});
+}
+
 // Probes, or gives the verdict. Returns when the next step is due, if that cannot wait for the next check.
 Instant Watchdog::pursue(Instant now, Peer peer, Doubt& doubt) {
-  if (context_.stalled && !doubt.failed) {
-    doubt = {.since = doubt.since};
+  const LinkView& link = context_.mesh.link(peer);
+  const int enough = FailureDetector::probes_to_fail(link.loss_in + link.loss_out, link.persistence_in);
+  const Duration silent_for = now - std::max(link.heard_at, last_delivery_by(peer));
+  const bool silent = silent_for > kQuietMargin;
+  if (doubt.failed() || doubt.probes < enough) {
+    // While something still comes from it there is no hurry, and the first answer will do.
+    const Duration interval = doubt.failed() ? context_.deadline
+                              : silent       ? kAnswerMargin / 2
+                                             : link.rtt + kAnswerMargin;
+    if (now >= doubt.probed_at + interval) {
+      context_.mesh.probe(now, peer);
+      doubt.probed_at = now;
+      if (++doubt.probes == enough && silent) doubt_standbys(now, peer);
+    }
+    return doubt.failed() || !silent ? kNever : doubt.probed_at + interval;
+  }
+
+  // One that has announced that it stalls gets as long as most stalls take.
+  const Duration for_stalls = context_.mesh.member(peer).stalls > 0 ? context_.deadline / 2 : 0ms;
+  const Instant due = doubt.probed_at + link.rtt + kAnswerMargin + std::max(allowance_, for_stalls);
+  if (now < due) return due;
+  // A peer whose datagrams keep coming has its answers stuck behind them, unless it has gone deaf.
+  if (silent_for < link.rtt + kQuietMargin && now - doubt.since < 3 * context_.deadline) return kNever;
+  if (has_witness(doubt.probed_at)) {
+    doubt.failed_at = now;
     return kNever;
   }
-  const LinkView& link = context_.mesh.link(peer);
-  const Duration extra_wait =
-      std::max(extra_wait_, context_.mesh.member(peer).stalls > 0 ? kStallPatience : 0ms);
-  const bool hasty = doubt.stirred_at != kLongAgo && now - doubt.stirred_at > kStillHeard && !doubt.failed &&
-                     !context_.mesh.losses_in_runs();
-  const auto probes_done = [&] {
-    return doubt.probes >= kProbesToFail || (hasty && doubt.probes_since_stirred >= kProbesIfLifeless);
-  };
-  const auto step_due = [&] {
-    if (doubt.failed) return doubt.probed_at + kFailedProbeInterval;
-    return doubt.probed_at + (probes_done() ? link.rtt + kAnswerMargin + extra_wait
-                              : hasty       ? kHastyProbeInterval
-                                            : kProbeInterval);
-  };
-  if (now >= step_due() && (doubt.failed || !probes_done())) {
-    context_.mesh.probe(now, peer);
-    doubt.probed_at = now;
-    ++doubt.probes;
-    ++doubt.probes_since_stirred;
-  } else if (now >= step_due()) {
-    const bool only_queued =
-        now - link.heard_at < link.rtt + kAnswerMargin + kStillHeard && now - doubt.since < kLongestQueue;
-    doubt.failed = !only_queued;
-    doubt.judged_at = now;
+  call_witnesses(now);
+  return now + kAnswerMargin / 2;
+}
+
+Instant Watchdog::last_delivery_by(Peer peer) const {
+  Instant latest = kLongAgo;
+  for (const StreamRoute& stream : context_.streams) {
+    if (stream.upstream && stream.upstream->peer == peer)
+      latest = std::max(latest, stream.upstream->delivered_at);
   }
-  return hasty && !doubt.failed ? step_due() : kNever;
+  return latest;
+}
+
+// As in QUIC, a probe is lost only once something that left after it is known to have arrived. Until then
+// this node may be the one that is stalled or cut off, and no other upstream would do better.
+bool Watchdog::has_witness(Instant since) const {
+  const Mesh& mesh = context_.mesh;
+  return std::ranges::any_of(
+             mesh.linked(),
+             [&](Peer peer) { return mesh.link(peer).confirmed_at >= since && !mesh.link(peer).local; }) ||
+         std::ranges::all_of(mesh.linked(), [&](Peer peer) { return mesh.link(peer).local; });
+}
+
+// They are the first witnesses. And members often fail together, so a dead standby would cost as long again.
+void Watchdog::doubt_standbys(Instant now, Peer peer) {
+  for (const StreamRoute& stream : context_.streams) {
+    if (!stream.upstream || stream.upstream->peer != peer) continue;
+    if (const std::optional<Peer> standby = context_.mesh.find(stream.upstream->feed.standby))
+      doubt(now, *standby);
+  }
+}
+
+void Watchdog::call_witnesses(Instant now) {
+  if (now - witnesses_called_at_ < kQuietMargin) return;
+  witnesses_called_at_ = now;
+  const auto unasked = [&](Peer peer) { return !doubts_.contains(peer) && !context_.mesh.link(peer).local; };
+  for (const Peer peer : context_.mesh.linked() | std::views::filter(unasked) | std::views::take(kWitnesses))
+    doubt(now, peer);
 }
 
 // If most peers seem slow, it is this node that is, or its whole region, and no other gateway would do
@@ -131,18 +157,62 @@ void Watchdog::notice_slow_gateways(Instant now) {
   std::ranges::copy_if(gateways_, std::inserter(slow_, slow_.end()), slower_by(kSlowShare));
 }
 
+Instant Watchdog::quiet_from(const StreamRoute& stream, const Upstream& upstream) const {
+  return std::max(upstream.delivered_at, upstream.since) + stream.frame_interval + kQuietMargin + allowance_;
+}
+
 void Watchdog::notice_quiet_streams(Instant now) {
   for (const StreamRoute& stream : context_.streams) {
     if (!stream.upstream) continue;
     const Upstream& upstream = *stream.upstream;
     const LinkView& link = context_.mesh.link(upstream.peer);
-    const Instant quiet_from =
-        std::max(stream.pushed_at, upstream.since) + stream.frame_interval + kQuietMargin + extra_wait_;
-    const bool fell_quiet = now > quiet_from && link.confirmed_at < quiet_from;
+    const Instant quiet = quiet_from(stream, upstream);
+    const bool fell_quiet = now > quiet && link.confirmed_at < quiet;
     const bool unanswered = upstream.answered_at < upstream.since && link.confirmed_at < upstream.since &&
-                            now > upstream.since + link.rtt + kQuietMargin + extra_wait_;
-    if (link.up && (fell_quiet || unanswered)) doubts_.try_emplace(upstream.peer, Doubt{.since = now});
+                            now > upstream.since + link.rtt + kQuietMargin + allowance_;
+    if (fell_quiet || unanswered) doubt(now, upstream.peer);
   }
+}
+
+// Once when a frame is long overdue, and then again for as long as it says that it has frames which have not
+// come.
+bool Watchdog::wants_account(Instant now, const StreamRoute& stream, const Upstream& upstream) const {
+  if (!upstream.live() || upstream.peer == stream.source || upstream.answered_at < upstream.asked_at)
+    return false;
+  const Instant quiet = quiet_from(stream, upstream);
+  return now > quiet + kAnswerMargin &&
+         (upstream.asked_at < quiet ||
+          (upstream.owed_from < upstream.owed_to && now - upstream.asked_at > kQuietMargin));
+}
+
+// Frames that it says it has may still be on their way, so they count as missed only at its next answer. None
+// is owed that would be late anyway, or is of a layer that this node does without. A source is never left, so
+// it is not judged.
+void Watchdog::audit(Instant now, StreamRoute& stream, Upstream& upstream) {
+  const LinkView& link = context_.mesh.link(upstream.peer);
+  const bool in_reach =
+      upstream.feed.age + link.rtt / 2 + stream.uncertainty + kQuietMargin < context_.deadline;
+  if (upstream.live_since >= now || upstream.peer == stream.source || !in_reach ||
+      now <= quiet_from(stream, upstream)) {
+    upstream.owed_from = upstream.owed_to = upstream.feed.next_frame;
+    return;
+  }
+  if (now - upstream.owed_at < kQuietMargin + allowance_) return;
+  upstream.owed_from = std::max(upstream.owed_from, upstream.next_frame);
+  const FrameNumber stride = stream.layers_needed() == kAllLayers ? 1 : kAllLayers;
+  if (last_delivery_by(upstream.peer) < upstream.owed_at) {
+    // A frame may be a single symbol, which crosses two links and a relay's queue.
+    const double chance = std::min(std::max(3 * link.loss_in, link.persistence_in), 0.5f);
+    for (; upstream.owed_from + stride <= upstream.owed_to && delivers(upstream.peer);
+         upstream.owed_from += stride)
+      context_.failures.on_missed(now, upstream.peer, Duty::deliver, chance);
+  } else if (upstream.owed_from + stride <= upstream.owed_to && !stream.avoids(upstream.peer) &&
+             now - quiet_from(stream, upstream) > 2 * context_.deadline) {
+    // Its other streams are coming, so only this one goes elsewhere.
+    stream.avoided.push_back({upstream.peer, now + StreamRoute::Avoided::kUsualTime});
+  }
+  upstream.owed_to = upstream.feed.next_frame;
+  upstream.owed_at = now;
 }
 
 // A source behind a symmetric NAT would go on naming anchors that have failed it until their links lapse. It
@@ -163,36 +233,16 @@ void Watchdog::notice_troubled_anchors(Instant now) {
   };
   if (std::ranges::none_of(kTracks, shows_sign)) return;
   for (const RunTag run : mesh.self().anchors) {
-    const std::optional<Peer> anchor = mesh.find(run);
-    if (anchor && mesh.link(*anchor).up) doubts_.try_emplace(*anchor, Doubt{.since = now});
-  }
-}
-
-void Watchdog::notice_stirrings(Instant now) {
-  const Mesh& mesh = context_.mesh;
-  for (const StreamRoute& stream : context_.streams) {
-    const auto found = stream.upstream ? doubts_.find(stream.upstream->peer) : doubts_.end();
-    if (found == doubts_.end()) continue;
-    Doubt& doubt = found->second;
-    const Instant stirred_at = std::max(stream.pushed_at, mesh.link(found->first).heard_at);
-    if (stirred_at > doubt.stirred_at) {
-      doubt.stirred_at = stirred_at;
-      doubt.probes_since_stirred = 0;
-    }
-    // Members often fail together, and a dead standby would cost as long again.
-    if (doubt.probes_since_stirred < kProbesIfLifeless || doubt.failed) continue;
-    const std::optional<Peer> standby = mesh.find(stream.upstream->feed.standby);
-    if (standby && mesh.link(*standby).up && now - mesh.link(*standby).heard_at > 2 * kStillHeard) {
-      doubts_.try_emplace(*standby, Doubt{.since = now});
-    }
+    if (const std::optional<Peer> anchor = mesh.find(run)) doubt(now, *anchor);
   }
 }
 
 bool Watchdog::responsive(Peer peer) const {
   const LinkView& link = context_.mesh.link(peer);
-  if (!link.up || checked_at_ > worry_at(link) + link.rtt + kWorryAnswered + extra_wait_) return false;
+  // One that has gone deaf may still send its streams, and raise no doubt. The link's own questions show it.
+  if (!link.up || checked_at_ > worry_at(link) + link.rtt + context_.deadline + allowance_) return false;
   const auto doubt = doubts_.find(peer);
-  return doubt == doubts_.end() || !doubt->second.failed;
+  return doubt == doubts_.end() || !doubt->second.failed();
 }
 
 }  // namespace tidemesh

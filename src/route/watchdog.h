@@ -4,12 +4,12 @@
 #include <set>
 
 #include "route/context.h"
-#include "route/patience.h"
 
 namespace tidemesh {
 
-// Finds out within a few round trips whether an upstream has failed. A stream falling quiet is only a
-// reason to ask: the verdict rests on unanswered probes, so a source that pauses costs nobody a route.
+// Gathers the FailureDetector's evidence about upstreams. A stream falling quiet is only a reason to ask, so
+// a source that pauses costs nobody a route. The verdict rests on probes that go unanswered, or on frames
+// that the upstream says it has and that do not come.
 class Watchdog {
  public:
   explicit Watchdog(RouteContext& context) : context_(context) {}
@@ -17,10 +17,24 @@ class Watchdog {
   // Call every few tens of milliseconds, and at next_wake().
   void check(Instant now);
   Instant next_wake() const { return wake_; }
+  // Call with each of an upstream's Feeds.
+  void audit(Instant now, StreamRoute& stream, Upstream& upstream);
+  // Whether to ask the upstream what it has, because frames should have come and it still answers.
+  bool wants_account(Instant now, const StreamRoute& stream, const Upstream& upstream) const;
+
   // The peer is linked, and has answered since it was last in doubt.
   bool responsive(Peer peer) const;
+  // Nor has it lately failed to deliver.
+  bool delivers(Peer peer) const {
+    return responsive(peer) &&
+           !context_.failures.has_failed(checked_at_, peer, FailureDetector::Duty::deliver);
+  }
   // It also answers about as soon as it used to, as a gateway must.
-  bool prompt(Peer peer) const { return responsive(peer) && !slow_.contains(peer); }
+  bool prompt(Peer peer) const { return delivers(peer) && !slow_.contains(peer); }
+  // And has not failed as a relay, so it may be given new work.
+  bool sound(Peer peer) const {
+    return prompt(peer) && !context_.failures.has_failed(checked_at_, peer, FailureDetector::Duty::relay);
+  }
 
   void forget(Peer peer) {
     doubts_.erase(peer);
@@ -37,25 +51,29 @@ class Watchdog {
     Instant since;
     Instant probed_at = kLongAgo;
     int probes = 0;
-    Instant stirred_at = kLongAgo;  // when anything last came from this upstream, or through its relays
-    int probes_since_stirred = 0;
-    bool failed = false;
+    Instant failed_at = kNever;
     bool reported = false;  // to the mesh, as lost
-    Instant judged_at = kLongAgo;
+
+    bool failed() const { return failed_at != kNever; }
   };
 
   void notice_slow_gateways(Instant now);
   void notice_quiet_streams(Instant now);
   void notice_troubled_anchors(Instant now);
-  void notice_stirrings(Instant now);
+  void doubt(Instant now, Peer peer);
   Instant pursue(Instant now, Peer peer, Doubt& doubt);
+  Instant quiet_from(const StreamRoute& stream, const Upstream& upstream) const;
+  Instant last_delivery_by(Peer peer) const;
+  bool has_witness(Instant since) const;
+  void doubt_standbys(Instant now, Peer peer);
+  void call_witnesses(Instant now);
 
   RouteContext& context_;
   std::map<Peer, Doubt> doubts_;
   Instant checked_at_ = kLongAgo;
   Instant anchors_checked_at_ = kLongAgo;
-  Patience patience_;
-  Duration extra_wait_{};  // as of the latest check
+  Instant witnesses_called_at_ = kLongAgo;
+  Duration allowance_{};  // as of the latest check
   Instant wake_ = kNever;
   std::set<Peer> slow_;
   Instant all_slow_at_ = kLongAgo;
