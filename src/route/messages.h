@@ -95,6 +95,7 @@ struct Feed {
   ClockOffset clock;              // from the source's clock to mine; only if live
   Duration age{};                 // how old frames typically are when I have them
   FrameNumber next_frame = 0;     // after the newest that I have
+  Duration newest_age{};          // how old that one was when I had it
   Duration length{};              // of the way from the source to me, on idle links
   std::vector<RunTag> path;       // those between the source and me
   std::vector<Sibling> siblings;  // for gateways and standbys

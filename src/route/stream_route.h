@@ -192,6 +192,7 @@ struct StreamRoute {
   // Kept up to date by the relay layer.
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
   FrameNumber next_frame = 0;    // after the newest that is done
+  Duration newest_age{};         // of that one, when it was
   Duration frame_interval = 33ms;
   Duration age{};          // of a typical frame when it is complete here
   float loss_weight = 1;   // of this node as a viewer

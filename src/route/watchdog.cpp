@@ -191,7 +191,7 @@ bool Watchdog::wants_account(Instant now, const StreamRoute& stream, const Upstr
 void Watchdog::audit(Instant now, StreamRoute& stream, Upstream& upstream) {
   const LinkView& link = context_.mesh.link(upstream.peer);
   const bool in_reach =
-      upstream.feed.age + link.rtt / 2 + stream.uncertainty + kQuietMargin < context_.deadline;
+      upstream.feed.newest_age + link.rtt / 2 + stream.uncertainty + kQuietMargin < context_.deadline;
   if (upstream.live_since >= now || upstream.peer == stream.source || !in_reach ||
       now <= quiet_from(stream, upstream)) {
     upstream.owed_from = upstream.owed_to = upstream.feed.next_frame;
