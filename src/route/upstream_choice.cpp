@@ -201,7 +201,11 @@ std::optional<Choice> UpstreamChoice::around_source(Instant now, StreamRoute& st
   const bool anchors_lost = hidden && std::ranges::all_of(context_.mesh.member(*stream.source).anchors,
                                                           [&](RunTag run) { return is_lost(run); });
   const bool no_way_in = anchors_lost && !context_.mesh.could_link(*stream.source);
-  if ((linkable || no_way_in) && !stream.feeding()) {
+  // A way that has yet to answer gets the time to, or two ways round would take turns for ever.
+  const bool awaited = stream.on_trunk() && stream.upstream->peer != stream.source &&
+                       stream.upstream->answered_at < stream.upstream->since &&
+                       gateways_.usable(stream, stream.upstream->peer);
+  if ((linkable || no_way_in) && !stream.feeding() && !awaited) {
     const auto twin = gateways_.incumbent(stream);
     if (twin && detours_.is_open(stream, twin->peer) && !stream.takes_from(twin->peer))
       return Choice{twin->peer, true};
