@@ -152,7 +152,7 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
     const bool proven = next.delivered_at > next.since || now - stream.pushed_at > context_.deadline;
     if (now - next.live_since >= kOverlap && proven) {
       drop(stream, stream.previous);
-    } else if (!next.live() && stream.previous->live() && now - next.since > kGiveUpChangeAfter) {
+    } else if (!(next.live() && proven) && stream.previous->live() && now - next.since > kGiveUpChangeAfter) {
       stream.avoided.push_back({next.peer, now + StreamRoute::Avoided::kUsualTime});
       drop(stream, stream.upstream);
       std::swap(stream.upstream, stream.previous);
