@@ -53,7 +53,8 @@ bool Trust::expects(Instant now, const StreamRoute* stream, Peer distributor) {
 }
 
 void Trust::decline(Instant now, Sender sender) {
-  if (now - heard(sender.distributor).fed_at < kUnwantedAfter) return;
+  const Heard& distributor = heard(sender.distributor);
+  if (now - distributor.fed_at < kUnwantedAfter && !distributor.shunned) return;
   Instant& declined_at = heard(sender.peer).declined_at;
   if (now - declined_at < kDeclineInterval) return;
   declined_at = now;
@@ -94,6 +95,7 @@ void Trust::strike(Instant now, const StreamRoute& stream, Peer upstream) {
   strikes.latest = now;
   if (++strikes.count != kStrikesToShun) return;
   ++context_.counters.members_shunned;
+  heard(upstream).shunned = true;
   context_.mesh.shun(now, upstream);
 }
 

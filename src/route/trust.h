@@ -55,6 +55,7 @@ class Trust {
   struct Heard {
     Instant fed_at = kLongAgo;       // as an upstream
     Instant declined_at = kLongAgo;  // as a relay
+    bool shunned = false;
   };
 
   Heard& heard(Peer peer);
