@@ -147,7 +147,7 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
   }
   // A cut that no probe has yet borne out is nothing to go back to.
   if (!is_in_doubt(now)) before_cut_ = belief_;
-  drain_.emplace();
+  drain_ = Drain{};
   cut_for_queue_ = has_some_queue(reading);
   return cut(now, reading, loss);
 }

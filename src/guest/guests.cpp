@@ -125,9 +125,8 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   }
   // A page that is reloaded need not wait for its last connection to fall silent.
   for (auto& [other_id, other] : guests_) {
-    if (other_id == id || !other.is_here() || other.hosting->pass.who != pass.who) continue;
-    see_off(now, other);
-    tell(other_id, Answer{Answer::Verdict::displaced});
+    if (other_id != id && other.is_here() && other.hosting->pass.who == pass.who)
+    dismiss(now, other_id, other, Answer::Verdict::displaced);
   }
   const bool fits = guest.is_here() || price_for(guest);
   Hosting hosting = guest.hosting.value_or(Hosting{});
@@ -146,6 +145,17 @@ void Guests::see_off(Instant now, Guest& guest) {
   guest.watch.reset();
   meeting_.host(now, *guest.hosting);
   stale_ = true;
+}
+
+void Guests::dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why) {
+  if (!guest.is_here()) return;
+  see_off(now, guest);
+  tell(id, Answer{why});
+}
+
+void Guests::leave(Instant now) {
+  most_ = 0;
+  for (auto& [id, guest] : guests_) dismiss(now, id, guest, Answer::Verdict::no_room);
 }
 
 void Guests::disconnect(Instant now, GuestId id) {
@@ -254,10 +264,9 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
 void Guests::handle_timeout(Instant now) {
   if (now < next_wake() || !tick_.due(now)) return;
   for (auto& [id, guest] : guests_) {
-    if (guest.is_here() && meeting_.is_outdated(guest.hosting->pass)) {
-      see_off(now, guest);
-      tell(id, Answer{Answer::Verdict::displaced});
-    }
+    if (guest.is_here() && meeting_.is_outdated(guest.hosting->pass))
+      dismiss(now, id, guest, Answer::Verdict::displaced);
+    if (!meeting_.is_admitted()) dismiss(now, id, guest, Answer::Verdict::no_room);
     if (guest.is_here()) follow_tracks(now, id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
   }

@@ -73,7 +73,7 @@ class Guests {
                                                                        : tick_.next();
   }
   // Sends them elsewhere.
-  void leave() { most_ = 0; }
+  void leave(Instant now);
   size_t count() const;
 
  private:
@@ -114,6 +114,7 @@ class Guests {
   std::optional<Duration> price_for(const Guest& guest) const;
   void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
   void see_off(Instant now, Guest& guest);
+  void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);
   void publish(Instant now, Guest& guest, const Publish& published);
   bool may_send(const Guest& guest, Track track) const;

@@ -187,6 +187,15 @@ TEST_F(Guests, SeeAndAreSeenASecondAfterTheyTurnToAnotherHost) {
   EXPECT_EQ(std::ranges::count(chair().members(), guest.identity.id(), &MemberStatus::id), 1);
 }
 
+TEST_F(Guests, AreSentOnAtOnceByAHostThatLeavesOrIsRemoved) {
+  add(1);
+  add(2);
+  nodes[1]->leave(now);
+  ASSERT_TRUE(chair().meeting().act(now, {Verb::remove, nodes[2]->id().to_string()}));
+  run_for(500ms);
+  for (const Guest& guest : guests) EXPECT_EQ(guest.verdict, Verdict::no_room);
+}
+
 TEST_F(Guests, CannotIgnoreAChair) {
   Guest& guest = add(1, true);
   run_for(2s);

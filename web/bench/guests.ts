@@ -1,5 +1,6 @@
-// Guests watching 40 cameras of 400 kbit/s at 2% loss and a deadline of 150 ms, and how long one is without its meeting
-// when its node is killed: web/isolated bench/guests.ts [SECONDS] [chromium] [firefox] [tcp] [move]
+// Guests at 2% loss, a round trip of 30 ms from their nodes, and a deadline of 150 ms: watching 40 cameras as thumbnails
+// and at full size, being seen, and moving when a node is killed. TCP has the loss, but not the round trip.
+// web/isolated bench/guests.ts [SECONDS] [small] [full] [move]
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { ADA, BEN, browserOf, button, joinAs } from "../test/harness/browser";
@@ -9,6 +10,7 @@ import {
   BLOCK_BROWSERS_UDP,
   guestLink,
   invitationOf,
+  keepBrowsersAway,
   LOSE_2_PERCENT,
   spoilNetwork,
   startMember,
@@ -21,15 +23,19 @@ import { owning, quantile, report, sum } from "./script";
 const SECONDS = Number(process.argv[2] ?? 30);
 const chosen = (name: string) => process.argv.length <= 3 || process.argv.includes(name);
 const DEADLINE_MS = 150;
+const RTT_MS = Number(process.env.RTT_MS ?? 30);
 const SETTLE_MS = 10_000;
 const MOVES = 5;
 
-async function watch(owner: Owner, runs: string[]): Promise<void> {
-  const { cameras, link, offices } = await startGallery(owner, await shoot("640x360", 30, 400), DEADLINE_MS);
+async function watch(owner: Owner, size: string): Promise<void> {
+  const video = await shoot("640x360", 30, 400);
+  const reels = size === "full" ? { video } : { video, thumbnail: await shoot("320x180", 15, 60) };
+  const { cameras, link, offices } = await startGallery(owner, reels, DEADLINE_MS);
+  await keepBrowsersAway(owner, RTT_MS);
   const sentToGuests = async () =>
     sum(await Promise.all(offices.map(async (each) => (await statusOf(each)).counters.sent_guest_bytes!)));
   await sleep(SETTLE_MS);
-  for (const run of runs)
+  for (const run of ["chromium", "firefox", "tcp"])
     await owning(async (owner) => {
       if (run === "tcp")
         await spoilNetwork(owner, `${BLOCK_BROWSERS_UDP}; tcp sport 7400 numgen random mod 100 < 2 drop`);
@@ -45,7 +51,7 @@ async function watch(owner: Owner, runs: string[]): Promise<void> {
         from,
         to,
       );
-      report(run, {
+      report(`${size}, ${run}`, {
         on_time_percent: (100 * sum(shares)) / shares.length,
         worst_camera_percent: 100 * Math.min(...shares),
         delay_p50_ms: quantile(delaysMs, 0.5),
@@ -53,7 +59,6 @@ async function watch(owner: Owner, runs: string[]): Promise<void> {
         mbit_s: (8 * bytes) / SECONDS / 1e6,
         ...broken,
       });
-      if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${run}.png` });
     });
 }
 
@@ -63,11 +68,16 @@ async function move(owner: Owner): Promise<void> {
   const offices = [];
   for (let i = 0; i < MOVES + 1; i++)
     offices.push(await startMember(owner, `Office ${i}`, "join", await invitationOf(chair)));
+  await keepBrowsersAway(owner, RTT_MS);
   const [ada, ben] = [await browserOf(owner, ADA), await browserOf(owner, BEN)];
   for (const page of [ada, ben]) await page.addInitScript(installWitness);
   await joinAs(ada, chair.page, ADA.name);
   await joinAs(ben, guestLink(await invitationOf(chair)), BEN.name);
   await button(ben, "Health").click();
+  await sees(ada, BEN);
+  await sleep(SECONDS * 1000);
+  for (const { track, frames_played: played, frames_missed: missed } of (await statusOf(chair)).streams)
+    report(`a guest's ${track}`, { played, on_time_percent: (100 * played) / (played + missed) });
   for (let i = 0; i < MOVES; i++) {
     await Promise.all([sees(ada, BEN), sees(ben, ADA), sleep(SETTLE_MS / 2)]);
     const text = await ben.locator("#health-connection").innerText();
@@ -89,7 +99,6 @@ async function move(owner: Owner): Promise<void> {
 
 await owning(async (owner) => {
   await spoilNetwork(owner, LOSE_2_PERCENT);
-  const runs = ["chromium", "firefox", "tcp"].filter(chosen);
-  if (runs.length > 0) await owning((owner) => watch(owner, runs));
+  for (const size of ["small", "full"].filter(chosen)) await owning((owner) => watch(owner, size));
   if (chosen("move")) await owning(move);
 });

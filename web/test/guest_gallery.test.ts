@@ -28,7 +28,7 @@ function spoilFrames(): void {
 
 test("forty cameras", async (t) => {
   await spoilNetwork(t, LOSE_2_PERCENT);
-  const { cameras, link } = await startGallery(t, await shoot("160x90", 3, 30), DEADLINE_MS);
+  const { cameras, link } = await startGallery(t, { video: await shoot("160x90", 3, 30) }, DEADLINE_MS);
 
   async function judge(page: Page) {
     const from = cameras.mark();

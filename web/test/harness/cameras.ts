@@ -6,6 +6,7 @@ import { connect } from "node:net";
 import { join } from "node:path";
 import { NodeClock, readClocks } from "../../src/node/clock";
 import { readNotices, request } from "../../src/node/messages";
+import type { Size } from "../../src/node/model";
 import type { MemberNode } from "./guests";
 import { execute, scratchFolder } from "./nodes";
 import type { Owner } from "./patience";
@@ -14,6 +15,16 @@ export interface Footage {
   fps: number;
   kbps: number;
   frames: Buffer[];
+}
+
+export interface Reels {
+  video: Footage;
+  thumbnail?: Footage;
+}
+
+interface Sent {
+  at: number;
+  data: Buffer;
 }
 
 /** Two seconds of VP8, with one key frame. */
@@ -65,15 +76,17 @@ export function installWitness(): void {
 
 export class Cameras {
   /** By camera and number. */
-  private readonly sent: { at: number; data: Buffer }[][] = [];
+  private readonly sent: Sent[][] = [];
+  /** The size that a page with small tiles takes. A frame of the other counts as wrong. */
+  private readonly judged: Size;
 
-  constructor(private readonly footage: Footage) {}
+  constructor(private readonly footage: Reels) {
+    this.judged = footage.thumbnail ? "thumbnail" : "video";
+  }
 
   /** Each frame ends in its camera's number and its own, which a decoder ignores. */
   async add(owner: Owner, { socket: path }: MemberNode): Promise<void> {
-    const { fps, kbps, frames } = this.footage;
-    const camera = this.sent.push([]) - 1;
-    const sent = this.sent[camera]!;
+    const { video, thumbnail } = this.footage;
     const [socket, clock] = [connect(path).on("error", () => {}), new NodeClock()];
     let [asked, unread] = [readClocks(), Buffer.alloc(0)];
     socket.on("data", (more) => {
@@ -90,32 +103,29 @@ export class Cameras {
     });
     const askTime = () => ((asked = readClocks()), socket.write(request.getClock()), once(socket, "timed"));
     socket.write(request.hello());
-    socket.write(request.setCamera({ minKbps: kbps, maxKbps: 1.3 * kbps }));
+    socket.write(request.setThumbnail(1.3 * (thumbnail?.kbps ?? 0)));
+    socket.write(request.setCamera({ minKbps: video.kbps, maxKbps: 1.3 * video.kbps }));
     await askTime();
     socket
       .on("timed", () => setTimeout(() => socket.destroyed || askTime().catch(() => {}), 500).unref())
       .emit("timed");
 
-    const timer = setInterval(() => {
-      const label = Buffer.alloc(8);
-      label.writeUInt32BE(camera, 0);
-      label.writeUInt32BE(sent.length, 4);
-      const place = sent.length % frames.length;
-      const data = Buffer.concat([frames[place]!, label]);
-      const handedAt = clock.nodeNow(performance.now());
-      sent.push({ at: Date.now(), data });
-      const frame = {
-        track: "video",
-        key: place === 0,
-        layer: 0,
-        codec: "vp8",
-        refersBack: Number(place > 0),
-        capturedAt: 0,
-        data,
-      } as const;
-      socket.write(request.publish(frame, 0, handedAt));
-    }, 1000 / fps);
-    owner.after(() => (clearInterval(timer), socket.destroy()));
+    for (const [track, { fps, frames }] of Object.entries(this.footage) as [Size, Footage][]) {
+      const sent: Sent[] = [];
+      const camera = (track === this.judged ? this.sent.push(sent) : 0) - 1;
+      const timer = setInterval(() => {
+        const label = Buffer.alloc(8);
+        label.writeInt32BE(camera, 0);
+        label.writeUInt32BE(sent.length, 4);
+        const place = sent.length % frames.length;
+        const data = Buffer.concat([frames[place]!, label]);
+        const handedAt = clock.nodeNow(performance.now());
+        sent.push({ at: Date.now(), data });
+        const info = { key: place === 0, layer: 0, codec: "vp8", refersBack: Number(place > 0) } as const;
+        socket.write(request.publish({ ...info, track, capturedAt: 0, data }, 0, handedAt));
+      }, 1000 / fps);
+      owner.after(() => (clearInterval(timer), socket.destroy()));
+    }
   }
 
   /** How many frames each camera has sent. */

@@ -2,14 +2,14 @@
 
 import type { Page } from "playwright-core";
 import { launch, openTab } from "./browser";
-import { Cameras, type Footage, installWitness } from "./cameras";
+import { Cameras, installWitness, type Reels } from "./cameras";
 import { openFirefox } from "./firefox";
 import { guestLink, invitationOf, type MemberNode, startMember } from "./guests";
 import { eventually, type Owner } from "./patience";
 
 export const CAMERAS = 40;
 
-export async function startGallery(owner: Owner, footage: Footage, deadlineMs: number) {
+export async function startGallery(owner: Owner, footage: Reels, deadlineMs: number) {
   const founder = await startMember(owner, "Office 1", "host", "--deadline-ms", String(deadlineMs));
   const join = async (name: string, ...flags: string[]) =>
     startMember(owner, name, "join", await invitationOf(founder), ...flags);
@@ -37,7 +37,13 @@ export async function watchGallery(
   await page.waitForSelector("#lobby:not([hidden]) #name");
   await page.type("#name", browser);
   await page.click("#join .primary");
-  const live = () => page.evaluate(() => document.querySelectorAll('.tile[data-picture="live"]').length);
-  await eventually("every camera is seen", async () => (await live()) >= CAMERAS);
+  const seen = new Set<string | null>();
+  await eventually("every camera has been seen", async () => {
+    const live = await page.$$eval('.tile[data-picture="live"] .tile-name', (names) =>
+      names.map((name) => name.textContent),
+    );
+    for (const name of live) seen.add(name);
+    return seen.size >= CAMERAS;
+  });
   return page;
 }
