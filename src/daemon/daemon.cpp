@@ -118,6 +118,7 @@ class Daemon {
                             "privately.\n",
                             opening, *link)
               : fmt::format("Back in the meeting, but {}.\n", link.error().message));
+    show("Those with only a browser can use it too: see `tidemesh guest-page`.\n");
     if (invitation_.names.empty())
       show("For a link that outlasts this machine's address, add --door NAME:PORT with a DNS name.\n");
     show(describe_addresses(addresses_, bound_.port));

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/overloaded.h"
+#include "control/fair_rate.h"
 
 // Taking guests in, and passing on what they send. forwarding.cpp has the other direction.
 namespace tidemesh::guest {
@@ -12,6 +13,8 @@ using meeting::Hosting;
 
 constexpr Duration kTick = 100ms;
 constexpr double kBlend = 0.1;  // of rates, in a tick
+// Its copies are sent from its host's uplink. The page asks for 800 kbit/s at most.
+constexpr Rate kMostForCamera = Rate::from_kbps(1000);
 constexpr size_t kNearDoors = 4;
 constexpr size_t kDoors = 10;
 // A guest's entries spread on its host's credit, so it may make about as many as a member's node would.
@@ -126,7 +129,7 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   // A page that is reloaded need not wait for its last connection to fall silent.
   for (auto& [other_id, other] : guests_) {
     if (other_id != id && other.is_here() && other.hosting->pass.who == pass.who)
-    dismiss(now, other_id, other, Answer::Verdict::displaced);
+      dismiss(now, other_id, other, Answer::Verdict::displaced);
   }
   const bool fits = guest.is_here() || price_for(guest);
   Hosting hosting = guest.hosting.value_or(Hosting{});
@@ -191,6 +194,7 @@ std::optional<Member> Guests::member(GuestId id) const {
 void Guests::set_camera(Instant now, GuestId id, std::optional<RateRange> range) {
   Guest* guest = find_here(id);
   if (!guest) return;
+  if (range) range = RateRange{std::min(range->min, kMostForCamera), std::min(range->max, kMostForCamera)};
   guest->intake.camera = range;
   if (range && guest->intake.rate) guest->intake.rate->set_range(*range, now);
   follow_tracks(now, id, *guest);
@@ -239,8 +243,9 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
 void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   CameraRate& rate = *guest.intake.rate;
   const StreamId stream = stream_of(guest.run, Track::video);
-  rate.update(now, delivery_.steer_guests_camera(stream, rate.following(), rate.range()),
-              context_.uplink.spare());
+  RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
+  limit.own = lower(limit.own, guest.intake.limit(now, context_.deadline));
+  rate.update(now, limit, context_.uplink.spare());
   if (const std::optional<Rate> target = rate.poll_target()) tell(id, Target{*target});
   if (const Rate small = guest.intake.thumbnail; small > Rate{})
     delivery_.steer_guests_camera(other_size(stream), small, {small, small});

@@ -1,5 +1,7 @@
 #include "guest/intake.h"
 
+#include <utility>
+
 namespace tidemesh::guest {
 namespace {
 
@@ -22,12 +24,25 @@ std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const me
   std::optional<PlainFrame> frame = allowed ? incoming.seal.open(number, sealed) : std::nullopt;
   // A guest's guess at this clock errs on the early side, so a frame from the future is a lie. Only the one
   // way of writing a header can be passed on, and another would bring this node the blame.
-  if (!frame || frame->sent_at > now || now - frame->sent_at > deadline || number == UINT32_MAX ||
+  if (!frame || frame->sent_at > now || number == UINT32_MAX ||
       incoming.seal.reseal(number, *frame) != sealed)
     return std::nullopt;
+  const Duration age = now - frame->sent_at;
+  if (track == Track::video) {
+    const bool follows_gap = incoming.numbers.end() > 0 && number > incoming.numbers.end();
+    video_.lost_bytes += follows_gap ? sealed.size() * (number - incoming.numbers.end()) : 0;
+    video_.delivered_bytes += sealed.size();
+    video_.least_rtt = std::min(video_.least_rtt.value_or(age), age);
+  }
   incoming.numbers.insert(number);
+  if (age > deadline) return std::nullopt;
   if (frame->info.key && key_frames.contains(track)) key_frames.at(track).key_frame_sent();
   return frame;
+}
+
+std::optional<Rate> Intake::limit(Instant now, Duration deadline) {
+  uplink_.add(now, std::exchange(video_, {}), deadline);
+  return uplink_.limit();
 }
 
 }  // namespace tidemesh::guest

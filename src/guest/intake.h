@@ -5,6 +5,7 @@
 #include "control/camera_rate.h"
 #include "control/key_frames.h"
 #include "guest/messages.h"
+#include "guest/room.h"
 #include "wire/frame_seal.h"
 #include "wire/replay_window.h"
 
@@ -15,6 +16,9 @@ class Intake {
  public:
   std::optional<PlainFrame> open(Instant now, const Seed& secret, const meeting::Pass& pass,
                                  Duration deadline, const Publish& published);
+
+  // The most video that the guest's own uplink carries beside all else. Call several times a second.
+  std::optional<Rate> limit(Instant now, Duration deadline);
 
   std::optional<RateRange> camera;  // as its user has them
   Rate thumbnail;
@@ -29,6 +33,8 @@ class Intake {
     Policer policer;
   };
   std::map<Track, Incoming> tracks_;
+  LineReport video_;  // with the frames' ages for round trips
+  Downlink uplink_{Rate::from_kbps(50)};
 };
 
 }  // namespace tidemesh::guest

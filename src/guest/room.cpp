@@ -56,7 +56,7 @@ void Downlink::add(Instant now, const LineReport& report, Duration deadline) {
   if (now - strained_since_ < deadline * kStrainInDeadlines) return;
   const Rate carried =
       Rate::of(static_cast<double>(strained_bytes_), now - std::exchange(strained_since_, kNever));
-  limit_ = std::max(carried * kBackOff, kSpeechAndControl + kOneCamera);
+  limit_ = std::max(carried * kBackOff, least_.value_or(kSpeechAndControl + kOneCamera));
 }
 
 }  // namespace tidemesh::guest

@@ -24,6 +24,10 @@ inline Duration cost_of(Duration rtt, Duration price) { return rtt + price; }
 // What one guest's downlink carries. Random loss does not lower it; a queue or heavy loss does.
 class Downlink {
  public:
+  // The limit never falls below `least`: by default, speech and one camera.
+  Downlink() = default;
+  explicit Downlink(Rate least) : least_(least) {}
+
   // Reports come several times a second.
   void add(Instant now, const LineReport& report, Duration deadline);
   // Nothing while it carries all that it is sent.
@@ -31,6 +35,7 @@ class Downlink {
 
  private:
   std::optional<Rate> limit_;
+  std::optional<Rate> least_;
   Instant reported_at_ = kLongAgo;
   Instant strained_since_ = kNever;
   size_t strained_bytes_ = 0;

@@ -24,6 +24,7 @@ class Guests : public testing::Test {
     std::optional<Verdict> verdict;
     std::map<Track, size_t> frames;  // that have passed their signatures
     std::vector<std::string> receipts;
+    Rate target;
   };
 
   Guests() {
@@ -116,7 +117,7 @@ class Guests : public testing::Test {
       const auto* frame = std::get_if<PlayFrame>(&*event);
       if (!frame || (index > 0 && track_of(frame->stream) == Track::speech)) continue;
       EXPECT_EQ(index, 0u) << "a host played what only its guests watch";
-      EXPECT_EQ(frame->data, Bytes(200, 1));
+      EXPECT_EQ(frame->data, Bytes(frame->data.size(), 1));
       ++played[track_of(frame->stream)];
     }
   }
@@ -131,6 +132,7 @@ class Guests : public testing::Test {
     std::visit(
         Overloaded{
             [&](const guest::Answer& m) { guest.verdict = m.verdict; },
+            [&](const guest::Target& m) { guest.target = m.rate; },
             [&](const guest::Receipt& m) { guest.receipts.push_back(m.refusal); },
             [&](const guest::Frame& m) {
               if (m.source) sources[m.stream] = *m.source;
@@ -237,6 +239,31 @@ TEST_F(Guests, GetNothingForgedLateOrRepeatedPlayed) {
   run_for(200ms);
   EXPECT_TRUE(played.empty());
   EXPECT_EQ(witness.frames[Track::speech], 5u);  // the chair's
+}
+
+TEST_F(Guests, SlowTheirCamerasToFitTheirOwnUplinks) {
+  Guest& guest = add(1);
+  nodes[1]->guests().set_camera(now, guest.id, kCamera);
+  // As a browser does, the line drops what would wait for longer than the deadline.
+  const Rate line = Rate::from_kbps(250);
+  std::deque<std::pair<Instant, guest::Publish>> queue;
+  const auto send_for = [&](Duration time) {
+    played.clear();
+    for (const Instant end = now + time; now < end; run_for(1ms)) {
+      for (; !queue.empty() && queue.front().first <= now; queue.pop_front())
+        guest.send(now, queue.front().second);
+      const double bytes = guest.target.bytes_in(kFrameGap);
+      if (now.time_since_epoch() % kFrameGap != 0s || bytes == 0) continue;
+      const Instant starts = queue.empty() ? now : queue.back().first;
+      const guest::Publish frame =
+          guest.frame(now, Track::video, guest.number++, Bytes(static_cast<size_t>(bytes), 1));
+      if (starts < now + 150ms) queue.emplace_back(starts + line.time_for(bytes), frame);
+    }
+  };
+  send_for(5s);
+  send_for(20s);
+  EXPECT_GE(played[Track::video], 0.98 * 500);
+  EXPECT_GT(guest.target, line * 0.5);
 }
 
 TEST_F(Guests, CannotComeInOnAnothersPass) {

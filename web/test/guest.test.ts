@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
 import { ADA, BEN, browserOf, button, CY, enter, joinAs, launch, openTab, tileOf } from "./harness/browser";
 import { open, order } from "./harness/chairing";
+import { openFirefox } from "./harness/firefox";
 import {
   BLOCK_BROWSERS_UDP,
   guestLink,
@@ -14,9 +15,10 @@ import {
   spoilNetwork,
   startMember,
 } from "./harness/guests";
-import { program, statusOf, stop, tidemesh } from "./harness/nodes";
+import { program, startNode, statusOf, stop, tidemesh } from "./harness/nodes";
 import { eventually, PATIENCE_MS } from "./harness/patience";
 import { hears, hearsNobody, sees } from "./harness/senses";
+import { installSlides } from "./harness/slides";
 
 const HOST = ["host", "--deadline-ms", "2000"];
 
@@ -45,6 +47,13 @@ test("a guest at 2% loss", async (t) => {
     await open(ada, "People");
     await ada.locator("#hands-list").getByText(BEN.name).waitFor();
     assert.match(await tidemesh(chair.state, "attendance"), /Ben/);
+  });
+
+  await t.test("shares a screen", async () => {
+    await ben.evaluate(installSlides);
+    await button(ben, "Share screen").click();
+    await ada.locator('#large [data-picture="sharp"]').waitFor();
+    await button(ben, "Stop sharing").click();
   });
 
   await t.test("goes on when its node is killed", async () => {
@@ -89,6 +98,34 @@ test("a guest whose UDP is blocked waits at the door, and then takes part by TCP
   await button(cy, "Start camera").click();
   await button(cy, "Unmute").click();
   await Promise.all([sees(cy, ADA), hears(cy, ADA), sees(ada, CY), hears(ada, CY)]);
+});
+
+test("a guest in Firefox is seen and heard, by UDP and then by TCP", async (t) => {
+  const chair = await startMember(t, "Ada", ...HOST);
+  const [ada, fox] = [await browserOf(t, ADA), await openFirefox(t)];
+  await joinAs(ada, chair.page, ADA.name);
+  await fox.goto(guestLink(await invitationOf(chair)));
+  await fox.waitForSelector("#lobby:not([hidden]) #name");
+  await fox.type("#name", "Fox\n");
+  await fox.waitForSelector("#meeting:not([hidden])");
+  for (const key of ["v", "m"] as const) await fox.keyboard.press(key);
+  await tileOf(ada, "Fox").and(ada.locator('[data-picture="live"]')).waitFor();
+  // The note of Firefox's own stand-in for a microphone.
+  await hears(ada, { ...ADA, name: "Fox", hertz: 1000 });
+
+  await spoilNetwork(t, BLOCK_BROWSERS_UDP);
+  await fox.reload();
+  await fox.waitForSelector('.tile[data-picture="live"] canvas');
+});
+
+test("a link with a DNS name holds for guests when its host has moved", async (t) => {
+  const before = await startMember(t, "Ada", ...HOST, "--door", "call.example:7400");
+  const link = guestLink(await invitationOf(before));
+  await stop(before.child);
+  await startNode(t, before.state, "host", "--listen", "203.0.113.200:7400");
+  const page = await openTab(await launch(t, ["--host-resolver-rules=MAP call.example* 203.0.113.200"]));
+  await page.goto(link);
+  await page.getByText("Nobody else is here yet").waitFor();
 });
 
 test("where there is no room, guest and chair are told, until there is", async (t) => {
