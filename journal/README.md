@@ -102,6 +102,7 @@ All the entries follow, by subject.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
 - [mouth-to-ear](mouth-to-ear.md): from 198 ms to 141, without touching the overlay.
 - [screen](screen.md): a shared screen as blocks that stand alone, and not as video.
+- [guests](guests.md): a browser in the meeting, with no signalling server, and an SCTP that random loss does not slow.
 - [recorder](recorder.md): a film that outlives its recorder.
 
 ## How we know

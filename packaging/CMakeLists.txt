@@ -14,7 +14,7 @@ else()
   install(FILES relay.toml DESTINATION /etc/tidemesh)
   install(FILES ${CMAKE_BINARY_DIR}/tidemesh-guest.html DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemesh)
   install(FILES config.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
-  install(FILES ../docs/usage.md ../docs/api.md ../docs/systems.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+  install(FILES ../docs/usage.md ../docs/guests.md ../docs/api.md ../docs/systems.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 endif()
 
 set(CPACK_PACKAGE_CONTACT "The Tidemesh developers <tidemesh@example.org>")
