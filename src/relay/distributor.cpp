@@ -208,6 +208,8 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
   const auto& [record, generation, purpose] = symbol;
   const Instant due = last_playable(slot);
   const size_t packet_bytes = record->size() + kPacketOverheadBytes;
+  // A thumbnail keeps its rate, as speech does, and so says nothing of the rate that cameras could have.
+  const Rate adapting = track_of(route.id) == Track::video ? route.following : Rate{};
   const Spreader::Job job{
       .stream = route.id,
       .frame_bytes = packet_bytes * slot.assembly->layout().symbols,
@@ -230,12 +232,12 @@ void Distributor::push(Instant now, const StreamRoute& route, FrameSlot& slot, c
       parcel.expires -= send.path;
     } else {
       const ByteView seats{send.seats.data(), send.seats.size()};
-      parcel.record = forward_record({due - now, onward, job.parity, seats, route.following}, *record);
+      parcel.record = forward_record({due - now, onward, job.parity, seats, adapting}, *record);
     }
     if (!send.seats.empty() || send.neediest->terms.trunk) parcel.leave_by -= kGroupLead;
     if (job.parity && onward > Duration{})
       parcel.leave_by += context_.uplink.capacity().time_for(kTrunkParityLagBytes);
-    context_.uplink.carry(route.following, packet_bytes);
+    context_.uplink.carry(adapting, packet_bytes);
     context_.uplink.send(now, std::move(parcel));
   }
 }

@@ -82,7 +82,7 @@ struct Forward {
   Duration onward{};     // what the neediest of those still needs once it has it
   bool parity = false;
   ByteView seats;
-  Rate following;  // by its camera; zero for speech
+  Rate following;  // by its camera; zero for speech and thumbnails
   Symbol symbol;
   ByteView symbol_record;  // the same, as it was written
 };

@@ -268,10 +268,16 @@ uint32_t FairRates::tag_of(Peer other, StreamId stream, const RateReport& report
 
 // The median, so that one troubled gateway sheds nothing.
 std::optional<double> FairRates::room() const {
+  // Only while no video comes does a thumbnail tell, since the fair rate is that of the videos.
+  const auto is_full_size = [](const StreamRoute& s) {
+    return track_of(s.id) == Track::video && s.feeding();
+  };
+  bool any_full_size = false;
+  for (const StreamRoute& stream : context_.streams) any_full_size = any_full_size || is_full_size(stream);
   std::vector<double> rooms;
   for (const StreamRoute& stream : context_.streams) {
     const std::optional<Rate> told = is_video(stream) && stream.feeding() ? told_rate(stream) : std::nullopt;
-    if (told)
+    if (told && (is_full_size(stream) || !any_full_size))
       rooms.push_back(context_.ration *
                       load_ratio(std::max(*told, least_at_relays_.value_or(Rate{})), stream.following));
   }
