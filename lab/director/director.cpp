@@ -200,7 +200,8 @@ void Director::update_camera(PeerIndex peer) {
 
 std::optional<PeerIndex> Director::choose_inviter(PeerIndex newcomer) {
   std::vector<PeerIndex> able = peers_up();
-  std::erase_if(able, [&](PeerIndex peer) { return conditions_.is_cut(peer, newcomer); });
+  std::erase_if(
+      able, [&](PeerIndex peer) { return cast_.peers[peer].guest || conditions_.is_cut(peer, newcomer); });
   if (able.empty()) return std::nullopt;
   const PeerIndex oldest = std::ranges::min(able, {}, [&](PeerIndex peer) { return peers_[peer].started; });
   std::erase_if(able, [&](PeerIndex peer) { return now_ - peers_[peer].started < kSettlesIn; });

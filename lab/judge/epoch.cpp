@@ -80,12 +80,14 @@ void Epoch::find_cohorts(const Timeline& timeline) {
     for (const PeerIndex peer : cuts[i]->from) sides[peer][i].from = true;
   }
 
-  std::map<std::tuple<RegionIndex, Nat, Sides>, CohortIndex> known;
+  std::map<std::tuple<RegionIndex, Nat, bool, Sides>, CohortIndex> known;
   for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
     if (!span_at(timeline.awake[peer], span_.from)) continue;
     const PeerSpec& spec = record_->cast.peers[peer];
-    const auto [entry, fresh] = known.try_emplace({spec.region, spec.nat, sides[peer]}, cohorts_.size());
-    if (fresh) cohorts_.push_back({.region = spec.region, .nat = spec.nat, .relay = peer});
+    const auto [entry, fresh] =
+        known.try_emplace({spec.region, spec.nat, spec.guest, sides[peer]}, cohorts_.size());
+    if (fresh)
+      cohorts_.push_back({.region = spec.region, .nat = spec.nat, .guests = spec.guest, .relay = peer});
     Cohort& cohort = cohorts_[entry->second];
     if (transit(link(peer)) < transit(link(cohort.relay))) cohort.relay = peer;
     seats_[peer].cohort = entry->second;
@@ -94,7 +96,9 @@ void Epoch::find_cohorts(const Timeline& timeline) {
   for (const Cohort& from : cohorts_) {
     for (const Cohort& to : cohorts_) {
       uncut_.push_back(!severed(cuts, sides[from.relay], sides[to.relay]));
-      passes_.push_back(nats_allow(from.nat, to.nat) && uncut_.back());
+      const auto hosts = [](const Cohort& cohort) { return !cohort.guests && cohort.nat == Nat::none; };
+      const bool linkable = from.guests ? hosts(to) : to.guests ? hosts(from) : nats_allow(from.nat, to.nat);
+      passes_.push_back(linkable && uncut_.back());
     }
   }
 }
@@ -107,7 +111,7 @@ std::vector<bool> Epoch::reached_from(CohortIndex start, bool backwards) const {
     for (CohortIndex there = 0; there < cohorts_.size(); ++there) {
       if (reached[there] || !(backwards ? passes(there, here) : passes(here, there))) continue;
       reached[there] = true;
-      open.push_back(there);
+      if (!cohorts_[there].guests) open.push_back(there);
     }
   }
   return reached;
@@ -115,7 +119,7 @@ std::vector<bool> Epoch::reached_from(CohortIndex start, bool backwards) const {
 
 void Epoch::find_islands() {
   for (CohortIndex first = 0; first < cohorts_.size(); ++first) {
-    if (cohorts_[first].island) continue;
+    if (cohorts_[first].island || cohorts_[first].guests) continue;
     const std::vector<bool> out = reached_from(first, false);
     const std::vector<bool> back = reached_from(first, true);
     for (CohortIndex cohort = 0; cohort < cohorts_.size(); ++cohort) {
@@ -164,12 +168,13 @@ void Epoch::find_capacity(const Timeline& timeline) {
     for (const PeerIndex sharer : line)
       seats_[sharer].has_capacity = link(peer).down >= (video.max + speech) * rules::kDownlinkMargin;
 
-    const Rate upload = link(peer).has_bulk() ? Rate{} : link(peer).up;
+    const Rate upload = link(peer).has_bulk() || cast.peers[peer].guest ? Rate{} : link(peer).up;
     Budget& all = everyone[*island];
     all = {all.upload + upload, all.needed + video.min};
     Budget& open = open_for_symmetric[*island];
     if (cast.peers[peer].nat == Nat::none) open.upload = open.upload + upload;
-    if (cast.peers[peer].nat == Nat::symmetric) open.needed = open.needed + video.min;
+    if (cast.peers[peer].nat == Nat::symmetric || cast.peers[peer].guest)
+      open.needed = open.needed + video.min;
   }
   for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
     const auto island = island_of(peer);
@@ -211,6 +216,7 @@ std::vector<std::optional<Path>> Epoch::paths_from(PeerIndex source) const {
         approaches, {}, [](const Approach& a) { return a.settled ? kOpenEnded : a.so_far.delay; });
     if (nearest->settled || nearest->so_far.delay == kOpenEnded) break;
     nearest->settled = true;
+    if (cohorts_[nearest - approaches.begin()].guests) continue;
     const PeerIndex relay = cohorts_[nearest - approaches.begin()].relay;
     Path path = arrive(relay);
     if (relay != source) path.delay += standing_queue(link(relay));

@@ -19,8 +19,8 @@ inline Duration standing_queue(const LinkSpec& link) { return link.has_bulk() ? 
 
 // The network during a stretch of time in which nothing about it changes.
 //
-// Peers with the same region, NAT and side of every cut form a cohort. They can all exchange datagrams with
-// the same peers, so only the one with the quickest last mile is worth relaying through, and paths are
+// Peers with the same region, NAT, kind and side of every cut form a cohort. They can all exchange datagrams
+// with the same peers, so only the one with the quickest last mile is worth relaying through, and paths are
 // searched among a few dozen cohorts instead of thousands of peers.
 class Epoch {
  public:
@@ -39,6 +39,7 @@ class Epoch {
   struct Cohort {
     RegionIndex region = 0;
     Nat nat = Nat::none;
+    bool guests = false;  // they reach only nodes with no NAT, and relay nothing
     PeerIndex relay = 0;
     // Cohorts that reach each other both ways share an island. A cohort that cannot even reach itself has
     // none.

@@ -89,7 +89,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkSpec, up, down, access, asymmetry, buffer
                                    burst_bytes, mtu, bulk_up, bulk_down)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockSpec, offset, drift_ppm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerSpec, name, group, region, link, nat, clock, door, camera, cap,
-                                   fixed_cap, site, stall, stall_every, hiccup)
+                                   fixed_cap, site, stall, stall_every, hiccup, guest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TraceFrame, bytes, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trace, name, frames)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Camera, peer, rates, fps, trace, talking, thumbnail)

@@ -163,6 +163,8 @@ Result<> run_scenario(Record& record, const RunOptions& options) {
     if (!holds_alternative<TurnCheat>(event.action)) continue;
     return fail("{}: event[{}].do: only `sim` can play \"cheat\"", record.scenario.file, event.entry);
   }
+  if (std::ranges::any_of(record.cast.peers, &PeerSpec::guest))
+    return fail("{}: only `sim` can play guests", record.scenario.file);
   record.real_processes = true;
   const Interrupts interrupts;
   // On a thread of its own, so that its raised priority ends with it.

@@ -65,6 +65,7 @@ PeerSpec draw_peer(const Group& group, Random& random) {
       .clock = {from_ms(draw(group.clock_offset_ms, random)), draw(group.clock_drift_ppm, random)},
       .start = from_seconds(draw(group.start_s.high > 0 ? group.start_s : kUsualStartSeconds, random)),
       .rewatch = from_seconds(draw(group.rewatch_s, random))};
+  peer.guest = group.guest;
   peer.large = group.large;
   peer.pins = group.pins;
   peer.start = std::max(peer.start, from_seconds(kUsualStartSeconds.low));

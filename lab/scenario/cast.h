@@ -62,6 +62,7 @@ struct PeerSpec {
   Duration stall_every = 5s;
   Duration hiccup{};              // the longest
   std::optional<uint32_t> large;  // how many of its tiles; none means all
+  bool guest = false;             // a browser, with no node of its own
   uint32_t pins = 0;              // how many of those are its own choice
 
   // What its node is told when it starts.

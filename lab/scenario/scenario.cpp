@@ -81,6 +81,10 @@ Group read_group(Fields fields, const Scenario& scenario) {
     group.large = static_cast<uint32_t>(*large);
   group.pins = static_cast<uint32_t>(fields.integer("pins", {0, kPeerCount.max}).value_or(0));
   if (group.pins > group.large.value_or(0)) fields.reject("pins", "is above `large`");
+  group.guest = fields.flag("guest").value_or(false);
+  if (group.guest && scenario.groups.empty())
+    fields.reject("guest", "the first group founds the meeting, and needs nodes");
+  if (group.guest) group.cap = Cap::none;
   read_real_line(fields, group);
   if (std::ranges::count(scenario.groups, group.name, &Group::name) > 0)
     fields.reject("name", "is used twice");

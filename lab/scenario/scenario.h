@@ -67,7 +67,8 @@ struct Group {
   Range stall_every_s{5, 5};
   Range hiccup_ms;
   std::optional<uint32_t> large;  // how many of its tiles; none means all
-  uint32_t pins = 0;              // how many of those are its own choice
+  bool guest = false;
+  uint32_t pins = 0;  // how many of those are its own choice
 };
 
 enum class Role : uint8_t { any, source, relay, invite };

@@ -1,5 +1,7 @@
 #include "sim/application.h"
 
+#include "sim/browser.h"
+
 namespace tidemesh::lab {
 namespace {
 
@@ -39,7 +41,8 @@ Duration Application::next_request() const {
   return performer_ ? performer_->next_at() : Duration::max();
 }
 
-void Application::hand_over(Duration now, Node& node) {
+template <typename NodeOrBrowser>
+void Application::hand_over(Duration now, NodeOrBrowser& node) {
   capture_until(now);
   const Instant reading = clock_.reading(now);
   for (; !requests_.empty(); requests_.pop_front()) {
@@ -58,7 +61,8 @@ void Application::hand_over(Duration now, Node& node) {
   }
 }
 
-void Application::take_events(Duration now, Node& node) {
+template <typename NodeOrBrowser>
+void Application::take_events(Duration now, NodeOrBrowser& node) {
   while (const std::optional<Event> event = node.poll_event()) {
     if (const auto* frame = get_if<PlayFrame>(&*event)) {
       play(now, *frame);
@@ -87,7 +91,7 @@ void Application::capture_until(Duration now) {
   }
 }
 
-void Application::publish(Instant now, const CapturedFrame& frame, Node& node) {
+void Application::publish(Instant now, const CapturedFrame& frame, auto& node) {
   const Result<FrameNumber> number =
       node.publish(now, clock_.reading(frame.at), frame.track, frame.info, frame.data);
   log_.sent.push_back({.at = frame.at,
@@ -108,5 +112,10 @@ void Application::play(Duration now, const PlayFrame& frame) {
         {now, frame.stream, frame.number, frame_hash(frame.source, frame.info, frame.data)});
   }
 }
+
+template void Application::hand_over(Duration, Node&);
+template void Application::hand_over(Duration, Browser&);
+template void Application::take_events(Duration, Node&);
+template void Application::take_events(Duration, Browser&);
 
 }  // namespace tidemesh::lab

@@ -11,9 +11,9 @@
 
 namespace tidemesh::lab {
 
-// What runs on top of a simulated node: the user's program and the client library. It writes what it hands in
-// and what it plays into the peer's log. Its requests wait, as they would in the socket, until the node
-// wakes.
+// What runs on top of a simulated node, or of a guest's page: the user's program and the client library. It
+// writes what it hands in and what it plays into the peer's log. Its requests wait, as they would in the
+// socket, until the node wakes.
 class Application {
  public:
   Application(const Scenario& scenario, const Cast& cast, PeerIndex peer, PeerLog& log,
@@ -28,9 +28,11 @@ class Application {
   // When it has or will have something for the node; Duration::max() if nothing is in sight.
   Duration next_request() const;
   // Hands the node all that was asked for up to `now`.
-  void hand_over(Duration now, Node& node);
+  template <typename NodeOrBrowser>
+  void hand_over(Duration now, NodeOrBrowser& node);
   // Takes all that the node has to tell.
-  void take_events(Duration now, Node& node);
+  template <typename NodeOrBrowser>
+  void take_events(Duration now, NodeOrBrowser& node);
 
  private:
   struct CameraSwitch {
@@ -43,7 +45,7 @@ class Application {
 
   void ask(Request request);
   void capture_until(Duration now);
-  void publish(Instant now, const CapturedFrame& frame, Node& node);
+  void publish(Instant now, const CapturedFrame& frame, auto& node);
   void play(Duration now, const PlayFrame& frame);
 
   const PeerIndex peer_;

@@ -9,8 +9,6 @@ namespace {
 
 // About what a 4 MB receive buffer holds. Only a paused node fills it.
 constexpr size_t kSocketDatagrams = 2048;
-// A serial is the sender's index above a count.
-constexpr int kSerialCountBits = 44;
 
 }  // namespace
 
@@ -62,7 +60,7 @@ void Line::collect(Duration end, Node* node) {
     prefetch(&packet, offsetof(Packet, datagram.bytes) + size);
   });
   inbox_.peek(due_by, [&](const Packet& packet, size_t) {
-    port_.expect_to_receive(static_cast<PeerIndex>(packet.serial >> kSerialCountBits));
+    port_.expect_to_receive(sender_of(packet));
     if (node) node->expect_datagram(packet.datagram.view());
   });
 }
@@ -113,6 +111,7 @@ PacketPtr Line::next_from_outside() {
   }
   Bytes forged;
   PacketPtr packet = make_packet();
+  packet->serial = 0;
   packet->envelope = stranger_.forge(port_.outside(), forged);
   packet->datagram.size = forged.size();
   std::ranges::copy(forged, packet->datagram.bytes.begin());

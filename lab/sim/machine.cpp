@@ -17,6 +17,7 @@ constexpr Duration kLongestWait = 250ms;
 constexpr Duration kTurnCost = 25us;
 constexpr Duration kReceiveCost = 5us;
 constexpr Duration kSendCost = 9us;
+constexpr Duration kBrowserTurn = 1ms;
 
 }  // namespace
 
@@ -28,7 +29,8 @@ Seed draw_seed(Random& random) {
 
 Machine::Machine(const Scenario& scenario, const Cast& cast, PeerIndex peer, const SimOptions& options,
                  Line::Network& network, PeerLog& log)
-    : spec_(cast.peers[peer]),
+    : cast_(cast),
+      spec_(cast.peers[peer]),
       peer_(peer),
       options_(options),
       log_(log),
@@ -59,24 +61,49 @@ void Machine::run_until(std::span<Machine* const> machines, Duration end) {
 void Machine::step(Duration now) { line_.next_due() == now ? line_.step() : wake(now); }
 
 Duration Machine::next_wake() const {
-  if (!process_ || process_->frozen) return Duration::max();
+  if ((!process_ && !browser_) || frozen_) return Duration::max();
+  if (browser_) {
+    const Duration own = clock_.when(browser_->next_wake());
+    return std::max(awake_from_, std::min({own, line_.next_arrival(), application_.next_request()}));
+  }
   const Duration datagram = process_->wake_rule.batching() ? Duration::max() : line_.next_arrival();
   return std::max(awake_from_, std::min({process_->timer, datagram, application_.next_request()}));
 }
 
+void Machine::wake_browser(Duration now) {
+  const Instant reading = clock_.reading(now);
+  while (line_.next_arrival() <= now) browser_->handle_datagram(reading, line_.read().packet->bytes());
+  application_.hand_over(now, *browser_);
+  browser_->handle_timeout(reading);
+  for (PacketPtr packet = make_packet(); browser_->poll_transmit(reading, packet->datagram);
+       packet = make_packet()) {
+    if (line_.port().leaves_site(packet->datagram.to)) log_.offered.add(now, packet->datagram.packet_bytes());
+    line_.send(now, now, std::move(packet));
+  }
+  const Duration resumed = now + draw_hiccup(now);
+  application_.take_events(resumed, *browser_);
+  awake_from_ = resumed + kBrowserTurn;
+}
+
 void Machine::wake(Duration now) {
+  if (browser_) return wake_browser(now);
   Node& node = process_->node;
   const Instant reading = clock_.reading(now);
   size_t received = 0;
   for (; line_.next_arrival() <= now; ++received) {
     const Line::Arrival arrival = line_.read();
-    node.handle_datagram(reading, clock_.reading(arrival.at), arrival.packet->envelope.from,
-                         arrival.packet->bytes());
+    const Address& from = arrival.packet->envelope.from;
+    if (cast_.peers[sender_of(*arrival.packet)].guest) {
+      process_->door.handle_datagram(reading, from, arrival.packet->bytes());
+    } else {
+      node.handle_datagram(reading, clock_.reading(arrival.at), from, arrival.packet->bytes());
+    }
   }
   application_.hand_over(now, node);
   if (options_.on_turn && process_->scored()) options_.on_turn(now, peer_, node, reading);
   write_log(now);
   if (node.next_wake() <= reading) node.handle_timeout(reading);
+  process_->door.tend(reading);
   if (process_->cheat) process_->cheat->take_turn(reading, line_.port().link().up);
   const Duration resumed = now + draw_hiccup(now);
   const size_t sent = transmit(now, resumed, node);
@@ -100,7 +127,9 @@ void Machine::set_timer(Duration now, size_t received) {
   if (!rule.batching()) timer = now;
   rule.on_turn(clock_.reading(now), received, options_.batch);
   if (!rule.batching()) {
-    const Duration wait = std::clamp(clock_.when(process_->node.next_wake()) - now, Duration{}, kLongestWait);
+    const Duration wait =
+        std::clamp(clock_.when(std::min(process_->node.next_wake(), process_->door.next_wake())) - now,
+                   Duration{}, kLongestWait);
     timer = now + std::chrono::ceil<std::chrono::milliseconds>(wait);
   } else if (timer <= now) {
     timer += options_.batch * ((now - timer) / options_.batch + 1);
@@ -125,8 +154,10 @@ Duration Machine::rest_after(size_t received, size_t sent) const {
 size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
   const Instant reading = clock_.reading(now);
   Cheat* cheat = process_->cheat.get();
+  GuestDoor& door = process_->door;
   const auto poll = [&](Datagram& out) {
-    return node.poll_transmit(reading, out) || (cheat && cheat->poll_transmit(reading, out));
+    return door.poll_transmit(reading, out) || node.poll_transmit(reading, out) ||
+           door.poll_transmit(reading, out) || (cheat && cheat->poll_transmit(reading, out));
   };
   for (PacketPtr packet = make_packet(); poll(packet->datagram); packet = make_packet()) {
     if (!cheat && line_.port().leaves_site(packet->datagram.to))
@@ -144,7 +175,7 @@ size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
 void Machine::keep_books(Duration now) {
   if (!process_ || !process_->scored()) return;
   sample_counters(now);
-  if (!process_->frozen && now >= process_->save_at) save(now);
+  if (!frozen_ && now >= process_->save_at) save(now);
 }
 
 void Machine::start(Duration now, const cue::Start& start, const std::optional<Invitation>& invitation) {
@@ -159,6 +190,12 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
       if (doors.size() < kSavedDoors && std::ranges::find(doors, door) == doors.end()) doors.push_back(door);
     }
   }
+  awake_from_ = now;
+  line_.open_socket();
+  if (spec_.guest) {
+    browser_.emplace(disk_.identity, random_(), disk_.invitation, spec_.name, clock_.reading(now));
+    return;
+  }
   const meeting::Date date = kFirstDate + static_cast<meeting::Date>((now + spec_.clock.offset) / 1ms);
   process_.emplace(NodeConfig{.identity = disk_.identity,
                               .entropy = draw_seed(random_),
@@ -170,18 +207,23 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
                               .tuning = options_.tuning,
                               .meeting = {date, disk_.log, organiser_key_}},
                    clock_.reading(now));
-  awake_from_ = now;
-  line_.open_socket();
 }
 
 void Machine::kill(Duration now) {
   if (process_ && process_->scored()) sample_counters(now);
   process_.reset();
+  browser_.reset();
+  frozen_ = false;
   application_.disconnect();
   line_.close_socket();
 }
 
 void Machine::quit(Duration now) {
+  if (browser_) {
+    browser_->leave();
+    wake_browser(now);
+    return kill(now);
+  }
   sample_counters(now);
   save(now);
   application_.disconnect();
@@ -191,6 +233,7 @@ void Machine::quit(Duration now) {
 }
 
 void Machine::turn_cheat(Duration now, const std::string& how) {
+  if (browser_) return kill(now);
   sample_counters(now);
   application_.disconnect();
   process_->cheat = make_cheat(how, process_->node.insides(), clock_.reading(now));
@@ -199,7 +242,7 @@ void Machine::turn_cheat(Duration now, const std::string& how) {
 }
 
 void Machine::set_frozen(Duration now, bool frozen) {
-  process_->frozen = frozen;
+  frozen_ = frozen;
   awake_from_ = std::max(awake_from_, now);
 }
 

@@ -6,12 +6,15 @@
 #include "director/cue.h"
 #include "meeting/meeting.h"
 #include "sim/application.h"
+#include "sim/browser.h"
+#include "sim/guest_door.h"
 #include "sim/line.h"
 #include "sim/options.h"
 
 namespace tidemesh::lab {
 
 // One peer's computer: a clock, a disk, a line, and the daemon's loop around a Node while one is running.
+// A guest's computer runs a Browser instead.
 // While windows run it touches nothing of any machine on another line but their inboxes.
 class Machine {
  public:
@@ -35,7 +38,9 @@ class Machine {
 
   Application& application() { return application_; }
   Line& line() { return line_; }
-  // Null while it is down.
+  // It must be up.
+  PeerId id() const { return browser_ ? browser_->id() : process_->node.id(); }
+  // Null while it is down, and for a guest.
   const Node* node() const { return process_ ? &process_->node : nullptr; }
   std::optional<Status> status(Duration now) const;
 
@@ -46,20 +51,21 @@ class Machine {
     Bytes log;
   };
   struct Process {
-    Process(NodeConfig config, Instant now) : cap(config.cap), node(std::move(config), now), wake_rule(now) {}
+    Process(NodeConfig config, Instant now)
+        : cap(config.cap), node(std::move(config), now), door(node.guests(), now), wake_rule(now) {}
 
     // Whether what it does is still recorded.
     bool scored() const { return !leaving && !cheat; }
 
     std::optional<Rate> cap;
     Node node;
+    GuestDoor door;
     std::unique_ptr<Cheat> cheat;
     WakeRule wake_rule;
     Duration timer{};  // or while it batches, the next beat
     Duration save_at{};
     std::optional<meeting::Meeting::Unsaved> writing;  // lost in a crash
     Duration written_at{};
-    bool frozen = false;
     bool leaving = false;
   };
 
@@ -67,6 +73,7 @@ class Machine {
   void step(Duration now);
   Duration next_wake() const;
   void wake(Duration now);
+  void wake_browser(Duration now);
   void set_timer(Duration now, size_t received);
   Duration draw_hiccup(Duration now);
   Duration rest_after(size_t received, size_t sent) const;
@@ -75,6 +82,7 @@ class Machine {
   void save(Duration now);
   void write_log(Duration now);
 
+  const Cast& cast_;
   const PeerSpec& spec_;
   const PeerIndex peer_;
   const SimOptions& options_;
@@ -85,6 +93,8 @@ class Machine {
   std::vector<PacketPtr> outgoing_;  // kept from turn to turn only for its room
   Application application_;
   std::optional<Process> process_;
+  std::optional<Browser> browser_;
+  bool frozen_ = false;
   Duration awake_from_{};  // the daemon is asleep, stopped or not yet started until then
   Duration next_hiccup_{};
   StateFolder disk_;

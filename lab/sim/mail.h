@@ -19,6 +19,12 @@ struct alignas(64) Packet {
   MutableBytes bytes() { return {datagram.bytes.data(), datagram.size}; }
 };
 
+// A serial is the sender's index above a count.
+inline constexpr int kSerialCountBits = 44;
+inline PeerIndex sender_of(const Packet& packet) {
+  return static_cast<PeerIndex>(packet.serial >> kSerialCountBits);
+}
+
 struct RecyclePacket {
   void operator()(Packet* packet) const;
 };

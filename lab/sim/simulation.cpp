@@ -130,7 +130,7 @@ class Simulation {
   void obey(Machine&, cue::WallClock) {}
 
   void obey(Machine& machine, const cue::Watching& watching) {
-    const auto id_of = [this](PeerIndex source) { return machines_[source].node()->id(); };
+    const auto id_of = [this](PeerIndex source) { return machines_[source].id(); };
     machine.application().watch(now_, watch_for(watching, id_of));
   }
 

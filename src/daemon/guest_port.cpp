@@ -6,8 +6,6 @@
 namespace tidemesh {
 namespace {
 
-enum Channel : uint16_t { reliable, timely, api_channel };
-
 constexpr Duration kChoreGap = 100ms;
 // TCP's header with its options, and a packet's length, beyond UDP's header.
 constexpr size_t kTcpExtraBytes = 26;
@@ -55,7 +53,7 @@ void GuestPort::take_events(Instant now) {
     } else if (kind == Kind::closed) {
       guests.disconnect(now, id);
       sessions_.erase(id);
-    } else if (message.channel == api_channel) {
+    } else if (message.channel == guest::api_channel) {
       sessions_.at(id).handle(now, message.bytes);
     } else if (std::optional<guest::Request> request = guest::decode_request(message.bytes)) {
       guests.handle(now, id, std::move(*request));
@@ -68,7 +66,8 @@ void GuestPort::tend(Instant now) {
   while (const std::optional<guest::Outgoing> outgoing = node_.guests().poll_notice()) {
     const auto& [to, notice, expires, urgent] = *outgoing;
     if (webrtc::Sctp* association = endpoint_.association(to))
-      association->send({expires == kNever ? reliable : timely, guest::encode(notice), expires, urgent});
+      association->send({expires == kNever ? guest::reliable_channel : guest::timely_channel,
+                         guest::encode(notice), expires, urgent});
   }
 }
 
@@ -80,7 +79,7 @@ void GuestPort::do_chores(Instant now) {
     // In pieces, between which frames can go.
     for (ByteView rest = news; !rest.empty();) {
       const ByteView piece = rest.first(std::min(rest.size(), webrtc::kMaxFragmentBytes));
-      association.send({api_channel, {piece.begin(), piece.end()}});
+      association.send({guest::api_channel, {piece.begin(), piece.end()}});
       rest = rest.subspan(piece.size());
     }
     if (association.reliable_bytes() > kMostUnreadBytes) endpoint_.close(id);

@@ -9,6 +9,9 @@
 // What a guest and its host say to each other, beside the local API. docs/protocol.md gives the bytes.
 namespace tidemesh::guest {
 
+// The data channels. The local API has one to itself.
+enum Channel : uint16_t { reliable_channel, timely_channel, api_channel };
+
 // From a guest.
 
 // Shows that it has the invitation.

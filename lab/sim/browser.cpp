@@ -1,0 +1,138 @@
+#include "sim/browser.h"
+
+#include "base/overloaded.h"
+#include "client/codec.h"
+
+namespace tidemesh::lab {
+
+Browser::Browser(const Seed& identity, uint64_t seed, const Invitation& invitation, std::string name,
+                 Instant now)
+    : identity_(identity),
+      invitation_(invitation),
+      name_(std::move(name)),
+      hosts_(invitation, seed),
+      tick_(GuestHosts::kTick, now),
+      playout_(events_, invitation.deadline, now) {}
+
+void Browser::handle_datagram(Instant now, ByteView bytes) {
+  const std::optional<guest_wire::Packet> packet = guest_wire::read(bytes);
+  if (!packet) return;
+  const auto line = std::ranges::find(hosts_.lines(), packet->connection, &GuestLine::name);
+  if (line == hosts_.lines().end()) return;
+  line->handle_packet(now, *packet);
+  while (const std::optional<guest::Notice> notice = line->poll_notice(now)) {
+    if (&*line != hosts_.host()) continue;
+    std::visit(Overloaded{[&](const guest::Frame& frame) { take(now, frame); },
+                          [&](const guest::Answer& answer) { take(now, answer); },
+                          [&](const guest::Target& target) { events_.emplace_back(TargetRate{target.rate}); },
+                          [&](const guest::KeyWanted& wanted) {
+                            if (wanted.track == Track::video) events_.emplace_back(KeyFrameWanted{});
+                            if (wanted.track == Track::thumbnail) events_.emplace_back(ThumbnailKeyWanted{});
+                          },
+                          [](const auto&) {}},
+               *notice);
+  }
+}
+
+void Browser::take(Instant now, const guest::Frame& frame) {
+  auto source = sources_.find(frame.stream);
+  if (source == sources_.end()) {
+    if (!frame.source) return;
+    source =
+        sources_
+            .emplace(frame.stream, Source{*frame.source, {invitation_.secret, *frame.source, frame.stream}})
+            .first;
+  }
+  std::optional<PlainFrame> plain = source->second.seal.open(frame.number, frame.sealed);
+  if (!plain) return;
+  const Instant sent_at = std::min(hosts_.host()->to_own_clock(now, plain->sent_at + frame.offset), now);
+  // After a pause in the stream, nothing waits for the frames in between.
+  if (now - playout_.tally(frame.stream).offered_at > invitation_.deadline * 10) playout_.stop(frame.stream);
+  playout_.offer(now,
+                 {source->second.id, frame.stream, frame.number, plain->info, sent_at, sent_at + frame.lasts,
+                  std::move(plain->data)},
+                 plain->since_previous);
+}
+
+void Browser::take(Instant, guest::Answer answer) {
+  taken_in_ = answer.verdict == guest::Answer::Verdict::taken_in;
+  hosts_.host()->closed = !taken_in_;
+  for (const auto& [type, request] : said_) tell_host(request);
+}
+
+void Browser::handle_timeout(Instant now) {
+  playout_.handle_timeout(now);
+  if (!tick_.due(now) || !hosts_.tick(now)) return;
+  taken_in_ = false;
+  sending_.clear();
+  if (hosts_.host()) arrive(*hosts_.host());
+}
+
+void Browser::arrive(GuestLine& host) {
+  const guest::Greeting& greeting = *host.greeting;
+  run_ = greeting.run;
+  stamp_ = std::max(stamp_ + 1, host.stamp);
+  meeting::Pass pass{id(), run_, greeting.host_run, stamp_, name_};
+  pass.signature =
+      identity_.sign(pass.signed_part(derive_key(invitation_.secret, "tidemesh 1 entry"), greeting.host));
+  host.send(guest::Arrive{
+      pass, identity_.sign(guest::proof_of_arrival(guest_wire::fingerprint_of(host.name), run_))});
+}
+
+bool Browser::poll_transmit(Instant now, Datagram& out) {
+  return std::ranges::any_of(hosts_.lines(), [&](GuestLine& line) { return line.poll_transmit(now, out); });
+}
+
+std::optional<Event> Browser::poll_event() {
+  if (events_.empty()) return std::nullopt;
+  std::optional<Event> event{std::in_place};
+  event->swap(events_.front());
+  events_.pop_front();
+  return event;
+}
+
+Instant Browser::next_wake() const {
+  Instant at = std::min(tick_.next(), playout_.next_wake());
+  for (const GuestLine& line : hosts_.lines()) at = std::min(at, line.next_wake());
+  return at;
+}
+
+void Browser::watch(Instant, Watch watch) { say(std::move(watch)); }
+void Browser::set_camera(Instant, std::optional<RateRange> range) { say(api::SetCamera{range}); }
+void Browser::set_thumbnail(Instant, Rate rate) { say(api::SetThumbnail{rate}); }
+void Browser::set_microphone(Instant, bool on) { say(api::SetMicrophone{on}); }
+
+void Browser::say(api::Request request) {
+  tell_host(request);
+  said_.insert_or_assign(request.index(), request);
+}
+
+void Browser::tell_host(const api::Request& request) {
+  if (!taken_in_) return;
+  Bytes bytes;
+  api::encode(request, bytes);
+  hosts_.host()->send_api(std::move(bytes));
+}
+
+Result<FrameNumber> Browser::publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
+                                     ByteView data) {
+  if (!taken_in_) return fail("no node has taken this guest in");
+  if (!sending_.contains(track))
+    sending_.emplace(track, Sending{{}, {invitation_.secret, id(), own_stream(track)}});
+  auto& [own, seal] = sending_.at(track);
+  own.on = true;
+  GuestLine& host = *hosts_.host();
+  return own.accept(host.hosts_now(now) - (now - handed_at), info, data)
+      .map([&](const OwnTrack::Numbered& accepted) {
+        host.send_timely(
+            now, guest::Publish{track, accepted.number,
+                                sending_.at(track).seal.seal(identity_, accepted.number, accepted.frame)});
+        return accepted.number;
+      });
+}
+
+void Browser::leave() {
+  if (hosts_.host()) hosts_.host()->send(guest::Depart{});
+}
+
+}  // namespace tidemesh::lab

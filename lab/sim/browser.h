@@ -1,0 +1,70 @@
+#pragma once
+
+#include "base/periodic.h"
+#include "base/result.h"
+#include "client/messages.h"
+#include "node/own_tracks.h"
+#include "playout/playout.h"
+#include "sim/guest_hosts.h"
+
+namespace tidemesh::lab {
+
+// A guest's page, with no node of its own: see web/src/guest/connection.ts. It checks every frame's
+// signature, keeps the deadline by its host's clock, and signs what it sends. To its host and its application
+// it is driven as a Node is.
+class Browser {
+ public:
+  Browser(const Seed& identity, uint64_t seed, const Invitation& invitation, std::string name, Instant now);
+
+  void handle_datagram(Instant now, ByteView bytes);
+  void handle_timeout(Instant now);
+  bool poll_transmit(Instant now, Datagram& out);
+  std::optional<Event> poll_event();
+  Instant next_wake() const;
+
+  void watch(Instant now, Watch watch);
+  void set_camera(Instant now, std::optional<RateRange> range);
+  void set_thumbnail(Instant now, Rate rate);
+  void set_microphone(Instant now, bool on);
+  void set_cap(Instant, Rate) {}
+  Result<FrameNumber> publish(Instant now, Instant handed_at, Track track, const FrameInfo& info,
+                              ByteView data);
+  void leave();
+
+  PeerId id() const { return identity_.id(); }
+  StreamId own_stream(Track track) const { return stream_of(run_, track); }
+
+ private:
+  struct Source {
+    PeerId id;
+    FrameSeal seal;
+  };
+  struct Sending {
+    OwnTrack track;
+    FrameSeal seal;
+  };
+
+  void arrive(GuestLine& host);
+  void take(Instant now, const guest::Frame& frame);
+  void take(Instant now, guest::Answer answer);
+  // It is said again to each new host.
+  void say(api::Request request);
+  void tell_host(const api::Request& request);
+
+  const Identity identity_;
+  const Invitation invitation_;
+  const std::string name_;
+  GuestHosts hosts_;
+  Periodic tick_;
+  RunTag run_{};  // each host gives it another
+  meeting::Stamp stamp_ = 0;
+  bool taken_in_ = false;
+  std::map<size_t, api::Request, std::greater<>> said_;  // by type, so a thumbnail comes before its camera
+
+  std::deque<Event> events_;
+  Playout playout_;
+  std::map<StreamId, Source> sources_;
+  std::map<Track, Sending> sending_;
+};
+
+}  // namespace tidemesh::lab

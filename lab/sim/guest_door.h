@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "base/periodic.h"
+#include "guest/guests.h"
+#include "sim/guest_wire.h"
+
+namespace tidemesh::lab {
+
+// Joins a simulated node's guests to the network, as the daemon's GuestPort does. It passes on what they
+// watch and send, but does not tell them the meeting's state.
+class GuestDoor {
+ public:
+  GuestDoor(guest::Guests& guests, Instant now);
+
+  void handle_datagram(Instant now, const Address& from, ByteView bytes);
+  void tend(Instant now);
+  bool poll_transmit(Instant now, Datagram& out);
+  Instant next_wake() const;
+
+ private:
+  struct Connection {
+    Address from;
+    uint32_t name;
+    webrtc::Sctp sctp;
+    Instant heard_at;
+    std::optional<guest_wire::Flight> flight;  // to be answered
+  };
+
+  void handle_message(Instant now, guest::GuestId id, const webrtc::Message& message);
+  bool poll_packet(Instant now, Datagram& out);
+  Instant next_packet_at() const;
+
+  guest::Guests& guests_;
+  std::map<guest::GuestId, Connection> connections_;
+  guest::GuestId next_id_ = 1;
+  guest::GuestId served_last_ = 0;
+  Periodic chores_;
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,130 @@
+#include "sim/guest_hosts.h"
+
+#include "base/algorithms.h"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr Duration kSilence = 500ms;
+constexpr int kSilentPings = 3;
+constexpr Duration kDeadAfter = 5s;
+constexpr size_t kStandbyTicks = 2;
+constexpr size_t kSlowTicks = 10;
+constexpr size_t kDoorsTicks = 30;
+constexpr size_t kLines = 6;
+constexpr Duration kCompareFor = 1200ms;
+constexpr Duration kDialAgainAfter = 5s;
+constexpr size_t kEnoughRefusals = 18;
+constexpr Duration kOverbookedFor = 10s;
+constexpr Duration kRttForEachTry = 2ms;
+constexpr Duration kWorthMoving = 10ms;
+
+bool has_room(const GuestLine* line) { return line->cost() != GuestLine::kNoRoom; }
+
+}  // namespace
+
+GuestHosts::GuestHosts(const Invitation& invitation, uint64_t seed) : invitation_(invitation), random_(seed) {
+  for (const Address& door : invitation.doors) doors_.push_back({door});
+}
+
+bool GuestHosts::tick(Instant now) {
+  review(now);
+  std::vector<GuestLine*> answering = others();
+  GuestLine* best = !answering.empty() && has_room(answering.front()) ? answering.front() : nullptr;
+  const std::optional<GuestLine*> next = host_ ? watch(now, best) : choose(now, best);
+  if (next) {
+    if (host_) host_->closed = true;
+    host_ = *next;
+    refusals_.clear();
+    refused_ = false;
+  }
+  answering = others();
+  for (size_t place = 0; place < answering.size(); ++place)
+    answering[place]->closed = place >= (host_ || !has_room(answering[place]) ? 1 : 2);
+  dial_more(now);
+  ++ticks_;
+  for (GuestLine& line : lines_) {
+    if (&line == host_ || !line.answers() || ticks_ % kStandbyTicks == 0) line.ping(now);
+  }
+  return next.has_value();
+}
+
+std::vector<GuestLine*> GuestHosts::others() {
+  std::vector<GuestLine*> found;
+  for (GuestLine& line : lines_) {
+    if (&line != host_ && line.answers() && line.unanswered < kSilentPings) found.push_back(&line);
+  }
+  std::ranges::stable_sort(found, {}, &GuestLine::cost);
+  return found;
+}
+
+void GuestHosts::review(Instant now) {
+  for (GuestLine& line : lines_) {
+    line.closed |= now - line.heard_at > kDeadAfter && (!line.greeting || line.unanswered >= kSilentPings);
+    std::ranges::find(doors_, line.door, &Known::address)->cost =
+        line.unanswered < kSilentPings ? line.cost() : GuestLine::kNoRoom;
+    if (!line.answers()) continue;
+    if (!has_room(&line)) refusals_.insert(line.greeting->host_run);
+    for (const guest::Door& door : std::exchange(line.greeting->doors, {})) {
+      if (!contains(doors_, door.addresses.front(), &Known::address))
+        doors_.push_back({door.addresses.front(), door.run, line.cost()});
+    }
+  }
+  lines_.remove_if([&](const GuestLine& line) { return line.closed && &line != host_; });
+}
+
+std::optional<GuestLine*> GuestHosts::choose(Instant now, GuestLine* best) {
+  if (others().empty()) return std::nullopt;
+  compare_until_ = std::min(compare_until_, now + kCompareFor);
+  const bool done =
+      std::ranges::all_of(
+          lines_,
+          [&](const GuestLine& line) { return line.answers() || now - line.dialled_at > kCompareFor; }) &&
+      std::ranges::all_of(doors_,
+                          [&](const Known& door) { return door.dialled_at != kLongAgo || is_in_use(door); });
+  if (best && (done || now >= compare_until_)) return best;
+  refused_ |= !best && (done || refusals_.size() >= kEnoughRefusals);
+  return std::nullopt;
+}
+
+std::optional<GuestLine*> GuestHosts::watch(Instant now, GuestLine* standby) {
+  const bool silent = host_->unanswered >= kSilentPings && now - host_->heard_at > kSilence;
+  const bool replaced = standby && silent && standby->heard_at - host_->heard_at > kSilence / 2;
+  const bool overbooked = standby && !has_room(host_) && random_.chance(to_ms(kTick) / to_ms(kOverbookedFor));
+  const bool nearer =
+      standby && standby->cost() < host_->cost() && standby->rtt() + kWorthMoving < host_->rtt();
+  if (host_->closed || replaced || overbooked) dialled_ = 0;
+  return host_->closed || replaced || overbooked || nearer ? std::optional{standby} : std::nullopt;
+}
+
+bool GuestHosts::is_in_use(const Known& door) const {
+  return std::ranges::any_of(lines_, [&](const GuestLine& line) {
+    return line.door == door.address || (line.greeting && line.greeting->host_run == door.run);
+  });
+}
+
+void GuestHosts::dial_more(Instant now) {
+  const bool far = host_ && dialled_ * kRttForEachTry < host_->rtt();
+  if (host_ && !far && std::ranges::any_of(others(), has_room)) return;
+  for (GuestLine& line : lines_) {
+    if (ticks_ % kDoorsTicks == 0 && line.answers()) line.greet();
+  }
+  std::vector<Known*> doors;
+  for (Known& door : doors_) {
+    if (now - door.dialled_at > kDialAgainAfter && !is_in_use(door)) doors.push_back(&door);
+  }
+  std::ranges::stable_sort(doors, [&](const Known* a, const Known* b) {
+    return host_ ? std::tie(a->cost, a->dialled_at) < std::tie(b->cost, b->dialled_at)
+                 : std::tie(a->dialled_at, a->cost) < std::tie(b->dialled_at, b->cost);
+  });
+  doors.resize(std::min(doors.size(), far || (!host_ && !refused_) ? kLines : ticks_ % kSlowTicks == 0));
+  for (Known* door : doors) {
+    if (lines_.size() >= kLines) break;
+    door->dialled_at = now;
+    ++dialled_;
+    lines_.emplace_back(invitation_.secret, invitation_.deadline, door->address,
+                        static_cast<uint32_t>(random_()), now);
+  }
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <set>
+
+#include "base/random.h"
+#include "sim/guest_line.h"
+#include "wire/invitation.h"
+
+namespace tidemesh::lab {
+
+// Chooses the node that takes a simulated guest in, and keeps a second one ready. It is
+// web/src/guest/hosts.ts, step for step, and the reasons are given there.
+class GuestHosts {
+ public:
+  static constexpr Duration kTick = 100ms;
+
+  GuestHosts(const Invitation& invitation, uint64_t seed);
+
+  // Returns whether the host has changed.
+  bool tick(Instant now);
+  GuestLine* host() const { return host_; }
+  std::list<GuestLine>& lines() { return lines_; }
+  const std::list<GuestLine>& lines() const { return lines_; }
+
+ private:
+  struct Known {
+    Address address;
+    std::optional<RunTag> run;
+    Duration cost{};
+    Instant dialled_at = kLongAgo;
+  };
+
+  // Those that answer, but for the host, the cheapest first.
+  std::vector<GuestLine*> others();
+  void review(Instant now);
+  // Nothing: it stays where it is.
+  std::optional<GuestLine*> choose(Instant now, GuestLine* best);
+  std::optional<GuestLine*> watch(Instant now, GuestLine* standby);
+  bool is_in_use(const Known& door) const;
+  void dial_more(Instant now);
+
+  const Invitation invitation_;
+  Random random_;
+  std::list<GuestLine> lines_;
+  GuestLine* host_ = nullptr;
+  std::vector<Known> doors_;
+  std::set<RunTag> refusals_;
+  Instant compare_until_ = kNever;
+  bool refused_ = false;
+  size_t ticks_ = 0;
+  int dialled_ = 0;  // since it last lost a host
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,86 @@
+#include "sim/guest_wire.h"
+
+#include <xxhash.h>
+
+#include "webrtc/dtls.h"
+#include "wire/fields.h"
+
+namespace tidemesh::lab::guest_wire {
+namespace {
+
+constexpr size_t kFlightBytes = 600;
+constexpr size_t kCheckBytes = sizeof(uint64_t);
+
+}  // namespace
+
+// A check, the connection, the flight's number or kFlights, padding up to DTLS's overhead, and any SCTP.
+void write(const Packet& packet, const Address& to, Datagram& out) {
+  const Flight* flight = get_if<Flight>(&packet.content);
+  Bytes bytes(kCheckBytes);
+  Writer writer{bytes};
+  writer.u32(packet.connection);
+  writer.u8(flight ? flight->number : kFlights);
+  bytes.resize(flight ? kFlightBytes : webrtc::Dtls::kOverheadBytes);
+  if (!flight) writer.bytes(get<ByteView>(packet.content));
+  const uint64_t check = XXH3_64bits(bytes.data() + kCheckBytes, bytes.size() - kCheckBytes);
+  std::memcpy(bytes.data(), &check, kCheckBytes);
+  out.to = to;
+  out.size = bytes.size();
+  std::ranges::copy(bytes, out.bytes.begin());
+}
+
+std::optional<Packet> read(ByteView bytes) {
+  Reader in{bytes};
+  const uint64_t check = in.u64();
+  if (bytes.size() < webrtc::Dtls::kOverheadBytes || check != XXH3_64bits(in.rest().data(), in.rest().size()))
+    return std::nullopt;
+  Packet packet{in.u32(), Flight{in.u8()}};
+  if (get<Flight>(packet.content).number == kFlights)
+    packet.content = bytes.subspan(webrtc::Dtls::kOverheadBytes);
+  return packet;
+}
+
+Key fingerprint_of(uint32_t connection) {
+  Key key{};
+  std::memcpy(key.data(), &connection, sizeof connection);
+  return key;
+}
+
+std::optional<guest::Notice> decode_notice(ByteView bytes) {
+  Reader in{bytes};
+  switch (in.u8()) {
+    case 0: {
+      guest::Greeting greeting;
+      in.fill(greeting.host.key);
+      greeting.host_run = RunTag{in.u32()};
+      greeting.run = RunTag{in.u32()};
+      while (!in.empty()) {
+        guest::Door& door = greeting.doors.emplace_back(guest::Door{RunTag{in.u32()}});
+        door.addresses.resize(in.u8());
+        for (Address& address : door.addresses) address = read_address(in);
+      }
+      return greeting;
+    }
+    case 1: {
+      guest::Pong pong{in.u32(), read_instant(in), in.varint()};
+      if (!in.empty()) pong.price = Duration{in.u32()};
+      return pong;
+    }
+    case 2:
+      return guest::Answer{guest::Answer::Verdict{in.u8()}};
+    case 3: {
+      guest::Frame frame{read_stream(in), in.u32(), read_instant(in).time_since_epoch(), Duration{in.u32()}};
+      if (in.u8()) in.fill(frame.source.emplace().key);
+      frame.sealed.assign(in.rest().begin(), in.rest().end());
+      return frame;
+    }
+    case 4:
+      return guest::Target{Rate::from_kbps(in.u32())};
+    case 5:
+      return guest::KeyWanted{Track{in.u8()}};
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace tidemesh::lab::guest_wire

@@ -1,0 +1,116 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "judge/judge.h"
+#include "sim/simulation.h"
+
+namespace tidemesh::lab {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr std::string_view kCall = R"(
+duration_s = 32
+warmup_s = 15
+spotlight_every_s = 10
+[network]
+regions = ["miami", "chicago"]
+rtt_ms = [[4, 38], [38, 4]]
+loss = 0.02
+jitter_ms = 2
+[[group]]
+name = "office"
+count = 4
+up_kbps = {office_kbps}
+down_kbps = 100000
+access_ms = 2
+large = 2
+clock_offset_ms = [-2000, 2000]
+[[group]]
+name = "cable"
+count = 12
+up_kbps = 20000
+down_kbps = 100000
+access_ms = 6
+nat = "cone"
+large = 2
+[[group]]
+name = "guest"
+count = 12
+guest = true
+up_kbps = 5000
+down_kbps = 30000
+access_ms = 6
+nat = "cone"
+large = 2
+clock_offset_ms = [-2000, 2000]
+clock_drift_ppm = [-50, 50]
+[[camera]]
+who = {{ group = "cable", count = 5 }}
+thumbnail_kbps = 60
+talking = 1
+{more}
+)";
+
+struct Call {
+  Call(int office_kbps, std::string_view more)
+      : record{[&] {
+          const Scenario scenario =
+              parse_scenario(fmt::format(kCall, fmt::arg("office_kbps", office_kbps), fmt::arg("more", more)))
+                  .value();
+          return Record{scenario, draw_cast(scenario).value()};
+        }()} {
+    simulate(record, {});
+    verdict = judge(record, 1);
+  }
+
+  // The longest time without a frame, after warm-up, of each guest that played any.
+  std::vector<Duration> gaps() const {
+    std::vector<Duration> found;
+    for (PeerIndex peer = 0; peer < record.peers.size(); ++peer) {
+      Duration longest{}, last = record.scenario.warmup;
+      for (const PlayedFrame& frame : record.peers[peer].played) {
+        if (frame.at > last) longest = std::max(longest, frame.at - std::exchange(last, frame.at));
+      }
+      if (record.cast.peers[peer].guest && longest > 0s)
+        found.push_back(std::max(longest, record.scenario.duration - last));
+    }
+    return found;
+  }
+
+  void expect_exact_in_time_and_within_caps() const {
+    for (const char* breach :
+         {"wrong_frames", "misordered_frames", "late_frames", "unreported_misses", "cap_breaches"})
+      EXPECT_EQ(verdict.figures[breach], 0) << breach;
+  }
+
+  Record record;
+  Verdict verdict;
+};
+
+TEST(SimulatedGuests, SeeAndAreSeenAsMembersAre) {
+  const Call call{50000,
+                  "[[camera]]\nwho = { group = 'guest', count = 1 }\nthumbnail_kbps = 60\ntalking = 1"};
+  EXPECT_THAT(call.verdict.broken_promises, IsEmpty());
+  EXPECT_GE(call.verdict.figures["served_pairs"], 0.99);
+  EXPECT_LE(call.verdict.figures["switch_s"].value(), 0.5);
+}
+
+TEST(SimulatedGuests, HaveAnotherHostWithinTwoSecondsOfLosingTheirs) {
+  const Call call{
+      50000, "[[event]]\nat_s = 22\ndo = 'crash'\nwho = { group = 'office', pick = 'busiest', count = 1 }"};
+  call.expect_exact_in_time_and_within_caps();
+  EXPECT_EQ(call.gaps().size(), 12);
+  EXPECT_GT(std::ranges::max(call.gaps()), 400ms);
+  EXPECT_LT(std::ranges::max(call.gaps()), 2s);
+}
+
+TEST(SimulatedGuests, AreTurnedAwayWhereThereIsNoRoomAndNoCapIsBroken) {
+  const Call call{9000, ""};
+  call.expect_exact_in_time_and_within_caps();
+  EXPECT_THAT(std::ranges::count_if(call.gaps(), [](Duration gap) { return gap < 1s; }),
+              testing::AllOf(testing::Ge(4), testing::Lt(12)));
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
