@@ -109,6 +109,9 @@ function search(nodes: FakeNode[]) {
       this.node = nodes[door.addresses[0]![1]]!;
       world.open++;
     }
+    get rttMs() {
+      return this.answers ? this.node.rttMs : Infinity;
+    }
     get cost() {
       return this.answers && !this.closed ? this.node.rttMs + this.node.priceMs : Infinity;
     }
@@ -154,6 +157,15 @@ test("a guest takes the cheapest node by price and delay, and the next within a 
   hostAfter(10_000);
   nodes[4]!.dead = true;
   assert([0, 1].includes(hostAfter(800)!));
+});
+
+test("a guest that first found only far nodes moves to a near one, and then stops looking", () => {
+  const nodes = Array.from({ length: 40 }, () => ({ rttMs: 110, priceMs: 5 }));
+  nodes[39] = { rttMs: 20, priceMs: 30 };
+  const { world, hostAfter } = search(nodes);
+  assert.notEqual(hostAfter(2500) ?? 39, 39);
+  assert.equal(hostAfter(8000), 39);
+  assert.deepEqual([hostAfter(5000), world.open], [39, 2]);
 });
 
 test("a guest whose own line drops out stays with its host, or finds the meeting again", () => {

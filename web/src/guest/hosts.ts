@@ -20,6 +20,11 @@ const ENOUGH_REFUSALS = 18;
 const DOORS_KEPT = 200;
 // The guests of a host that has become too small leave it one at a time.
 const OVERBOOKED_MS = 10_000;
+// A host's round trip comes off every frame's deadline, so a guest that is in goes on looking for a nearer one.
+// The further its host, the more doors it tries: one for each of these.
+const RTT_FOR_EACH_TRY_MS = 2;
+// A move stops the pictures for a moment.
+const WORTH_MOVING_MS = 10;
 
 /** As much of a line as the choice needs. */
 export interface Candidate {
@@ -30,6 +35,7 @@ export interface Candidate {
   readonly unanswered: number;
   readonly answers: boolean;
   readonly closed: boolean;
+  readonly rttMs: number;
   readonly cost: number;
   greet(): void;
   ping(): void;
@@ -45,7 +51,8 @@ interface Known {
 
 const nameOf = ({ addresses }: Door) => String(addresses[0]);
 
-/** Chooses the node that takes this guest in, by its distance and its price, and keeps a second one ready. */
+/** Chooses the node that takes this guest in, by its distance and its price, and keeps a second one ready.
+ * The simulator has a copy, lab/sim/guest_hosts.cpp, in which to try a change first. */
 export class Hosts<Line extends Candidate> {
   /** Null: the host is lost, and there is no other yet. */
   readonly moved = new Signal<Line | null>();
@@ -60,6 +67,8 @@ export class Hosts<Line extends Candidate> {
   private compareUntil = Infinity;
   private refused = false;
   private ticks = 0;
+  /** Since it last lost a host. */
+  private dialled = 0;
 
   constructor(
     private readonly given: Door[],
@@ -135,7 +144,10 @@ export class Hosts<Line extends Candidate> {
     const silent = host.unanswered >= SILENT_PINGS && now - host.heardAt > SILENCE_MS;
     const replaced = standby && silent && standby.heardAt - host.heardAt > SILENCE_MS / 2;
     const overbooked = standby && host.cost === Infinity && Math.random() < TICK_MS / OVERBOOKED_MS;
-    if (host.closed || replaced || overbooked) this.moveTo(standby ?? null);
+    const nearer = standby && standby.cost < host.cost && standby.rttMs + WORTH_MOVING_MS < host.rttMs;
+    const lost = host.closed || replaced || overbooked;
+    if (lost) this.dialled = 0;
+    if (lost || nearer) this.moveTo(standby ?? null);
   }
 
   private moveTo(line: Line | null): void {
@@ -160,10 +172,11 @@ export class Hosts<Line extends Candidate> {
   }
 
   private dialMore(now: number): void {
-    if (this.host && this.others.some((line) => line.cost < Infinity)) return;
+    const far = this.host !== null && this.dialled * RTT_FOR_EACH_TRY_MS < this.host.rttMs;
+    if (this.host && !far && this.others.some((line) => line.cost < Infinity)) return;
     if (this.ticks % DOORS_TICKS === 0) for (const line of this.lines) if (line.answers) line.greet();
-    // Only a newcomer hurries, so that in a full meeting the search costs the nodes little.
-    const hurry = !this.host && !this.refused;
+    // Only those with no host or a far one hurry, so that in a full meeting the search costs the nodes little.
+    const hurry = far || (!this.host && !this.refused);
     const wanted = Math.min(LINES - this.lines.length, hurry ? LINES : Number(this.ticks % SLOW_TICKS === 0));
     if (wanted <= 0) return;
     const byCost = (a: Known, b: Known) => a.cost - b.cost || 0;
@@ -173,6 +186,7 @@ export class Hosts<Line extends Candidate> {
       .sort((a, b) => (this.host ? byCost(a, b) || byAge(a, b) : byAge(a, b) || byCost(a, b)));
     for (const known of doors.slice(0, wanted)) {
       known.dialledAt = now;
+      this.dialled++;
       this.lines.push(this.dial(known.door));
     }
   }
