@@ -10,7 +10,7 @@ namespace tidemesh {
 struct LineReport {
   std::optional<Duration> least_rtt;
   size_t delivered_bytes = 0;
-  size_t lost_bytes = 0;  // each time that they were lost, or were dropped because they had waited too long
+  size_t lost_bytes = 0;  // each time that they were lost, or were dropped because the other end had no room
 };
 
 }  // namespace tidemesh

@@ -11,6 +11,9 @@ constexpr Rate kUsualSmall = Rate::from_kbps(95);  // speech, or a thumbnail
 constexpr size_t kFrameOverheadBytes = 180;
 constexpr size_t kBytesPerOverheadByte = 12;
 constexpr size_t kMostStreams = 256;
+// Of the deadline. Planning for a guest who is further would only cost the others their time to ask for
+// repair.
+constexpr double kMostLead = 0.4;
 constexpr Duration kNamingSpan = 1s;
 // A camera that was shed comes back only with this much to spare, so that it does not come and go.
 constexpr double kRoomToReturn = 0.9;
@@ -135,6 +138,21 @@ std::vector<StreamId> Guests::follow_wishes(Instant now, Guest& guest, Rate shar
   return streams;
 }
 
+// A guest needs a round trip: half for the way, and half because it knows this node's clock no better.
+void Guests::tell_delivery() {
+  for (const auto& [stream, known] : streams_) {
+    size_t count = 0;
+    Duration lead{};
+    for (const auto& [id, guest] : guests_) {
+      const std::optional<Duration> rtt = guest.downlink.rtt();
+      if (!guest.taken.contains(stream) || !rtt || *rtt > context_.deadline * kMostLead) continue;
+      ++count;
+      lead = std::max(lead, *rtt);
+    }
+    delivery_.set_guests(stream, count, lead);
+  }
+}
+
 bool Guests::refresh(Instant now) {
   if (!std::exchange(stale_, false) || (guests_.empty() && streams_.empty())) return false;
   // What the modest leave of their shares goes to the others, so they are served first.
@@ -150,11 +168,13 @@ bool Guests::refresh(Instant now) {
   for (const auto& [appetite, guest] : by_appetite) {
     size_t rank = 0;
     for (const StreamId stream : follow_wishes(now, *guest, room * (1.0 / static_cast<double>(left--)))) {
-      room = room - streams_.at(stream).rate;
+      // The old size of a picture is gone in a moment, and must not push another guest's pictures out.
+      if (contains(guest->fitting, stream)) room = room - streams_.at(stream).rate;
       size_t& best = ranks.try_emplace(stream, rank).first->second;
       best = std::min(best, rank++);
     }
   }
+  tell_delivery();
   std::erase_if(streams_, [&](const auto& each) { return !ranks.contains(each.first); });
 
   std::vector<StreamId> wanted;
@@ -181,6 +201,8 @@ void Guests::forward(Instant now, StreamId id, FrameNumber number, const PlainFr
     const auto taken = guest.taken.find(id);
     if (taken == guest.taken.end()) continue;
     if (guest.size_changes.awaits_key_frame(id, frame.info.key)) ask_for_key_frame(now, guest, id);
+    // What is late already would count against its line.
+    if (play_by < now + guest.downlink.rtt().value_or(0ms)) continue;
     auto& [since, named_at] = taken->second;
     since = std::min(since, now);
     const bool named = now < since + kNamingSpan || now >= named_at + kNamingSpan;

@@ -124,6 +124,7 @@ class Guests {
   Rate rate_of(StreamId stream) const;
   std::vector<StreamId> fit(Guest& guest, Rate allowed) const;
   std::vector<StreamId> follow_wishes(Instant now, Guest& guest, Rate share);
+  void tell_delivery();
   void ask_for_key_frame(Instant now, Guest& guest, StreamId stream);
 
   const DeliveryContext context_;

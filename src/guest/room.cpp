@@ -9,7 +9,7 @@ namespace {
 constexpr Rate kSpeechAndControl = Rate::from_kbps(200);
 constexpr Rate kOneCamera = Rate::from_kbps(480);  // with its headers
 constexpr Rate kGallery = Rate::from_kbps(5000);   // two large tiles and 38 small
-constexpr int kPricesInDeadline = 8;               // at half full
+constexpr int kPricesInDeadline = 16;              // at half full
 
 constexpr double kHeavyLoss = 0.15;
 constexpr int kQueuesInDeadline = 4;
@@ -31,6 +31,11 @@ std::optional<Duration> price_of(size_t guests, Rate need, Rate room, Duration d
   const double load = need * static_cast<double>(guests) / room;
   if (load > 1) return std::nullopt;
   return from_ms(to_ms(deadline) * std::min(load / std::max(1 - load, 1e-3) / kPricesInDeadline, 1.0));
+}
+
+std::optional<Duration> Downlink::rtt() const {
+  const Duration least = std::min(least_rtt_, least_rtt_before_);
+  return least == Duration::max() ? std::nullopt : std::optional{least};
 }
 
 void Downlink::add(Instant now, const LineReport& report, Duration deadline) {

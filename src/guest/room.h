@@ -32,6 +32,8 @@ class Downlink {
   void add(Instant now, const LineReport& report, Duration deadline);
   // Nothing while it carries all that it is sent.
   std::optional<Rate> limit() const { return limit_; }
+  // Nothing until measured.
+  std::optional<Duration> rtt() const;
 
  private:
   std::optional<Rate> limit_;

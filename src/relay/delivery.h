@@ -67,6 +67,8 @@ class Delivery {
   virtual std::optional<double> room() const { return std::nullopt; }
   virtual void set_ration(double) {}
 
+  // So many guests are sent a watched stream, and need each frame this much before its deadline.
+  virtual void set_guests(StreamId, size_t /*count*/, Duration /*lead*/) {}
   // The streams of this node's guests. A guest's frame has been opened, and carries its signature.
   virtual void publish_for_guest(Instant, StreamId, FrameNumber, const PlainFrame&) {}
   virtual bool poll_guests_key_request(StreamId) { return false; }

@@ -39,6 +39,7 @@ class Overlay : public Delivery {
   std::optional<double> room() const override { return router_.fair_rates().room(); }
   void set_ration(double share) override { router_.set_ration(share); }
 
+  void set_guests(StreamId stream, size_t count, Duration lead) override;
   void publish_for_guest(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame) override;
   bool poll_guests_key_request(StreamId stream) override { return router_.poll_key_request(stream); }
   RateLimit steer_guests_camera(StreamId stream, Rate following, RateRange range) override;

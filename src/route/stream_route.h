@@ -130,6 +130,8 @@ struct StreamRoute {
 
   const StreamId id;
   const std::optional<Peer> source;  // none for this node's own streams
+  size_t guests = 0;                 // this and the next are as in Delivery::set_guests
+  Duration guests_lead{};
   // Whose frames they are, if a guest's. Its host stands in for it as the source.
   std::optional<PeerId> guest;
   RateLimit guests_limit;   // at that host
@@ -254,7 +256,7 @@ struct StreamRoute {
 
   // Of its dependents together.
   double total_loss_weight() const {
-    double total = wanted() ? loss_weight : 0;
+    double total = wanted() ? loss_weight * static_cast<double>(1 + guests) : 0;
     for (const Subscriber& s : subscribers) total += s.total_loss_weight();
     return total;
   }

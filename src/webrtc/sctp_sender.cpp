@@ -11,6 +11,10 @@ constexpr size_t kMostInFlight = 4096;
 // A browser acknowledges every second packet, and a lone one after 200 ms unless it is asked to hurry.
 constexpr Duration kAskSpacing = 5ms;
 constexpr int kMostDoublings = 4;
+// Copies go only where something has been lost this lately, and take at most one byte for so many others.
+constexpr Duration kLossMemory = 2s;
+constexpr size_t kBytesForCopiedByte = 3;
+constexpr size_t kMostCopyCredit = 32 << 10;
 
 }  // namespace
 
@@ -33,8 +37,10 @@ bool SctpSender::may_begin() const {
 
 // The two kinds take turns. A message's fragments must have consecutive numbers, so all get theirs now.
 bool SctpSender::begin_message(Instant now) {
-  for (; !expiring_.empty() && expiring_.front().expires < now + rtt_ / 2; expiring_.pop_front())
-    report_.lost_bytes += expiring_.front().bytes.size();
+  // What only waited for its turn at this end says nothing of the line.
+  for (; !expiring_.empty() && expiring_.front().expires < now + rtt_ / 2; expiring_.pop_front()) {
+    if (!may_begin()) report_.lost_bytes += expiring_.front().bytes.size();
+  }
   if (!may_begin()) return false;
   reliable_went_last_ = expiring_.empty() || (!reliable_.empty() && !reliable_went_last_);
   std::deque<Message>& queue = reliable_went_last_ ? reliable_ : expiring_;
@@ -113,7 +119,9 @@ void SctpSender::find_losses(Instant now) {
     if (fragment.turn >= acked_turn_) continue;
     const Instant overdue_at = fragment.sent_at + rtt_ + deviation_;
     if (overdue_at > now) review_at_ = std::min(review_at_, overdue_at);
-    if (overdue_at <= now && lost_.insert(tsn).second) report_.lost_bytes += fragment.bytes.size();
+    if (overdue_at > now || !lost_.insert(tsn).second) continue;
+    report_.lost_bytes += fragment.bytes.size();
+    lost_at_ = now;
   }
 }
 
@@ -127,6 +135,18 @@ void SctpSender::write_forward(Instant now, Bytes& packet) {
   if (through < first_) return;
   write_chunk(packet, Chunk::forward_tsn, 0, [&] { write32(packet, through); });
   forward_at_ = now + patience();
+}
+
+// A loss shows after one round trip. The fragment then needs another to be of use, since a guest allows that
+// much for the way and for its clock. One that has time for only the second is sent twice at once.
+bool SctpSender::is_worth_a_copy(Instant now, const Fragment& fragment) {
+  const size_t bytes = fragment.bytes.size();
+  copy_credit_ = std::min(copy_credit_ + bytes / kBytesForCopiedByte, kMostCopyCredit);
+  const Duration left = fragment.message->expires - now;
+  if (now - lost_at_ > kLossMemory || left > rtt_ + patience() || left < rtt_ / 2 || copy_credit_ < bytes)
+    return false;
+  copy_credit_ -= bytes;
+  return true;
 }
 
 // False if it has to wait for the next packet.
@@ -169,6 +189,7 @@ void SctpSender::write(Instant now, Bytes& packet) {
     if (*lost_.begin() >= first_ && !write_fragment(now, *lost_.begin(), packet)) return;
   }
   while ((next_ < end() || begin_message(now)) && write_fragment(now, next_, packet)) {
+    if (is_worth_a_copy(now, at(next_))) lost_.insert(next_);
     ++next_;
     probe_at_ = std::min(probe_at_, now + patience());
   }
