@@ -114,7 +114,7 @@ std::vector<StreamId> Site::wanted() const {
 
   std::vector<StreamId> cameras;
   for (const auto& [camera, score] : scores) {
-    const std::optional<Peer> source = mesh_.find(run_of(camera));
+    const std::optional<Peer> source = mesh_.find(mesh_.origin_of(run_of(camera)));
     if (source && !mesh_.is_on_site(*source)) cameras.push_back(camera);
   }
   std::ranges::stable_sort(cameras, std::greater{}, [&](StreamId camera) { return scores[camera]; });

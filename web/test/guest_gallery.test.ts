@@ -4,9 +4,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
+import { button } from "./harness/browser";
 import { shoot } from "./harness/cameras";
 import { startGallery, watchGallery } from "./harness/gallery";
 import { LOSE_2_PERCENT, spoilNetwork } from "./harness/guests";
+import { stop } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 const DEADLINE_MS = 2000;
@@ -28,7 +30,11 @@ function spoilFrames(): void {
 
 test("forty cameras", async (t) => {
   await spoilNetwork(t, LOSE_2_PERCENT);
-  const { cameras, link } = await startGallery(t, { video: await shoot("160x90", 3, 30) }, DEADLINE_MS);
+  const { cameras, link, offices } = await startGallery(
+    t,
+    { video: await shoot("160x90", 3, 30) },
+    DEADLINE_MS,
+  );
 
   async function judge(page: Page) {
     const from = cameras.mark();
@@ -57,4 +63,20 @@ test("forty cameras", async (t) => {
         assert((await judge(page)) < 0.95);
       },
     );
+
+  await t.test("nor anything late or twice, when one host freezes and the next is killed", async (t) => {
+    const page = await watchGallery(t, "chromium", link);
+    await button(page, "Health").click();
+    const hostOtherThan = (old?: unknown) =>
+      eventually("it has another host", async () => {
+        const text = await page.locator("#health-connection").innerText();
+        return offices.find((office) => office !== old && text.includes(office.name));
+      });
+    const first = await hostOtherThan();
+    first.child.kill("SIGSTOP");
+    const second = await hostOtherThan(first).finally(() => first.child.kill("SIGCONT"));
+    await stop(second.child, "SIGKILL");
+    await hostOtherThan(second);
+    await eventually("it plays them all again", async () => (await judge(page)) >= 0.98);
+  });
 });
