@@ -43,7 +43,9 @@ Cost cost_of_delay(const PathTerms& path, Duration deadline) {
   const double misses =
       kCostAtDeadline * std::exp((std::min(arrival, kLatestThatCounts) - 1) / kShareOfDeadlinePerE);
   const double no_repair = kCostWithoutRepair * without_repair(path, deadline);
-  return arrival + misses + kWeightOfRoundTrip * round_trip + no_repair;
+  // A frame that meets a stall arrives about at its deadline.
+  const double stalled = kCostAtDeadline * path.stalls;
+  return arrival + misses + stalled + kWeightOfRoundTrip * round_trip + no_repair;
 }
 
 }  // namespace

@@ -52,11 +52,11 @@ void OwnAnnouncement::set_strength(Rate upload, bool replaces_guess) {
          held == Rate{} || replaces_guess ? Haste::prompt : Haste::leisurely);
 }
 
-// It rises to the step that has been reached, and falls only from well below it.
+// It rises promptly to the step that has been reached, and falls at leisure, only from well below it.
 void OwnAnnouncement::set_stalls(double share) {
   const auto step_at = [](double value) { return *std::prev(std::ranges::upper_bound(kStallSteps, value)); };
   const float step = std::clamp(draft_.member.stalls, step_at(share), step_at(share * kStallTolerance));
-  change(draft_.member.stalls, step, Haste::leisurely);
+  change(draft_.member.stalls, step, step > draft_.member.stalls ? Haste::prompt : Haste::leisurely);
 }
 
 void OwnAnnouncement::set_tracks(bool camera, bool microphone, bool thumbnail) {

@@ -128,7 +128,8 @@ PathTerms PathChoice::path_of(const StreamRoute& stream, const Move& move) const
           .round_trip = move.trunk ? Duration{} : round_trip,
           .price = of_copy / std::max<double>(stream.dependents(), 1) +
                    (move.trunk ? move.quote.trunk_price : move.quote.overhead) +
-                   (linked ? 0 : kCostOfNewLink)};
+                   (linked ? 0 : kCostOfNewLink),
+          .stalls = move.peer == stream.source ? 0 : mesh.member(move.peer).stalls};
 }
 
 PathTerms PathChoice::present_path(const StreamRoute& stream) const {

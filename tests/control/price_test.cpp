@@ -42,6 +42,13 @@ TEST(PathCost, ThoseWithNoTimeToSpareStayWhileOthersGo) {
   EXPECT_EQ(chance_of_moving(at_home(load_goal(), 120ms), next_door(0.5, 120ms), kDeadline), 0);
 }
 
+TEST(PathCost, AGatewayThatStallsIsLeftForASteadyOneNextDoor) {
+  PathTerms stalling = at_home(0.5);
+  EXPECT_EQ(chance_of_moving(stalling, next_door(0.5), kDeadline), 0);
+  stalling.stalls = 0.05;
+  EXPECT_GT(chance_of_moving(stalling, next_door(0.5), kDeadline), 0.1);
+}
+
 TEST(PathCost, NoMoveIsWorthUndoing) {
   for (double here = 0.3; here < 1.5; here += 0.03) {
     for (double there = 0.3; there < 1.5; there += 0.03) {
