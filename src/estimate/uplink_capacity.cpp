@@ -9,8 +9,7 @@ namespace {
 constexpr LineEstimator::Config kUplink{DelaySample::Direction::out, 14ms, 60ms, 0ms};
 constexpr Duration kUpdateEvery = 30ms;
 
-// Any less, and members that have not yet measured their lines would not help to spread news of each other.
-constexpr Rate kModestStart = Rate::from_kbps(5000);
+constexpr Rate kModestStart = Rate::from_kbps(3500);
 constexpr Rate kLeastCap = Rate::from_kbps(16);
 // Subscriptions must get out during a drain. At 25 kbit/s, one full datagram held them up for 0.4 s.
 constexpr Rate kLeastPace = Rate::from_kbps(80);

@@ -15,8 +15,9 @@ constexpr Duration kCompareAfterNews = 500ms;
 constexpr Duration kNewsIsLateFor = 3s;
 constexpr size_t kSparePlaces = 256;
 constexpr Duration kAloneAfter = 200ms;  // of silence on every link, though they are not down yet
-// A member weaker than this passes on only rumours, which its partners will mostly have had already.
-constexpr Rate kLeastStrengthToPush = Rate::from_kbps(4000);
+// A member weaker than this passes on only rumours, which its partners will mostly have had already. One that
+// has yet to measure its line is not, or members who start together would be slow to hear of each other.
+constexpr Rate kLeastStrengthToPush = Rate::from_kbps(2500);
 
 // Whether others cannot watch it, reach it or stop relying on it until they have heard.
 bool is_pressing(const Directory::Entry* before, const Announcement& after) {

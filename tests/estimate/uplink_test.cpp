@@ -157,7 +157,7 @@ TEST(UplinkCapacity, OnePeersFullDownlinkIsNotThisUplink) {
 TEST(UplinkCapacity, WithNoCapItStartsModestlyAndLeavesRoomForOtherTraffic) {
   UplinkModel model(std::nullopt, 100);
   model.link = mbps(20);
-  EXPECT_LT(model.uplink().capacity(), mbps(5));
+  EXPECT_LT(model.uplink().capacity(), mbps(3));
   EXPECT_LT(model.run(3s).longest_queue, 30ms);
   EXPECT_GT(model.uplink().capacity(), mbps(15.5));
   EXPECT_LT(model.run(20s).busiest_second, mbps(18));
