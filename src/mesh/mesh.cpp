@@ -49,6 +49,10 @@ std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived
   return Received{arrival->from, arrival->body};
 }
 
+bool Mesh::is_on_site(const Address& address) const {
+  return std::ranges::any_of(on_site(), [&](Peer peer) { return parts_->links.address(peer) == address; });
+}
+
 bool Mesh::is_from_site(ByteView datagram) const {
   return parts_->links.is_on_site(Slot{Reader{datagram}.u16()});
 }

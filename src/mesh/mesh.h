@@ -51,6 +51,8 @@ class Mesh {
                                           MutableBytes bytes);
   // Whether a datagram claims to come over the LAN, and so has not crossed the line.
   bool is_from_site(ByteView datagram) const;
+  // Whether one to this address would stay on the LAN.
+  bool is_on_site(const Address& address) const;
   // Hints that it will soon be given work, this datagram, or a payload for this peer.
   void expect_turn() const;
   void expect_datagram(ByteView bytes);

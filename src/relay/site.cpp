@@ -13,8 +13,9 @@ constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kAskAfter = 150ms;
 constexpr Duration kIdleLinksSpeakWithin = 1s;
 
-// For a member's own links and gossip, at most this share of the line for all of them.
-constexpr Rate kUpkeep = Rate::from_kbps(200);
+// For a member's own links and gossip, at most this share of the line for all of them. Among hundreds of
+// members those take about 250 kbit/s, and one that falls behind does not even learn of its colleagues.
+constexpr Rate kUpkeep = Rate::from_kbps(450);
 constexpr double kMostForUpkeep = 0.3;
 // The rest goes to the gateway and to each camera alike. Speech takes this much of what a camera does.
 constexpr double kWeightOfSpeech = 0.15;

@@ -99,6 +99,7 @@ class Uplink {
   void report_to_site(Instant now);
   bool poll_probe(Instant now, Datagram& out);
   bool poll_probe_answer(Instant now, Datagram& out);
+  bool count_on_lan(const Datagram& datagram);
   void count_sent(Instant now, const Datagram& datagram);
   bool poll_mesh_or_control(Instant now, Datagram& out);
   bool poll_mesh(Instant now, Datagram& out);
