@@ -17,6 +17,8 @@ constexpr double kUsualShare = 0.75;
 constexpr double kTightening = 0.85;
 constexpr double kLeastShare = 0.3;
 
+constexpr double kWorthFollowing = 0.05;
+
 // A probe alone would fill the line for one window. Over a shorter one, jitter could fake a surge.
 constexpr Duration kSurgeWindow = 24ms;
 constexpr double kSurge = 1.25;
@@ -47,8 +49,20 @@ void DownlinkCapacity::update(Instant now) {
   }
   // A long queue sets off repair, so draining it may take a lower share than the line can bear for good.
   if (!line_.is_draining()) share_ = lasting_share_;
-  if (line_.is_measured() && !line_.is_draining()) look_for_room(now);
+  if (line_.is_measured() && !line_.is_draining()) {
+    follow_others();
+    look_for_room(now);
+  }
   updated_at_ = now;
+}
+
+// The estimate is of what they leave. They fill the line while they have yet to find each other, and then
+// stop.
+void DownlinkCapacity::follow_others() {
+  const Rate freed = others_at_cut_ - others_;
+  if (freed < line_.rate() * kWorthFollowing) return;
+  line_.adopt(line_.rate() + freed);
+  others_at_cut_ = others_;
 }
 
 void DownlinkCapacity::on_cut(Instant now, bool was_short) {

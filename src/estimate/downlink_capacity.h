@@ -34,6 +34,7 @@ class DownlinkCapacity {
 
  private:
   void on_cut(Instant now, bool was_short);
+  void follow_others();
   void look_for_room(Instant now);
 
   LineEstimator line_;

@@ -18,6 +18,7 @@ class Receiver {
   Duration longer{};  // both ways
   double loss = 0.02;
   size_t wanted = 40;
+  Rate colleagues;  // what they take of the line
 
   struct Outcome {
     size_t fewest = SIZE_MAX;
@@ -50,6 +51,7 @@ class Receiver {
       downlink_.on_sample({DelaySample::Direction::out, sample.peer, now_, longer, 1, 0});
     }
     if (now_.time_since_epoch() % 100ms == 0ms) {
+      downlink_.set_others(colleagues);
       downlink_.update(now_);
       const std::optional<ShortDownlink> shortage = downlink_.shortage();
       taken_ = shortage ? std::min(wanted, static_cast<size_t>(shortage->allowance / kCamera)) : wanted;
@@ -64,7 +66,7 @@ class Receiver {
 
   void receive() {
     if (free_at_ - now_ > buffer || random_.chance(loss)) return void(++lost_);
-    free_at_ = std::max(free_at_, now_) + link.time_for(kBytes);
+    free_at_ = std::max(free_at_, now_) + (link - colleagues).time_for(kBytes);
     const Instant at = free_at_ + longer + from_ms(random_.between(0, 2));
     const Peer peer{static_cast<uint16_t>(random_.below(8))};
     arriving_.insert({at, {DelaySample::Direction::in, peer, at, at - now_, 1, std::exchange(lost_, 0)}});
@@ -85,6 +87,15 @@ TEST(Downlink, ALinkWithHalfAsMuchAgainAsTheVideoNeedsShedsNothing) {
   receiver.link = kbps(9 * 400 * 1.5);
   receiver.loss = 0.05;
   EXPECT_EQ(receiver.run(60s).fewest, 9u);
+}
+
+TEST(Downlink, WhatColleaguesStopTakingIsUsedAtOnce) {
+  Receiver receiver;
+  receiver.link = kbps(40'000);
+  receiver.colleagues = kbps(25'000);
+  EXPECT_LT(receiver.run(5s).last, 30u);
+  receiver.colleagues = kbps(500);
+  EXPECT_EQ(receiver.run(1s).last, 40u);
 }
 
 TEST(Downlink, ASlowerLastMileShedsNothing) {
