@@ -224,12 +224,16 @@ bool LineEstimator::on_probe(Instant now, RateSample sample) {
     belief_ = sample;
     return true;
   }
-  if (!earlier || !agree(sample, *earlier)) {
+  // A slow host or Wi-Fi gives another figure each time. Two that are both higher bear out the lower one.
+  const bool both_higher =
+      earlier && belief_.error != kErrorOfACut && std::min(sample.rate, earlier->rate) > belief_.rate;
+  if (!earlier || !(agree(sample, *earlier) || both_higher)) {
     surprise_ = sample;
     return false;
   }
   const bool was_in_doubt = is_in_doubt(now);
-  belief_ = merged(*earlier, sample);
+  belief_ = agree(sample, *earlier) ? merged(*earlier, sample)
+                                    : std::ranges::min(sample, *earlier, {}, &RateSample::rate);
   changed_at_ = now;
   // The line is what it was, and this node keeps within that, so the queue was another's after all.
   if (was_in_doubt && cut_for_queue_ && agree(belief_, before_cut_)) share(now);

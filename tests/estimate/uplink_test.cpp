@@ -200,6 +200,14 @@ TEST(UplinkCapacity, APolicerThatDropsWithoutQueueingIsFoundByRealTraffic) {
   }
 }
 
+TEST(LineEstimator, ProbesThatDisagreeRaiseItToTheLowerOfTwo) {
+  LineEstimator line({DelaySample::Direction::out, 14ms, 60ms, 0ms}, mbps(3));
+  EXPECT_FALSE(line.on_probe(Instant{}, {mbps(150), 0.01}));
+  EXPECT_EQ(line.rate(), mbps(3));
+  EXPECT_TRUE(line.on_probe(Instant{}, {mbps(80), 0.01}));
+  EXPECT_EQ(line.rate(), mbps(80));
+}
+
 TEST(UplinkCapacity, ARememberedLineIsUsedAtOnce) {
   EXPECT_EQ(UplinkCapacity(std::nullopt, mbps(20), 1).capacity(), mbps(17));
   EXPECT_EQ(UplinkCapacity(mbps(5), mbps(20), 1).capacity(), mbps(5));
