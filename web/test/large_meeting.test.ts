@@ -31,6 +31,11 @@ const STREAMS = ["playing", "too_far", "shed"].map((state, i) => ({
   frames_played: 997,
   frames_missed: 3,
 }));
+const LINE = {
+  line: { up_kbps: 9997, down_kbps: null, busy_up: true, busy_down: false },
+  site: [OTHERS[8]!.id, OTHERS[7]!.id],
+  siteGateway: OTHERS[8]!.id,
+};
 
 test("in a meeting of 600", async (t) => {
   const node = await startNode(t, scratchFolder(), "host", "--cap-kbps", "20000");
@@ -44,7 +49,8 @@ test("in a meeting of 600", async (t) => {
   const tap = await Tap.on(page);
   tap.toPage = (message, notice) => {
     if (notice?.type === "members") return jsonMessage(MEMBERS, [...notice.members, ...OTHERS]);
-    if (notice?.type === "status") return jsonMessage(STATUS, { ...notice.status, streams: STREAMS });
+    if (notice?.type === "status")
+      return jsonMessage(STATUS, { ...notice.status, ...LINE, streams: STREAMS });
     if (notice?.type === "meeting")
       return jsonMessage(MEETING, {
         ...notice.state,
@@ -174,6 +180,13 @@ test("in a meeting of 600", async (t) => {
     await page.getByLabel("Upload cap").fill("2.5");
     await page.keyboard.press("Enter");
     await page.getByText("of your 2.5 Mbit/s cap").waitFor();
+    await page.keyboard.press("Escape");
+  });
+
+  await t.test("health says what the line carries, and who shares it", async () => {
+    await page.keyboard.press("h");
+    await page.getByText("Your line carries 10 Mbit/s upward. Another upload is filling it").waitFor();
+    await page.getByText("You share a line with Person 7 and Person 8. Person 8’s computer brings").waitFor();
     await page.keyboard.press("Escape");
   });
 

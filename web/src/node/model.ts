@@ -130,6 +130,11 @@ export interface Status {
   uploadKbps: number;
   streamsRelayed: number;
   streams: StreamStatus[];
+  /** What a member's node has found its line to carry. `downKbps` is null while that is ample. */
+  line?: { upKbps: number | null; downKbps: number | null; busyUp: boolean; busyDown: boolean };
+  /** The others behind the same line, and the one that brings the streams in for all. */
+  site?: PeerId[];
+  siteGateway?: PeerId | null;
   /** Only for a guest. `forged` counts the frames that failed their signatures. */
   guest?: { host: PeerId; rttMs: number; forged: number };
 }

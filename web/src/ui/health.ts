@@ -6,6 +6,7 @@ import {
   count,
   describeConnection,
   describeHost,
+  describeLine,
   describeOwnVideo,
   describeUpload,
   explainStream,
@@ -88,6 +89,10 @@ export class Health {
     setText(
       byId("health-connection"),
       status.guest ? describeHost(this.meeting) : describeConnection(status),
+    );
+    setText(
+      byId("health-line"),
+      describeLine(status, (id) => this.meeting.person(id)?.name),
     );
     setText(byId("health-camera"), describeOwnVideo(this.meeting));
     this.updateUpload(status);

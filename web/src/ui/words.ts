@@ -1,7 +1,7 @@
 // What the page says about the state of things, in words for someone who is not an engineer.
 
 import { type Meeting, withoutReplaced } from "../meeting";
-import type { Status, StreamState, StreamStatus } from "../node/model";
+import type { PeerId, Status, StreamState, StreamStatus } from "../node/model";
 import type { PictureState } from "../play/video_player";
 import type { ScreenState } from "../screen/player";
 
@@ -57,6 +57,28 @@ export function describeConnection({ joined, links, reach }: Status): string {
     symmetric: " You are behind a strict router, so some people reach you through a relay.",
   }[reach];
   return `Linked to ${count(links, "other computer")}.${reachable}`;
+}
+
+/** What the node has found out about its line, and who shares it. */
+export function describeLine(
+  { id, line, site = [], siteGateway }: Status,
+  nameOf: (id: PeerId) => string | undefined,
+): string {
+  const name = (who: PeerId) => nameOf(who) || "somebody";
+  const sentences: string[] = [];
+  if (line?.upKbps) sentences.push(`Your line carries ${rate(line.upKbps)} upward.`);
+  if (line?.downKbps)
+    sentences.push(`Only ${rate(line.downKbps)} comes down, so some video may be left out.`);
+  if (line?.busyUp || line?.busyDown)
+    sentences.push(`Another ${line.busyUp ? "upload" : "download"} is filling it, so you pass on less.`);
+  if (site.length > 0 && siteGateway) {
+    const whose = siteGateway === id ? "Your" : `${name(siteGateway)}’s`;
+    const others = new Intl.ListFormat("en").format(site.map(name).sort());
+    sentences.push(
+      `You share a line with ${others}. ${whose} computer brings the meeting in for all of you.`,
+    );
+  }
+  return sentences.join(" ");
 }
 
 export function describeHost(meeting: Meeting): string {
