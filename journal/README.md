@@ -76,6 +76,7 @@ All the entries follow, by subject.
 - [membership](membership.md): knowing everybody, and finding who is near.
 - [floods](floods.md): budgets for whatever others can ask, and keeping made-up members out.
 - [reachability](reachability.md): getting through NATs.
+- [real-lines-days](real-lines-days.md): what 600 people on real lines showed, mostly about sites.
 - [sites](sites.md): many people behind one line, and why one of them fetches for all.
 - [stalls](stalls.md): Wi-Fi and busy laptops, and the three rules that mistook them.
 - [small-mtus](small-mtus.md): why every datagram fits a path of 1,280 bytes, and what that costs.

@@ -33,6 +33,17 @@ second or every two. *Wi-Fi* is `scenarios/lines/wifi.toml`. Each cell has pairs
 
 Counting stalls for more filled the steady half to 88%, and cost more than it saved. With no stalls, two seeds showed no change.
 
+## Stalls in the cost of a path
+
+On kernel networks, pairs of steady members played 99.74% where 99.8% is asked, because members that stalled stayed gateways. Counted as distance, a share of 5% was worth about the dead band of a move.
+And it was announced up to 10 s after it was known. A path now costs its upstream's share of stalls times the cost of arriving at the deadline, and a rise is announced promptly.
+On the Wi-Fi twin, scored from 6 s so that learning counts, six seeds each:
+
+| | misses between steady members | their worst pair | pairs served |
+| --- | --- | --- | --- |
+| before | 0.03-0.38%, mean 0.17% | 98.0-99.7% | 89-98%, mean 93.6% |
+| after | 0.02-0.13%, mean 0.07% | 99.2-99.7% | 92-98%, mean 95.3% |
+
 ## What is not solved
 
 **When everybody stops for up to 100 ms every second, about a fifth of pairs are served,** at full rate, and 96% of frames are on time. None of these moved it much: a patience that learns from each false
