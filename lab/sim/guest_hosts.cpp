@@ -16,7 +16,7 @@ constexpr Duration kCompareFor = 1200ms;
 constexpr Duration kDialAgainAfter = 5s;
 constexpr size_t kEnoughRefusals = 18;
 constexpr Duration kOverbookedFor = 10s;
-constexpr Duration kRttForEachTry = 2ms;
+constexpr Duration kRttForEachTry = 1ms;
 constexpr Duration kWorthMoving = 10ms;
 
 bool has_room(const GuestLine* line) { return line->cost() != GuestLine::kNoRoom; }
@@ -61,9 +61,10 @@ std::vector<GuestLine*> GuestHosts::others() {
 void GuestHosts::review(Instant now) {
   for (GuestLine& line : lines_) {
     line.closed |= now - line.heard_at > kDeadAfter && (!line.greeting || line.unanswered >= kSilentPings);
-    std::ranges::find(doors_, line.door, &Known::address)->cost =
-        line.unanswered < kSilentPings ? line.cost() : GuestLine::kNoRoom;
+    Known& known = *std::ranges::find(doors_, line.door, &Known::address);
+    known.cost = line.unanswered < kSilentPings ? line.cost() : GuestLine::kNoRoom;
     if (!line.answers()) continue;
+    known.rtt = line.rtt();
     if (!has_room(&line)) refusals_.insert(line.greeting->host_run);
     for (const guest::Door& door : std::exchange(line.greeting->doors, {})) {
       if (!contains(doors_, door.addresses.front(), &Known::address))
@@ -104,20 +105,26 @@ bool GuestHosts::is_in_use(const Known& door) const {
 }
 
 void GuestHosts::dial_more(Instant now) {
+  const bool has_standby = host_ && std::ranges::any_of(others(), has_room);
   const bool far = host_ && dialled_ * kRttForEachTry < host_->rtt();
-  if (host_ && !far && std::ranges::any_of(others(), has_room)) return;
   for (GuestLine& line : lines_) {
-    if (ticks_ % kDoorsTicks == 0 && line.answers()) line.greet();
+    if (!has_standby && ticks_ % kDoorsTicks == 0 && line.answers()) line.greet();
   }
+  const auto may_be_nearer = [&](const Known& door) {
+    return door.rtt ? *door.rtt + kWorthMoving < host_->rtt() : far;
+  };
   std::vector<Known*> doors;
   for (Known& door : doors_) {
-    if (now - door.dialled_at > kDialAgainAfter && !is_in_use(door)) doors.push_back(&door);
+    if (now - door.dialled_at > kDialAgainAfter && !is_in_use(door) && (!has_standby || may_be_nearer(door)))
+      doors.push_back(&door);
   }
   std::ranges::stable_sort(doors, [&](const Known* a, const Known* b) {
-    return host_ ? std::tie(a->cost, a->dialled_at) < std::tie(b->cost, b->dialled_at)
-                 : std::tie(a->dialled_at, a->cost) < std::tie(b->dialled_at, b->cost);
+    return host_ && !has_standby ? std::tie(a->cost, a->dialled_at) < std::tie(b->cost, b->dialled_at)
+                                 : std::tie(a->dialled_at, a->cost) < std::tie(b->dialled_at, b->cost);
   });
-  doors.resize(std::min(doors.size(), far || (!host_ && !refused_) ? kLines : ticks_ % kSlowTicks == 0));
+  const bool hurry = far || (!host_ && !refused_);
+  doors.resize(
+      std::min(doors.size(), hurry ? kLines : ticks_ % (has_standby ? kDoorsTicks : kSlowTicks) == 0));
   for (Known* door : doors) {
     if (lines_.size() >= kLines) break;
     door->dialled_at = now;

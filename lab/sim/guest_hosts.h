@@ -30,6 +30,7 @@ class GuestHosts {
     std::optional<RunTag> run;
     Duration cost{};
     Instant dialled_at = kLongAgo;
+    std::optional<Duration> rtt;
   };
 
   // Those that answer, but for the host, the cheapest first.

@@ -21,8 +21,9 @@ const DOORS_KEPT = 200;
 // The guests of a host that has become too small leave it one at a time.
 const OVERBOOKED_MS = 10_000;
 // A host's round trip comes off every frame's deadline, so a guest that is in goes on looking for a nearer one.
-// The further its host, the more doors it tries: one for each of these.
-const RTT_FOR_EACH_TRY_MS = 2;
+// The further its host, the more new doors it tries: one for each of these. Nearer ones that were full or dear
+// it tries again and again.
+const RTT_FOR_EACH_TRY_MS = 1;
 // A move stops the pictures for a moment.
 const WORTH_MOVING_MS = 10;
 
@@ -47,6 +48,8 @@ interface Known {
   dialledAt: number;
   /** As last measured. Until then, that of the node that told of it: the doors of a near node are near too. */
   cost: number;
+  /** As last measured. */
+  rttMs?: number;
 }
 
 const nameOf = ({ addresses }: Door) => String(addresses[0]);
@@ -114,6 +117,7 @@ export class Hosts<Line extends Candidate> {
       const known = this.doors.get(nameOf(line.door));
       if (known) known.cost = line.unanswered < SILENT_PINGS ? line.cost : Infinity;
       if (!line.answers) continue;
+      if (known) known.rttMs = line.rttMs;
       const { hostRun, doors } = line.greeting!;
       if (line.cost === Infinity) this.refusals.add(hostRun);
       for (const door of doors.splice(0)) this.learn(door, line.cost);
@@ -172,18 +176,24 @@ export class Hosts<Line extends Candidate> {
   }
 
   private dialMore(now: number): void {
-    const far = this.host !== null && this.dialled * RTT_FOR_EACH_TRY_MS < this.host.rttMs;
-    if (this.host && !far && this.others.some((line) => line.cost < Infinity)) return;
-    if (this.ticks % DOORS_TICKS === 0) for (const line of this.lines) if (line.answers) line.greet();
+    const { host } = this;
+    const hasStandby = host !== null && this.others.some((line) => line.cost < Infinity);
+    const far = host !== null && this.dialled * RTT_FOR_EACH_TRY_MS < host.rttMs;
+    if (!hasStandby && this.ticks % DOORS_TICKS === 0)
+      for (const line of this.lines) if (line.answers) line.greet();
     // Only those with no host or a far one hurry, so that in a full meeting the search costs the nodes little.
-    const hurry = far || (!this.host && !this.refused);
-    const wanted = Math.min(LINES - this.lines.length, hurry ? LINES : Number(this.ticks % SLOW_TICKS === 0));
+    const hurry = far || (!host && !this.refused);
+    const due = this.ticks % (hasStandby ? DOORS_TICKS : SLOW_TICKS) === 0;
+    const wanted = Math.min(LINES - this.lines.length, hurry ? LINES : Number(due));
     if (wanted <= 0) return;
+    const mayBeNearer = ({ rttMs }: Known) =>
+      rttMs === undefined ? far : rttMs + WORTH_MOVING_MS < host!.rttMs;
     const byCost = (a: Known, b: Known) => a.cost - b.cost || 0;
     const byAge = (a: Known, b: Known) => a.dialledAt - b.dialledAt || 0;
     const doors = [...this.doors.values()]
       .filter(({ door, dialledAt }) => now - dialledAt > DIAL_AGAIN_MS && !this.isInUse(door))
-      .sort((a, b) => (this.host ? byCost(a, b) || byAge(a, b) : byAge(a, b) || byCost(a, b)));
+      .filter((known) => !hasStandby || mayBeNearer(known))
+      .sort((a, b) => (host && !hasStandby ? byCost(a, b) || byAge(a, b) : byAge(a, b) || byCost(a, b)));
     for (const known of doors.slice(0, wanted)) {
       known.dialledAt = now;
       this.dialled++;
