@@ -172,6 +172,13 @@ std::optional<Choice> UpstreamChoice::nearby(Instant now, StreamRoute& stream) {
       (!depended_on || incumbent->dependents > stream.dependents())) {
     return Choice{incumbent->peer, false};
   }
+  // The way by which a camera's other size comes has its links open already.
+  const StreamRoute* twin =
+      is_picture(stream.id) && !current ? context_.streams.find(other_size(stream.id)) : nullptr;
+  if (const Upstream* way = twin ? twin->feeding() : nullptr) {
+    if (way->trunk) return from_source(now, stream);
+    if (gateways_.usable(stream, way->peer) && !stream.subscriber(way->peer)) return Choice{way->peer, false};
+  }
   // Having once taken the stream from the source, it waits for an advert, lest two nominate each other.
   if (nominee && !stream.on_trunk() && !depended_on) return Choice{*nominee, false};
   return from_source(now, stream);
