@@ -1,7 +1,6 @@
 #include "control/target.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/smoothing.h"
@@ -19,19 +18,28 @@ constexpr double kCloseToCeiling = 1.1;
 // While a new camera's routes are forming, uplinks read far fuller than they will be.
 constexpr Duration kRoutesFormIn = 8500ms;
 
-// Beyond the band by this much is an overload, which has to be followed down and back.
+// Beyond the band by this much is an overload, which has to be followed down and back. Less only pushes the
+// target down to the band's edge, and slowly, so that noise moves it little.
 constexpr double kLargeOverload = 1.07;
-// A limit this far above both its own average and the target is room that has come back. Less is the slow
-// saving as routes settle, which is not worth a change that viewers would see.
-constexpr double kStepUp = 1.16;
+constexpr Duration kYieldsIn = 1s;
+// A limit this far above the target is room. It has come back if the limit is also this far above its own
+// average. A single uplink's is noisier.
+constexpr double kRoom = 1.16;
+constexpr double kStepOfOwn = 1.3;
 constexpr Duration kUsualMemory = 2500ms;
-// An overload's queues, repairs and moves have passed by then.
-constexpr Duration kFollowsFor = 4000ms;
-// Of any move but the answer to an overload.
-constexpr Duration kMovesIn = 250ms;
+// Room that has crept up is the saving as routes settle. It is taken in one step, when they have.
+constexpr Duration kRoutesSettleIn = 20s;
+// An overload's queues, repairs and moves have passed this long after it began, and after its last sign.
+constexpr Duration kOverloadPasses = 5s;
+constexpr Duration kFollowsFor = 3s;
+constexpr Duration kFollowsIn = 250ms;
 
 // How long load takes to move away from a shortage, and reports to show it.
 constexpr Duration kTimeToMove = 2500ms;
+// A shortage that most viewers share is believed once it has outlasted what queues can absorb.
+constexpr Duration kShortageLasts = 200ms;
+// The most that moving load is expected to win for the worst off.
+constexpr double kGainFromMoving = 1.13;
 // Room is believed once it has outlasted one round of reports.
 constexpr Duration kRoomLasts = 600ms;
 // A limit this far past the ceiling leaves no doubt that full rate fits.
@@ -43,8 +51,8 @@ Target::Target(RateRange range, Rate start, Instant now)
     : range_(range),
       level_(start),
       updated_at_(now),
-      follows_until_(now + (start < range.max ? kFollowsFor + kRoomLasts : kRoutesFormIn)),
-      usual_(start) {}
+      follows_until_(now + (start < range.max ? kOverloadPasses : kRoutesFormIn)),
+      usual_{now, start, start, start} {}
 
 void Target::set_range(RateRange range, Instant now) {
   if (range.max > std::exchange(range_, range).max) follows_until_ = now + kFollowsFor;
@@ -59,38 +67,64 @@ void Target::update(Instant now, const RateLimit& limit) {
   const Rate ample = highest_that_counts(range_.max);
   const Rate own = *lower(limit.own, ample);
   const Rate worst = *lower(limit.worst, own);
-  recent_.emplace_back(now, worst);
-  while (recent_.front().first < now - kTimeToMove) recent_.pop_front();
-  usual_ = usual_ + (worst - usual_) * weight_of(elapsed, kUsualMemory);
+  recent_.push_back({now, own, worst, std::max(*lower(limit.typical, ample), worst)});
+  while (recent_.front().at < now - kTimeToMove) recent_.pop_front();
 
-  // A shortage is believed once it has lasted, or at once if most viewers share it and load has nowhere to
+  // A shortage is believed once load has had time to move, or sooner if most share it and it has nowhere to
   // go.
-  const Rate lasting = std::ranges::max(recent_ | std::views::values);
-  const Rate at_most = std::min({lasting, std::max(limit.typical.value_or(ample), worst), own});
-  const Rate at_least = lowest_since(now - kRoomLasts);
+  const Rate lasting = over(kTimeToMove, &Sample::worst).max;
+  const Rate shared = std::min(over(kShortageLasts, &Sample::typical).max, own);
+  const Rate believed = std::min(lasting, shared);
+  const bool near_ceiling = believed > overloaded_below(range_.max) || rate() == range_.max;
+  const Rate edge = std::min(scaled_by_load(believed, near_ceiling ? kBandAtCeiling : kBandWhenCut),
+                             scaled_by_load(own, kBandWhenCut));
 
-  const double band =
-      at_most > overloaded_below(range_.max) || rate() == range_.max ? kBandAtCeiling : kBandWhenCut;
-  const Rate edge = std::min(scaled_by_load(at_most, band), scaled_by_load(own, kBandWhenCut));
   const bool overloaded = load_ratio(rate(), edge) > kLargeOverload;
-  const bool room = load_ratio(at_least, std::max(usual_, rate())) > kStepUp ||
-                    lowest_since(now - kTimeToMove) >= range_.max * kPastCeiling;
-  if (overloaded || (room && rate() < range_.max))
-    follows_until_ = std::max(follows_until_, now + kFollowsFor);
+  const bool room = finds_room(now, elapsed) && rate() < range_.max;
+  if (overloaded && now >= follows_until_) follows_until_ = now + kOverloadPasses;
+  if (overloaded || room) follows_until_ = std::max(follows_until_, now + kFollowsFor);
 
+  const bool follows = now < follows_until_;
   Rate goal = std::min(rate(), edge);
-  if (now < follows_until_) {
-    const bool fits = scaled_by_load(at_least, kCloseToCeiling) >= range_.max && edge >= range_.max;
-    if (fits || rate() < range_.max || overloaded)
-      goal = fits ? ample : std::clamp(rate(), at_least, at_most);
+  if (follows) {
+    const Rate at_least = over(kRoomLasts, &Sample::worst).min;
+    const Rate typical = over(kRoomLasts, &Sample::typical).min;
+    // In a shortage all round, load is still moving, and the worst off will end up near the typical viewer.
+    const double gain = typical < range_.max ? kGainFromMoving : 1;
+    if (scaled_by_load(at_least, kCloseToCeiling) >= range_.max && edge >= range_.max) {
+      goal = ample;
+    } else if (rate() < range_.max || overloaded) {
+      const Rate risen = std::max(rate(), std::min(scaled_by_load(at_least, gain), typical));
+      goal = std::min({risen, scaled_by_load(lasting, gain), shared});
+    }
   }
-  level_ = overloaded ? goal : rate() + (goal - rate()) * weight_of(elapsed, kMovesIn);
+  level_ =
+      overloaded ? goal : rate() + (goal - rate()) * weight_of(elapsed, follows ? kFollowsIn : kYieldsIn);
 }
 
-Rate Target::lowest_since(Instant from) const {
-  Rate lowest = recent_.back().second;
-  for (const auto& [at, rate] : recent_) lowest = at >= from ? std::min(lowest, rate) : lowest;
-  return lowest;
+// The worst limit jumps about as viewers move, so it is the others that tell a step from noise.
+bool Target::finds_room(Instant now, Duration elapsed) {
+  const auto stepped_up = [&](Rate Sample::*limit, double step) {
+    const Rate latest = over(kRoomLasts, limit).min;
+    Rate& usual = usual_.*limit;
+    return load_ratio(latest, std::exchange(
+                                  usual, usual + (latest - usual) * weight_of(elapsed, kUsualMemory))) > step;
+  };
+  const bool for_most = stepped_up(&Sample::typical, kRoom);
+  const bool here = stepped_up(&Sample::own, kStepOfOwn);
+  const bool room = load_ratio(over(kRoomLasts, &Sample::worst).min, rate()) > kRoom;
+  room_since_ = room ? std::min(room_since_, now) : kNever;
+  return (room && (for_most || here)) || now - room_since_ > kRoutesSettleIn ||
+         over(kTimeToMove, &Sample::worst).min >= range_.max * kPastCeiling;
+}
+
+RateRange Target::over(Duration time, Rate Sample::*limit) const {
+  RateRange range{recent_.back().*limit, recent_.back().*limit};
+  for (const Sample& sample : recent_) {
+    if (sample.at >= updated_at_ - time)
+      range = {std::min(range.min, sample.*limit), std::max(range.max, sample.*limit)};
+  }
+  return range;
 }
 
 Rate Target::rate() const { return std::clamp(level_, range_.min, range_.max); }

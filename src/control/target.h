@@ -32,14 +32,22 @@ class Target {
   static Rate overloaded_below(Rate target);
 
  private:
-  Rate lowest_since(Instant from) const;
+  struct Sample {
+    Instant at;
+    Rate own, worst, typical;
+  };
+
+  bool finds_room(Instant now, Duration elapsed);
+  // The lowest and the highest of one limit, over the time just past.
+  RateRange over(Duration time, Rate Sample::*limit) const;
 
   RateRange range_;
   Rate level_;
   Instant updated_at_;
   Instant follows_until_;
-  std::deque<std::pair<Instant, Rate>> recent_;  // limits
-  Rate usual_;                                   // their average over a few seconds
+  Instant room_since_ = kNever;
+  std::deque<Sample> recent_;
+  Sample usual_;  // their average over a few seconds
 };
 
 }  // namespace tidemesh

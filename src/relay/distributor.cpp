@@ -68,6 +68,8 @@ Recourse recourse_of(const Subscriber& subscriber, Duration due) {
 // they count for one at most. A trunk counts with the parity that it should have, or a weak source would fill
 // its uplink and go without: 6 to 12% missed.
 double copies_in_price(const StreamRoute& route, const Spreader::Plan& plan) {
+  // Any trunk of a proxy but the first can be moved to another gateway, and is no reason to cut a rate.
+  if (!route.own() && !route.bridged_here()) return kTrunkCopies;
   double forced = 0, chosen = 0;
   for (const Spreader::Send& send : plan.sends) {
     const double copies = send.neediest->terms.trunk && !route.bridges_to(*send.neediest) ? kTrunkCopies : 1;

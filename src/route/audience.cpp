@@ -107,9 +107,11 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
     feed.trunk_rate = lower(stream.bridges_to(*subscriber) ? stream.own_trunk_rate : std::nullopt,
                             inherited > Rate{} ? std::optional{inherited} : std::nullopt)
                           .value_or(Rate{});
-    if (!subscriber->terms.trunk)
-      feed.fair_rate = fair_rate(stream.following, pool_.load_for(context_.mesh.reach(to)));
   }
+  // With next to no relays, the trunks are this uplink's alone, and own_trunk_rate answers for them.
+  if (subscriber && feed.live && stream.following > Rate{} &&
+      (pool_.relays().size() > 2 || (!stream.own() && !subscriber->terms.trunk)))
+    feed.fair_rate = fair_rate(stream.following, pool_.load_for(context_.mesh.reach(to)));
 
   if (stream.own() || stream.standby == to ||
       (subscriber && (subscriber->terms.trunk || subscriber->terms.dependents > 1)))

@@ -14,8 +14,11 @@ constexpr Duration kCopiesMemory = 2s;
 // for its queue and for viewers that nobody else can reach, but keeps the least share however many those are.
 constexpr double kShareOfSource = 0.85;
 constexpr double kShareOfProxy = 0.62;
-constexpr double kLeastShare = 0.35;
+constexpr double kLeastShare = 0.27;
 constexpr double kMostLoadScale = 2;
+// Of the present load. Reports of load lag a cut by about a second, so it is remembered for as long.
+constexpr double kLargeCut = 0.85;
+constexpr double kCutFadesPerReview = 0.12;
 // One viewer in fifty: less than any region of a large meeting.
 constexpr size_t kQuorumDivisor = 50;
 constexpr size_t kLeastQuorum = 2;
@@ -40,7 +43,7 @@ bool sets_out_here(const StreamRoute& stream) {
 std::optional<Rate> if_any(Rate rate) { return rate > Rate{} ? std::optional{rate} : std::nullopt; }
 
 size_t quorum_of(size_t audience) {
-  return std::clamp(audience / kQuorumDivisor + 1, kLeastQuorum, kMaxRateReports);
+  return std::clamp(audience / kQuorumDivisor + 1, kLeastQuorum, kMaxRateReports / 2);
 }
 
 // Nobody checks these words, so they can hasten a cut but never deepen one.
@@ -74,14 +77,17 @@ void FairRates::review(Instant now) {
 
 // A camera aims at the rate that its typical viewer could bear, which all could if load were even.
 void FairRates::measure_load_scale() {
-  Rate aimed, present;
+  Rate aimed, present, cut_to;
   for (StreamRoute& stream : context_.streams) {
     if (!is_video(stream)) continue;
     const RateLimit& limit = stream.guest ? stream.guests_limit : limit_;
     if (stream.own()) stream.aim = *lower(lower(limit.own, limit.typical), stream.range.max);
     aimed = aimed + with_overhead(std::max(stream.aim, stream.following));
     present = present + with_overhead(stream.following);
+    cut_to = cut_to + with_overhead(stream.aim > Rate{} ? stream.aim : stream.following);
   }
+  cut_ = std::min(present > Rate{} ? cut_to / present : 1, std::lerp(cut_, 1.0, kCutFadesPerReview));
+  context_.cut_under_way = cut_ < kLargeCut;
   context_.load_scale = present > Rate{} ? std::min(aimed / present, kMostLoadScale) : 1;
 }
 
@@ -189,8 +195,7 @@ std::optional<Rate> FairRates::bearable(const StreamRoute& stream) const {
 void FairRates::gather_reports(Instant now, StreamRoute& stream) {
   stream.bearable = bearable(stream);
   stream.typical_rate = lower(typical_rate(stream), stream.feeds_trunks() ? std::nullopt : stream.bearable);
-  // Each subscriber's lowest comes before any subscriber's second, so that one cannot crowd the others out.
-  std::vector<std::pair<size_t, RateReport>> ranked;
+  std::vector<std::pair<size_t, RateReport>> ranked;  // with its place among one subscriber's
   const std::optional<ClockOffset> clock = stream.clock.at(now);
   if (clock && stream.bearable && *stream.bearable < Target::highest_that_counts(stream.range.max)) {
     ranked.emplace_back(0, own_report(now - clock->offset, stream, *stream.bearable));
@@ -200,13 +205,15 @@ void FairRates::gather_reports(Instant now, StreamRoute& stream) {
     for (const RateReport& report : subscriber.terms.reports) ranked.emplace_back(rank++, report);
   }
   const size_t quorum = quorum_of(context_.mesh.members().size());
-  // First the lowest alone, in case they are all genuine; then in turns.
-  std::ranges::sort(ranked, {}, [&](const auto& each) {
-    return std::pair{each.first >= quorum / 2, each.second.rate};
-  });
+  // The lowest, in case they are all genuine. And the lowest if no subscriber may bring more than half, so
+  // that one cannot crowd the others out.
+  std::ranges::sort(ranked, {}, [](const auto& each) { return each.second.rate; });
   stream.reports.clear();
-  for (size_t at = 0; at < std::min(ranked.size(), quorum); ++at) stream.reports.push_back(ranked[at].second);
-  std::ranges::sort(stream.reports, {}, &RateReport::rate);
+  size_t in_turn = 0;
+  for (const auto& [rank, report] : ranked) {
+    const bool has_turn = rank < quorum / 2 && in_turn++ < quorum;
+    if (has_turn || stream.reports.size() < quorum) stream.reports.push_back(report);
+  }
 }
 
 RateReport FairRates::own_report(Instant at_source, const StreamRoute& stream, Rate rate) {

@@ -45,6 +45,7 @@ class FairRates {
   const RelayPool& pool_;
   Instant reviewed_at_ = kLongAgo;
   Rate usual_control_;
+  double cut_ = 1;  // the share of their load that the cameras mean to keep
   // No one upstream is believed below these.
   std::optional<Rate> least_at_relays_;
 

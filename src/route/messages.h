@@ -17,7 +17,7 @@ inline constexpr size_t kMaxAdvertised = 128;
 inline constexpr size_t kMaxSought = 96;
 inline constexpr size_t kMaxSiblings = 16;
 inline constexpr size_t kMaxQuotes = 8;
-inline constexpr size_t kMaxRateReports = 16;
+inline constexpr size_t kMaxRateReports = 32;
 inline constexpr size_t kMaxSeats = 160;
 inline constexpr size_t kMaxGuardedStreams = 64;
 

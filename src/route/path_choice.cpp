@@ -38,7 +38,7 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
   if (stream.planned || (stream.upstream->limit > 0 && now - stream.upstream->since < kLeastStay) ||
       stream.handover != Handover::none)
     return;
-  if (now - stream.planned_at < kBetweenLooks) return;
+  if (now - stream.planned_at < kBetweenLooks || context_.cut_under_way) return;
   stream.planned_at = now;
   const Duration per_move = kTimeToMoveAll / std::ssize(context_.streams);
   const PathTerms present = present_path(stream);

@@ -20,7 +20,7 @@ constexpr size_t kLargeGroup = 12;
 constexpr size_t kFewestDirect = 5;
 constexpr Duration kUsualBacklog = 6ms;
 // Groups go first, so small ones would starve those whom no relay can reach: phones froze for over a second.
-constexpr Duration kCloggedAbove = 12ms;
+constexpr float kCloggedAbove = 0.95f;
 constexpr size_t kTooFewToRelay = 6;
 // Utilisations closer than this are alike.
 constexpr float kAlikeWithin = 0.15f;
@@ -118,8 +118,8 @@ size_t Spreader::group_count(const Job& job, size_t subscribers) const {
   const size_t affordable =
       std::max(copies_in(stretched(kGroupsBurst), job),
                std::min(divide_up(subscribers, kLargeGroup), copies_in(3 * kGroupsBurst, job)));
-  const size_t size = context_.uplink.queue > kCloggedAbove ? std::max(context_.group_size, kLargeGroup)
-                                                            : context_.group_size;
+  const size_t size =
+      context_.uplink.load > kCloggedAbove ? std::max(context_.group_size, kLargeGroup) : context_.group_size;
   return std::max(std::min(divide_up(subscribers, size), affordable), divide_up(subscribers, kMaxGroupSize));
 }
 

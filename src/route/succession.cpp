@@ -72,6 +72,7 @@ Succession::Plan Succession::plan_for(Instant now, const StreamRoute& stream, Ra
   if (stream.own() || !stream.upstream || !stream.feeds_receivers()) return {};
   const Handover asked = context_.closed() ? Handover::required : Handover::suggested;
   const bool under_way = stream.handover != Handover::none && now - stream.handover_at < kHandoverLasts;
+  if (context_.cut_under_way && !context_.closed() && !under_way) return {gateways_.standby_for(stream)};
   if (const auto twin = senior_twin(stream)) return {twin, asked};
   if (under_way && stream.standby) return {stream.standby, asked};
 

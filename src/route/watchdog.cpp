@@ -27,6 +27,10 @@ constexpr int kMostlyPercent = 60;
 // Gateways that all turned slow together recover one by one, and the first must not get everybody's viewers.
 constexpr Duration kAllSlowPasses = 1s;
 
+// Its price already sends its viewers away, as fast as others have room for them. A failover would send them
+// all at once, to a standby that may be just as full.
+bool owns_to_overload(const Upstream& upstream) { return upstream.feed.quote.load > 1; }
+
 }  // namespace
 
 void Watchdog::check(Instant now) {
@@ -146,7 +150,8 @@ void Watchdog::notice_slow_gateways(Instant now) {
 
   gateways_.clear();
   for (const StreamRoute& stream : context_.streams) {
-    if (stream.upstream && !stream.upstream->trunk) gateways_.push_back(stream.upstream->peer);
+    if (stream.upstream && !stream.upstream->trunk && !owns_to_overload(*stream.upstream))
+      gateways_.push_back(stream.upstream->peer);
   }
   if (std::ranges::none_of(gateways_, slower_by(kSlowShare))) return;
   const auto mostly_slow = [&](std::span<const Peer> peers) {
@@ -193,7 +198,7 @@ void Watchdog::audit(Instant now, StreamRoute& stream, Upstream& upstream) {
   const bool in_reach =
       upstream.feed.newest_age + link.rtt / 2 + stream.uncertainty + kQuietMargin < context_.deadline;
   if (upstream.live_since >= now || upstream.peer == stream.source || !in_reach ||
-      now <= quiet_from(stream, upstream)) {
+      owns_to_overload(upstream) || now <= quiet_from(stream, upstream)) {
     upstream.owed_from = upstream.owed_to = upstream.feed.next_frame;
     return;
   }

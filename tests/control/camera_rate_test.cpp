@@ -36,7 +36,11 @@ TEST_F(Camera, FollowsALargeFallWithinAThirdOfASecond) {
 }
 
 TEST_F(Camera, ReturnsToItsCeilingAsSoonAsThePriceAllows) {
-  run(10s, kbps(330));
+  run(10s, kbps(350));
+  run(2s, kbps(420));
+  EXPECT_EQ(camera_.target(), kbps(400));
+  // That one was within the dead band of the ceiling. This one cuts.
+  EXPECT_NEAR(run(10s, kbps(330)).back(), 330, 3);
   EXPECT_EQ(run(2s, kbps(420)).back(), 400);
 }
 
@@ -69,6 +73,13 @@ TEST_F(Camera, DoesNotFollowALimitThatCreepsUpAsRoutesSettle) {
   double limit = 250;
   run(12s, kbps(limit));
   for (int second = 0; second < 20; ++second) EXPECT_THAT(run(1s, kbps(limit *= 1.01)), ElementsAre());
+}
+
+TEST_F(Camera, TakesRoomThatHasCreptUpOnceItHasLasted) {
+  double limit = 150;
+  run(12s, kbps(limit));
+  for (int second = 0; second < 25; ++second) run(1s, kbps(limit *= 1.02));
+  EXPECT_NEAR(run(20s, kbps(limit)).back(), limit, 5);
 }
 
 TEST_F(Camera, StartsAgainFromItsFloorAfterAStop) {
