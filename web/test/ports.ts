@@ -50,7 +50,8 @@ interface System {
 }
 
 const NAME = "Zoë 李";
-const SETTINGS = `name = "${NAME}"\nlisten = "203.0.113.100:7400"\nport-mapping = false\ncap-kbps = 50000\n`;
+// A port of its own: Wine will not share one, even between addresses.
+const SETTINGS = `name = "${NAME}"\nlisten = "203.0.113.100:7500"\nport-mapping = false\ncap-kbps = 50000\n`;
 let running: ReturnType<typeof spawn>;
 
 function run(owner: Owner, system: System, words: string[], stdio: StdioOptions) {
@@ -85,7 +86,9 @@ function windows(owner: Owner): System {
       await tab.goto(address);
       await tab.getByLabel("Paste the link").fill(link);
       await button(tab, "Continue").click();
-      await tab.getByLabel("Your name").waitFor();
+      const problem = tab.locator("#problem:visible");
+      await tab.getByLabel("Your name").or(problem).waitFor();
+      assert.deepEqual(await problem.allInnerTexts(), []);
       const page = tab.url();
       await tab.context().browser()!.close();
       return page;
@@ -139,11 +142,12 @@ test(`the program for ${process.argv[2]} among this machine's nodes`, async (t) 
   const statusOf = async (state: string): Promise<Status> =>
     JSON.parse(await tidemesh(state, "status", "--json"));
 
-  const film = join(scratchFolder(), "film.ivf");
+  const [clip, film] = [join(scratchFolder(), "clip.ivf"), join(scratchFolder(), "film.ivf")];
   const rate = `-b:v ${CAMERA_KBPS}k -minrate ${CAMERA_KBPS}k -maxrate ${CAMERA_KBPS}k -bufsize 200k`;
-  const encode = `-t 240 -c:v libvpx -deadline realtime -cpu-used -8 -lag-in-frames 0 ${rate} -g 60`;
+  const encode = `-t 8 -c:v libvpx -deadline realtime -cpu-used -8 -lag-in-frames 0 ${rate} -g 60`;
   const scene = `${sceneOf(ADA)},noise=c0s=8:c0f=t`;
-  await execute("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", scene, ...encode.split(" "), film]);
+  await execute("ffmpeg", ["-v", "error", "-f", "lavfi", "-i", scene, ...encode.split(" "), clip]);
+  await execute("ffmpeg", ["-v", "error", "-stream_loop", "60", "-i", clip, "-c", "copy", film]);
   const filmed = new Set(framesOf(film));
   const native: System = { ...system, command: [program("tidemesh")] };
 

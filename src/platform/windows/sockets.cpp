@@ -46,7 +46,10 @@ void poll_sockets(std::span<Awaited> awaited, Duration longest) {
 
 void Fd::close_descriptor(int fd) { closesocket(fd); }
 
-std::string errno_text() { return std::system_category().message(GetLastError()); }
+std::string errno_text() {
+  const int error = static_cast<int>(GetLastError());
+  return fmt::format("error {}: {}", error, std::system_category().message(error));
+}
 
 bool fits_a_socket(const std::filesystem::path&) { return true; }
 
