@@ -11,7 +11,6 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ADA, BEN, browserOf, button, enter, joinAs, launch, openTab, sceneOf } from "./harness/browser";
 import {
-  BLOCK_BROWSERS_UDP,
   guestLink,
   invitationOf,
   LOSE_2_PERCENT,
@@ -52,6 +51,8 @@ interface System {
 const NAME = "Zoë 李";
 // A port of its own: Wine will not share one, even between addresses.
 const SETTINGS = `name = "${NAME}"\nlisten = "203.0.113.100:7500"\nport-mapping = false\ncap-kbps = 50000\n`;
+// By port, since Wine sends from the same address as the browsers do.
+const BLOCK_BROWSERS_UDP = "udp dport 7500 udp sport != 7400 drop";
 let running: ReturnType<typeof spawn>;
 
 function run(owner: Owner, system: System, words: string[], stdio: StdioOptions) {
