@@ -50,7 +50,7 @@ interface System {
 
 const NAME = "Zoë 李";
 // A port of its own: Wine will not share one, even between addresses.
-const SETTINGS = `name = "${NAME}"\nlisten = "203.0.113.100:7500"\nport-mapping = false\ncap-kbps = 50000\n`;
+const SETTINGS = `name = "${NAME}"\nlisten = "203.0.113.100:7500"\nport-mapping = false\n`;
 // By port, since Wine sends from the same address as the browsers do.
 const BLOCK_BROWSERS_UDP = "udp dport 7500 udp sport != 7400 drop";
 let running: ReturnType<typeof spawn>;
