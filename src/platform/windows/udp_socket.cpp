@@ -105,7 +105,6 @@ std::span<const UdpSocket::Arrival> UdpSocket::receive() {
   size_t count = 0;
   while (count < kBatch && state.given < state.filled)
     state.arrivals[count++] = state.ring[state.given++ % kSlots].arrival;
-  for (auto& a : state.arrivals) a.at = host_now();
   return std::span{state.arrivals}.first(count);
 }
 
