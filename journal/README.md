@@ -94,6 +94,7 @@ All the entries follow, by subject.
 ## The daemon and the page
 
 - [daemon](daemon.md): the choices made between the protocol and the machine.
+- [ports](ports.md): Windows and arm64, and a fault of the estimator that a slow sender showed.
 - [cpu](cpu.md): what a node costs to run, and the tests on two cores.
 - [late-nodes](late-nodes.md): when the processor runs short.
 - [first-seconds](first-seconds.md): why real calls sent more parity than simulated ones, for minutes after one bad second.

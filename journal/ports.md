@@ -1,0 +1,64 @@
+# Windows and arm64
+
+Relief workers have Windows laptops, and offices can spare a Raspberry Pi. The protocol has no clock, socket or file of its own, so nearly all the work was in the daemon.
+**Nothing here has run on Windows or on a Pi:** only under Wine 8 and qemu 7.2. [docs/systems.md](../docs/systems.md) says what that leaves unknown.
+
+## One folder, cut by job
+
+| way | why not |
+| --- | --- |
+| Asio for everything | It reads one datagram in each call and has no receive stamps, and Linux would have lost what [cpu](cpu.md) gained. |
+| A layer that imitates POSIX | The calls differ less than their meanings do. `SO_REUSEADDR` lets two programs share a port, a file that is open cannot be replaced, and a pipe cannot be polled. |
+| **A header for each job, and a file for each system** | Chosen. The headers promise what the daemon needs, such as "replaced whole or not at all", and `tests/platform` holds all three systems to that. |
+
+Linux's calls only moved. A relay that sends 14.7 Mbit/s at 2% loss took 1516, 1606 and 1437 ms of processor time in 30 s before, and 1549, 1568 and 1502 ms after, run side by side.
+
+## When a datagram came
+
+A loaded node reads its socket every 2.5 ms, and relies on the kernel's stamps to keep that wait out of its measurements. Windows has such stamps only on a card that an administrator has set up.
+So a thread does nothing but read and stamp. The other way is to stamp a datagram when the node reads it (the commit "platform: try Windows with datagrams stamped when they are read"; it keeps the thread, so it
+does not show what leaving that out would save). Both ran under Wine, side by side on a crowded machine, as the only relay of 4 cameras for 8 viewers at 2% loss, with no cap:
+
+| stamped | runs that served all 32 pairs | mean delay in those | processor time in 30 s |
+| --- | --- | --- | --- |
+| as it comes | 6 of 6 | 8.6 to 10.4 ms | 4.0 to 5.9 s |
+| when it is read | 5 of 6; in the other its estimate of its uplink ended at 1 Mbit/s | 9.0 to 10.1 ms | 3.6 to 6.2 s |
+| (Linux itself, in earlier runs) | 6 of 6 | 5.8 to 6.2 ms | 1.5 to 1.7 s |
+
+That is too few runs to tell them apart. The thread stays for another reason: the wait between a stamp and its reading is how a node [sees that its processor is short](late-nodes.md), and the other way always reads zero.
+Wine passes socket calls through a server process, which is not counted here, so these times say little of Windows.
+
+## A fault of the estimator, which a slow sender showed
+
+Before that table, the node with the thread served 0 to 3 pairs in 4 runs of 9, and the other never failed in 6. The thread looked guilty, and was not. Under Wine a probe measures how fast the process can send:
+80 to 150 Mbit/s, another figure each time, and each with a standard error of 1%. The estimator believed only two probes in a row that agreed, so it stayed at 6.5 Mbit/s for good, though every probe said ten times that.
+Now two that are both higher raise it to the lower. The first check had passed, because it gave the node a cap, and a cap is believed. It gives none now.
+
+## The local API
+
+Windows 10 has Unix sockets, but Wine 8 does not, so they could not have been tested. A named pipe cannot be polled beside sockets, as the client library promises. So it is a TCP port on loopback, with a password in a
+file that only the user can read. The file goes when the process does, and a client refuses one that no process holds: after a power cut, another user might have taken the port, and be sent the organiser's key.
+
+## The double click
+
+A node needs its invitation before it can exist, so `tidemesh start` serves a small page first, on a port and with a token of its own. The answer to its form is held back until the node has started,
+and is then the address of the node's page, or the reason why it could not start. Handing one port from the first server to the second would have left no way to show that reason.
+
+It keeps a console window, since that is the cheapest way to show that it is running and to stop it. A click in such a window selects text, and halts any program that then writes a line of its log; so selecting is turned off.
+On Linux it opens no browser, because other users could read the token from the browser's command line.
+
+## Libraries
+
+They are built from Debian's sources, which apt checks, so the repository holds no copy of them and names no site. For arm64, Debian's packages are unpacked into the build folder; installing them would change the machine.
+
+- **GMP is left out on Windows.** Its licence would oblige whoever passes on one static file to supply the means of linking it anew. It did only inverses and square roots, which are ten lines without it. GMP is quicker, so Linux keeps it.
+- **OpenSSL reads no settings and loads no modules.** On Windows it would look in a folder that any user can make. It and ISA-L both have a `gf_mul`, so its own is renamed.
+- MinGW's linker finds a weak function only in the file that calls it. Windows' headers define `near` and `far` as nothing, which broke the next code that was written; `prelude.h` undoes that for every file.
+
+## What the checks found
+
+`./dev ports` runs them.
+
+Tried by hand under Wine, in network namespaces: it opened a router's port by NAT-PMP and by UPnP, was reached through it, and closed it on leaving. Ctrl-C made it leave in good order. Closing its window did not, as Wine ends the process at once.
+
+Wine binds a socket to every address even when it is given one, and sends from the machine's first. A rule that was meant to block a guest's UDP so cut the node off too, which looked for a while like a fault of TCP on Windows.
