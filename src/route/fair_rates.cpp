@@ -10,11 +10,10 @@ namespace {
 
 // Key frames take more copies than others, and one camera's do not average out.
 constexpr Duration kCopiesMemory = 2s;
-// How much of its uplink a source, or a proxy, may fill with copies that it cannot hand over. A proxy allows
-// for its queue and for viewers that nobody else can reach, but keeps the least share however many those are.
+// How much of its uplink a source, or a proxy, may fill with copies that it cannot hand over. A proxy leaves
+// the rest to viewers that only public members can reach, who come whenever it has room.
 constexpr double kShareOfSource = 0.85;
-constexpr double kShareOfProxy = 0.62;
-constexpr double kLeastShare = 0.27;
+constexpr double kShareOfProxy = 0.31;
 constexpr double kMostLoadScale = 2;
 // Of the present load. Reports of load lag a cut by about a second, so it is remembered for as long.
 constexpr double kLargeCut = 0.85;
@@ -106,12 +105,7 @@ void FairRates::share_out_own_uplink(Instant now) {
     needed = needed + here;
     carried.add(stream.following, static_cast<size_t>(here.kbps()));
   }
-  const double allowed = std::max(
-      (is_proxy ? kShareOfProxy : kShareOfSource) -
-          (is_proxy
-               ? context_.uplink.confined + std::max(context_.uplink.load - context_.uplink.utilisation, 0.f)
-               : 0),
-      kLeastShare);
+  const double allowed = is_proxy ? kShareOfProxy : kShareOfSource;
   const PooledLoad uplink{load_goal() * (needed / std::max(context_.spare * allowed, Rate::from_kbps(1))),
                           carried.rate()};
   for (StreamRoute& stream : context_.streams) {
