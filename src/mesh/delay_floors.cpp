@@ -88,6 +88,10 @@ bool DelayFloors::was_lately_full(Instant now) const { return now < full_at_ + k
 
 bool DelayFloors::has_lengthened() const { return raised_ms_ >= kStepMs; }
 
+Duration DelayFloors::absorbed_since(Duration base) const {
+  return from_ms(std::max(gap_ms() - to_ms(std::min(base, base_rtt())), 0.0) / 2);
+}
+
 double DelayFloors::loosening(Way way) const { return drift_error_ + slope_of(way, drift_); }
 
 void DelayFloors::age(Instant now) {

@@ -11,7 +11,7 @@ namespace tidemesh {
 // The least delay that a link has shown each way, above which a timing has been queued.
 //
 // The floors loosen as time passes, by as much as the drift is in doubt, and follow a path that changes its
-// length. They must be quick about that, and so are sometimes wrong: see absorbed().
+// length. They must be quick about that, and so are sometimes wrong: see absorbed_since().
 class DelayFloors {
  public:
   // What is known of a queue is the least of several timings, so it errs low.
@@ -32,9 +32,9 @@ class DelayFloors {
   Duration base_rtt() const { return from_ms(base_ms_); }
   // The same, without what it has taken for a longer path.
   Duration lowest_rtt() const { return from_ms(std::max(base_ms_ - 2 * (raised_ms_ - doubted_ms_), 0.0)); }
-  // How much of a lasting queue each floor may have taken in by loosening. A round trip does not drift, so
-  // the two floors' sum shows it, though not which way it stands.
-  Duration absorbed() const { return from_ms(std::max(gap_ms() - base_ms_, 0.0) / 2); }
+  // How much of a lasting queue each floor may have taken in by loosening, since the base was this.
+  // A round trip does not drift, so the two floors' sum shows it, though not which way it stands.
+  Duration absorbed_since(Duration base) const;
   // What it took for a longer path may be two queues, one each way, which it would then not show.
   bool has_lengthened() const;
   // When a longer path last turned out to be over. What set out before then took that path, and met no queue.

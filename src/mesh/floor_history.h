@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/time.h"
 #include "mesh/corridor.h"
@@ -14,6 +15,19 @@ namespace tidemesh {
 class FloorHistory {
  public:
   static constexpr Duration kPeriod = 1600ms;  // long enough for an idle link to be timed twice
+  static constexpr size_t kLeastLevelPeriods = 5;
+
+  // What one link says of one way.
+  struct Vote {
+    enum Kind : uint8_t { none, queued, level_so_far, idle };
+    Kind kind = none;
+    std::optional<Duration> rise;  // of the round trip's floor, if that is what is level
+  };
+
+  // The least movement of a floor that this many links can together tell from that jitter.
+  static Duration resolution(Duration jitter, size_t links);
+  // For how long a floor must stay within that, so that no transfer's queue would have.
+  static size_t periods_to_resolve(Duration resolution);
 
   // `apparent` is as in LinkClock, and `queued` is what that returned.
   void add_one_way(Way way, Duration apparent, Duration queued);
@@ -23,17 +37,22 @@ class FloorHistory {
 
   // The longest possible until it has been measured.
   Duration own_jitter() const;
-
   // Without what a moving queue adds to it.
   Duration jitter() const;
+
   // The round trip's floor has been level, and most round trips near the base.
-  bool is_steady() const;
+  bool is_steady(size_t periods = kLeastLevelPeriods) const;
+  bool is_mostly_queued() const;  // by its round trips
+  // Jitter explains that much delay above a floor.
+  bool is_near(Duration excess) const;
   // Most delays that way have lately been near their minimum.
   bool is_near_floor(Way way) const;
-  bool shows_idle(Way way) const;
+  bool shows_idle(Way way, size_t periods = kLeastLevelPeriods) const;
+  // A link that is one period short of showing it has a vote too, or the eldest would decide alone.
+  Vote vote(Way way, size_t periods) const;
 
  private:
-  static constexpr size_t kPeriods = 10;
+  static constexpr size_t kPeriods = 20;
 
   struct Series {
     std::array<Duration, kPeriods> floors{};  // newest first
@@ -50,10 +69,12 @@ class FloorHistory {
     int changes = 0;
   };
 
-  Duration tolerance() const;
-  bool is_near(Duration excess) const;
+  bool is_round_trip_level(size_t periods) const;
+  bool is_one_way_level(Way way, size_t periods) const;
 
   Series round_trip_;
+  Series first_few_;  // of each period's round trips: a floor lies lower the more timings have sought it
+  size_t timings_ = 0;
   std::array<OneWay, 2> ways_;
   Duration base_{};
   Duration least_jitter_ = Duration::max();

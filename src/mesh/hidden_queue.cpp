@@ -6,13 +6,19 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kPeriod = 750ms;  // every link is timed at least this often
-// A window that is cut takes 30% off its queue and its own round trip. Jitter takes far less off a minimum.
-constexpr double kDrainedShare = 0.9;
 // A transfer that is held back by its receiver's window keeps a long queue perfectly still. Promise 3 covers
 // no path of more than 0.6 of the deadline each way, so none that is longer need be believed.
 constexpr double kLongestIdleInDeadlines = 1.2;
 
 }  // namespace
+
+void HiddenQueue::Poll::add(const FloorHistory::Vote& vote) {
+  if (vote.kind == FloorHistory::Vote::none) return;
+  ++(vote.kind == FloorHistory::Vote::queued ? queued : level);
+  complete |= vote.kind == FloorHistory::Vote::idle;
+  rises += vote.rise.has_value();
+  total_rise += vote.rise.value_or(Duration{});
+}
 
 void HiddenQueue::Survey::add(Duration rtt, Duration lowest, Instant link_opened,
                               const FloorHistory& history) {
@@ -39,26 +45,31 @@ void HiddenQueue::update(Instant now, const Survey& survey) {
     recent_ = {Duration{}, recent_[0]};
   }
   recent_[0] = std::max(recent_[0], survey.present_rtt);
-  // What was taken for an idle line may have been a queue that kept still.
-  for (std::optional<Duration>& idle : lowest_when_idle_) {
-    if (idle && to_ms(survey.lowest_rtt) < kDrainedShare * to_ms(*idle)) idle.reset();
+  for (const auto direction : {DelaySample::Direction::out, DelaySample::Direction::in}) {
+    if (looks_idle(direction)) set_watched(direction, true);
   }
 }
 
-// A link that opened on a plateau knows no lower floor, but the eldest do.
-void HiddenQueue::on_shown_idle(DelaySample::Direction direction) {
-  const auto i = static_cast<size_t>(direction);
-  if (survey_.lowest_rtt > longest_idle_ ||
-      survey_.opened_if_near_floor[i] > survey_.opened + FloorHistory::kPeriod)
-    return;
-  lowest_when_idle_[i] = survey_.lowest_rtt;
+Duration HiddenQueue::resolution(size_t links) const {
+  return FloorHistory::resolution(std::min<Duration>(survey_.jitter, 1s), links);
 }
 
-// Links that have seen the line idle can see any later queue. If they are lost, the nearest peer seems
-// further away by as much as the new ones have missed.
+size_t HiddenQueue::level_periods() const {
+  return FloorHistory::periods_to_resolve(resolution(survey_.calm_peers));
+}
+
+bool HiddenQueue::looks_idle(DelaySample::Direction direction) const {
+  const auto i = static_cast<size_t>(direction);
+  const Poll& poll = survey_.polls[i];
+  if (!poll.complete || poll.level <= poll.queued || survey_.lowest_rtt > longest_idle_) return false;
+  // A rise that is lost in each link's jitter still shows in their mean.
+  if (poll.total_rise > resolution(poll.rises) * static_cast<int>(poll.rises)) return false;
+  // A link that opened on a plateau knows no lower floor, but the eldest do.
+  return survey_.opened_if_near_floor[i] <= survey_.opened + FloorHistory::kPeriod;
+}
+
 Duration HiddenQueue::at_most(DelaySample::Direction direction) const {
-  const std::optional<Duration>& idle = lowest_when_idle_[static_cast<size_t>(direction)];
-  return idle ? std::max(survey_.lowest_rtt - *idle, Duration{}) : std::max(recent_[0], recent_[1]);
+  return watched_[static_cast<size_t>(direction)] ? Duration{} : std::max(recent_[0], recent_[1]);
 }
 
 Duration HiddenQueue::movement() const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 
 #include "mesh/floor_history.h"
 #include "mesh/peer.h"
@@ -12,11 +11,26 @@ namespace tidemesh {
 // before they opened. Half of such a queue goes into their clock offsets. See journal/standing-queues.md.
 //
 // Every round trip crosses the last mile, so no queue there is longer than the round trip to the nearest
-// peer. All of that is charged, in each direction, until some link has shown that direction to be idle.
+// peer. All of that is charged, in each direction, until most links agree that it is idle. A queue here
+// would be on all of them, so one link's level floor may be luck. Those links then see any later queue, and
+// the charge returns if they are all lost.
 class HiddenQueue {
  public:
-  // The least of each of these over the links that are up and cross the last mile.
+  // The links' votes on one direction.
+  struct Poll {
+    size_t level = 0;
+    size_t queued = 0;
+    bool complete = false;  // some link has been level for the whole time
+    size_t rises = 0;
+    Duration total_rise{};
+
+    void add(const FloorHistory::Vote& vote);
+  };
+
+  // Of the links that are up and cross the last mile. Each time is the least of theirs.
   struct Survey {
+    size_t calm_peers = 0;                   // that tell of no queue of their own
+    std::array<Poll, 2> polls;               // by direction
     Duration present_rtt = Duration::max();  // with whatever is queued now
     Duration lowest_rtt = Duration::max();   // that a link has ever seen
     Duration jitter = Duration::max();
@@ -30,21 +44,30 @@ class HiddenQueue {
 
   // Call it when a link comes up, and a few times a second.
   void update(Instant now, const Survey& survey);
-  void on_shown_idle(DelaySample::Direction direction);
+  // Whether links that were shown idle have seen the line empty since any other's word was last taken.
+  void set_watched(DelaySample::Direction direction, bool watched) {
+    watched_[static_cast<size_t>(direction)] = watched;
+  }
 
+  // For how many periods a link's floor must be level.
+  size_t level_periods() const;
+  // As of the latest survey.
+  bool looks_idle(DelaySample::Direction direction) const;
   Duration least_jitter() const { return survey_.jitter; }
   Duration at_most(DelaySample::Direction direction) const;
   // The most by which it may differ between two links, both directions together.
   Duration movement() const;
 
  private:
+  Duration resolution(size_t links) const;
+
   Duration longest_idle_;
   // The highest present round trip in this period and the last: a far link sees a queue drain a little later.
   std::array<Duration, 2> recent_{};
   Instant period_began_ = kLongAgo;
   Survey survey_;
   Duration lowest_ever_ = Duration::max();
-  std::array<std::optional<Duration>, 2> lowest_when_idle_;
+  std::array<bool, 2> watched_{};
 };
 
 }  // namespace tidemesh

@@ -9,6 +9,7 @@ constexpr size_t kMaxSamples = 1024;
 constexpr Duration kShortestPeriod = 100ms;
 constexpr Duration kLongestPeriod = 1s;
 constexpr Duration kQueueRemembered = 3s;
+constexpr Duration kIdleLinkAwaited = 2s;  // by when it has been timed, or is down
 constexpr int kSamplesPerPeriod = 4;
 constexpr Duration kFirstTimings = 50ms;  // that a new link takes to make a few
 constexpr Duration kMostNoise = 4ms;      // 5 ms of jitter looked like a queue of 2.1 to a new link
@@ -46,8 +47,16 @@ void LastMile::add_sample(const DelaySample& sample) {
   samples_.push_back(sample);
 }
 
-void LastMile::add_queue(Instant now, Instant link_opened, const DelaySample& sample) {
+void LastMile::add_queue(Instant now, Instant link_opened, bool shown_idle, const DelaySample& sample) {
   Queue& queue = ways_[static_cast<size_t>(sample.direction)];
+  if (shown_idle) {
+    queue.idle_link_heard_at = now;
+    queue.empty_at = std::max(queue.empty_at, link_opened);
+  } else if (now < queue.idle_link_heard_at + kIdleLinkAwaited) {
+    return;
+  } else {
+    hidden_queue_.set_watched(sample.direction, false);
+  }
   // With no link that has seen it empty, the eldest will have to do: a node's first opens before it has sent
   // much.
   if (now > queue.heard_at + kQueueRemembered) {
@@ -71,7 +80,7 @@ void LastMile::add_queue(Instant now, Instant link_opened, const DelaySample& sa
 void LastMile::on_link_closed(Instant eldest_opened) {
   for (Queue& queue : ways_) {
     if (eldest_opened <= queue.empty_at || queue.latest >= kMostNoise) continue;
-    queue.heard_at = kLongAgo;
+    queue.heard_at = queue.idle_link_heard_at = kLongAgo;
     queue.eldest_opened = eldest_opened;
   }
 }

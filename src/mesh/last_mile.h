@@ -31,7 +31,12 @@ class LastMile {
   std::optional<DelaySample> poll_delay_sample();
 
   // Heeded only from a link that has seen this last mile empty: any other may have opened behind a queue.
-  void add_queue(Instant now, Instant link_opened, const DelaySample& sample);
+  // And while some whose floors have been `shown_idle` are heard, only from those: another's floor may hold
+  // its peer's queue, and so hide one here when that drains.
+  void add_queue(Instant now, Instant link_opened, bool shown_idle, const DelaySample& sample);
+  void await_idle_links(Instant now, DelaySample::Direction direction) {
+    ways_[static_cast<size_t>(direction)].idle_link_heard_at = now;
+  }
   // A link has closed, and the eldest of those that are left was opened then.
   void on_link_closed(Instant eldest_opened);
   // Every datagram, whatever it holds.
@@ -52,6 +57,7 @@ class LastMile {
   float loss_persistence() const;
   // Of one link's way in, leaning on that while the link has lost little.
   float persistence_of(const LossTally& link) const;
+  bool may_be_overflowing(DelaySample::Direction direction) const;
 
  private:
   struct Queue {
@@ -60,12 +66,11 @@ class LastMile {
     Instant since = kLongAgo;
     int count = 0;
     Instant heard_at = kLongAgo;
+    Instant idle_link_heard_at = kLongAgo;
     Instant empty_at = kLongAgo;     // links that were open by then have seen it empty
     Instant eldest_opened = kNever;  // of the others, while none of those is heard
     LossTally recent_losses;
   };
-
-  bool may_be_overflowing(DelaySample::Direction direction) const;
 
   HiddenQueue hidden_queue_;
   BusyPeriod busy_;

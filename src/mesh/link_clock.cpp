@@ -15,6 +15,7 @@ constexpr double kOverrulesAfterMs = 10'000;
 // A range this wide calls for more timings. At 2 ms, idle links missed the tests' limits more often.
 constexpr double kVagueMs = 1.6;
 constexpr Duration kVagueness = 2s;
+constexpr double kMiddleKeptMs = 300;       // past a burst, but no longer than HiddenQueue recalls a queue
 constexpr double kMostUnprovenMs = 10'000;  // a spell proves nothing until it has timed both ways
 
 double fastest(const OffsetRange& range) { return std::max(-range.least_drift, range.most_drift); }
@@ -41,6 +42,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
     spell_.add(sample);
   }
   vouched_ |= spell_.is_vouched();
+  note_middle(sample);
   reckon(sample.now);
   if (spell_.is_spent(sample.now)) begin_spell();
   // More timings are no help against a queue.
@@ -50,6 +52,21 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
   }
   floors_.learn(range_);
   return *queued;
+}
+
+// A timing out comes with the timing in that echoes it.
+void LinkClock::note_middle(const Spell::Sample& sample) {
+  if (sample.way == Way::in) {
+    latest_in_ = sample.apparent;
+  } else if (const double middle = (latest_in_ - sample.apparent) / 2;
+             middle > highest_middle_ || sample.now > highest_middle_at_ + kMiddleKeptMs) {
+    highest_middle_ = middle;
+    highest_middle_at_ = sample.now;
+  }
+}
+
+Duration LinkClock::unconfirmed() const {
+  return from_ms(std::clamp(range_.low - highest_middle_, 0.0, to_ms(unproven_)));
 }
 
 void LinkClock::begin_spell() {

@@ -28,6 +28,10 @@ class LinkClock {
   Duration holds_for() const;
   // By how much its low end lies above what the timings alone prove. No queue can make it wrong by more.
   Duration unproven() const { return unproven_; }
+  // By how much its low end lies above the middle of every recent round trip.
+  Duration unconfirmed() const;
+  // The latest timing met no known queue, in a spell that is vouched for.
+  bool is_borne_out() const { return spell_.is_vouched() && spell_.is_calm(); }
   // The path has lately changed, or the jitter is heavy, so that more timings would help.
   bool is_relearning(Instant now) const { return now < vague_until_ || floors_.is_relearning(now); }
   const DelayFloors& floors() const { return floors_; }
@@ -36,6 +40,7 @@ class LinkClock {
   // News of a queue lags behind it. A link's first spell has only the link's own youth to wait out.
   static constexpr double kFirstCalmMs = 250;
 
+  void note_middle(const Spell::Sample& sample);
   void begin_spell();
   void reckon(double now);
 
@@ -46,6 +51,9 @@ class LinkClock {
   OffsetRange carried_;            // from the spells before this one
   OffsetRange range_;              // as of the latest timing
   double carried_round_trip_ = 0;  // on which that rests
+  double latest_in_ = 0;
+  double highest_middle_ = -OffsetRange::kUnbounded;
+  double highest_middle_at_ = 0;
   Duration unproven_{};
   Duration drained_{};  // by how much a queue that has since drained may have made the range late
   Instant vague_until_ = kLongAgo;

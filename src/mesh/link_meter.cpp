@@ -1,5 +1,6 @@
 #include "mesh/link_meter.h"
 
+#include <tuple>
 #include <utility>
 
 namespace tidemesh {
@@ -12,6 +13,9 @@ constexpr Duration kReorderingEnds = 80ms;
 // Links cannot tell a queue shorter than this from jitter.
 constexpr Duration kLeastQueue = 1500us;
 constexpr Duration kMostJitter = 10ms;
+// A peer's own queue excuses its link for as long as it may be in that link's history.
+constexpr Duration kExcusingQueue = 3ms;
+constexpr Duration kExcuseLasts = FloorHistory::kPeriod * static_cast<int>(FloorHistory::kLeastLevelPeriods);
 constexpr float kLossMemory = 1000;
 // A buffer that is always full has a level floor too, but loses this much more than the other way does.
 constexpr float kOverflowLoss = 0.04f;
@@ -65,6 +69,8 @@ bool LinkMeter::add(Instant now, Instant arrived, const Timing& timing, LastMile
   newest_sent_at_ = timing.sent_at;
   newest_arrived_ = arrived;
   rough_offset_ = arrived - timing.sent_at;
+  // In a link's first moments, a peer tells of a queue merely because it cannot yet rule one out.
+  if (timing.queues > kExcusingQueue && now > opened_at_ + FloorHistory::kPeriod) peer_queued_at_ = now;
 
   const DelaySample sample{.direction = kIn,
                            .peer = peer_,
@@ -104,12 +110,59 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
 
   // A clock that has just jumped leaves no base until the way in has been timed again.
   if (!clock_.floors().ready()) return;
-  HiddenQueue& hidden = last_mile.hidden_queue();
-  if (!history_.add_round_trip(now, rtt, clock_.floors().base_rtt(), hidden.least_jitter()) || view.local)
-    return;
-  if (history_.shows_idle(Way::in) && view.loss_in < view.loss_out + kOverflowLoss) hidden.on_shown_idle(kIn);
-  if (history_.shows_idle(Way::out) && view.loss_out < view.loss_in + kOverflowLoss)
-    hidden.on_shown_idle(kOut);
+  const HiddenQueue& hidden = last_mile.hidden_queue();
+  // A queue that has drained stays in the clock for as long as another one hides that from this link.
+  // Either end may vouch for the link while this one tells of no queue.
+  if (clock_.is_borne_out()) view.hidden_then_out = view.hidden_then_in = Duration{};
+  if (last_mile.queues(now, opened_at_) < LastMile::kLeastQueue) {
+    view.hidden_then_out = std::max(view.hidden_then_out, hidden.at_most(kOut));
+    view.hidden_then_in = std::max(view.hidden_then_in, hidden.at_most(kIn));
+  }
+  if (history_.add_round_trip(now, rtt, clock_.floors().base_rtt(), hidden.least_jitter()))
+    vote(last_mile, view);
+}
+
+void LinkMeter::vote(const LastMile& last_mile, const LinkView& view) {
+  for (const auto& [direction, way, extra_loss] : {std::tuple{kIn, Way::in, view.loss_in - view.loss_out},
+                                                   {kOut, Way::out, view.loss_out - view.loss_in}}) {
+    const auto i = static_cast<size_t>(direction);
+    votes_[i] = history_.vote(way, last_mile.hidden_queue().level_periods());
+    const bool overflowing = extra_loss >= kOverflowLoss || last_mile.may_be_overflowing(direction);
+    if (overflowing && votes_[i].kind != FloorHistory::Vote::none)
+      votes_[i] = {FloorHistory::Vote::queued, {}};
+  }
+}
+
+void LinkMeter::take_verdict(Instant now, LastMile& last_mile) {
+  const HiddenQueue& hidden = last_mile.hidden_queue();
+  for (const auto direction : {kOut, kIn}) {
+    const auto i = static_cast<size_t>(direction);
+    if (votes_[i].kind == FloorHistory::Vote::idle && hidden.looks_idle(direction)) {
+      idle_rtt_[i] = clock_.floors().base_rtt();
+      verdict_holds_[i] = true;
+      last_mile.await_idle_links(now, direction);
+    }
+  }
+}
+
+// What was taken for an idle line may have been a queue that kept still, if the floor has since fallen.
+void LinkMeter::check_verdict(HiddenQueue& hidden) {
+  for (const auto direction : {kOut, kIn}) {
+    const auto i = static_cast<size_t>(direction);
+    if (!verdict_holds_[i] || history_.is_near(*idle_rtt_[i] - clock_.floors().base_rtt())) continue;
+    verdict_holds_[i] = false;
+    votes_[i] = {FloorHistory::Vote::queued, {}};
+    hidden.set_watched(direction, false);
+  }
+}
+
+void LinkMeter::testify(Instant now, const LinkView& view, HiddenQueue::Survey& survey) const {
+  survey.add(view.rtt, clock_.floors().lowest_rtt(), opened_at_, history_);
+  const bool excused = now < peer_queued_at_ + kExcuseLasts;
+  survey.calm_peers += !excused;
+  for (size_t i = 0; i < votes_.size(); ++i) {
+    if (!excused || votes_[i].kind != FloorHistory::Vote::queued) survey.polls[i].add(votes_[i]);
+  }
 }
 
 void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
@@ -120,14 +173,28 @@ void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, 
   history_.add_one_way(way, apparent, sample.queued);
   if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready() || view.on_site) return;
   if (sample.direction == kIn || sample.at >= clock_.floors().shortened_at()) last_mile.add_sample(sample);
-  if (view.local || clock_.floors().has_lengthened()) return;
-  sample.queued -= std::clamp(clock_.floors().jitter(), kLeastQueue, kMostJitter);
+  if (view.local) return;
+  check_verdict(last_mile.hidden_queue());
+  const std::optional<Duration>& idle_rtt = idle_rtt_[static_cast<size_t>(sample.direction)];
+  // An upload at each end looks like a longer path, and one of the two is on this last mile.
+  const DelayFloors& floors = clock_.floors();
+  if (floors.has_lengthened() && !(idle_rtt && floors.base_rtt() <= *idle_rtt + kLeastQueue)) return;
+  sample.queued = beyond_noise(sample.queued, idle_rtt);
+  last_mile.add_queue(now, opened_at_, idle_rtt.has_value(), sample);
+  if (verdict_holds_[static_cast<size_t>(sample.direction)] && sample.queued <= 0ms)
+    last_mile.hidden_queue().set_watched(sample.direction, true);
+}
+
+Duration LinkMeter::beyond_noise(Duration queued, std::optional<Duration> idle_rtt) const {
+  const DelayFloors& floors = clock_.floors();
+  const auto noise = [](Duration jitter) { return std::clamp(jitter, kLeastQueue, kMostJitter); };
+  const Duration seen = queued - noise(floors.jitter());
   // A path that has lengthened by too little to be noticed must not count as a queue for good.
-  if (!history_.is_steady()) {
-    const Duration noise = std::clamp(history_.jitter(), kLeastQueue, kMostJitter);
-    sample.queued = std::max(sample.queued, clock_.floors().absorbed() - noise);
-  }
-  last_mile.add_queue(now, opened_at_, sample);
+  if (history_.is_steady()) return seen;
+  const Duration absorbed = floors.absorbed_since(idle_rtt.value_or(Duration::max()));
+  // Where a queue is plain, its dips get no benefit of the doubt, and its swings are not jitter.
+  if (history_.is_mostly_queued()) return queued + absorbed - noise(history_.jitter());
+  return std::max(seen, absorbed - noise(history_.jitter()));
 }
 
 void LinkMeter::count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view) {
@@ -148,6 +215,7 @@ void LinkMeter::restart_counting_gaps(const ReplayWindow& window) {
 bool LinkMeter::read_clock(Instant now, LinkView& view) const {
   if (!clock_.ready()) return false;
   view.clock = clock_.offset(now);
+  view.clock_unconfirmed = clock_.unconfirmed();
   view.clock_unproven = clock_.unproven();
   view.base_rtt = clock_.floors().base_rtt();
   return true;

@@ -34,7 +34,10 @@ class LinkMeter {
   bool read_clock(Instant now, LinkView& view) const;
 
   const LinkClock& clock() const { return clock_; }
-  const FloorHistory& history() const { return history_; }
+  // Adds what this link knows of this node's last mile.
+  void testify(Instant now, const LinkView& view, HiddenQueue::Survey& survey) const;
+  // If this link and most others have shown the last mile idle, its floors are taken to hold no queue.
+  void take_verdict(Instant now, LastMile& last_mile);
 
   // The measured parts of a timing that leaves now.
   Timing report(Instant now) const;
@@ -53,6 +56,10 @@ class LinkMeter {
   void add_echo(Instant now, Instant arrived, const Timing& timing, LastMile& last_mile, LinkView& view);
   void add_one_way(Instant now, DelaySample sample, Duration apparent, Duration remote_queues,
                    LastMile& last_mile, const LinkView& view);
+  // The queue that a timing shows on the last mile, or that the floors have taken in. Not above zero if none.
+  Duration beyond_noise(Duration queued, std::optional<Duration> idle_rtt) const;
+  void check_verdict(HiddenQueue& hidden);
+  void vote(const LastMile& last_mile, const LinkView& view);
 
   Flow in_;
   Flow out_;
@@ -68,6 +75,11 @@ class LinkMeter {
   Instant counted_at_ = kLongAgo;
   LinkClock clock_;
   FloorHistory history_;
+  Instant peer_queued_at_ = kLongAgo;  // when it last told of a queue on its own last mile
+  // By direction.
+  std::array<FloorHistory::Vote, 2> votes_;
+  std::array<std::optional<Duration>, 2> idle_rtt_;  // its base, when that was last shown to hold no queue
+  std::array<bool, 2> verdict_holds_{};
 };
 
 }  // namespace tidemesh

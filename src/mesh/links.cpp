@@ -157,14 +157,15 @@ void Links::refresh(Instant now, Peer peer) {
 }
 
 void Links::survey_last_mile(Instant now) {
-  survey_at_ = now + kSurveyEvery;
   HiddenQueue::Survey survey;
   for (const Peer peer : up_) {
-    if (view(peer).local) continue;
-    const LinkMeter& meter = find(peer)->meter;
-    survey.add(view(peer).rtt, meter.clock().floors().lowest_rtt(), meter.opened_at(), meter.history());
+    if (!view(peer).local) find(peer)->meter.testify(now, view(peer), survey);
   }
   last_mile_.hidden_queue().update(now, survey);
+  for (const Peer peer : up_) find(peer)->meter.take_verdict(now, last_mile_);
+  // Every moment of a needless charge costs frames.
+  const bool charged = last_mile_.hidden_queue().at_most(DelaySample::Direction::in) > Duration{};
+  survey_at_ = now + (charged ? kSurveyEvery / 8 : kSurveyEvery);
 }
 
 void Links::set_up(Peer peer, bool up) {

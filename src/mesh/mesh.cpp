@@ -188,7 +188,9 @@ float Mesh::loss_persistence() const { return parts_->links.last_mile().loss_per
 const HiddenQueue& Mesh::hidden_queue() const { return parts_->links.last_mile().hidden_queue(); }
 
 ClockOffset Mesh::clock_from(Peer peer, Duration its_hidden_queue) const {
-  return link(peer).clock_behind(its_hidden_queue + hidden_queue().at_most(DelaySample::Direction::in));
+  const Duration own =
+      std::max(hidden_queue().at_most(DelaySample::Direction::in), link(peer).hidden_then_in);
+  return link(peer).clock_behind(its_hidden_queue + own);
 }
 
 // A member whose own key is unsound gets one that anybody could work out, which harms only that member.

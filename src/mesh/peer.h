@@ -74,11 +74,18 @@ struct LinkView {
   bool on_site = false;  // and it is up, and its other end is known to share that last mile
   ClockOffset clock;
   Duration clock_unproven{};  // how much of that clock's low end rests on both ways being alike
+  // The most that may have stood unseen on this node's uplink and downlink since that clock was last borne
+  // out.
+  Duration hidden_then_out{};
+  Duration hidden_then_in{};
+  Duration clock_unconfirmed{};  // by how much it lies above the middle of every recent round trip
 
-  // The clock, if up to this much may have been queued unseen on the way in.
+  // The clock, if up to this much may have been queued unseen on the way in. Half of that is in each round
+  // trip's middle. And a queue that moves passes for drift, which carries the clock on beyond any of them.
   ClockOffset clock_behind(Duration hidden_queue) const {
     ClockOffset doubted = clock;
-    doubted.queue_doubt = std::min(clock.queue_doubt + hidden_queue / 2, clock_unproven);
+    const Duration carried_on = std::max(clock.queue_doubt, std::min(clock_unconfirmed, hidden_queue));
+    doubted.queue_doubt = std::min(carried_on + hidden_queue / 2, clock_unproven);
     return doubted;
   }
 };

@@ -30,6 +30,7 @@ class Spell {
   bool is_spent(double now) const;
   // Its round trip holds no queue.
   bool is_vouched() const { return vouched_; }
+  bool is_calm() const { return calm_since_ != kNever; }
   double age(double now) const { return now - began_; }
   // What holds whatever the queues are.
   OffsetRange proven(double now) const { return all_.range({now}, 0); }

@@ -135,13 +135,15 @@ std::vector<Sibling> Audience::siblings_of(const StreamRoute& stream, Peer gatew
 void Audience::allow_for_queues(const StreamRoute& stream, Peer to, Feed& feed) const {
   const Mesh& mesh = context_.mesh;
   const Upstream* upstream = stream.feeding();
-  if (!upstream || mesh.link(upstream->peer).local || mesh.link(to).local) {
-    feed.hidden_queue = mesh.hidden_queue().at_most(DelaySample::Direction::out);
-    return;
-  }
+  const Duration out = mesh.hidden_queue().at_most(DelaySample::Direction::out);
+  feed.hidden_queue = std::max(out, mesh.link(to).hidden_then_out);
+  if (!upstream || mesh.link(upstream->peer).local || mesh.link(to).local) return;
+  feed.hidden_queue -= out;
+  const LinkView& in = mesh.link(upstream->peer);
   const Duration theirs = upstream->feed.hidden_queue;
-  const Duration own = mesh.clock_from(upstream->peer, theirs).queue_doubt -
-                       mesh.link(upstream->peer).clock_behind(theirs).queue_doubt;
+  const Duration own =
+      in.clock_behind(theirs + mesh.hidden_queue().at_most(DelaySample::Direction::in)).queue_doubt -
+      in.clock_behind(theirs).queue_doubt;
   feed.clock.queue_doubt =
       std::max(feed.clock.queue_doubt - own, Duration{}) + mesh.hidden_queue().movement() / 2;
 }

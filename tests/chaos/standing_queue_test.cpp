@@ -50,6 +50,21 @@ TEST(StandingQueues, MakeNothingLateInDrawnMeetings) {
   }
 }
 
+// One link's luck passed for an idle line in the first three, and a moving queue for drift in the last two.
+TEST(StandingQueues, MakeNothingLateInMeetingsThatOnceCould) {
+  for (const uint64_t seed : {2097, 2216, 2293, 2178, 2244}) {
+    SCOPED_TRACE(fmt::format("chaos --queues --seed {}", seed));
+    expect_nothing_late(try_scenario(draw_queue_scenario(seed)));
+  }
+}
+
+TEST(StandingQueues, ThatComeLaterMakeNothingLateInDrawnMeetings) {
+  for (const uint64_t seed : {23, 116, 134, 135, 183, 184}) {
+    SCOPED_TRACE(fmt::format("chaos --late-queues --seed {}", seed));
+    expect_nothing_late(try_scenario(draw_late_queue_scenario(seed)));
+  }
+}
+
 class BehindALastingQueue : public testing::TestWithParam<std::string> {};
 
 // The links to the latecomers have had no time to learn their drift, so their floors loosen by 2 ms a second.
