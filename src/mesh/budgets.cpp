@@ -13,7 +13,7 @@ struct Terms {
 };
 
 // In the order of Errand.
-constexpr std::array<Terms, 10> kTerms{{
+constexpr std::array<Terms, 11> kTerms{{
     {16, 5us, 32'000},     // knock: a few hundred newcomers at a door
     {8, 300us, 96'000},    // hello: the same; a signature and five key agreements
     {32, 5us, 32'000},     // path: a region that looks for one member through its anchor
@@ -22,6 +22,7 @@ constexpr std::array<Terms, 10> kTerms{{
     {32, 200us, 32'000},   // rumours: corrections of a whole directory
     {32, 60us, 500'000},   // lookup: the announcements of 3,000 members
     {32, 60us, 1},         // letter: the meeting paces its answers, and charges for what a letter holds
+    {32, 5us, 500'000},    // load: two of the longest probes
     {16, 10us, 250'000},   // routing: every stream resumed after a failure
     {4, 10us, 250'000},    // repair: a path that loses a quarter
 }};

@@ -18,6 +18,7 @@ enum class Errand : uint8_t {
   rumours,
   lookup,  // of announcements, and of differences between two directories
   letter,
+  load,  // on a line that is being probed, and echoes of its timings
   routing,
   repair,
 };

@@ -6,9 +6,10 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kPeriod = 750ms;  // every link is timed at least this often
-// A transfer that is held back by its receiver's window keeps a long queue perfectly still. Promise 3 covers
-// no path of more than 0.6 of the deadline each way, so none that is longer need be believed.
-constexpr double kLongestIdleInDeadlines = 1.2;
+// A transfer that is held back by its receiver's window keeps its queue perfectly still. A level round trip
+// of more than this share of the deadline is believed only if it stays level under a load.
+constexpr double kLongestUnprobed = 0.4;
+constexpr double kSameRoundTrip = 1.1;  // as the one that was probed
 
 }  // namespace
 
@@ -33,8 +34,9 @@ void HiddenQueue::Survey::add(Duration rtt, Duration lowest, Instant link_opened
   }
 }
 
-HiddenQueue::HiddenQueue(Duration deadline)
-    : longest_idle_(from_ms(kLongestIdleInDeadlines * to_ms(deadline))) {}
+HiddenQueue::HiddenQueue(Duration deadline) {
+  longest_idle_.fill(from_ms(kLongestUnprobed * to_ms(deadline)));
+}
 
 void HiddenQueue::update(Instant now, const Survey& survey) {
   if (survey.opened == kNever) return;
@@ -61,11 +63,21 @@ size_t HiddenQueue::level_periods() const {
 bool HiddenQueue::looks_idle(DelaySample::Direction direction) const {
   const auto i = static_cast<size_t>(direction);
   const Poll& poll = survey_.polls[i];
-  if (!poll.complete || poll.level <= poll.queued || survey_.lowest_rtt > longest_idle_) return false;
+  if (!poll.complete || poll.level <= poll.queued || survey_.lowest_rtt > longest_idle_[i]) return false;
   // A rise that is lost in each link's jitter still shows in their mean.
   if (poll.total_rise > resolution(poll.rises) * static_cast<int>(poll.rises)) return false;
   // A link that opened on a plateau knows no lower floor, but the eldest do.
   return survey_.opened_if_near_floor[i] <= survey_.opened + FloorHistory::kPeriod;
+}
+
+// From a period before the poll can be complete, so that it need not wait.
+bool HiddenQueue::needs_load_probe(DelaySample::Direction direction) const {
+  const auto i = static_cast<size_t>(direction);
+  return survey_.polls[i].level > survey_.polls[i].queued && survey_.lowest_rtt > longest_idle_[i];
+}
+
+void HiddenQueue::on_idle_under_load(DelaySample::Direction direction, Duration nearest_rtt) {
+  longest_idle_[static_cast<size_t>(direction)] = from_ms(kSameRoundTrip * to_ms(nearest_rtt));
 }
 
 Duration HiddenQueue::at_most(DelaySample::Direction direction) const {

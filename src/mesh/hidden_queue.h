@@ -49,6 +49,12 @@ class HiddenQueue {
     watched_[static_cast<size_t>(direction)] = watched;
   }
 
+  // The line looks level, but the nearest peer is far enough for a long queue to hide in that.
+  bool needs_load_probe(DelaySample::Direction direction) const;
+  Duration nearest_rtt() const { return survey_.lowest_rtt; }
+  // `nearest_rtt` is as it was when that probe began.
+  void on_idle_under_load(DelaySample::Direction direction, Duration nearest_rtt);
+
   // For how many periods a link's floor must be level.
   size_t level_periods() const;
   // As of the latest survey.
@@ -61,7 +67,7 @@ class HiddenQueue {
  private:
   Duration resolution(size_t links) const;
 
-  Duration longest_idle_;
+  std::array<Duration, 2> longest_idle_;  // round trip to the nearest peer that is believed, by direction
   // The highest present round trip in this period and the last: a far link sees a queue drain a little later.
   std::array<Duration, 2> recent_{};
   Instant period_began_ = kLongAgo;

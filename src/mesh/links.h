@@ -55,6 +55,9 @@ class Links {
                               MutableBytes bytes);
   bool seal(Instant now, Peer to, ByteView payload, Datagram& out);
 
+  // For a message that must not wait once it is made.
+  bool seal_message(Instant now, Peer to, const MeshMessage& message, Datagram& out);
+
   // Hints, which change nothing but the time that those two take.
   void expect_to_open(Slot slot);
   void expect_to_seal(Peer peer);
@@ -91,6 +94,8 @@ class Links {
   bool are_all_silent() const { return up_.empty() || heard_at_ <= unanswered_since_; }
   bool is_partner(Instant now, Peer peer) const;
   std::optional<Address> address(Peer peer) const;
+  // The mean change from one timing to the next.
+  Duration jitter(Peer peer) const { return find(peer) ? find(peer)->meter.clock().floors().jitter() : 0s; }
   LastMile& last_mile() { return last_mile_; }
 
  private:

@@ -65,6 +65,12 @@ bool Links::seal(Instant now, Peer to, ByteView payload, Datagram& out) {
   return true;
 }
 
+bool Links::seal_message(Instant now, Peer to, const MeshMessage& message, Datagram& out) {
+  if (!find(to)) return false;
+  seal(now, to, {.for_mesh = true, .body = encode(message)}, out);
+  return true;
+}
+
 void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out) {
   const Tie& own = ties_[index(to)];
   Link& link = *own.link;

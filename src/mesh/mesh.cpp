@@ -41,7 +41,7 @@ std::optional<Mesh::Received> Mesh::handle_datagram(Instant now, Instant arrived
 
   const std::optional<Links::Arrival> arrival = parts.links.open(now, arrived, from, slot, bytes);
   if (!arrival) return std::nullopt;
-  if (arrival->for_mesh) parts.handle_messages(now, arrival->from, from, arrival->body);
+  if (arrival->for_mesh) parts.handle_messages(now, arrived, arrival->from, from, arrival->body);
   if ((arrival->for_mesh && !arrival->body.empty()) || parts.links.has_change()) parts.propagate(now);
   if (arrival->for_mesh || arrival->body.empty()) return std::nullopt;
   if (!parts.serving || is_outsider(arrival->from)) return std::nullopt;
@@ -85,6 +85,7 @@ void Mesh::handle_timeout(Instant now) {
   parts.dialer.handle_timeout(now);
   parts.vetting.handle_timeout(now);
   parts.gossip.handle_timeout(now);
+  parts.load_probe.handle_timeout(now);
   parts.propagate(now);
 }
 
@@ -100,7 +101,8 @@ bool Mesh::seal(Instant now, Peer to, ByteView payload, Datagram& out) {
 }
 
 bool Mesh::has_transmit() const {
-  return parts_->links.has_transmit() || parts_->greeter.has_transmit() || parts_->handshakes.has_transmit();
+  return parts_->links.has_transmit() || parts_->greeter.has_transmit() ||
+         parts_->handshakes.has_transmit() || parts_->load_probe.has_transmit();
 }
 
 bool Mesh::poll_transmit(Instant now, Datagram& out) {
@@ -204,6 +206,8 @@ void Mesh::set_strength(Instant now, Rate upload, bool replaces_guess) {
   parts_->budgets.set_upload(upload);
   parts_->propagate(now);
 }
+
+void Mesh::set_pace(Rate pace) { parts_->load_probe.set_pace(pace); }
 
 void Mesh::set_stalls(Instant now, double share) {
   parts_->self.set_stalls(share);

@@ -80,6 +80,40 @@ void read(Reader& in, MeetingLetter& letter) {
   letter.bytes.assign(rest.begin(), rest.end());
 }
 
+void write(Writer& out, const AskLoad& ask) {
+  out.u16(static_cast<uint16_t>(to_ms(ask.lead)));
+  out.u16(static_cast<uint16_t>(ask.rate.kbps()));
+}
+void read(Reader& in, AskLoad& ask) { ask = {in.u16() * 1ms, Rate::from_kbps(in.u16())}; }
+
+Load::Phase read_phase(Reader& in, Load::Phase last) {
+  const uint8_t phase = in.u8();
+  if (phase > last) in.reject();
+  return std::min(static_cast<Load::Phase>(phase), last);
+}
+
+void write(Writer& out, const Load& load) {
+  static constexpr std::array<uint8_t, Load::kPaddingBytes> kZeros{};
+  out.u8(load.phase);
+  if (load.phase == Load::padding) return out.bytes(kZeros);
+  out.u8(load.wants_echo);
+  out.u32(load.sent_at);
+}
+void read(Reader& in, Load& load) {
+  load.phase = read_phase(in, Load::padding);
+  if (load.phase == Load::padding) {
+    in.bytes(Load::kPaddingBytes);
+  } else {
+    load = {load.phase, in.u8() != 0, in.u32()};
+  }
+}
+
+void write(Writer& out, const LoadEcho& echo) {
+  out.u8(echo.phase);
+  out.u32(echo.delay);
+}
+void read(Reader& in, LoadEcho& echo) { echo = {read_phase(in, Load::after), in.u32()}; }
+
 template <size_t kKind = 0>
 std::optional<MeshMessage> blank_message(size_t kind) {
   if constexpr (kKind == std::variant_size_v<MeshMessage>) {

@@ -54,8 +54,28 @@ struct MeetingLetter {
   Bytes bytes;
 };
 
+// For a LoadProbe: asks for timings before, under and after a load, which begins `lead` before they do.
+struct AskLoad {
+  Duration lead{};
+  Rate rate;
+};
+// One of those timings, or a datagram of the load.
+struct Load {
+  enum Phase : uint8_t { before, loaded, after, padding };
+  static constexpr size_t kTimedPhases = padding;
+  static constexpr size_t kPaddingBytes = 1100;
+
+  Phase phase = before;
+  bool wants_echo = false;
+  uint32_t sent_at = 0;  // the low bits of the sender's clock
+};
+struct LoadEcho {
+  Load::Phase phase = Load::before;
+  uint32_t delay = 0;  // arrival less `sent_at`
+};
+
 using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement,
-                                 Have, Want, Digest, MeetingLetter>;
+                                 Have, Want, Digest, MeetingLetter, AskLoad, Load, LoadEcho>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

@@ -24,7 +24,8 @@ Errand errand_of(const MeshMessage& message) {
                  [](const Have&) { return Errand::rumours; }, [](const Want&) { return Errand::lookup; },
                  [](const Digest&) { return Errand::lookup; },
                  [](const MeetingLetter&) { return Errand::letter; },
-                 [](const auto&) { return Errand::path; }},
+                 [](const AskLoad&) { return Errand::load; }, [](const Load&) { return Errand::load; },
+                 [](const LoadEcho&) { return Errand::load; }, [](const auto&) { return Errand::path; }},
       message);
 }
 
@@ -57,7 +58,8 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       gossip(self, directory, links, vetting, counters, secrets.next_u64(), now),
       vigil(self.run(), directory, links, dialer, gossip, now),
       survey(self.run(), directory, links, knocker, dialer, reachability),
-      neighbourhood(self, directory, links, dialer, survey, secrets.next_u64(), now) {
+      neighbourhood(self, directory, links, dialer, survey, secrets.next_u64(), now),
+      load_probe(directory, links, budgets, static_cast<uint32_t>(self.run())) {
   if (seeker.is_founder()) neighbourhood.settle();
   propagate(now);
 }
@@ -125,7 +127,8 @@ bool Mesh::Parts::finish(Instant now, std::optional<Handshakes::Finished> finish
   return true;
 }
 
-void Mesh::Parts::handle_messages(Instant now, Peer peer, const Address& from, ByteView body) {
+void Mesh::Parts::handle_messages(Instant now, Instant arrived, Peer peer, const Address& from,
+                                  ByteView body) {
   for (Reader in{body}; !in.empty() && directory.is_listed(peer);) {
     std::optional<MeshMessage> message = decode(in);
     if (!message) {
@@ -140,7 +143,7 @@ void Mesh::Parts::handle_messages(Instant now, Peer peer, const Address& from, B
     }
     // What is passed on to others is not charged, or the best connected would be the first to be ignored.
     const uint64_t before = links.pushed_bytes();
-    handle_message(now, peer, from, *message);
+    handle_message(now, arrived, peer, from, *message);
     const size_t sent = errand == Errand::announcement             ? 0
                         : holds_alternative<PassedKnock>(*message) ? kAnswerBytes
                                                                    : links.pushed_bytes() - before;
@@ -148,7 +151,8 @@ void Mesh::Parts::handle_messages(Instant now, Peer peer, const Address& from, B
   }
 }
 
-void Mesh::Parts::handle_message(Instant now, Peer peer, const Address& from, MeshMessage& message) {
+void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const Address& from,
+                                 MeshMessage& message) {
   std::visit(Overloaded{
                  [&](Close&) { links.drop(peer); },
                  [&](PathCheck& check) {
@@ -171,6 +175,9 @@ void Mesh::Parts::handle_message(Instant now, Peer peer, const Address& from, Me
                  [&](MeetingLetter& letter) {
                    if (letters.size() < kMostLetters) letters.push_back({peer, std::move(letter.bytes)});
                  },
+                 [&](AskLoad& ask) { load_probe.handle(now, peer, ask); },
+                 [&](Load& load) { load_probe.handle(arrived, peer, load); },
+                 [&](LoadEcho& echo) { load_probe.handle(arrived, peer, echo); },
                  [&](auto& other) { gossip.handle(peer, other); },
              },
              message);
@@ -179,12 +186,13 @@ void Mesh::Parts::handle_message(Instant now, Peer peer, const Address& from, Me
 // If knocks went first they could fill a slow uplink. Every link would then lapse for want of keep-alives,
 // and call for more knocks, for ever.
 bool Mesh::Parts::poll_in_turn(Instant now, Datagram& out) {
-  constexpr int kSenders = 3;
+  constexpr int kSenders = 4;
   for (int tries = 0; tries < kSenders; ++tries) {
     turn = (turn + 1) % kSenders;
     if (turn == 0 && links.poll_transmit(now, out)) return true;
     if (turn == 1 && greeter.poll_transmit(now, out)) return true;
     if (turn == 2 && handshakes.poll_transmit(now, out)) return true;
+    if (turn == 3 && load_probe.poll_transmit(now, out)) return true;
   }
   return false;
 }
@@ -209,7 +217,7 @@ void Mesh::Parts::propagate(Instant now) {
   next_wake =
       std::max(now, std::min({links.next_wake(), reachability.next_wake(), dialer.next_wake(),
                               seeker.next_wake(), vetting.next_wake(), gossip.next_wake(), vigil.next_wake(),
-                              neighbourhood.next_wake(), site_finder.next_wake()}));
+                              neighbourhood.next_wake(), site_finder.next_wake(), load_probe.next_wake()}));
 }
 
 void Mesh::Parts::member_changed(Instant now, Peer peer) {
@@ -245,6 +253,7 @@ void Mesh::Parts::member_gone(Instant now, Peer peer) {
   vigil.forget(peer);
   survey.forget(peer);
   site_finder.forget(peer);
+  load_probe.forget(peer);
   neighbourhood.forget(now, peer);
 }
 

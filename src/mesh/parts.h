@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/gate.h"
+#include "mesh/load_probe.h"
 #include "mesh/mesh.h"
 #include "mesh/neighbourhood.h"
 #include "mesh/seeker.h"
@@ -19,8 +20,8 @@ struct Mesh::Parts {
   bool could_come_from(RunTag run, const Address& from) const;
   bool handle_answer(Instant now, Instant arrived, const Address& from, const Answer& answer);
   bool finish(Instant now, std::optional<Handshakes::Finished> finished);
-  void handle_messages(Instant now, Peer peer, const Address& from, ByteView body);
-  void handle_message(Instant now, Peer peer, const Address& from, MeshMessage& message);
+  void handle_messages(Instant now, Instant arrived, Peer peer, const Address& from, ByteView body);
+  void handle_message(Instant now, Instant arrived, Peer peer, const Address& from, MeshMessage& message);
   void propagate(Instant now);
   void member_changed(Instant now, Peer peer);
   void review_admission(Instant now, Peer peer);
@@ -48,9 +49,10 @@ struct Mesh::Parts {
   Vigil vigil;
   Survey survey;
   Neighbourhood neighbourhood;
+  LoadProbe load_probe;
   std::deque<Mesh::Letter> letters;
   bool serving = true;
-  int turn = 0;  // of the three that send
+  int turn = 0;  // of the four that send
 };
 
 }  // namespace tidemesh

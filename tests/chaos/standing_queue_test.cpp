@@ -93,6 +93,32 @@ INSTANTIATE_TEST_SUITE_P(Of, BehindALastingQueue,
                          testing::Values(R"(do = "flood", pps = 3000)", R"(do = "bulk", direction = "down")"),
                          [](const auto& each) { return each.index == 0 ? "AFullBuffer" : "ADownload"; });
 
+class BehindAStillQueue : public testing::TestWithParam<std::tuple<int, std::string>> {};
+
+// These lines are so fast that the receiver's window holds a transfer back before the buffer does. Its queue,
+// of 290, 130 or 90 ms, then never moves.
+TEST_P(BehindAStillQueue, NoSourceOrViewerMakesAFrameLate) {
+  const auto& [mbps, direction] = GetParam();
+  expect_nothing_late(try_scenario(fmt::format(R"(
+duration_s = 40
+warmup_s = 8
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 30], [30, 4]], loss = 0.02, jitter_ms = 2 }}
+group = [
+  {{ name = "quiet", count = 4, up_kbps = 20000, down_kbps = 50000, access_ms = 2, nat = "none" }},
+  {{ name = "busy", count = 2, up_kbps = {0}000, down_kbps = {0}000, cap = "none", access_ms = 2, nat = "cone", buffer_ms = 500, start_s = [3, 5] }},
+]
+camera = [{{ who = {{ group = "quiet", count = 1 }} }}, {{ who = {{ group = "busy", count = 1 }} }}]
+event = [{{ at_s = 0, for_s = 36, do = "bulk", direction = "{1}", who = {{ group = "busy" }} }}]
+)",
+                                               mbps, direction)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, BehindAStillQueue,
+                         testing::Combine(testing::Values(150, 300, 400), testing::Values("up", "down")),
+                         [](const auto& each) {
+                           return fmt::format("{}Mbit_{}", std::get<0>(each.param), std::get<1>(each.param));
+                         });
+
 // One of the viewers has nobody near it.
 Trial lone_viewer(int rtt_ms, int warmup_s, std::string_view events) {
   return try_scenario(fmt::format(R"(
@@ -111,6 +137,13 @@ camera = [{{ who = {{ group = "near", count = 1 }} }}]
 
 TEST(StandingQueues, ALongIdlePathIsBelievedWithinSeconds) {
   const Trial trial = lone_viewer(140, 13, "");
+  expect_nothing_late(trial);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+// Promise 3 does not cover a path of 108 ms, but there is time for its frames.
+TEST(StandingQueues, SoIsOneOfMoreThanTheDeadlineThereAndBack) {
+  const Trial trial = lone_viewer(200, 14, "");
   expect_nothing_late(trial);
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }

@@ -152,6 +152,14 @@ TEST_F(HostileMember, EndlessRequestsCostAFewHundredthsOfAnUplink) {
   EXPECT_TRUE(all_know_each_other());
 }
 
+TEST_F(HostileMember, SoDoEndlessRequestsForALoad) {
+  for (const Rate rate : {Rate{}, Rate::from_kbps(60'000)}) {
+    const auto ask = [&] { say(0, AskLoad{300ms, rate}); };
+    every(100ms, 5s, ask);
+    EXPECT_LT(share_of_upload_in(0, 20s, ask), 0.04) << rate.kbps();
+  }
+}
+
 TEST_F(HostileMember, AnnouncingItselfWithoutEndCostsTheOthersLittle) {
   const auto flicker = [&] {
     for (size_t i = 0; i < 100; ++i) {

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+
+#include "mesh/budgets.h"
+#include "mesh/links.h"
+
+namespace tidemesh {
+
+// Tells a long path from a queue that keeps perfectly still, which no timing can. See
+// journal/standing-queues.md.
+//
+// A line with a standing queue is never free, so whatever is added to it delays all that follows. An idle
+// line takes a light load without any rise in its least delay. So a peer and this node time a few dozen small
+// datagrams before, under and after a short load.
+class LoadProbe {
+ public:
+  LoadProbe(const Directory& directory, Links& links, Budgets& budgets, uint64_t seed)
+      : directory_(directory), links_(links), budgets_(budgets), random_(seed) {}
+
+  // At which this node sends. It puts up no load of more than half that.
+  void set_pace(Rate pace) { pace_ = pace; }
+
+  void handle(Instant now, Peer from, const AskLoad& ask);
+  void handle(Instant arrived, Peer from, const Load& load);
+  void handle(Instant arrived, Peer from, const LoadEcho& echo);
+  void forget(Peer peer);
+
+  void handle_timeout(Instant now);
+  Instant next_wake() const;
+  bool has_transmit() const { return !due_.empty(); }
+  // Stamped as it leaves.
+  bool poll_transmit(Instant now, Datagram& out);
+
+ private:
+  using Direction = DelaySample::Direction;
+
+  static constexpr Rate kMostRate = Rate::from_kbps(5000);  // a dozen cameras' worth
+  static constexpr Duration kShortestPause = 100ms;
+
+  // One datagram that this node is to send, in its own probe or another's.
+  struct Planned {
+    Instant at;
+    Peer to;
+    Load load;
+  };
+  // The delays of one phase, on clocks that need not agree.
+  struct Floor {
+    Duration least = Duration::max();
+    int count = 0;
+  };
+  // The probes of one direction of this node's line.
+  struct Trial {
+    std::optional<Peer> peer;    // while one is running
+    Instant next_at = kLongAgo;  // when it ends, or when the next may begin
+    Duration nearest_rtt{};      // as it began
+    Duration lead{};
+    std::optional<uint32_t> origin;
+    std::array<Floor, Load::kTimedPhases> floors;
+    Rate rate = kMostRate;
+    Duration pause = kShortestPause;
+    int failures = 0;  // that no pass has made up for
+  };
+
+  std::optional<Peer> choose_peer();
+  void begin(Instant now, Direction direction);
+  void finish(Instant now, Direction direction);
+  // Returns about how many bytes that will be.
+  size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
+  void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);
+  Trial& trial(Direction direction) { return trials_[static_cast<size_t>(direction)]; }
+
+  const Directory& directory_;
+  Links& links_;
+  Budgets& budgets_;
+  Random random_;
+  Rate pace_ = kMostRate;
+  std::array<Trial, 2> trials_;
+  std::deque<Planned> planned_;  // soonest first
+  std::deque<Planned> due_;
+  Instant obliging_from_ = kLongAgo;
+};
+
+}  // namespace tidemesh
