@@ -17,7 +17,8 @@ std::string draw_clock_scenario(uint64_t seed);
 
 // A small meeting in which a source, relays and viewers start behind file transfers, which keep queues of 20
 // to 500 ms standing on their lines, up, down or both ways. With odd seeds the viewers share their lines.
-std::string draw_queue_scenario(uint64_t seed);
+// If `still`, the lines are so fast that a transfer's window holds it back, and its queue never moves.
+std::string draw_queue_scenario(uint64_t seed, bool still = false);
 // A longer one in which queues come and go at any time, while restarts keep opening links behind them.
 std::string draw_late_queue_scenario(uint64_t seed);
 

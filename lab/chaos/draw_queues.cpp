@@ -11,11 +11,11 @@ constexpr double kLateRunS = 90;
 
 // `kind` is the keys that make its members gateways, plain viewers or colleagues.
 std::string draw_busy_group(Dice& dice, std::string_view name, size_t count, std::string_view kind,
-                            double start_s) {
-  const double up_kbps = dice.scale(5'000, 50'000);
-  const double down_kbps = dice.scale(10'000, 200'000);
+                            double start_s, bool still) {
+  const double up_kbps = still ? dice.scale(100'000, 450'000) : dice.scale(5'000, 50'000);
+  const double down_kbps = still ? dice.scale(100'000, 450'000) : dice.scale(10'000, 200'000);
   const double access_ms = dice.scale(1, 20);
-  const double buffer_ms = dice.scale(20, 500);
+  const double buffer_ms = still ? 500 : dice.scale(20, 500);
   const int asymmetry_ms = dice.one_of({0, 10});
   const double ends_s = dice.chance(0.5) ? start_s + dice.between(1, kPlaysForS) : start_s + kPlaysForS;
   std::string text = fmt::format(R"(
@@ -99,7 +99,7 @@ clock_drift_ppm = [-200, 200]
                     at_s, dice.scale(3, 12));
 }
 
-std::string draw_queue_scenario(uint64_t seed) {
+std::string draw_queue_scenario(uint64_t seed, bool still) {
   Dice dice{seed};
   const double start_s = dice.between(1, 16);
   const double rtt_ms = dice.scale(10, 140);
@@ -126,10 +126,10 @@ access_ms = [1, 8]
 nat = "cone"
 )",
                                  seed, start_s + kPlaysForS, rtt_ms, jitter_ms, quiet);
-  text += draw_busy_group(dice, "source", 1, "nat = \"cone\"", start_s);
-  text += draw_busy_group(dice, "relay", 2, "nat = \"none\"", start_s);
+  text += draw_busy_group(dice, "source", 1, "nat = \"cone\"", start_s, still);
+  text += draw_busy_group(dice, "relay", 2, "nat = \"none\"", start_s, still);
   text += draw_busy_group(dice, "viewer", 4, dice.harsh() ? "nat = \"cone\"\nsite = 2" : "nat = \"cone\"",
-                          start_s);
+                          start_s, still);
   text += fmt::format("\n[[camera]]\nwho = {{ group = \"quiet\", count = {} }}\nstart_s = {:.2f}\n",
                       dice.count(1, 3), cameras_start_s);
   return text +

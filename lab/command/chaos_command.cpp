@@ -24,12 +24,13 @@ struct ChaosFlags {
   bool print = false;
   bool clocks = false;
   bool queues = false;
+  bool still_queues = false;
   bool late_queues = false;
   bool lines = false;
   unsigned threads;
 
   std::string draw(uint64_t seed) const {
-    if (queues) return draw_queue_scenario(seed);
+    if (queues || still_queues) return draw_queue_scenario(seed, still_queues);
     if (late_queues) return draw_late_queue_scenario(seed);
     return clocks ? draw_clock_scenario(seed) : draw_scenario(seed, lines);
   }
@@ -140,6 +141,8 @@ Command add_chaos_command(CLI::App& app) {
                    "Draw small meetings in which links open behind queues that came later");
   parser->add_flag("--queues", flags->queues, "Draw small meetings that start behind standing queues instead")
       ->excludes("--clocks", "--lines");
+  parser->add_flag("--still-queues", flags->still_queues,
+                   "The same as --queues, with queues that never move");
   add_threads_flag(*parser, flags->threads);
   return {parser, [flags] { return run_chaos(*flags); }};
 }
