@@ -38,7 +38,7 @@ struct Attacker {
   Counters counters;
   OwnAnnouncement self{Seed{9}, RunTag{9}, kSecret, "attacker"};
   Directory directory;
-  Links links{counters, 1, 150ms};
+  Links links{counters, 1};
   Greeter greeter{kSecret, self.run(), Key{}, counters};
   Handshakes handshakes{kSecret, Key{}, self, directory, greeter, links};
 };

@@ -9,7 +9,7 @@ void run(ByteView input) {
   Reader in{input};
   Instant now{1000s};
   LinkMeter meter{now, Peer{}, Duration{static_cast<int64_t>(in.u64()) >> 8}};
-  LastMile last_mile{150ms};
+  LastMile last_mile;
   LinkView view;
   while (in.rest().size() > Session::kTimingBytes) {
     const uint8_t wait = in.u8();

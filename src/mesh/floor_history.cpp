@@ -125,7 +125,7 @@ FloorHistory::Vote FloorHistory::vote(Way way, size_t periods) const {
   if (const size_t known = std::min(periods_, periods); is_round_trip_level(known))
     return {if_level,
             std::clamp(first_few_.floors.front() - first_few_.floors[known - 1], -most_rise, most_rise)};
-  return {is_one_way_level(way, std::min(periods_, 2 * periods)) && periods_ + 1 >= 2 * periods
+  return {periods_ + 1 >= 2 * periods && is_one_way_level(way, std::min(periods_, 2 * periods))
               ? if_level
               : Vote::queued,
           {}};

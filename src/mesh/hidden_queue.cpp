@@ -5,11 +5,11 @@
 namespace tidemesh {
 namespace {
 
-constexpr Duration kPeriod = 750ms;  // every link is timed at least this often
-// A transfer that is held back by its receiver's window keeps its queue perfectly still. A level round trip
-// of more than this share of the deadline is believed only if it stays level under a load.
-constexpr double kLongestUnprobed = 0.4;
-constexpr double kSameRoundTrip = 1.1;  // as the one that was probed
+constexpr Duration kPeriod = 750ms;       // every link is timed at least this often
+constexpr Duration kSameRoundTrip = 3ms;  // as the one that was probed
+// A telling probe does the work of the long wait. What is left is to find the links that can watch the line.
+constexpr size_t kPeriodsAfterProbe = 2;
+constexpr Duration kProbeHolds = FloorHistory::kPeriod * static_cast<int>(2 * kPeriodsAfterProbe);
 
 }  // namespace
 
@@ -34,14 +34,11 @@ void HiddenQueue::Survey::add(Duration rtt, Duration lowest, Instant link_opened
   }
 }
 
-HiddenQueue::HiddenQueue(Duration deadline) {
-  longest_idle_.fill(from_ms(kLongestUnprobed * to_ms(deadline)));
-}
-
 void HiddenQueue::update(Instant now, const Survey& survey) {
   if (survey.opened == kNever) return;
   survey_ = survey;
   lowest_ever_ = std::min(lowest_ever_, survey.lowest_rtt);
+  for (Probe& probe : probes_) probe.nearest_rtt = std::min(probe.nearest_rtt, survey.lowest_rtt);
   if (now >= period_began_ + kPeriod) {
     period_began_ = now;
     recent_ = {Duration{}, recent_[0]};
@@ -56,32 +53,47 @@ Duration HiddenQueue::resolution(size_t links) const {
   return FloorHistory::resolution(std::min<Duration>(survey_.jitter, 1s), links);
 }
 
-size_t HiddenQueue::level_periods() const {
+size_t HiddenQueue::level_periods(Instant now, DelaySample::Direction direction) const {
+  const Probe& probe = probes_[static_cast<size_t>(direction)];
+  if (probe.telling && now < probe.passed_at + kProbeHolds) return kPeriodsAfterProbe;
   return FloorHistory::periods_to_resolve(resolution(survey_.calm_peers));
 }
 
 bool HiddenQueue::looks_idle(DelaySample::Direction direction) const {
   const auto i = static_cast<size_t>(direction);
   const Poll& poll = survey_.polls[i];
-  if (!poll.complete || poll.level <= poll.queued || survey_.lowest_rtt > longest_idle_[i]) return false;
+  if (!poll.complete || poll.level <= poll.queued || !is_probed(i)) return false;
   // A rise that is lost in each link's jitter still shows in their mean.
   if (poll.total_rise > resolution(poll.rises) * static_cast<int>(poll.rises)) return false;
-  // A link that opened on a plateau knows no lower floor, but the eldest do.
+  return eldest_are_near_floor(i);
+}
+
+// A link that opened on a plateau knows no lower floor, but the eldest do.
+bool HiddenQueue::eldest_are_near_floor(size_t i) const {
   return survey_.opened_if_near_floor[i] <= survey_.opened + FloorHistory::kPeriod;
 }
 
-// From a period before the poll can be complete, so that it need not wait.
-bool HiddenQueue::needs_load_probe(DelaySample::Direction direction) const {
-  const auto i = static_cast<size_t>(direction);
-  return survey_.polls[i].level > survey_.polls[i].queued && survey_.lowest_rtt > longest_idle_[i];
+// Once no link watches the line, a nearest peer that is further away than it has been may be behind a new
+// queue.
+bool HiddenQueue::is_probed(size_t i) const {
+  return probes_[i].passed_at != kLongAgo &&
+         (watched_[i] || survey_.lowest_rtt <= probes_[i].nearest_rtt + kSameRoundTrip);
 }
 
-void HiddenQueue::on_idle_under_load(DelaySample::Direction direction, Duration nearest_rtt) {
-  longest_idle_[static_cast<size_t>(direction)] = from_ms(kSameRoundTrip * to_ms(nearest_rtt));
+// By the end of its first period a node has found its neighbours, and is done with measuring its line.
+bool HiddenQueue::needs_load_probe(Instant now, DelaySample::Direction direction) const {
+  const auto i = static_cast<size_t>(direction);
+  if (now - FloorHistory::kPeriod < survey_.opened || !eldest_are_near_floor(i)) return false;
+  return !is_probed(i) || (!watched_[i] && probes_[i].telling && now >= probes_[i].passed_at + kProbeHolds);
+}
+
+void HiddenQueue::set_probe(DelaySample::Direction direction, const Probe& probe) {
+  probes_[static_cast<size_t>(direction)] = probe;
 }
 
 Duration HiddenQueue::at_most(DelaySample::Direction direction) const {
-  return watched_[static_cast<size_t>(direction)] ? Duration{} : std::max(recent_[0], recent_[1]);
+  const auto i = static_cast<size_t>(direction);
+  return watched_[i] && probes_[i].passed_at != kLongAgo ? Duration{} : std::max(recent_[0], recent_[1]);
 }
 
 Duration HiddenQueue::movement() const {

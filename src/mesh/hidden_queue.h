@@ -11,9 +11,9 @@ namespace tidemesh {
 // before they opened. Half of such a queue goes into their clock offsets. See journal/standing-queues.md.
 //
 // Every round trip crosses the last mile, so no queue there is longer than the round trip to the nearest
-// peer. All of that is charged, in each direction, until most links agree that it is idle. A queue here
-// would be on all of them, so one link's level floor may be luck. Those links then see any later queue, and
-// the charge returns if they are all lost.
+// peer. All of that is charged, in each direction, until it has passed a LoadProbe and most links agree that
+// it is idle. A queue here would be on all of them, so one link's level floor may be luck. Those links then
+// see any later queue, and the charge returns if they are all lost.
 class HiddenQueue {
  public:
   // The links' votes on one direction.
@@ -40,7 +40,12 @@ class HiddenQueue {
     void add(Duration rtt, Duration lowest, Instant link_opened, const FloorHistory& history);
   };
 
-  explicit HiddenQueue(Duration deadline);
+  // The latest LoadProbe that one direction has passed.
+  struct Probe {
+    Instant passed_at = kLongAgo;
+    Duration nearest_rtt{};  // the least since it began
+    bool telling = false;    // its load would have shown any queue that the long wait could
+  };
 
   // Call it when a link comes up, and a few times a second.
   void update(Instant now, const Survey& survey);
@@ -49,14 +54,12 @@ class HiddenQueue {
     watched_[static_cast<size_t>(direction)] = watched;
   }
 
-  // The line looks level, but the nearest peer is far enough for a long queue to hide in that.
-  bool needs_load_probe(DelaySample::Direction direction) const;
+  bool needs_load_probe(Instant now, DelaySample::Direction direction) const;
   Duration nearest_rtt() const { return survey_.lowest_rtt; }
-  // `nearest_rtt` is as it was when that probe began.
-  void on_idle_under_load(DelaySample::Direction direction, Duration nearest_rtt);
+  void set_probe(DelaySample::Direction direction, const Probe& probe);
 
   // For how many periods a link's floor must be level.
-  size_t level_periods() const;
+  size_t level_periods(Instant now, DelaySample::Direction direction) const;
   // As of the latest survey.
   bool looks_idle(DelaySample::Direction direction) const;
   Duration least_jitter() const { return survey_.jitter; }
@@ -66,8 +69,10 @@ class HiddenQueue {
 
  private:
   Duration resolution(size_t links) const;
+  bool eldest_are_near_floor(size_t i) const;
+  bool is_probed(size_t i) const;
 
-  std::array<Duration, 2> longest_idle_;  // round trip to the nearest peer that is believed, by direction
+  std::array<Probe, 2> probes_;
   // The highest present round trip in this period and the last: a far link sees a queue drain a little later.
   std::array<Duration, 2> recent_{};
   Instant period_began_ = kLongAgo;

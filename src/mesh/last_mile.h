@@ -25,8 +25,6 @@ class LastMile {
   // Assumed each way while no link can tell. At 100 ms, those of two new nodes added up to a full last mile.
   static constexpr Duration kUnknownQueue = 50ms;
 
-  explicit LastMile(Duration deadline) : hidden_queue_(deadline) {}
-
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();
 

@@ -119,14 +119,14 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
     view.hidden_then_in = std::max(view.hidden_then_in, hidden.at_most(kIn));
   }
   if (history_.add_round_trip(now, rtt, clock_.floors().base_rtt(), hidden.least_jitter()))
-    vote(last_mile, view);
+    vote(now, last_mile, view);
 }
 
-void LinkMeter::vote(const LastMile& last_mile, const LinkView& view) {
+void LinkMeter::vote(Instant now, const LastMile& last_mile, const LinkView& view) {
   for (const auto& [direction, way, extra_loss] : {std::tuple{kIn, Way::in, view.loss_in - view.loss_out},
                                                    {kOut, Way::out, view.loss_out - view.loss_in}}) {
     const auto i = static_cast<size_t>(direction);
-    votes_[i] = history_.vote(way, last_mile.hidden_queue().level_periods());
+    votes_[i] = history_.vote(way, last_mile.hidden_queue().level_periods(now, direction));
     const bool overflowing = extra_loss >= kOverflowLoss || last_mile.may_be_overflowing(direction);
     if (overflowing && votes_[i].kind != FloorHistory::Vote::none)
       votes_[i] = {FloorHistory::Vote::queued, {}};

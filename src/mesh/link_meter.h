@@ -59,7 +59,7 @@ class LinkMeter {
   // The queue that a timing shows on the last mile, or that the floors have taken in. Not above zero if none.
   Duration beyond_noise(Duration queued, std::optional<Duration> idle_rtt) const;
   void check_verdict(HiddenQueue& hidden);
-  void vote(const LastMile& last_mile, const LinkView& view);
+  void vote(Instant now, const LastMile& last_mile, const LinkView& view);
 
   Flow in_;
   Flow out_;

@@ -20,8 +20,7 @@ struct NewSession {
 // Every link that has keys: seals and opens, keeps wanted links alive, and closes the others.
 class Links {
  public:
-  Links(Counters& counters, uint64_t seed, Duration deadline)
-      : counters_(counters), random_(seed), last_mile_(deadline) {}
+  Links(Counters& counters, uint64_t seed) : counters_(counters), random_(seed) {}
 
   // Both last for a few seconds. Partners gossip, if either of them wants to.
   void want(Instant now, Peer peer);

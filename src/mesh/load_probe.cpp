@@ -10,16 +10,22 @@ constexpr int kTimings = 40;
 constexpr Duration kTimingGap = 1ms;
 constexpr Duration kPhase = kTimings * kTimingGap;
 // A transfer's queue rises until it gives way, one of its round trips after the load begins. So the load
-// leads the timings by the longest queue that there can be, and a phase for the transfer's path. This much is
-// plain.
+// leads the timings by the longest queue that there can be and a phase for the transfer's path, up to this
+// much.
 constexpr Duration kLongestLead = 300ms;
+constexpr size_t kPaddingPacketBytes = Load::kPaddingBytes + kPacketOverheadBytes;
 constexpr Rate kLeastRate = Rate::from_kbps(100);
 
 // The floors of an idle line differ by less than this, and by the jitter's share.
 constexpr Duration kLeastRise = 300us;
 constexpr int kJitterAllowance = 9;  // times its mean change, over the number of timings
-// A rise of this many tolerances may be the load's own queue, and half the load would show the other kind.
-constexpr int kPlainRise = 16;
+// In tolerances: a rise that calls for a lighter load, and what that one is meant to show of a standing
+// queue.
+constexpr int kPlainRise = 8;
+constexpr int kLighterRise = 4;
+// A probe is telling if it would show a transfer with this round trip, queue included, on this line.
+constexpr Rate kFastLine = Rate::from_kbps(150'000);
+constexpr Duration kShortTransfer = 30ms;
 constexpr int kMostFailures = 3;
 constexpr Duration kLongestPause = 8s;
 
@@ -28,6 +34,15 @@ uint32_t stamp_of(Instant at) { return static_cast<uint32_t>(at.time_since_epoch
 Duration length_of(const AskLoad& ask) { return 3 * kPhase + 2 * ask.lead; }
 
 }  // namespace
+
+// A member of a site has next to none of its line until it has something to send.
+void LoadProbe::set_pace(Rate pace) {
+  most_sent_ = std::min(pace * 0.5, kMostRate);
+  if (passed_out_ > Rate{} && most_sent_ > passed_out_ * 4) {
+    passed_out_ = {};
+    links_.last_mile().hidden_queue().set_probe(Direction::out, {});
+  }
+}
 
 // The phase under load lies midway between the other two, so that the clocks' drift cancels.
 size_t LoadProbe::plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo) {
@@ -38,8 +53,8 @@ size_t LoadProbe::plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo
     for (int i = 0; i < kTimings; ++i)
       planned_.push_back({starts[phase] + i * kTimingGap, to, {static_cast<Load::Phase>(phase), wants_echo}});
   }
-  const Rate rate = std::max(std::min({ask.rate, kMostRate, pace_ * 0.5}), kLeastRate);
-  const Duration gap = rate.time_for(Load::kPaddingBytes + kPacketOverheadBytes);
+  const Rate rate = std::max(std::min(ask.rate, most_sent_), kLeastRate);
+  const Duration gap = rate.time_for(kPaddingPacketBytes);
   for (Instant at = now + kPhase; at < starts[Load::loaded] + kPhase; at += gap)
     planned_.push_back({at, to, {Load::padding}});
   std::ranges::stable_sort(planned_, {}, &Planned::at);
@@ -54,7 +69,10 @@ void LoadProbe::handle(Instant now, Peer from, const AskLoad& ask) {
 }
 
 void LoadProbe::handle(Instant arrived, Peer from, const Load& load) {
-  if (load.phase == Load::padding) return;
+  if (load.phase == Load::padding) {
+    trial(Direction::in).paddings += trial(Direction::in).peer == from;
+    return;
+  }
   const uint32_t delay = stamp_of(arrived) - load.sent_at;
   if (load.wants_echo) return links_.send(from, LoadEcho{load.phase, delay});
   note(arrived, Direction::in, from, load.phase, delay);
@@ -71,7 +89,8 @@ void LoadProbe::note(Instant arrived, Direction direction, Peer from, Load::Phas
   own.next_at = std::max(own.next_at, arrived + kPhase + (phase == Load::after ? 0s : own.lead + kPhase));
   own.origin = own.origin.value_or(delay);
   Floor& floor = own.floors[phase];
-  floor = {std::min(floor.least, Duration{static_cast<int32_t>(delay - *own.origin)}), floor.count + 1};
+  floor = {std::min(floor.least, Duration{static_cast<int32_t>(delay - *own.origin)}), floor.count + 1,
+           std::min(floor.first_at, arrived), arrived};
 }
 
 void LoadProbe::forget(Peer peer) {
@@ -79,6 +98,7 @@ void LoadProbe::forget(Peer peer) {
     std::erase_if(*list, [&](const Planned& each) { return each.to == peer; });
   for (Trial& own : trials_) {
     if (own.peer == peer) own.peer.reset();
+    if (own.lighter && own.lighter->peer == peer) own.lighter.reset();
   }
 }
 
@@ -98,13 +118,19 @@ std::optional<Peer> LoadProbe::choose_peer() {
 
 void LoadProbe::begin(Instant now, Direction direction) {
   Trial& own = trial(direction);
-  own.peer = choose_peer();
+  if (own.lighter && (++own.lighter->tries > kMostFailures || !links_.view(own.lighter->peer).up))
+    own.lighter.reset();
+  own.peer = own.lighter ? own.lighter->peer : choose_peer();
   if (!own.peer) return;
   own.nearest_rtt = links_.last_mile().hidden_queue().nearest_rtt();
   own.origin.reset();
   own.floors = {};
+  own.paddings = 0;
+  const Rate rate = own.lighter ? own.lighter->rate : kMostRate;
+  own.expected =
+      std::min(rate, direction == Direction::out ? most_sent_ : directory_.member(*own.peer).strength * 0.5);
   own.lead = std::min(own.nearest_rtt + kPhase, kLongestLead);
-  const AskLoad ask{own.lead, own.rate};
+  const AskLoad ask{own.lead, rate};
   own.next_at = now + length_of(ask) + links_.view(*own.peer).rtt + kPhase;
   if (direction == Direction::out) {
     plan(now, *own.peer, ask, true);
@@ -113,26 +139,50 @@ void LoadProbe::begin(Instant now, Direction direction) {
   }
 }
 
-// A still queue is probed again and again, so one lucky pass must not be enough for it.
 void LoadProbe::finish(Instant now, Direction direction) {
   Trial& own = trial(direction);
-  const Duration tolerance = kLeastRise + links_.jitter(*own.peer) * kJitterAllowance / kTimings;
+  const Peer peer = *own.peer;
+  const Duration tolerance = kLeastRise + links_.jitter(peer) * kJitterAllowance / kTimings;
   own.peer.reset();
   own.pause = std::min(2 * own.pause, kLongestPause);
   own.next_at = now + own.pause;
+
+  // Timings that came all at once were held up by a stall.
   const auto& [before, loaded, after] = own.floors;
-  if (std::min(before.count, after.count) < kTimings / 2) return;
-  const Duration rise =
-      loaded.count < kTimings / 2 ? Duration::max() : loaded.least - (before.least + after.least) / 2;
-  if (rise > kPlainRise * tolerance) {
-    own.rate = std::max(own.rate * 0.5, kLeastRate);
-  } else if (rise > tolerance) {
+  if (std::min(before.count, after.count) < kTimings / 2 || loaded.count < 2 ||
+      loaded.last_at - loaded.first_at < kPhase / 2)
+    return;
+  const Duration rise = loaded.least - (before.least + after.least) / 2;
+  const Rate load =
+      direction == Direction::out
+          ? own.expected
+          : Rate::of(static_cast<double>(own.paddings * kPaddingPacketBytes), own.lead + kPhase);
+  const Duration allowed = own.lighter ? own.lighter->rise / 2 : tolerance;
+  const Duration drift = from_ms(OffsetRange::kMostDrift * to_ms(2 * (kPhase + own.lead)));
+  if (std::chrono::abs(rise) < allowed && std::chrono::abs(after.least - before.least) < allowed + drift) {
+    // A peer may be weaker than it says.
+    if (loaded.count >= kTimings / 2 && load > own.expected * 0.5)
+      count_pass(now, direction, load, tolerance);
+  } else if (!own.lighter && rise > kPlainRise * tolerance) {
+    const Duration shown = kLighterRise * tolerance;
+    own.lighter = {peer, std::max(own.expected * (to_ms(shown) / to_ms(rise)), kLeastRate), shown};
+    own.next_at = now + kShortestPause;
+  } else if (!own.lighter && rise > tolerance) {
     own.failures = std::min(own.failures + 1, kMostFailures);
-    if (rise < kPlainRise * tolerance / 4) own.rate = std::min(own.rate * 2, kMostRate);
-  } else if (rise > -tolerance) {
-    if (own.failures == 0) links_.last_mile().hidden_queue().on_idle_under_load(direction, own.nearest_rtt);
-    own = {.rate = own.rate, .failures = std::max(own.failures - 1, 0)};
   }
+}
+
+// A still queue is probed again and again, so one lucky pass under the full load must not be enough for it.
+void LoadProbe::count_pass(Instant now, Direction direction, Rate load, Duration tolerance) {
+  Trial& own = trial(direction);
+  if (own.failures > 0 && !own.lighter) {
+    own = {.failures = own.failures - 1};
+    return;
+  }
+  const bool telling = !own.lighter && load / kFastLine * to_ms(kShortTransfer) > to_ms(tolerance);
+  links_.last_mile().hidden_queue().set_probe(direction, {now, own.nearest_rtt, telling});
+  if (direction == Direction::out) passed_out_ = own.lighter ? kMostRate : load;
+  own = {};
 }
 
 void LoadProbe::handle_timeout(Instant now) {
@@ -140,7 +190,7 @@ void LoadProbe::handle_timeout(Instant now) {
     if (now < trial(direction).next_at) continue;
     if (trial(direction).peer) {
       finish(now, direction);
-    } else if (links_.last_mile().hidden_queue().needs_load_probe(direction)) {
+    } else if (links_.last_mile().hidden_queue().needs_load_probe(now, direction)) {
       begin(now, direction);
     }
   }

@@ -7,7 +7,7 @@
 
 namespace tidemesh {
 
-// Tells a long path from a queue that keeps perfectly still, which no timing can. See
+// Tells a long path from a queue that keeps still, which no timing can. See
 // journal/standing-queues.md.
 //
 // A line with a standing queue is never free, so whatever is added to it delays all that follows. An idle
@@ -19,7 +19,7 @@ class LoadProbe {
       : directory_(directory), links_(links), budgets_(budgets), random_(seed) {}
 
   // At which this node sends. It puts up no load of more than half that.
-  void set_pace(Rate pace) { pace_ = pace; }
+  void set_pace(Rate pace);
 
   void handle(Instant now, Peer from, const AskLoad& ask);
   void handle(Instant arrived, Peer from, const Load& load);
@@ -48,6 +48,16 @@ class LoadProbe {
   struct Floor {
     Duration least = Duration::max();
     int count = 0;
+    Instant first_at = kNever;  // when they came
+    Instant last_at = kLongAgo;
+  };
+  // The full load raised the delay by so much that it may have filled an idle line. A standing queue rises in
+  // proportion to the load, and that one does not, so the same path is tried with less.
+  struct Lighter {
+    Peer peer;
+    Rate rate;
+    Duration rise;  // that it would then show
+    int tries = 0;
   };
   // The probes of one direction of this node's line.
   struct Trial {
@@ -55,9 +65,11 @@ class LoadProbe {
     Instant next_at = kLongAgo;  // when it ends, or when the next may begin
     Duration nearest_rtt{};      // as it began
     Duration lead{};
+    Rate expected;        // of the load
+    size_t paddings = 0;  // that have come
     std::optional<uint32_t> origin;
     std::array<Floor, Load::kTimedPhases> floors;
-    Rate rate = kMostRate;
+    std::optional<Lighter> lighter;
     Duration pause = kShortestPause;
     int failures = 0;  // that no pass has made up for
   };
@@ -65,6 +77,7 @@ class LoadProbe {
   std::optional<Peer> choose_peer();
   void begin(Instant now, Direction direction);
   void finish(Instant now, Direction direction);
+  void count_pass(Instant now, Direction direction, Rate load, Duration tolerance);
   // Returns about how many bytes that will be.
   size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
   void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);
@@ -74,7 +87,8 @@ class LoadProbe {
   Links& links_;
   Budgets& budgets_;
   Random random_;
-  Rate pace_ = kMostRate;
+  Rate most_sent_ = kMostRate;  // by this node in any probe
+  Rate passed_out_;             // the load that its uplink passed
   std::array<Trial, 2> trials_;
   std::deque<Planned> planned_;  // soonest first
   std::deque<Planned> due_;

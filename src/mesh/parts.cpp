@@ -46,7 +46,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       self(config.identity, draw_run(secrets), invitation.secret, std::move(config.name)),
       random(secrets.next_u64()),
       budgets(secrets.next_u64()),
-      links(counters, secrets.next_u64(), invitation.deadline),
+      links(counters, secrets.next_u64()),
       greeter(invitation.secret, self.run(), secrets.next(), counters),
       handshakes(invitation.secret, secrets.next(), self, directory, greeter, links),
       knocker(self, directory, greeter, links, secrets.next_u64()),
@@ -138,7 +138,7 @@ void Mesh::Parts::handle_messages(Instant now, Instant arrived, Peer peer, const
     if (links.is_outsider(peer) && !is_open_to_outsiders(*message, directory.member(peer))) continue;
     const Errand errand = errand_of(*message);
     if (!budgets.allows(now, peer, errand)) {
-      ++counters.bad_messages;
+      counters.bad_messages += errand != Errand::load;  // an honest node behind a queue may ask for more
       continue;
     }
     // What is passed on to others is not charged, or the best connected would be the first to be ignored.
