@@ -26,6 +26,11 @@ constexpr int kLighterRise = 4;
 // A probe is telling if it would show a transfer with this round trip, queue included, on this line.
 constexpr Rate kFastLine = Rate::from_kbps(150'000);
 constexpr Duration kShortTransfer = 30ms;
+// But other traffic adds to a rise. Only one of this part of the lead shows the line to be slow, and after a
+// smaller one, this share of the load fits any idle line.
+constexpr int kSlowLine = 4;
+constexpr double kALittleLighter = 0.6;
+constexpr int kLighterTries = 8;  // before the fault may be that peer's
 constexpr int kMostFailures = 3;
 constexpr Duration kLongestPause = 8s;
 
@@ -35,10 +40,11 @@ Duration length_of(const AskLoad& ask) { return 3 * kPhase + 2 * ask.lead; }
 
 }  // namespace
 
-// A member of a site has next to none of its line until it has something to send.
+// A pass is worth no more than its load. A member of a site has next to none of its line until it has
+// something to send, and a node with no cap begins with a guess.
 void LoadProbe::set_pace(Rate pace) {
   most_sent_ = std::min(pace * 0.5, kMostRate);
-  if (passed_out_ > Rate{} && most_sent_ > passed_out_ * 4) {
+  if (passed_out_ > Rate{} && most_sent_ > passed_out_ * 2) {
     passed_out_ = {};
     links_.last_mile().hidden_queue().set_probe(Direction::out, {});
   }
@@ -82,6 +88,17 @@ void LoadProbe::handle(Instant arrived, Peer from, const LoadEcho& echo) {
   note(arrived, Direction::out, from, echo.phase, echo.delay);
 }
 
+// If both began at once, both give way, and either may be the first to begin again.
+void LoadProbe::handle(Instant now, Peer from, const Probing& probing) {
+  if (!links_.view(from).local) return;
+  const Instant free_at =
+      now + std::min(probing.lasts, kLongestPause) + from_ms(random_.between(0, to_ms(kPhase)));
+  for (Trial& own : trials_) {
+    own.peer.reset();
+    own.next_at = std::max(own.next_at, free_at);
+  }
+}
+
 void LoadProbe::note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay) {
   Trial& own = trial(direction);
   if (own.peer != from || own.floors[phase].count == kTimings) return;
@@ -118,7 +135,7 @@ std::optional<Peer> LoadProbe::choose_peer() {
 
 void LoadProbe::begin(Instant now, Direction direction) {
   Trial& own = trial(direction);
-  if (own.lighter && (++own.lighter->tries > kMostFailures || !links_.view(own.lighter->peer).up))
+  if (own.lighter && (++own.lighter->tries > kLighterTries || !links_.view(own.lighter->peer).up))
     own.lighter.reset();
   own.peer = own.lighter ? own.lighter->peer : choose_peer();
   if (!own.peer) return;
@@ -132,6 +149,7 @@ void LoadProbe::begin(Instant now, Direction direction) {
   own.lead = std::min(own.nearest_rtt + kPhase, kLongestLead);
   const AskLoad ask{own.lead, rate};
   own.next_at = now + length_of(ask) + links_.view(*own.peer).rtt + kPhase;
+  for (const Peer colleague : links_.on_site()) links_.send(colleague, Probing{own.next_at - now});
   if (direction == Direction::out) {
     plan(now, *own.peer, ask, true);
   } else {
@@ -153,35 +171,38 @@ void LoadProbe::finish(Instant now, Direction direction) {
       loaded.last_at - loaded.first_at < kPhase / 2)
     return;
   const Duration rise = loaded.least - (before.least + after.least) / 2;
+  const Duration drift =
+      links_.view(peer).clock.aged(2 * (kPhase + own.lead)).uncertainty - links_.view(peer).clock.uncertainty;
+  const bool kept_level = std::chrono::abs(after.least - before.least) < tolerance + drift;
+  const Duration sure_rise = loaded.least - std::max(before.least, after.least);
+  if (!own.lighter && sure_rise > kPlainRise * tolerance) {
+    const double share = kLighterRise * to_ms(tolerance) / to_ms(sure_rise);
+    const bool slow = sure_rise > own.lead / kSlowLine;
+    own.lighter = {peer, slow ? std::max(own.expected * share, kLeastRate) : kMostRate * kALittleLighter};
+    own.next_at = now + kShortestPause;
+  } else if (sure_rise > tolerance) {
+    own.failures = std::min(own.failures + 1, kMostFailures);
+  } else if (kept_level && std::chrono::abs(rise) < tolerance && loaded.count >= kTimings / 2) {
+    count_pass(now, direction, tolerance);
+  }
+}
+
+// A still queue is probed again and again, so one lucky pass must not be enough for it.
+void LoadProbe::count_pass(Instant now, Direction direction, Duration tolerance) {
+  Trial& own = trial(direction);
   const Rate load =
       direction == Direction::out
           ? own.expected
           : Rate::of(static_cast<double>(own.paddings * kPaddingPacketBytes), own.lead + kPhase);
-  const Duration allowed = own.lighter ? own.lighter->rise / 2 : tolerance;
-  const Duration drift = from_ms(OffsetRange::kMostDrift * to_ms(2 * (kPhase + own.lead)));
-  if (std::chrono::abs(rise) < allowed && std::chrono::abs(after.least - before.least) < allowed + drift) {
-    // A peer may be weaker than it says.
-    if (loaded.count >= kTimings / 2 && load > own.expected * 0.5)
-      count_pass(now, direction, load, tolerance);
-  } else if (!own.lighter && rise > kPlainRise * tolerance) {
-    const Duration shown = kLighterRise * tolerance;
-    own.lighter = {peer, std::max(own.expected * (to_ms(shown) / to_ms(rise)), kLeastRate), shown};
-    own.next_at = now + kShortestPause;
-  } else if (!own.lighter && rise > tolerance) {
-    own.failures = std::min(own.failures + 1, kMostFailures);
-  }
-}
-
-// A still queue is probed again and again, so one lucky pass under the full load must not be enough for it.
-void LoadProbe::count_pass(Instant now, Direction direction, Rate load, Duration tolerance) {
-  Trial& own = trial(direction);
-  if (own.failures > 0 && !own.lighter) {
-    own = {.failures = own.failures - 1};
+  if (load <= own.expected * 0.5) return;  // the peer is weaker than it says
+  if (own.failures > 0) {
+    own = {.lighter = own.lighter, .failures = own.failures - 1};
+    if (own.lighter) own.lighter->tries = 0;
     return;
   }
   const bool telling = !own.lighter && load / kFastLine * to_ms(kShortTransfer) > to_ms(tolerance);
   links_.last_mile().hidden_queue().set_probe(direction, {now, own.nearest_rtt, telling});
-  if (direction == Direction::out) passed_out_ = own.lighter ? kMostRate : load;
+  if (direction == Direction::out) passed_out_ = own.lighter && load == own.lighter->rate ? kMostRate : load;
   own = {};
 }
 

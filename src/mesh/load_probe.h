@@ -24,6 +24,7 @@ class LoadProbe {
   void handle(Instant now, Peer from, const AskLoad& ask);
   void handle(Instant arrived, Peer from, const Load& load);
   void handle(Instant arrived, Peer from, const LoadEcho& echo);
+  void handle(Instant now, Peer from, const Probing& probing);
   void forget(Peer peer);
 
   void handle_timeout(Instant now);
@@ -56,7 +57,6 @@ class LoadProbe {
   struct Lighter {
     Peer peer;
     Rate rate;
-    Duration rise;  // that it would then show
     int tries = 0;
   };
   // The probes of one direction of this node's line.
@@ -77,7 +77,7 @@ class LoadProbe {
   std::optional<Peer> choose_peer();
   void begin(Instant now, Direction direction);
   void finish(Instant now, Direction direction);
-  void count_pass(Instant now, Direction direction, Rate load, Duration tolerance);
+  void count_pass(Instant now, Direction direction, Duration tolerance);
   // Returns about how many bytes that will be.
   size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
   void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);

@@ -114,6 +114,9 @@ void write(Writer& out, const LoadEcho& echo) {
 }
 void read(Reader& in, LoadEcho& echo) { echo = {read_phase(in, Load::after), in.u32()}; }
 
+void write(Writer& out, const Probing& probing) { out.u16(static_cast<uint16_t>(to_ms(probing.lasts))); }
+void read(Reader& in, Probing& probing) { probing.lasts = in.u16() * 1ms; }
+
 template <size_t kKind = 0>
 std::optional<MeshMessage> blank_message(size_t kind) {
   if constexpr (kKind == std::variant_size_v<MeshMessage>) {

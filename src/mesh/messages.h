@@ -73,9 +73,13 @@ struct LoadEcho {
   Load::Phase phase = Load::before;
   uint32_t delay = 0;  // arrival less `sent_at`
 };
+// To the others on a site: the sender is probing their line, and two loads would hide each other.
+struct Probing {
+  Duration lasts{};
+};
 
 using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement,
-                                 Have, Want, Digest, MeetingLetter, AskLoad, Load, LoadEcho>;
+                                 Have, Want, Digest, MeetingLetter, AskLoad, Load, LoadEcho, Probing>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

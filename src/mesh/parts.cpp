@@ -178,6 +178,7 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                  [&](AskLoad& ask) { load_probe.handle(now, peer, ask); },
                  [&](Load& load) { load_probe.handle(arrived, peer, load); },
                  [&](LoadEcho& echo) { load_probe.handle(arrived, peer, echo); },
+                 [&](Probing& probing) { load_probe.handle(now, peer, probing); },
                  [&](auto& other) { gossip.handle(peer, other); },
              },
              message);

@@ -45,6 +45,7 @@ void Network::start(size_t host, bool new_identity) {
       identities_[host], draw_seed(random_), invitation, "host " + std::to_string(host), {machine.local}};
   machine.mesh = std::make_unique<Mesh>(std::move(config), machine.counters, clock(host));
   machine.mesh->set_strength(clock(host), machine.spec.upload);
+  machine.mesh->set_pace(machine.spec.upload);
   drain(host);
 }
 
