@@ -91,6 +91,7 @@ void LoadProbe::handle(Instant arrived, Peer from, const LoadEcho& echo) {
 // If both began at once, both give way, and either may be the first to begin again.
 void LoadProbe::handle(Instant now, Peer from, const Probing& probing) {
   if (!links_.view(from).local) return;
+  links_.last_mile().ignore_arrivals_until(now + std::min(probing.lasts, kLongestPause));
   const Instant free_at =
       now + std::min(probing.lasts, kLongestPause) + from_ms(random_.between(0, to_ms(kPhase)));
   for (Trial& own : trials_) {
@@ -154,6 +155,7 @@ void LoadProbe::begin(Instant now, Direction direction) {
     plan(now, *own.peer, ask, true);
   } else {
     links_.send(*own.peer, ask);
+    if (!own.lighter) links_.last_mile().ignore_arrivals_until(own.next_at);
   }
 }
 

@@ -71,7 +71,7 @@ class LoadProbe {
     std::array<Floor, Load::kTimedPhases> floors;
     std::optional<Lighter> lighter;
     Duration pause = kShortestPause;
-    int failures = 0;  // that no pass has made up for
+    int failures = 1;  // that no pass has made up for
   };
 
   std::optional<Peer> choose_peer();
