@@ -41,10 +41,8 @@ void LossTally::add(const LossTally& more, float memory) {
 }
 
 void LastMile::add_sample(const DelaySample& sample) {
-  if (sample.direction == DelaySample::Direction::in) {
-    if (sample.at < ignoring_until_) return;
+  if (sample.direction == DelaySample::Direction::in)
     strain_.add(sample.at, sample.queued, busy_.length(sample.at));
-  }
   if (samples_.size() == kMaxSamples) samples_.pop_front();
   samples_.push_back(sample);
 }

@@ -27,8 +27,6 @@ class LastMile {
 
   void add_sample(const DelaySample& sample);
   std::optional<DelaySample> poll_delay_sample();
-  // A probe's queue says nothing of how much media the downlink can take.
-  void ignore_arrivals_until(Instant until) { ignoring_until_ = until; }
 
   // Heeded only from a link that has seen this last mile empty: any other may have opened behind a queue.
   // And while some whose floors have been `shown_idle` are heard, only from those: another's floor may hold
@@ -75,7 +73,6 @@ class LastMile {
   HiddenQueue hidden_queue_;
   BusyPeriod busy_;
   DownlinkStrain strain_;
-  Instant ignoring_until_ = kLongAgo;
   float junk_share_ = 0;
   std::array<Queue, 2> ways_;
   std::deque<DelaySample> samples_;

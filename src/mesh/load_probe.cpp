@@ -14,6 +14,7 @@ constexpr Duration kPhase = kTimings * kTimingGap;
 // much.
 constexpr Duration kLongestLead = 300ms;
 constexpr size_t kPaddingPacketBytes = Load::kPaddingBytes + kPacketOverheadBytes;
+constexpr double kShareOfShortLine = 1.0 / 16;  // which raises a standing queue by 3 ms or more
 constexpr Rate kLeastRate = Rate::from_kbps(100);
 
 // The floors of an idle line differ by less than this, and by the jitter's share.
@@ -48,6 +49,10 @@ void LoadProbe::set_pace(Rate pace) {
     passed_out_ = {};
     links_.last_mile().hidden_queue().set_probe(Direction::out, {});
   }
+}
+
+void LoadProbe::set_downlink(std::optional<Rate> rate) {
+  most_asked_ = rate ? std::clamp(*rate * kShareOfShortLine, kLeastRate, kMostRate) : kMostRate;
 }
 
 // The phase under load lies midway between the other two, so that the clocks' drift cancels.
@@ -91,7 +96,6 @@ void LoadProbe::handle(Instant arrived, Peer from, const LoadEcho& echo) {
 // If both began at once, both give way, and either may be the first to begin again.
 void LoadProbe::handle(Instant now, Peer from, const Probing& probing) {
   if (!links_.view(from).local) return;
-  links_.last_mile().ignore_arrivals_until(now + std::min(probing.lasts, kLongestPause));
   const Instant free_at =
       now + std::min(probing.lasts, kLongestPause) + from_ms(random_.between(0, to_ms(kPhase)));
   for (Trial& own : trials_) {
@@ -144,7 +148,8 @@ void LoadProbe::begin(Instant now, Direction direction) {
   own.origin.reset();
   own.floors = {};
   own.paddings = 0;
-  const Rate rate = own.lighter ? own.lighter->rate : kMostRate;
+  const Rate rate = std::min(own.lighter ? own.lighter->rate : kMostRate,
+                             direction == Direction::in ? most_asked_ : kMostRate);
   own.expected =
       std::min(rate, direction == Direction::out ? most_sent_ : directory_.member(*own.peer).strength * 0.5);
   own.lead = std::min(own.nearest_rtt + kPhase, kLongestLead);
@@ -155,7 +160,6 @@ void LoadProbe::begin(Instant now, Direction direction) {
     plan(now, *own.peer, ask, true);
   } else {
     links_.send(*own.peer, ask);
-    if (!own.lighter) links_.last_mile().ignore_arrivals_until(own.next_at);
   }
 }
 

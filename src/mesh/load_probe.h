@@ -20,6 +20,8 @@ class LoadProbe {
 
   // At which this node sends. It puts up no load of more than half that.
   void set_pace(Rate pace);
+  // If that is known to be short. A small share of it is then load enough.
+  void set_downlink(std::optional<Rate> rate);
 
   void handle(Instant now, Peer from, const AskLoad& ask);
   void handle(Instant arrived, Peer from, const Load& load);
@@ -88,7 +90,8 @@ class LoadProbe {
   Budgets& budgets_;
   Random random_;
   Rate most_sent_ = kMostRate;  // by this node in any probe
-  Rate passed_out_;             // the load that its uplink passed
+  Rate most_asked_ = kMostRate;
+  Rate passed_out_;  // the load that its uplink passed
   std::array<Trial, 2> trials_;
   std::deque<Planned> planned_;  // soonest first
   std::deque<Planned> due_;

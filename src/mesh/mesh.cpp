@@ -209,6 +209,8 @@ void Mesh::set_strength(Instant now, Rate upload, bool replaces_guess) {
 
 void Mesh::set_pace(Rate pace) { parts_->load_probe.set_pace(pace); }
 
+void Mesh::set_short_downlink(std::optional<Rate> rate) { parts_->load_probe.set_downlink(rate); }
+
 void Mesh::set_stalls(Instant now, double share) {
   parts_->self.set_stalls(share);
   parts_->propagate(now);

@@ -132,7 +132,9 @@ class Mesh {
 
   // Changes are announced at leisure, unless this one replaces a mere guess.
   void set_strength(Instant now, Rate upload, bool replaces_guess = false);
-  void set_pace(Rate pace);  // of the uplink, which bounds the load of a probe
+  // These bound the load of a probe.
+  void set_pace(Rate pace);
+  void set_short_downlink(std::optional<Rate> rate);
   void set_stalls(Instant now, double share);
   void set_tracks(Instant now, bool camera, bool microphone, bool thumbnail = false);
   void set_name(Instant now, std::string name);
