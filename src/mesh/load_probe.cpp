@@ -15,6 +15,8 @@ constexpr Duration kPhase = kTimings * kTimingGap;
 constexpr Duration kLongestLead = 300ms;
 constexpr size_t kPaddingPacketBytes = Load::kPaddingBytes + kPacketOverheadBytes;
 constexpr double kShareOfShortLine = 1.0 / 16;  // which raises a standing queue by 3 ms or more
+constexpr double kMostGrowth =
+    2;  // of the load that a node could send, beyond the one that its uplink passed
 constexpr Rate kLeastRate = Rate::from_kbps(100);
 
 // The floors of an idle line differ by less than this, and by the jitter's share.
@@ -45,7 +47,7 @@ Duration length_of(const AskLoad& ask) { return 3 * kPhase + 2 * ask.lead; }
 // something to send, and a node with no cap begins with a guess.
 void LoadProbe::set_pace(Rate pace) {
   most_sent_ = std::min(pace * 0.5, kMostRate);
-  if (passed_out_ > Rate{} && most_sent_ > passed_out_ * 2) {
+  if (passed_out_ > Rate{} && most_sent_ > passed_out_ * kMostGrowth) {
     passed_out_ = {};
     links_.last_mile().hidden_queue().set_probe(Direction::out, {});
   }
@@ -95,13 +97,21 @@ void LoadProbe::handle(Instant arrived, Peer from, const LoadEcho& echo) {
 
 // If both began at once, both give way, and either may be the first to begin again.
 void LoadProbe::handle(Instant now, Peer from, const Probing& probing) {
-  if (!links_.view(from).local) return;
+  if (!links_.view(from).on_site) return;
   const Instant free_at =
       now + std::min(probing.lasts, kLongestPause) + from_ms(random_.between(0, to_ms(kPhase)));
   for (Trial& own : trials_) {
     own.peer.reset();
     own.next_at = std::max(own.next_at, free_at);
   }
+}
+
+// The line was idle just now, so this node's nearest peer is as near as it seems.
+void LoadProbe::handle(Instant now, Peer from, const Probed& probed) {
+  const Duration nearest_rtt = links_.last_mile().hidden_queue().nearest_rtt();
+  const bool too_light = probed.direction == Direction::out && probed.load * kMostGrowth < most_sent_;
+  if (links_.view(from).on_site && nearest_rtt != Duration::max() && !too_light)
+    take_result(now, probed, nearest_rtt);
 }
 
 void LoadProbe::note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay) {
@@ -207,9 +217,15 @@ void LoadProbe::count_pass(Instant now, Direction direction, Duration tolerance)
     return;
   }
   const bool telling = !own.lighter && load / kFastLine * to_ms(kShortTransfer) > to_ms(tolerance);
-  links_.last_mile().hidden_queue().set_probe(direction, {now, own.nearest_rtt, telling});
-  if (direction == Direction::out) passed_out_ = own.lighter && load == own.lighter->rate ? kMostRate : load;
-  own = {};
+  const Probed probed{direction, own.lighter && load == own.lighter->rate ? kMostRate : load, telling};
+  for (const Peer colleague : links_.on_site()) links_.send(colleague, probed);
+  take_result(now, probed, own.nearest_rtt);
+}
+
+void LoadProbe::take_result(Instant now, const Probed& probed, Duration nearest_rtt) {
+  links_.last_mile().hidden_queue().set_probe(probed.direction, {now, nearest_rtt, probed.telling});
+  if (probed.direction == Direction::out) passed_out_ = probed.load;
+  trial(probed.direction) = {};
 }
 
 void LoadProbe::handle_timeout(Instant now) {

@@ -27,6 +27,7 @@ class LoadProbe {
   void handle(Instant arrived, Peer from, const Load& load);
   void handle(Instant arrived, Peer from, const LoadEcho& echo);
   void handle(Instant now, Peer from, const Probing& probing);
+  void handle(Instant now, Peer from, const Probed& probed);
   void forget(Peer peer);
 
   void handle_timeout(Instant now);
@@ -73,13 +74,14 @@ class LoadProbe {
     std::array<Floor, Load::kTimedPhases> floors;
     std::optional<Lighter> lighter;
     Duration pause = kShortestPause;
-    int failures = 1;  // that no pass has made up for
+    int failures = 1;  // that no pass has made up for. It begins at one, since other traffic can fake a pass
   };
 
   std::optional<Peer> choose_peer();
   void begin(Instant now, Direction direction);
   void finish(Instant now, Direction direction);
   void count_pass(Instant now, Direction direction, Duration tolerance);
+  void take_result(Instant now, const Probed& probed, Duration nearest_rtt);
   // Returns about how many bytes that will be.
   size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
   void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);

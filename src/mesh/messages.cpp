@@ -117,6 +117,15 @@ void read(Reader& in, LoadEcho& echo) { echo = {read_phase(in, Load::after), in.
 void write(Writer& out, const Probing& probing) { out.u16(static_cast<uint16_t>(to_ms(probing.lasts))); }
 void read(Reader& in, Probing& probing) { probing.lasts = in.u16() * 1ms; }
 
+void write(Writer& out, const Probed& probed) {
+  out.u8(probed.direction == DelaySample::Direction::in);
+  out.u16(static_cast<uint16_t>(probed.load.kbps()));
+  out.u8(probed.telling);
+}
+void read(Reader& in, Probed& probed) {
+  probed = {static_cast<DelaySample::Direction>(in.u8() != 0), Rate::from_kbps(in.u16()), in.u8() != 0};
+}
+
 template <size_t kKind = 0>
 std::optional<MeshMessage> blank_message(size_t kind) {
   if constexpr (kKind == std::variant_size_v<MeshMessage>) {

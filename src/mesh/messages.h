@@ -77,9 +77,15 @@ struct LoadEcho {
 struct Probing {
   Duration lasts{};
 };
+// And that it has passed, so that they need not.
+struct Probed {
+  DelaySample::Direction direction = DelaySample::Direction::in;
+  Rate load;  // the most for which that holds
+  bool telling = false;
+};
 
 using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement,
-                                 Have, Want, Digest, MeetingLetter, AskLoad, Load, LoadEcho, Probing>;
+                                 Have, Want, Digest, MeetingLetter, AskLoad, Load, LoadEcho, Probing, Probed>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

@@ -179,6 +179,7 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                  [&](Load& load) { load_probe.handle(arrived, peer, load); },
                  [&](LoadEcho& echo) { load_probe.handle(arrived, peer, echo); },
                  [&](Probing& probing) { load_probe.handle(now, peer, probing); },
+                 [&](Probed& probed) { load_probe.handle(now, peer, probed); },
                  [&](auto& other) { gossip.handle(peer, other); },
              },
              message);
