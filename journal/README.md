@@ -83,7 +83,7 @@ All the entries follow, by subject.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.
 - [time](time.md): never late, with no common clock.
-- [standing queues](standing-queues.md): never late, behind a queue that is older than the node.
+- [standing queues](standing-queues.md): never late, behind a queue that is older than the node, even one that keeps still.
 - [playout](playout.md): keeping frames in order across restarts.
 
 ## Chairing

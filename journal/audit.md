@@ -231,3 +231,8 @@ Two runs of the unchanged harness at `5e8913c`, both valid. Other tests shared t
   [new clock bound](standing-queues.md) takes off a far node's deadline, but have not traced it.
 - **`full-rate` got worse:** targets were 293 to 313 kbit/s, where run 21 had 341 to 346.
 - **Chat that is shown as sent survives.** In 16 rounds of 8 nodes under video load, all were killed, and the sender and two holders lost their disks. None of 429 messages was lost.
+
+## `rejoins`, traced
+Node 27's nearest peer is 190 ms away, round trip, and the clock bound never believed a line idle beyond 1.2 deadlines. So it kept 95 ms off its deadline for good. A [load probe](standing-queues.md#a-queue-that-keeps-still)
+now tells such a path from a still queue, and that limit is gone. In one run with it node 27 played 84,645 frames, `rejoins` held, and none of 3.2 million frames was wrong, late or misordered.
+That run's host was crowded (18 ms of lag), so its timing checks do not count. `honest` failed in it: one node counted 231 bad messages, and one phone 2 corrupt frames. Neither was traced.

@@ -1,6 +1,9 @@
 # A queue that is older than the node
 
-**Decision:** a last mile is presumed to hold a queue until one of its links has shown a level floor for 8 s. Until then, half the round trip to the nearest peer comes off the deadline.
+**Decision:** a last mile is presumed to hold a queue until it has stayed level [under a load of our own](#a-queue-that-keeps-still), and most of its links have shown a level floor. That takes about 3 s, or 8 s where
+the load is light. Until then, half the round trip to the nearest peer comes off the deadline.
+
+The sections are in the order in which we learnt them. [What the bound assumes](#what-the-bound-assumes) is as it stands.
 
 ## The problem
 [A link's clock bounds](time.md) rest on one assumption: that its shortest round trip holds no queue. Links vouched for each other, and the chain began at a node's first link,
@@ -21,12 +24,12 @@ Two more faults had the same root.
 
 The charge travels beside the offset, as `queue_doubt`. It does not shift the offset, so frames' ages and the choice of routes are as they were. Repair does plan for it.
 
-## What cannot be done
+## What timings cannot do
 A queue of q that never moves reads exactly like a path that is q/2 longer each way. Only a charge that never ends covers it. In the daily call that would be 29 ms for a slow viewer and 10 ms for a source on cable,
-and that viewer's 99th percentile is at 135 ms of the 143 that it has. So this is still an assumption, but one about senders and not about luck: **no queue stays level to within the jitter for 8 s.**
-Cubic moves at least 26 packets in that time, which is 3 ms at 100 Mbit/s. These can still pass:
+and that viewer's 99th percentile is at 135 ms of the 143 that it has. So we assumed something about senders, and not about luck: **no queue stays level to within the jitter for 8 s.**
+Cubic moves at least 26 packets in that time, which is 3 ms at 100 Mbit/s. These still passed:
 - A transfer on a line of several hundred Mbit/s, if the node starts just as its plateau does and its own traffic is too small to disturb it. The proof is withdrawn when the queue next falls.
-- A transfer that is held back by its receiver's window. A nearest peer further than 1.2 deadlines is never believed, which covers the long ones, and costs no pair that promise 3 covers.
+- A transfer that is held back by its receiver's window. A nearest peer further than 1.2 deadlines was never believed, which covered the long ones. It also left the audit's distant node with no frames at all.
 
 ## What was tried
 `chaos --queues` starts a source, relays and viewers behind Cubic transfers with buffers of 20 to 500 ms. A meeting fails if any frame's `play_by` was past its true deadline.
@@ -66,12 +69,11 @@ The last mile goes by the least that any link shows, so it was declared empty, a
 A round trip does not drift, so the two floors' sum less the base is what has been forgotten. Half of that now counts as queue each way, unless the round trip is steady near its base.
 Before, a full buffer gave a negative margin on 16 of 16 seeds, down to -45 ms, and a download on 15 of 16. Both are now tests. The earlier guess, to charge new links, treated only the symptom.
 
-## What the bound assumes
-`chaos --late-queues` was written to attack these. Only the first is mended.
+## Most links must agree
+`chaos --late-queues` was written to attack the bound's assumptions, and each of them fell.
 
 | assumption | what breaks it | seen in |
 | --- | --- | --- |
-| a link remembers its floor | floors that loosen | `office-capped` |
 | one level link shows the line idle | luck among many links, under jitter | `--queues` 2097, 2216, 2293: -24 ms |
 | any elder link can tell that the line is empty | its floor holds its peer's queue, which drains as this one grows | reasoning |
 | a line once shown idle stays watched | the links that saw it idle are all lost | `--late-queues` 116, 134: -10 ms |
@@ -79,26 +81,62 @@ Before, a full buffer gave a negative margin on 16 of 16 seeds, down to -45 ms, 
 | a rise alike both ways is a longer path | an upload at each end | `--late-queues` 184: -3 ms |
 | no queue keeps still for 8 s | a transfer held by its receiver's window | `--lines` 22: **50 ms late** |
 
-The last cannot be mended by timings alone: it reads exactly like a viewer who is that far from everybody. A burst would tell them apart, since its delay lingers behind such a transfer and not on an idle line.
+Now most links must agree that the line is idle, for longer under more jitter. Only those links may then say that it is empty, the charge returns when they are lost, and a link keeps
+its charge until it is borne out. That mends the first five. But it ends the charge later, and a meeting whose first queue comes within 13 s of its start then pays for all of that queue.
+Five tests that score a meeting's first seconds failed. Shorter periods, of 1.5 s, let Cubic's plateau pass.
 
-**A design for the middle five** is in the commit `c2c98a6`, "mesh: most links must show a last mile idle, and none may forget a lasting queue". Most links must agree that the line is idle, for longer under more jitter.
-Only those links may then say that it is empty, the charge returns when they are lost, and a link keeps its charge until it is borne out.
+**Restarts are not what the charge costs.** Of 200 `--clocks` meetings, the 117 with no restart had `on_time` 0.915, and the 83 with one 0.891. Most of the loss is in the first start, which no memory would help.
 
-| seeds with a negative margin, and the worst | before | that design, in an earlier form |
+## A queue that keeps still
+Seed 22 has a download of 300 Mbit/s whose window of 6 MB keeps 130 ms queued for ever. No timing can tell that from a viewer 65 ms from everybody, whom promise 3 covers, or from the audit's
+distant node. But **a line with a standing queue is never free.** Whatever is added to it delays all that follows, until the transfer gives way one of its round trips later: by that round trip times the
+load over the line's rate. That is 2.7 ms for 5 Mbit/s there, and we measure 2.4. On an idle line the least delay does not move at all.
+
+So each node times 40 small datagrams before, under and after a load, each way (`mesh/load_probe`). The least of 40 is good to 0.15 ms under 5 ms of jitter, where a link's few timings are good to 3 ms.
+
+We built it as a last resort for far nodes (the commit "mesh: probe a far node's line under load before believing it idle"). Then we saw that it finds Cubic's plateau too, on any line up to the 150 Mbit/s
+for which the 8 s were reckoned. So every node probes, there is no threshold of distance, and a *telling* probe cuts the wait to two periods.
+
+| | `--queues` 2001-2300 and `--late-queues` 1-200: negative margins, worst | `--clocks` 810001-810200: on time, served, broke promise 3 or 4 | `Forgery.*` on six seeds each |
+| --- | --- | --- | --- |
+| one level link | 7, -64 ms | 0.897, 0.362, 35 | |
+| most links | 0 | 0.862, 0.337, 41 | |
+| and a probe if the nearest peer is over 30 ms away | | 0.853, 0.313, 39 | |
+| the same, over 60 ms | | 0.859, 0.334, 40 | 23 of 30 |
+| **all probe, and it shortens the wait** | 0 | 0.880, 0.371, 29 | 29 of 30 |
+
+The last row is from before the mends below. `chaos --still-queues` was written to attack the probe, and found these:
+
+| a still queue passed because | so |
+| --- | --- |
+| the peer was a member of a site, with 186 kbit/s of its line, and sent next to no load | The padding that comes is counted. A pass of the uplink lapses when the node could send twice as much. |
+| two colleagues probed one line at once, and each one's load filled the other's gaps | They take turns, and one's pass serves all. That also took a site's download from 2.3 copies back to under 1.5. |
+| other nodes' probes happened to raise the first phase and the last | It takes two passes, and one more for each failure, up to three. |
+
+**Slow downlinks were the hard part.** 5 Mbit/s fills an idle line of 3, which then looks queued.
+- Halving the load after each large rise never settled: media kept the line busy, the retries overran it, and its estimator was cut again and again.
+- A standing queue rises in proportion to the load, and an overrun does not. So the same path is tried with a load that would still show four tolerances. Accepting half of that let 7 of 100 still queues pass.
+- An estimator's burst can add 10 ms to a rise on a fast line, which made the next load too light. Only a rise of a quarter of the load's length now shows a slow line.
+- Hiding the probe's delays from the estimator changed nothing. A downlink that is known to be short is now probed with a sixteenth of its rate.
+
+A node sends about 140 kB and takes in as much, once. RESULTS
+
+## What the bound assumes
+**That a queue which is older than a node either moves, or rises under the probe's load, by about 0.5 ms.** It is more under heavy jitter: 0.7 ms at 5 ms, and 1.8 at 20. For a transfer with a path of 30 ms, these are the fastest lines
+on which a perfectly still queue is found with some margin:
+
+| load | queue of 20 ms | of 130 ms |
 | --- | --- | --- |
-| `--queues` 2001-2300 | 7, -24 ms | 0 |
-| `--late-queues` 1-200 | 6, -10 ms | 0 |
-| `--late-queues` 1001-1300 | | 0 |
-| `--clocks` 810001-810200 | 0 | 0 |
-| the same: `on_time`, and seeds that broke promise 3 or 4 | 0.905, 36 | 0.878, 40 |
+| 5 Mbit/s: the peer, or for the uplink the node, can send 10 | 300 Mbit/s | 1,000 Mbit/s |
+| 1 Mbit/s: nobody can send more than 2 | 60 Mbit/s | 200 Mbit/s |
 
-Those are the seeds that it was developed on. Of fresh ones, a still earlier form had no negative margin in 600 of `--queues`, and one in 300 of `--late-queues`.
-It is not in use, because its charge ends about 0.4 s later, and tests that score a meeting's first seconds then just miss their limits. Shorter periods, of 1.5 s, let Cubic's plateau pass.
-
-**Restarts are not what the charge costs.** Of those 200 `--clocks` meetings, the 117 with no restart have `on_time` 0.915, and the 83 with one 0.891. Most of the loss is in the first start, which no memory would help.
+Linux's largest window keeps 66 ms queued at 500 Mbit/s, which is found, and 18 ms at 1,000, which is not. A frame can then be 9 ms late, less the 5 ms in hand on a line that is not lopsided.
+No load that a meeting can afford would close this. Only a charge that never ends would, at [the price above](#what-timings-cannot-do).
+A full buffer that is kept full by a sender who never gives way cannot rise. That is told by its losses.
 
 ## What is left
-- **The last row is not zero.** All three had 5 ms of jitter, under which a floor may move by 3 ms and pass as level. A tolerance of 5/3 of the mean change was no better (3 of 300), and broke promise 3 in a shortage.
-- Two people more than about 130 ms apart, round trip, with nobody near either, see nothing for their first 8 s. A node that remembered its idle round trip for each network could skip the wait.
+- The charge still costs a node's first 3 s, and 8 s or more if its downlink is slow, the jitter is over 10 ms, or no peer is strong. Two people more than about 130 ms apart, round trip, see nothing until then.
+- The first probe overruns a downlink of under about 6 Mbit/s for a tenth of a second.
 - A link behind a queue in either direction is seldom vouched for, and then stays at its proven bound. A viewer who uploads all through a call thus loses the whole queue, where half would do.
+- The bound is now three mechanisms: floors, a vote and a probe. With a telling probe the vote only picks the links that watch the line, and something simpler might do that.
 - The lab's rival designs do not charge the doubt.
