@@ -137,6 +137,8 @@ void Mesh::shun(Instant now, Peer peer) {
   parts_->propagate(now);
 }
 
+bool Mesh::is_shunned(Instant now, Peer peer) const { return parts_->links.is_shunned(now, peer); }
+
 void Mesh::vouch_for(Peer peer) { parts_->vetting.vouch_for(member(peer).run); }
 Budgets& Mesh::budgets() { return parts_->budgets; }
 

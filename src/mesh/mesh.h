@@ -77,6 +77,7 @@ class Mesh {
   void report_lost(Instant now, Peer peer);
   // Closes the link and refuses another for a while.
   void shun(Instant now, Peer peer);
+  bool is_shunned(Instant now, Peer peer) const;
 
   // A frame of its has been played, so it is not made up.
   void vouch_for(Peer peer);

@@ -1,9 +1,10 @@
 // What one member can do to the frames of others.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "judge/costs.h"
 #include "judge/judge.h"
+#include "mesh/mesh.h"
 #include "sim/simulation.h"
 
 namespace tidemesh::lab {
@@ -31,7 +32,15 @@ struct Attack {
   explicit Attack(std::string_view how, int up_kbps = 5'000)
       : scenario(parse_scenario(fmt::format(kCall, up_kbps, how)).value()),
         record(scenario, draw_cast(scenario).value()) {
-    simulate(record, {});
+    SimOptions options;
+    options.on_turn = [&](Duration now, PeerIndex, Node& node, Instant reading) {
+      if (now < kAfterwards.to - 1s) return;  // a shunning lasts for a minute
+      const Mesh& mesh = node.insides().mesh;
+      for (const Peer peer : mesh.members()) {
+        if (mesh.is_shunned(reading, peer)) shunned.insert(mesh.member(peer).name);
+      }
+    };
+    simulate(record, options);
     verdict = judge(record, 1);
   }
 
@@ -44,6 +53,7 @@ struct Attack {
   Scenario scenario;
   Record record;
   Verdict verdict;
+  std::set<std::string> shunned;  // by anybody
 };
 
 TEST(Forgery, AFrameInAnothersNameIsNeverPlayed) {
@@ -58,6 +68,7 @@ TEST(Forgery, FarOffNumbersHalfFramesAndReplaysStopNoStream) { Attack{"forge"}.e
 TEST(Forgery, AGatewayThatAltersWhatItSendsIsLeft) {
   const Attack attack{"forge", 200'000};
   EXPECT_GT(attack.counted().members_shunned, 0u);
+  EXPECT_THAT(attack.shunned, testing::ElementsAre("cheat-0"));
   attack.expect_no_harm();
 }
 
@@ -76,7 +87,8 @@ TEST(Forgery, ASourceSoonStopsPassingOnWhatNobodyAskedFor) {
 TEST(Forgery, NobodyIsShunnedForRubbishThatItPassedOnInGoodFaith) {
   const Attack attack{"frameup"};
   EXPECT_GT(attack.counted().corrupt_frames, 0u);
-  EXPECT_EQ(attack.counted().members_shunned, 0u);
+  // The cheat itself may be, if it happens to be somebody's upstream.
+  EXPECT_THAT(attack.shunned, testing::IsSubsetOf({"cheat-0"}));
   attack.expect_no_harm();
 }
 
