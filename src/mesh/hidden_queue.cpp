@@ -11,6 +11,10 @@ constexpr Duration kSameRoundTrip = 3ms;  // as the one that was probed
 constexpr size_t kPeriodsAfterProbe = 2;
 constexpr Duration kProbeHolds = FloorHistory::kPeriod * static_cast<int>(2 * kPeriodsAfterProbe);
 
+bool is_fresh(Instant now, const HiddenQueue::Probe& probe) {
+  return probe.telling && now < probe.passed_at + kProbeHolds;
+}
+
 }  // namespace
 
 void HiddenQueue::Poll::add(const FloorHistory::Vote& vote) {
@@ -37,6 +41,8 @@ void HiddenQueue::Survey::add(Duration rtt, Duration lowest, Instant link_opened
 void HiddenQueue::update(Instant now, const Survey& survey) {
   if (survey.opened == kNever) return;
   survey_ = survey;
+  surveyed_at_ = now;
+  first_opened_ = std::min(first_opened_, survey.opened);
   lowest_ever_ = std::min(lowest_ever_, survey.lowest_rtt);
   for (Probe& probe : probes_) probe.nearest_rtt = std::min(probe.nearest_rtt, survey.lowest_rtt);
   if (now >= period_began_ + kPeriod) {
@@ -45,7 +51,9 @@ void HiddenQueue::update(Instant now, const Survey& survey) {
   }
   recent_[0] = std::max(recent_[0], survey.present_rtt);
   for (const auto direction : {DelaySample::Direction::out, DelaySample::Direction::in}) {
-    if (looks_idle(direction)) set_watched(direction, true);
+    if (!looks_idle(direction)) continue;
+    set_watched(direction, true);
+    once_idle_[static_cast<size_t>(direction)] = true;
   }
 }
 
@@ -54,8 +62,7 @@ Duration HiddenQueue::resolution(size_t links) const {
 }
 
 size_t HiddenQueue::level_periods(Instant now, DelaySample::Direction direction) const {
-  const Probe& probe = probes_[static_cast<size_t>(direction)];
-  if (probe.telling && now < probe.passed_at + kProbeHolds) return kPeriodsAfterProbe;
+  if (is_fresh(now, probes_[static_cast<size_t>(direction)])) return kPeriodsAfterProbe;
   return FloorHistory::periods_to_resolve(resolution(survey_.calm_peers));
 }
 
@@ -80,20 +87,30 @@ bool HiddenQueue::is_probed(size_t i) const {
          (watched_[i] || survey_.lowest_rtt <= probes_[i].nearest_rtt + kSameRoundTrip);
 }
 
-// By the end of its first period a node has found its neighbours, and is done with measuring its line.
+// By the end of its first period a new node has found its neighbours, and is done with measuring its line.
 bool HiddenQueue::needs_load_probe(Instant now, DelaySample::Direction direction) const {
   const auto i = static_cast<size_t>(direction);
-  if (now - FloorHistory::kPeriod < survey_.opened || !eldest_are_near_floor(i)) return false;
-  return !is_probed(i) || (!watched_[i] && probes_[i].telling && now >= probes_[i].passed_at + kProbeHolds);
+  if (now - FloorHistory::kPeriod < first_opened_ || !eldest_are_near_floor(i)) return false;
+  return !is_probed(i) || (!watched_[i] && probes_[i].telling && !is_fresh(now, probes_[i]));
 }
 
 void HiddenQueue::set_probe(DelaySample::Direction direction, const Probe& probe) {
   probes_[static_cast<size_t>(direction)] = probe;
+  // Any queue drained before the probes began, which is long enough for far links to have seen it.
+  const auto is_recent = [&](const Probe& each) {
+    return each.telling && each.passed_at + kPeriod > probe.passed_at;
+  };
+  if (std::ranges::all_of(probes_, is_recent)) recent_.fill(survey_.present_rtt);
 }
 
+// A node that knows how near its nearest peer can be, and has just found its line free again, need not wait
+// for new links to watch it.
 Duration HiddenQueue::at_most(DelaySample::Direction direction) const {
   const auto i = static_cast<size_t>(direction);
-  return watched_[i] && probes_[i].passed_at != kLongAgo ? Duration{} : std::max(recent_[0], recent_[1]);
+  if (watched_[i] && probes_[i].passed_at != kLongAgo) return {};
+  const Duration nearest = std::max(recent_[0], recent_[1]);
+  return once_idle_[i] && is_fresh(surveyed_at_, probes_[i]) ? std::max(nearest - lowest_ever_, Duration{})
+                                                             : nearest;
 }
 
 Duration HiddenQueue::movement() const {

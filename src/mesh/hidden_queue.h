@@ -78,7 +78,10 @@ class HiddenQueue {
   Instant period_began_ = kLongAgo;
   Survey survey_;
   Duration lowest_ever_ = Duration::max();
+  Instant surveyed_at_ = kLongAgo;
+  Instant first_opened_ = kNever;
   std::array<bool, 2> watched_{};
+  std::array<bool, 2> once_idle_{};
 };
 
 }  // namespace tidemesh
