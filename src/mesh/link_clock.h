@@ -30,8 +30,8 @@ class LinkClock {
   Duration unproven() const { return unproven_; }
   // By how much its low end lies above the middle of every recent round trip.
   Duration unconfirmed() const;
-  // The latest timing met no known queue, in a spell that is vouched for.
-  bool is_borne_out() const { return spell_.is_vouched() && spell_.is_calm(); }
+  // Any queue that it was set behind has drained, and the timings have shown it.
+  bool is_borne_out(Instant now) const { return spell_.is_calm(to_ms(now - first_at_)); }
   // The path has lately changed, or the jitter is heavy, so that more timings would help.
   bool is_relearning(Instant now) const { return now < vague_until_ || floors_.is_relearning(now); }
   const DelayFloors& floors() const { return floors_; }

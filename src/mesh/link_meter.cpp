@@ -113,7 +113,7 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
   const HiddenQueue& hidden = last_mile.hidden_queue();
   // A queue that has drained stays in the clock for as long as another one hides that from this link.
   // Either end may vouch for the link while this one tells of no queue.
-  if (clock_.is_borne_out()) view.hidden_then_out = view.hidden_then_in = Duration{};
+  if (clock_.is_borne_out(now)) view.hidden_then_out = view.hidden_then_in = Duration{};
   if (last_mile.queues(now, opened_at_) < LastMile::kLeastQueue) {
     view.hidden_then_out = std::max(view.hidden_then_out, hidden.at_most(kOut));
     view.hidden_then_in = std::max(view.hidden_then_in, hidden.at_most(kIn));

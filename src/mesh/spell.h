@@ -30,7 +30,10 @@ class Spell {
   bool is_spent(double now) const;
   // Its round trip holds no queue.
   bool is_vouched() const { return vouched_; }
-  bool is_calm() const { return calm_since_ != kNever; }
+  // Neither end tells of a queue, and there has been time for a drained one to show.
+  bool is_calm(double now) const {
+    return calm_since_ != kNever && (vouched_ || now - calm_since_ >= calm_to_vouch_);
+  }
   double age(double now) const { return now - began_; }
   // What holds whatever the queues are.
   OffsetRange proven(double now) const { return all_.range({now}, 0); }
