@@ -134,18 +134,17 @@ void LoadProbe::forget(Peer peer) {
   }
 }
 
-// Any of those that can send the most of the load.
+// Any that can send half as much of the load as the best, who could not oblige everybody.
 std::optional<Peer> LoadProbe::choose_peer() {
-  std::vector<Peer> best;
-  Rate most;
-  for (const Peer peer : links_.up()) {
-    if (links_.view(peer).local || links_.is_outsider(peer)) continue;
-    const Rate rate = std::min(directory_.member(peer).strength * 0.5, kMostRate);
-    if (rate > most) best.clear();
-    if (rate >= most) best.push_back(peer);
-    most = std::max(most, rate);
-  }
-  return best.empty() ? std::nullopt : std::optional{best[random_.below(best.size())]};
+  const auto load_from = [&](Peer peer) {
+    return std::min(directory_.member(peer).strength * 0.5, kMostRate);
+  };
+  std::vector<Peer> peers{links_.up().begin(), links_.up().end()};
+  std::erase_if(peers, [&](Peer peer) { return links_.view(peer).local || links_.is_outsider(peer); });
+  if (peers.empty()) return std::nullopt;
+  const Rate enough = load_from(std::ranges::max(peers, {}, load_from)) * 0.5;
+  std::erase_if(peers, [&](Peer peer) { return load_from(peer) < enough; });
+  return peers[random_.below(peers.size())];
 }
 
 void LoadProbe::begin(Instant now, Direction direction) {
