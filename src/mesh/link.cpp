@@ -10,6 +10,9 @@ constexpr Duration kTurnAfter = 350ms;
 constexpr Duration kSoonestKeepAlive = 500ms;
 constexpr Duration kLatestKeepAlive = 750ms;
 constexpr Duration kKeepAliveWhileRelearning = 250ms;
+// Beyond this mean change, finding the floor takes twice as many timings. At 250 ms, 20 ms of jitter left an
+// idle link over 6 ms in doubt on a third of seeds.
+constexpr Duration kHeavyJitter = 4ms;
 
 // A link that has had no confirmation starts to ask for one, and later goes down. There is time between to
 // ask six times, so at 10% loss each way only one in 20,000 that start to ask goes down by bad luck.
@@ -21,6 +24,10 @@ constexpr Duration kAskEveryWhileDown = 250ms;
 // A new link asks this often at once, to find the floor under the jitter.
 constexpr uint32_t kFirstRoundTrips = 6;
 constexpr Duration kFirstAskEvery = 20ms;
+
+Duration relearning_interval(const LinkMeter& meter) {
+  return kKeepAliveWhileRelearning / (meter.history().jitter() > kHeavyJitter ? 2 : 1);
+}
 
 }  // namespace
 
@@ -42,7 +49,7 @@ bool Link::is_short_of_timings(Instant now) const {
 }
 
 Instant Link::keep_alive_due() const {
-  if (meter.clock().is_relearning(timed_at)) return timed_at + kKeepAliveWhileRelearning;
+  if (meter.clock().is_relearning(timed_at)) return timed_at + relearning_interval(meter);
   return std::clamp(meter.timing_arrived_at() + kTurnAfter, timed_at + kSoonestKeepAlive,
                     timed_at + kLatestKeepAlive);
 }

@@ -34,6 +34,7 @@ class LinkMeter {
   bool read_clock(Instant now, LinkView& view) const;
 
   const LinkClock& clock() const { return clock_; }
+  const FloorHistory& history() const { return history_; }
   // Adds what this link knows of this node's last mile.
   void testify(Instant now, const LinkView& view, HiddenQueue::Survey& survey) const;
   // If this link and most others have shown the last mile idle, its floors are taken to hold no queue.
