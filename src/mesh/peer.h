@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,15 +40,19 @@ struct GuestMember : Member {
 // along a path and are allowed for once at its end, the result is off by at most `uncertainty`. It may be too
 // late by `queue_doubt` as well, while a last mile on the way has not been shown to be idle.
 struct ClockOffset {
-  static constexpr Duration kMostWander = 2ms;  // two clocks, each up to 1,000 ppm out
+  static constexpr Duration kMostWander = 2ms;           // two clocks, each up to 1,000 ppm out
+  static constexpr Duration kUsualUncertainty = 2500us;  // of a chain of settled links
 
   Duration offset{};
   Duration uncertainty{};
   Duration wander = kMostWander;  // the most that the offset moves in a second
   Duration queue_doubt{};
 
-  // What must come off a deadline.
-  Duration margin() const { return uncertainty + queue_doubt; }
+  // What must come off a deadline. A clock that is vaguer than usual is of a path that keeps changing, and
+  // its bound has been seen to be a millisecond short.
+  Duration margin() const {
+    return uncertainty + std::clamp<Duration>(uncertainty - kUsualUncertainty, 0ms, 1ms) + queue_doubt;
+  }
   ClockOffset aged(Duration by) const {
     const Duration most = std::min(wander, kMostWander);
     return {offset, uncertainty + from_ms(to_ms(most) * to_seconds(by)), most, queue_doubt};
