@@ -26,7 +26,8 @@ constexpr int kJitterAllowance = 9;  // times its mean change, over the number o
 // queue.
 constexpr int kPlainRise = 8;
 constexpr int kLighterRise = 4;
-// A probe is telling if it would show a transfer with this round trip, queue included, on this line.
+// A probe is telling if it would show this much of a transfer's round trip on this line: a queue of 20 ms on
+// a path of 30, less half a phase.
 constexpr Rate kFastLine = Rate::from_kbps(150'000);
 constexpr Duration kShortTransfer = 30ms;
 // But other traffic adds to a rise. Only one of this part of the lead shows the line to be slow, and after a
@@ -38,6 +39,10 @@ constexpr int kMostFailures = 3;
 constexpr Duration kLongestPause = 8s;
 
 uint32_t stamp_of(Instant at) { return static_cast<uint32_t>(at.time_since_epoch().count()); }
+
+// It ends halfway through its timings. A standing queue stays up for the rest of them, while an idle line
+// that it nearly filled has time to empty.
+Duration load_length(Duration lead) { return lead + kPhase / 2; }
 
 Duration length_of(const AskLoad& ask) { return 3 * kPhase + 2 * ask.lead; }
 
@@ -68,7 +73,7 @@ size_t LoadProbe::plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo
   }
   const Rate rate = std::max(std::min(ask.rate, most_sent_), kLeastRate);
   const Duration gap = rate.time_for(kPaddingPacketBytes);
-  for (Instant at = now + kPhase; at < starts[Load::loaded] + kPhase; at += gap)
+  for (Instant at = now + kPhase; at < now + kPhase + load_length(ask.lead); at += gap)
     planned_.push_back({at, to, {Load::padding}});
   std::ranges::stable_sort(planned_, {}, &Planned::at);
   const size_t datagrams = planned_.size() - others;
@@ -177,7 +182,8 @@ void LoadProbe::finish(Instant now, Direction direction) {
   const Peer peer = *own.peer;
   const Duration tolerance = kLeastRise + links_.jitter(peer) * kJitterAllowance / kTimings;
   own.peer.reset();
-  own.pause = std::min(2 * own.pause, kLongestPause);
+  // A peer that was busy with another's probe has cost nothing.
+  if (direction == Direction::out || own.origin) own.pause = std::min(2 * own.pause, kLongestPause);
   own.next_at = now + own.pause;
 
   // Timings that came all at once were held up by a stall.
@@ -208,7 +214,7 @@ void LoadProbe::count_pass(Instant now, Direction direction, Duration tolerance)
   const Rate load =
       direction == Direction::out
           ? own.expected
-          : Rate::of(static_cast<double>(own.paddings * kPaddingPacketBytes), own.lead + kPhase);
+          : Rate::of(static_cast<double>(own.paddings * kPaddingPacketBytes), load_length(own.lead));
   if (load <= own.expected * 0.5) return;  // the peer is weaker than it says
   if (own.failures > 0) {
     own = {.lighter = own.lighter, .failures = own.failures - 1};
