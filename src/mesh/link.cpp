@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kTurnAfter = 350ms;
 constexpr Duration kSoonestKeepAlive = 500ms;
 constexpr Duration kLatestKeepAlive = 750ms;
-constexpr Duration kKeepAliveWhileRelearning = 250ms;
+constexpr Duration kKeepAliveWhileRelearning = 200ms;  // at 250, links stayed vague half as often again
 // Beyond this mean change, finding the floor takes twice as many timings. At 250 ms, 20 ms of jitter left an
 // idle link over 6 ms in doubt on a third of seeds.
 constexpr Duration kHeavyJitter = 4ms;
