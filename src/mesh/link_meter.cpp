@@ -93,7 +93,8 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
   round_trips_ += round_trips_ < UINT32_MAX;
 
   const uint16_t lost = out_.newly_lost(timing.missing, view.up);
-  const uint16_t sent = std::max(take_count(out_.datagrams), lost);
+  const uint16_t since_last = take_count(out_.datagrams);
+  const uint16_t sent = std::max(since_last, lost);
   if (lost <= kLongestLossRun || lost < sent / 2) {
     const LossTally tally{.expected = static_cast<float>(sent), .lost = static_cast<float>(lost)};
     out_.losses.add(tally, kLossMemory);
@@ -101,11 +102,13 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
   }
   view.loss_out = last_mile.loss_of(kOut, out_.losses);
 
+  // More missing than were sent since the last sample are of an earlier burst, and may only have been
+  // overtaken.
   const DelaySample sample{.direction = kOut,
                            .peer = peer_,
                            .at = sent_at,
                            .arrived = static_cast<uint16_t>(sent - lost),
-                           .lost = lost};
+                           .lost = std::min(lost, since_last)};
   add_one_way(now, sample, timing.sent_at - held - sent_at, timing.queues, last_mile, view);
 
   // A clock that has just jumped leaves no base until the way in has been timed again.
