@@ -64,7 +64,8 @@ All the entries follow, by subject.
 ## Rates
 
 - [rates](rates.md): how cameras learn what the meeting can bear.
-- [one-price](one-price.md): one price for routes and rates, which serves uneven maps and does not yet pass the tests.
+- [one-price](one-price.md): one price for routes and rates, which serves uneven maps.
+- [target](target.md): a limit that dips and then creeps up, and when a camera should stop following it.
 - [shortage](shortage.md): the first seconds after upload falls short, narrow crossings, and how full relays may run.
 - [steadiness](steadiness.md): why a target rests, and what wakes it.
 - [weak sources](weak-sources.md): cameras on a megabit send their stream once.

@@ -1,13 +1,13 @@
 # One price for routes and rates
 
-**This design is built and measured, but not in use.** It is commit `b11e363`, and the next commit takes it out again, so reverting that one brings it back.
-It serves drawn days far better than the present rules, but it fails nine tests. They are listed at the end, and are the next thing to do.
+This design replaced the old prices, borrowing and dampers, which are last in commit `b17c86d`. Its first form, `b11e363`, failed nine tests and was taken out again for a while.
+[target](target.md) tells how those were mended, and has the final figures. [docs/rates.md](../docs/rates.md) has the rule as it stands.
 
 ## The problem
-The present rules pass the daily call. On an uneven map they cut every camera while most uplinks stand idle, because a price only ever lowers rates, and never moves load.
+The old rules passed the daily call. On an uneven map they cut every camera while most uplinks stood idle, because a price only ever lowered rates, and never moved load.
 Each failure had got a rule of its own: a goal, a held price, upheavals, borrowing, bypasses. At `d212eee`, 2 of 48 drawn days held, and rates were 140 to 315 kbit/s.
 
-## The rule
+## The rule, in its first form
 Every uplink has one price, in deadlines per copy of a stream:
 
     load  = needed / capacity + 1.5 × queue / deadline + room for a key frame     (each of the last two at most 0.15)
@@ -28,12 +28,12 @@ rates asked, keeps promise 4 and serves 95% of pairs.
 
 | | held | at rate, those that held included |
 | --- | --- | --- |
-| the present rules, all 32 days | 4 | 6 |
+| the old rules, all 32 days | 4 | 6 |
 | one price, all 32 days | 14 | 20 |
 | one price, the 22 days that ask for full rate | 13 | 18 |
 | one price, the 10 days with a shortage | 1 | 2 |
 
-The present rules cut the other 26 days to between 110 and 348 kbit/s. Under one price, the other four days at full rate served 89 to 95% of pairs. The other eight shortages settled at 72 to 97% of the rate asked. Upload per useful byte was 1.24 to 1.49.
+The old rules cut the other 26 days to between 110 and 348 kbit/s. Under one price, the other four days at full rate served 89 to 95% of pairs. The other eight shortages settled at 72 to 97% of the rate asked. Upload per useful byte was 1.24 to 1.49.
 Our goal was 10 held and 20 at rate, of 24. The first 24 of these give 11 and 15.
 
 From single runs of an earlier form: the daily call served 100% with a median of 64.7 ms, against 64.5. With only 12 public members it served 100% at full rate. rate-swing, at 200 peers,
@@ -41,6 +41,7 @@ settled in 3.3 s. Extra loss was answered in 0.8 to 1.2 s, and a slower relay in
 The commit has an entry of its own on crossings, and also holds the work on [small MTUs](small-mtus.md) and [stalls](stalls.md).
 
 ## What we tried
+Two whole designs for moving load were built: a surcharge that every viewer answers at once, and moves by chance with a limit price. The old rules, which only borrowed relays next door, are a third.
 These are development seeds, a few days each, so only large differences mean anything.
 
 | option | what happened |
@@ -60,7 +61,7 @@ These are development seeds, a few days each, so only large differences mean any
 We guessed that moving viewers would be the hard part. It was deciding which load should count against the rate. We also meant to end with fewer constants, and did not: the rules are
 fewer, but `src/` grows by 1,500 lines, with sites, stalls and crossings included.
 
-## Why it is not in use
+## What the first form failed
 | test | what is wrong |
 | --- | --- |
 | `Camera.ReturnsToItsCeilingAsSoonAsThePriceAllows` | A step from 330 to 420 kbit/s is not taken for room, probably because the average that it is compared with has already begun to follow it. That commit also starts this test from 330, not 350: put that back. |
@@ -73,7 +74,7 @@ fewer, but `src/` grows by 1,500 lines, with sites, stalls and crossings include
 | `ASite.ShedsTheSameCamerasForAllWhenItsDownlinkIsShort` | Six cameras are shed, where five would do. |
 | `Meeting.AWalledMemberSoonFindsTheOthersWhenEveryOpenOneRestarts` | 2.0 s, where 1.5 is allowed. Not traced. |
 
-We take the first four for one fault: the target's rule for telling a step from noise. Start there.
+We took the first four for one fault, the target's rule for telling a step from noise. They were three.
 
 We swept the constants to see whether any were simply wrong. Each setting passed a different few of these tests, and over eight seeds none was better: doubling the cost of a gateway's
 demand took `many-bottlenecks` from 4 of 8 to 2, and `storm` from 3 of 8 to 4 of 7. A setting that passes every test's own seed could be found, and would mean nothing. We kept the defaults.

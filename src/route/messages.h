@@ -102,7 +102,7 @@ struct Feed {
   Rate following;                 // the target that the source's encoder is following
   Rate aim;                       // and the one that it could have if load were even
   RateRange range;                // within which that moves
-  Rate fair_rate;                 // the camera rate that my relays can bear; zero if you are a trunk
+  Rate fair_rate;                 // the camera rate that my relays can bear; zero for no limit
   Rate trunk_rate;                // and that the trunks between the source and you can; zero for no limit
   float symbol_price = 1;         // what one more symbol for you costs me: see symbol_price()
   Quote quote;                    // mine
