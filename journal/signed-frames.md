@@ -36,6 +36,7 @@ libsodium still signs, validates keys and reduces scalars, and the signatures ar
 
 We had expected the first to fit. The last column is from `perf` on four of 41 real nodes that all watch 40 cameras, on a busy machine, and there a check costs what it does with
 cold caches. It includes the node's own signing. The second figure is the first, scaled by the benchmark: its own run gave 0.023, but on cores so crowded that frames were lost.
+A later run measured the second directly: **0.0275 of a core,** by `perf` on a real node that played all of 39 cameras and three speakers, and signed its own.
 The tables take 180 kB for each stream and 1.7 MB once. `-O3` and BMI2 gained nothing.
 
 The signature makes the cipher's 16-byte tag needless, so a frame grows by 48 bytes and not 64. With the 4 bytes below, `call-200` went from 1.190 to 1.231 bytes sent for each useful one (3.4%),

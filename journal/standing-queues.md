@@ -117,9 +117,33 @@ The last row is from before the mends below. `chaos --still-queues` was written 
 - Halving the load after each large rise never settled: media kept the line busy, the retries overran it, and its estimator was cut again and again.
 - A standing queue rises in proportion to the load, and an overrun does not. So the same path is tried with a load that would still show four tolerances. Accepting half of that let 7 of 100 still queues pass.
 - An estimator's burst can add 10 ms to a rise on a fast line, which made the next load too light. Only a rise of a quarter of the load's length now shows a slow line.
+- On a line of 6 to 10 Mbit/s each timing waited behind a datagram of the load, and failed by a millisecond. The load now ends halfway through its timings.
 - Hiding the probe's delays from the estimator changed nothing. A downlink that is known to be short is now probed with a sixteenth of its rate.
 
-A node sends about 140 kB and takes in as much, once. RESULTS
+A node sends about 140 kB and takes in as much, once. When all asked the one strongest peer, that took 11 s among 15, so any peer half as strong will do.
+
+**A node that loses all its links** probes again at once, and is then charged only for how far its nearest peer has moved. A link's own charge used to wait until the source's end had vouched for it, which
+takes seconds on the few timings that a viewer sends. Calm at both ends is now enough: a camera that is paused for 8 s holds promise 3 on 48 of 48 seeds, from 30 of 32.
+
+## Measured
+Fresh seeds, with the clock as it stands, before the rate target was rewritten. None played a wrong or late frame.
+
+| `chaos` | seeds | negative margins | on time | broke promise 3 or 4 |
+| --- | --- | --- | --- | --- |
+| plain, from 740001 | 1,000 | 0; the least is 0.40 ms | 0.955 | 169 |
+| `--lines`, from 2001 | 240 | 0 | 0.954 | 58 |
+| `--queues`, from 30001 | 2,686 | 0 | 0.980 | 575 |
+| `--late-queues`, from 30001 | 891 | 0 | 0.978 | 231 |
+| `--still-queues`, from 30001 | 971 | 0 | 0.934 | 182 |
+| `--clocks`, from 840001 | 3,332 | 0 | 0.893 | 494 |
+
+Two earlier forms ran 17,400 more, with one negative margin: -0.19 ms, in `--late-queues` 20872. Plain seed 70109, whose last miles change length every 0.8 s, had -0.06 ms. So a clock that is vaguer
+than 2.5 ms now gives up another millisecond. `--lines` 653 had **-63 ms** in one form, and passes by luck: it has a still queue under 20 ms of jitter, which is beyond the probe.
+
+On kernel networks, three runs of all 14 cases played no late, wrong or misordered frame. That was before the last few changes, and on cores so crowded that nearly every other bound was missed.
+
+**The first seconds are not won back.** `--clocks` plays 0.89, as it did with the unsound bound, against 0.96 with no charge at all. Those meetings are scored from 3 s after a start, and are full of slow lines and jitter.
+The clock's unit tests still have little slack: on 16 other seeds of their network they miss a limit on uncertainty 12 times, from 18 when a vague link was timed every 250 ms and not 200.
 
 ## What the bound assumes
 **That a queue which is older than a node either moves, or rises under the probe's load, by about 0.5 ms.** It is more under heavy jitter: 0.7 ms at 5 ms, and 1.8 at 20. For a transfer with a path of 30 ms, these are the fastest lines
@@ -137,6 +161,8 @@ A full buffer that is kept full by a sender who never gives way cannot rise. Tha
 ## What is left
 - The charge still costs a node's first 3 s, and 8 s or more if its downlink is slow, the jitter is over 10 ms, or no peer is strong. Two people more than about 130 ms apart, round trip, see nothing until then.
 - The first probe overruns a downlink of under about 6 Mbit/s for a tenth of a second.
+- A slow downlink that its own media keeps busy fails the probe by chance, and may stay charged for half a minute (`chaos` 300363). Routes are chosen without regard to the charge.
+- More timings in each phase would make the probe as sharp under heavy jitter as without.
 - A link behind a queue in either direction is seldom vouched for, and then stays at its proven bound. A viewer who uploads all through a call thus loses the whole queue, where half would do.
 - The bound is now three mechanisms: floors, a vote and a probe. With a telling probe the vote only picks the links that watch the line, and something simpler might do that.
 - The lab's rival designs do not charge the doubt.
