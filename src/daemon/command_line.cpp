@@ -188,9 +188,9 @@ class CommandLine {
       if (!variable || !*variable) return {};
       invitation_ = variable;
     }
-    return Invitation::parse(invitation_).map([this](Invitation invitation) {
-      options_.invitation = std::move(invitation);
-    });
+    // A link for guests has it after the #.
+    return Invitation::parse(invitation_.substr(invitation_.find('#') + 1))
+        .map([this](Invitation invitation) { options_.invitation = std::move(invitation); });
   }
 
   // The file's values go through the same checks as flags, and flags win.

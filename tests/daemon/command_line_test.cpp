@@ -73,6 +73,14 @@ TEST(CommandLine, AnInvitationMayComeByFileStandardInputOrEnvironment) {
   EXPECT_TRUE(host.comes_to_know(4));
 }
 
+TEST(CommandLine, AGuestsLinkIsAnInvitationToo) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const RunningNode member{"tidemesh join https://example.org/call.html#" + host.invitation() + kLocal,
+                           folder / "member"};
+  EXPECT_TRUE(host.comes_to_know(2));
+}
+
 TEST(CommandLine, TheConfigFileGivesDefaultsAndFlagsWin) {
   const ScratchFolder folder;
   const std::string file = folder / "config.toml";
