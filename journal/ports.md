@@ -57,7 +57,15 @@ They are built from Debian's sources, which apt checks, so the repository holds 
 
 ## What the checks found
 
-`./dev ports` runs them.
+`./dev ports` runs nearly 400 of the C++ tests on each system. The only tests of the protocol that have failed there were ones that failed on Linux too. One was rewritten, since gtest has only simple patterns on Windows.
+Two are skipped: the one that needs Intel's library, and under qemu the one for receive stamps, which qemu does not pass on. The simulator is not built for these systems.
+
+Then the packaged program is the only member with upload to spare, for 8 viewers at 2% loss and a deadline of 150 ms:
+
+| | cameras | pairs served | worst pair | longest delay | its upload | pairs served once it is killed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Windows, under Wine | 4 | 32 of 32 | 100% | 15 ms | 14.5 Mbit/s | 0 |
+| arm64, under qemu | 1 | 8 of 8 | 100% | 8 ms | 3.7 Mbit/s | 0 |
 
 Tried by hand under Wine, in network namespaces: it opened a router's port by NAT-PMP and by UPnP, was reached through it, and closed it on leaving. Ctrl-C made it leave in good order. Closing its window did not, as Wine ends the process at once.
 
