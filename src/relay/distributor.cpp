@@ -34,9 +34,9 @@ constexpr double kTrunkParityLagBytes = 15'000;
 constexpr Duration kBridgeParityBelow = 4ms;
 // A frame with no new symbol for this long has lost one.
 constexpr Duration kStalledAfter = 8ms;
-// Behind this backlog, or on a full uplink, most requests are for symbols that are only late, and answers
-// make the next ones later: after a failover they filled an uplink for a second. So a relayed viewer's goes
-// unanswered while it has time to be repeated.
+// Behind this backlog most requests are for symbols that are only late, and answers make the next ones later:
+// after a failover they filled an uplink for a second. So a relayed viewer's goes unanswered while it has
+// time to be repeated.
 constexpr Duration kCloggedAbove = 10ms;
 constexpr size_t kMaxHeldAsks = 64;
 // However much is asked, one frame costs its subscribers' worth of copies, and a few more, at most.
@@ -290,8 +290,8 @@ void Distributor::handle_ask(Instant now, Peer from, const StreamRoute& route, F
   if (slot.done) {
     const bool can_wait =
         !ask.last && !(subscriber && (subscriber->direct || subscriber->terms.dependents > 1));
-    const bool clogged = context_.uplink.backlog() > kCloggedAbove || context_.uplink.state().load > 1;
-    if (slot.assembly && !(can_wait && clogged)) repair(now, from, route, slot, ask);
+    if (slot.assembly && !(can_wait && context_.uplink.backlog() > kCloggedAbove))
+      repair(now, from, route, slot, ask);
   } else if (contains(route.lan_subscribers, from, &LanSubscriber::peer)) {
     return;  // it gets the frame as soon as this node has it
   } else if (!subscriber && slot.held_asks.size() < kMaxHeldAsks) {

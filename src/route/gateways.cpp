@@ -20,9 +20,7 @@ constexpr Rate kLeastStrength = Rate::from_kbps(100);
 constexpr double kMsPerDoublingOfDependents = 0.7;
 // A node has no round trip to itself. It ranks itself as a typical one of its nearest neighbours.
 constexpr Duration kSelfBeyondNearest = 4ms;
-// A standby that would have to carry one more uplink's worth loses to a home line. At 3, one member took over
-// all the streams of a dead gateway, and was overloaded for a second.
-constexpr double kUnfitnessPerLoad = 7;
+constexpr double kUnfitnessPerLoad = 3;
 // A gateway fills its uplink with direct copies by choice, up to about this load. Beyond it, a tenth more is
 // enough to lose to a home line in the same town.
 constexpr double kFullByChoice = 0.85;
@@ -190,9 +188,9 @@ std::optional<Peer> Gateways::nominee(const StreamRoute& stream) const {
   return best;
 }
 
-// What a peer would take on if this node died, the stream in question included.
+// What a peer would take on if this node died, besides the stream in question.
 double Gateways::pledged_load(const StreamRoute& stream, Peer peer) const {
-  Rate pledged = stream.demand();
+  Rate pledged;
   for (const StreamRoute& other : context_.streams) {
     if (other.standby != peer || other.source == stream.source || !other.on_trunk()) continue;
     pledged = pledged + other.rate * static_cast<double>(other.subscribers.size());
