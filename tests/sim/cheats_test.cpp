@@ -47,5 +47,53 @@ TEST(Cheats, EachIsScoredAsIfItHadCrashedAndCausesNoWrongOrLateFrame) {
   }
 }
 
+// Every stream needs a gateway and relays, and the three busiest members turn hostile.
+constexpr std::string_view kRelayedCall = R"(
+name = "swallowed"
+duration_s = 30
+warmup_s = 9
+[network]
+regions = ["east", "west"]
+rtt_ms = [[4, 40], [40, 4]]
+loss = 0.02
+jitter_ms = 2
+[[group]]
+name = "strong"
+count = 10
+up_kbps = [20000, 30000]
+down_kbps = 100000
+access_ms = [1, 3]
+[[group]]
+name = "cable"
+count = 40
+up_kbps = [6000, 12000]
+down_kbps = 100000
+access_ms = [4, 8]
+nat = "cone"
+[[camera]]
+who = { group = "cable", count = 8 }
+talking = 2
+[[expect]]
+from_s = 11
+at_least = { served_pairs = 0.98, on_time = 0.997, speech_on_time = 0.997, rate_kbps = 390 }
+[[expect]]
+at_most = { freeze_ms = 600 }
+[[event]]
+at_s = 10
+do = "cheat"
+who = { group = "strong", pick = "busiest", count = 3 }
+)";
+
+TEST(Cheats, ThoseWhoAnswerEverythingAndDeliverNothingAreSoonLeft) {
+  for (const char* how : {"swallow", "boast"}) {
+    const Scenario scenario = parse_scenario(fmt::format("{}how = '{}'", kRelayedCall, how)).value();
+    Record record{scenario, draw_cast(scenario).value()};
+    simulate(record, {});
+    const Verdict verdict = judge(record, 1);
+    EXPECT_FALSE(verdict.wrong_or_late) << how;
+    EXPECT_EQ(verdict.missed_expectations, std::vector<std::string>{}) << how;
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::lab
