@@ -100,6 +100,7 @@ All the entries follow, by subject.
 - [late-nodes](late-nodes.md): when the processor runs short.
 - [first-seconds](first-seconds.md): why real calls sent more parity than simulated ones, for minutes after one bad second.
 - [false-verdicts](false-verdicts.md): how late answers set off a storm of rerouting, and what stops it.
+- [failure-detector](failure-detector.md): one test for the dead, the mute and the lying, the overload after a failover, and what still breaks in chaos.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
