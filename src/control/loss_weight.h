@@ -11,7 +11,7 @@ namespace tidemesh {
 // Redundancy reckons, so a pair for which that model is wrong still gets what it needs.
 class LossWeight {
  public:
-  static constexpr float kMost = 40;
+  static constexpr float kMost = 60;
 
   // Each frame in turn, once its deadline has passed.
   void add(bool missed) {
@@ -26,8 +26,8 @@ class LossWeight {
   float value() const { return static_cast<float>(std::pow(kMost, share_missed_ / kShareAtMost)); }
 
  private:
-  // A third of the 2% that a viewer puts up with, since misses come in clusters.
-  static constexpr double kShareAtMost = 0.007;
+  // Half of the 2% that a viewer puts up with, since misses come in clusters.
+  static constexpr double kShareAtMost = 0.01;
   static constexpr double kMemoryFrames = 300;
   // More misses in a row are an outage or a queue, and repair symbols help with neither.
   static constexpr int kLongestRun = 3;

@@ -8,22 +8,22 @@
 namespace tidemesh {
 namespace {
 
-// Of a missed frame. At 2% loss it buys a repair symbol for a frame that cannot be asked for, up to 65% load.
+// Of a missed frame. At 2% loss it buys a repair symbol for a frame that cannot be asked for, up to 70% load.
 constexpr Harm kMiss = 110;
 // Of a wait as long as the deadline. It buys a gateway its first repair symbol, and a lone viewer none.
 constexpr Harm kWait = 5;
 // Arrivals scatter, so a frame that is expected this share of the deadline sooner is e times less often late.
-constexpr double kScatter = 0.032;
+constexpr double kScatter = 0.035;
 // The picture hangs on a key frame, and nothing much on a frame of an upper layer.
-constexpr double kKeyFrame = 6;
+constexpr double kKeyFrame = 3;
 constexpr double kUpperLayer = 0.5;
 
 // Bytes cost their sender something even on an idle uplink.
-constexpr Harm kIdlePrice = 0.8;
+constexpr Harm kIdlePrice = 0.4;
 // The price of a copy of a stream that adds 1 to that of a symbol.
-constexpr Cost kUnitPrice = 0.045;
+constexpr Cost kUnitPrice = 0.1;
 // A loss weight up to this may be one miss by chance.
-constexpr double kWeightByChance = 4;
+constexpr double kWeightByChance = 3;
 constexpr double kHeaderBytes = 62;
 constexpr double kTypicalSymbolBytes = 950;
 
@@ -45,7 +45,7 @@ constexpr int kMostRounds = 4;
 constexpr double kDeviationsPerE = 1.4;
 // How often a frame falls short, as a multiple of one link's loss, over what asking for every frame would
 // cost.
-constexpr double kShortfallsPerNeedless = 20;
+constexpr double kShortfallsPerNeedless = 7.5;
 constexpr int kSoonestDeviations = 2;
 constexpr int kLatestDeviations = 12;
 
@@ -95,14 +95,13 @@ size_t repair_symbols(const Block& block, double worth) {
   return best;
 }
 
-Harm Redundancy::harm_at(Duration age, double loss_weight) const {
+Harm Redundancy::harm_at(Duration age) const {
   const double share = to_ms(age) / to_ms(usable_);
-  return kMiss * loss_weight * std::exp(std::min(share - 1, 0.0) / kScatter) +
-         kWait * std::min(loss_weight, 1.0) * std::min(share, 1.0);
+  return kMiss * std::exp(std::min(share - 1, 0.0) / kScatter) + kWait * std::min(share, 1.0);
 }
 
 Harm Redundancy::harm_of_shortfall(const Recourse& recourse) const {
-  const auto at = [&](Duration age) { return harm_at(age + recourse.clock_doubt, recourse.loss_weight); };
+  const auto at = [&](Duration age) { return harm_at(age + recourse.clock_doubt); };
   const Duration notice = scaled(usable_, kNotice);
   const Duration answered_after = recourse.round_trip + scaled(recourse.onward, kOnwardStretch);
   const double fails = std::min(2 * recourse.loss + kRunLasts * recourse.persistence, 1.0);
@@ -118,11 +117,10 @@ Harm Redundancy::harm_of_shortfall(const Recourse& recourse) const {
     if (last) break;
     asked += recourse.round_trip + notice;
   }
-  harm += unrepaired * at(usable_);
-  // Mixes fail about as often as one round of repair does, unless the loss weight has bought more of them.
+  harm += unrepaired * harm_at(usable_);
+  // Mixes fail about as often as one round of repair does.
   if (recourse.mixes_within > Duration{})
-    harm = std::min(harm, std::lerp(at(recourse.due + recourse.mixes_within), harm,
-                                    fails / std::max(recourse.loss_weight, 1.0)));
+    harm = std::min(harm, std::lerp(at(recourse.due + recourse.mixes_within), harm, fails));
   return std::max(harm - at(recourse.due), 0.0);
 }
 

@@ -44,17 +44,16 @@ struct Recourse {
   double persistence = 0;
   Duration mixes_within{};  // how soon cross-stream repair symbols make up for a loss; zero if none do
   Duration clock_doubt{};   // what the subscriber takes off its deadline for its clock
-  double loss_weight = 1;   // the mean of its dependents
 };
 
-// What a frame's delay costs one viewer.
+// What a frame's delay costs one viewer whose loss weight is 1.
 class Redundancy {
  public:
   // `usable` is the deadline, less what receivers take off for their clocks.
   constexpr explicit Redundancy(Duration usable) : usable_(usable) {}
 
   // Of a frame that is expected to be complete at this age.
-  Harm harm_at(Duration age, double loss_weight = 1) const;
+  Harm harm_at(Duration age) const;
   // Of a frame that falls short, beyond what it would have cost anyway.
   Harm harm_of_shortfall(const Recourse& recourse) const;
 

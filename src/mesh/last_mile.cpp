@@ -133,11 +133,6 @@ float LastMile::persistence_of(const LossTally& link) const {
   return (link.lost - link.runs + loss_persistence() * kLossesOfMean) / (link.lost + kLossesOfMean);
 }
 
-float LastMile::recent_loss() const {
-  const auto share = [](const LossTally& losses) { return losses.lost / std::max(losses.expected, 1.f); };
-  return std::min(share(ways_[0].recent_losses), share(ways_[1].recent_losses));
-}
-
 float LastMile::loss_persistence() const {
   constexpr float kWeightOfIndependence = 5;
   constexpr auto kIn = DelaySample::Direction::in;

@@ -53,7 +53,6 @@ class LastMile {
   // A link's loss, leaning on the mean of all links while its own tally is small.
   float loss_of(DelaySample::Direction direction, const LossTally& link) const;
   float loss_persistence() const;
-  float recent_loss() const;
   // Of one link's way in, leaning on that while the link has lost little.
   float persistence_of(const LossTally& link) const;
   bool may_be_overflowing(DelaySample::Direction direction) const;

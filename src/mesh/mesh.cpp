@@ -187,7 +187,6 @@ std::span<const Peer> Mesh::neighbours() const { return parts_->neighbourhood.ne
 std::span<const Peer> Mesh::on_site() const { return parts_->links.on_site(); }
 bool Mesh::settled() const { return parts_->neighbourhood.settled(); }
 Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downlink_strain(); }
-float Mesh::recent_loss() const { return parts_->links.last_mile().recent_loss(); }
 float Mesh::loss_persistence() const { return parts_->links.last_mile().loss_persistence(); }
 
 const HiddenQueue& Mesh::hidden_queue() const { return parts_->links.last_mile().hidden_queue(); }

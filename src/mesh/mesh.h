@@ -125,8 +125,6 @@ class Mesh {
   // How likely a datagram to this node is to be lost when the one before it on its link was.
   float loss_persistence() const;
   bool losses_in_runs() const { return loss_persistence() > kRunsAbove; }
-  // Of the last few hundred datagrams, on the way that lost fewer: a full queue loses on one way only.
-  float recent_loss() const;
   const HiddenQueue& hidden_queue() const;
   // The link's clock, as a deadline may use it. `its_hidden_queue` is what the peer says of its uplink.
   ClockOffset clock_from(Peer peer, Duration its_hidden_queue) const;

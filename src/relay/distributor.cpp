@@ -61,8 +61,7 @@ Recourse recourse_of(const Subscriber& subscriber, Duration due) {
           .onward = terms.onward,
           .loss = subscriber.loss,
           .persistence = terms.persistence,
-          .clock_doubt = terms.clock_doubt,
-          .loss_weight = terms.loss_weight};
+          .clock_doubt = terms.clock_doubt};
 }
 
 // How many copies of a symbol count against the camera's rate. Those sent by choice give way to relays, so
@@ -196,7 +195,7 @@ double Distributor::worth_of(const Recourse& recourse, const FrameSlot& slot,
                              const Subscriber& subscriber) const {
   const FrameHeader& header = slot.assembly->header();
   return redundancy_.harm_of_shortfall(recourse) * importance_of(header.key, header.layer) *
-         subscriber.terms.dependents /
+         subscriber.total_loss_weight() /
          (subscriber.symbol_price * size_in_symbols(slot.assembly->layout().symbol_bytes));
 }
 

@@ -16,10 +16,9 @@ constexpr Duration kQuickMemory = 500ms;
 // Together with the 300 ms that cameras' rates take to get here, the same age as the needed load.
 constexpr Duration kCarriedMemory = 100ms;
 constexpr Duration kWaitMemory = 200ms;
-// Parity and repair count as needed as far as loss explains them. Any more is either filling room that nobody
-// else wants, or was set off by an overload and will pass with it.
-constexpr double kLeastRedundancy = 0.06;
-constexpr double kRedundancyPerLoss = 6;
+// Parity and repair give way to the price, so what is left of them at the goal is needed too. More than this
+// share of the rest was set off by an overload, and will pass with it.
+constexpr double kMostRedundancy = 0.35;
 
 }  // namespace
 
@@ -55,7 +54,7 @@ void LoadMeter::update(Instant now, const Counters& counters) {
   wait_ += from_ms(to_ms(wait - wait_) * weight_of(elapsed, kWaitMemory));
 }
 
-Offer LoadMeter::offer(Rate capacity, Duration stall, double loss) const {
+Offer LoadMeter::offer(Rate capacity, Duration stall) const {
   const auto load = [&](Rate rate) {
     return static_cast<float>(load_of(rate, capacity, wait_ + stall, deadline_));
   };
@@ -63,8 +62,7 @@ Offer LoadMeter::offer(Rate capacity, Duration stall, double loss) const {
           .utilisation = static_cast<float>(demand_ / capacity),
           .queue = wait_ + stall,
           .load = load(demand_),
-          .needed =
-              load(needed_ + std::min(redundant_, needed_ * (kLeastRedundancy + kRedundancyPerLoss * loss))),
+          .needed = load(needed_ + std::min(redundant_, needed_ * kMostRedundancy)),
           .confined = static_cast<float>(confined_ / capacity),
           .carried = carried_.rate()};
 }

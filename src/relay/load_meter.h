@@ -29,7 +29,7 @@ class LoadMeter {
   void update(Instant now, const Counters& counters);
 
   // `stall` is how long the node waits for a core, which delays symbols as a queue does.
-  Offer offer(Rate capacity, Duration stall, double loss) const;
+  Offer offer(Rate capacity, Duration stall) const;
   Rate upload() const { return upload_; }
   Rate redundant() const { return redundant_; }
   Rate control() const { return control_; }

@@ -59,16 +59,17 @@ void Repair::plan_requests(const StreamRoute& route, StreamFrames& frames, const
                           .onward = route.subscribers.empty() ? Duration{} : route.subscribers.front().hop,
                           .loss = link.loss_in,
                           .persistence = link.persistence_in,
-                          .clock_doubt = route.uncertainty,
-                          .loss_weight = route.mean_loss_weight()};
+                          .clock_doubt = route.uncertainty};
   const double price = std::max<double>(upstream.feed.symbol_price, symbol_price(0, 1));
   frames.patience = Redundancy{usable(context_.deadline)}.deviations_to_wait(
-      recourse, frames.arrival.deviation(), is_thrifty() ? 0 : route.dependents() / price);
+      recourse, frames.arrival.deviation(), is_thrifty(route) ? 0 : route.total_loss_weight() / price);
 }
 
 // On a short downlink a late symbol is likelier queued than lost, and needless answers lengthen that queue
-// until the line is full. So it asks late, and only once.
-bool Repair::is_thrifty() const { return context_.uplink.site().gateways_report().shortage.has_value(); }
+// until the line is full. So it asks for a thumbnail late, and only once.
+bool Repair::is_thrifty(const StreamRoute& route) const {
+  return track_of(route.id) == Track::thumbnail && context_.uplink.site().gateways_report().shortage;
+}
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
   if (route.last_ask == Duration{} || slot.asked_last) return;
@@ -150,7 +151,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const bool last_chance = slot.asked_last && doubtful && route.guarded_within == Duration{};
   const bool unanswered = slot.asks > 0 && !answer_due && other != upstream->peer;
   send(now, upstream->peer, request);
-  if (!reminder && !is_thrifty() && (route.on_trunk() || last_chance || unanswered))
+  if (!reminder && !is_thrifty(route) && (route.on_trunk() || last_chance || unanswered))
     send(now, other, request);
 
   if (!reminder) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cmath>
-
 #include "base/flat_map.h"
 #include "base/ramp.h"
 #include "base/random.h"
@@ -37,10 +35,11 @@ struct RouteContext {
   static constexpr double kMsPerLoss = 400;
   static constexpr float kLossNoiseFactor = 1.5f;
   static constexpr float kLossNoise = 0.01f;
-  // Parity counts for less once the queue on the downlink is longer than this: by e for each of the other.
+  // Parity counts for less as the queue on the downlink grows from one of these to the other, down to the
+  // third.
   static constexpr Duration kStrainFrom = 3ms;
-  static constexpr Duration kStrainPerE = 1500us;
-  static constexpr double kEsOfFullPressure = 6;
+  static constexpr Duration kStrainTo = 7ms;
+  static constexpr double kLeastRoom = 0.004;
 
   Mesh& mesh;
   Counters& counters;
@@ -93,8 +92,9 @@ struct RouteContext {
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
   double parity_room(const StreamRoute& stream) const {
-    const double strain = std::max(to_ms(mesh.downlink_strain() - kStrainFrom), 0.0) / to_ms(kStrainPerE);
-    return is_picture(stream.id) ? std::exp(-strain - kEsOfFullPressure * cpu_pressure) : 1;
+    const double downlink = ramp(to_ms(mesh.downlink_strain()), to_ms(kStrainTo), to_ms(kStrainFrom));
+    const double room = is_picture(stream.id) ? std::min(downlink, 1 - cpu_pressure) : 1;
+    return std::max(room * room, kLeastRoom);
   }
 
   // Call a few times a second.

@@ -13,7 +13,7 @@ constexpr double kLoyalty = 2.5;
 constexpr Duration kQuietAfter = 1s;
 
 // With fewer, a mix has too little company in the time that it can wait, and plain parity is as cheap.
-constexpr size_t kFewestStreams = 4;
+constexpr size_t kFewestStreams = 6;
 // So that one's own losses, a run of losses on its path, or its death take only a third of the mixes. Under
 // runs of loss, one missed 0.35% of a region's frames, two 0.21% and three 0.16%.
 constexpr size_t kGuardians = 3;
@@ -31,12 +31,12 @@ constexpr double kWindowShare = 0.17;  // of the deadline: how long a loss can t
 constexpr double kTypicalSymbolBytes = 900;
 // A gateway brings about three streams.
 constexpr double kPathsPerStream = 0.3;
-// Mixes that fall short are made up for by spares and requests, which cost far more.
-constexpr double kDearerInstead = 2;
+// The share of losses for which no later window has time.
+constexpr double kLastChance = 0.5;
 constexpr double kLeastLoss = 0.001;
 // A guardian has a frame later than its ward would, by a hop.
 constexpr Duration kGuardianLag = 8ms;
-constexpr float kMostPersistence = 0.9f;  // a longer run is an outage
+constexpr int kMixesToRepair = 2;
 
 }  // namespace
 
@@ -87,12 +87,11 @@ double Guardians::worth_of_mixes(const StreamRoute& stream) const {
                     .round_trip = link.rtt,
                     .loss = link.loss_in,
                     .persistence = link.persistence_in,
-                    .clock_doubt = stream.uncertainty,
-                    .loss_weight = stream.loss_weight * context_.parity_room(stream)};
+                    .clock_doubt = stream.uncertainty};
   const Harm without = redundancy.harm_of_shortfall(recourse);
   recourse.mixes_within = 2 * kGuardianLag;
-  return (without - redundancy.harm_of_shortfall(recourse)) /
-         std::max<double>(upstream.feed.symbol_price, symbol_price(0, 1));
+  return (without - redundancy.harm_of_shortfall(recourse)) * stream.loss_weight *
+         context_.parity_room(stream) / std::max<double>(upstream.feed.symbol_price, symbol_price(0, 1));
 }
 
 bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
@@ -152,7 +151,7 @@ Duration Guardians::mix_interval() const {
   block.loss = losses / block.symbols;
   block.persistence /= block.symbols;
   // Too few mixes leave every loss in the window unsolved.
-  const size_t mixes = repair_symbols(block, worth / block.symbols * (1 + losses) * kDearerInstead);
+  const size_t mixes = repair_symbols(block, worth / block.symbols * (1 + losses) * kLastChance);
   return window / std::max<int64_t>(static_cast<int64_t>(mixes), 1);
 }
 
@@ -200,13 +199,8 @@ void Guardians::mark_guarded(Instant now, Duration interval) {
       return now - guardian.answered_at < kAnswerLifetime && contains(guardian.covered, stream.id);
     });
     const bool guarded = covering > 0 && contains(seats_, stream.id);
-    stream.guarded_within = {};
-    if (!guarded || !stream.feeding()) continue;
-    // The wait for the first mix, and one for each loss in a run.
-    const double mixes =
-        1 + 1 / (1 - std::min(context_.mesh.link(stream.feeding()->peer).persistence_in, kMostPersistence));
     stream.guarded_within =
-        kGuardianLag + from_ms(mixes * to_ms(interval * std::ssize(guardians_) / covering));
+        guarded ? kGuardianLag + kMixesToRepair * interval * std::ssize(guardians_) / covering : 0ms;
   }
 }
 

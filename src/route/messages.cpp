@@ -12,9 +12,9 @@ constexpr Duration kTimeUnit = 100us;
 constexpr uint64_t kMaxTimeUnits = 100'000;
 constexpr float kShareUnit = 1.f / 250;
 constexpr uint64_t kMaxShareUnits = 16'000;
-// A factor goes as its logarithm, in one byte: from 1/1,000 up to about 20,000.
+// A factor goes as its logarithm, in one byte: from 1/256 up to about 60,000.
 constexpr float kStepsPerDoubling = 10.5f;
-constexpr float kStepsBelowOne = 105;
+constexpr float kStepsBelowOne = 84;
 constexpr uint64_t kMaxKbps = 100'000'000;
 constexpr int64_t kMaxClockOffsetUs = INT64_MAX / 64;
 

@@ -88,6 +88,7 @@ struct Subscriber {
   double need_of_direct(Duration lateness = {}) const {
     return ramp(to_ms(leeway() - lateness - detour), kAmpleAfterRelayMs, kScantAfterRelayMs);
   }
+  double total_loss_weight() const { return terms.loss_weight * static_cast<double>(terms.dependents); }
   bool takes(uint8_t layer) const { return layer < terms.layers; }
 };
 
@@ -253,15 +254,11 @@ struct StreamRoute {
     return static_cast<uint16_t>(std::min<size_t>(count, UINT16_MAX));
   }
 
-  // Of its dependents.
-  double mean_loss_weight() const {
-    double viewers = wanted() ? static_cast<double>(1 + guests) : 0;
-    double total = loss_weight * viewers;
-    for (const Subscriber& s : subscribers) {
-      total += s.terms.loss_weight * static_cast<double>(s.terms.dependents);
-      viewers += s.terms.dependents;
-    }
-    return viewers > 0 ? total / viewers : 1;
+  // Of its dependents together.
+  double total_loss_weight() const {
+    double total = wanted() ? loss_weight * static_cast<double>(1 + guests) : 0;
+    for (const Subscriber& s : subscribers) total += s.total_loss_weight();
+    return total;
   }
 
   bool avoids(Peer peer) const { return contains(avoided, peer, &Avoided::peer); }

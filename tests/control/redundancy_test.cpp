@@ -14,8 +14,7 @@ constexpr Redundancy kRedundancy{144ms};
 struct Viewer {
   Duration due = 50ms;
   double loss = 0.02;
-  double dependents = 1;
-  double loss_weight = 1;
+  double weight = 1;  // of all its dependents
   double price = symbol_price(0.6, 1);
   Duration mixes_within{};
 
@@ -25,24 +24,23 @@ struct Viewer {
             .last_ask = 112ms,
             .round_trip = 22ms,
             .loss = loss,
-            .mixes_within = mixes_within,
-            .loss_weight = loss_weight};
+            .mixes_within = mixes_within};
   }
   size_t spares() const {
     return repair_symbols({.symbols = 2, .paths = 2, .loss = 2 * loss},
-                          kRedundancy.harm_of_shortfall(recourse()) * dependents / price);
+                          kRedundancy.harm_of_shortfall(recourse()) * weight / price);
   }
-  double patience() const { return kRedundancy.deviations_to_wait(recourse(), 4ms, dependents / price); }
+  double patience() const { return kRedundancy.deviations_to_wait(recourse(), 4ms, weight / price); }
 };
 
 TEST(Redundancy, AViewerWithTimeToAskGetsNoParity) { EXPECT_EQ(Viewer{}.spares(), 0u); }
 TEST(Redundancy, AViewerWithNoTimeToAskGetsSome) { EXPECT_GE(Viewer{.due = 130ms}.spares(), 1u); }
 TEST(Redundancy, AFrameThatIsLateAnywayGetsNone) { EXPECT_EQ(Viewer{.due = 150ms}.spares(), 0u); }
 TEST(Redundancy, AGatewayGetsSomeEvenWithTimeToAsk) {
-  EXPECT_GE((Viewer{.due = 20ms, .dependents = 50}.spares()), 1u);
+  EXPECT_GE((Viewer{.due = 20ms, .weight = 50}.spares()), 1u);
 }
 TEST(Redundancy, ALosslessPathGetsNone) {
-  EXPECT_EQ((Viewer{.due = 130ms, .loss = 0, .dependents = 50}.spares()), 0u);
+  EXPECT_EQ((Viewer{.due = 130ms, .loss = 0, .weight = 50}.spares()), 0u);
 }
 TEST(Redundancy, MoreLossBringsMore) {
   EXPECT_GT((Viewer{.due = 130ms, .loss = 0.1}.spares()), Viewer{.due = 130ms}.spares());
@@ -53,13 +51,13 @@ TEST(Redundancy, ParityGivesWayBeforeRatesDo) {
 }
 
 TEST(Redundancy, AFewInTroubleGetWhatTheyNeedOnAFullUplink) {
-  const Viewer few{.due = 130ms, .loss = 0.1, .loss_weight = LossWeight::kMost, .price = symbol_price(1, 1)};
+  const Viewer few{.due = 130ms, .loss = 0.1, .weight = LossWeight::kMost, .price = symbol_price(1, 1)};
   EXPECT_GE(few.spares(), (Viewer{.due = 130ms, .loss = 0.1}.spares()));
 }
 
 TEST(Redundancy, WhenAllAreInTroubleOnAFullUplinkNobodyGetsMore) {
   const double weight = LossWeight::kMost;
-  EXPECT_EQ((Viewer{.due = 130ms, .loss_weight = weight, .price = symbol_price(1, weight)}.spares()), 0u);
+  EXPECT_EQ((Viewer{.due = 130ms, .weight = weight, .price = symbol_price(1, weight)}.spares()), 0u);
 }
 
 TEST(Redundancy, MixesTakeThePlaceOfParityWhileTheyHaveTime) {
@@ -68,7 +66,7 @@ TEST(Redundancy, MixesTakeThePlaceOfParityWhileTheyHaveTime) {
 }
 
 TEST(Redundancy, RequestsComeSoonerForManyDependentsAndLaterOnADearUplink) {
-  EXPECT_LT(Viewer{.dependents = 50}.patience(), Viewer{}.patience());
+  EXPECT_LT(Viewer{.weight = 50}.patience(), Viewer{}.patience());
   EXPECT_GT(Viewer{.price = symbol_price(1, 1)}.patience(), Viewer{}.patience());
 }
 
