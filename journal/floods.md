@@ -49,6 +49,7 @@ In call-200, with one office member turned `crowd` at 20 s of 32, three seeds se
 the cheat may still be that camera's gateway, on the line that it has filled.
 
 With signed frames, `forgers.toml` exits 0 on seeds 1, 2 and 3, and serves 100%, 99.99% and 99.95% of pairs.
+With one price and the load probe it still does, serving 100%, 99.99% and 99.62%. A few commits earlier seed 3 broke promise 3 for one pair, at 96.8%, from 4 s after the crowd began. That is still not traced.
 
 Honest meetings, in the tests' network of 8 regions, with signature checks skipped. The time is from the last start until all know all.
 

@@ -140,7 +140,7 @@ Fresh seeds, with the clock as it stands, before the rate target was rewritten. 
 Two earlier forms ran 17,400 more, with one negative margin: -0.19 ms, in `--late-queues` 20872. Plain seed 70109, whose last miles change length every 0.8 s, had -0.06 ms. So a clock that is vaguer
 than 2.5 ms now gives up another millisecond. `--lines` 653 had **-63 ms** in one form, and passes by luck: it has a still queue under 20 ms of jitter, which is beyond the probe.
 
-On kernel networks, three runs of all 14 cases played no late, wrong or misordered frame. That was before the last few changes, and on cores so crowded that nearly every other bound was missed.
+On kernel networks, three runs of all 14 cases played no late, wrong or misordered frame. That was before the last few changes; a fourth run, after them, played none either. All four were on cores so crowded that every case missed some other bound.
 
 **The first seconds are not won back.** `--clocks` plays 0.89, as it did with the unsound bound, against 0.96 with no charge at all. Those meetings are scored from 3 s after a start, and are full of slow lines and jitter.
 The clock's unit tests still have little slack: on 16 other seeds of their network they miss a limit on uncertainty 12 times, from 18 when a vague link was timed every 250 ms and not 200.
