@@ -98,6 +98,12 @@ void Target::update(Instant now, const RateLimit& limit) {
       goal = std::min({risen, scaled_by_load(lasting, gain), shared});
     }
   }
+  // Two rises that were soon taken back show a limit that comes and goes, so the next must outlast that.
+  if (overloaded && now - std::exchange(rose_at_, kLongAgo) < kOverloadPasses)
+    relapses_ = {relapses_[1], now};
+  if (now - relapses_[0] < kRoutesSettleIn && now - room_since_ < kOverloadPasses)
+    goal = std::min(goal, rate());
+  if (load_ratio(goal, rate()) > kRoom) rose_at_ = now;
   level_ =
       overloaded ? goal : rate() + (goal - rate()) * weight_of(elapsed, follows ? kFollowsIn : kYieldsIn);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 
@@ -46,6 +47,8 @@ class Target {
   Instant updated_at_;
   Instant follows_until_;
   Instant room_since_ = kNever;
+  Instant rose_at_ = kLongAgo;
+  std::array<Instant, 2> relapses_{kLongAgo, kLongAgo};  // the latest last
   std::deque<Sample> recent_;
   Sample usual_;  // their average over a few seconds
 };

@@ -82,6 +82,17 @@ TEST_F(Camera, TakesRoomThatHasCreptUpOnceItHasLasted) {
   EXPECT_NEAR(run(20s, kbps(limit)).back(), limit, 5);
 }
 
+TEST_F(Camera, StopsFollowingAPriceThatKeepsLeapingAndCollapsing) {
+  const auto swing = [&] {
+    const size_t rises = run(3s, kbps(800)).size();
+    run(3s, kbps(150));
+    return rises;
+  };
+  for (int round = 0; round < 3; ++round) swing();
+  EXPECT_EQ(swing(), 0);
+  EXPECT_EQ(run(10s, kbps(800)).back(), 400);
+}
+
 TEST_F(Camera, StartsAgainFromItsFloorAfterAStop) {
   run(5s, kbps(50), kbps(60));
   run(5s, std::nullopt, kbps(60));
