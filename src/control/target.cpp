@@ -9,9 +9,9 @@
 namespace tidemesh {
 namespace {
 
-// The dead band: how many times the limit's load the target may make. Full rate is worth running uplinks
-// harder for.
-constexpr double kBandWhenCut = 1.06;
+// The dead band: how many times the limit's load the target may make. Full rate is worth running a few
+// uplinks harder for.
+constexpr double kBand = 1.06;
 constexpr double kBandAtCeiling = 1.13;
 // A target that is following goes all the way to its ceiling if that would be within this.
 constexpr double kCloseToCeiling = 1.1;
@@ -74,12 +74,11 @@ void Target::update(Instant now, const RateLimit& limit) {
   // go.
   const Rate lasting = over(kTimeToMove, &Sample::worst).max;
   const Rate shared = std::min(over(kShortageLasts, &Sample::typical).max, own);
-  const Rate believed = std::min(lasting, shared);
-  const bool near_ceiling = believed > overloaded_below(range_.max) || rate() == range_.max;
-  const Rate edge = std::min(scaled_by_load(believed, near_ceiling ? kBandAtCeiling : kBandWhenCut),
-                             scaled_by_load(own, kBandWhenCut));
+  const bool near_ceiling = lasting > overloaded_below(range_.max) || rate() == range_.max;
+  const Rate edge =
+      std::min(scaled_by_load(lasting, near_ceiling ? kBandAtCeiling : kBand), scaled_by_load(shared, kBand));
 
-  const bool overloaded = load_ratio(rate(), edge) > kLargeOverload;
+  const bool overloaded = load_ratio(rate(), edge) > (rate() == range_.max ? 1 : kLargeOverload);
   const bool room = finds_room(now, elapsed) && rate() < range_.max;
   if (overloaded && now >= follows_until_) follows_until_ = now + kOverloadPasses;
   if (overloaded || room) follows_until_ = std::max(follows_until_, now + kFollowsFor);
@@ -91,7 +90,7 @@ void Target::update(Instant now, const RateLimit& limit) {
     const Rate typical = over(kRoomLasts, &Sample::typical).min;
     // In a shortage all round, load is still moving, and the worst off will end up near the typical viewer.
     const double gain = typical < range_.max ? kGainFromMoving : 1;
-    if (scaled_by_load(at_least, kCloseToCeiling) >= range_.max && edge >= range_.max) {
+    if (scaled_by_load(at_least, kCloseToCeiling) >= range_.max && std::min(typical, shared) >= range_.max) {
       goal = ample;
     } else if (rate() < range_.max || overloaded) {
       const Rate risen = std::max(rate(), std::min(scaled_by_load(at_least, gain), typical));

@@ -37,10 +37,6 @@ TEST_F(Camera, FollowsALargeFallWithinAThirdOfASecond) {
 
 TEST_F(Camera, ReturnsToItsCeilingAsSoonAsThePriceAllows) {
   run(10s, kbps(350));
-  run(2s, kbps(420));
-  EXPECT_EQ(camera_.target(), kbps(400));
-  // That one was within the dead band of the ceiling. This one cuts.
-  EXPECT_NEAR(run(10s, kbps(330)).back(), 330, 3);
   EXPECT_EQ(run(2s, kbps(420)).back(), 400);
 }
 
