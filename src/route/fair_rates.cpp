@@ -36,7 +36,7 @@ constexpr double kControlPerReview = 0.02;
 
 bool is_video(const StreamRoute& stream) { return is_picture(stream.id) && stream.following > Rate{}; }
 bool sets_out_here(const StreamRoute& stream) {
-  return is_video(stream) && (stream.own() || stream.feeds_trunks());
+  return is_video(stream) && (stream.own() || (stream.feeds_trunks() && stream.feeding()));
 }
 
 std::optional<Rate> if_any(Rate rate) { return rate > Rate{} ? std::optional{rate} : std::nullopt; }
@@ -96,17 +96,14 @@ void FairRates::share_out_own_uplink(Instant now) {
       weight_of(std::min(now - std::exchange(reviewed_at_, now), kCopiesMemory), kCopiesMemory);
   Rate needed;
   CarriedRate carried;
-  bool is_proxy = false;
   for (StreamRoute& stream : context_.streams) {
     if (!sets_out_here(stream)) continue;
     const Rate here = with_overhead(stream.following) * stream.copies.mean();
-    is_proxy = is_proxy || !stream.own();
     stream.copies.fade(fading);
-    needed = needed + here;
+    needed = needed + here * (1 / (stream.own() ? kShareOfSource : kShareOfProxy));
     carried.add(stream.following, static_cast<size_t>(here.kbps()));
   }
-  const double allowed = is_proxy ? kShareOfProxy : kShareOfSource;
-  const PooledLoad uplink{load_goal() * (needed / std::max(context_.spare * allowed, Rate::from_kbps(1))),
+  const PooledLoad uplink{load_goal() * (needed / std::max(context_.spare, Rate::from_kbps(1))),
                           carried.rate()};
   for (StreamRoute& stream : context_.streams) {
     const bool limited = sets_out_here(stream) && needed > Rate{};
