@@ -33,6 +33,15 @@ but only a surge above the whole line could lift the estimate, and there can be 
 **An office passed for other people's uplinks.** A probe is dealt to five neighbours, so that no one downlink limits it. Five colleagues are one downlink, and their lanes agree. Members with 20 Mbit/s
 measured 2.5, cut their cameras, and probed the office again every second, which made it shed its last camera. A probe now has one lane for each outside address.
 
+## What it reached
+On seeds 7301 to 7324, which nothing had played, **12 days held and 18 were at rate**, where 8 and 18 were asked. None had a late frame. That was before the target's rule and the clocks' load probe were changed.
+Six of eight calm days held, four of eight days of failures, and two of eight shortages. Five shortages ended 3 to 40% under the rate asked, and one day of failures served 92%.
+The daily call with no caps met every expectation on nine runs of six seeds, with 3.8 to 4.9% useless bytes.
+`chaos --lines` is no better: 24 of 120 seeds break promise 3 or 4, and three played late frames behind a transfer that began before the node.
+
+On kernel networks, one whole run held 12 of 13 cases; `cold` was not in it, and fails. `thin-bursty` fails on a target that drifts by 13 to 20%, although every estimate is within 4%. A second run of the same program, cut short, failed `faults` and three of the office cases,
+in dips of under a second that touched many pairs at once. We do not know why.
+
 ## What we tried and did not keep
 Public uplinks run at 90 to 100% of what they offer while the meeting averages 55%, and viewers behind symmetric NATs have nobody else. About a seventh of that load is passing on other cameras' trunks.
 Misses among eligible frames, on six calm days of about 140 people, one run each:
@@ -50,3 +59,7 @@ They cannot reach 400 by any division of the line: a camera counts its stream, w
 
 ## What cannot be served
 A viewer whose downlink is full of a transfer plays 4 to 9% of its frames. Cubic keeps a buffer of 150 ms between 96 ms and full, and few paths are shorter than the 54 ms that this leaves at best. Those are 0.3% of a day's pairs, and its expectation allows for them.
+
+## What is not mended
+`scenarios/lines/cold.toml` plays nothing on its own seed. Its members take an invitation from the founder 0.25 s after that starts. On that seed the founder has yet to learn its outside address, so it names one that nobody can reach.
+We moved the start to 1 s in order to time the joining, and then put it back, since that had hidden the fault. A founder should not hand out an invitation with only a private address while others are already linked to it.
