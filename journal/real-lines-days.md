@@ -40,7 +40,8 @@ The daily call with no caps met every expectation on nine runs of six seeds, wit
 `chaos --lines` is no better: 24 of 120 seeds break promise 3 or 4, and three played late frames behind a transfer that began before the node.
 
 On kernel networks, one whole run held 12 of 13 cases; `cold` was not in it, and fails. `thin-bursty` fails on a target that drifts by 13 to 20%, although every estimate is within 4%. A second run of the same program, cut short, failed `faults` and three of the office cases,
-in dips of under a second that touched many pairs at once. We do not know why.
+in dips of under a second that touched many pairs at once. In the one that we traced, all six nodes that we looked at sent nothing for 0.2 to 0.9 s at the same moments, on cores a quarter busy, while the harness ran on.
+We suspect that they waited for their shared disk, and have not shown it.
 
 ## What we tried and did not keep
 Public uplinks run at 90 to 100% of what they offer while the meeting averages 55%, and viewers behind symmetric NATs have nobody else. About a seventh of that load is passing on other cameras' trunks.
