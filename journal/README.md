@@ -104,6 +104,7 @@ All the entries follow, by subject.
 - [failure-detector](failure-detector.md): one test for the dead, the mute and the lying, the overload after a failover, and what still breaks in chaos.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
+- [thumbnails](thumbnails.md): a small picture beside each camera, and one key frame for 600 who switch.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
 - [mouth-to-ear](mouth-to-ear.md): from 198 ms to 141, without touching the overlay.
 - [screen](screen.md): a shared screen as blocks that stand alone, and not as video.
@@ -116,6 +117,7 @@ All the entries follow, by subject.
 - [lab-network](lab-network.md): one model of links, loss and NATs for both kinds of run.
 - [real-lines-lab](real-lines-lab.md): sites, shapers, Wi-Fi and file transfers in the lab, checked against the kernel.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
+- [simulated-guests](simulated-guests.md): how many guests a call bears, and five faults that cost them half of their pairs.
 - [real-lab](real-lab.md): the same scenarios on real processes.
 - [real-runs](real-runs.md): every large real run, the bad ones too.
 - [unseen-meetings](unseen-meetings.md): meetings that nobody tuned for.

@@ -1,0 +1,37 @@
+# How many guests a call bears
+
+**Decision:** in the simulator a guest's host runs the real `src/guest` and the real SCTP, under the real pacer. The page is played by a copy in C++ (`lab/sim/browser`, `guest_hosts`, `guest_line`).
+The judge holds guests to the same promises as members.
+
+ICE and DTLS are three round trips and 37 bytes a packet, since OpenSSL has a clock and dice of its own. The guest's end of SCTP is ours, not a browser's, and has no congestion window.
+Guests are not sent the meeting's state, and none uses TCP. So the figures below flatter what a guest sends, and a host's upload a little.
+
+## What the first runs found
+`gallery-guests.toml` adds 400 guests to the gallery call, whose 60 offices are the only nodes that they can reach. As first built, every cap held and nothing was played late,
+but only **50%** of the guests' pairs were served. There was room enough. The faults were all about time:
+
+1. **A guest kept the host that it found in its first 1.2 s.** In London that was usually in America, and such guests played 5 to 28% of frames. It now goes on looking, for longer the further its host is.
+   A fixed number of tries was not enough: while cameras start, near hosts are full for a moment, and whoever had tried them then never came back. Those known to be nearer are now tried again, one every 3 s.
+2. **A host timed its repairs for its own deadline.** A guest needs a whole round trip more: half for the way, and half because it knows its host's clock no better. The host now takes that off its deadline, and weighs a miss by its guests.
+3. **A frame from far away has no time to be sent again** on the last hop, which loses 2%. It is now sent twice at once, for up to a third more bytes.
+4. **A host's own queue passed for a guest's short downlink,** which then recovered at 8% a second. What expires while it waits for its turn no longer counts against the line.
+5. **The old size of a picture counted against the room,** so a new spotlight pushed other guests' tiles out.
+
+Share of guests' pairs served on `quick/gallery-guests`, seeds 1 to 3, once guests had near hosts:
+
+| | | | |
+| --- | --- | --- | --- |
+| neither 2 nor 3 | 0.954 | 0.949 | 0.956 |
+| 2 alone | 0.971 | 0.958 | 0.951 |
+| **both** | 0.996 | 0.977 | 0.983 |
+
+We tried 3 first, and alone it did nothing (0.958, 0.939, 0.970): the frames were late at the host already. Letting copies double the bytes was a little better in that small call,
+but with 200 guests it filled the hosts, and 84% were served where a third gave 97%.
+A price at half load of an eighth of the deadline sent guests to the next region too soon, and a forty-eighth packed near hosts too full (0.969). A sixteenth gave 0.983.
+
+## Where it stands
+RESULTS
+
+Not solved:
+- **Promise 3 is broken for some guests in every large run:** those furthest from a camera, and the few whose own region's hosts are full. Repair symbols across streams would do on the last hop for much less than copies, but the page would have to decode them.
+- With 16 guests added to `quick/storm`, promises 1, 2 and 4 held, and the worst guests played 86 to 89% of a camera outside grace.
