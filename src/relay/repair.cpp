@@ -51,6 +51,7 @@ void Repair::note_ages(StreamRoute& route, const StreamFrames& frames) const {
 
 void Repair::plan_requests(const StreamRoute& route, StreamFrames& frames, const Routes& routes) const {
   frames.second_opinion = second_opinion(route, routes);
+  frames.thrifty = is_thrifty(routes);
   const Upstream& upstream = *route.feeding();
   const LinkView& link = context_.mesh.link(upstream.peer);
   const Recourse recourse{.due = frames.arrival.mean(),
@@ -62,13 +63,17 @@ void Repair::plan_requests(const StreamRoute& route, StreamFrames& frames, const
                           .clock_doubt = route.uncertainty};
   const double price = std::max<double>(upstream.feed.symbol_price, symbol_price(0, 1));
   frames.patience = Redundancy{usable(context_.deadline)}.deviations_to_wait(
-      recourse, frames.arrival.deviation(), is_thrifty(route) ? 0 : route.total_loss_weight() / price);
+      recourse, frames.arrival.deviation(), frames.thrifty ? 0 : route.total_loss_weight() / price);
 }
 
 // On a short downlink a late symbol is likelier queued than lost, and needless answers lengthen that queue
-// until the line is full. So it asks for a thumbnail late, and only once.
-bool Repair::is_thrifty(const StreamRoute& route) const {
-  return track_of(route.id) == Track::thumbnail && context_.uplink.site().gateways_report().shortage;
+// until the line is full. So a viewer who is down to thumbnails asks late, and only once.
+bool Repair::is_thrifty(const Routes& routes) const {
+  if (!context_.uplink.site().gateways_report().shortage) return false;
+  for (const StreamRoute& route : routes) {
+    if (route.watched && track_of(route.id) == Track::thumbnail) return true;
+  }
+  return false;
 }
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
@@ -151,7 +156,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const bool last_chance = slot.asked_last && doubtful && route.guarded_within == Duration{};
   const bool unanswered = slot.asks > 0 && !answer_due && other != upstream->peer;
   send(now, upstream->peer, request);
-  if (!reminder && !is_thrifty(route) && (route.on_trunk() || last_chance || unanswered))
+  if (!reminder && !frames.thrifty && (route.on_trunk() || last_chance || unanswered))
     send(now, other, request);
 
   if (!reminder) {

@@ -29,7 +29,7 @@ class Repair {
   void handle_timeout(Instant now, const StreamRoute& route, StreamFrames& frames);
 
  private:
-  bool is_thrifty(const StreamRoute& route) const;
+  bool is_thrifty(const Routes& routes) const;
   Duration last_age(const StreamRoute& route) const;
   void expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number, Instant sent_at) const;
   void ask(Instant now, const StreamRoute& route, const StreamFrames& frames, FrameSlot& slot);
