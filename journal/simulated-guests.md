@@ -30,7 +30,18 @@ but with 200 guests it filled the hosts, and 84% were served where a third gave 
 A price at half load of an eighth of the deadline sent guests to the next region too soon, and a forty-eighth packed near hosts too full (0.969). A sixteenth gave 0.983.
 
 ## Where it stands
-RESULTS
+Among the gallery call's 600, on seed 6, and for 400 guests on seeds 6 to 8. Cameras kept their full rate throughout, and no run broke promise 1, 2 or 4.
+
+| guests | their pairs served | their frames on time | all pairs served |
+| --- | --- | --- | --- |
+| 100 | 99.4% | 99.91% | 99.9% |
+| 200 | 97.8% | 99.86% | 99.4% |
+| 300 | 97.3% | 99.77% | 99.1% |
+| **400** | 93.6-94.6% | 99.43-99.56% | 97.4-97.8% |
+| 500 | 84.6% | 98.48% | 93.0% |
+| 600 | 55.8% | 87.56% | 77.8% |
+
+So the call carries 400 guests usably, and falls away beyond that. **Held to 99.5% of all pairs, it bears between 100 and 200.**
 
 Not solved:
 - **Promise 3 is broken for some guests in every large run:** those furthest from a camera, and the few whose own region's hosts are full. Repair symbols across streams would do on the last hop for much less than copies, but the page would have to decode them.

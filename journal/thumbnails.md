@@ -49,10 +49,11 @@ On that line a moment's queue took requests for repair from 25 to 140 a second, 
 | on a downlink known to be short | |
 | --- | --- |
 | ask as anybody does | 0.985 |
-| **ask late and only once, for thumbnails** | 0.991 |
-| the same for every stream | 0.995 |
+| ask late and only once, for thumbnails | 0.991, and all eight kept moving on 10 seeds |
+| **the same for every stream** | 0.995 |
 
-The last is better, and is one condition less in `Repair::is_thrifty`. It changes meetings that have no thumbnails, so it waits for a run of the whole population.
+We took the second first, and its test failed again with the next change to the target. The last is in use at nodes that take a thumbnail: after that change it gave 0.990, with all eight moving on all twelve seeds.
+It would probably help every short downlink, but that waits for a run of the whole population.
 
 ## In the browser
 `web/bench/tiles.ts`: forty tiles from 45 real nodes at 2% loss, in headless Chromium with no graphics card. The host had more work than cores throughout.
@@ -67,4 +68,14 @@ Decoding fell from 0.96 of a core to 0.17, and the compositor became the largest
 15 times a second, except those of people who have just spoken, whose lips cannot wait. From a click on a tile to its full picture took a median of 356 to 394 ms, and 545 in the starved run. The slowest of ten took 394 to 852 ms.
 
 ## Where it stands
-RESULTS
+600 peers in the simulator, just before the target's rule was last changed. Download is all that a peer is sent, what it relays included.
+
+| | seeds | pairs served | mean download, kbit/s | busiest peer's | `switch_s` | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| `gallery` | 2, 6-9 | 100% on each | 4,674-4,739 | 7,093-7,446 | 0.33-0.36 | kept |
+| `gallery-pins` | 6-8 | 100% on each | 4,968-4,975 | 9,997-11,016 | 0.31-0.35 | kept |
+| `gallery-thin` | 2, 6-9 | 99.92, 99.97, 99.90, **99.31, 98.72%** | **5,062-5,386** | 6,616-7,088 | 0.36-**3.38** | **the third broken on four** |
+| the same, with pins | 6-8 | **99.38**, 99.53, **98.40%** | 5,611-5,701 | 10,113-10,220 | 0.34-5.38 | the third broken on two |
+
+**With a third of the upload, the goal is met on some seeds only, and the mean download is over 5 Mbit/s.** An earlier build served 99.8% or more on seeds 2 to 5. We traced two causes.
+A camera on 5 Mbit/s in London cannot get its key frames to the far regions in time once it has the spotlight. And a line of 340 kbit/s is filled by control traffic alone, so its node never learns of some members.
