@@ -34,6 +34,7 @@ An earlier trial found that usrsctp's window closes at 2% loss, to 3 Mbit/s and 
 The browser acknowledges SCTP natively, with gaps, within a round trip. So the node sends again from that, until the frame's deadline, and the page needs no repair or reassembly of its own.
 Parity was not built: at two packets a frame it costs half as much again. In virtual time, 16 Mbit/s at 2% loss with 80 ms left and a round trip of 32 ms is over 99.5% in time, for under 8% more bytes.
 The rate is governed above SCTP, by which streams are sent: a queue or a loss of 15% for three deadlines lowers the limit, and random loss does not. The same rule slows a guest's camera to its uplink.
+That limit grows until it meets a queue, so the camera follows it exactly. When it went through the target's dead band, it grew untried to twice a 250 kbit/s line, and the camera then leapt to its ceiling and lost 15 frames.
 
 The page bounds the host's clock from both sides, and takes the early bound each way. That assumes nothing about the two directions, and so costs half a round trip of the deadline.
 

@@ -53,6 +53,11 @@ void CameraRate::update(Instant now, const RateLimit& limit, Rate spare) {
   meter_.update(now, wanted());
 }
 
+Rate CameraRate::wanted() const {
+  if (suspended_) return Rate{};
+  return std::clamp(most_.value_or(range_.max), range_.min, target_.rate());
+}
+
 std::optional<Rate> CameraRate::poll_target() {
   const Rate rate = wanted();
   if (told_ == rate) return std::nullopt;

@@ -21,6 +21,9 @@ class CameraRate {
   // `spare` is what this node's uplink has for its own tracks. Call about ten times a second.
   void update(Instant now, const RateLimit& limit, Rate spare);
 
+  // For a limit that is found by trying. It holds only if the camera follows it exactly, with no dead band.
+  void hold_to(std::optional<Rate> most) { most_ = most; }
+
   // The target, each time that it has moved enough to tell the application. Zero: stop for now.
   std::optional<Rate> poll_target();
   Rate target() const { return told_.value_or(Rate{}); }
@@ -28,13 +31,14 @@ class CameraRate {
   Rate following() const { return meter_.following(); }
 
  private:
-  Rate wanted() const { return suspended_ ? Rate{} : target_.rate(); }
+  Rate wanted() const;
 
   RateRange range_;
   Target target_;
   EncoderMeter meter_;
   Policer policer_;
   Instant refused_at_ = kLongAgo;
+  std::optional<Rate> most_;
   std::optional<Rate> told_;
   bool suspended_ = false;
   Duration resumes_after_{};         // of room

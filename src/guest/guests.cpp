@@ -243,8 +243,8 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
 void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   CameraRate& rate = *guest.intake.rate;
   const StreamId stream = stream_of(guest.run, Track::video);
-  RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
-  limit.own = lower(limit.own, guest.intake.limit(now, context_.deadline));
+  const RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
+  rate.hold_to(guest.intake.limit(now, context_.deadline));
   rate.update(now, limit, context_.uplink.spare());
   if (const std::optional<Rate> target = rate.poll_target()) tell(id, Target{*target});
   if (const Rate small = guest.intake.thumbnail; small > Rate{})
