@@ -23,6 +23,8 @@ constexpr Duration kRetryMargin = 4ms;
 // out. The upstream knows what it has answered, so a reminder costs only itself. 8 and 20 ms did no better.
 constexpr Duration kReminderAfter = 12ms;
 constexpr Duration kWakeMargin = 2ms;
+// Of a short downlink. It lies between what the shedder allows and what a full line measures.
+constexpr double kFullShare = 0.9;
 constexpr int kMostAsks = 5;
 constexpr FrameNumber kMostExpectedAhead = 3;
 constexpr FrameNumber kMostExpectedBehind = 16;
@@ -74,6 +76,12 @@ bool Repair::is_thrifty(const Routes& routes) const {
     if (route.watched && track_of(route.id) == Track::thumbnail) return true;
   }
   return false;
+}
+
+// Answers that come on top of a queue make more symbols late, and so keep the line full by themselves.
+bool Repair::downlink_is_full() const {
+  const SiteReport& report = context_.uplink.site().gateways_report();
+  return report.shortage && report.receiving > report.shortage->capacity * kFullShare;
 }
 
 void Repair::schedule(const StreamRoute& route, StreamFrames& frames, FrameSlot& slot) const {
@@ -137,8 +145,8 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   const Instant last = slot.sent_at + route.last_ask;
   if (!upstream || now > last + kAnswerMargin) return;
 
-  // What is missing is probably held, and the request would be too.
-  if (context_.uplink.stalls().is_stalled(now)) {
+  // What is missing is probably held, and the request or its answer would be too.
+  if (context_.uplink.stalls().is_stalled(now) || (frames.thrifty && downlink_is_full())) {
     slot.ask_at = now + kPause;
     return;
   }
