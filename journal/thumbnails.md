@@ -55,6 +55,18 @@ On that line a moment's queue took requests for repair from 25 to 140 a second, 
 We took the second first, and its test failed again with the next change to the target. The last is in use at nodes that take a thumbnail: after that change it gave 0.990, with all eight moving on all twelve seeds.
 It would probably help every short downlink, but that waits for a run of the whole population.
 
+Asking late made the bursts rarer, but one that had begun still fed itself: a line at 60% stayed full for half a second, and the shedder tightened. The load probe has no part in it: a lone viewer ran none while short.
+So such a viewer now also holds its requests while its line receives more than 90% of its capacity. Runs in which all eight kept moving and one was in full, on seeds 1 to 8, alone and on a site of three:
+
+| | of 16 | least share of frames played |
+| --- | --- | --- |
+| ask late for thumbnails | 13 | 0.940 |
+| ask late for every stream | 14 | 0.975 |
+| **and hold requests above 90%** | 16 | 0.991 |
+| or above 80% | 16 | 0.989 |
+
+On seeds 9 to 24 it held in 32 runs of 32, and the least share was 0.988.
+
 ## In the browser
 `web/bench/tiles.ts`: forty tiles from 45 real nodes at 2% loss, in headless Chromium with no graphics card. The host had more work than cores throughout.
 
