@@ -46,3 +46,9 @@ Two people on lines of their own would take about 2.4 copies. On kernel networks
 - **That byte counters would do for the others' traffic.** Added every 50 ms in a lump, they looked like a surge, which is how a downlink's estimator learns that it has grown. Leaving them out
   made the estimate too low, and then its own probes were surges. The estimate is now of what the others leave, and a surge must exceed the two together. That took 1 run of 8 that recovered at once to 6.
 - **That the same outside address means the same site.** It also means the same mobile carrier, or the same VPN. Only a short round trip settles it.
+
+## A member that is not the gateway sends outsiders away
+
+With eight members each told the whole line, one seed in 24 starved a camera's viewers for ten seconds. Viewers outside had chosen two of its colleagues as their gateways when it started.
+Those had only a small part of the line, so frames arrived late, but the viewers stayed. Now such a member counts as closed while it serves outsiders.
+On the same 24 seeds the worst pair plays 99.8%, where it played 93.9%. Scored from 2 s after the cameras start, it plays 99.7%, where it played 35.6%.

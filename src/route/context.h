@@ -81,7 +81,16 @@ struct RouteContext {
   float priced_load() const { return static_cast<float>(uplink.load * load_scale); }
   bool leaving() const { return departing; }
   // To more subscribers.
-  bool closed() const { return swamped || departing; }
+  bool closed() const { return swamped || departing || serves_in_gateways_place(); }
+  // On a site, only the gateway has upload for other members' streams. The rest may be asked before the
+  // meeting has heard that.
+  bool serves_in_gateways_place() const {
+    if (!site_gateway) return false;
+    for (const StreamRoute& stream : streams) {
+      if (!stream.own() && stream.feeds_receivers()) return true;
+    }
+    return false;
+  }
   // What serving every subscriber directly would take.
   Rate demand() const {
     Rate total;
