@@ -67,6 +67,10 @@ Then the packaged program is the only member with upload to spare, for 8 viewers
 | Windows, under Wine | 4 | 32 of 32 | 100% | 15 ms | 14.5 Mbit/s | 0 |
 | arm64, under qemu | 1 | 8 of 8 | 100% | 8 ms | 3.7 Mbit/s | 0 |
 
+**The last run under Wine failed, and the cause is not known.** It served 32 of 32 pairs (worst 99.9%), but 10 s after it was killed its UDP port was still taken, so it could not start again, and the steps after that
+failed with it. The three earlier runs that got so far had restarted. The folder's lock had been let go, so the process was dead; Wine's server, which owns the sockets, may have kept one that was being polled. That is a guess.
+The check names a port. A node that is given none takes another if 7400 is not free.
+
 Tried by hand under Wine, in network namespaces: it opened a router's port by NAT-PMP and by UPnP, was reached through it, and closed it on leaving. Ctrl-C made it leave in good order. Closing its window did not, as Wine ends the process at once.
 
 Wine binds a socket to every address even when it is given one, and sends from the machine's first. A rule that was meant to block a guest's UDP so cut the node off too, which looked for a while like a fault of TCP on Windows.
