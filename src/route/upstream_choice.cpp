@@ -107,7 +107,10 @@ bool UpstreamChoice::is_delivering(const StreamRoute& stream, const Upstream& up
 bool UpstreamChoice::is_proxy(const StreamRoute& stream) const {
   const RunTag self = context_.mesh.self().run;
   const Member& source = context_.mesh.member(*stream.source);
-  return stream.deputy == self || (source.reach == Reach::symmetric && contains(source.anchors, self));
+  if (stream.deputy == self) return true;
+  // A later anchor that has the stream by another way would only make the source send it twice.
+  return source.reach == Reach::symmetric && contains(source.anchors, self) &&
+         (source.anchors.front() == self || stream.takes_from(*stream.source));
 }
 
 std::optional<Choice> UpstreamChoice::while_delivered(Instant now, StreamRoute& stream) {
