@@ -38,6 +38,10 @@ constexpr Duration kFollowsIn = 250ms;
 constexpr Duration kTimeToMove = 2500ms;
 // A shortage that most viewers share is believed once it has outlasted what queues can absorb.
 constexpr Duration kShortageLasts = 200ms;
+// Under a rate at rest, the limit dips whenever a gateway's load moves. Short of severe, a dip must outlast
+// that.
+constexpr double kSevereShortage = 1.22;
+constexpr Duration kDipLasts = 1500ms;
 // The most that moving load is expected to win for the worst off.
 constexpr double kGainFromMoving = 1.13;
 // Room is believed once it has outlasted one round of reports.
@@ -73,7 +77,10 @@ void Target::update(Instant now, const RateLimit& limit) {
   // A shortage is believed once load has had time to move, or sooner if most share it and it has nowhere to
   // go.
   const Rate lasting = over(kTimeToMove, &Sample::worst).max;
-  const Rate shared = std::min(over(kShortageLasts, &Sample::typical).max, own);
+  const Rate sudden = over(kShortageLasts, &Sample::typical).max;
+  const bool urgent = rate() == range_.max || load_ratio(rate(), sudden) > kSevereShortage;
+  const Duration lasts = now < follows_until_ ? kRoomLasts : kDipLasts;
+  const Rate shared = std::min(urgent ? sudden : over(lasts, &Sample::typical).max, own);
   const bool near_ceiling = lasting > overloaded_below(range_.max) || rate() == range_.max;
   const Rate edge =
       std::min(scaled_by_load(lasting, near_ceiling ? kBandAtCeiling : kBand), scaled_by_load(shared, kBand));
