@@ -7,9 +7,11 @@ import time
 
 (HELLO, SET_CAMERA, SET_MICROPHONE, PUBLISH, WATCH, REQUEST_KEY_FRAME, SET_CAP, SET_NAME,
  GET_MEMBERS, GET_STATUS, GET_INVITATION, GET_CLOCK, LEAVE) = range(1, 14)
+ACT, FOLLOW_MEETING, WATCH_TILES, SET_THUMBNAIL = 14, 15, 17, 18
 (WELCOME, REFUSED, PUBLISHED, FRAME, MISSED, TARGET, KEY_FRAME_WANTED, MEMBERS_CHANGED,
  MEMBERS, STATUS, INVITATION, CLOCK) = range(1, 13)
-VIDEO, SPEECH = 0, 1
+DONE, CHAT, THUMBNAIL_KEY_WANTED = 13, 15, 17
+VIDEO, SPEECH, THUMBNAIL = 0, 1, 2
 MS, SECOND = 1_000, 1_000_000
 
 
@@ -28,6 +30,17 @@ def frame_info(key=False, layer=0, reference=0, age=0):
 
 def publication(track, info, handed_at, data):
     return bytes([track]) + info + struct.pack("<q", handed_at) + data
+
+
+def split_stream(fields):
+    """Returns the stream that begins these bytes, and the rest. A thumbnail's has two words, and is given bit 32."""
+    if (stream := int.from_bytes(fields[:4], "little")) != 1:
+        return stream, fields[4:]
+    return 1 << 32 | int.from_bytes(fields[4:8], "little"), fields[8:]
+
+
+def track_of(stream):
+    return THUMBNAIL if stream >> 32 else stream & 1
 
 
 def digest(info, data):

@@ -12,6 +12,8 @@ import subprocess
 import sys
 import time
 
+import chaired
+import check_chaired
 import check_frames
 import check_nodes
 import check_timing
@@ -20,7 +22,7 @@ import selftest
 import story
 from meeting import Meeting
 from record import Record, of_kind, played
-from verdicts import new_verdicts, outcome
+from verdicts import ALWAYS, CHAIRED, TIMING, new_verdicts, outcome
 
 BUILD = pathlib.Path(__file__).resolve().parent.parent / "build"
 SHOWN = 5
@@ -35,14 +37,15 @@ def enter_own_network():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
-def play(program, folder, verdicts):
+def play(program, folder, verdicts, is_chaired):
     folder.mkdir(parents=True)
     os.chdir(folder)
     program = shutil.copy(program, folder)  # Restarts must run the same build, whatever is rebuilt meanwhile.
-    manners.check(program, verdicts)
-    meeting = Meeting(program, folder)
+    if not is_chaired:
+        manners.check(program, verdicts)
+    meeting = Meeting(program, folder, chaired.Participant) if is_chaired else Meeting(program, folder)
     try:
-        story.tell(meeting)
+        (chaired if is_chaired else story).tell(meeting)
     except (OSError, KeyError) as error:
         verdicts["no-crash"].expect(False, f"the story stopped short, as a node failed to answer: {error!r}")
     finally:
@@ -50,13 +53,17 @@ def play(program, folder, verdicts):
         os.remove(program)
 
 
-def judge(folder, verdicts):
+def judge(folder, verdicts, is_chaired):
     gc.disable()  # The record is millions of small lists, none of them garbage.
     record = Record.load(folder)
     check_frames.check(record, verdicts)
-    check_nodes.check(record, verdicts)
-    check_nodes.check_files(folder, verdicts)
-    on_time, lag = check_timing.check(record, verdicts), check_timing.own_lag(record)
+    if is_chaired:
+        on_time = check_chaired.check(record, verdicts)
+    else:
+        check_nodes.check(record, verdicts)
+        check_nodes.check_files(folder, verdicts)
+        on_time = check_timing.check(record, verdicts)
+    lag = check_timing.own_lag(record)
     frames = sum(played(row) for rows in record.clients.values() for row in rows)
     datagrams = sum(count for _, count, *_ in of_kind(record.network, "datagrams"))
     print(f"\n{len(record.sent):,} frames sent, {frames:,} played, {datagrams:,} datagrams; {on_time:.3%} on time.")
@@ -85,6 +92,7 @@ def main():
     parser.add_argument("--program", type=pathlib.Path, default=BUILD / "tidemesh")
     parser.add_argument("--recheck", type=pathlib.Path, metavar="FOLDER",
                         help="judge an earlier run's record again; the single-node checks are left out")
+    parser.add_argument("--chaired", action="store_true", help="the second story: thumbnails, orders and chat")
     options = parser.parse_args()
     folder, verdicts = (options.recheck or BUILD / "audit" / time.strftime("%Y%m%d-%H%M%S")).resolve(), new_verdicts()
     if options.recheck:
@@ -93,8 +101,10 @@ def main():
     else:
         enter_own_network()
         selftest.run()
-        play(options.program.resolve(), folder, verdicts)
-    return report(folder, verdicts, judge(folder, verdicts))
+        play(options.program.resolve(), folder, verdicts, options.chaired)
+    kept_up = judge(folder, verdicts, options.chaired)
+    names = CHAIRED if options.chaired else ALWAYS + TIMING
+    return report(folder, {name: verdicts[name] for name in names if name in verdicts}, kept_up)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 import collections
 
 import cast
-from api import SECOND, SPEECH, VIDEO
+from api import SECOND, SPEECH, VIDEO, track_of
 from record import of_kind, played
 
 
@@ -31,15 +31,20 @@ class Viewer:
         del self.watches[:-1]
         self.last = {key: number for key, number in self.last.items() if self.wanted(*key)}
 
+    def on_resize(self, _, source):
+        """Each size of a camera is a watch of its own."""
+        self.last = {key: number for key, number in self.last.items() if key[0] != source or track_of(key[1]) == SPEECH}
+
     def on_missed(self, _, source, stream, first, last):
         self.missed[source, stream].append(range(first, last + 1))
 
     def wanted(self, source, stream):
-        return any(stream & 1 == SPEECH or everything or source in sources for everything, sources in self.watches)
+        return any(track_of(stream) == SPEECH or everything or source in sources
+                   for everything, sources in self.watches)
 
     def on_frame(self, at, source, stream, number, digest, _, play_by):
         sent, frame = self.record.sent.get(digest), lambda: f"frame {number} of {source}/{stream}"
-        genuine = (sent and (sent.source, sent.track) == (source, stream & 1)
+        genuine = (sent and (sent.source, sent.track) == (source, track_of(stream))
                    and self.numbers.get(digest, (stream, number)) == (stream, number))
         self.expect("exact", genuine, at, lambda: f"{frame()} is not what was sent")
         self.expect("only-watched", self.wanted(source, stream), at, lambda: f"{frame()} was not asked for")

@@ -10,7 +10,7 @@ from network import BIN
 from record import of_kind, played
 from timeline import Timeline, within
 
-TRACKS = ("video", "speech")
+TRACKS = ("video", "speech", "thumbnail")
 MOST_LAG_MS = 10
 ABOUT_A_SECOND = 1500 * MS
 

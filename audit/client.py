@@ -81,13 +81,16 @@ class Session:
 
     def handle(self, kind, fields):
         if kind == api.FRAME:
-            source, stream, number, info, sent_at, play_by = struct.unpack_from("<32sII13sqq", fields)
-            self.log.write("frame", source[:8].hex(), stream, number, api.digest(info, fields[69:]),
+            stream, rest = api.split_stream(fields[32:])
+            number, info, sent_at, play_by = struct.unpack_from("<I13sqq", rest)
+            self.log.write("frame", fields[:8].hex(), stream, number, api.digest(info, rest[33:]),
                            sent_at - self.ahead, play_by - self.ahead)
         elif kind == api.MISSED:
-            self.log.write("missed", fields[:8].hex(), *struct.unpack_from("<III", fields, 32))
+            stream, rest = api.split_stream(fields[32:])
+            self.log.write("missed", fields[:8].hex(), stream, *struct.unpack("<II", rest))
         elif kind == api.PUBLISHED:
-            self.log.write("published", *struct.unpack("<II", fields), self.unanswered.popleft())
+            stream, rest = api.split_stream(fields)
+            self.log.write("published", stream, *struct.unpack("<I", rest), self.unanswered.popleft())
         elif kind == api.REFUSED:
             frame = self.unanswered.popleft() if fields[0] == api.PUBLISH else None
             self.log.write("refused", fields[0], fields[1:].decode(), frame)
@@ -118,7 +121,7 @@ class Session:
                 self.handle(kind, fields)
 
 
-def run(folder, socket_path, node, role, stalled, even, over):
+def run(kind, folder, socket_path, node, role, stalled, even, over):
     log = Log(folder / f"client-{node}-{role}.jsonl")
     rng = random.Random(f"{node} {role}")
     while not over():
@@ -128,7 +131,7 @@ def run(folder, socket_path, node, role, stalled, even, over):
             time.sleep(0.02)
             continue
         with link:
-            session = Session(link, node, role, log, rng, even)
+            session = kind(link, node, role, log, rng, even)
             try:
                 while not over():
                     if stalled():

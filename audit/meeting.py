@@ -38,8 +38,8 @@ def decode_invitation(invitation):
 
 
 class Meeting:
-    def __init__(self, program, folder):
-        self.program, self.folder = program, folder
+    def __init__(self, program, folder, session=client.Session):
+        self.program, self.folder, self.session = program, folder, session
         self.flags = mmap.mmap(-1, 4)
         self.network = network.Network()
         self.running, self.leaving, self.children = {}, {}, []
@@ -62,7 +62,7 @@ class Meeting:
 
     def add_client(self, node, role):
         stalled = lambda: role == "stalled" and self.flags[STALLED]
-        self.fork(client.run, self.folder, self.state(node) / "api.sock", node, role, stalled,
+        self.fork(client.run, self.session, self.folder, self.state(node) / "api.sock", node, role, stalled,
                   lambda: self.flags[EVEN])
 
     def state(self, node):

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the checker can fail: a small flawless record must pass, and each forgery of it must be caught."""
 import cast
+import check_chaired
 import check_frames
 import check_nodes
 import check_timing
@@ -44,6 +45,9 @@ class Specimen:
         for check in (check_frames.check, check_timing.check, check_nodes.check_ends, check_nodes.check_wire):
             check(record, verdicts)
         check_nodes.check_statuses(record, verdicts["status"])
+        check_chaired.check_thumbnails(record, verdicts["thumbnails"])
+        check_chaired.check_orders(record, verdicts)
+        check_chaired.check_chat(record, verdicts)
         broken = {name for name, verdict in verdicts.items() if verdict.breaches}
         return broken if check_timing.kept_up(check_timing.own_lag(record)) else broken | {"invalid"}
 
@@ -80,8 +84,21 @@ class Specimen:
         self.others[2, "main"] = [self.watch, ["target", second(10), other_kbps], *self.frames]
         self.story.append(["start", BEGIN, 2, "new", 1000])
 
+    def shrink(self):
+        """Every frame becomes a thumbnail's."""
+        for row in self.camera[3::2]:
+            row[2] = 2
+        for row in self.camera[4::2]:
+            row[2] = 1 << 32 | 1
+        for row in self.frames:
+            row[3] = 1 << 32 | 1
+
+    def chat(self, *shown):
+        self.camera += [["said", second(1), "hello"], ["chat", second(2), "a", "hello", "1", "sent"]]
+        self.frames += [["chat", second(2), *message, "received"] for message in shown]
+
     def miss(self, first, last):
-        self.frames[first:last + 1] = [["missed", BEGIN, "a", 2, first, last]]
+        self.frames[first:last + 1] = [["missed", BEGIN, "a", self.frames[first][3], first, last]]
 
 
 FORGERIES = (
@@ -124,6 +141,16 @@ FORGERIES = (
     ({"wire"}, lambda s: s.network.append(["datagrams", BEGIN, 1, 100, 1])),
     ({"no-crash"}, lambda s: s.story.append(["died", BEGIN, 1, -6])),
     ({"leave"}, lambda s: s.story.append(["left", BEGIN, 1, None])),
+    (set(), lambda s: s.shrink()),
+    ({"exact", "skips-reported"}, lambda s: (s.shrink(), s.frames[100].__setitem__(3, 2))),
+    ({"on-time", "thumbnails"}, lambda s: (s.shrink(), s.miss(4000, 4110))),
+    (set(), lambda s: s.story.append(["order", second(20), "mute", 1])),
+    ({"silenced"}, lambda s: s.story.append(["order", second(20), "camera", 1])),
+    ({"shut-out"}, lambda s: s.story.append(["order", second(20), "remove", 10])),
+    (set(), lambda s: s.chat(("a", "hello", "1"))),
+    ({"chat-exact"}, lambda s: s.chat(("b", "hello", "1"))),
+    ({"chat-exact"}, lambda s: s.chat(("a", "hello", "2"))),
+    ({"chat-kept"}, lambda s: s.chat()),
     ({"invalid"}, lambda s: s.network.append(["lag", BEGIN, [[1, 998], [11, 2]]])),
 )
 

@@ -5,6 +5,9 @@ ALWAYS = ("exact", "order", "never-late", "play-by", "skips-reported", "only-wat
           "members", "target-range", "memory", "bad-requests", "messages", "disk", "page", "honest", "status")
 TIMING = ("on-time", "recovery", "caps", "steady", "full-rate", "rate-cut", "fair", "mixes", "starved", "still",
           "longer-path")
+# What the second story is held to. The last five are its own.
+CHAIRED = ("exact", "order", "never-late", "play-by", "skips-reported", "only-watched", "publish-answered", "clock",
+           "no-crash", "honest", "memory", "caps", "thumbnails", "silenced", "shut-out", "chat-exact", "chat-kept")
 
 
 class Verdict:
@@ -19,11 +22,11 @@ class Verdict:
 
 
 def new_verdicts():
-    return {name: Verdict() for name in ALWAYS + TIMING}
+    return {name: Verdict() for name in ALWAYS + TIMING + CHAIRED}
 
 
 def outcome(name, verdict, host_kept_up):
-    if name in TIMING and not host_kept_up:
+    if name in (*TIMING, "thumbnails") and not host_kept_up:
         return "invalid"
     if not verdict.checked:
         return "UNTESTED"
