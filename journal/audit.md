@@ -236,3 +236,60 @@ Two runs of the unchanged harness at `5e8913c`, both valid. Other tests shared t
 Node 27's nearest peer is 190 ms away, round trip, and the clock bound never believed a line idle beyond 1.2 deadlines. So it kept 95 ms off its deadline for good. A [load probe](standing-queues.md#a-queue-that-keeps-still)
 now tells such a path from a still queue, and that limit is gone. In one run with it node 27 played 84,645 frames, `rejoins` held, and none of 3.2 million frames was wrong, late or misordered.
 That run's host was crowded (18 ms of lag), so its timing checks do not count. `honest` failed in it: one node counted 231 bad messages, and one phone 2 corrupt frames. Neither was traced.
+
+## After one price, the failure detector, thumbnails, guests and the load probe
+Two runs of the first story, with its limits, timing and seeds unchanged but for `wire`, which is stricter. Both are valid, and **both exit 1 and break promises 3 and 4.**
+
+| check | b2521b4 | 2d11017 |
+| --- | --- | --- |
+| lag | 5 ms | 3 ms |
+| wrong frames, of 3.2 million; late or misordered ones | 0; 0 | 0; 0 |
+| on time; the same without the first 14 s | 97.454%; 99.936% | 98.227%; 99.946% |
+| `on-time` | **222 of 363 pairs failed** | **193 of 363** |
+| `steady` | **7 of 40 failed** | **2 of 40** |
+| `still`, which [rates](../docs/rates.md) no longer promises | **9 of 40 failed** | **2 of 40** |
+| `full-rate` | **8 of 32 failed** | **7 of 32** |
+| `honest` | held | **4 of 414 failed** |
+| the other 32, with `recovery`, `caps`, `fair` and `rejoins` | held | held |
+
+- **Joining together has become slow, and that is new.** When 34 join at once through a host that is capped at 1.5 Mbit/s, 16 and 12 of 33 members got no frame until 7 to 13 s,
+  and 7 to 9 s. Meanwhile some knew only the host. Without the first 14 s, no pair fails. It does not always happen: in the second story, below, all had frames within 2.5 s. The cause is not traced, but it seems to have come with the [load probe](standing-queues.md)'s commits.
+  This is the slowest first frame when only the story's opening is played, on crowded cores, and leaving out the distant node:
+
+  | 423633c, before the probe | 04972aa, with it | 2d11017 |
+  | --- | --- | --- |
+  | 3.5, 4.3, 4.3 and 4.3 s | 3.3, 3.1, 11.5 and 14.0 s | none within 14 s, for somebody in each of four runs |
+
+- **Targets are not steady.** In both runs a camera or two was still low at 10 s, after the slow start. At b2521b4 six also swung between about 295 and 385 kbit/s on thin relays, from 147 s.
+  At 2d11017 they stood still there, most of them near 370.
+- **A phone counted six corrupt frames,** some time between 76 and 132 s, though every member was honest. It played none of them. That is not traced either.
+- The distant node plays again after it joins.
+
+**The second story** ([thumbnails, orders and chat](../audit/README.md#the-second-story-thumbnails-orders-and-chat)) is new, and has run twice.
+At 2d11017 all 17 checks held: 592,619 frames played, 99.962% of thumbnails on time, and no confirmed message lost or order disobeyed. Its first run, at 09b21b8, was invalid for timing (15 ms).
+It also failed `stalled-client`, through the audit's own fault: this story kills that client's node, so the check is left to the first. All else held.
+A node that restarts from an old folder accepts its own client's frames for a tenth of a second, before it learns of the order against it. Nobody received one.
+
+### Tests changed from b17c86d to 2d11017
+The agreed scenarios did not change, and no floor was lowered. The old tests of `Camera` were run against the new target, without their news: **6 of 14 fail.**
+
+| change | verdict |
+| --- | --- |
+| `Camera.AtRestIgnores...`: a price of 215 to 310 about 250 became 235 to 285, and its leaps of 2 and 4 s went | **Eased.** The old one fails. |
+| `Camera.IsStillWithinTenSeconds...` and `WithNoSignOfAChange...` were deleted | **Not met, and no longer tested.** They were what held promise 4 against a sliding or wandering price. The new tests ask for quicker answers instead. |
+| `Camera.FollowsAnUndoing...`: within 15 kbit/s after 1 s became within 5 after 2 s | **Eased.** The old one fails, at 282 of 315. |
+| `Camera.NewsThat...` and `MakesUpForARise...` were deleted | They went with news. Both fail. |
+| `Camera.ReturnsToItsCeiling...` was eased, and `StopsFollowingAPrice...` deleted | Both are back word for word, and pass. |
+| `OneUplink.*`, `Goal.*` and `HeededPrice.*` were deleted | **Not as strict.** No unit test now gives a target its own uplink's limit, or says that a rush of repairs or the peak at the start cuts little, or that a hopeless minority is left out. `Shortage.*` tests a bridge and one liar. |
+| `StartingRate`: full rate with 1.5 times the upload became 1.55 | **Eased,** a little. |
+| `Protection.*`, `Spares.*` and `AWard.*` became `Redundancy.*`, `RepairSymbols.*` and `APair.*` | As strict, with three exceptions. **`DoesNotAskALateProcessorForMany` has no successor,** nor have an outage's stragglers. Mixes must replace parity with 9 ms more to spare. |
+| `Patience.*` became `Failures.*` | As strict: the same four bounds. |
+| `PriceLoop.*` | As strict: the same limits, timing and seed, through the new rule. |
+| `Forgery.NobodyIsShunned...`: nobody became nobody but the cheat | Sound. The promise is about honest members, a shunning outlasts the run, and the test beside it shows that the new probe sees one. |
+| `lines/cold` started 0.75 s later | **Eased, and it hid a fault:** on its own seed nobody ever joined. Restored, and not mended. It is in no test run. |
+| `gallery-thin`, itself new, lost its `switch_s` of 0.5 | **Eased.** It measures [up to 3.38 s](thumbnails.md). |
+| `quick/gallery-guests`, itself new, was put in tests/calls/unmet.txt | **A failure became a skip.** It breaks promise 3 for far guests. |
+| The page's `call.test.ts` looks for the delay in Health (2fe4b6d) | Sound, but weak. Only Health has that sentence, and only while speech plays. Any number passes, 0 too. |
+| All else | Moved, renamed, stricter or new. |
+
+The commits from 58a699c to b17c86d were not part of this reading.
