@@ -13,6 +13,8 @@ namespace {
 // uplinks harder for.
 constexpr double kBand = 1.06;
 constexpr double kBandAtCeiling = 1.13;
+// The first cut costs every viewer full rate, so the worst off must give up their parity first.
+constexpr double kBandForTheFew = 1.3;
 // A target that is following goes all the way to its ceiling if that would be within this.
 constexpr double kCloseToCeiling = 1.1;
 // While a new camera's routes are forming, uplinks read far fuller than they will be.
@@ -81,9 +83,10 @@ void Target::update(Instant now, const RateLimit& limit) {
   const bool urgent = rate() == range_.max || load_ratio(rate(), sudden) > kSevereShortage;
   const Duration lasts = now < follows_until_ ? kRoomLasts : kDipLasts;
   const Rate shared = std::min(urgent ? sudden : over(lasts, &Sample::typical).max, own);
-  const bool near_ceiling = lasting > overloaded_below(range_.max) || rate() == range_.max;
-  const Rate edge =
-      std::min(scaled_by_load(lasting, near_ceiling ? kBandAtCeiling : kBand), scaled_by_load(shared, kBand));
+  const double band = rate() == range_.max                     ? kBandForTheFew
+                      : lasting > overloaded_below(range_.max) ? kBandAtCeiling
+                                                               : kBand;
+  const Rate edge = std::min(scaled_by_load(lasting, band), scaled_by_load(shared, kBand));
 
   const bool overloaded = load_ratio(rate(), edge) > (rate() == range_.max ? 1 : kLargeOverload);
   const bool room = finds_room(now, elapsed) && rate() < range_.max;
