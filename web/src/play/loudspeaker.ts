@@ -6,6 +6,7 @@ import { SAMPLE_RATE } from "../sound/pitch";
 
 // For a sound to get from the page's thread to the mixer's.
 const HANDOVER_MS = 3;
+const RETRY_MS = 500;
 // The smallest output buffer saves 27 ms. A computer that lets it run dry for this share of the time gets the
 // usual one instead.
 const MAX_DRY_SHARE = 0.005;
@@ -79,7 +80,14 @@ export class Loudspeaker {
   private async open(latencyHint: AudioContextOptions["latencyHint"]): Promise<void> {
     this.mixer = null;
     this.context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint });
-    await this.context.audioWorklet.addModule(scriptAt("sound.js"));
+    try {
+      await this.context.audioWorklet.addModule(scriptAt("sound.js"));
+    } catch {
+      // The node serves that script, and may be restarting. A context never fetches it twice.
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      void this.context.close();
+      return this.open(latencyHint);
+    }
     this.mixer = new AudioWorkletNode(this.context, "playing", { numberOfInputs: 0 });
     await this.route();
   }
