@@ -141,6 +141,11 @@ std::optional<ProcessUsage> Fleet::usage(PeerIndex peer) const {
   return member.process && !member.told_to_end ? member.process->usage() : std::nullopt;
 }
 
+CoreWaits Fleet::take_waits(PeerIndex peer) {
+  std::optional<Process>& process = members_[peer].process;
+  return process ? process->take_waits() : CoreWaits{};
+}
+
 Result<std::string> Fleet::with_first_doors(std::string_view invitation) const {
   return Invitation::parse(invitation).map([&](Invitation parsed) {
     parsed.doors.clear();

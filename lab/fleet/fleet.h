@@ -44,6 +44,7 @@ class Fleet {
   pid_t pid(PeerIndex peer) const { return members_[peer].process->pid(); }
   PeerClock& clock(PeerIndex peer) { return members_[peer].clock; }
   std::optional<ProcessUsage> usage(PeerIndex peer) const;
+  CoreWaits take_waits(PeerIndex peer);
   // The same invitation, naming the cast's doors as others see them.
   Result<std::string> with_first_doors(std::string_view invitation) const;
 

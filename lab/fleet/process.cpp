@@ -97,6 +97,16 @@ std::optional<std::string> Process::poll_end() {
 
 std::optional<ProcessUsage> Process::usage() const { return pid_ ? usage_of(pid_) : std::nullopt; }
 
+CoreWaits Process::take_waits() {
+  std::ifstream counts{fmt::format("/proc/{}/schedstat", pid_)};
+  int64_t ran_ns = 0;
+  int64_t waited_ns = 0;
+  uint64_t turns = 0;
+  if (!(counts >> ran_ns >> waited_ns >> turns)) return {};
+  const CoreWaits before = std::exchange(waits_taken_, {turns, Duration{waited_ns / 1000}});
+  return {turns - before.turns, waits_taken_.waited - before.waited};
+}
+
 ProcessUsage own_usage() { return usage_of(getpid()).value_or(ProcessUsage{}); }
 
 uint64_t read_kilobytes(const std::filesystem::path& file, std::string_view key) {

@@ -24,13 +24,19 @@ struct ProcessUsage {
   uint64_t peak_rss_bytes = 0;
 };
 
+// The turns that a process's main thread has had on a core, and how long it stood in line for them.
+struct CoreWaits {
+  uint64_t turns = 0;
+  Duration waited{};
+};
+
 // A child that cannot be left behind. It is killed when this is destroyed, and by the kernel if the thread
 // that started it ends first, even by SIGKILL. It runs at a lower priority than the lab, which keeps its
 // time.
 class Process {
  public:
   static Result<Process> start(const Invocation& invocation);
-  Process(Process&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
+  Process(Process&& other) noexcept : pid_(std::exchange(other.pid_, 0)), waits_taken_(other.waits_taken_) {}
   ~Process();
 
   pid_t pid() const { return pid_; }
@@ -38,10 +44,13 @@ class Process {
   // How it ended, in words. Given once, when it has.
   std::optional<std::string> poll_end();
   std::optional<ProcessUsage> usage() const;
+  // Since the last call. None where the kernel does not count them.
+  CoreWaits take_waits();
 
  private:
   explicit Process(pid_t pid) : pid_(pid) {}
   pid_t pid_;  // zero once it has been reaped, and may be somebody else's
+  CoreWaits waits_taken_;
 };
 
 // This process's own.

@@ -130,6 +130,8 @@ void Crew::collect() {
     users_.with(peer, [&](User& user) { notes = user.take_notes(); });
     append_notes(notes, log);  // while the user goes on, since fresh memory can take milliseconds
     network_.copy_offered(peer, before - kOfferedSettlesIn, log);
+    if (const auto [turns, waited] = fleet_.take_waits(peer); turns > 0)
+      nodes_lag_.add(waited / static_cast<int64_t>(turns), turns);
     // Each has its own turn, so that the asking is no burst of load.
     const Duration turn = kSampleEvery * peer / static_cast<int64_t>(record_.peers.size());
     if ((before + turn) / kSampleEvery != (now + turn) / kSampleEvery) sample(peer);

@@ -38,6 +38,8 @@ class Crew {
   const std::vector<PeerIndex>& peers() const { return peers_; }
   bool has_a_meeting() const { return first_invitation_.has_value(); }
   LagHistogram users_lag() { return users_.lag(); }
+  // How long the nodes waited for a core. The lab runs ahead of them, so it can keep time while they starve.
+  const LagHistogram& nodes_lag() const { return nodes_lag_; }
 
  private:
   struct Waiting {
@@ -67,6 +69,7 @@ class Crew {
   std::optional<std::string> first_invitation_;
   std::map<PeerIndex, fact::Invitation> invitations_;  // the latest from each inviter
   Duration collected_at_{};
+  LagHistogram nodes_lag_;
 };
 
 }  // namespace tidemesh::lab

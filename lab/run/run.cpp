@@ -120,6 +120,7 @@ class Production {
   void take_stock() {
     SwitchTally tally = network_->tally();
     tally.lag.merge(crew_->users_lag());
+    tally.lag.merge(crew_->nodes_lag());
     tally.lag.add(Duration::max(), tally.dropped);  // never moved at all
     record_.lag = std::move(tally.lag);
     record_.faults = director_.faults();

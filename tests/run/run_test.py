@@ -72,6 +72,20 @@ class SmallCall(Story):
         self.assertEqual(self.nodes() + list(self.scratch.iterdir()), [])
 
 
+class Starved(Story):
+    def test_nodes_that_wait_for_a_core_make_the_run_invalid_though_the_lab_keeps_time(self):
+        if not Path("/proc/self/schedstat").exists():
+            sys.exit(SKIPPED)
+        on_one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+        starved = self.folder / "starved"
+        starved.write_text(f'#!/bin/sh\nexec {" ".join(on_one_core)} nice -n 39 "{LAB.with_name("tidemesh")}" "$@"\n')
+        starved.chmod(0o755)
+        hog = self.enterContext(subprocess.Popen(["timeout", "300", *on_one_core, "sh", "-c", "while :; do :; done"]))
+        self.addCleanup(hog.terminate)
+        report = self.report_of(self.start(THREE_TOWNS, "--duration", "12", "--program", starved))
+        self.assertEqual((report["valid"], report["exit_code"]), (False, 3))
+
+
 class Accidents(Story):
     def test_no_accident_makes_a_frame_wrong_or_late_and_everyone_comes_back(self):
         record = self.folder / "record"
