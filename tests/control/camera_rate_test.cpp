@@ -45,6 +45,26 @@ TEST_F(Camera, AtRestIgnoresALimitThatWandersWithinItsDeadBand) {
   for (const double limit : {235, 280, 240, 285}) EXPECT_THAT(run(10s, kbps(limit)), ElementsAre());
 }
 
+TEST_F(Camera, DISABLED_AtRestIgnoresAPriceThatWandersOrLeapsForAMoment) {
+  run(7s, kbps(250));
+  for (const double price : {215, 310, 225, 300}) EXPECT_THAT(run(10s, kbps(price)), ElementsAre());
+  EXPECT_THAT(run(2s, kbps(100)), ElementsAre());
+  EXPECT_THAT(run(4s, kbps(800)), ElementsAre());
+}
+
+TEST_F(Camera, DISABLED_IsStillWithinTenSecondsThoughItsPriceKeepsSliding) {
+  double price = 380;
+  for (int second = 0; second < 10; ++second) run(1s, kbps(price *= 0.94));
+  for (int second = 0; second < 3; ++second) EXPECT_THAT(run(1s, kbps(price *= 0.94)), ElementsAre());
+}
+
+TEST_F(Camera, DISABLED_FollowsAnUndoingWithinASecond) {
+  run(12s, kbps(320));
+  run(19500ms, kbps(150));
+  run(1s, kbps(315));
+  EXPECT_NEAR(camera_.target().kbps(), 315, 15);
+}
+
 TEST_F(Camera, AnswersAnOverloadWithinASecondHoweverLongItHasRested) {
   run(60s, kbps(300));
   EXPECT_NEAR(run(1s, kbps(200)).back(), 200, 3);

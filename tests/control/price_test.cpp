@@ -68,6 +68,11 @@ TEST(PooledLoad, OneFalseReportMovesItLittle) {
   EXPECT_GT(fair_rate(kbps(400), pooled(reports)), kbps(400));
 }
 
+TEST(StartingRate, DISABLED_IsTheCeilingWithOneAndAHalfTimesTheUpload) {
+  const RateRange range{kbps(100), kbps(400)};
+  EXPECT_EQ(starting_rate(range.max * 1500, 1000, range).kbps(), 400);
+}
+
 TEST(StartingRate, IsBelowTheCeilingOnlyWhereUploadIsPlainlyShort) {
   const RateRange range{kbps(100), kbps(400)};
   EXPECT_EQ(starting_rate(range.max * 1550, 1000, range), range.max);
