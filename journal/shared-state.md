@@ -13,7 +13,7 @@ everybody must end with the same state through crashes, partitions and old disks
 - **A hash-linked history, replayed in order,** as in Matrix. It grows for ever, and authority then depends on where in the history an order claims to stand, which a dismissed chair chooses.
 
 ## What makes the set enough
-- **A dismissal voids all of a chair's orders,** whatever their dates, so backdating gains nothing. The organiser's node first signs those that stood, and any chair signs again a removal that it sees voided.
+- **A dismissal voids all of a chair's orders,** whatever their dates, so backdating gains nothing. The organiser's node first signs those that stood, and any chair signs again a removal that it sees voided. That left gaps, and [a dismissal now names the orders that stand](bug-dismissal-loses-orders.md).
 - **Appointing does not restart the clock.** The first design counted only orders later than their author's appointment. An organiser who lost the log and appointed itself again would then have undone all its own removals. An appointment now carries the stamp of the last *dismissal*.
 - **Stamps are a hybrid logical clock.** With a plain counter, the first message of the morning, from an old disk, would sort into yesterday. With wall clocks alone, a reply can come before its question.
 - **Bounds that do not depend on order.** The newest 1,024 of an author and then the newest 8,192 of all is the same set in whatever order entries come. Dropping from whoever has most is too, and looked fairer, but after a month it drops today's messages from the chair and keeps a stranger's old one.

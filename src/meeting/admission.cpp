@@ -60,6 +60,7 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id) {
     if (entry && !contains(grounds, entry)) grounds.push_back(entry);
   };
   add(log.find({kTopic<Founding>}));
+  add(log.dismissal_of(id));
   add(log.find({kTopic<Appointment>, id}));
   for (const Entry* order : {log.find({kTopic<Certificate>, id}), page_for<Door>(log, id),
                              page_for<NewLink>(log, id), log.find({kTopic<Title>})}) {

@@ -1,13 +1,12 @@
 #include "meeting/author.h"
 
+#include "base/algorithms.h"
 #include "meeting/admission.h"
+#include "meeting/stamps.h"
 
 namespace tidemesh::meeting {
 
 using Verb = Action::Verb;
-
-// No clock is this wrong. A chair who went beyond it wanted orders that nobody could overrule.
-constexpr Stamp kWildStamp = kLatestStamp / 2;
 
 bool Author::Limit::take(Instant now) {
   if (!allowance.has(now)) return false;
@@ -57,25 +56,23 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   if (!for_organiser && !log_.is_chair(identity_.id()))
     return fail("only a chair can do that; ask the organiser");
 
-  Stamp stamp = log_.next_stamp(Section::orders, at.today);
-  // A hand may have gone up by a clock that is ahead of this one.
-  if (action.verb == Verb::lower_hand) stamp = std::max(stamp, log_.next_stamp(Section::signals, at.today));
-  const Seed ticket = derive_key(
-      seed_, fmt::format("tidemesh 1 ticket {} {}", stamp, static_cast<uint32_t>(mesh_.self().run)));
+  const Seed ticket = derive_key(seed_, fmt::format("tidemesh 1 ticket {} {} {}", at.today, log_.version(),
+                                                    static_cast<uint32_t>(mesh_.self().run)));
   Result<std::vector<Body>> orders =
       draft_orders({log_, std::move(present), std::move(outside), at.today, Identity{ticket}.id()}, action);
   if (!orders) return tl::unexpected{orders.error()};
+  const Identity signer{for_organiser ? *organiser_key_ : seed_};
+  Result<Stamp> stamp = stamp_for(log_, signer.id(), *orders, at.today);
+  if (!stamp) return tl::unexpected{stamp.error()};
+  // A hand may have gone up by a clock that is ahead of this one.
+  if (action.verb == Verb::lower_hand) stamp = std::max(*stamp, log_.next_stamp(Section::signals, at.today));
   if (!orders_.take(at.now)) return fail("you are giving orders too fast; wait a moment");
 
   const uint64_t before = log_.version();
-  if (for_organiser) {
-    const Appointment appointment = std::get<Appointment>(orders->front());
-    if (!appointment.chair) adopt_orders_of(at, appointment.who);
-    const Entry* earlier = log_.find({kTopic<Appointment>, appointment.who});
-    stamp = std::max(std::min(stamp, kWildStamp), earlier ? earlier->stamp + 1 : 0);
-    write_as(Identity{*organiser_key_}, at, stamp, appointment);
-  } else {
-    for (Body& order : *orders) write_as(identity_, at, stamp, std::move(order));
+  for (Body& order : *orders) {
+    const Entry entry = Entry::sign(signer, log_.key(), *stamp, std::move(order));
+    replicator_.publish(at.now, at.today, entry);
+    if (given_alone_) given_alone_->push_back(entry);
   }
   if (log_.version() == before)
     return fail("the meeting takes no more such orders; dismiss the chair who has flooded it");
@@ -83,24 +80,28 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   return {};
 }
 
-// A dismissal voids all of a chair's orders, since it could go on signing new ones with old stamps. Those
-// that stood until now are given again first, in the same order.
-void Author::adopt_orders_of(Moment at, const PeerId& chair) {
-  std::vector<Entry> orders;
-  for (const auto& [id, order] : log_.by_id(Section::orders)) {
-    if (order->author == chair && order->stamp < kWildStamp) orders.push_back(*order);
+// What it has now learnt was there before. If that bears a time which has yet to come, a clock was wrong, and
+// it must not win for that reason.
+void Author::note_caught_up(Moment at) {
+  if (!given_alone_) return;
+  const std::vector<Entry> given = *std::exchange(given_alone_, std::nullopt);
+  for (const Entry& order : given) {
+    const bool has_lost = std::ranges::any_of(rivals_of(log_, order.body), [&](const Entry* rival) {
+      return rival->stamp > std::max(at.today, order.stamp) && !contains(given, rival->id, &Entry::id);
+    });
+    if (!has_lost || order.author != identity_.id()) continue;
+    if (const Result<Stamp> stamp = stamp_for(log_, order.author, {order.body}, at.today))
+      write_as(identity_, at, *stamp, order.body);
   }
-  const Identity organiser{*organiser_key_};
-  for (Entry& order : orders) write_as(organiser, at, order.stamp + 1, std::move(order.body));
 }
 
-void Author::keep_removals(Moment at, const std::vector<Entry>& voided) {
-  if (!log_.is_chair(identity_.id())) return;
-  for (const Entry& order : voided) {
-    if (!order.as<Removal>()) continue;
-    const Stamp since = log_.find<Appointment>(identity_.id())->since;
-    write_as(identity_, at, std::max(std::min(order.stamp, kWildStamp), since + 1), order.body);
-  }
+void Author::keep_removal(Moment at, Entry removal) {
+  removal.countersign(identity_, log_.key());
+  replicator_.publish(at.now, at.today, removal);
+  if (log_.by_id(Section::orders).contains(removal.id) || !log_.is_chair(identity_.id())) return;
+  // The dismissal does not name this member, or the stamp is wild. A chair can give the order itself.
+  const Stamp earliest = stamp_for(log_, identity_.id(), {}, 0).value();
+  write_as(identity_, at, std::max(std::min(removal.stamp, kWildStamp), earliest), removal.body);
 }
 
 void Author::restate(Moment at, bool admitted) {
@@ -141,12 +142,11 @@ void Author::take_organiser_key(Moment at, const Seed& key, bool insist) {
   organiser_key_ = key;
   const Identity organiser{key};
   write_as(organiser, at, 0, founding_of(key));
-  const Entry* earlier = log_.find({kTopic<Appointment>, identity_.id()});
-  if (log_.is_chair(identity_.id()) || (earlier && !insist)) return;
-  const Stamp since = earlier ? earlier->stamp : 0;
+  if (log_.is_chair(identity_.id()) || (log_.find<Appointment>(identity_.id()) && !insist)) return;
+  const Appointment appointment = appointment_of(log_, identity_.id());
   // Unless it insists, its stamp is the earliest that will do: a dismissal that it has yet to hear of wins.
-  write_as(organiser, at, insist ? std::max(at.today, since + 1) : 1,
-           Appointment{identity_.id(), true, since});
+  write_as(organiser, at, insist ? stamp_for(log_, organiser.id(), {appointment}, at.today).value_or(1) : 1,
+           appointment);
 }
 
 }  // namespace tidemesh::meeting

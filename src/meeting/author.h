@@ -26,8 +26,11 @@ class Author {
   Result<EntryId> say(Moment at, const std::string& text);
   Result<> raise_hand(Moment at, bool up);
   Result<> give_orders(Moment at, Present present, Present outside, const Action& action);
-  // So that a dismissal cannot let anybody back in, whoever gave it and whatever they had yet to hear of.
-  void keep_removals(Moment at, const std::vector<Entry>& voided);
+  // Gives again those of the orders that it gave before then which have lost to a wrong date.
+  void note_caught_up(Moment at);
+  // For one that a dismissal has made void, so that it lets nobody back in, whatever the organiser had yet to
+  // hear of.
+  void keep_removal(Moment at, Entry removal);
 
   // Takes effect at the next restate().
   void set_signal(Signal::Kind kind, bool on) { signals_[static_cast<size_t>(kind)] = on; }
@@ -55,7 +58,6 @@ class Author {
 
   EntryId write(Moment at, Body body, Stamp after = 0);
   void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);
-  void adopt_orders_of(Moment at, const PeerId& chair);
 
   Seed seed_;
   Identity identity_;
@@ -66,6 +68,7 @@ class Author {
   Replicator& replicator_;
 
   std::array<bool, Signal::kKinds> signals_{};
+  std::optional<std::vector<Entry>> given_alone_{std::in_place};  // nothing once it has caught up
   std::optional<Ticket> own_ticket_;
   Date arrived_ = 0;
   bool left_ = false;

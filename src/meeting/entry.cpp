@@ -14,6 +14,7 @@ void fields(Coder& code, M& m) {
   if constexpr (Is<M, RollPage>)          code(m.pages, m.page, m.listed);
   else if constexpr (Is<M, Founding>)     code(m.salt);
   else if constexpr (Is<M, Appointment>)  code(m.who, m.chair, m.since);
+  else if constexpr (Is<M, Dismissal>)    code(m.who, m.roll);
   else if constexpr (Is<M, Title>)        code(m.text);
   else if constexpr (Is<M, Certificate>)  code(m.who, m.name, m.until);
   else if constexpr (Is<M, Removal>)      code(m.who, m.name);
@@ -36,7 +37,8 @@ void fields(Coder& code, M& m) {
 
 namespace {
 
-constexpr Date kLatestDate = 253'402'300'799'000;  // the end of the year 9999
+// Added to the stamp on the wire when a countersignature follows the entry.
+constexpr uint64_t kCountersigned = 2 * kLatestStamp;
 
 bool is_label(const std::string& text) { return text.size() <= kMaxLabelBytes && is_plain_text(text); }
 
@@ -53,6 +55,7 @@ bool in_range(const Body& body) {
           [](const Removal& m) { return is_label(m.name); },
           [](const Door& m) { return m.mode <= DoorMode::locked && in_range(m.roll); },
           [](const NewLink& m) { return in_range(m.roll); },
+          [](const Dismissal& m) { return in_range(m.roll); },
           [](const CameraOrder& m) { return m.place <= Place::barred; },
           [](const Places& m) { return m.count >= 1 && m.count <= kMaxPlaces; },
           [](const Signal& m) { return static_cast<size_t>(m.kind) < Signal::kKinds; },
@@ -77,9 +80,12 @@ Bytes signed_part(const Entry& entry, const Key& meeting) {
   return bytes;
 }
 
-// The signature is left out: whoever holds a key can sign the same words in many ways.
+Bytes countersigned_part(const Entry& entry, const Key& meeting) {
+  return signed_part(entry, derive_key(meeting, "tidemesh 1 witness"));
+}
+
 EntryId id_of(const Entry& entry) {
-  const Mac hash = mac_of({}, signed_part(entry, {}));
+  const Fingerprint hash = entry.fingerprint();
   return Reader{hash}.u64();
 }
 
@@ -115,21 +121,39 @@ Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body 
   return entry;
 }
 
-bool Entry::is_in_range() const { return stamp <= kLatestStamp && in_range(body); }
+void Entry::countersign(const Identity& member, const Key& meeting) {
+  witness = {member.id(), member.sign(countersigned_part(*this, meeting))};
+}
+
+// The signature is left out: whoever holds a key can sign the same words in many ways.
+Fingerprint Entry::fingerprint() const { return mac_of({}, signed_part(*this, {})); }
+
+bool Entry::is_in_range() const {
+  return stamp <= kLatestStamp && in_range(body) && (!witness || as<Removal>());
+}
 
 bool Entry::is_authentic(const Key& meeting) const {
   const Ticket* ticket = as<Ticket>();
   const Pass* pass = as<Hosting>() ? &as<Hosting>()->pass : nullptr;
   return is_signed_by(author, signed_part(*this, meeting), signature) &&
+         (!witness || is_signed_by(witness->by, countersigned_part(*this, meeting), witness->signature)) &&
          (!ticket || is_signed_by(ticket->key, author.key, ticket->proof)) &&
          (!pass || is_signed_by(pass->who, pass->signed_part(meeting, author), pass->signature));
 }
 
-void Entry::write(Writer& out) const { Packer{out}(author, stamp, body, signature); }
+void Entry::write(Writer& out) const {
+  Packer{out}(author, witness ? stamp | kCountersigned : stamp, body, signature);
+  if (witness) Packer{out}(witness->by, witness->signature);
+}
 
 Entry Entry::read(Reader& in) {
   Entry entry;
   Unpacker{in}(entry.author, entry.stamp, entry.body, entry.signature);
+  if (entry.stamp & kCountersigned) {
+    entry.stamp &= ~kCountersigned;
+    Countersignature& witness = entry.witness.emplace();
+    Unpacker{in}(witness.by, witness.signature);
+  }
   if (!entry.is_in_range()) in.reject();
   entry.id = id_of(entry);
   return entry;
@@ -143,36 +167,41 @@ Section Entry::section() const {
 
 Subject Entry::subject() const {
   const size_t topic = body.index();
-  return std::visit(Overloaded{[&](const Removal& m) {
-                                 return Subject{kTopic<Certificate>, m.who};
-                               },
-                               [&](const Spotlight&) { return Subject{topic}; },
-                               [&](const Signal& m) {
-                                 return Subject{topic, author, static_cast<uint64_t>(m.kind)};
-                               },
-                               [&](const Ticket&) {
-                                 return Subject{topic, author};
-                               },
-                               [&](const Chat&) {
-                                 return Subject{topic, author, id};
-                               },
-                               [&](const Visit& m) {
-                                 return Subject{topic, author, static_cast<uint64_t>(m.run)};
-                               },
-                               [&](const Departure& m) {
-                                 return Subject{topic, author, static_cast<uint64_t>(m.run)};
-                               },
-                               [&](const Hosting& m) {
-                                 return Subject{topic, author, static_cast<uint64_t>(m.pass.run)};
-                               },
-                               [&](const auto& m) {
-                                 Subject subject{topic};
-                                 if constexpr (requires { m.who; }) subject.who = m.who;
-                                 if constexpr (requires { m.roll; })
-                                   subject.which = m.roll.pages + m.roll.page;
-                                 return subject;
-                               }},
-                    body);
+  return std::visit(
+      Overloaded{[&](const Removal& m) {
+                   return Subject{kTopic<Certificate>, m.who};
+                 },
+                 [&](const Dismissal& m) { return subject_of_page(m.who, stamp, m.roll.pages, m.roll.page); },
+                 [&](const Spotlight&) { return Subject{topic}; },
+                 [&](const Signal& m) {
+                   return Subject{topic, author, static_cast<uint64_t>(m.kind)};
+                 },
+                 [&](const Ticket&) {
+                   return Subject{topic, author};
+                 },
+                 [&](const Chat&) {
+                   return Subject{topic, author, id};
+                 },
+                 [&](const Visit& m) {
+                   return Subject{topic, author, static_cast<uint64_t>(m.run)};
+                 },
+                 [&](const Departure& m) {
+                   return Subject{topic, author, static_cast<uint64_t>(m.run)};
+                 },
+                 [&](const Hosting& m) {
+                   return Subject{topic, author, static_cast<uint64_t>(m.pass.run)};
+                 },
+                 [&](const auto& m) {
+                   Subject subject{topic};
+                   if constexpr (requires { m.who; }) subject.who = m.who;
+                   if constexpr (requires { m.roll; }) subject.which = m.roll.pages + m.roll.page;
+                   return subject;
+                 }},
+      body);
+}
+
+Subject subject_of_page(const PeerId& dismissed, Stamp stamp, uint64_t pages, uint64_t page) {
+  return {kTopic<Dismissal>, dismissed, stamp * 2 * RollPage::kMostPages + pages + page};
 }
 
 Founding founding_of(const Seed& organiser_key) { return {derive_key(organiser_key, "tidemesh 1 founding")}; }

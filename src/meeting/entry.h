@@ -13,6 +13,7 @@ using Date = uint64_t;
 // A hybrid logical clock: a date, moved on where needed to come after what its author had seen.
 using Stamp = uint64_t;
 inline constexpr Stamp kLatestStamp = uint64_t{1} << 52;
+inline constexpr Date kLatestDate = 253'402'300'799'000;  // the end of the year 9999
 inline constexpr Date kHour = 3'600'000;
 inline constexpr Date kDay = 24 * kHour;
 
@@ -25,7 +26,7 @@ inline constexpr uint64_t kMaxPlaces = 256;
 // Stands for all in an order to mute or lower hands, and for nobody in the spotlight.
 inline constexpr PeerId kEverybody{};
 
-// The first half of a member's key.
+// The first half of a member's key, or a hash of an entry.
 using Fingerprint = std::array<uint8_t, 16>;
 Fingerprint fingerprint_of(const PeerId& id);
 
@@ -52,8 +53,16 @@ struct Founding {
 };
 struct Appointment {
   PeerId who;
+  // Older logs dismiss a chair with `chair` false, which voids all of its orders. Those up to `since` stay
+  // void when it is appointed again.
   bool chair = true;
-  Stamp since = 0;  // its last dismissal: orders from before then stay void
+  Stamp since = 0;
+};
+// Ends an appointment. Its roll names the chair's orders that stand, and the members whose word counts for a
+// removal that the organiser had yet to hear of. All of its pages have one stamp.
+struct Dismissal {
+  PeerId who;
+  RollPage roll;
 };
 
 // Orders, signed by a chair or the organiser's key.
@@ -153,8 +162,9 @@ struct Hosting {
 };
 
 // An entry's type on the wire is its place in this list. Only ever append.
-using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
-                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting>;
+using Body =
+    std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
+                 Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting, Dismissal>;
 
 // Each is bounded and compared with other nodes' by itself, so that chat cannot hold up or push out an order.
 enum class Section : uint8_t { orders, signals, chat, visits };
@@ -172,15 +182,26 @@ struct Subject {
 template <typename T>
 inline const size_t kTopic = Body{T{}}.index();
 
+// A member's word that it had accepted a removal before it heard that its author was dismissed.
+struct Countersignature {
+  PeerId by;
+  Signature signature{};
+};
+
 struct Entry {
   PeerId author;
   Stamp stamp = 0;
   Body body;
   Signature signature{};
   EntryId id = 0;  // not sent
+  // Only on a removal. It is no part of the id, so one member's is as good as another's.
+  std::optional<Countersignature> witness{};
 
   // `meeting` keeps an entry from being carried to another meeting.
   static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body);
+  void countersign(const Identity& member, const Key& meeting);
+  // Twice as long as the id, which is short enough for an author to give two of its entries the same.
+  Fingerprint fingerprint() const;
   bool is_in_range() const;
   bool is_authentic(const Key& meeting) const;
 
@@ -197,6 +218,10 @@ struct Entry {
     return std::get_if<T>(&body);
   }
 };
+
+// Each page of each dismissal is a subject of its own, so that one dismissal holds until the next is whole.
+// They sort by their stamps.
+Subject subject_of_page(const PeerId& dismissed, Stamp stamp, uint64_t pages, uint64_t page);
 
 // The organiser's key decides the meeting's secret, so a link need not carry it.
 Founding founding_of(const Seed& organiser_key);

@@ -31,15 +31,9 @@ Log::Verdict Log::weigh(const Entry& entry, Date today) const {
     return oldest && oldest->order() > entry.order() ? Verdict::stale : Verdict::wanted;
   }
   // No order is ever pushed out. There is always room to dismiss the chair who has used it all.
-  const bool has_room = earlier || by_id(section).size() < kCapacity[0] || entry.as<Appointment>();
+  const bool has_room =
+      earlier || by_id(section).size() < kCapacity[0] || entry.as<Appointment>() || entry.as<Dismissal>();
   return has_room && may_say(entry) ? Verdict::wanted : Verdict::refused;
-}
-
-bool Log::may_say(const Entry& entry) const {
-  if (const auto* founding = entry.as<Founding>()) return secret_of(entry.author, *founding) == secret_;
-  if (entry.author == organiser()) return true;
-  const Appointment* appointment = find<Appointment>(entry.author);
-  return appointment && appointment->chair && entry.stamp > appointment->since && !entry.as<Appointment>();
 }
 
 const Entry* Log::first_to_go(const Entry& newcomer) const {
@@ -56,24 +50,23 @@ const Entry* Log::first_to_go(const Entry& newcomer) const {
 }
 
 std::vector<Entry> Log::add(Entry entry) {
-  const Subject subject = entry.subject();
-  const Entry* earlier = find(subject);
+  const Entry* earlier = find(entry.subject());
+  if (earlier && earlier->section() == Section::orders) note_overruled(*earlier);
   if (const Entry* going = earlier ? earlier : first_to_go(entry)) erase(*going);
+  const Held& held = insert(std::move(entry));
+  if (const auto* appointment = held.as<Appointment>()) return void_orders_of(appointment->who, held.version);
+  return held.as<Dismissal>() ? complete_dismissal(held) : std::vector<Entry>{};
+}
+
+const Log::Held& Log::insert(Entry entry) {
+  const Subject subject = entry.subject();
   const Held& held = entries_.emplace(subject, Held{std::move(entry), ++version_}).first->second;
   Shelf& onto = shelves_[static_cast<size_t>(held.section())];
   onto.by_id.emplace(held.id, &held);
   onto.by_age.insert(held.order());
   onto.hash += held.id;
   unsaved_.emplace(held.version, &held);
-
-  std::vector<Entry> voided;
-  if (const auto* appointment = held.as<Appointment>()) {
-    for (const auto& [id, order] : by_id(Section::orders)) {
-      if (order->author == appointment->who && !may_say(*order)) voided.push_back(*order);
-    }
-  }
-  for (const Entry& order : voided) erase(order);
-  return voided;
+  return held;
 }
 
 void Log::erase(const Entry& entry) {
@@ -105,16 +98,6 @@ Stamp Log::next_stamp(Section section, Date today) const {
 
 void Log::follow_clock(Stamp theirs, Date today) {
   if (theirs < today + kFurthestFollowed) followed_ = std::max(followed_, theirs);
-}
-
-std::optional<PeerId> Log::organiser() const {
-  const Entry* founding = find({kTopic<Founding>});
-  return founding ? std::optional{founding->author} : std::nullopt;
-}
-
-bool Log::is_chair(const PeerId& id) const {
-  const Appointment* appointment = find<Appointment>(id);
-  return appointment && appointment->chair;
 }
 
 std::vector<const Entry*> Log::take_unsaved() {

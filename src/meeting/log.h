@@ -21,7 +21,8 @@ class Log {
   };
   // Does not check the signature, which costs far more.
   Verdict weigh(const Entry& entry, Date today) const;
-  // The entry must be wanted. Returns the orders that it has made void, if it dismisses a chair.
+  // The entry must be wanted. If it completes a dismissal, returns the orders which that has made void, but
+  // for those that came after its first page.
   std::vector<Entry> add(Entry entry);
 
   const Entry* find(const Subject& subject) const;
@@ -53,6 +54,8 @@ class Log {
   const Key& key() const { return key_; }
   std::optional<PeerId> organiser() const;
   bool is_chair(const PeerId& id) const;
+  // A page of that member's latest dismissal, or null. It may have been appointed again since.
+  const Entry* dismissal_of(const PeerId& id) const;
 
   // The entries added since the last call, oldest first. They are on the disk once confirm_saved() has been
   // given the version at that call.
@@ -71,7 +74,16 @@ class Log {
   };
 
   const Shelf& shelf(Section section) const { return shelves_[static_cast<size_t>(section)]; }
+  auto pages_about(const PeerId& chair) const {
+    return between({kTopic<Dismissal>, chair}, {kTopic<Dismissal>, chair, UINT64_MAX});
+  }
   bool may_say(const Entry& entry) const;
+  bool is_void(const Entry& order, const Entry& appointment) const;
+  const Held& insert(Entry entry);
+  std::vector<Entry> void_orders_of(const PeerId& chair, uint64_t heard_at);
+  std::vector<Entry> complete_dismissal(const Entry& page);
+  void note_overruled(const Entry& order);
+  void restore_overruled(const Subject& subject);
   Stamp newest_order() const;
   const Entry* first_to_go(const Entry& newcomer) const;
   void erase(const Entry& entry);
@@ -80,6 +92,10 @@ class Log {
   Key key_;
   std::map<Subject, Held> entries_;
   std::array<Shelf, kSections> shelves_;
+  // The first page of each member's latest dismissal of which all pages are here.
+  std::map<PeerId, Subject> dismissed_;
+  // Orders that have given way, and count again if a dismissal voids the one that they gave way to.
+  std::multimap<Subject, Entry> overruled_;
   std::map<uint64_t, const Entry*> unsaved_;  // by version
   Stamp followed_ = 0;
   uint64_t version_ = 0;

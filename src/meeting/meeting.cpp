@@ -51,6 +51,9 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
   for (const Entry& message : log_.all<Chat>()) {
     if (message.author == mesh.self().id && !sent.contains(message.id)) custody_.add(now, message.id);
   }
+  for (const Entry& order : log_.all<Certificate>()) {
+    if (order.as<Removal>()) removals_at_start_.insert(order.id);
+  }
   if (config.organiser_key && secret_of(*config.organiser_key) == secret_)
     author_.take_organiser_key(moment(now), *config.organiser_key, false);
   const Title* title = log_.find<Title>();
@@ -82,6 +85,12 @@ Present Meeting::outside() const {
   for (const Peer peer : mesh_.outsiders()) members.push_back(&mesh_.member(peer));
   for (const Member& guest : guests_.outside) members.push_back(&guest);
   return members;
+}
+
+bool Meeting::has_had_company() const {
+  return std::ranges::any_of(log_.all<Visit>(), [&](const Entry& visit) {
+    return visit.author != mesh_.self().id && standing(visit.author) != Standing::removed;
+  });
 }
 
 void Meeting::handle_letters(Instant now) {
@@ -142,7 +151,8 @@ void Meeting::handle_timeout(Instant now) {
 
 // Acts on whatever has been added.
 void Meeting::follow_log(Instant now) {
-  author_.keep_removals(moment(now), replicator_.take_voided());
+  keep_removals(now);
+  if (catch_up_.done()) author_.note_caught_up(moment(now));
   const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
   const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
   if (ordered || (signalled && !log_.all<NewLink>().empty())) review_admission(now);
@@ -153,6 +163,15 @@ void Meeting::follow_log(Instant now) {
   mesh_.set_serving(catch_up_.done() && own_standing_ == Standing::admitted);
   changes_ += std::exchange(shown_standing_, standing(now)) != shown_standing_;
   outbox_.flush(now);
+}
+
+// A node that has only just come may have been handed one by a chair who was dismissed long ago.
+void Meeting::keep_removals(Instant now) {
+  const bool has_settled = catch_up_.done() && catch_up_.has_searched(now);
+  for (Entry& order : replicator_.take_voided()) {
+    if (order.as<Removal>() && (has_settled || removals_at_start_.contains(order.id)))
+      author_.keep_removal(moment(now), std::move(order));
+  }
 }
 
 void Meeting::review_admission(Instant now) {
@@ -243,6 +262,13 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   if (needs_roll && log_.is_chair(mesh_.self().id) && catch_up_.is_newcomer(now) && !mesh_.linked().empty() &&
       !replicator_.has_been_in_step(Section::visits)) {
     return fail("this node is still learning who has come; try again in a moment");
+  }
+  // Either would undo what was ordered, or strand those who came, while this node was away.
+  const bool needs_news = action.verb == Action::Verb::dismiss || action.verb == Action::Verb::new_link;
+  if (needs_news && log_.is_chair(mesh_.self().id) && standing(now) == Standing::admitted &&
+      !catch_up_.done() && has_had_company()) {
+    return fail(
+        "this node has not heard what happened while it was away; try again once another member has come");
   }
   // A message decides nothing, so it need not wait for this node to catch up.
   const auto no_id = [] { return EntryId{}; };

@@ -89,7 +89,9 @@ class Meeting {
   Author::Moment moment(Instant now);
   Present present() const;
   Present outside() const;
+  bool has_had_company() const;
   void follow_log(Instant now);
+  void keep_removals(Instant now);
   void review_admission(Instant now);
   void review_guests();
   void review_cameras();
@@ -114,6 +116,7 @@ class Meeting {
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
+  std::set<EntryId> removals_at_start_;
   GuestList guests_;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;

@@ -1,11 +1,10 @@
 #include "meeting/orders.h"
 
-#include <cctype>
-
 #include "base/algorithms.h"
-#include "base/text.h"
 #include "meeting/admission.h"
 #include "meeting/attendance.h"
+#include "meeting/naming.h"
+#include "meeting/stamps.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -13,65 +12,13 @@ namespace {
 using Verb = Action::Verb;
 using Orders = Result<std::vector<Body>>;
 
-constexpr size_t kShortestIdPrefix = 4;
 constexpr int64_t kMostDays = 366;
 // Somebody who dropped out of today's meeting without a goodbye is still in it.
 constexpr Date kLongestMeeting = 12 * kHour;
 
-struct Named {
-  PeerId id;
-  std::string name;
-};
-
-bool same_but_for_case(std::string_view a, std::string_view b) {
-  return std::ranges::equal(a, b, [](uint8_t x, uint8_t y) { return std::tolower(x) == std::tolower(y); });
-}
-
-std::vector<Named> those_here(const Situation& at) {
-  std::vector<Named> people;
-  for (const Present* group : {&at.present, &at.outside}) {
-    for (const Member* member : *group) {
-      const Certificate* certificate = certificate_of(at.log, member->id, at.today);
-      people.push_back({member->id, certificate ? certificate->name : member->name});
-    }
-  }
-  return people;
-}
-
-std::vector<Named> those_who_have_been(const Situation& at) {
-  std::vector<Named> people;
-  for (const Entry& entry : at.log.all<Certificate>()) {
-    if (const Removal* removal = entry.as<Removal>()) people.push_back({removal->who, removal->name});
-  }
-  for (const Attendee& attendee : attendance(at.log, at.present, at.today))
-    people.push_back({attendee.id, attendee.name});
-  return people;
-}
-
-Result<Named> find_person(const Situation& at, const std::string& who) {
-  if (who.empty()) return fail("say who is meant, by name or id");
-  // Anybody can take another's id for a name.
-  const std::optional<PeerId> id = PeerId::parse(who);
-  for (const auto group : {those_here, those_who_have_been}) {
-    std::map<PeerId, std::string> fitting;
-    for (const Named& each : group(at)) {
-      const bool by_prefix = !id && who.size() >= kShortestIdPrefix && each.id.to_string().starts_with(who);
-      if (id ? each.id == *id : by_prefix || same_but_for_case(each.name, who)) fitting[each.id] = each.name;
-    }
-    if (fitting.size() == 1) return Named{fitting.begin()->first, fitting.begin()->second};
-    if (fitting.size() > 1) {
-      return fail("{} people fit '{}'; use an id, such as {:.8} or {:.8}", fitting.size(), printable(who),
-                  fitting.begin()->first.to_string(), fitting.rbegin()->first.to_string());
-    }
-  }
-  if (id && *id != kEverybody) return Named{*id, ""};
-  return fail("nobody in this meeting is called '{:.64}'; `tidemesh chair show` lists everybody",
-              printable(who));
-}
-
 Result<Named> person_or_all(const Situation& at, const Action& action) {
   if (action.all && !action.who.empty()) return fail("name one person or all, not both");
-  return action.all ? Named{kEverybody, ""} : find_person(at, action.who);
+  return action.all ? Named{kEverybody, ""} : find_person(at, action.who, action.verb == Verb::appoint);
 }
 
 Orders one(Body order) { return std::vector{std::move(order)}; }
@@ -84,8 +31,7 @@ Result<> check_label(const std::string& text, const char* what) {
 
 // Those who are admitted now, and of those who are away, all that came after `since` and may have meant to
 // stay.
-std::vector<RollPage> roll_of(const Situation& at, std::optional<Date> since,
-                              std::vector<Fingerprint> more = {}) {
+std::vector<Fingerprint> members_of(const Situation& at, std::optional<Date> since) {
   std::vector<Fingerprint> members;
   for (const Member* member : at.present) members.push_back(fingerprint_of(member->id));
   for (const Attendee& each : attendance(at.log, at.present, at.today)) {
@@ -93,32 +39,33 @@ std::vector<RollPage> roll_of(const Situation& at, std::optional<Date> since,
     if (counts && standing_of(at.log, each.id, at.today) != Standing::removed)
       members.push_back(fingerprint_of(each.id));
   }
-  members.insert(members.end(), more.begin(), more.end());
-  return make_roll(members);
+  return members;
 }
 
 Orders set_door(const Situation& at, DoorMode mode) {
   if (mode == DoorMode::open) return one(Door{mode});
   std::vector<Body> pages;
-  for (RollPage& page : roll_of(at, at.today - std::min(at.today, kLongestMeeting)))
+  for (RollPage& page : make_roll(members_of(at, at.today - std::min(at.today, kLongestMeeting))))
     pages.push_back(Door{mode, std::move(page)});
   return pages;
 }
 
 // Visits are forgotten in time, but whoever is on an earlier roll or has a ticket has been in too.
 Orders replace_link(const Situation& at) {
-  std::vector<Fingerprint> earlier;
+  std::vector<Fingerprint> earlier = members_of(at, std::nullopt);
   for (const Entry& entry : at.log.all<NewLink>()) {
     const std::vector<Fingerprint>& listed = entry.as<NewLink>()->roll.listed;
     earlier.insert(earlier.end(), listed.begin(), listed.end());
   }
   const std::optional<PeerId> ticket = current_ticket(at.log);
   for (const Entry& entry : at.log.all<Ticket>()) {
-    if (entry.as<Ticket>()->key == ticket) earlier.push_back(fingerprint_of(entry.author));
+    // Those who wait at the door have tickets too.
+    if (entry.as<Ticket>()->key == ticket &&
+        standing_of(at.log, entry.author, at.today) == Standing::admitted)
+      earlier.push_back(fingerprint_of(entry.author));
   }
   std::vector<Body> pages;
-  for (RollPage& page : roll_of(at, std::nullopt, std::move(earlier)))
-    pages.push_back(NewLink{at.next_ticket, std::move(page)});
+  for (RollPage& page : make_roll(earlier)) pages.push_back(NewLink{at.next_ticket, std::move(page)});
   return pages;
 }
 
@@ -139,15 +86,37 @@ Orders admit(const Situation& at, const Action& action, const Named& person) {
   return certificates;
 }
 
-Orders appoint(const Situation& at, const Named& person, bool chair) {
-  const Entry* earlier = at.log.find({kTopic<Appointment>, person.id});
-  if (at.log.is_chair(person.id) == chair)
-    return fail("{} is {} a chair", person.name, chair ? "already" : "not");
-  if (person.id == at.present.front()->id && !chair)
-    return fail("the organiser is always a chair; hand the key over, and have its new holder do this");
+Orders appoint(const Situation& at, const Named& person) {
+  if (at.log.is_chair(person.id)) return fail("{} is already a chair", person.name);
   if (standing_of(at.log, person.id, at.today) == Standing::removed)
     return fail("{} has been removed; admit them first", person.name);
-  return one(Appointment{person.id, chair, chair && earlier ? earlier->stamp : 0});
+  return one(appointment_of(at.log, person.id));
+}
+
+// It names what stands, since a dismissed chair could go on signing new orders with old stamps. Dismissing
+// somebody a second time names no witnesses, which shuts out one who helps them to that.
+Orders dismiss(const Situation& at, const Named& person) {
+  const bool chairs = at.log.is_chair(person.id);
+  if (!chairs && !at.log.dismissal_of(person.id)) return fail("{} is not a chair", person.name);
+  if (person.id == at.present.front()->id)
+    return fail("the organiser is always a chair; hand the key over, and have its new holder do this");
+
+  std::vector<const Entry*> standing;
+  for (const auto& [id, order] : at.log.by_id(Section::orders)) {
+    // A hand has to be stamped after the last lowering, and has less room than an order.
+    const bool jams_hands = order->as<LowerHand>() && order->stamp > kLatestDate + at.today;
+    if (order->author == person.id && !is_wild(order->stamp, at.today) && !jams_hands)
+      standing.push_back(order);
+  }
+  // Should a flood of orders overflow the roll, it is certificates that are left out.
+  std::ranges::stable_partition(standing, [](const Entry* order) { return !order->as<Certificate>(); });
+  std::vector<Fingerprint> names = chairs ? members_of(at, std::nullopt) : std::vector<Fingerprint>{};
+  std::erase(names, fingerprint_of(person.id));
+  for (const Entry* order : standing) names.push_back(order->fingerprint());
+
+  std::vector<Body> pages;
+  for (RollPage& page : make_roll(names)) pages.push_back(Dismissal{person.id, std::move(page)});
+  return pages;
 }
 
 Orders about(const Situation& at, const Action& action, const Named& person) {
@@ -174,11 +143,18 @@ Orders about(const Situation& at, const Action& action, const Named& person) {
         return fail("{} is a chair; the organiser must dismiss them first", person.name);
       return one(Removal{person.id, person.name});
     default:
-      return appoint(at, person, action.verb == Verb::appoint);
+      return action.verb == Verb::appoint ? appoint(at, person) : dismiss(at, person);
   }
 }
 
 }  // namespace
+
+Appointment appointment_of(const Log& log, const PeerId& id) {
+  const Entry* earlier = log.find({kTopic<Appointment>, id});
+  if (!earlier) return {id};
+  const Appointment& terms = *earlier->as<Appointment>();
+  return {id, true, terms.chair ? terms.since : earlier->stamp};
+}
 
 Orders draft_orders(const Situation& at, const Action& action) {
   switch (action.verb) {

@@ -15,6 +15,9 @@ struct Situation {
   PeerId next_ticket;  // for a new link
 };
 
+// One that leaves void what is void.
+Appointment appointment_of(const Log& log, const PeerId& id);
+
 // The orders that carry out a chair's or the organiser's action, or why it makes no sense.
 Result<std::vector<Body>> draft_orders(const Situation& situation, const Action& action);
 

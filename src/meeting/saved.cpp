@@ -34,6 +34,16 @@ std::optional<Record> take_record(ByteView& file, const Key& meeting) {
   return record;
 }
 
+// An order was saved only if its author had the right to give it. So if nothing shows that, what did was in a
+// damaged record. Whatever has made the order void since comes later in the file.
+void load(Log& log, Entry entry, bool after_damage) {
+  // Its date passed once, and today's clock may be the one that is wrong.
+  const Log::Verdict verdict = log.weigh(entry, entry.stamp);
+  const bool lacks_grounds = verdict == Log::Verdict::refused && entry.section() == Section::orders;
+  if (verdict == Log::Verdict::wanted || (after_damage && lacks_grounds && !entry.as<Founding>()))
+    log.add(std::move(entry));
+}
+
 }  // namespace
 
 void append_record(Bytes& file, const Key& meeting, const Record& record) {
@@ -48,16 +58,22 @@ void append_record(Bytes& file, const Key& meeting, const Record& record) {
 
 std::set<EntryId> load_records(ByteView file, Log& log) {
   std::set<EntryId> sent;
-  while (!file.empty()) {
-    std::optional<Record> record = take_record(file, log.key());
-    if (!record) {
-      file = file.subspan(1);
-    } else if (Entry* entry = std::get_if<Entry>(&*record)) {
-      // Its date passed once, and today's clock may be the one that is wrong.
-      if (log.weigh(*entry, entry->stamp) == Log::Verdict::wanted) log.add(std::move(*entry));
-    } else {
-      sent.insert(std::get<WasSent>(*record).id);
+  for (bool damaged = false; !file.empty(); damaged = true) {
+    const size_t left = file.size();
+    std::vector<Record> run;
+    while (std::optional<Record> record = take_record(file, log.key())) run.push_back(std::move(*record));
+    // Members can make checksums too, and put what looks like a record inside one of their entries. Such a
+    // run is short, and ends in the rest of that entry.
+    const bool may_be_planted = damaged && !file.empty() && left - file.size() < kMaxDatagramBytes;
+    for (Record& record : run) {
+      if (Entry* entry = std::get_if<Entry>(&record)) {
+        if (!may_be_planted || entry->is_authentic(log.key()))
+          load(log, std::move(*entry), damaged && !may_be_planted);
+      } else if (!may_be_planted) {
+        sent.insert(std::get<WasSent>(record).id);
+      }
     }
+    if (!file.empty()) file = file.subspan(1);
   }
   log.take_unsaved();
   log.confirm_saved(log.version());

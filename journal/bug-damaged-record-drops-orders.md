@@ -1,0 +1,12 @@
+# One damaged record in the log dropped every order
+
+**How it showed.** One bit of the first record was flipped. The organiser's node came back with the door open and the removed admitted. A damaged appointment did the same to that chair's orders.
+
+**Cause.** Loading checked each order's authority again, which rests on the founding entry and the appointment.
+
+**Fix.** An order is only ever saved once its authority has been checked. So after a damaged record, one that lacks its grounds is loaded all the same. Whatever has voided it since comes later in the file.
+Members can make checksums, and could hide a record inside an entry, where the search for the next whole record would find it. A short run of records that ends in rubbish is therefore checked in full, signatures too.
+
+**Tests.** `SavedLog.ADamagedFoundingOrAppointmentCostsNoOtherOrder` flips a bit in every byte, lengths included. `SavedLog.ARecordThatAMemberHidInsideAnotherGivesNoOrderWhenThatIsDamaged`.
+
+**Cost.** None. Other nodes take such orders once they have the lost appointment from somebody else.

@@ -1,0 +1,11 @@
+# A chair who was first in, and replaced the link, sent members to the waiting room
+
+**How it showed.** Those who had first come on a day when the chair was away were not on the new link's roll.
+
+**Cause.** The check that the node knows who has come was skipped while it was alone.
+
+**Fix.** `new-link` is refused until the node has caught up with another member, unless nobody else has ever been in.
+
+**Test.** `Rolls.ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway` in `test_meeting`.
+
+**Cost.** A chair who is first in has to wait for another member. `door waiting-room` works meanwhile.

@@ -1,0 +1,111 @@
+// The part of the log that knows whose orders count: the organiser's, the chairs', and those of a dismissed
+// chair that stand. docs/protocol.md has the rules.
+
+#include "base/algorithms.h"
+#include "meeting/log.h"
+#include "meeting/stamps.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// Of one author about one subject. A chair's latest may be void while the one before it stands.
+constexpr size_t kOverruledOfOneAuthor = 2;
+constexpr size_t kMostOverruled = 16'384;
+
+}  // namespace
+
+std::optional<PeerId> Log::organiser() const {
+  const Entry* founding = find({kTopic<Founding>});
+  return founding ? std::optional{founding->author} : std::nullopt;
+}
+
+const Entry* Log::dismissal_of(const PeerId& id) const {
+  const auto pages = pages_about(id);
+  return pages.empty() ? nullptr : &pages.back();
+}
+
+bool Log::is_chair(const PeerId& id) const {
+  const Entry* appointment = find({kTopic<Appointment>, id});
+  if (!appointment || !appointment->as<Appointment>()->chair) return false;
+  const Entry* dismissal = dismissal_of(id);
+  return !dismissal || dismissal->stamp < appointment->stamp;
+}
+
+bool Log::may_say(const Entry& entry) const {
+  if (const auto* founding = entry.as<Founding>()) return secret_of(entry.author, *founding) == secret_;
+  if (const auto* dismissal = entry.as<Dismissal>()) {
+    const auto whole = dismissed_.find(dismissal->who);
+    if (whole != dismissed_.end() && entry.subject() < whole->second) return false;
+  }
+  if (entry.author == organiser()) return true;
+  const Entry* appointment = find({kTopic<Appointment>, entry.author});
+  return appointment && !entry.as<Appointment>() && !entry.as<Dismissal>() && !is_void(entry, *appointment);
+}
+
+bool Log::is_void(const Entry& order, const Entry& appointment) const {
+  const Appointment& terms = *appointment.as<Appointment>();
+  if (!terms.chair || order.stamp <= terms.since) return true;
+  const auto whole = dismissed_.find(order.author);
+  if (whole == dismissed_.end()) return false;
+  const Entry& first = *find(whole->second);
+  if (std::min(appointment.stamp, order.stamp) > first.stamp) return false;
+
+  const auto is_named = [&](const Fingerprint& name) {
+    const uint64_t pages = first.as<Dismissal>()->roll.pages;
+    const Entry* page =
+        find(subject_of_page(order.author, first.stamp, pages, RollPage::page_of(name, pages)));
+    return contains(page->as<Dismissal>()->roll.listed, name);
+  };
+  if (is_named(order.fingerprint())) return false;
+  return !order.witness || is_wild(order.stamp, first.stamp) || !is_named(fingerprint_of(order.witness->by));
+}
+
+// Nothing is void until the last page is here, so that no order which stands can lapse meanwhile.
+std::vector<Entry> Log::complete_dismissal(const Entry& page) {
+  const PeerId chair = page.as<Dismissal>()->who;
+  const uint64_t pages = page.as<Dismissal>()->roll.pages;
+  const Subject first = subject_of_page(chair, page.stamp, pages, 0);
+  const auto held = between(first, subject_of_page(chair, page.stamp, pages, pages));
+  if (static_cast<uint64_t>(std::ranges::distance(held)) < pages) return {};
+
+  const uint64_t heard_at = std::ranges::min(held | std::views::transform(&Held::version));
+  dismissed_[chair] = first;
+  while (pages_about(chair).front().subject() < first) erase(pages_about(chair).front());
+  return void_orders_of(chair, heard_at);
+}
+
+std::vector<Entry> Log::void_orders_of(const PeerId& chair, uint64_t heard_at) {
+  std::vector<Held> voided;
+  for (const auto& [id, order] : by_id(Section::orders)) {
+    if (order->author == chair && !may_say(*order)) voided.push_back(*static_cast<const Held*>(order));
+  }
+  std::vector<Entry> accepted_before;
+  for (Held& order : voided) {
+    erase(order);
+    // The dismissals of older logs brought nothing back, and must leave what they left then.
+    if (dismissed_.contains(chair)) restore_overruled(order.subject());
+    if (order.version < heard_at) accepted_before.push_back(std::move(order));
+  }
+  return accepted_before;
+}
+
+void Log::note_overruled(const Entry& order) {
+  if (order.as<Founding>() || order.as<Appointment>() || order.as<Dismissal>()) return;
+  const auto [first, end] = overruled_.equal_range(order.subject());
+  const auto is_own = [&](const auto& each) { return each.second.author == order.author; };
+  if (static_cast<size_t>(std::count_if(first, end, is_own)) >= kOverruledOfOneAuthor)
+    overruled_.erase(std::find_if(first, end, is_own));
+  if (overruled_.size() < kMostOverruled) overruled_.emplace(order.subject(), order);
+}
+
+void Log::restore_overruled(const Subject& subject) {
+  const auto [first, end] = overruled_.equal_range(subject);
+  auto latest = end;
+  for (auto each = first; each != end; ++each) {
+    if (may_say(each->second) && (latest == end || each->second.order() > latest->second.order()))
+      latest = each;
+  }
+  if (latest != end) insert(std::move(overruled_.extract(latest).mapped()));
+}
+
+}  // namespace tidemesh::meeting

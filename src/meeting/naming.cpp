@@ -1,0 +1,95 @@
+#include "meeting/naming.h"
+
+#include <cctype>
+
+#include "base/text.h"
+#include "meeting/admission.h"
+#include "meeting/attendance.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+constexpr size_t kShortestIdPrefix = 4;
+
+enum class Where : uint8_t { here, outside, away };
+
+struct Candidate : Named {
+  Where where = Where::away;
+  bool known_to_chairs = false;  // vouched for, or a chair
+};
+
+bool same_but_for_case(std::string_view a, std::string_view b) {
+  return std::ranges::equal(a, b, [](uint8_t x, uint8_t y) { return std::tolower(x) == std::tolower(y); });
+}
+
+// By key. Each goes by the name that a chair has signed, if there is one, and else by the last that it gave.
+std::map<PeerId, Candidate> candidates_in(const Situation& at) {
+  std::map<PeerId, Candidate> people;
+  const auto add = [&](const PeerId& id, const std::string& name, Where where) {
+    people[id] = {{id, name}, where, at.log.is_chair(id)};
+  };
+  for (const Attendee& each : attendance(at.log, at.present, at.today)) add(each.id, each.name, Where::away);
+  for (const Member* member : at.outside) add(member->id, member->name, Where::outside);
+  for (const Member* member : at.present) add(member->id, member->name, Where::here);
+  for (const Entry& order : at.log.all<Certificate>()) {
+    const PeerId id = order.subject().who;
+    const Removal* removal = order.as<Removal>();
+    const Certificate* certificate = certificate_of(at.log, id, at.today);
+    if (!removal && !certificate) continue;
+    Candidate& person = people[id];
+    person.id = id;
+    if (const std::string& name = removal ? removal->name : certificate->name; !name.empty())
+      person.name = name;
+    person.known_to_chairs |= certificate != nullptr;
+  }
+  return people;
+}
+
+std::string describe(const Candidate& person) {
+  constexpr std::array kWhere{"here", "not admitted", "away"};
+  return fmt::format("{:.8} ({})", person.id.to_string(), kWhere[static_cast<size_t>(person.where)]);
+}
+
+}  // namespace
+
+Result<Named> find_person(const Situation& at, const std::string& who, bool to_trust) {
+  if (who.empty()) return fail("say who is meant, by name or id");
+  const std::map<PeerId, Candidate> people = candidates_in(at);
+  // Anybody can take another's id for a name.
+  if (const std::optional<PeerId> id = PeerId::parse(who); id && *id != kEverybody)
+    return people.contains(*id) ? Named{people.at(*id)} : Named{*id, ""};
+
+  const auto has_prefix = [&](const Candidate& each) {
+    return who.size() >= kShortestIdPrefix && each.id.to_string().starts_with(who);
+  };
+  std::vector<Candidate> fitting;
+  for (const auto& [id, each] : people) {
+    if (has_prefix(each) || same_but_for_case(each.name, who)) fitting.push_back(each);
+  }
+  // People come back with new keys, so one who is in the meeting goes before those who only once had its
+  // name.
+  const auto is_here = [](const Candidate& each) { return each.where == Where::here; };
+  if (!to_trust && std::ranges::any_of(fitting, is_here)) {
+    const bool vouched = std::ranges::any_of(
+        fitting, [&](const Candidate& each) { return is_here(each) && each.known_to_chairs; });
+    std::erase_if(fitting, [&](const Candidate& each) {
+      return each.where == Where::away && !has_prefix(each) && (vouched || !each.known_to_chairs);
+    });
+  }
+
+  if (fitting.empty()) {
+    return fail("nobody in this meeting is called '{:.64}'; `tidemesh chair show` lists everybody",
+                printable(who));
+  }
+  if (fitting.size() > 1) {
+    std::ranges::stable_sort(fitting, {}, &Candidate::where);
+    return fail("{} people fit '{}'; use an id, such as {} or {}", fitting.size(), printable(who),
+                describe(fitting.front()), describe(fitting.back()));
+  }
+  const Candidate& person = fitting.front();
+  if (to_trust && person.where == Where::outside && !has_prefix(person))
+    return fail("only {} is called '{}'; admit them first, or use that id", describe(person), printable(who));
+  return Named{person};
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,42 @@
+#include "meeting/stamps.h"
+
+namespace tidemesh::meeting {
+
+std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
+  const Entry draft{{}, 0, order};
+  const Subject subject = draft.subject();
+  std::vector<const Entry*> rivals;
+  const auto add = [&](const Entry* rival) {
+    if (rival) rivals.push_back(rival);
+  };
+  const bool has_order_for_all = subject.topic == kTopic<Mute> || subject.topic == kTopic<LowerHand>;
+  if (draft.as<Appointment>() || draft.as<Dismissal>()) {
+    add(log.find({kTopic<Appointment>, subject.who}));
+    add(log.dismissal_of(subject.who));
+  } else if (draft.as<Door>() || draft.as<NewLink>() || (has_order_for_all && subject.who == kEverybody)) {
+    for (const Entry& each : log.between({subject.topic}, {subject.topic + 1})) add(&each);
+  } else {
+    add(log.find(subject));
+    if (has_order_for_all) add(log.find({subject.topic, kEverybody}));
+  }
+  return rivals;
+}
+
+Result<Stamp> stamp_for(const Log& log, const PeerId& chair, const std::vector<Body>& orders, Date today) {
+  Stamp stamp = today;
+  if (const Entry* dismissal = log.dismissal_of(chair)) stamp = std::max(stamp, dismissal->stamp + 1);
+  if (const Appointment* terms = log.find<Appointment>(chair)) stamp = std::max(stamp, terms->since + 1);
+  for (const Body& order : orders) {
+    for (const Entry* rival : rivals_of(log, order)) {
+      if (is_wild(rival->stamp, today) && rival->author != chair && log.is_chair(rival->author)) {
+        return fail(
+            "chair {:.8} has dated an order on this beyond any clock; the organiser must dismiss them",
+            rival->author.to_string());
+      }
+      stamp = std::max(stamp, rival->stamp + 1);
+    }
+  }
+  return stamp;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/result.h"
+#include "meeting/log.h"
+
+// How an order is stamped. It follows only the orders that it overrules, so a wrong date in one order does
+// not spread to those about other things.
+namespace tidemesh::meeting {
+
+// No clock is this wrong. A chair who went beyond it wanted orders that nobody could overrule.
+inline constexpr Stamp kWildStamp = kLatestStamp / 2;
+// The line moves on with the date, and faster than chairs can give orders. So one that overrules an order
+// just short of it does not cross it.
+inline bool is_wild(Stamp stamp, Date today) { return stamp > kWildStamp + today; }
+
+// The orders in the log that this one has to come after in order to have its full effect.
+std::vector<const Entry*> rivals_of(const Log& log, const Body& order);
+// One stamp for all the orders of one action by that chair: its date, or just after the latest rival.
+Result<Stamp> stamp_for(const Log& log, const PeerId& chair, const std::vector<Body>& orders, Date today);
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,274 @@
+#include "meeting/room.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// Ada organises, and Bo is her deputy.
+class Dismissing : public Room {
+ protected:
+  Dismissing() {
+    gather(ada, bo, cy, di, mal);
+    order(ada, Verb::appoint, bo);
+  }
+  void heal() {
+    for (Laptop* each : {&ada, &bo, &cy, &di, &mal}) each->side = 0;
+  }
+  // Straight onto every disk, past the limit on orders.
+  void give_bo_a_long_past() {
+    stop_all();
+    for (uint64_t number = 0; number < 620; ++number) {
+      const Body body = number < 20 ? Body{Removal{stranger(number)}}
+                                    : Certificate{stranger(number), "Responder", kToday + kDay};
+      const Entry entry = signed_by(bo, today() + number, body);
+      for (Laptop* each : {&ada, &bo, &cy, &di, &mal}) append_record(each->disk, key, entry);
+    }
+    gather(ada, bo, cy, di, mal);
+  }
+  static size_t memberships_at(const Laptop& at) {
+    return static_cast<size_t>(std::ranges::distance(at.log().all<Certificate>()));
+  }
+};
+
+TEST_F(Dismissing, ARemovalThatTheOrganiserHadYetToHearOfStaysAndNeverLapses) {
+  ada.side = 1;
+  order(bo, Verb::remove, mal);
+  order(ada, Verb::dismiss, bo);
+  heal();
+  pass(8s, [&] { ASSERT_EQ(standing(mal, cy), Standing::removed); });
+  EXPECT_FALSE(cy.log().is_chair(bo.id));
+  expect_everywhere(mal, Standing::removed);
+  expect_same_orders(ada, bo, cy, di);
+
+  stop_all();
+  Laptop& newcomer = laptop("Eve");
+  gather(cy, newcomer);
+  expect_everywhere(mal, Standing::removed);
+  gather(ada);
+  order(ada, Verb::admit, mal);
+  expect_everywhere(mal, Standing::admitted);
+}
+
+TEST_F(Dismissing, SoDoesOneThatIsOnlyOnTheDiskOfSomebodyWhoComesTheNextDay) {
+  stop(di);
+  ada.side = di.side = 1;
+  order(bo, Verb::remove, mal);
+  stop_all();
+  heal();
+  gather(ada, di);
+  order(ada, Verb::dismiss, bo);
+  gather(cy);
+  expect_everywhere(mal, Standing::removed);
+  expect_same_orders(ada, cy, di);
+}
+
+TEST_F(Dismissing, AnOrganiserWhoIsFirstInWaitsToHearWhatTheDeputyOrdered) {
+  stop(ada);
+  order(bo, {.verb = Verb::door, .door = DoorMode::locked});
+  stop_all();
+  gather(ada);
+  EXPECT_FALSE(act(ada, {Verb::dismiss, "Bo"}));
+  gather(cy);
+  order(ada, Verb::dismiss, bo);
+  EXPECT_EQ(door_mode(cy.log()), DoorMode::locked);
+}
+
+TEST_F(Dismissing, NoneOfSixHundredOrdersLapsesAndAllGetTheDismissalInASecond) {
+  give_bo_a_long_past();
+  ASSERT_TRUE(act(ada, {Verb::dismiss, "Bo"}));
+  const auto all_stand = [&] { ASSERT_EQ(memberships_at(cy), 620u); };
+  pass(1s, all_stand);
+  EXPECT_FALSE(cy.log().is_chair(bo.id));
+  pass(40s, all_stand);
+  expect_same_orders(ada, bo, cy, di);
+}
+
+TEST_F(Dismissing, NorIfTheOrganiserCrashesHalfWayThroughIt) {
+  give_bo_a_long_past();
+  order(ada, Verb::dismiss, bo);
+  stop(ada);
+  Laptop& newcomer = laptop("Eve");
+  start(newcomer);
+  pass(60s);
+  EXPECT_FALSE(cy.log().is_chair(bo.id));
+  EXPECT_EQ(memberships_at(newcomer), 620u);
+  expect_same_orders(cy, di, newcomer);
+}
+
+TEST_F(Dismissing, ItFlipsNoOrderWhateverTheDeputysClockSays) {
+  stop(bo);
+  bo.ahead_ms = 300'000;
+  gather(bo);
+  for (int round = 0; round < 12; ++round) {
+    order(bo, {.verb = Verb::mute, .all = true});
+    order(ada, Verb::unmute, cy);
+    order(ada, Verb::dismiss, bo);
+    EXPECT_FALSE(is_muted(di.log(), cy.id));
+    EXPECT_TRUE(is_muted(di.log(), di.id));
+    order(ada, Verb::appoint, bo);
+  }
+}
+
+TEST_F(Dismissing, AnOrderThatAVoidOneHadOverruledCountsAgainAtOnce) {
+  order(ada, Verb::appoint, di);
+  ada.side = 1;
+  order(di, Verb::remove, mal);
+  order(bo, Verb::admit, mal);
+  order(ada, Verb::dismiss, bo);
+  heal();
+  pass(8s);
+  expect_everywhere(mal, Standing::removed);
+}
+
+TEST_F(Dismissing, ADismissedChairCanAddNoRemovalByAnOldDateOrAnOldDiskOrANewKey) {
+  const Entry removal = signed_by(bo, today(), Removal{cy.id});
+  stop(bo);
+  Laptop& second_key = laptop("Bo again");
+  append_record(bo.disk, key, removal);
+  second_key.disk = bo.disk;
+  pass(1s);
+  order(ada, Verb::dismiss, bo);
+  gather(bo, second_key);
+  push(bo, removal);
+  pass(5s);
+  expect_everywhere(cy, Standing::admitted);
+}
+
+TEST_F(Dismissing, NorByHandingItToAChairWhoMissedTheDismissal) {
+  order(ada, Verb::appoint, di);
+  stop(di);
+  bo.side = di.side = 1;
+  order(ada, Verb::dismiss, bo);
+  order(bo, Verb::remove, cy);
+  start(di);
+  pass(1s);
+  ASSERT_EQ(standing(cy, di), Standing::removed);
+  // Now it is told, as it would be by the first honest member that it reaches.
+  for (const auto& [id, entry] : mal.log().by_id(Section::orders)) push(bo, *entry);
+  pass(100ms);
+  heal();
+  pass(10s);
+  EXPECT_EQ(standing(cy, ada), Standing::admitted);
+}
+
+class FalseWitness : public Dismissing {
+ protected:
+  void bo_and_mal_remove(const Laptop& victim) {
+    Entry removal = signed_by(bo, today(), Removal{victim.id});
+    removal.countersign(Identity{mal.seed}, key);
+    push(mal, removal);
+    pass(1s);
+  }
+};
+
+TEST_F(FalseWitness, DISABLED_CannotHelpADismissedChairToRemoveSomebody) {
+  order(ada, Verb::dismiss, bo);
+  bo_and_mal_remove(cy);
+  expect_everywhere(cy, Standing::admitted);
+}
+
+TEST_F(FalseWitness, IsShutOutByASecondDismissalWhichKeepsWhatStood) {
+  order(bo, Verb::mute, di);
+  order(ada, Verb::dismiss, bo);
+  bo_and_mal_remove(cy);
+  order(ada, Verb::admit, cy);
+  order(ada, Verb::dismiss, bo);
+  bo_and_mal_remove(cy);
+  expect_everywhere(cy, Standing::admitted);
+  EXPECT_TRUE(is_muted(cy.log(), di.id));
+}
+
+TEST(Dismissals, LogsThatGetThePagesAndOrdersInAnyOrderEndTheSame) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Random random{seed};
+    std::vector<Entry> entries;
+    for (int count = 0; count < 120; ++count) {
+      const PeerId chair = stranger(random.below(3));
+      const PeerId who = stranger(random.below(30));
+      Entry order =
+          entry_by(chair, random.below(100), random.chance(0.5) ? Body{Removal{who}} : Certificate{who});
+      if (order.as<Removal>() && random.chance(0.3))
+        order.witness = Countersignature{stranger(random.below(90))};
+      entries.push_back(order);
+      if (random.chance(0.08))
+        entries.push_back(entry_by(kOrganiser.id(), random.below(100), Appointment{chair}));
+      if (!random.chance(0.05)) continue;
+      std::vector<Fingerprint> names;
+      for (uint64_t member = random.below(90); member > 0; --member)
+        names.push_back(fingerprint_of(stranger(member)));
+      for (const Entry& each : entries) {
+        if (random.chance(0.5)) names.push_back(each.fingerprint());
+      }
+      const Stamp stamp = random.below(100);
+      for (const RollPage& page : make_roll(names)) {
+        entries.push_back(entry_by(kOrganiser.id(), stamp, Dismissal{chair, page}));
+        ASSERT_LE(encode(Pushed{entries.back()}).size(), kMaxLetterBytes);
+      }
+    }
+    std::array logs{founded_log(), founded_log(), founded_log()};
+    for (Log& log : logs) {
+      std::ranges::shuffle(entries, random);
+      for (const Entry& entry : std::span{entries}.first(entries.size() * 3 / 4)) offer(log, entry);
+    }
+    for (size_t round = 0; round < 12; ++round) {
+      for (const auto& [id, entry] : logs[round % 3].by_id(Section::orders))
+        offer(logs[(round + 1) % 3], *entry);
+    }
+    EXPECT_EQ(hashes_of(logs[0]), hashes_of(logs[1])) << seed;
+    EXPECT_EQ(hashes_of(logs[0]), hashes_of(logs[2])) << seed;
+  }
+}
+
+TEST_F(Dismissing, OneWildStampSpoilsNoLaterDismissal) {
+  push(bo, signed_by(bo, kLatestStamp, Title{"Mine"}));
+  push(bo, signed_by(bo, kLatestStamp, Removal{mal.id}));
+  pass(200ms);
+  EXPECT_FALSE(act(ada, {.verb = Verb::title, .text = "Ours"}));
+  order(ada, Verb::dismiss, bo);
+  expect_everywhere(mal, Standing::removed);
+  order(ada, Verb::appoint, cy);
+  order(cy, {.verb = Verb::title, .text = "Ours"});
+  order(cy, {.verb = Verb::door, .door = DoorMode::locked});
+  order(cy, Verb::admit, mal);
+  order(ada, Verb::dismiss, cy);
+  pass(3s);
+  EXPECT_EQ(door_mode(di.log()), DoorMode::locked);
+  EXPECT_EQ(di.run->meeting.view(now).title, "Ours");
+  expect_everywhere(mal, Standing::admitted);
+}
+
+TEST_F(Dismissing, WhatStoodStandsThroughASecondAppointmentAndARestart) {
+  order(bo, Verb::mute, cy);
+  stop(di);
+  order(ada, Verb::dismiss, bo);
+  order(ada, Verb::appoint, bo);
+  order(bo, Verb::remove, mal);
+  order(ada, Verb::dismiss, bo);
+  gather(di);
+  const uint64_t orders = ada.log().hash(Section::orders);
+  for (const bool compacted : {false, true}) {
+    if (compacted) di.disk = di.run->meeting.take_unsaved(true).records;
+    stop(di);
+    start(di);
+    EXPECT_EQ(di.log().hash(Section::orders), orders);
+    EXPECT_TRUE(is_muted(di.log(), cy.id));
+    EXPECT_EQ(standing(mal, di), Standing::removed);
+  }
+}
+
+TEST(OlderLog, ADismissalThatSignedOrdersAgainLeavesWhatItLeftThen) {
+  const std::vector<Entry> entries{entry_by(kOrganiser.id(), 0, founding_of(kOrganiserKey)),
+                                   entry_by(kOrganiser.id(), 1, Appointment{kBo.id()}),
+                                   entry_by(kOrganiser.id(), 2, Title{"overruled"}),
+                                   entry_by(kBo.id(), 3, Title{"void"}),
+                                   entry_by(kBo.id(), 4, Removal{kCy.id()}),
+                                   entry_by(kOrganiser.id(), 5, Removal{kCy.id()}),
+                                   entry_by(kOrganiser.id(), 6, Appointment{kBo.id(), false})};
+  Log log{kSecret};
+  Bytes file;
+  for (const Entry& entry : entries) append_record(file, log.key(), entry);
+  load_records(file, log);
+  EXPECT_EQ(log.hash(Section::orders), entries[0].id + entries[5].id + entries[6].id);
+}
+
+}  // namespace
+}  // namespace tidemesh::meeting

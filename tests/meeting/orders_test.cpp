@@ -1,0 +1,158 @@
+#include "meeting/room.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int64_t kMonth = 30 * static_cast<int64_t>(kDay);
+
+class WrongDate : public Room {
+ protected:
+  // Bo has been appointed, and chairs a call that Ada misses.
+  void meet_without_ada(int64_t bo_ahead_ms) {
+    gather(ada, bo, cy, mal);
+    order(ada, Verb::appoint, bo);
+    stop(bo);
+    bo.ahead_ms = bo_ahead_ms;
+    gather(bo);
+    order(bo, {.verb = Verb::unmute, .all = true});
+    stop(ada);
+  }
+  void expect_adas_removal_next_morning_to_win() {
+    stop_all();
+    gather(ada);
+    order(ada, Verb::remove, mal);
+    gather(bo, cy);
+    expect_everywhere(mal, Standing::removed);
+  }
+};
+
+TEST_F(WrongDate, InOneOrderDoesNotSpreadToOthers) {
+  meet_without_ada(kMonth);
+  stop(bo);
+  bo.ahead_ms = 0;
+  gather(bo);
+  for (const Verb verb : {Verb::mute, Verb::unmute, Verb::admit}) order(bo, verb, mal);
+  EXPECT_LE(bo.log().find({kTopic<Certificate>, mal.id})->stamp, today());
+  expect_adas_removal_next_morning_to_win();
+}
+
+TEST_F(WrongDate, OfAnEarlierOrderDoesNotBeatOneGivenAlone) {
+  meet_without_ada(kMonth);
+  pass(1s);
+  order(bo, Verb::admit, mal);
+  expect_adas_removal_next_morning_to_win();
+}
+
+TEST_F(WrongDate, OfAChairWhoIsAloneDoesNotMakeItsOrderLose) {
+  meet_without_ada(0);
+  order(bo, Verb::admit, mal);
+  ada.ahead_ms = -kMonth;
+  expect_adas_removal_next_morning_to_win();
+}
+
+using Naming = Room;
+
+TEST_F(Naming, AStrangerIsNotTakenForSomebodyWhoIsAway) {
+  gather(ada, bo, cy);
+  order(ada, Verb::admit, bo);
+  bo.run->meeting.leave(now);
+  stop(bo);
+  pass(40s);
+  Laptop& inside = laptop("Bo");
+  gather(inside);
+  for (const Verb verb : {Verb::appoint, Verb::admit, Verb::remove})
+    EXPECT_FALSE(act(ada, {verb, "Bo"})) << static_cast<int>(verb);
+
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  Laptop& unknown = laptop("Eve");
+  Laptop& by_prefix = laptop(bo.id.to_string().substr(0, 8));
+  gather(unknown, by_prefix);
+  EXPECT_FALSE(act(ada, {Verb::appoint, "Eve"}));
+  EXPECT_FALSE(act(ada, {Verb::appoint, by_prefix.name}));
+  order(ada, {Verb::admit, "Eve"});
+  order(ada, {Verb::appoint, "Eve"});
+}
+
+TEST_F(Naming, SomebodyWhoWasRemovedCannotComeBackUnderAnotherName) {
+  gather(ada, cy, mal);
+  order(ada, Verb::remove, mal);
+  stop(mal);
+  mal.name = "Bo";
+  mal.disk.clear();
+  gather(mal);
+  EXPECT_FALSE(act(ada, {Verb::admit, "Bo"}));
+  order(ada, {Verb::admit, "Mal"});
+}
+
+using Rolls = Room;
+
+TEST_F(Rolls, SomebodyWhoOnlyEverWaitedIsOnNone) {
+  gather(ada, bo);
+  order(ada, {Verb::new_link});
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  mal.ticket = ada.run->meeting.ticket();
+  gather(mal);
+  order(ada, {Verb::new_link});
+  order(ada, {.verb = Verb::door, .door = DoorMode::open});
+  expect_everywhere(mal, Standing::waiting);
+}
+
+TEST_F(Rolls, ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway) {
+  gather(ada, bo);
+  stop(ada);
+  gather(cy);
+  stop_all();
+  gather(ada);
+  const Result<EntryId> alone = act(ada, {Verb::new_link});
+  ASSERT_FALSE(alone);
+  EXPECT_THAT(alone.error().message, HasSubstr("another member"));
+  gather(bo);
+  order(ada, {Verb::new_link});
+  expect_everywhere(cy, Standing::admitted);
+}
+
+TEST(SavedLog, ADamagedFoundingOrAppointmentCostsNoOtherOrder) {
+  const Key key = Log{kSecret}.key();
+  const std::vector<Entry> entries{Entry::sign(kOrganiser, key, 0, founding_of(kOrganiserKey)),
+                                   Entry::sign(kOrganiser, key, 1, Appointment{kAda.id()}),
+                                   Entry::sign(kOrganiser, key, 2, Appointment{kBo.id()}),
+                                   Entry::sign(kAda, key, 3, Removal{kCy.id()}),
+                                   Entry::sign(kBo, key, 4, Door{DoorMode::locked})};
+  Bytes file;
+  for (const Entry& entry : entries) append_record(file, key, entry);
+  for (size_t place = 0; place < file.size(); ++place) {
+    Bytes damaged = file;
+    damaged[place] ^= 1;
+    Log log{kSecret};
+    load_records(damaged, log);
+    ASSERT_EQ(log.by_id(Section::orders).size(), entries.size() - 1) << place;
+    for (const Entry& entry : entries) offer(log, entry);
+    ASSERT_EQ(log.by_id(Section::orders).size(), entries.size()) << place;
+  }
+}
+
+TEST(SavedLog, ARecordThatAMemberHidInsideAnotherGivesNoOrderWhenThatIsDamaged) {
+  const Key key = Log{kSecret}.key();
+  Entry forged = Entry::sign(kBo, key, 1, Appointment{kBo.id()});
+  forged.author = kOrganiser.id();
+  Bytes hidden;
+  append_record(hidden, key, forged);
+  append_record(hidden, key, Entry::sign(kCy, key, 2, Removal{kBo.id()}));
+  hidden.resize(hidden.size() + sizeof(Fingerprint));
+  RollPage roll;
+  for (Reader in{hidden}; in.rest().size() >= sizeof(Fingerprint);) in.fill(roll.listed.emplace_back());
+
+  Bytes file;
+  append_record(file, key, Entry::sign(kOrganiser, key, 0, founding_of(kOrganiserKey)));
+  const size_t carrier = file.size();
+  append_record(file, key, Entry::sign(kAda, key, 3, Door{DoorMode::open, roll}));
+  file[carrier + 5] ^= 1;
+  Log log{kSecret};
+  load_records(file, log);
+  EXPECT_EQ(log.by_id(Section::orders).size(), 1u);
+}
+
+}  // namespace
+}  // namespace tidemesh::meeting

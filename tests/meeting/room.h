@@ -1,0 +1,137 @@
+#pragma once
+
+#include <deque>
+
+#include "meeting/meeting.h"
+#include "meeting/rig.h"
+#include "meeting/saved.h"
+
+namespace tidemesh::meeting {
+
+// A few members with no media, on a network with no delay, in virtual time.
+class Room : public testing::Test {
+ protected:
+  using Verb = Action::Verb;
+
+  struct Run {
+    Run(MeshConfig mesh_config, Config config, Instant now)
+        : mesh(mesh_config, counters, now),
+          meeting(mesh_config.identity, mesh_config.invitation, std::move(config), mesh, counters, now) {}
+    Counters counters;
+    Mesh mesh;
+    Meeting meeting;
+  };
+  struct Laptop {
+    std::string name;
+    Seed seed;
+    Address address;
+    PeerId id = Identity{seed}.id();
+    Bytes disk{};
+    std::optional<Seed> ticket{};
+    int64_t ahead_ms = 0;
+    int side = 0;  // of a cut
+    std::unique_ptr<Run> run{};
+
+    const Log& log() const { return run->meeting.log(); }
+  };
+
+  Laptop& laptop(std::string name) {
+    const auto number = static_cast<uint8_t>(laptops_.size() + 1);
+    return laptops_.emplace_back(
+        Laptop{std::move(name), Seed{number, 1}, Address::v4(0xc6120000u + number, 7400)});
+  }
+
+  // The first laptop is the organiser's. Each knows the addresses of all that are on.
+  void start(Laptop& own) {
+    Invitation invitation{kSecret};
+    invitation.ticket = own.ticket;
+    for (const Laptop& other : laptops_) {
+      if (other.run) invitation.doors.push_back(other.address);
+    }
+    Config config{today() + static_cast<Date>(own.ahead_ms), own.disk};
+    if (&own == &laptops_.front()) config.organiser_key = kOrganiserKey;
+    own.run = std::make_unique<Run>(
+        MeshConfig{own.seed, Seed{++runs_, 2}, invitation, own.name, {own.address}}, std::move(config), now);
+    own.run->mesh.set_strength(now, Rate::from_kbps(2000));
+  }
+  void stop(Laptop& own) {
+    Writer{own.disk}.bytes(own.run->meeting.take_unsaved().records);
+    own.run.reset();
+  }
+  void gather(auto&... laptops) {
+    (start(laptops), ...);
+    pass(6s);
+  }
+  void stop_all() {
+    for (Laptop& each : laptops_) {
+      if (each.run) stop(each);
+    }
+  }
+
+  void pass(
+      Duration time, const std::function<void()>& at_each_step = [] {}) {
+    for (const Instant end = now + time; now < end; now += 5ms, at_each_step()) {
+      for (Laptop& each : laptops_) {
+        if (each.run) take_turn(each);
+      }
+    }
+  }
+
+  Result<EntryId> act(Laptop& chair, const Action& action) { return chair.run->meeting.act(now, action); }
+  // It must be taken, and has a moment to spread.
+  void order(Laptop& chair, const Action& action) {
+    const Result<EntryId> outcome = act(chair, action);
+    EXPECT_TRUE(outcome) << outcome.error().message;
+    pass(200ms);
+  }
+  void order(Laptop& chair, Verb verb, const Laptop& about) { order(chair, {verb, about.id.to_string()}); }
+  // What a changed node could sign and send.
+  Entry signed_by(const Laptop& author, Stamp stamp, Body body) const {
+    return Entry::sign(Identity{author.seed}, key, stamp, std::move(body));
+  }
+  void push(Laptop& from, const Entry& entry) {
+    for (const Peer peer : from.run->mesh.linked()) from.run->mesh.post(peer, encode(Pushed{entry}));
+  }
+
+  Standing standing(const Laptop& of, const Laptop& at) const { return at.run->meeting.standing(of.id); }
+  void expect_everywhere(const Laptop& of, Standing expected) const {
+    for (const Laptop& at : laptops_) {
+      if (!at.run || &at == &of) continue;
+      EXPECT_EQ(standing(of, at), expected) << of.name << " at " << at.name;
+    }
+  }
+  void expect_same_orders(const Laptop& first, const auto&... others) const {
+    for (const Laptop* other : {&others...})
+      EXPECT_EQ(other->log().hash(Section::orders), first.log().hash(Section::orders)) << other->name;
+  }
+  Date today() const { return kToday + static_cast<Date>((now - kStart) / 1ms); }
+
+ private:
+  void take_turn(Laptop& own) {
+    auto& [counters, mesh, meeting] = *own.run;
+    mesh.handle_timeout(now);
+    while (const std::optional<MeshEvent> event = mesh.poll_event()) meeting.handle(now, *event);
+    meeting.handle_timeout(now);
+    for (Datagram out; mesh.poll_transmit(now, out);) {
+      const auto to = std::ranges::find(laptops_, out.to, &Laptop::address);
+      if (to == laptops_.end() || !to->run || to->side != own.side) continue;
+      to->run->mesh.handle_datagram(now, now, own.address, MutableBytes{out.bytes}.first(out.size));
+      to->run->meeting.handle_letters(now);
+    }
+  }
+
+  static constexpr Instant kStart{1000s};
+  std::deque<Laptop> laptops_;
+  uint8_t runs_ = 0;
+
+ protected:
+  Instant now = kStart;
+  const Key key = Log{kSecret}.key();
+  Laptop& ada = laptop("Ada");
+  Laptop& bo = laptop("Bo");
+  Laptop& cy = laptop("Cy");
+  Laptop& di = laptop("Di");
+  Laptop& mal = laptop("Mal");
+};
+
+}  // namespace tidemesh::meeting
