@@ -14,6 +14,7 @@
 #include "daemon/node_flags.h"
 #include "daemon/page_files.h"
 #include "daemon/start_page.h"
+#include "platform/output.h"
 
 namespace tidemesh {
 namespace {
@@ -91,7 +92,8 @@ class CommandLine {
       if (app_.get_subcommands().empty()) throw CLI::CallForHelp{};
       apply_config_file(chosen_commands());
     } catch (const CLI::Success& done) {
-      return app_.exit(done);
+      app_.exit(done);
+      return conclude(flush_output());
     } catch (const CLI::Error& error) {
       std::string words;
       for (const CLI::App* command : chosen_commands()) words += command->get_name() + " ";
@@ -104,13 +106,15 @@ class CommandLine {
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tidemesh"));
     spdlog::set_pattern("%T %l: %v");
     spdlog::set_level(spdlog::level::from_str(log_level_));
-    const Result<> done = actions_.at(chosen_commands().back())();
-    return done ? 0 : complain(done.error().message, 1);
+    return conclude(with_checked_output(actions_.at(chosen_commands().back())));
   }
 
  private:
+  static int conclude(const Result<>& done) { return done ? 0 : complain(done.error().message, 1); }
+
+  // Not by fmt::print, which throws if this cannot be written either.
   static int complain(const std::string& message, int exit_code) {
-    fmt::print(stderr, "tidemesh: {}\n", message);
+    std::fprintf(stderr, "tidemesh: %s\n", message.c_str());
     let_last_words_be_read();
     return exit_code;
   }

@@ -67,8 +67,9 @@ Result<> print_invitation(const std::filesystem::path& socket, const std::string
 
 Result<> write_guest_page(const std::filesystem::path& file) {
   std::ofstream out{file, std::ios::binary};
-  if (!(out << *page_file("tidemesh-guest.html") << std::flush))
-    return fail("cannot write {}", file.string());
+  out << *page_file("tidemesh-guest.html");
+  out.close();  // where a network's file system says that it is full
+  if (!out) return fail("cannot write {}", file.string());
   fmt::print(
       "Wrote {}. Send it to guests, who open it and paste the invitation. Or put it on any HTTPS site,\nand "
       "send them what `tidemesh invite --guest-page URL` prints.\n",

@@ -14,6 +14,7 @@
 #include "daemon/wording.h"
 #include "platform/clock.h"
 #include "platform/heap.h"
+#include "platform/output.h"
 #include "platform/process.h"
 #include "platform/stop_requests.h"
 
@@ -134,7 +135,7 @@ class Daemon {
   void show(const std::string& text) const {
     if (options_.quiet) return;
     std::fputs(text.c_str(), stdout);
-    std::fflush(stdout);
+    if (const Result<> shown = flush_output(); !shown) spdlog::warn("{}", shown.error().message);
   }
 
   void do_chores() {

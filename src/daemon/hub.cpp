@@ -139,7 +139,7 @@ Result<std::string> Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   }
   if (!meeting.organiser_key()) return fail("this node does not hold the organiser's key");
   if (request.verb == OrganiserKeyRequest::Verb::export_key) {
-    key_exported_ = true;
+    key_exported_ |= request.kept;
     return done_json("key", organiser_key_to_text(*meeting.organiser_key()));
   }
   if (!key_exported_) return fail("this may be the only copy; export the key first");

@@ -6,6 +6,7 @@
 #include "client/client.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/state_folder.h"
+#include "platform/output.h"
 
 namespace tidemesh {
 namespace {
@@ -65,6 +66,21 @@ Result<> act_and_print(const Path& socket, const Json& action) {
   });
 }
 
+// Only a backup that is on its disk lets the node forget the key.
+Result<> export_key(const Path& socket) {
+  return Client::connect(socket).and_then([](Client client) {
+    return act(client, {{"do", "export_key"}, {"kept", false}})
+        .and_then([](const Json& outcome) {
+          fmt::print("{}\n", outcome["key"].get<std::string>());
+          return save_output();
+        })
+        .and_then([&] {
+          return act(client, {{"do", "export_key"}});
+        })
+        .map([](const Json&) {});
+  });
+}
+
 Result<> say(const Path& socket, const std::string& text) {
   Result<Following> following = follow_meeting(socket);
   const Result<Json> said = following.and_then([&](Following& f) {
@@ -108,7 +124,7 @@ Result<> print_chat(const Path& socket, bool keep_following, bool as_json) {
     if (*more && host_now() < stop_by) continue;
     for (const auto& [order, message] : std::exchange(unprinted, {}))
       fmt::print("{}", as_json ? message.dump() + "\n" : describe_message(message));
-    if (std::fflush(stdout) != 0 || !keep_following) return {};
+    if (const Result<> written = flush_output(); !written || !keep_following) return written;
   }
 }
 
@@ -211,7 +227,8 @@ void add_chair(const AddCommand& add, const Path& socket) {
   order("title", "Name the meeting").word("text", "Up to 64 bytes");
   order("appoint", "Make somebody a chair (for the organiser)").who();
   order("dismiss", "End that (for the organiser)").who();
-  order("export-key", "Print the organiser's key, to back it up or hand it over. It is a secret");
+  add(&chair, "export-key", "Print the organiser's key, to back it up or hand it over. It is a secret",
+      [&socket] { return export_key(socket); });
   add(&chair, "import-key", "Read the organiser's key from standard input, and become an organiser",
       [&socket] {
         std::string key;

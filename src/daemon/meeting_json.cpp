@@ -163,6 +163,7 @@ Result<ActRequest> parse_act(std::string_view text) {
   if (const auto verb = place_among(kKeyVerbs, word)) {
     OrganiserKeyRequest request{static_cast<OrganiserKeyRequest::Verb>(*verb)};
     if (request.verb == OrganiserKeyRequest::Verb::import_key) fields.take("text", request.text);
+    if (request.verb == OrganiserKeyRequest::Verb::export_key) fields.take("kept", request.kept);
     return fields.finish(request);
   }
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));

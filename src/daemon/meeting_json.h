@@ -14,6 +14,7 @@ struct OrganiserKeyRequest {
   enum class Verb : uint8_t { export_key, import_key, forget_key };
   Verb verb;
   std::string text;
+  bool kept = true;  // the client keeps what it exports, so the node may then forget it
 };
 using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest>;
 

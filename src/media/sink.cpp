@@ -16,8 +16,9 @@ constexpr Duration kReportInterval = 1s;
 
 Result<Sink::Outcome> write_out(const void* data, size_t size) {
   if (std::fwrite(data, 1, size, stdout) == size && std::fflush(stdout) == 0) return Sink::Outcome::taken;
-  if (output_was_closed()) return Sink::Outcome::closed;
-  return fail("cannot write to standard output: {}", errno_text());
+  if (!output_was_closed()) return fail("cannot write to standard output: {}", errno_text());
+  std::clearerr(stdout);  // a feed has no end, so this is how its reader ends it
+  return Sink::Outcome::closed;
 }
 
 class IvfSink final : public Sink {

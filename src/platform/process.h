@@ -9,7 +9,8 @@
 // This process, and the user who started it.
 namespace tidemesh {
 
-// First of all. Arguments and output are then UTF-8, and a closed pipe is an error like any other.
+// First of all. Arguments and output are then UTF-8, and a closed pipe, or a file that may grow no further,
+// is an error like any other.
 void prepare_process();
 
 // Where a node keeps its state and finds its settings, unless told otherwise.
@@ -25,6 +26,8 @@ bool input_is_a_file();
 bool output_is_a_terminal();
 // Whether that is why the last write to standard output failed.
 bool output_was_closed();
+// If standard output is a file, waits until what was flushed to it is on the disk. False if that failed.
+bool sync_output();
 // Its reader sees the end, and whatever is written later is dropped.
 bool close_output();
 

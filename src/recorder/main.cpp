@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "platform/output.h"
 #include "recorder/av.h"
 #include "recorder/record.h"
 
@@ -18,9 +19,11 @@ int main(int argc, char** argv) {
   }
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, [](int) { stop = true; });
   av_log_set_level(AV_LOG_QUIET);
-  const auto done = tidemesh::recorder::record(
-      argv[1], {.file = argv[2], .grid = argv[3] == std::string_view{"grid"}, .height = std::atoi(argv[4])},
-      stop);
-  if (!done) fmt::print(stderr, "tidemesh: {}\n", done.error().message);
+  const auto done = tidemesh::with_checked_output([&] {
+    return tidemesh::recorder::record(
+        argv[1], {.file = argv[2], .grid = argv[3] == std::string_view{"grid"}, .height = std::atoi(argv[4])},
+        stop);
+  });
+  if (!done) std::fprintf(stderr, "tidemesh: %s\n", done.error().message.c_str());
   return done ? 0 : 1;
 }

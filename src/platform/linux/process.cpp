@@ -1,5 +1,6 @@
 #include "platform/process.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -22,7 +23,13 @@ const char* const kUsualStateFolder = "~/.local/state/tidemesh";
 const char* const kUsualConfigFile = "~/.config/tidemesh/config.toml";
 const bool kStartsByDoubleClick = false;
 
-void prepare_process() { std::signal(SIGPIPE, SIG_IGN); }
+void prepare_process() {
+  for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  // The next socket would take the number of a stream that is closed, and be sent all that is printed.
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", O_RDONLY);
+  }
+}
 
 std::filesystem::path default_state_folder() {
   return xdg_folder("XDG_STATE_HOME", ".local/state") / "tidemesh";
@@ -45,6 +52,18 @@ bool input_is_a_file() {
 bool output_is_a_terminal() { return isatty(STDOUT_FILENO); }
 
 bool output_was_closed() { return errno == EPIPE; }
+
+bool sync_output() {
+  struct stat output {};
+  if (fstat(STDOUT_FILENO, &output) != 0 || !S_ISREG(output.st_mode)) return true;
+  if (fsync(STDOUT_FILENO) != 0 && errno != EINVAL) return false;
+  // The shell has only just made its name. The folder may be one that this user cannot read.
+  std::error_code unknown;
+  const std::filesystem::path file = std::filesystem::read_symlink("/proc/self/fd/1", unknown);
+  if (const Fd folder{open(file.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)})
+    fsync(folder.get());
+  return true;
+}
 
 bool close_output() { return std::freopen("/dev/null", "w", stdout); }
 

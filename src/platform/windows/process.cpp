@@ -66,6 +66,11 @@ bool output_is_a_terminal() {
 
 bool output_was_closed() { return GetLastError() == ERROR_NO_DATA || GetLastError() == ERROR_BROKEN_PIPE; }
 
+bool sync_output() {
+  const HANDLE output = GetStdHandle(STD_OUTPUT_HANDLE);
+  return GetFileType(output) != FILE_TYPE_DISK || FlushFileBuffers(output);
+}
+
 bool close_output() { return std::freopen("NUL", "w", stdout); }
 
 void show_in_browser(const std::string& url) {
