@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kReadBytes = 64 * 1024;
 constexpr size_t kMaxPumpBytes = 1 << 20;
 constexpr size_t kMaxUnsentBytes = 4 << 20;
+constexpr Duration kProbeGap = 1s;
 
 tl::unexpected<Error> node_gone() {
   return fail("the node has stopped; start it again with `tidemesh join`");
@@ -118,9 +119,11 @@ Result<std::optional<api::Notice>> Client::wait(Duration patience) {
   return notice;
 }
 
-Result<api::Notice> Client::ask_for(size_t answer_index, const api::Request& request, Duration patience) {
+Result<api::Notice> Client::ask_for(size_t answer_index, const api::Request& request, Duration patience,
+                                    Waiting waiting) {
   Result<> alive = send(request);
-  for (const Instant until = clock_() + patience; alive; alive = pump_when_ready(until)) {
+  Instant probe_at = waiting == Waiting::in_silence ? clock_() + kProbeGap : kNever;
+  for (Instant until = clock_() + patience; alive; alive = pump_when_ready(std::min(until, probe_at))) {
     while (std::optional<api::Notice> notice = decode_next()) {
       if (notice->index() == answer_index) return std::move(*notice);
       const auto* refused = std::get_if<api::Refused>(&*notice);
@@ -128,7 +131,15 @@ Result<api::Notice> Client::ask_for(size_t answer_index, const api::Request& req
           (refused->request == api::type_of(request) || refused->request == api::type_of(api::Hello{}))) {
         return fail("{}", refused->reason);
       }
-      kept_.push_back(std::move(*notice));
+      if (waiting == Waiting::in_silence && std::holds_alternative<api::ClockReading>(*notice)) {
+        until = clock_() + patience;
+      } else {
+        kept_.push_back(std::move(*notice));
+      }
+    }
+    if (clock_() >= probe_at) {
+      probe_at = clock_() + kProbeGap;
+      send(api::GetClock{});
     }
     if (clock_() >= until) return fail("the node does not answer; see whether it is paused");
   }

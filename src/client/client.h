@@ -14,7 +14,7 @@ namespace tidemesh {
 // Where in its state folder a node listens.
 std::filesystem::path socket_in(const std::filesystem::path& state_folder);
 
-// An application's connection to its node. For one thread at a time. Only wait() and ask() ever block.
+// An application's connection to its node. For one thread at a time. Only waiting and asking block.
 //
 // From an event loop: watch fd() for reading (level-triggered), and for writing while wants_write(). When it
 // is ready call pump(), then next() until that gives nothing. Without a loop, call wait() instead.
@@ -46,13 +46,24 @@ class Client {
   // Sends a request and waits for its answer, as in ask<Status>(api::GetStatus{}). Other notices are kept.
   template <typename Answer>
   Result<Answer> ask(const api::Request& request, Duration patience = 5s) {
-    return ask_for(api::Notice{Answer{}}.index(), request, patience).map([](api::Notice answer) {
-      return std::get<Answer>(std::move(answer));
-    });
+    return ask_for(api::Notice{Answer{}}.index(), request, patience, Waiting::in_all).map(take<Answer>);
+  }
+  // For an answer that waits for the disk or for other members, as `done` does. The node bounds that wait
+  // itself, so this gives up only when the node has been silent for `patience`.
+  template <typename Answer>
+  Result<Answer> ask_while_alive(const api::Request& request, Duration patience = 10s) {
+    return ask_for(api::Notice{Answer{}}.index(), request, patience, Waiting::in_silence).map(take<Answer>);
   }
 
  private:
-  Result<api::Notice> ask_for(size_t answer_index, const api::Request& request, Duration patience);
+  enum class Waiting : bool { in_all, in_silence };
+
+  template <typename Answer>
+  static Answer take(api::Notice answer) {
+    return std::get<Answer>(std::move(answer));
+  }
+  Result<api::Notice> ask_for(size_t answer_index, const api::Request& request, Duration patience,
+                              Waiting waiting);
   std::optional<api::Notice> decode_next();
   Result<> flush();
   Result<> pump_when_ready(Instant until);

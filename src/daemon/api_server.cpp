@@ -78,14 +78,14 @@ ApiServer::~ApiServer() {
   }
 }
 
-Result<> ApiServer::listen(const std::filesystem::path& path) {
+Result<> ApiServer::listen(const std::filesystem::path& path, bool no_room_for_folder) {
   if (!fits_a_socket(path)) {
     return fail("the path {} is too long for a socket; choose a shorter one with --socket", path.string());
   }
   if (Client::connect(path))
     return fail("another node answers at {}; stop it, or choose another --socket", path.string());
   const ErrorCode error = listener_.listen(path);
-  if (error == boost::system::errc::no_space_on_device) {
+  if (error == boost::system::errc::no_space_on_device || (error && no_room_for_folder)) {
     spdlog::warn(
         "there is no room for {}, so `tidemesh status` and other tools cannot reach this node; free some "
         "space and restart it",

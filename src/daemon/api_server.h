@@ -15,7 +15,7 @@ class ApiServer {
   ~ApiServer();
 
   // Replaces a socket that a killed node left behind, but never a live one or another kind of file.
-  Result<> listen(const std::filesystem::path& path);
+  Result<> listen(const std::filesystem::path& path, bool no_room_for_folder = false);
 
  private:
   class Connection;

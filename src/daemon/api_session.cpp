@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kStalledBytes = 2 << 20;
 // Answers cannot be dropped, so a client that asks and never reads has to be cut off.
 constexpr size_t kMaxOutputBytes = 16 << 20;
+constexpr size_t kMaxWaitingAnswers = 65536;
 constexpr size_t kMaxOwedStreams = 16384;
 // Further ahead than this, a client's time is no estimate of the node's clock, but some other clock.
 constexpr Duration kMaxClockLead = 10s;
@@ -54,7 +55,8 @@ void ApiSession::handle_message(ByteView message) {
   });
   if (!greeted_) return end(type, done.error().message);
   if (!done) reply(api::Refused{type, done.error().message});
-  if (output_.size() > kMaxOutputBytes) end(type, "too many answers are unread");
+  if (output_.size() > kMaxOutputBytes || answers_.size() > kMaxWaitingAnswers)
+    end(type, "too many answers are unread");
 }
 
 Result<> ApiSession::handle(const api::Hello& request) {
@@ -132,16 +134,37 @@ Result<> ApiSession::handle(api::GetInvitation) {
 Result<> ApiSession::handle(api::GetClock) { return reply(api::ClockReading{hub_.host().now()}); }
 
 Result<> ApiSession::handle(api::Leave) {
+  asked_to_leave_ = true;
   hub_.host().leave();
   return {};
 }
 
+void ApiSession::report_leaving(const Result<>& outcome) {
+  if (!asked_to_leave_ || ended_) return;
+  give_answers();
+  // It could not be told from the answer to an action that is still waiting.
+  if (outcome && answers_.empty()) reply(api::Done{done_json()});
+  if (!outcome) reply(api::Refused{api::type_of(api::Leave{}), outcome.error().message});
+}
+
 Result<> ApiSession::handle(const api::Act& request) {
-  return parse_act(request.json)
-      .and_then([this](const ActRequest& act) {
-        return std::visit([this](const auto& which) { return hub_.act(*this, which); }, act);
-      })
-      .and_then([this](std::string json) { return reply(api::Done{std::move(json)}); });
+  const Result<ActRequest> act = parse_act(request.json);
+  answers_.push_back(act ? std::visit([this](const auto& which) { return hub_.act(*this, which); }, *act)
+                         : Answer{tl::unexpected{act.error()}});
+  give_answers();
+  return {};
+}
+
+void ApiSession::give_answers() {
+  for (; !answers_.empty() && !ended_; answers_.pop_front()) {
+    const std::optional<Answer::Outcome> outcome =
+        answers_.front().poll(hub_.host().now(), hub_.node().meeting());
+    if (!outcome) return;
+    if (*outcome) reply(api::Done{**outcome});
+    if (!*outcome) reply(api::Refused{api::type_of(api::Act{}), outcome->error().message});
+    // A client cannot tell whether a state that came before the answer was older than its action.
+    if (follower_ && answers_.front().may_be_overtaken_by_state()) follower_->repeat_state();
+  }
 }
 
 Result<> ApiSession::handle(api::FollowMeeting) {
@@ -188,6 +211,7 @@ bool ApiSession::wants(const PeerId& source, StreamId stream) const {
 bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
 void ApiSession::flush() {
+  give_answers();
   if (follower_ && !ended_ && !stalled()) {
     for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);
   }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
 #include "client/codec.h"
+#include "daemon/answer.h"
 #include "daemon/meeting_follower.h"
 
 namespace tidemesh {
@@ -36,6 +38,7 @@ class ApiSession {
   // Passes on what this client should see of an event.
   void deliver(const Event& event);
   void flush();
+  void report_leaving(const Result<>& outcome);
   const std::optional<Watch>& watch() const { return watch_; }
   // The rate of the thumbnail that goes with this client's camera.
   Rate thumbnail() const { return thumbnail_; }
@@ -61,6 +64,7 @@ class ApiSession {
   Result<> handle(api::FollowMeeting);
   Result<> handle(api::GetAttendance);
 
+  void give_answers();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
   void pass_on(const auto& news);
@@ -78,6 +82,8 @@ class ApiSession {
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
   Rate thumbnail_;
   std::optional<MeetingFollower> follower_;
+  std::deque<Answer> answers_;  // to its actions, in order
+  bool asked_to_leave_ = false;
 
   // What a stalled client is told once it reads again, in place of all that it was not sent.
   std::map<StreamId, MissedFrames> owed_misses_;

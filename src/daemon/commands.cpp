@@ -80,11 +80,11 @@ Result<> write_guest_page(const std::filesystem::path& file) {
 Result<> ask_to_leave(const std::filesystem::path& socket) {
   Result<Client> client = Client::connect(socket);
   if (!client) return tl::unexpected{client.error()};
-  client->send(api::Leave{});
-  for (const Instant until = host_now() + 10s; host_now() < until;) {
-    if (!client->wait(1s)) return {};
+  const Result<api::Done> left = client->ask_while_alive<api::Done>(api::Leave{});
+  // Its folder and its port are free only once it has gone.
+  for (const Instant until = host_now() + (left ? 10s : 1s); host_now() < until && client->wait(100ms);) {
   }
-  return fail("the node does not answer; see whether it is paused");
+  return left.map([](const api::Done&) {});
 }
 
 Result<> check_network(const NodeOptions& options) {

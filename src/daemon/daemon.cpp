@@ -49,24 +49,42 @@ class Daemon {
               options.batch) {}
 
   Result<> run() {
-    if (Result<> listening = api_.listen(options_.socket); !listening) return listening;
+    std::error_code ignored;
+    const bool no_room =
+        options_.socket.parent_path() == options_.state && !std::filesystem::exists(options_.state, ignored);
+    if (Result<> listening = api_.listen(options_.socket, no_room); !listening) return listening;
     if (Result<> serving = serve_page(); !serving) return serving;
     // Last of all that can fail, so that a node which does not start leaves the stored meeting alone.
-    keeper_.emplace(folder_, loop_.node(), invitation_);
+    keeper_.emplace(folder_, loop_.node(), invitation_,
+                    [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
+    loop_.hub().save_with(*keeper_);
     spdlog::info("listening on UDP {}", bound_.to_string());
     if (page_ && options_.on_page) options_.on_page(page_->url());
     map_port();
     do_chores();
     loop_.run([this](Instant now) {
-      keeper_->tend(now);
+      if (keeper_->tend(now)) loop_.turn_soon();  // for the answers that waited
       find_doors(now);
     });
-    keeper_->finish(host_now());
-    spdlog::info("left the meeting");
-    return {};
+    const Result<> left = finish();
+    loop_.hub().report_leaving(left);
+    if (left) spdlog::info("left the meeting");
+    return left;
   }
 
  private:
+  Result<> finish() {
+    const Result<> saved = keeper_->finish(host_now());
+    const Result<> held = loop_.node().check_orders_held();
+    if (!saved) {
+      return fail("left the meeting, but {}, so what is new on this node is lost{}", saved.error().message,
+                  held ? "" : ", and " + held.error().message);
+    }
+    if (held) return {};
+    return fail("left the meeting, but {}; they are saved here, so run `tidemesh join` to pass them on",
+                held.error().message);
+  }
+
   Result<> serve_page() {
     if (!options_.page) return {};
     return HttpServer::start(io_, loop_.hub(), options_.page_port, folder_.page_token())

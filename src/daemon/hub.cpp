@@ -33,6 +33,11 @@ void Hub::flush() {
   for (ApiSession* session : sessions_) session->flush();
 }
 
+void Hub::report_leaving(const Result<>& outcome) {
+  for (ApiSession* session : sessions_) session->report_leaving(outcome);
+  flush();
+}
+
 void Hub::remove(ApiSession& session) {
   if (publishes(session, Track::video)) set_camera(session, std::nullopt);
   if (publishes(session, Track::speech)) set_microphone(session, false);
@@ -112,39 +117,58 @@ void Hub::merge_watches() {
   node_.watch(host_.now(), std::move(merged));
 }
 
-Result<std::string> Hub::act(ApiSession&, const meeting::Action& action) {
-  const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);
-  if (!done) return tl::unexpected{done.error()};
-  if (action.verb == meeting::Action::Verb::say) return done_json("id", message_id(*done));
-  if (action.verb != meeting::Action::Verb::new_link) return done_json();
-  return invitation().map([](const std::string& link) { return done_json("link", link); });
+Answer Hub::once_saved(Answer::Outcome outcome, const char* unsaved) {
+  if (!outcome || !keeper_) return Answer{std::move(outcome)};
+  return Answer::once_saved(host_.now(), *keeper_, std::move(*outcome), unsaved);
 }
 
-Result<std::string> Hub::act(ApiSession& session, const FlagRequest& request) {
+Answer Hub::act(ApiSession&, const meeting::Action& action) {
+  using Verb = meeting::Action::Verb;
+  const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);
+  if (!done) return Answer{tl::unexpected{done.error()}};
+  // A hand goes down when the node stops, whatever its disk says.
+  if (action.verb == Verb::hand) return Answer{done_json()};
+  if (action.verb == Verb::say) {
+    const std::string json = done_json("id", message_id(*done));
+    return keeper_ ? Answer::once_message_is_saved(host_.now(), *keeper_, json, *done) : Answer{json};
+  }
+  if (action.verb != Verb::new_link)
+    return once_saved(done_json(), "the order is in force, but is not saved");
+  return once_saved(invitation().map([](const std::string& link) { return done_json("link", link); }),
+                    "the link is replaced, and `tidemesh invite` prints the new one, but it is not saved");
+}
+
+Answer Hub::act(ApiSession&, SpreadRequest) {
+  return Answer::once_orders_are_held(host_.now(), node_.meeting());
+}
+
+Answer Hub::act(ApiSession& session, const FlagRequest& request) {
   for (const auto& [kind, on] : request.flags) {
     std::set<const ApiSession*>& holders = flags_[kind];
     if (on) holders.insert(&session);
     if (!on) holders.erase(&session);
     node_.meeting().set_signal(host_.now(), kind, !holders.empty());
   }
-  return done_json();
+  return Answer{done_json()};
 }
 
-Result<std::string> Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
+Answer Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   meeting::Meeting& meeting = node_.meeting();
   if (request.verb == OrganiserKeyRequest::Verb::import_key) {
-    return organiser_key_from_text(request.text)
-        .and_then([&](const Seed& key) { return meeting.import_organiser_key(host_.now(), key); })
-        .map([] { return done_json(); });
+    return once_saved(
+        organiser_key_from_text(request.text)
+            .and_then([&](const Seed& key) { return meeting.import_organiser_key(host_.now(), key); })
+            .map([] { return done_json(); }),
+        "the key is in use, but is not saved, so keep your copy");
   }
-  if (!meeting.organiser_key()) return fail("this node does not hold the organiser's key");
+  if (!meeting.organiser_key()) return Answer{fail("this node does not hold the organiser's key")};
   if (request.verb == OrganiserKeyRequest::Verb::export_key) {
     key_exported_ |= request.kept;
-    return done_json("key", organiser_key_to_text(*meeting.organiser_key()));
+    return Answer{done_json("key", organiser_key_to_text(*meeting.organiser_key()))};
   }
-  if (!key_exported_) return fail("this may be the only copy; export the key first");
+  if (!key_exported_) return Answer{fail("this may be the only copy; export the key first")};
   meeting.forget_organiser_key();
-  return done_json();
+  return once_saved(done_json(), "the key is out of use, but may still be on the disk");
 }
 
 Result<std::string> Hub::invitation() const {

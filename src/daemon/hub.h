@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/messages.h"
+#include "daemon/answer.h"
 #include "daemon/meeting_json.h"
 #include "node/node.h"
 
@@ -26,6 +27,11 @@ class Hub {
   // For the loop.
   void deliver(const Event& event);
   void flush();
+  // From then on, what is to last is confirmed only once that keeper has written it. A node with none has no
+  // disk.
+  void save_with(MeetingKeeper& keeper) { keeper_ = &keeper; }
+  // Tells the clients that asked it to leave how that went.
+  void report_leaving(const Result<>& outcome);
 
   // For sessions.
   void add(ApiSession& session) { sessions_.push_back(&session); }
@@ -34,10 +40,10 @@ class Hub {
   Result<> set_microphone(ApiSession& session, bool on);
   bool publishes(const ApiSession& session, Track track) const;
   void merge_watches();
-  // Each returns the JSON of its answer.
-  Result<std::string> act(ApiSession& session, const meeting::Action& action);
-  Result<std::string> act(ApiSession& session, const FlagRequest& request);
-  Result<std::string> act(ApiSession& session, const OrganiserKeyRequest& request);
+  Answer act(ApiSession& session, const meeting::Action& action);
+  Answer act(ApiSession& session, const FlagRequest& request);
+  Answer act(ApiSession& session, const OrganiserKeyRequest& request);
+  Answer act(ApiSession& session, SpreadRequest);
   // A frame that one client has published goes to the others that watch this node by its id, as a recorder
   // does.
   void echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
@@ -50,8 +56,10 @@ class Hub {
 
  private:
   Result<> claim(ApiSession& session, Track track, bool on);
+  Answer once_saved(Answer::Outcome outcome, const char* unsaved);
 
   Node& node_;
+  MeetingKeeper* keeper_ = nullptr;
   Host host_;
   Duration deadline_;
   std::vector<ApiSession*> sessions_;

@@ -49,19 +49,26 @@ Result<Following> follow_meeting(const Path& socket) {
 }
 
 Result<Json> act(Client& client, const Json& action) {
-  return client.ask<api::Done>(api::Act{action.dump(-1, ' ', false, Json::error_handler_t::replace)})
+  return client
+      .ask_while_alive<api::Done>(api::Act{action.dump(-1, ' ', false, Json::error_handler_t::replace)})
       .map([](const api::Done& done) { return Json::parse(done.json); });
 }
 
-// Prints what the action gives, if anything.
+// Prints what the action gives, if anything. An order is done only once it would outlast this node.
 Result<> act_and_print(const Path& socket, const Json& action) {
   return follow_meeting(socket).and_then([&](Following following) {
-    return act(following.client, action).map([&](const Json& outcome) {
+    return act(following.client, action).and_then([&](const Json& outcome) -> Result<> {
       for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
+      const Result<> written = flush_output();
+      if (action["do"] != "hand" && action["do"] != "forget_key") {
+        if (const Result<Json> held = act(following.client, {{"do", "spread"}}); !held)
+          return tl::unexpected{held.error()};
+      }
       if (action["do"] == "remove" && following.state["door"] == "open")
         fmt::print(
             "Removed. The link still lets them come back as somebody new; `tidemesh chair new-link` ends "
             "that.\n");
+      return written;
     });
   });
 }

@@ -10,6 +10,11 @@ class MeetingFollower {
  public:
   // The client is this node's user, or else that guest.
   std::vector<api::Notice> poll(Instant now, const meeting::Meeting& meeting, const Member* guest = nullptr);
+  // Tells the state again, changed or not.
+  void repeat_state() {
+    version_.reset();
+    view_.reset();
+  }
 
  private:
   std::optional<api::Chat> poll_chat(const meeting::Meeting& meeting, const Member* guest);

@@ -166,6 +166,7 @@ Result<ActRequest> parse_act(std::string_view text) {
     if (request.verb == OrganiserKeyRequest::Verb::export_key) fields.take("kept", request.kept);
     return fields.finish(request);
   }
+  if (word == "spread") return fields.finish(SpreadRequest{});
   return fail("there is no action '{:.32}'; see docs/api.md", printable(word));
 }
 

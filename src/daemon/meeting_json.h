@@ -16,7 +16,9 @@ struct OrganiserKeyRequest {
   std::string text;
   bool kept = true;  // the client keeps what it exports, so the node may then forget it
 };
-using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest>;
+// Waits until another member holds the orders.
+struct SpreadRequest {};
+using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

@@ -10,6 +10,8 @@ constexpr Duration kLongestDoorsGap = 30s;
 // Orders and chat are written at once, as their senders wait for that. Visits and hands can share a write.
 constexpr Duration kPressingGap = 20ms;
 constexpr Duration kLeisurelyGap = 2s;
+// After a failure the whole log is written, so even somebody who waits cannot ask for that at will.
+constexpr Duration kRetryGap = 200ms;
 
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
   return meeting.log().hash(meeting::Section::orders) + meeting.log().hash(meeting::Section::chat);
@@ -30,15 +32,17 @@ Invitation with_doors_of(Invitation meeting, const Invitation& earlier) {
   return meeting;
 }
 
-MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting)
+MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting, std::function<void()> wake)
     : folder_(folder),
       node_(node),
+      wake_(std::move(wake)),
       stored_(std::move(meeting)),
       organiser_key_(node.meeting().organiser_key()),
       name_(folder.load_name().value_or("")),
       lines_(folder.load_lines()) {
   if (organiser_key_) folder_.save_organiser_key(stored_, organiser_key_);
   folder_.save_meeting(stored_);
+  owing_ = folder_.owes();
 }
 
 void MeetingKeeper::look_around(Instant now, const Status& status, const std::vector<Address>& own) {
@@ -62,22 +66,32 @@ void MeetingKeeper::look_around(Instant now, const Status& status, const std::ve
   doors_gap_ = std::min(doors_gap_ * 2, kLongestDoorsGap);
 }
 
-void MeetingKeeper::tend(Instant now) {
-  if (writing_.valid() && writing_.wait_for(0s) == std::future_status::ready) take_outcome(now);
+bool MeetingKeeper::tend(Instant now) {
+  const bool ended = written_;
+  if (ended) take_outcome(now);
   if (!writing_.valid() && has_work(now)) start_writing(now);
+  return ended;
 }
 
-void MeetingKeeper::finish(Instant now) {
+Result<> MeetingKeeper::finish(Instant now) {
   if (writing_.valid()) take_outcome(now);
   start_writing(now);
   take_outcome(now);
+  return outcome_;
+}
+
+std::optional<Result<>> MeetingKeeper::outcome_of(uint64_t write) const {
+  if (write <= succeeded_) return Result<>{};
+  return write <= ended_ ? std::optional{outcome_} : std::nullopt;
 }
 
 bool MeetingKeeper::has_work(Instant now) const {
   const meeting::Meeting& meeting = node_.meeting();
   if (!chores_.empty() || meeting.organiser_key() != organiser_key_) return true;
+  if (wanted_ > begun_) return !failed_ || now >= written_at_ + kRetryGap;
   const bool pressing = !failed_ && pressing_hash(meeting) != pressing_hash_;
-  return (failed_ || meeting.has_unsaved()) && now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);
+  return (failed_ || owing_ || meeting.has_unsaved()) &&
+         now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);
 }
 
 void MeetingKeeper::start_writing(Instant now) {
@@ -89,6 +103,7 @@ void MeetingKeeper::start_writing(Instant now) {
     chores_.push_back([this, stored = stored_] { folder_.save_meeting(stored); });
   pressing_hash_ = pressing_hash(meeting);
   written_at_ = now;
+  ++begun_;
 
   // After a failure nothing is known of what reached the disk, so all of it is appended again.
   const bool afresh = log_bytes_ > StateFolder::kLongestLogBytes;
@@ -96,12 +111,21 @@ void MeetingKeeper::start_writing(Instant now) {
       std::async(std::launch::async, [this, afresh, stored = stored_, chores = std::exchange(chores_, {}),
                                       unsaved = meeting.take_unsaved(afresh || failed_)] {
         for (const auto& chore : chores) chore();
-        return Written{unsaved.version, folder_.save_log(stored, unsaved.records, afresh)};
+        const Written written{unsaved.version, folder_.save_owed(),
+                              folder_.save_log(stored, unsaved.records, afresh), folder_.owes()};
+        written_ = true;
+        wake_();
+        return written;
       });
 }
 
 void MeetingKeeper::take_outcome(Instant now) {
   const Written written = writing_.get();
+  written_ = false;
+  outcome_ = written.log_bytes.and_then([&](size_t) { return written.files; });
+  ended_ = begun_;
+  if (outcome_) succeeded_ = ended_;
+  owing_ = written.owing;
   failed_ = !written.log_bytes;
   log_bytes_ = written.log_bytes.value_or(log_bytes_);
   if (failed_) written_at_ = now;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "daemon/state_folder.h"
@@ -18,20 +19,27 @@ Invitation with_doors_of(Invitation meeting, const Invitation& earlier);
 class MeetingKeeper {
  public:
   // Stores `meeting`, and the organiser's key if the node has it, before it returns. From then on it is the
-  // folder's only user.
-  MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting);
+  // folder's only user. `wake` is called from another thread when tend() has something to take.
+  MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting, std::function<void()> wake);
 
-  // Call after every turn of the node: it is cheap while there is nothing to do.
-  void tend(Instant now);
+  // Call after every turn of the node: it is cheap while there is nothing to do. True if a write has ended.
+  bool tend(Instant now);
   // Call about once a second. `own` are this node's addresses, which are no use to it as doors.
   void look_around(Instant now, const Status& status, const std::vector<Address>& own);
   // Waits until everything is on the disk.
-  void finish(Instant now);
+  Result<> finish(Instant now);
+
+  // Writes are numbered. This hurries the next, which will hold all that the node has now.
+  uint64_t ask_for_write() { return wanted_ = begun_ + 1; }
+  // Nothing until that write has ended. One that failed is made up for by any later one.
+  std::optional<Result<>> outcome_of(uint64_t write) const;
 
  private:
   struct Written {
     uint64_t version = 0;
-    std::optional<size_t> log_bytes;  // nothing if the log could not be written
+    Result<> files;
+    Result<size_t> log_bytes;
+    bool owing = false;  // some small file is still to be written
   };
 
   bool has_work(Instant now) const;
@@ -40,6 +48,7 @@ class MeetingKeeper {
 
   StateFolder& folder_;
   Node& node_;
+  std::function<void()> wake_;
 
   Invitation stored_;
   std::optional<Seed> organiser_key_;
@@ -52,8 +61,15 @@ class MeetingKeeper {
 
   uint64_t pressing_hash_ = 0;  // of the orders and the chat, as last written
   Instant written_at_ = kLongAgo;
-  bool failed_ = false;
+  bool failed_ = false;  // the last write of the log
+  bool owing_ = false;
   size_t log_bytes_ = 0;
+  uint64_t wanted_ = 0;
+  uint64_t begun_ = 0;
+  uint64_t ended_ = 0;
+  uint64_t succeeded_ = 0;
+  Result<> outcome_;  // of the last that ended
+  std::atomic<bool> written_ = false;
   std::future<Written> writing_;
 };
 

@@ -1,5 +1,7 @@
 #include "daemon/node_loop.h"
 
+#include <spdlog/spdlog.h>
+
 #include "platform/clock.h"
 #include "platform/scheduling.h"
 
@@ -8,7 +10,8 @@ namespace {
 
 // A flood must not keep timers and clients waiting.
 constexpr size_t kMaxDatagramsPerTurn = 512;
-constexpr Duration kLeavePatience = 2s;
+// Beyond the node's own, in case that never ends.
+constexpr Duration kLeavePatience = meeting::OrderCustody::kLongestWait + 2s;
 // A wait does not count time asleep, so this bounds how long a node overlooks that its lid was closed.
 constexpr Duration kLongestWait = 250ms;
 
@@ -44,6 +47,8 @@ void NodeLoop::leave() {
   const Instant now = host_now();
   give_up_at_ = give_up_at_ == kNever ? now + kLeavePatience : now;
   node_.leave(now);
+  if (now < give_up_at_ && !node_.check_orders_held())
+    spdlog::info("waiting until another member holds the latest orders; Ctrl-C now stops at once");
   turn_soon();
 }
 

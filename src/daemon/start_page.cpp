@@ -48,7 +48,7 @@ class StartPage {
     while (true) {
       while (!chosen_) io_.run_one();
       const Result<> outcome = run_node(*std::exchange(chosen_, std::nullopt));
-      if (outcome) return outcome;
+      if (outcome || !reply_) return outcome;   // the node has run
       reply_(tl::unexpected{outcome.error()});  // the user can choose again
     }
   }

@@ -91,12 +91,12 @@ Result<StateFolder> StateFolder::open(const std::filesystem::path& path) {
   return StateFolder{path, std::move(*folder)};
 }
 
-std::string StateFolder::page_token() { return to_hex(secret("page-token")).substr(0, 32); }
+std::string StateFolder::page_token() { return to_hex(secret("page-token", Need::handy)).substr(0, 32); }
 
-Seed StateFolder::secret(const std::string& name) {
+Seed StateFolder::secret(const std::string& name, Need need) {
   if (const std::optional<Seed> stored = load_secret(name, "with a new one")) return *stored;
   const Seed made = fresh_seed();
-  write(name, secret_to_line(made));
+  write(name, secret_to_line(made), need);
   return made;
 }
 
@@ -156,12 +156,15 @@ void StateFolder::save_meeting(const Invitation& meeting) {
                  (path_ / "meeting").string());
     put_aside("meeting", ".damaged");
   }
-  write(stem_of(meeting) + ".link", meeting.to_string());
-  write("meeting", meeting.to_string());
+  // Fresh doors only make it quicker to come back.
+  const bool same_link = stored && stored->secret == meeting.secret && stored->ticket == meeting.ticket;
+  const Need need = same_link ? Need::handy : Need::vital;
+  write(stem_of(meeting) + ".link", meeting.to_string(), need);
+  write("meeting", meeting.to_string(), need);
 }
 
 void StateFolder::save_title(const Invitation& meeting, const std::string& title) {
-  write(stem_of(meeting) + ".title", title);
+  write(stem_of(meeting) + ".title", title, Need::handy);
 }
 
 std::optional<Seed> StateFolder::load_organiser_key(const Invitation& meeting) {
@@ -169,11 +172,15 @@ std::optional<Seed> StateFolder::load_organiser_key(const Invitation& meeting) {
 }
 
 void StateFolder::save_organiser_key(const Invitation& meeting, const std::optional<Seed>& key) {
-  write(stem_of(meeting) + ".key", key ? secret_to_line(*key) : std::string{kForgotten});
+  const std::string name = stem_of(meeting) + ".key";
+  const std::string line = key ? secret_to_line(*key) : std::string{kForgotten};
+  if (read(name) != line) write(name, line, Need::vital);
 }
 
 Bytes StateFolder::load_log(const Invitation& meeting) const {
   const std::filesystem::path path = path_ / (stem_of(meeting) + ".log");
+  // Other members will be told that all of it is safe here.
+  folder_.sync(path.filename().string());
   std::error_code error;
   const uintmax_t size = std::filesystem::file_size(path, error);
   Bytes log(error ? 0 : std::min<uintmax_t>(size, 2 * kLongestLogBytes));
@@ -181,36 +188,58 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
   return log;
 }
 
-std::optional<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
+Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
   const std::string name = stem_of(meeting) + ".log";
   const std::string_view contents{reinterpret_cast<const char*>(records.data()), records.size()};
-  if (afresh)
-    return replace(name, contents, name + ".previous") ? std::optional{records.size()} : std::nullopt;
-  const std::optional<size_t> size = folder_.append(name, contents);
-  note_outcome(size.has_value());
-  return size;
+  std::optional<size_t> size;
+  if (!afresh) size = folder_.append(name, contents);
+  if (afresh && folder_.replace(name, contents, name + ".previous")) size = contents.size();
+  if (!size) return note_failure();
+  if (!owes() && std::exchange(warned_of_failure_, false))
+    spdlog::info("everything has now been saved to {}", path_.string());
+  return *size;
+}
+
+Result<> StateFolder::save_owed() {
+  Result<> outcome;
+  // The little room that there may be goes first to what matters.
+  for (const Need need : {Need::vital, Need::handy}) {
+    std::erase_if(owed_, [&](const auto& each) {
+      const auto& [name, file] = each;
+      if (file.need != need) return false;
+      const bool saved = folder_.replace(name, file.contents, "");
+      if (!saved && need == Need::vital) outcome = note_failure();
+      return saved;
+    });
+  }
+  return outcome;
 }
 
 // Nothing if there is no such file. One that cannot be read counts as empty, and so as damaged.
 std::optional<std::string> StateFolder::read(const std::string& name) const {
-  std::optional<std::string> text = folder_.read(name, kMaxFileBytes);
+  const auto owed = owed_.find(name);
+  std::optional<std::string> text =
+      owed != owed_.end() ? owed->second.contents : folder_.read(name, kMaxFileBytes);
   if (text && text->ends_with('\n')) text->pop_back();
   return text;
 }
 
-bool StateFolder::replace(const std::string& name, std::string_view contents, const std::string& keep_as) {
-  return note_outcome(folder_.replace(name, contents, keep_as));
+void StateFolder::store(const std::string& name, File file) {
+  if (const auto earlier = owed_.extract(name)) file.need = std::max(file.need, earlier.mapped().need);
+  if (folder_.replace(name, file.contents, "")) return;
+  owed_.emplace(name, std::move(file));
+  note_failure();
 }
 
-bool StateFolder::note_outcome(bool saved) {
-  if (!saved && !warned_of_failure_) {
+tl::unexpected<Error> StateFolder::note_failure() {
+  const tl::unexpected<Error> failure = fail("cannot save to {} ({})", path_.string(), folder_.why_not());
+  if (!std::exchange(warned_of_failure_, true)) {
     spdlog::warn(
-        "cannot save to {} ({}); the call goes on, but free some space or a restart may need a fresh "
-        "invitation",
-        path_.string(), folder_.why_not());
+        "{}; the call goes on and the node keeps trying, but free some space before it stops, or what is new "
+        "is lost",
+        failure.value().message);
   }
-  warned_of_failure_ = !saved;
-  return saved;
+  return failure;
 }
 
 void StateFolder::put_aside(const std::string& name, const std::string& suffix) {

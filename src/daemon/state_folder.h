@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "base/bytes.h"
 #include "base/random.h"
@@ -21,21 +22,22 @@ Result<Seed> organiser_key_from_text(std::string text);
 // locked against a second node. A file is replaced whole or not at all, whenever the process or the power
 // dies.
 //
-// A call matters more than any of this, so a full disk or a damaged file costs a warning and nothing else.
+// A full disk or a damaged file does not stop the call. A small file that cannot be written is owed, until
+// save_owed() succeeds with it.
 class StateFolder {
  public:
   // Fails if the folder is not this user's to write, or another node has it.
   static Result<StateFolder> open(const std::filesystem::path& path);
 
   // Each is made and stored if it is missing. A damaged one is first put aside.
-  Seed identity() { return secret("identity"); }
+  Seed identity() { return secret("identity", Need::vital); }
   std::string page_token();
 
   std::optional<std::string> load_name() const;
-  void save_name(const std::string& name) { write("name", name); }
+  void save_name(const std::string& name) { write("name", name, Need::handy); }
 
   KnownLines load_lines() const { return KnownLines{read("lines").value_or("")}; }
-  void save_lines(const KnownLines& lines) { replace("lines", lines.to_text()); }
+  void save_lines(const KnownLines& lines) { store("lines", {lines.to_text(), Need::handy}); }
 
   struct KnownMeeting {
     Invitation invitation;
@@ -56,24 +58,36 @@ class StateFolder {
   // A log that has grown past this is put aside, and begun afresh with what the node still holds.
   static constexpr size_t kLongestLogBytes = 32 << 20;
   Bytes load_log(const Invitation& meeting) const;
-  // Appends, and waits for the disk. Returns the log's size, or nothing if it failed.
-  std::optional<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
+  // Appends, and waits for the disk. Returns the log's size.
+  Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
+
+  // Tries the files that are owed again. Fails while the identity, a key or a link is among them.
+  Result<> save_owed();
+  bool owes() const { return !owed_.empty(); }
 
  private:
+  enum class Need : bool { handy, vital };
+  struct File {
+    std::string contents;
+    Need need;
+  };
+
   StateFolder(std::filesystem::path path, Folder folder)
       : path_(std::move(path)), folder_(std::move(folder)) {}
 
-  Seed secret(const std::string& name);
+  Seed secret(const std::string& name, Need need);
   std::optional<Seed> load_secret(const std::string& name, const char* consequence);
   std::optional<std::string> read(const std::string& name) const;
-  void write(const std::string& name, const std::string& line) { replace(name, line + "\n"); }
-  // With `keep_as`, the file that it replaces stays under that name.
-  bool replace(const std::string& name, std::string_view contents, const std::string& keep_as = "");
-  bool note_outcome(bool saved);
+  void write(const std::string& name, const std::string& line, Need need) {
+    store(name, {line + "\n", need});
+  }
+  void store(const std::string& name, File file);
+  tl::unexpected<Error> note_failure();
   void put_aside(const std::string& name, const std::string& suffix);
 
   std::filesystem::path path_;
-  Folder folder_;  // holds the lock
+  Folder folder_;                     // holds the lock
+  std::map<std::string, File> owed_;  // by name
   bool warned_of_failure_ = false;
 };
 

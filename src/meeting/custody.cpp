@@ -19,7 +19,9 @@ void Custody::add(Instant now, EntryId message) {
 
 void Custody::handle(Peer from, const AskReceipts& ask) {
   Receipts receipts{ask.ids};
-  std::erase_if(receipts.ids, [&](EntryId id) { return !log_.is_saved(Section::chat, id); });
+  std::erase_if(receipts.ids, [&](EntryId id) {
+    return !log_.is_saved(Section::chat, id) && !log_.is_saved(Section::orders, id);
+  });
   if (!receipts.ids.empty()) outbox_.send(from, receipts, Outbox::Priority::news);
 }
 

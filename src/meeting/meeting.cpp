@@ -40,6 +40,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
                 now),
       replicator_(log_, mesh, outbox_, catch_up_, counters, now),
       custody_(log_, mesh, outbox_),
+      order_custody_(log_, mesh, outbox_),
       author_(identity, invitation.ticket, log_, mesh, replicator_),
       date_set_at_(now),
       date_set_(config.date),
@@ -98,6 +99,7 @@ void Meeting::handle_letters(Instant now) {
     const Peer from = letter->from;
     for (Reader in{letter->bytes}; !in.empty();) {
       std::optional<Message> message = decode(in);
+      if (message) order_custody_.overhear(now, from, *message);
       if (!message) {
         ++counters_.bad_messages;
       } else if (const auto* ask = std::get_if<AskReceipts>(&*message)) {
@@ -115,6 +117,7 @@ void Meeting::handle_letters(Instant now) {
 void Meeting::handle(Instant now, const MeshEvent& event) {
   ++changes_;
   cameras_stale_ = true;
+  order_custody_.note(event);
   if (event.kind != MeshEvent::Kind::gone) return replicator_.welcome(event.peer);
   outbox_.forget(event.peer);
   catch_up_.forget(event.peer);
@@ -139,6 +142,7 @@ void Meeting::handle_timeout(Instant now) {
     const Author::Moment at = moment(now);
     replicator_.tick(now, at.today, own_standing_ == Standing::admitted);
     custody_.tick(now);
+    order_custody_.tick(now);
     // A guest who finds nobody has not attended.
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
@@ -279,6 +283,7 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
         return author_.give_orders(at, present(), outside(), action).map(no_id);
       });
   if (outcome && action.verb == Action::Verb::say) custody_.add(now, *outcome);
+  if (outcome && action.verb > Action::Verb::hand) order_custody_.note_own(now);
   follow_log(now);
   return outcome;
 }
@@ -293,6 +298,7 @@ void Meeting::set_signal(Instant now, Signal::Kind kind, bool on) {
 Result<> Meeting::import_organiser_key(Instant now, const Seed& key) {
   if (secret_of(key) != secret_) return fail("that is the key of another meeting; join that meeting first");
   author_.take_organiser_key(moment(now), key, true);
+  order_custody_.note_own(now);
   ++changes_;
   follow_log(now);
   return {};

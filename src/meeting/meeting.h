@@ -6,6 +6,7 @@
 #include "meeting/config.h"
 #include "meeting/custody.h"
 #include "meeting/guest_list.h"
+#include "meeting/order_custody.h"
 #include "meeting/view.h"
 
 namespace tidemesh::meeting {
@@ -57,6 +58,7 @@ class Meeting {
   // The key for this node's invitations, and whether those still let anybody in.
   const std::optional<Seed>& ticket() const { return author_.ticket(); }
   bool has_current_link() const;
+  OrderCustody& order_custody() { return order_custody_; }
 
   Standing standing(Instant now) const;
   // As this node's user sees it, or else one of its guests.
@@ -104,6 +106,7 @@ class Meeting {
   CatchUp catch_up_;
   Replicator replicator_;
   Custody custody_;
+  OrderCustody order_custody_;
   Author author_;
 
   Instant date_set_at_;

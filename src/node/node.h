@@ -82,8 +82,11 @@ class Node {
   const meeting::Meeting& meeting() const;
   // Those who join through this node from a browser. The same holds for what is done to them.
   guest::Guests& guests();
-  // Hands its duties over and says goodbye. The host keeps it running until has_left(), under a second.
+  // Hands its duties over and says goodbye. The host keeps it running until has_left(). That takes under a
+  // second, unless it first has to wait until another member holds its orders.
   void leave(Instant now);
+  // After that, fails if it gave up on them, or is waiting still.
+  Result<> check_orders_held() const;
 
   // Fills `out` and returns true while there is something to send that the pace allows.
   bool poll_transmit(Instant now, Datagram& out);

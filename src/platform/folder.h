@@ -14,7 +14,7 @@ namespace tidemesh {
 class Folder {
  public:
   // Makes it if need be, and makes it private. A failure is a few words that say why. If the disk has no room
-  // even for the folder, it gives one that holds nothing and takes nothing.
+  // even for the folder, it gives one that holds nothing, and that each write tries again to make and lock.
   static Result<Folder> make(const std::filesystem::path& path);
   // As it is, if it is there.
   static Folder look_at(const std::filesystem::path& path);
@@ -31,12 +31,15 @@ class Folder {
   // Gives the file's new size. A failure leaves the old one: half a write would hold the space that the next
   // try needs.
   std::optional<size_t> append(const std::string& name, std::string_view contents);
+  // For a file that a process may have died in writing: what can be read of it is then on the disk too.
+  void sync(const std::string& name) const;
   void rename(const std::string& name, const std::string& to);
   const std::string& why_not() const { return why_not_; }
 
  private:
   struct Handle;  // each system's own
   explicit Folder(std::shared_ptr<Handle> handle) : handle_(std::move(handle)) {}
+  bool make_if_missing();
   bool note(bool saved);
 
   std::shared_ptr<Handle> handle_;

@@ -4,6 +4,9 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <cstring>
+#include <vector>
+
 #include "platform/descriptor.h"
 
 namespace tidemesh {
@@ -18,19 +21,39 @@ bool write_all(const Fd& file, std::string_view text) {
   return true;
 }
 
+bool sync_folder(const std::filesystem::path& path) {
+  const Fd folder{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  return folder && fsync(folder.get()) == 0;
+}
+
+// A new folder lasts through a power cut only once the one that names it is on the disk.
+std::error_code make_folders(const std::filesystem::path& path) {
+  std::error_code error;
+  std::vector<std::filesystem::path> parents;
+  for (auto each = std::filesystem::absolute(path, error);
+       each.has_relative_path() && !std::filesystem::exists(each, error);)
+    parents.push_back(each = each.parent_path());
+  std::filesystem::create_directories(path, error);
+  for (const std::filesystem::path& parent : parents) sync_folder(parent);
+  return error;
+}
+
 }  // namespace
 
-// Holds the lock. It is closed if the disk had no room even for the folder.
-struct Folder::Handle : Fd {};
+// Holds the lock. It is closed while the disk has no room even for the folder.
+struct Folder::Handle : Fd {
+  std::filesystem::path unmade;
+  bool names_unsynced =
+      true;  // a file has been made, perhaps by an earlier process, whose name may yet be lost
+};
 
 Folder Folder::look_at(const std::filesystem::path& path) {
   return Folder{std::make_shared<Handle>(Fd{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)})};
 }
 
 Result<Folder> Folder::make(const std::filesystem::path& path) {
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error.value() == ENOSPC || error.value() == EDQUOT) return Folder{std::make_shared<Handle>(Fd{})};
+  const std::error_code error = make_folders(path);
+  if (error.value() == ENOSPC || error.value() == EDQUOT) return Folder{std::make_shared<Handle>(Fd{}, path)};
   if (error) return fail("{}", error.message());
 
   Folder folder = look_at(path);
@@ -44,6 +67,21 @@ Result<Folder> Folder::make(const std::filesystem::path& path) {
   return folder;
 }
 
+bool Folder::make_if_missing() {
+  if (*handle_) return true;
+  Result<Folder> made = make(handle_->unmade);
+  if (!made) {
+    why_not_ = made.error().message;
+  } else if (!*made->handle_) {
+    why_not_ = std::strerror(ENOSPC);
+  } else if (!made->try_lock()) {
+    why_not_ = "another node is using it";
+  } else {
+    handle_ = made->handle_;
+  }
+  return static_cast<bool>(*handle_);
+}
+
 bool Folder::try_lock() { return flock(handle_->get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK; }
 
 std::optional<std::string> Folder::read(const std::string& name, size_t most) const {
@@ -55,6 +93,7 @@ std::optional<std::string> Folder::read(const std::string& name, size_t most) co
 }
 
 bool Folder::replace(const std::string& name, std::string_view contents, const std::string& keep_as) {
+  if (!make_if_missing()) return false;
   const int folder = handle_->get();
   const std::string draft = name + ".new";
   unlinkat(folder, draft.c_str(), 0);  // left by a kill in mid-write
@@ -64,18 +103,34 @@ bool Folder::replace(const std::string& name, std::string_view contents, const s
     unlinkat(folder, keep_as.c_str(), 0);
     std::ignore = linkat(folder, name.c_str(), folder, keep_as.c_str(), 0);
   }
-  return note(drafted && renameat(folder, draft.c_str(), folder, name.c_str()) == 0 && fsync(folder) == 0);
+  if (note(drafted && renameat(folder, draft.c_str(), folder, name.c_str()) == 0 && fsync(folder) == 0))
+    return true;
+  unlinkat(folder, draft.c_str(), 0);  // it would hold space that other files need
+  return false;
 }
 
 std::optional<size_t> Folder::append(const std::string& name, std::string_view contents) {
+  if (!make_if_missing()) return std::nullopt;
   const int folder = handle_->get();
   const Fd file{openat(folder, name.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC, 0600)};
   const off_t before = lseek(file.get(), 0, SEEK_END);
-  const bool saved = file && (contents.empty() || (write_all(file, contents) && fdatasync(file.get()) == 0 &&
-                                                   (before > 0 || fsync(folder) == 0)));
-  if (note(saved)) return static_cast<size_t>(before) + contents.size();
+  handle_->names_unsynced |= before == 0;
+  const bool saved = file &&
+                     (contents.empty() || (write_all(file, contents) && fdatasync(file.get()) == 0)) &&
+                     (!handle_->names_unsynced || fsync(folder) == 0);
+  if (note(saved)) {
+    handle_->names_unsynced = false;
+    return static_cast<size_t>(before) + contents.size();
+  }
   if (before >= 0) std::ignore = ftruncate(file.get(), before);
   return std::nullopt;
+}
+
+void Folder::sync(const std::string& name) const {
+  if (const Fd file{openat(handle_->get(), name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)}) {
+    fdatasync(file.get());
+    fsync(handle_->get());
+  }
 }
 
 void Folder::rename(const std::string& name, const std::string& to) {
@@ -83,7 +138,6 @@ void Folder::rename(const std::string& name, const std::string& to) {
 }
 
 bool Folder::note(bool saved) {
-  if (!*handle_) errno = ENOSPC;
   if (!saved) why_not_ = errno_text();
   return saved;
 }

@@ -62,6 +62,7 @@ SECURITY_ATTRIBUTES* only_this_user() {
 struct Folder::Handle {
   std::filesystem::path path;
   OwnedHandle lock;
+  bool unmade = false;  // the disk had no room for it, or for its lock
 };
 
 Folder Folder::look_at(const std::filesystem::path& path) { return Folder{std::make_shared<Handle>(path)}; }
@@ -70,10 +71,27 @@ Folder Folder::look_at(const std::filesystem::path& path) { return Folder{std::m
 Result<Folder> Folder::make(const std::filesystem::path& path) {
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
-  CreateDirectoryW(path.c_str(), only_this_user());
-  const bool usable = open_file(path / "lock", 0, OPEN_ALWAYS) || GetLastError() == ERROR_DISK_FULL;
-  if (!usable) return fail("{}", errno_text());
-  return look_at(path);
+  const bool no_room = !CreateDirectoryW(path.c_str(), only_this_user()) && GetLastError() == ERROR_DISK_FULL;
+  const bool made = static_cast<bool>(open_file(path / "lock", 0, OPEN_ALWAYS));
+  if (!made && !no_room && GetLastError() != ERROR_DISK_FULL) return fail("{}", errno_text());
+  Folder folder = look_at(path);
+  folder.handle_->unmade = !made;
+  return folder;
+}
+
+bool Folder::make_if_missing() {
+  if (!handle_->unmade) return true;
+  Result<Folder> made = make(handle_->path);
+  if (!made) {
+    why_not_ = made.error().message;
+  } else if (made->handle_->unmade) {
+    why_not_ = "the disk is full";
+  } else if (!made->try_lock()) {
+    why_not_ = "another node is using it";
+  } else {
+    handle_ = made->handle_;
+  }
+  return !handle_->unmade;
 }
 
 bool Folder::try_lock() {
@@ -93,11 +111,14 @@ std::optional<std::string> Folder::read(const std::string& name, size_t most) co
 }
 
 bool Folder::replace(const std::string& name, std::string_view contents, const std::string& keep_as) {
+  if (!make_if_missing()) return false;
   const std::filesystem::path path = handle_->path / name, draft = handle_->path / (name + ".new");
   DeleteFileW(draft.c_str());  // left by a kill in mid-write
   if (const OwnedHandle file = open_file(draft, GENERIC_WRITE, CREATE_NEW);
-      !note(file && write_to_disk(file, contents)))
+      !note(file && write_to_disk(file, contents))) {
+    DeleteFileW(draft.c_str());  // it would hold space that other files need
     return false;
+  }
   if (!keep_as.empty()) {
     const std::filesystem::path kept = handle_->path / keep_as;
     DeleteFileW(kept.c_str());
@@ -108,12 +129,18 @@ bool Folder::replace(const std::string& name, std::string_view contents, const s
 }
 
 std::optional<size_t> Folder::append(const std::string& name, std::string_view contents) {
+  if (!make_if_missing()) return std::nullopt;
   const OwnedHandle file = open_file(handle_->path / name, GENERIC_WRITE, OPEN_ALWAYS);
   LARGE_INTEGER before;
   if (!note(file && SetFilePointerEx(file.get(), {}, &before, FILE_END))) return std::nullopt;
   if (note(contents.empty() || write_to_disk(file, contents))) return before.QuadPart + contents.size();
   if (SetFilePointerEx(file.get(), before, nullptr, FILE_BEGIN)) SetEndOfFile(file.get());
   return std::nullopt;
+}
+
+void Folder::sync(const std::string& name) const {
+  if (const OwnedHandle file = open_file(handle_->path / name, GENERIC_WRITE, OPEN_EXISTING))
+    FlushFileBuffers(file.get());
 }
 
 void Folder::rename(const std::string& name, const std::string& to) {

@@ -1,0 +1,14 @@
+# A chair who left soon after an order took it along
+
+**How it showed.** After `chair new-link` and `leave`, both with exit 0, 8 to 11 of 12 strangers came in by the old link. A dismissal could be lost the same way.
+
+**Cause.** Nothing knew whether any other member had an order, and leaving did not wait for the log's outbox.
+
+**Fix.** `OrderCustody` knows for each order a member who is present and holds it. For an order given here that takes a receipt, and one from a dismissed chair counts only if nobody else is there.
+`tidemesh chair` waits for that (the action `spread`), and so does `Node::leave`, for Ctrl-C too, with camera and microphone off. If they give up they say so and exit 1.
+
+**Tests.** `Leaving.*` in tests/node/custody_test.cpp; `Saving.ChairAndLeaveSayWhenNoOtherMemberHasTheOrder`.
+
+**Cost.** An order's command waits for a round trip and another member's write. Leaving takes no longer when the orders have spread, and up to 50 s when they have not. Receipts may now name orders; no message is new.
+
+**Tried, and failed.** Asking three members about 32 orders each, ten times a second: at a cap of 2 Mbit/s `dismiss` gave up with 620 orders to spread. The questions alone came to most of the log's share of the uplink.

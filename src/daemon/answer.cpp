@@ -1,0 +1,68 @@
+#include "daemon/answer.h"
+
+#include "daemon/meeting_json.h"
+
+namespace tidemesh {
+namespace {
+
+// A write that takes longer than this has hung.
+constexpr Duration kDiskPatience = 20s;
+// Time for a few rounds of asking for receipts.
+constexpr Duration kReceiptPatience = 3s;
+
+bool is_with_others(const meeting::Meeting& meeting, meeting::EntryId id) {
+  const meeting::Log::ById& chat = meeting.log().by_id(meeting::Section::chat);
+  const auto found = chat.find(id);
+  return found != chat.end() && meeting.state_of(*found->second) != meeting::ChatState::sending;
+}
+
+}  // namespace
+
+Answer Answer::once_saved(Instant now, MeetingKeeper& keeper, std::string json, const char* unsaved) {
+  Answer answer{std::move(json)};
+  answer.wait_ = Write{&keeper, keeper.ask_for_write(), now, unsaved};
+  return answer;
+}
+
+Answer Answer::once_message_is_saved(Instant now, MeetingKeeper& keeper, std::string json,
+                                     meeting::EntryId message) {
+  Answer answer = once_saved(now, keeper, std::move(json),
+                             "the message is on its way, so do not send it again, but nobody has saved it");
+  std::get<Write>(answer.wait_).message = message;
+  return answer;
+}
+
+Answer Answer::once_orders_are_held(Instant now, meeting::Meeting& meeting) {
+  Answer answer{done_json()};
+  answer.wait_ = meeting.order_custody().begin_wait(now);
+  return answer;
+}
+
+bool Answer::may_be_overtaken_by_state() const {
+  const auto* write = std::get_if<Write>(&wait_);
+  return write && !write->message;
+}
+
+std::optional<Result<>> Answer::Write::poll(Instant now, const meeting::Meeting& meeting) const {
+  std::optional<Result<>> saved = keeper->outcome_of(number);
+  if ((saved && *saved) || (message && is_with_others(meeting, *message))) return Result<>{};
+  if (!saved && now >= since + kDiskPatience) saved = fail("the disk does not answer");
+  if (!saved || (message && now < since + kReceiptPatience)) return std::nullopt;
+  return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);
+}
+
+std::optional<Answer::Outcome> Answer::poll(Instant now, meeting::Meeting& meeting) {
+  std::optional<Result<>> safe = Result<>{};
+  if (const auto* write = std::get_if<Write>(&wait_)) safe = write->poll(now, meeting);
+  if (auto* wait = std::get_if<meeting::OrderCustody::Wait>(&wait_)) {
+    safe = meeting.order_custody().outcome(now, *wait);
+    if (safe && !*safe) {
+      safe = fail("{}; they are in force here, and the node goes on passing them on, so keep it running",
+                  safe->error().message);
+    }
+  }
+  if (!safe) return std::nullopt;
+  return safe->and_then([&] { return outcome_; });
+}
+
+}  // namespace tidemesh

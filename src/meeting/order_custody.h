@@ -1,0 +1,63 @@
+#pragma once
+
+#include "base/result.h"
+#include "meeting/log.h"
+#include "meeting/outbox.h"
+
+namespace tidemesh::meeting {
+
+// Knows which of this node's orders, whoever gave them, some member who is present holds too. The rest would
+// leave the meeting with this node.
+//
+// Mostly that comes for nothing: a member has sent the order, or shown the same hash. For an order that is
+// given here, only a receipt will do, which says that it is on that member's disk.
+class OrderCustody {
+ public:
+  static constexpr Duration kLongestWait = 50s;
+
+  OrderCustody(const Log& log, const Mesh& mesh, Outbox& outbox)
+      : log_(log), mesh_(mesh), outbox_(outbox), random_(static_cast<uint32_t>(mesh.self().run) + 1) {}
+
+  // This node's user has just given one.
+  void note_own(Instant now);
+  // For each message from a member, before the log takes what is in it.
+  void overhear(Instant now, Peer from, const Message& message);
+  // A member has come, gone or changed.
+  void note(const MeshEvent& event);
+  void tick(Instant now);
+
+  struct Wait {
+    std::vector<EntryId> orders;
+    Instant since;
+  };
+  // For the orders that this node has now.
+  Wait begin_wait(Instant now);
+  // Nothing while it is worth waiting on. It succeeds at once if nobody else is present.
+  std::optional<Result<>> outcome(Instant now, Wait& wait);
+  // How things stand now.
+  Result<> check(Wait& wait);
+
+ private:
+  bool counts(Peer holder) const;
+  const std::set<EntryId>& unheld();
+  void take_receipts(Instant now, Peer from, const Receipts& receipts);
+  void ask(Instant now);
+
+  const Log& log_;
+  const Mesh& mesh_;
+  Outbox& outbox_;
+  Random random_;
+
+  std::map<EntryId, Peer> holders_;  // one for each order
+  std::set<EntryId> unheld_;
+  std::optional<uint64_t> reviewed_;  // the hash of the orders for which unheld_ is right
+  bool own_unheld_ = false;
+
+  Instant awaited_until_ = kLongAgo;
+  Instant progress_at_ = kLongAgo;
+  Instant linked_at_ = kLongAgo;
+  Instant ask_at_ = kLongAgo;
+  Duration gap_{};
+};
+
+}  // namespace tidemesh::meeting

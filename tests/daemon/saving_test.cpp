@@ -1,0 +1,179 @@
+#include <nlohmann/json.hpp>
+
+#include "daemon/namespaces.h"
+#include "daemon/state_folder.h"
+
+// What is confirmed is safe, and what could not be saved is reported and tried again.
+namespace tidemesh {
+namespace {
+
+using Json = nlohmann::json;
+using testing::HasSubstr;
+
+Outcome tell(const RunningNode& node, const std::string& words) {
+  return run(fmt::format("tidemesh {} --state {}", words, node.state()));
+}
+
+Json state_of(const RunningNode& node) {
+  return Json::parse(node.connect().ask<api::MeetingState>(api::FollowMeeting{}, kPatience).value().json);
+}
+
+bool has_met(const RunningNode& node, size_t members) {
+  return node.comes_to_know(members) && eventually([&] { return state_of(node)["standing"] == "admitted"; });
+}
+
+int stop(RunningNode& node, int signal) {
+  node.signal(signal);
+  return node.wait();
+}
+
+void expect_complaint(const Outcome& outcome, const char* words) {
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_THAT(outcome.err, HasSubstr(words));
+  EXPECT_EQ(std::ranges::count(outcome.err, '\n'), 1) << outcome.err;
+}
+
+class SmallDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (const Result<> entered = enter_own_namespaces(); !entered) GTEST_SKIP() << entered.error().message;
+    ASSERT_EQ(run("mkdir /run/disk && mount -t tmpfs -o size=1m,nr_inodes=64 none /run/disk").exit_code, 0);
+  }
+
+  // Again and again, until no draft holds room that will come free.
+  static void fill() {
+    ASSERT_TRUE(eventually([] {
+      return run("cat /dev/zero >>/run/disk/filler; ! ls /run/disk/node/*.new && ! echo >/run/disk/filler2")
+                 .exit_code == 0;
+    }));
+  }
+  static void free() { run("rm -f /run/disk/filler*"); }
+  static bool key_file_comes_to_hold(const char* pattern) {
+    return eventually(
+        [&] { return run(fmt::format("grep -E '{}' /run/disk/node/*.key", pattern)).exit_code == 0; });
+  }
+  static bool catches_up(const Process& node) {
+    return eventually([&] { return node.err().find("has now been saved") != std::string::npos; });
+  }
+
+  ScratchFolder folder;
+  const std::string state = "/run/disk/node";
+};
+
+TEST_F(SmallDisk, AMeetingFoundedWhileItIsFullIsSavedOnceThereIsRoom) {
+  run("cat /dev/zero >/run/disk/filler");
+  RunningNode host{kHost + kLocal, state};
+  const PeerId id = host.status().id;
+  free();
+  ASSERT_TRUE(catches_up(host));
+  stop(host, SIGKILL);
+  const RunningNode again{"tidemesh join" + kLocal, state};
+  EXPECT_EQ(again.status().id, id);
+  EXPECT_EQ(state_of(again)["organiser"], true);
+}
+
+TEST_F(SmallDisk, AFolderForWhichThereWasNoRoomIsMadeLater) {
+  run("touch /run/disk/filler{1..64}");
+  Process host{fmt::format("exec {}{} --state {}", kHost, kLocal, state)};
+  ASSERT_TRUE(eventually([&] { return host.err().find("cannot save") != std::string::npos; }));
+  free();
+  ASSERT_TRUE(catches_up(host));
+  EXPECT_FALSE(StateFolder::open(state)) << "it is not locked";
+  ASSERT_EQ(StateFolder::known_meetings(state).size(), 1);
+  EXPECT_TRUE(StateFolder::known_meetings(state).front().hosted);
+}
+
+TEST_F(SmallDisk, LeavingWithSomethingUnsavedFails) {
+  run("cat /dev/zero >/run/disk/filler");
+  RunningNode host{kHost + kLocal, state};
+  expect_complaint(tell(host, "chair title Storm"), "not saved");
+  expect_complaint(tell(host, "chat hello"), "nobody has saved it");
+  expect_complaint(tell(host, "leave"), "No space left");
+  EXPECT_EQ(host.wait(), 1);
+}
+
+TEST_F(SmallDisk, AKeyThatCouldNotBeSavedOrForgottenIsReportedAndTriedAgain) {
+  const RunningNode old{kHost + kLocal, folder / "old"};
+  write_file(folder / "key", tell(old, "chair export-key").out);
+  RunningNode heir{"tidemesh join " + old.invitation() + kLocal, state};
+  ASSERT_TRUE(has_met(heir, 2));
+  fill();
+  expect_complaint(tell(heir, "chair import-key <" + folder / "key"), "keep your copy");
+  free();
+  ASSERT_TRUE(key_file_comes_to_hold("^[0-9a-f]{64} "));
+  stop(heir, SIGKILL);
+
+  RunningNode again{"tidemesh join" + kLocal, state};
+  ASSERT_EQ(tell(again, "chair export-key").exit_code, 0);
+  fill();
+  expect_complaint(tell(again, "chair forget-key"), "may still be on the disk");
+  free();
+  ASSERT_TRUE(key_file_comes_to_hold("^forgotten"));
+  stop(again, SIGKILL);
+  EXPECT_EQ(state_of(RunningNode{"tidemesh join" + kLocal, state})["organiser"], false);
+}
+
+TEST_F(SmallDisk, AMemberWithAFullDiskCanStillChat) {
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  run("cat /dev/zero >/run/disk/filler");
+  const RunningNode member{"tidemesh join " + host.invitation() + kLocal, state};
+  ASSERT_TRUE(has_met(member, 2));
+  EXPECT_THAT(tell(member, "chat hello").out, HasSubstr("delivered"));
+}
+
+TEST(Saving, AnActionIsOnTheDiskWhenItIsDone) {
+  const ScratchFolder folder;
+  const RunningNode node{kHost + kLocal, folder / "node"};
+  Client client = node.connect();
+  const auto is_saved = [&](const std::string& text) {
+    return std::any_of(std::filesystem::directory_iterator{node.state()},
+                       std::filesystem::directory_iterator{}, [&](const auto& file) {
+                         return file.path().extension() == ".log" &&
+                                read_file(file).find(text) != std::string::npos;
+                       });
+  };
+  for (int i = 0; i < 10; ++i) {
+    for (const char* verb : {"title", "say"}) {
+      const std::string text = fmt::format("{} number {}", verb, i);
+      ASSERT_TRUE(client.ask<api::Done>(api::Act{Json{{"do", verb}, {"text", text}}.dump()}, kPatience));
+      EXPECT_TRUE(is_saved(text)) << text;
+    }
+  }
+}
+
+TEST(Saving, AnswersKeepTheirOrderAndAStateFollowsAnOrdersAnswer) {
+  const ScratchFolder folder;
+  const RunningNode node{kHost + kLocal, folder / "node"};
+  Client client = node.connect();
+  client.send(api::FollowMeeting{});
+  for (const char* json : {R"({"do":"door","door":"locked"})", R"({"do":"sing"})", R"({"do":"export_key"})"})
+    client.send(api::Act{json});
+  std::vector<std::string> answers;
+  for (bool followed = false; !followed || answers.size() < 3;) {
+    const api::Notice notice = client.wait(kPatience).value().value();
+    if (const auto* done = std::get_if<api::Done>(&notice)) answers.push_back(done->json);
+    if (std::holds_alternative<api::Refused>(notice)) answers.push_back("refused");
+    followed |= !answers.empty() && std::holds_alternative<api::MeetingState>(notice);
+  }
+  EXPECT_THAT(answers, testing::ElementsAre("{}", "refused", HasSubstr("key")));
+}
+
+TEST(Saving, ChairAndLeaveSayWhenNoOtherMemberHasTheOrder) {
+  const ScratchFolder folder;
+  RunningNode chair{kHost + kLocal, folder / "chair"};
+  const RunningNode member{"tidemesh join " + chair.invitation() + kLocal, folder / "member"};
+  ASSERT_TRUE(has_met(chair, 2) && has_met(member, 2));
+  EXPECT_EQ(tell(chair, "chair title Storm").exit_code, 0);
+  EXPECT_EQ(state_of(member)["title"], "Storm");
+
+  // Side by side, since the member is given up for gone in under half a minute.
+  member.signal(SIGSTOP);
+  Process order{"exec tidemesh chair title Flood --state " + chair.state()};
+  ASSERT_TRUE(eventually([&] { return state_of(chair)["title"] == "Flood"; }));
+  expect_complaint(tell(chair, "leave"), "no other member has confirmed");
+  expect_complaint({order.wait(), order.out(), order.err()}, "tidemesh: ");
+  EXPECT_EQ(chair.wait(), 1);
+}
+
+}  // namespace
+}  // namespace tidemesh

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+
+#include "node/visitor.h"
+
+namespace tidemesh::test {
+
+// Nodes 10 ms apart with a disk each, in virtual time. The first is the organiser.
+class Gathering {
+ public:
+  static inline const Seed kOrganiserKey{1};
+  static inline const Seed kSecret = meeting::secret_of(kOrganiserKey);
+
+  struct Machine {
+    std::optional<Node> node;
+    Bytes disk;
+    bool disk_works = true;
+    bool deaf = false;                  // nothing reaches it
+    std::vector<std::string> receipts;  // to its guests
+  };
+
+  explicit Gathering(size_t count) : machines(count) {
+    for (size_t i = 0; i < count; ++i) start(i);
+    run_for(4s);
+  }
+
+  void start(size_t index) {
+    Invitation invitation{kSecret, 150ms};
+    for (size_t i = 0; i < machines.size(); ++i) invitation.doors.push_back(address_of(i));
+    machines[index].node.emplace(
+        NodeConfig{.identity = {static_cast<uint8_t>(index), 1},
+                   .entropy = Seed{++runs_, 2},
+                   .invitation = invitation,
+                   .cap = Rate::from_kbps(20'000),
+                   .local_addresses = {address_of(index)},
+                   .meeting = {.date = static_cast<uint64_t>(now.time_since_epoch() / 1ms),
+                               .saved = machines[index].disk,
+                               .organiser_key = index == 0 ? std::optional{kOrganiserKey} : std::nullopt},
+                   .most_guests = SIZE_MAX},
+        now);
+  }
+  Node& operator[](size_t index) { return *machines[index].node; }
+
+  void run_for(Duration time) {
+    for (const Instant end = now + time; now < end; now += 1ms) {
+      for (; !flying_.empty() && flying_.front().at <= now; flying_.pop_front()) {
+        auto& [at, from, datagram] = flying_.front();
+        Machine& to = machines.at(datagram.to.v4_ip() - address_of(0).v4_ip());
+        if (to.node && !to.deaf && !to.node->has_left())
+          to.node->handle_datagram(now, now, from, {datagram.bytes.data(), datagram.size});
+      }
+      for (size_t i = 0; i < machines.size(); ++i) {
+        if (machines[i].node && !machines[i].node->has_left()) take_turn(i, machines[i]);
+      }
+    }
+  }
+
+  Instant now{1000s};
+  std::deque<Machine> machines;
+
+ private:
+  struct Flying {
+    Instant at;
+    Address from;
+    Datagram datagram;
+  };
+
+  static Address address_of(size_t index) {
+    return Address::v4(0xc6120001 + static_cast<uint32_t>(index), 1);
+  }
+
+  void take_turn(size_t index, Machine& machine) {
+    Node& node = *machine.node;
+    if (now >= node.next_wake()) node.handle_timeout(now);
+    for (Datagram out; node.poll_transmit(now, out);) flying_.push_back({now + 10ms, address_of(index), out});
+    while (node.poll_event()) {
+    }
+    while (const std::optional<guest::Outgoing> outgoing = node.guests().poll_notice()) {
+      if (const auto* receipt = std::get_if<guest::Receipt>(&outgoing->notice))
+        machine.receipts.push_back(receipt->refusal);
+    }
+    if (!machine.disk_works || !node.meeting().has_unsaved()) return;
+    const meeting::Meeting::Unsaved unsaved = node.meeting().take_unsaved();
+    Writer{machine.disk}.bytes(unsaved.records);
+    node.meeting().confirm_saved(unsaved.version);
+  }
+
+  std::deque<Flying> flying_;
+  uint8_t runs_ = 0;
+};
+
+}  // namespace tidemesh::test
