@@ -138,7 +138,8 @@ void PushDelivery::deliver(Instant now, Stream& stream, const Frame& frame, cons
   stream.recent_frames += now - frame.sent_at < usable(context_.deadline) - clock.uncertainty;
   asking_.expect_neighbours(stream, number, frame.sent_at, plain->since_previous);
   if (stream.watched)
-    context_.delivered.push_back({*stream.source, stream.id, number, std::move(*plain), clock});
+    context_.delivered.push_back({*stream.source, stream.id, number, std::move(*plain), clock,
+                                  context_.mesh.member(*stream.source).id});
 }
 
 void PushDelivery::handle_gone(Peer peer) {

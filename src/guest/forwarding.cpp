@@ -56,7 +56,7 @@ void Guests::ask_for_key_frame(Instant now, Guest& guest, StreamId stream) {
 // Speech first, then cameras in its order.
 std::vector<StreamId> Guests::wishes_of(const Guest& guest) const {
   const Mesh& mesh = context_.mesh;
-  if (!guest.watch || !mesh.is_serving() || !mesh.guest(guest.run)) return {};
+  if (!guest.watch || !mesh.is_serving() || !admitted(guest)) return {};
   std::vector<std::pair<size_t, StreamId>> ranked;
   const auto add = [&](const Member& source) {
     if (source.run == guest.run) return;
@@ -153,8 +153,19 @@ void Guests::tell_delivery() {
   }
 }
 
+// They begin afresh, under the key that has their run now.
+void Guests::forget_streams_that_changed_hands() {
+  std::erase_if(streams_, [&](const auto& each) {
+    const Member* source = context_.mesh.participant(run_of(each.first));
+    if (!source || source->id == each.second.source) return false;
+    for (auto& [id, guest] : guests_) guest.taken.erase(each.first);
+    return true;
+  });
+}
+
 bool Guests::refresh(Instant now) {
   if (!std::exchange(stale_, false) || (guests_.empty() && streams_.empty())) return false;
+  forget_streams_that_changed_hands();
   // What the modest leave of their shares goes to the others, so they are served first.
   std::vector<std::pair<size_t, Guest*>> by_appetite;
   for (auto& [id, guest] : guests_) {
@@ -183,10 +194,10 @@ bool Guests::refresh(Instant now) {
   return std::exchange(wanted_, wanted) != wanted;
 }
 
-void Guests::forward(Instant now, StreamId id, FrameNumber number, const PlainFrame& frame,
-                     const ClockOffset& clock) {
+void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber number,
+                     const PlainFrame& frame, const ClockOffset& clock) {
   const auto found = streams_.find(id);
-  if (found == streams_.end()) return;
+  if (found == streams_.end() || found->second.source != signer) return;
   Stream& stream = found->second;
   stream.bytes += frame.data.size() + frame.data.size() / kBytesPerOverheadByte + kFrameOverheadBytes;
   const Duration lasts = usable(context_.deadline) - clock.margin();

@@ -20,6 +20,8 @@ constexpr size_t kDoors = 10;
 // A guest's entries spread on its host's credit, so it may make about as many as a member's node would.
 constexpr Duration kEntrySpacing = 250ms;
 constexpr int kEntryBurst = 40;
+// A move stops a guest's pictures for a moment, so nobody can make it move more often than this.
+constexpr Duration kShortestContestedStay = 10s;
 
 bool afford(Instant now, Allowance& work) {
   if (!work.has(now)) return false;
@@ -30,16 +32,17 @@ bool afford(Instant now, Allowance& work) {
 }  // namespace
 
 Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, size_t most,
-               Instant now)
+               const Key& secret, Instant now)
     : context_(context),
       delivery_(delivery),
       meeting_(meeting),
       most_(std::min(most, meeting::kMostGuestsOfOneHost)),
+      runs_(secret),
       random_(~context.seed),
       tick_(kTick, now) {}
 
 void Guests::connect(GuestId id, const Key& connection) {
-  guests_.emplace(id, Guest{connection, RunTag{static_cast<uint32_t>(1 + random_.below(INT32_MAX))}});
+  guests_.emplace(id, Guest{connection, RunTag{static_cast<uint32_t>(1 + runs_.next_u64() % INT32_MAX)}});
 }
 
 void Guests::handle(Instant now, GuestId id, Request request) {
@@ -132,11 +135,25 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
       dismiss(now, other_id, other, Answer::Verdict::displaced);
   }
   const bool fits = guest.is_here() || price_for(guest);
+  if (!guest.is_here()) guest.arrived_at = now;
   Hosting hosting = guest.hosting.value_or(Hosting{});
   hosting.pass = pass;
   hosting.stage = fits ? Hosting::Stage::here : Hosting::Stage::no_room;
   meeting_.host(now, *(guest.hosting = hosting));
   tell(id, Answer{fits ? Answer::Verdict::taken_in : Answer::Verdict::no_room});
+}
+
+// Each node leaves a run with the first that it heard of. One that joins later hears of both at once, and
+// cannot tell. So the guest is sent on, and comes back under a run that this node will hear of before any
+// copy.
+bool Guests::needs_another_run(Instant now, Guest& guest) const {
+  if (!guest.is_here()) return false;
+  if (meeting_.has_lost_run(guest.hosting->pass)) return true;
+  const std::span<const Peer> members = context_.mesh.members();
+  if (members.empty() || !meeting_.is_contested(guest.hosting->pass)) return false;
+  const RunTag newest = context_.mesh.member(members.back()).run;
+  if (!guest.newest_at_contest) guest.newest_at_contest = newest;
+  return guest.newest_at_contest != newest && now >= guest.arrived_at + kShortestContestedStay;
 }
 
 void Guests::see_off(Instant now, Guest& guest) {
@@ -179,6 +196,10 @@ Guests::Guest* Guests::find_here(GuestId id) {
   return found != guests_.end() && found->second.is_here() ? &found->second : nullptr;
 }
 
+const GuestMember* Guests::admitted(const Guest& guest) const {
+  return guest.is_here() ? context_.mesh.guest(guest.run, guest.hosting->pass.who) : nullptr;
+}
+
 std::optional<Member> Guests::member(GuestId id) const {
   const auto found = guests_.find(id);
   if (found == guests_.end() || !found->second.is_here()) return std::nullopt;
@@ -216,8 +237,8 @@ void Guests::set_microphone(Instant now, GuestId id, bool on) {
 }
 
 bool Guests::may_send(const Guest& guest, Track track) const {
-  const GuestMember* member = guest.is_here() ? context_.mesh.guest(guest.run) : nullptr;
-  return member && member->id == guest.hosting->pass.who && meeting_.may_send(*member, track) &&
+  const GuestMember* member = admitted(guest);
+  return member && meeting_.may_send(*member, track) &&
          (track == Track::speech ? guest.intake.microphone : guest.intake.camera.has_value()) &&
          (track != Track::thumbnail || guest.intake.thumbnail > Rate{});
 }
@@ -263,7 +284,8 @@ void Guests::publish(Instant now, Guest& guest, const Publish& published) {
   if (!frame) return;
   const StreamId stream = stream_of(guest.run, published.track);
   delivery_.publish_for_guest(now, stream, published.number, *frame);
-  context_.delivered.push_back({{}, stream, published.number, std::move(*frame), {.wander = {}}});
+  context_.delivered.push_back(
+      {{}, stream, published.number, std::move(*frame), {.wander = {}}, guest.hosting->pass.who});
 }
 
 void Guests::handle_timeout(Instant now) {
@@ -271,7 +293,8 @@ void Guests::handle_timeout(Instant now) {
   for (auto& [id, guest] : guests_) {
     if (guest.is_here() && meeting_.is_outdated(guest.hosting->pass))
       dismiss(now, id, guest, Answer::Verdict::displaced);
-    if (!meeting_.is_admitted()) dismiss(now, id, guest, Answer::Verdict::no_room);
+    if (!meeting_.is_admitted() || needs_another_run(now, guest))
+      dismiss(now, id, guest, Answer::Verdict::no_room);
     if (guest.is_here()) follow_tracks(now, id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
   }

@@ -29,7 +29,7 @@ struct Outgoing {
 class Guests {
  public:
   Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, size_t most,
-         Instant now);
+         const Key& secret, Instant now);
 
   // For the transport. Calls about an unknown id do nothing.
 
@@ -58,8 +58,8 @@ class Guests {
   // For the node.
 
   // A frame that has passed its seal, or one of this node's own.
-  void forward(Instant now, StreamId stream, FrameNumber number, const PlainFrame& frame,
-               const ClockOffset& clock);
+  void forward(Instant now, const PeerId& signer, StreamId stream, FrameNumber number,
+               const PlainFrame& frame, const ClockOffset& clock);
   // Who is there, or may be seen and heard, has changed.
   void invalidate() { stale_ = true; }
   // Brings wanted() up to date, and says whether it has changed.
@@ -88,6 +88,8 @@ class Guests {
     Allowance work;
     std::optional<meeting::Hosting> hosting;  // as the meeting has been told
     Intake intake;
+    Instant arrived_at = kLongAgo;
+    std::optional<RunTag> newest_at_contest;  // the last member to have come when its run was first claimed
 
     std::optional<Watch> watch;
     Downlink downlink;
@@ -108,11 +110,14 @@ class Guests {
   };
 
   Guest* find_here(GuestId id);
+  // Null unless the meeting lists this very key under its run.
+  const GuestMember* admitted(const Guest& guest) const;
   void tell(GuestId id, Notice notice) { outbox_.push_back({id, std::move(notice)}); }
   void greet(GuestId id, Guest& guest, const Hello& hello);
   std::vector<Door> choose_doors();
   std::optional<Duration> price_for(const Guest& guest) const;
   void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
+  bool needs_another_run(Instant now, Guest& guest) const;
   void see_off(Instant now, Guest& guest);
   void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);
@@ -124,6 +129,7 @@ class Guests {
   Rate rate_of(StreamId stream) const;
   std::vector<StreamId> fit(Guest& guest, Rate allowed) const;
   std::vector<StreamId> follow_wishes(Instant now, Guest& guest, Rate share);
+  void forget_streams_that_changed_hands();
   void tell_delivery();
   void ask_for_key_frame(Instant now, Guest& guest, StreamId stream);
 
@@ -131,6 +137,7 @@ class Guests {
   Delivery& delivery_;
   meeting::Meeting& meeting_;
   size_t most_;
+  SecretSource runs_;  // whoever could foresee a run could claim it first
   Random random_;
   Periodic tick_;
 

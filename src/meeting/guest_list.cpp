@@ -4,7 +4,7 @@
 
 namespace tidemesh::meeting {
 
-GuestList list_guests(const Log& log, const Mesh& mesh, Date today) {
+GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestList& before) {
   const auto node_of = [&](const auto& key) -> const Member* {
     const std::optional<Peer> peer = mesh.find(key);
     return peer ? &mesh.member(*peer) : nullptr;
@@ -15,9 +15,8 @@ GuestList list_guests(const Log& log, const Mesh& mesh, Date today) {
     const Pass& pass = hosting.pass;
     const Member* host = pass.host == mesh.self().run ? &mesh.self() : node_of(pass.host);
     if (!host || host->id != entry.author) continue;
-    // A guest can displace no node.
-    if (node_of(pass.run) || node_of(pass.who) || pass.run == mesh.self().run || pass.who == mesh.self().id)
-      continue;
+    // A guest can displace no node, by its key or by its run.
+    if (node_of(pass.who) || pass.who == mesh.self().id) continue;
     const auto [known, is_new] = list.latest.try_emplace(pass.who, hosting);
     if (!is_new && pass.since > known->second.pass.since) known->second = hosting;
   }
@@ -25,7 +24,19 @@ GuestList list_guests(const Log& log, const Mesh& mesh, Date today) {
   std::map<RunTag, size_t> hosted;
   for (const auto& [id, hosting] : list.latest) {
     const Pass& pass = hosting.pass;
-    if (hosting.stage != Hosting::Stage::here || ++hosted[pass.host] > kMostGuestsOfOneHost) continue;
+    if (hosting.stage != Hosting::Stage::here || mesh.is_nodes_run(pass.run) ||
+        ++hosted[pass.host] > kMostGuestsOfOneHost)
+      continue;
+    const auto [holder, is_first] = list.holders.try_emplace(pass.run, id);
+    if (is_first) continue;
+    list.contested.insert(pass.run);
+    if (const auto had = before.holders.find(pass.run); had != before.holders.end() && had->second == id)
+      holder->second = id;
+  }
+
+  for (const auto& [run, id] : list.holders) {
+    const Hosting& hosting = list.latest.at(id);
+    const Pass& pass = hosting.pass;
     const Member member{.id = id,
                         .run = pass.run,
                         .name = pass.name,
@@ -35,9 +46,6 @@ GuestList list_guests(const Log& log, const Mesh& mesh, Date today) {
     (standing_of(log, id, today) == Standing::admitted ? list.admitted : list.outside)
         .push_back({member, pass.host});
   }
-  std::ranges::stable_sort(list.admitted, {}, &Member::run);
-  const auto repeats = std::ranges::unique(list.admitted, {}, &Member::run);
-  list.admitted.erase(repeats.begin(), repeats.end());
   return list;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "meeting/log.h"
 #include "mesh/mesh.h"
 
@@ -13,8 +15,11 @@ struct GuestList {
   std::map<PeerId, Hosting> latest;   // each one's latest pass, and its host's word on that
   std::vector<GuestMember> admitted;  // in the order of their runs
   std::vector<GuestMember> outside;
+  std::map<RunTag, PeerId> holders;  // of the runs of both
+  std::set<RunTag> contested;        // another pass names the same run
 };
-GuestList list_guests(const Log& log, const Mesh& mesh, Date today);
+// Anybody can sign a pass for any run, so a run stays with whoever had it `before`.
+GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestList& before);
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b);
 

@@ -1,5 +1,7 @@
 #include "meeting/meeting.h"
 
+#include <ranges>
+
 #include "base/overloaded.h"
 #include "meeting/saved.h"
 
@@ -189,7 +191,9 @@ void Meeting::review_admission(Instant now) {
 
 void Meeting::review_guests() {
   if (log_.all<Hosting>().empty() && guests_.latest.empty()) return;
-  guests_ = list_guests(log_, mesh_, today_);
+  guests_ = list_guests(log_, mesh_, today_, guests_);
+  const auto runs = guests_.holders | std::views::keys;
+  mesh_.reserve_runs({runs.begin(), runs.end()});
   if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
   mesh_.set_guests(guests_.admitted);
   floor_changed_ = cameras_stale_ = true;
@@ -222,6 +226,11 @@ Result<> Meeting::submit(Instant now, Entry entry) {
 bool Meeting::is_outdated(const Pass& pass) const {
   const auto latest = guests_.latest.find(pass.who);
   return latest != guests_.latest.end() && latest->second.pass.since > pass.since;
+}
+
+bool Meeting::has_lost_run(const Pass& pass) const {
+  const auto holder = guests_.holders.find(pass.run);
+  return holder == guests_.holders.end() ? mesh_.is_nodes_run(pass.run) : holder->second != pass.who;
 }
 
 Stamp Meeting::next_stamp(Instant now) {

@@ -43,6 +43,9 @@ class Meeting {
   Standing standing(const PeerId& guest) const { return standing_of(log_, guest, today_); }
   // It has since gone to another node, or opened another page.
   bool is_outdated(const Pass& pass) const;
+  // Somebody else has its run here, or else only claims it, and may have it at other nodes.
+  bool has_lost_run(const Pass& pass) const;
+  bool is_contested(const Pass& pass) const { return guests_.contested.contains(pass.run); }
   // The earliest stamp that a guest's next entry should have.
   Stamp next_stamp(Instant now);
 

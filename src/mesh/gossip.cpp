@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -100,8 +102,13 @@ void Gossip::make_room(Instant now) {
   }
 }
 
+bool Gossip::is_reserved(RunTag run) const {
+  return knows_everybody_ && !directory_.recall(run) && contains(reserved_, run);
+}
+
 void Gossip::learn(Instant now, Peer from, Announcement announcement) {
   const RunTag run = announcement.member.run;
+  if (is_reserved(run)) return;
   const Directory::Entry* before = directory_.recall(run);
   if (before && before->announcement.version >= announcement.version) return;
   // Every change costs every member a signature check, whichever link it comes by.
@@ -172,7 +179,7 @@ void Gossip::handle(Peer from, const Want& want) {
 void Gossip::handle(Peer from, const Digest& digest) {
   std::vector<Rumour> rumours = living();
   Digest own = digest_of(rumours, digest.salt);
-  if (own.hashes == digest.hashes) return;
+  if (own.hashes == digest.hashes) return note_knows_everybody();
   own.is_reply = true;
   if (!digest.is_reply) links_.send(from, own);
   std::erase_if(rumours, [&](const Rumour& rumour) {
@@ -182,6 +189,7 @@ void Gossip::handle(Peer from, const Digest& digest) {
 }
 
 std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
+  if (is_reserved(announcement.member.run)) return std::nullopt;
   const Directory::Entry* before = directory_.recall(announcement.member.run);
   const bool is_news = announcement.stage == Stage::present &&
                        (!before || before->announcement.version < announcement.version);

@@ -26,6 +26,10 @@ class Gossip {
   void follow_vetting(Instant now);
   // For a peer that has shown itself in a handshake. Returns its handle, unless it is refused.
   std::optional<Peer> admit(Instant now, Announcement announcement);
+  // Runs that guests have. No node is listed under one of them, once this node knows who is there: until then
+  // it cannot tell which of the two came first, and takes it that the node did.
+  void reserve(std::vector<RunTag> runs) { reserved_ = std::move(runs); }
+  void note_knows_everybody() { knows_everybody_ = true; }
   void link_came_up(Instant now, Peer peer);
   // They may have moved, along with the partners who would have said so. Whoever spoke last is asked for
   // news.
@@ -47,6 +51,7 @@ class Gossip {
 
   void learn(Instant now, Peer from, Announcement announcement);
   void make_room(Instant now);
+  bool is_reserved(RunTag run) const;
   void spread(Instant now, const Announcement& announcement, bool pressing, std::optional<Peer> from);
   void spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer> from);
   // Returns what this node knows better, if anything.
@@ -66,6 +71,8 @@ class Gossip {
   uint64_t salt_ = random_();
   std::array<Allowance, 512> changes_;  // by a hash of the run
   std::vector<News> news_;
+  std::vector<RunTag> reserved_;
+  bool knows_everybody_ = false;  // it has had the same directory as a partner, or it began the meeting
   Instant flush_at_ = kNever;
   Instant compare_at_;
   Instant news_at_ = kLongAgo;

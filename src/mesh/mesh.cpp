@@ -158,6 +158,14 @@ const GuestMember* Mesh::guest(RunTag run) const {
   return found != guests_.end() && found->run == run ? &*found : nullptr;
 }
 
+const GuestMember* Mesh::guest(RunTag run, const PeerId& id) const {
+  const GuestMember* holder = guest(run);
+  return holder && holder->id == id ? holder : nullptr;
+}
+
+void Mesh::reserve_runs(std::vector<RunTag> runs) { parts_->gossip.reserve(std::move(runs)); }
+bool Mesh::is_nodes_run(RunTag run) const { return run == self().run || parts_->directory.recall(run); }
+
 const Member* Mesh::participant(RunTag run) const {
   if (const std::optional<Peer> peer = find(run)) return &member(*peer);
   return run == self().run ? &self() : guest(run);
@@ -202,6 +210,8 @@ Key Mesh::key_shared_with(Peer peer, std::string_view purpose) const {
   const Key theirs = exchange_key_of(member(peer).id).value_or(Key{});
   return derive_key(parts_->self.identity().exchange_keys().agree(theirs).value_or(Key{}), purpose);
 }
+
+Key Mesh::draw_secret() { return parts_->secrets.next(); }
 
 void Mesh::set_strength(Instant now, Rate upload, bool replaces_guess) {
   parts_->self.set_strength(upload, replaces_guess);

@@ -95,12 +95,21 @@ class Mesh {
   std::optional<Duration> likely_rtt(Peer peer) const;
   // Known to these two members alone. Slow: keep the result.
   Key key_shared_with(Peer peer, std::string_view purpose) const;
+  // Fresh, and known to this node alone.
+  Key draw_secret();
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
   // The guests who are admitted, in the order of their runs. The meeting's log tells who they are.
   void set_guests(std::vector<GuestMember> guests) { guests_ = std::move(guests); }
   std::span<const GuestMember> guests() const { return guests_; }
   const GuestMember* guest(RunTag run) const;
+  // A run is only a handle, which anybody can claim. Whatever is granted to a guest goes by its key too.
+  const GuestMember* guest(RunTag run, const PeerId& id) const;
+  // A run stays with whoever was first heard to have it. These are guests', admitted or not, and no node is
+  // listed under them from now on.
+  void reserve_runs(std::vector<RunTag> runs);
+  // Whether a node has that run, or lately had it. That includes this node, and those who are not admitted.
+  bool is_nodes_run(RunTag run) const;
   // The member or guest with that run or key, which may be this node. Null if there is none.
   const Member* participant(RunTag run) const;
   const Member* participant(const PeerId& id) const;

@@ -60,8 +60,15 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       survey(self.run(), directory, links, knocker, dialer, reachability),
       neighbourhood(self, directory, links, dialer, survey, secrets.next_u64(), now),
       load_probe(directory, links, budgets, static_cast<uint32_t>(self.run())) {
-  if (seeker.is_founder()) neighbourhood.settle();
+  settle_if_founder();
   propagate(now);
+}
+
+// Whoever begins a meeting has nobody to find.
+void Mesh::Parts::settle_if_founder() {
+  if (!seeker.is_founder()) return;
+  neighbourhood.settle();
+  gossip.note_knows_everybody();
 }
 
 void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& from, ByteView bytes) {
@@ -108,7 +115,7 @@ bool Mesh::Parts::handle_answer(Instant now, Instant arrived, const Address& fro
     vetting.handle(now, from, answer);
   }
   seeker.handle(now, from, answer);
-  if (seeker.is_founder()) neighbourhood.settle();
+  settle_if_founder();
   if (const std::optional<Peer> peer = directory.find(answer.from)) {
     dialer.handle(now, *peer, from, answer);
     survey.handle(now, arrived, *peer, from, answer);

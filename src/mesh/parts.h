@@ -15,6 +15,7 @@ namespace tidemesh {
 struct Mesh::Parts {
   Parts(MeshConfig config, Counters& all_counters, Instant now);
 
+  void settle_if_founder();
   bool poll_in_turn(Instant now, Datagram& out);
   void handle_greeting(Instant now, Instant arrived, const Address& from, ByteView bytes);
   bool could_come_from(RunTag run, const Address& from) const;

@@ -55,9 +55,18 @@ Playout::Tally Playout::tally(StreamId stream) const {
 // Null if playing the frame could break its source's order. That is judged by the earliest that it can
 // have been sent, against times read from this host's own clock, so no error in an offset can fool it.
 Sequencer* Playout::sequencer_for(Instant now, const PlayFrame& frame) {
-  if (Run* run = runs_.find(frame.stream)) return &run->sequencer;
+  Run* run = runs_.find(frame.stream);
+  if (run && run->sequencer.source() == frame.source) return &run->sequencer;
 
   const Instant sent_after = frame.play_by - deadline_;
+  if (run) {
+    // The run has changed hands, and the numbers that its last holder used say nothing about this one's. If
+    // it changes back, nothing that was played before can pass this test.
+    if (sent_after <= run->sequencer.tally().offered_at) return nullptr;
+    run->sequencer.flush(now);
+    forget(*run);
+    update_wake();
+  }
   if (sent_after < remembers_from_) return nullptr;
   if (Run* other_run = run_like(frame)) {
     // Runs never overlap, so one frame sent after one of the other's arrived proves this the later run.

@@ -23,6 +23,7 @@ struct DeliveredFrame {
   FrameNumber number;
   PlainFrame frame;
   ClockOffset clock;  // from the source's clock to this host's
+  PeerId signer;      // the key that it was checked against: its stream's run may have changed hands since
 };
 
 // What a node lends to its delivery, for as long as that lives.

@@ -84,7 +84,7 @@ class AgeEstimate {
 // The frames of one stream that are in flight at this node.
 struct StreamFrames {
   StreamFrames(const Seed& secret, const PeerId& source, StreamId stream)
-      : id(stream), seal(secret, source, stream) {}
+      : id(stream), signer(source), seal(secret, source, stream) {}
 
   // A hint that a symbol of this frame is about to be absorbed.
   void expect(FrameNumber number) const {
@@ -94,6 +94,7 @@ struct StreamFrames {
   }
 
   const StreamId id;
+  const PeerId signer;
   FrameSeal seal;
   FlatMap<FrameNumber, FrameSlot> slots;
   size_t held_bytes = 0;

@@ -40,6 +40,8 @@ StreamRoute* Router::open_route(StreamId stream) {
 }
 
 void Router::set_watched(std::span<const StreamId> streams) {
+  // First, so that a run that has changed hands gets a route for its new holder.
+  close_deserted_routes();
   for (StreamRoute& stream : context_.streams) stream.watched = false;
   for (const StreamId id : streams) {
     if (StreamRoute* stream = open_route(id)) stream->watched = !context_.leaving();
@@ -194,11 +196,18 @@ void Router::renew(Instant now, bool all) {
   }
 }
 
-void Router::close_unneeded_routes() {
+void Router::close_deserted_routes() {
   context_.streams.erase_if([&](StreamRoute& stream) {
-    const GuestMember* guest = stream.guest ? context_.mesh.guest(run_of(stream.id)) : nullptr;
-    const bool deserted = stream.guest && (!guest || guest->id != stream.guest);
-    if (!deserted && (stream.own() || stream.watched || stream.passed_on())) return false;
+    if (!stream.guest || context_.mesh.guest(run_of(stream.id), *stream.guest)) return false;
+    subscriptions_.cancel(stream);
+    return true;
+  });
+}
+
+void Router::close_unneeded_routes() {
+  close_deserted_routes();
+  context_.streams.erase_if([&](StreamRoute& stream) {
+    if (stream.own() || stream.watched || stream.passed_on()) return false;
     subscriptions_.cancel(stream);
     return true;
   });

@@ -154,5 +154,15 @@ TEST_F(PlayoutTest, AFloodOfFramesIsNotHoarded) {
   EXPECT_EQ(playout_.tally(kCamera).played, 1000 - Sequencer::kMaxHeldFrames);
 }
 
+TEST_F(PlayoutTest, ARunThatChangesHandsBeginsAfreshAndRepeatsNothingIfItChangesBack) {
+  PlayFrame others = frame(kCamera, 1'000'000, 100ms);
+  others.source.key[0] = 1;
+  arrive(1, 60ms);
+  arrive(others, 110ms);
+  arrive(1, 120ms);
+  arrive(5, 180ms);
+  EXPECT_EQ(told(), "1 1000000 5");
+}
+
 }  // namespace
 }  // namespace tidemesh

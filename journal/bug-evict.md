@@ -1,0 +1,15 @@
+# A member could put out any guest by claiming its run
+
+**How it showed.** A member made up a guest with a real one's run and a lower key, or a node with that run. The real guest vanished from every list, certificate or not.
+
+**Cause.** Of two guests with one run the lower key won, and a node always beat a guest.
+
+**Fix.** At each node a run stays with whoever was first heard to have it, as was already so between two nodes. A node that is still fetching the directory cannot tell who was first,
+and lets nodes win until its directory has once matched a partner's. One that joins later may also hear of two guests at once. So when a guest's run is contested and somebody joins,
+its host sends it on, and it comes back under a new run, which the newcomer hears of before any copy.
+
+**Tests.** `ClaimedRuns.AMadeUpGuestPutsOutNoRealOne`, `NorDoesAMadeUpNode` and `AGuestMovesToAnotherRunForANodeThatCameTooLateToKnowWhoseItWas`.
+
+**Cost.** A guest under attack may have to move, at most once in 10 s, and a newcomer may not see it until then. No format changed.
+
+**Considered.** Deriving the run from a key would need no order of arrival, but 31 bits can be searched.

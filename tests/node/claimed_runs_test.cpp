@@ -1,0 +1,155 @@
+// A run is only a handle, and anybody can claim any. These are what a false claim must not gain.
+
+#include "mesh/parts.h"
+#include "node/guests_rig.h"
+#include "relay/assembly.h"
+#include "route/messages.h"
+
+namespace tidemesh::test {
+namespace {
+
+constexpr uint8_t kLiar = 2;
+
+struct ClaimedRuns : Guests {
+  Node& liar() { return *nodes[kLiar]; }
+  Mesh& liars_mesh() { return liar().insides().mesh; }
+
+  // The liar says that it has a guest with this key and this run.
+  void claim(const Identity& who, RunTag run, bool microphone = false) {
+    meeting::Pass pass{who.id(), run, liars_mesh().self().run, ++passes, "Twin"};
+    pass.signature = who.sign(pass.signed_part(liar().meeting().log().key(), liar().id()));
+    liar().meeting().host(now, {.pass = pass, .microphone = microphone});
+  }
+  // Of two keys that are heard of together, the lower has the run.
+  static Seed key_below(const PeerId& id) {
+    for (uint8_t i = 0;; ++i) {
+      if (Identity{Seed{i, 99}}.id() < id) return {i, 99};
+    }
+  }
+
+  void tell_chair(ByteView record) {
+    Datagram out;
+    ASSERT_TRUE(liars_mesh().seal(now, liars_mesh().find(chair().id()).value(), record, out));
+    flying.push_back({now + 10ms, address_of(kLiar), out});
+  }
+  // A second of speech. Subscriptions open its route again whenever the chair closes it.
+  void speak(const Identity& signer, RunTag run, FrameNumber first) {
+    const StreamId stream = stream_of(run, Track::speech);
+    FrameSeal seal{kSecret, signer.id(), stream};
+    Bytes subscription;
+    Writer out{subscription};
+    write_message(out, Subscribe{.stream = stream});
+    for (FrameNumber number = first; number < first + 50; ++number) {
+      const PlainFrame frame{{.key = true}, now, 20ms, Bytes(10, 1)};
+      const Bytes sealed = seal.seal(signer, number, frame);
+      tell_chair(*Assembly{header_of(stream, number, frame, sealed.size()), sealed}.plain_symbol(0, 0));
+      for (int turn = 0; turn < 10; ++turn, run_for(2ms)) tell_chair(subscription);
+    }
+  }
+
+  bool lists(size_t node, const PeerId& id) {
+    return contains(nodes[node]->members(), id, &MemberStatus::id);
+  }
+  void expect_unharmed(Guest& guest) {
+    count();
+    for (const size_t node : {0, 1, 3}) EXPECT_TRUE(lists(node, guest.identity.id())) << node;
+    EXPECT_EQ(played_bytes[guest.identity.id()], 50 * 200u);
+    EXPECT_EQ(guest.frames[Track::speech], 25u);
+  }
+
+  const Identity made_up{Seed{1, 98}};
+  meeting::Date passes = 0;
+};
+
+TEST_F(ClaimedRuns, SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn) {
+  Guest& eve = guests.emplace_back(kSecret, 0);
+  const guest::Arrive arrival = eve.greet(now, *nodes[1]);
+  claim(made_up, eve.pass.run);
+  run_for(2s);
+  ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = meeting::DoorMode::locked}));
+  run_for(1s);
+  ASSERT_TRUE(lists(1, made_up.id()));
+
+  eve.send(now, arrival);
+  nodes[1]->guests().watch(eve.id, {.all_others = true});
+  const Member self = nodes[1]->guests().member(eve.id).value();
+  EXPECT_EQ(nodes[1]->members(&self).size(), 1u);
+  run_for(3s);
+  EXPECT_TRUE(eve.frames.empty());
+}
+
+TEST_F(ClaimedRuns, AGuestsRunDoesNotFollowFromItsHosts) {
+  Guest& guest = add(1);
+  Random known_to_all{~scramble(static_cast<uint32_t>(guest.pass.host))};
+  for (int draw = 0; draw < 1000; ++draw)
+    ASSERT_NE(static_cast<uint32_t>(guest.pass.run), 1 + known_to_all.below(INT32_MAX));
+}
+
+TEST_F(ClaimedRuns, TheLastHolderOfARunCannotSpeakForTheNextOrSilenceIt) {
+  const RunTag run{12345};
+  const Identity victim{Seed{2, 98}};
+  claim(made_up, run, true);
+  run_for(1s);
+  speak(made_up, run, 1000);
+  ASSERT_GT(played_bytes[made_up.id()], 0u);
+
+  claim(victim, run, true);
+  for (const FrameNumber first : {1050, 1100}) speak(made_up, run, first);
+  ASSERT_TRUE(lists(0, victim.id()));
+  EXPECT_EQ(played_bytes[victim.id()], 0u);
+
+  played_bytes.clear();
+  speak(victim, run, 0);
+  EXPECT_GE(played_bytes[victim.id()], 45 * 10u);
+}
+
+TEST_F(ClaimedRuns, AGuestCannotHoldTheRunOfANodeThatWaits) {
+  run_for(2s);
+  ASSERT_TRUE(chair().meeting().act(now, {Verb::remove, nodes[3]->id().to_string()}));
+  run_for(1s);
+  claim(made_up, nodes[3]->insides().mesh.self().run);
+  run_for(1s);
+  EXPECT_FALSE(lists(0, made_up.id()));
+}
+
+TEST_F(ClaimedRuns, AMadeUpGuestPutsOutNoRealOne) {
+  Guest& guest = add(1, true);
+  run_for(2s);
+  claim(Identity{key_below(guest.identity.id())}, guest.pass.run);
+  run_for(12s);
+  expect_unharmed(guest);
+  EXPECT_EQ(guest.verdict, Verdict::taken_in);
+}
+
+TEST_F(ClaimedRuns, NorDoesAMadeUpNode) {
+  Guest& guest = add(1, true);
+  run_for(2s);
+  Mesh::Parts& parts = *liars_mesh().parts_;
+  Announcement twin{.member = {made_up.id(), guest.pass.run, "Twin", Reach::open},
+                    .version = 1,
+                    .stage = Announcement::Stage::present};
+  twin.sign(made_up, parts.self.meeting());
+  for (const Peer peer : liars_mesh().linked()) parts.links.gossip(peer, encode(twin));
+  run_for(2s);
+  expect_unharmed(guest);
+}
+
+TEST_F(ClaimedRuns, AGuestMovesToAnotherRunForANodeThatCameTooLateToKnowWhoseItWas) {
+  Guest& guest = add(1, true);
+  run_for(2s);
+  claim(Identity{key_below(guest.identity.id())}, guest.pass.run);
+  run_for(10s);
+  start(3);
+  run_for(2s);
+  ASSERT_EQ(guest.verdict, Verdict::no_room);
+
+  waiting[1].clear();
+  arrive(guest, 1);
+  run_for(100ms);
+  claim(Identity{key_below(guest.identity.id())}, guest.pass.run);
+  run_for(2s);
+  expect_unharmed(guest);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
