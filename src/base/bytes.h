@@ -90,6 +90,10 @@ class Writer {
 
   void bytes(ByteView view) { out_.insert(out_.end(), view.begin(), view.end()); }
 
+  size_t size() const { return out_.size(); }
+  // Takes back all that was written after that.
+  void cut_to(size_t size) { out_.resize(size); }
+
  private:
   template <typename T>
   void fixed(T value) {

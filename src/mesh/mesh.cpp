@@ -97,7 +97,7 @@ bool Mesh::seal(Instant now, Peer to, ByteView payload, Datagram& out) {
     payload = tap_->sealing(now, to, payload);
     if (payload.empty()) return false;
   }
-  return parts_->links.seal(now, to, payload, out);
+  return payload.size() <= kMaxPayloadBytes && parts_->links.seal(now, to, payload, out);
 }
 
 bool Mesh::has_transmit() const {

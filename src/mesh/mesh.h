@@ -60,7 +60,8 @@ class Mesh {
   void handle_timeout(Instant now);
   Instant next_wake() const;
 
-  // Seals a payload as it leaves, adding the link's timing if that is due and fits. False without keys.
+  // Seals a payload as it leaves, adding the link's timing if that is due and fits. False without keys,
+  // or if it is too long for a datagram.
   bool seal(Instant now, Peer to, ByteView payload, Datagram& out);
   // The mesh's own datagrams, most pressing first, stamped as they leave. The caller paces them.
   bool has_transmit() const;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "mesh/mesh.h"
+
 namespace tidemesh {
 namespace {
 
@@ -44,7 +46,7 @@ size_t places_of(const auto& item) {
 
 class Encoder {
  public:
-  explicit Encoder(Writer& out) : out_(out) {}
+  explicit Encoder(Writer& out) : out_(out), start_(out.size()) {}
 
   void operator()(bool value) { out_.u8(value); }
   void operator()(uint8_t value) { out_.u8(value); }
@@ -76,8 +78,15 @@ class Encoder {
   void list(const std::vector<T>& items, size_t most) {
     size_t count = 0;
     for (size_t places = 0; count < items.size() && (places += places_of(items[count])) <= most;) ++count;
+    // Numbers vary in length, so a count alone does not keep a record within its datagram.
+    const size_t before = out_.size();
     out_.varint(count);
-    for (size_t i = 0; i < count; ++i) (*this)(items[i]);
+    for (size_t i = 0; i < count; ++i) {
+      (*this)(items[i]);
+      if (out_.size() - start_ <= kMaxPayloadBytes) continue;
+      out_.cut_to(before);
+      return list(std::vector<T>{items.begin(), items.begin() + static_cast<ptrdiff_t>(i)}, most);
+    }
   }
 
  private:
@@ -86,6 +95,7 @@ class Encoder {
   }
 
   Writer& out_;
+  size_t start_;  // of the record
 };
 
 class Decoder {
@@ -203,8 +213,8 @@ std::optional<Message> blank_message(size_t type) {
 }  // namespace
 
 void write_message(Writer& out, const Message& message) {
-  out.u8(static_cast<uint8_t>(message.index()));
   Encoder encoder{out};
+  encoder(static_cast<uint8_t>(message.index()));
   std::visit([&](const auto& record) { fields(encoder, record); }, message);
 }
 

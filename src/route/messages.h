@@ -210,6 +210,7 @@ using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays
 // A record's first byte is its place in Message. Values from here up belong to the relay layer.
 inline constexpr uint8_t kFirstRelayRecord = 0x40;
 
+// The end of a list is left out if the record would not fit in a datagram otherwise.
 void write_message(Writer& out, const Message& message);
 std::optional<Message> read_message(Reader& in);
 

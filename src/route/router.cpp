@@ -6,7 +6,11 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kQuickTick = 20ms;
+// Others can make a node open routes only up to this. What it watches or sends itself has bounds of its own.
 constexpr size_t kMaxRoutes = 512;
+// A subscriber may have heard of a stream before this node has. It may also have made it up, so these are few
+// enough to leave most of an advert to the real ones.
+constexpr size_t kMostRoutesOnTrust = 40;
 
 // A tick this overdue means that the node itself was frozen, and what it knows of its links is stale.
 constexpr Duration kFrozenAfter = 200ms;
@@ -14,6 +18,11 @@ constexpr Duration kThaw = 300ms;
 // Until measured.
 constexpr Rate kUsualVideoRate = Rate::from_kbps(450);
 constexpr Rate kUsualSmallRate = Rate::from_kbps(70);  // speech, or a thumbnail
+
+bool announces(const Member& source, Track track) {
+  return track == Track::speech ? source.microphone
+                                : source.camera && (track == Track::video || source.thumbnail);
+}
 
 }  // namespace
 
@@ -32,11 +41,31 @@ StreamRoute* Router::open_route(StreamId stream) {
   const RunTag origin = context_.mesh.origin_of(run_of(stream));
   const std::optional<Peer> source = context_.mesh.find(origin);
   const bool own = origin == context_.mesh.self().run;
-  if (!own && (!source || context_.streams.size() >= kMaxRoutes)) return nullptr;
+  if (!own && !source) return nullptr;
   StreamRoute& opened = context_.streams.obtain(stream, stream, own ? std::nullopt : source);
   opened.rate = track_of(stream) == Track::video ? kUsualVideoRate : kUsualSmallRate;
   if (const Member* guest = context_.mesh.guest(run_of(stream))) opened.guest = guest->id;
   return &opened;
+}
+
+StreamRoute* Router::open_route_for_subscriber(StreamId stream) {
+  if (StreamRoute* known = route(stream)) return known;
+  const Mesh& mesh = context_.mesh;
+  const Member* source = mesh.participant(run_of(stream));
+  if (!source) return nullptr;
+  if (mesh.origin_of(source->run) == mesh.self().run) return open_route(stream);
+  const bool on_trust = !announces(*source, track_of(stream));
+  if (context_.streams.size() >= kMaxRoutes || (on_trust && routes_on_trust() >= kMostRoutesOnTrust))
+    return nullptr;
+  StreamRoute* opened = open_route(stream);
+  if (opened) opened->on_trust = on_trust;
+  return opened;
+}
+
+size_t Router::routes_on_trust() const {
+  size_t count = 0;
+  for (const StreamRoute& stream : context_.streams) count += stream.on_trust && stream.next_frame == 0;
+  return count;
 }
 
 void Router::set_watched(std::span<const StreamId> streams) {
@@ -76,7 +105,7 @@ std::optional<Resumption> Router::handle_message(Instant now, Peer from, Message
 
 std::optional<Resumption> Router::handle_subscribe(Instant now, Peer from, const Subscribe& terms) {
   const bool has_frames = route(terms.stream) != nullptr;
-  StreamRoute* stream = open_route(terms.stream);
+  StreamRoute* stream = open_route_for_subscriber(terms.stream);
   if (!stream) return std::nullopt;
   if (context_.mesh.is_on_site(from)) {
     audience_.admit_on_lan(now, *stream, from, terms);

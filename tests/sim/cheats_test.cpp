@@ -95,5 +95,20 @@ TEST(Cheats, ThoseWhoAnswerEverythingAndDeliverNothingAreSoonLeft) {
   }
 }
 
+TEST(Cheats, OneWhoAsksForEverybodysStreamsStopsNobody) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 16
+warmup_s = 8
+network = { regions = ["near", "far"], rtt_ms = [[4, 100], [100, 4]], loss = 0.01 }
+group = [{ name = "all", count = 80, up_kbps = 30000, down_kbps = 100000, access_ms = 4 }]
+camera = [{ who = { count = 1 } }]
+event = [{ at_s = 9, do = "cheat", how = "glut", who = { role = "relay", count = 1 } }]
+expect = [{ at_least = { on_time = 0.99 } }]
+)").value();
+  Record record{scenario, draw_cast(scenario).value()};
+  simulate(record, {});
+  EXPECT_EQ(judge(record, 1).missed_expectations, std::vector<std::string>{});
+}
+
 }  // namespace
 }  // namespace tidemesh::lab

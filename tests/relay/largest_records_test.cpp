@@ -1,0 +1,98 @@
+// No record may be too long for a datagram, whatever its lists and its numbers.
+
+#include <gtest/gtest.h>
+
+#include "mesh/messages.h"
+#include "mesh/mesh.h"
+#include "relay/mix.h"
+#include "relay/records.h"
+#include "route/messages.h"
+
+namespace tidemesh {
+namespace {
+
+constexpr size_t kTooMany = 600;
+constexpr Duration kLong = 1h;
+constexpr float kHuge = 1e6;
+constexpr Rate kFast = Rate::from_kbps(1e9);
+constexpr RunTag kRun{INT32_MAX};
+const Quote kQuote{kRun, kLong, kHuge, kHuge, kHuge, kHuge, true};
+
+template <typename T>
+std::vector<T> many(const T& item) {
+  return std::vector<T>(kTooMany, item);
+}
+
+std::vector<Message> largest_routing_records(StreamId stream) {
+  return {
+      Subscribe{stream, true, true, true, UINT16_MAX, kLong, kLong, kLong, kLong, kLong, kLong, kHuge, 255,
+                UINT32_MAX, kHuge, kFast, kFast, many(RateReport{kRun, kFast, 255, UINT32_MAX}), many(kQuote), kHuge},
+      Cancel{stream},
+      Feed{stream, true, true, true, true, Handover::required, kRun, {kLong, kLong, kLong, kLong}, kLong,
+           UINT32_MAX, kLong, kLong, many(kRun), many(Sibling{kRun, kLong}), kFast, kFast, {kFast, kFast}, kFast,
+           kFast, kHuge, kQuote, kQuote, many(kQuote), kRun, kLong},
+      Advert{kHuge, kHuge, kHuge, true, many(Advert::Entry{stream, UINT16_MAX, kLong, kHuge, true})},
+      Roster{255, many(kRun)},
+      SeatDelays{255, many(uint8_t{255})},
+      Offer{kFast, kHuge, kLong, kHuge, kHuge, kHuge, kFast, true},
+      KeyRequest{stream},
+      Guard{kLong, many(stream)},
+      Cover{many(stream)},
+      Refusal{kRun},
+      Barred{kRun},
+      Decline{kRun},
+      Seek{many(stream)},
+      Ways{kFast, kHuge, many(Ways::Entry{stream, kLong, UINT16_MAX, true})},
+  };
+}
+
+TEST(LargestRecords, OfRoutingFitAndCanBeRead) {
+  for (const Track track : kTracks) {
+    const std::vector<Message> records = largest_routing_records(stream_of(kRun, track));
+    ASSERT_EQ(records.size(), std::variant_size_v<Message>) << "add the new kind of record";
+    for (const Message& record : records) {
+      Bytes bytes;
+      Writer out{bytes};
+      write_message(out, record);
+      EXPECT_LE(bytes.size(), kMaxPayloadBytes) << record.index();
+      Reader in{bytes};
+      EXPECT_TRUE(read_message(in) && in.empty()) << record.index();
+    }
+  }
+}
+
+TEST(LargestRecords, OfMediaFit) {
+  const Bytes seats(kMaxGroupSize);
+  for (uint32_t size = 1; size <= kMaxSealedFrameBytes; size += size < 20'000 ? 1 : 7) {
+    const Bytes payload(Layout{size}.symbol_bytes);
+    Symbol symbol{.frame = {stream_of(kRun, Track::thumbnail), UINT32_MAX, size}};
+    Bytes order;
+    Writer out{order};
+    write_forward_header(out, {.time_left = kLong, .onward = kLong, .seats = seats, .following = kFast});
+    write_symbol_header(out, symbol);
+    ASSERT_LE(order.size() + payload.size(), kMaxPayloadBytes) << size;
+  }
+
+  const Bytes sum(kLabelBytes + kMaxSymbolBytes);
+  Mix mix{.sum = sum};
+  mix.parts.resize(kMaxMixParts, {0, 1, 0});
+  Bytes record;
+  Writer out{record};
+  write_mix(out, mix);
+  EXPECT_LE(record.size(), kMaxPayloadBytes);
+}
+
+TEST(LargestRecords, OfTheMeshFit) {
+  const Announcement announcement{
+      .member = {.run = kRun, .name = std::string(kMaxNameBytes, 'x'), .anchors = std::vector(kMaxAnchors, kRun)},
+      .version = kMaxVersion,
+      .addresses = std::vector(kMaxAddresses, Address::parse("[2001:db8::1]:1").value())};
+  for (const MeshMessage& message :
+       {MeshMessage{announcement}, {Have{std::vector(kMaxListed, Rumour{kRun, kMaxVersion, true})}},
+        {Want{std::vector(kMaxListed, kRun)}}, {Digest{}}, {MeetingLetter{Bytes(kMaxLetterBytes)}},
+        {Load{.phase = Load::padding}}})
+    EXPECT_LE(encode(message).size(), kMaxPayloadBytes) << message.index();
+}
+
+}  // namespace
+}  // namespace tidemesh
