@@ -12,7 +12,9 @@ Result<OwnTrack::Numbered> OwnTrack::accept(Instant handed_at, const FrameInfo& 
   if (info.layer > 3) return fail("a frame's layer must be 0 to 3, not {}", info.layer);
   if (next_number_ == UINT32_MAX) return fail("this run has used up its frame numbers; restart the node");
 
-  const Duration since_previous = std::max(handed_at - previous_at_, Duration{});
+  // It was handed over after the one before, whatever its client says. Viewers drop frames whose times fall.
+  handed_at = std::max(handed_at, previous_at_);
+  const Duration since_previous = handed_at - previous_at_;
   previous_at_ = handed_at;
   return Numbered{next_number_++, {info, handed_at, since_previous, {data.begin(), data.end()}}};
 }

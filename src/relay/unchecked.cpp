@@ -128,16 +128,12 @@ std::vector<Sender> settle(StreamFrames& frames, FrameSlot& slot, Assembly& pass
   return liars;
 }
 
-std::vector<Sender> refute(StreamFrames& frames, const FrameHeader& truth) {
-  std::vector<Sender> liars;
+void refute(StreamFrames& frames, const FrameHeader& truth) {
   drop_if(frames, [&](const Assembly& claim) {
     const FrameHeader& header = claim.header();
-    const bool impossible = header.number > truth.number ? header.stamp.is_before(truth.stamp)
-                                                         : truth.stamp.is_before(header.stamp);
-    if (impossible) std::ranges::copy(claim.senders(), std::back_inserter(liars));
-    return impossible;
+    return header.number > truth.number ? header.stamp.is_before(truth.stamp)
+                                        : truth.stamp.is_before(header.stamp);
   });
-  return liars;
 }
 
 }  // namespace tidemesh::unchecked

@@ -15,5 +15,12 @@ TEST(OwnTrack, RefusesWhatCannotBeSentAndSaysWhy) {
   EXPECT_EQ(track.accept(Instant{}, {}, Bytes(kMaxFrameBytes))->number, 0u);
 }
 
+TEST(OwnTrack, NeverDatesAFrameBeforeTheLast) {
+  OwnTrack track;
+  track.on = true;
+  ASSERT_TRUE(track.accept(Instant{10ms}, {}, Bytes(10)));
+  EXPECT_EQ(track.accept(Instant{8ms}, {}, Bytes(10))->frame.sent_at, Instant{10ms});
+}
+
 }  // namespace
 }  // namespace tidemesh

@@ -92,5 +92,11 @@ TEST(Forgery, NobodyIsShunnedForRubbishThatItPassedOnInGoodFaith) {
   attack.expect_no_harm();
 }
 
+TEST(Forgery, NobodyIsShunnedForCarryingFramesThatTheirSourceBackdated) {
+  const Attack attack{"backdate"};
+  EXPECT_THAT(attack.shunned, testing::IsEmpty());
+  EXPECT_EQ(attack.verdict.missed_expectations, std::vector<std::string>{});
+}
+
 }  // namespace
 }  // namespace tidemesh::lab
