@@ -6,6 +6,7 @@
 
 #include "media/references.h"
 #include "media/screen.h"
+#include "base/algorithms.h"
 #include "media/sink.h"
 
 namespace tidemesh::media {
@@ -15,19 +16,10 @@ constexpr Duration kSearchPatience = 3s;  // a node that has just joined is stil
 constexpr Duration kSearchInterval = 100ms;
 constexpr Duration kKeyRequestInterval = 1s;
 constexpr size_t kShortIdDigits = 8;
+// Fewer could be a name, such as "ed", that some id starts with by chance.
+constexpr size_t kDigitsThatMeanAnId = 4;
 
 std::string short_id(const MemberStatus& member) { return member.id.to_string().substr(0, kShortIdDigits); }
-
-// Those with that name or, failing that, with an id that starts so.
-std::vector<MemberStatus> matching(std::span<const MemberStatus> members, const std::string& wanted) {
-  std::vector<MemberStatus> by_name;
-  std::vector<MemberStatus> by_id;
-  for (const MemberStatus& member : members) {
-    if (member.name == wanted) by_name.push_back(member);
-    if (member.id.to_string().starts_with(wanted)) by_id.push_back(member);
-  }
-  return by_name.empty() ? by_id : by_name;
-}
 
 std::string list_cameras(std::span<const MemberStatus> members) {
   std::vector<std::string> names;
@@ -118,6 +110,18 @@ Result<std::unique_ptr<Sink>> make_sink(const WatchOptions& options) {
 }
 
 }  // namespace
+
+std::vector<MemberStatus> matching(std::span<const MemberStatus> members, const std::string& wanted) {
+  const std::optional<PeerId> id = PeerId::parse(wanted);
+  const bool by_name = !id && contains(members, wanted, &MemberStatus::name);
+  const bool by_digits = !by_name || wanted.size() >= kDigitsThatMeanAnId;
+  std::vector<MemberStatus> found;
+  std::ranges::copy_if(members, std::back_inserter(found), [&](const MemberStatus& member) {
+    if (id) return member.id == *id;
+    return member.name == wanted || (by_digits && member.id.to_string().starts_with(wanted));
+  });
+  return found;
+}
 
 Result<> run_watch(const std::filesystem::path& api_socket, const WatchOptions& options) {
   const Result<std::unique_ptr<Sink>> sink = make_sink(options);
