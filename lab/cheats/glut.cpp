@@ -31,6 +31,8 @@ class Glut : public Cheat {
 
 }  // namespace
 
-std::unique_ptr<Cheat> make_glut(Node::Insides node, Instant now) { return std::make_unique<Glut>(node, now); }
+std::unique_ptr<Cheat> make_glut(Node::Insides node, Instant now) {
+  return std::make_unique<Glut>(node, now);
+}
 
 }  // namespace tidemesh::lab

@@ -4,9 +4,9 @@
 
 #include <thread>
 
+#include "base/algorithms.h"
 #include "media/references.h"
 #include "media/screen.h"
-#include "base/algorithms.h"
 #include "media/sink.h"
 
 namespace tidemesh::media {

@@ -90,7 +90,7 @@ class Router {
   void renew(Instant now, bool all);
   StreamRoute* open_route_for_subscriber(StreamId stream);
   size_t routes_on_trust() const;  // that have yet to carry a frame
-  void close_deserted_routes();  // of guests who no longer have their runs
+  void close_deserted_routes();    // of guests who no longer have their runs
   void close_unneeded_routes();
   bool may_choose(Instant now) const;
 

@@ -137,7 +137,7 @@ struct StreamRoute {
   RateLimit guests_limit;   // at that host
   bool key_wanted = false;  // where it starts
   bool watched = false;
-  bool on_trust = false;  // it was opened for a subscriber, though its source had not announced it
+  bool on_trust = false;        // it was opened for a subscriber, though its source had not announced it
   uint8_t layers = kAllLayers;  // that this node watches
 
   std::optional<Upstream> upstream;

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "mesh/messages.h"
 #include "mesh/mesh.h"
+#include "mesh/messages.h"
 #include "relay/mix.h"
 #include "relay/records.h"
 #include "route/messages.h"
@@ -25,12 +25,25 @@ std::vector<T> many(const T& item) {
 
 std::vector<Message> largest_routing_records(StreamId stream) {
   return {
-      Subscribe{stream, true, true, true, UINT16_MAX, kLong, kLong, kLong, kLong, kLong, kLong, kHuge, 255,
-                UINT32_MAX, kHuge, kFast, kFast, many(RateReport{kRun, kFast, 255, UINT32_MAX}), many(kQuote), kHuge},
+      Subscribe{
+          stream,       true,       true,  true,  UINT16_MAX, kLong,
+          kLong,        kLong,      kLong, kLong, kLong,      kHuge,
+          255,          UINT32_MAX, kHuge, kFast, kFast,      many(RateReport{kRun, kFast, 255, UINT32_MAX}),
+          many(kQuote), kHuge},
       Cancel{stream},
-      Feed{stream, true, true, true, true, Handover::required, kRun, {kLong, kLong, kLong, kLong}, kLong,
-           UINT32_MAX, kLong, kLong, many(kRun), many(Sibling{kRun, kLong}), kFast, kFast, {kFast, kFast}, kFast,
-           kFast, kHuge, kQuote, kQuote, many(kQuote), kRun, kLong},
+      Feed{stream,         true,
+           true,           true,
+           true,           Handover::required,
+           kRun,           {kLong, kLong, kLong, kLong},
+           kLong,          UINT32_MAX,
+           kLong,          kLong,
+           many(kRun),     many(Sibling{kRun, kLong}),
+           kFast,          kFast,
+           {kFast, kFast}, kFast,
+           kFast,          kHuge,
+           kQuote,         kQuote,
+           many(kQuote),   kRun,
+           kLong},
       Advert{kHuge, kHuge, kHuge, true, many(Advert::Entry{stream, UINT16_MAX, kLong, kHuge, true})},
       Roster{255, many(kRun)},
       SeatDelays{255, many(uint8_t{255})},
@@ -84,13 +97,17 @@ TEST(LargestRecords, OfMediaFit) {
 
 TEST(LargestRecords, OfTheMeshFit) {
   const Announcement announcement{
-      .member = {.run = kRun, .name = std::string(kMaxNameBytes, 'x'), .anchors = std::vector(kMaxAnchors, kRun)},
+      .member = {.run = kRun,
+                 .name = std::string(kMaxNameBytes, 'x'),
+                 .anchors = std::vector(kMaxAnchors, kRun)},
       .version = kMaxVersion,
       .addresses = std::vector(kMaxAddresses, Address::parse("[2001:db8::1]:1").value())};
-  for (const MeshMessage& message :
-       {MeshMessage{announcement}, {Have{std::vector(kMaxListed, Rumour{kRun, kMaxVersion, true})}},
-        {Want{std::vector(kMaxListed, kRun)}}, {Digest{}}, {MeetingLetter{Bytes(kMaxLetterBytes)}},
-        {Load{.phase = Load::padding}}})
+  for (const MeshMessage& message : {MeshMessage{announcement},
+                                     {Have{std::vector(kMaxListed, Rumour{kRun, kMaxVersion, true})}},
+                                     {Want{std::vector(kMaxListed, kRun)}},
+                                     {Digest{}},
+                                     {MeetingLetter{Bytes(kMaxLetterBytes)}},
+                                     {Load{.phase = Load::padding}}})
     EXPECT_LE(encode(message).size(), kMaxPayloadBytes) << message.index();
 }
 

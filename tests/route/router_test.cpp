@@ -11,7 +11,8 @@ struct AGreedySubscriber : Rig {
     std::vector<GuestMember> guests;
     for (uint32_t each = 1; each <= 200; ++each) {
       guests.push_back(
-          {{.run = RunTag{each}, .camera = announced, .microphone = announced, .thumbnail = announced}, run(1)});
+          {{.run = RunTag{each}, .camera = announced, .microphone = announced, .thumbnail = announced},
+           run(1)});
     }
     network[0].mesh->set_guests(guests);
     for (const GuestMember& guest : guests) {

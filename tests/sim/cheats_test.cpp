@@ -104,7 +104,8 @@ group = [{ name = "all", count = 80, up_kbps = 30000, down_kbps = 100000, access
 camera = [{ who = { count = 1 } }]
 event = [{ at_s = 9, do = "cheat", how = "glut", who = { role = "relay", count = 1 } }]
 expect = [{ at_least = { on_time = 0.99 } }]
-)").value();
+)")
+                                .value();
   Record record{scenario, draw_cast(scenario).value()};
   simulate(record, {});
   EXPECT_EQ(judge(record, 1).missed_expectations, std::vector<std::string>{});
