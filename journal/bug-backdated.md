@@ -6,6 +6,6 @@
 
 **Fix.** Such a claim is still dropped, but nobody is blamed for it. A node also never dates a frame of its own before the last, so that its client loses none.
 
-**Tests.** `Forgery.NobodyIsShunnedForCarryingFramesThatTheirSourceBackdated`, with the lab's `backdate` cheat, and `OwnTrack.NeverDatesAFrameBeforeTheLast`.
+**Tests.** `Forgery.NobodyIsShunnedForCarryingFramesThatTheirSourceBackdated` and `OwnTrack.NeverDatesAFrameBeforeTheLast`.
 
 **Cost.** Whoever sends half a false frame under a far-off number is no longer barred for that alone. The claim is dropped as before.

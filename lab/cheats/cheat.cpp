@@ -31,10 +31,9 @@ ByteView for_each_record(ByteView payload, const auto& on_message, const auto& o
 
 std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, Instant now) {
   static const std::map<std::string, decltype(&make_swallow)> makers{
-      {"crowd", make_crowd},       {"forge", make_forge},     {"impersonate", make_impersonate},
-      {"frameup", make_frameup},   {"amplify", make_amplify}, {"swallow", make_swallow},
-      {"beg", make_beg},           {"boast", make_boast},     {"glut", make_glut},
-      {"backdate", make_backdate},
+      {"crowd", make_crowd},     {"forge", make_forge},     {"impersonate", make_impersonate},
+      {"frameup", make_frameup}, {"amplify", make_amplify}, {"swallow", make_swallow},
+      {"beg", make_beg},         {"boast", make_boast},     {"glut", make_glut},
   };
   return makers.at(how)(node, now);
 }

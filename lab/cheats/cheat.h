@@ -65,7 +65,6 @@ class Cheat : PayloadTap {
 // `how` is one of kWaysToCheat.
 std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, Instant now);
 
-std::unique_ptr<Cheat> make_backdate(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_beg(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_boast(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_crowd(Node::Insides node, Instant now);

@@ -127,7 +127,7 @@ struct Flood {
 };
 // They are played in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
-    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast", "beg", "glut", "backdate",
+    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast", "beg", "glut",
 };
 struct TurnCheat {
   std::string how;  // one of those

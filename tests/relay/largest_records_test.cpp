@@ -78,12 +78,14 @@ TEST(LargestRecords, OfMediaFit) {
   const Bytes seats(kMaxGroupSize);
   for (uint32_t size = 1; size <= kMaxSealedFrameBytes; size += size < 20'000 ? 1 : 7) {
     const Bytes payload(Layout{size}.symbol_bytes);
-    Symbol symbol{.frame = {stream_of(kRun, Track::thumbnail), UINT32_MAX, size}};
-    Bytes order;
-    Writer out{order};
-    write_forward_header(out, {.time_left = kLong, .onward = kLong, .seats = seats, .following = kFast});
-    write_symbol_header(out, symbol);
-    ASSERT_LE(order.size() + payload.size(), kMaxPayloadBytes) << size;
+    const FrameHeader frame{stream_of(kRun, Track::thumbnail), UINT32_MAX, size};
+    Bytes order, recoded;
+    Writer to_relay{order}, to_viewer{recoded};
+    // Only a symbol with a seed goes by way of a relay.
+    write_forward_header(to_relay, {.time_left = kLong, .onward = kLong, .seats = seats, .following = kFast});
+    write_symbol_header(to_relay, {.frame = frame, .seed = 255});
+    write_symbol_header(to_viewer, {.frame = frame, .distributor = kRun});
+    ASSERT_LE(std::max(order.size(), recoded.size()) + payload.size(), kMaxPayloadBytes) << size;
   }
 
   const Bytes sum(kLabelBytes + kMaxSymbolBytes);

@@ -5,6 +5,7 @@
 #include "judge/costs.h"
 #include "judge/judge.h"
 #include "mesh/mesh.h"
+#include "relay/delivery.h"
 #include "sim/simulation.h"
 
 namespace tidemesh::lab {
@@ -92,10 +93,43 @@ TEST(Forgery, NobodyIsShunnedForRubbishThatItPassedOnInGoodFaith) {
   attack.expect_no_harm();
 }
 
+// One member dates every other frame before the last. That one is of two symbols, so a viewer who has lost
+// one of them holds a claim that the next frame seems to refute.
 TEST(Forgery, NobodyIsShunnedForCarryingFramesThatTheirSourceBackdated) {
-  const Attack attack{"backdate"};
-  EXPECT_THAT(attack.shunned, testing::IsEmpty());
-  EXPECT_EQ(attack.verdict.missed_expectations, std::vector<std::string>{});
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 16
+warmup_s = 6
+network = { regions = ["a", "b"], rtt_ms = [[4, 38], [38, 4]], loss = 0.02, jitter_ms = 2 }
+group = [
+  { name = "office", count = 4, up_kbps = 50000, down_kbps = 100000, access_ms = 2 },
+  { name = "home", count = 12, up_kbps = 2500, down_kbps = 100000, access_ms = 6, nat = "cone" },
+]
+camera = [{ who = { group = "office", count = 1 } }]
+)")
+                                .value();
+  constexpr PeerIndex kSource = 4;
+  Record record{scenario, draw_cast(scenario).value()};
+  SimOptions options{.status_at = {15s}};
+  Duration due = 6s;
+  FrameNumber number = 0;
+  options.on_turn = [&](Duration now, PeerIndex peer, Node& node, Instant reading) {
+    if (peer != kSource || now < due) return;
+    due = now + 20ms;
+    node.set_microphone(reading, true);
+    Delivery& delivery = node.insides().delivery;
+    const StreamId stream = node.own_stream(Track::speech);
+    delivery.publish(reading, stream, number++, {{.key = true}, reading, 20ms, Bytes(1200)});
+    delivery.publish(reading, stream, number++, {{.key = true}, reading - 2ms, 0ms, Bytes(40)});
+  };
+  uint64_t shunnings = 0, heard = 0;
+  options.on_status = [&](Duration, PeerIndex, const Status& status) {
+    shunnings += status.counters.members_shunned;
+    for (const auto& stream : status.streams)
+      heard += stream.track == Track::speech ? stream.frames_played : 0;
+  };
+  simulate(record, options);
+  EXPECT_GT(heard, 1000u);
+  EXPECT_EQ(shunnings, 0u);
 }
 
 }  // namespace
