@@ -5,12 +5,21 @@
 namespace tidemesh::recorder {
 namespace {
 
-constexpr int64_t kMaxPixels = 4096 * 2304;
+// A slice of H.264 can cover a whole picture in ten bytes. The largest frame, cut to fit datagrams, has 220.
+constexpr size_t kMaxUnits = 512;
+
+size_t count_h264_units(ByteView packet) {
+  size_t units = 0;
+  for (size_t at = 2; at < packet.size(); ++at)
+    units += packet[at] == 1 && packet[at - 1] == 0 && packet[at - 2] == 0;
+  return units;
+}
 
 }  // namespace
 
-Decoder::Decoder(AVCodecID codec) : context_(avcodec_alloc_context3(avcodec_find_decoder(codec))) {
-  context_->max_pixels = kMaxPixels;
+Decoder::Decoder(AVCodecID codec, int64_t max_pixels)
+    : context_(avcodec_alloc_context3(avcodec_find_decoder(codec))) {
+  context_->max_pixels = max_pixels;
   context_->flags |= AV_CODEC_FLAG_LOW_DELAY;
   if (codec == AV_CODEC_ID_OPUS) {
     context_->sample_rate = kSampleRate;
@@ -20,6 +29,7 @@ Decoder::Decoder(AVCodecID codec) : context_(avcodec_alloc_context3(avcodec_find
 }
 
 Av<AVFrame> Decoder::decode(ByteView packet) {
+  if (context_->codec_id == AV_CODEC_ID_H264 && count_h264_units(packet) > kMaxUnits) return nullptr;
   const Av<AVPacket> padded{av_packet_alloc()};
   if (packet.empty() || av_new_packet(padded.get(), static_cast<int>(packet.size())) < 0) return nullptr;
   std::ranges::copy(packet, padded->data);

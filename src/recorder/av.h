@@ -33,7 +33,9 @@ using Av = std::unique_ptr<T, AvFree>;
 // For codecs that give one picture or one run of sound for each packet. What it is fed may be hostile.
 class Decoder {
  public:
-  explicit Decoder(AVCodecID codec);
+  static constexpr int64_t kMaxPixels = 4096 * 2304;
+
+  explicit Decoder(AVCodecID codec, int64_t max_pixels = kMaxPixels);
 
   // Null if the packet is damaged, or its picture absurdly large.
   Av<AVFrame> decode(ByteView packet);

@@ -1,48 +1,67 @@
 #include "recorder/feed.h"
 
-#include <algorithm>
+#include <unistd.h>
+
+#include <thread>
 
 namespace tidemesh::recorder {
+namespace {
 
-void Feed::advance(Instant to) {
-  for (; !waiting_.empty() && captured_at(waiting_.front()) <= to; waiting_.pop_front()) {
-    const PlayFrame& frame = waiting_.front();
-    if (!media::is_screen(frame)) {
-      decode_camera(frame);
-    } else if (const std::optional<media::ScreenFrame> patches = media::read_screen_frame(frame.data)) {
-      screen_.paint(*patches);
-      screen_view_.scaled.reset();
-      key_frame_wanted_ |= !screen_.whole();
+// A picture that is further behind its sound is of no use, and would only fall further behind.
+constexpr Duration kMostBehind = 1s;
+// On a machine that cannot do it all, sound, saving and the node come before decoding.
+constexpr int kNiceness = 5;
+
+}  // namespace
+
+bool Feed::advance(Instant to) {
+  if (!wait_until({})) {
+    if (to - painting_to_ > kMostBehind) {
+      painter_->break_off();
+      take_frames(to);
+      key_frame_wanted_ = true;
     }
+    return false;
   }
+  std::vector<PlayFrame> frames = take_frames(to);
+  if (frames.empty() && fits(false) && fits(true)) return false;
+
+  painter_->resume();
+  painting_to_ = to;
+  std::packaged_task<Painter::Painted()> task{
+      [painter = painter_, frames = std::move(frames), wanted = wanted_] {
+        std::ignore = nice(kNiceness);  // on Linux, of this thread alone
+        return painter->paint(frames, wanted);
+      }};
+  std::future<Painter::Painted> painting = task.get_future();
+  try {
+    std::thread{std::move(task)}.detach();
+    painting_ = std::move(painting);
+  } catch (const std::system_error&) {
+    painter_->break_off();
+    key_frame_wanted_ = true;
+  }
+  return painting_.valid();
 }
 
-void Feed::decode_camera(const PlayFrame& frame) {
-  const Codec codec = frame.info.codec;
-  if (codec != Codec::vp8 && codec != Codec::h264) return;
-  if (std::exchange(codec_, codec) != codec) {
-    decoder_.emplace(codec == Codec::vp8 ? AV_CODEC_ID_VP8 : AV_CODEC_ID_H264);
-    gate_.reset();
-  }
-  if (!gate_.admit(frame)) {
-    key_frame_wanted_ |= frame.info.layer == 0;
-  } else if (Av<AVFrame> picture = decoder_->decode(frame.data)) {
-    camera_ = std::move(picture);
-    camera_view_.scaled.reset();
-  }
+bool Feed::wait_until(std::chrono::steady_clock::time_point time) {
+  if (!painting_.valid()) return true;
+  if (painting_.wait_until(time) != std::future_status::ready) return false;
+  Painter::Painted painted = painting_.get();
+  painted_ = std::move(painted.views);
+  key_frame_wanted_ |= painted.key_frame_wanted;
+  return true;
 }
 
-const Picture* Feed::picture(bool screen, Box box) {
-  const AVFrame* from = !screen ? camera_.get() : screen_.picture() ? &screen_.picture()->frame() : nullptr;
-  if (!from) return nullptr;
-  View& view = screen ? screen_view_ : camera_view_;
-  if (!view.scaled || view.box != box) {
-    const double scale = std::min(1.0 * box.width / from->width, 1.0 * box.height / from->height);
-    const auto even = [&](int side) { return std::max(static_cast<int>(side * scale + 0.5) & ~1, 2); };
-    view.scaled = view.scaler.scale(*from, even(from->width), even(from->height));
-    view.box = box;
-  }
-  return &*view.scaled;
+std::vector<PlayFrame> Feed::take_frames(Instant to) {
+  std::vector<PlayFrame> frames;
+  for (; !waiting_.empty() && captured_at(waiting_.front()) <= to; waiting_.pop_front())
+    frames.push_back(std::move(waiting_.front()));
+  return frames;
+}
+
+const Picture* Feed::picture(bool screen) const {
+  return fits(screen) ? painted_[screen].picture.get() : nullptr;
 }
 
 }  // namespace tidemesh::recorder

@@ -25,5 +25,6 @@ int main(int argc, char** argv) {
         stop);
   });
   if (!done) std::fprintf(stderr, "tidemesh: %s\n", done.error().message.c_str());
-  return done ? 0 : 1;
+  std::fflush(stdout);
+  std::_Exit(done ? 0 : 1);  // a decoder may still be at work
 }

@@ -12,6 +12,8 @@ namespace tidemesh::recorder {
 namespace {
 
 constexpr Duration kTurn = 10ms;
+// Leaves over half of a picture's time for drawing and encoding it.
+constexpr Duration kPatienceWithDecoders = 15ms;
 constexpr Duration kKeyRequestInterval = 1s;
 // Half a minute of forty cameras. Behind a disk that stalls for longer, video is dropped; and then speech.
 constexpr size_t kMaxWaitingBytes = 64 << 20;
@@ -122,7 +124,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   std::fflush(stdout);
 
   const Instant start = host_now();
-  Recording recording{**file, size, start};
+  Recording recording{**file, size, start, kPatienceWithDecoders};
   Handover handover;
   std::atomic<bool> ended = false;
   std::future<Result<>> writing =

@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint8_t kEmptyTile = 40;
 constexpr size_t kMaxLabels = 256;
+// Those that are shown, and those that were and are still busy. Each has a thread.
+constexpr size_t kMaxFeeds = 128;
 
 int64_t samples_in(Duration time) { return time.count() * kSampleRate / 1'000'000; }
 
@@ -17,12 +19,17 @@ int64_t samples_in(Duration time) { return time.count() * kSampleRate / 1'000'00
 
 void Recording::set_scene(Scene scene) {
   scene_ = std::move(scene);
-  std::map<PeerId, Feed> shown;
-  for (const Scene::Subject& subject : scene_.subjects) {
-    shown.insert(feeds_.extract(subject.id));
-    shown.try_emplace(subject.id);
+  tiles_ = arrange(scene_.subjects.size(), size_);
+  for (auto& [id, feed] : feeds_) {
+    for (const bool screen : {false, true}) feed.show(screen, std::nullopt);
   }
-  feeds_ = std::move(shown);
+  for (size_t at = 0; at < tiles_.size(); ++at) {
+    const auto& [id, screen] = scene_.subjects[at];
+    if (feeds_.contains(id) || feeds_.size() < kMaxFeeds) feeds_[id].show(screen, tiles_[at]);
+  }
+  // One that is busy stays, or a member would get a new thread whenever it turned its camera on.
+  for (auto at = feeds_.begin(); at != feeds_.end();)
+    at = !at->second.is_shown() && at->second.wait_until({}) ? feeds_.erase(at) : std::next(at);
 }
 
 void Recording::add(PlayFrame frame) {
@@ -36,7 +43,7 @@ void Recording::add(PlayFrame frame) {
 Result<> Recording::advance(Instant now) {
   const Duration time = now - kLag - start_;
   if (time < next_picture_) return {};
-  for (auto& [id, feed] : feeds_) feed.advance(start_ + time);
+  decode(start_ + time);
   // Some players want the first picture at the very beginning.
   Result<> done = file_.add_picture(draw(), next_picture_ == 0s ? 0s : time);
   next_picture_ = (time / MovieFile::kPictureInterval + 1) * MovieFile::kPictureInterval;
@@ -47,6 +54,16 @@ Result<> Recording::advance(Instant now) {
   if (!done || time - saved_ < kSaveInterval) return done;
   saved_ = time;
   return file_.save();
+}
+
+// One that was late for the last picture is not waited for again.
+void Recording::decode(Instant to) {
+  std::vector<Feed*> begun;
+  for (auto& [id, feed] : feeds_) {
+    if (feed.advance(to)) begun.push_back(&feed);
+  }
+  const auto until = std::chrono::steady_clock::now() + patience_;
+  for (Feed* feed : begun) feed->wait_until(until);
 }
 
 Result<> Recording::finish(Instant now) {
@@ -65,11 +82,11 @@ std::vector<PeerId> Recording::take_key_frames_wanted() {
 
 Picture Recording::draw() {
   Picture canvas{size_.width, size_.height};
-  const std::vector<Box> tiles = arrange(scene_.subjects.size(), size_);
-  for (size_t at = 0; at < tiles.size(); ++at) {
+  for (size_t at = 0; at < tiles_.size(); ++at) {
     const auto& [id, screen] = scene_.subjects[at];
-    const Box tile = tiles[at];
-    if (const Picture* picture = feeds_[id].picture(screen, tile)) {
+    const Box tile = tiles_[at];
+    const auto feed = feeds_.find(id);
+    if (const Picture* picture = feed == feeds_.end() ? nullptr : feed->second.picture(screen)) {
       const Box box = picture->box();
       canvas.paste(*picture, box, tile.x + ((tile.width - box.width) / 2 & ~1),
                    tile.y + ((tile.height - box.height) / 2 & ~1));
@@ -78,7 +95,7 @@ Picture Recording::draw() {
     }
     label(canvas, scene_.names[id] + (screen ? "’s screen" : ""), tile, false);
   }
-  if (tiles.empty()) label(canvas, scene_.title.empty() ? "No camera is on" : scene_.title, size_, false);
+  if (tiles_.empty()) label(canvas, scene_.title.empty() ? "No camera is on" : scene_.title, size_, false);
 
   std::vector<std::string> speakers;
   for (const PeerId& id : sound_.speakers()) speakers.push_back(scene_.names[id]);

@@ -7,7 +7,7 @@
 
 namespace tidemesh::recorder {
 
-// Turns a meeting's frames into one movie. It reads no clock, and each frame goes where it was captured.
+// Turns a meeting's frames into one movie. Each frame goes where it was captured.
 class Recording {
  public:
   // The movie is made this far behind the present, by when the frames for it have come, and is saved this
@@ -15,7 +15,9 @@ class Recording {
   static constexpr Duration kLag = 500ms;
   static constexpr Duration kSaveInterval = 500ms;
 
-  Recording(MovieFile& file, Box size, Instant start) : file_(file), size_(size), start_(start) {}
+  // Each picture waits for the streams to be decoded, but no longer than `patience`, in real time.
+  Recording(MovieFile& file, Box size, Instant start, Duration patience = 1h)
+      : file_(file), size_(size), start_(start), patience_(patience) {}
 
   void set_scene(Scene scene);
   void add(PlayFrame frame);
@@ -26,13 +28,16 @@ class Recording {
   std::vector<PeerId> take_key_frames_wanted();
 
  private:
+  void decode(Instant to);
   Picture draw();
   void label(Picture& canvas, const std::string& text, Box tile, bool at_top);
 
   MovieFile& file_;
   Box size_;
   Instant start_;
+  Duration patience_;
   Scene scene_;
+  std::vector<Box> tiles_;  // of its subjects
   SoundMix sound_;
   std::map<PeerId, Feed> feeds_;
   std::map<std::pair<std::string, int>, Picture> labels_;  // by their text and their tile's width

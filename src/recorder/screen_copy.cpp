@@ -31,7 +31,9 @@ void ScreenCopy::paint(const media::ScreenFrame& frame) {
 }
 
 void ScreenCopy::paint(const media::ScreenFrame& frame, const media::ScreenPatch& patch) {
-  const Av<AVFrame> decoded = Decoder{AV_CODEC_ID_WEBP}.decode(patch.webp);
+  // A patch is stretched, never shrunk. A WebP of 28 bytes can have any size.
+  const int64_t most_pixels = int64_t{patch.columns} * patch.rows * kScreenBlockPx * kScreenBlockPx;
+  const Av<AVFrame> decoded = Decoder{AV_CODEC_ID_WEBP, most_pixels}.decode(patch.webp);
   if (!decoded) return;
   const Box corner = box_of(patch.column, patch.row);
   const Picture stretched =

@@ -8,8 +8,9 @@ namespace {
 
 // Packets are joined end to end while their capture times agree this well, which a lost one upsets.
 constexpr int64_t kSameBreath = kSampleRate * 15 / 1000;
-// A source that sends more sound than there is time for loses the excess.
+// A source that sends more sound than there is time for loses the excess, before it is decoded.
 constexpr int64_t kMostBehind = kSampleRate / 2;
+constexpr int64_t kUsualPacket = kSampleRate / 50;
 constexpr int64_t kForgetAfter = 10 * kSampleRate;
 constexpr float kAudible = 0.02f;
 // 3 dB below full scale, since AAC overshoots a sudden sound by nearly a third.
@@ -20,11 +21,14 @@ constexpr float kReleasePerSample = 1 / (0.2f * kSampleRate);
 
 void SoundMix::add(const PeerId& source, int64_t place, ByteView packet) {
   Voice& voice = voices_[source];
-  const Av<AVFrame> sound = voice.decoder.decode(packet);
-  if (!sound || sound->format != AV_SAMPLE_FMT_FLTP) return;
   const int64_t wanted = std::max(place, taken_);
   const int64_t start = voice.end >= taken_ && wanted < voice.end + kSameBreath ? voice.end : wanted;
-  if (start > wanted + kMostBehind) return;
+  if (std::max(start, voice.damaged_until) > wanted + kMostBehind) return;
+  const Av<AVFrame> sound = voice.decoder.decode(packet);
+  if (!sound || sound->format != AV_SAMPLE_FMT_FLTP) {
+    voice.damaged_until = std::max(voice.damaged_until, wanted) + kUsualPacket;
+    return;
+  }
   voice.end = start + sound->nb_samples;
   ahead_.resize(std::max(ahead_.size(), static_cast<size_t>(voice.end - taken_)));
   auto to = ahead_.begin() + (start - taken_);
@@ -44,7 +48,9 @@ void SoundMix::take(std::span<float> out) {
     ahead_.pop_front();
   }
   taken_ += std::ssize(out);
-  std::erase_if(voices_, [&](const auto& entry) { return entry.second.end + kForgetAfter < taken_; });
+  std::erase_if(voices_, [&](const auto& entry) {
+    return std::max(entry.second.end, entry.second.damaged_until) + kForgetAfter < taken_;
+  });
 }
 
 std::vector<PeerId> SoundMix::speakers() const {

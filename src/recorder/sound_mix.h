@@ -24,6 +24,7 @@ class SoundMix {
   struct Voice {
     Decoder decoder{AV_CODEC_ID_OPUS};
     int64_t end = 0;
+    int64_t damaged_until = 0;  // packets that give no sound count as time too
     std::optional<int64_t> loud_until;
   };
 

@@ -38,12 +38,13 @@ Bytes encode(AVCodecContext& encoder, const AVFrame& frame, bool last) {
 }
 
 // One grey picture, as a key frame of "libvpx" or as a file of "libwebp".
-Bytes grey(const char* codec, uint8_t level) {
-  Picture picture{128, 72};
+Bytes grey(const char* codec, uint8_t level, int width = 128, int height = 72) {
+  Picture picture{width, height};
   picture.fill(picture.box(), level);
-  const auto encoder = open_encoder(codec, [](AVCodecContext& it) {
-    it.width = 128;
-    it.height = 72;
+  const auto encoder = open_encoder(codec, [&](AVCodecContext& it) {
+    it.width = width;
+    it.height = height;
+    it.max_b_frames = 0;
     it.pix_fmt = AV_PIX_FMT_YUV420P;
   });
   picture.frame().pts = 0;
@@ -254,6 +255,68 @@ TEST_F(RecordingTest, RubbishFromAMemberSpoilsNothing) {
   send(kAda, Track::video, {}, {'T', 'M', 'S', '1', 0, 0, 1, 0, 1, 0, 1, 1, 0, 0, 1, 1, 1, 0, 9});
   run_for(1s);
   EXPECT_NEAR(finish().grey_at(500ms, 320, 270), 200, 4);
+}
+
+TEST_F(RecordingTest, APatchThatIsLargerThanItsBlocksIsNotDecoded) {
+  recording.set_scene({.subjects = {{kAda, true}}});
+  const Bytes webp = grey("libwebp", 200, 512, 512);
+  Bytes data{'T', 'M', 'S', '1', 0, 0, 128, 0, 128, 0, 1, 1, 0, 0, 1, 1};
+  Writer{data}.u16(static_cast<uint16_t>(webp.size()));
+  Writer{data}.bytes(webp);
+  send(kAda, Track::video, {}, data);
+  run_for(1s);
+  EXPECT_LT(finish().grey_at(500ms, 320, 180), 60);
+}
+
+// Ada's frames would take minutes, on any machine. Only here does real time matter.
+TEST_F(RecordingTest, ACameraThatIsTooMuchToDecodeHoldsUpNobodyElseAndIsAskedToBeginAgain) {
+  Recording hasty{*file, kSize, kStart, 1ms};
+  hasty.set_scene({.subjects = {{kAda}, {kBo}}});
+  const auto frame = [&](const PeerId& source, const Bytes& data) {
+    hasty.add({source,
+               stream_of(RunTag{source.key[0]}, Track::video),
+               numbers[{source, Track::video}]++,
+               {.key = true, .codec = Codec::vp8},
+               now,
+               now + 150ms,
+               data});
+  };
+  const Bytes huge = grey("libvpx", 100, 4096, 2304), small = grey("libvpx", 200);
+  const auto began = std::chrono::steady_clock::now();
+  frame(kBo, small);
+  Tone tone{500, 0.3f};
+  for (; now < kStart + 4s; now += 20ms) {
+    for (int copy = 0; copy < 100; ++copy) frame(kAda, huge);
+    hasty.add(
+        {kBo, stream_of(RunTag{2}, Track::speech), 0, {.codec = Codec::opus}, now, now, tone.next_packet()});
+    ASSERT_TRUE(hasty.advance(now));
+    ASSERT_LT(std::chrono::steady_clock::now() - began, 60s);
+  }
+  EXPECT_THAT(hasty.take_key_frames_wanted(), testing::Contains(kAda));
+  const Movie movie = play(path);
+  EXPECT_GT(movie.length(), 2800ms);
+  EXPECT_NEAR(movie.level_at(2500ms, 500), 0.3, 0.05);
+}
+
+TEST(Decoder, RefusesAPacketOfMoreSlicesThanAPictureHas) {
+  const Bytes picture = grey("libx264", 100);
+  EXPECT_TRUE(Decoder{AV_CODEC_ID_H264}.decode(picture));
+  Bytes many;
+  for (int copy = 0; copy < 600; ++copy) Writer{many}.bytes(picture);
+  EXPECT_FALSE(Decoder{AV_CODEC_ID_H264}.decode(many));
+}
+
+// In the time of the processor, which a busy machine does not stretch.
+TEST(SoundMix, DoesNotDecodeMoreOfAVoiceThanThereIsTimeFor) {
+  const Bytes packet = Tone{500, 0.3f}.next_packet();
+  const auto time_for = [](auto work) {
+    const std::clock_t began = std::clock();
+    for (int copy = 0; copy < 10'000; ++copy) work();
+    return std::clock() - began;
+  };
+  Decoder decoder{AV_CODEC_ID_OPUS};
+  SoundMix mix;
+  EXPECT_LT(time_for([&] { mix.add(kAda, 0, packet); }), time_for([&] { decoder.decode(packet); }) / 3);
 }
 
 TEST_F(RecordingTest, NeverReplacesAFile) {

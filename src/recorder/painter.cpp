@@ -1,0 +1,56 @@
+#include "recorder/painter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidemesh::recorder {
+
+Painter::Painted Painter::paint(const std::vector<PlayFrame>& frames, const Views& wanted) {
+  bool whole = true;
+  for (const PlayFrame& frame : frames) {
+    if (broken_off_) break;
+    whole &= media::is_screen(frame) ? decode_screen(frame) : decode_camera(frame);
+  }
+  for (const bool screen : {false, true}) fit(screen, wanted[screen].box);
+  return {views_, !whole};
+}
+
+void Painter::resume() {
+  if (broken_off_.exchange(false)) gate_.reset();
+}
+
+bool Painter::decode_camera(const PlayFrame& frame) {
+  const Codec codec = frame.info.codec;
+  if (codec != Codec::vp8 && codec != Codec::h264) return true;
+  if (std::exchange(codec_, codec) != codec) {
+    decoder_.emplace(codec == Codec::vp8 ? AV_CODEC_ID_VP8 : AV_CODEC_ID_H264);
+    gate_.reset();
+  }
+  if (!gate_.admit(frame)) return frame.info.layer != 0;
+  if (Av<AVFrame> picture = decoder_->decode(frame.data)) {
+    camera_ = std::move(picture);
+    views_[false].picture.reset();
+  }
+  return true;
+}
+
+bool Painter::decode_screen(const PlayFrame& frame) {
+  const std::optional<media::ScreenFrame> patches = media::read_screen_frame(frame.data);
+  if (!patches) return true;
+  screen_.paint(*patches);
+  views_[true].picture.reset();
+  return screen_.whole();
+}
+
+void Painter::fit(bool screen, std::optional<Box> box) {
+  View& view = views_[screen];
+  if (std::exchange(view.box, box) != box) view.picture.reset();
+  const AVFrame* from = !screen ? camera_.get() : screen_.picture() ? &screen_.picture()->frame() : nullptr;
+  if (!from || !box || view.picture) return;
+  const double scale = std::min(1.0 * box->width / from->width, 1.0 * box->height / from->height);
+  const auto even = [&](int side) { return std::max(static_cast<int>(side * scale + 0.5) & ~1, 2); };
+  view.picture =
+      std::make_shared<Picture>(scalers_[screen].scale(*from, even(from->width), even(from->height)));
+}
+
+}  // namespace tidemesh::recorder
