@@ -28,6 +28,10 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
             .is_known =
                 [this](const Address& from) {
                   return endpoint_.knows({from, true});
+                },
+            .is_proven =
+                [this](const Address& from) {
+                  return endpoint_.is_proven({from, true});
                 }}),
       can_take_([this](const webrtc::Path& path) { return !path.tcp || tcp_.has_room(path.address); }),
       chores_(kChoreGap, host_now()) {}
@@ -65,6 +69,7 @@ void GuestPort::tend(Instant now) {
   if (chores_.due(now)) do_chores(now);
   while (const std::optional<guest::Outgoing> outgoing = node_.guests().poll_notice()) {
     const auto& [to, notice, expires, urgent] = *outgoing;
+    if (std::holds_alternative<guest::Greeting>(notice)) endpoint_.note_proof(to);
     if (webrtc::Sctp* association = endpoint_.association(to))
       association->send({expires == kNever ? guest::reliable_channel : guest::timely_channel,
                          guest::encode(notice), expires, urgent});

@@ -74,10 +74,10 @@ void GuestTcp::take(Tcp::socket socket) {
   if (streams_.size() >= kMostStreams) {
     // The stranger who has had the longest to say something gives way.
     const auto rank = [&](const auto& each) {
-      return std::pair{owner_.is_known(each.first), each.second->opened_at};
+      return std::tuple{owner_.is_proven(each.first), owner_.is_known(each.first), each.second->opened_at};
     };
     const auto oldest = std::ranges::min_element(streams_, {}, rank);
-    if (rank(*oldest).first) return;
+    if (owner_.is_proven(oldest->first)) return;
     streams_.extract(oldest).mapped()->close();
   }
   socket.set_option(Tcp::no_delay{true}, error);

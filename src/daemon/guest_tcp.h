@@ -16,7 +16,8 @@ class GuestTcp {
   struct Owner {
     std::function<void(const Address&, ByteView)> on_packet;
     std::function<void()> on_room;
-    std::function<bool(const Address&)> is_known;  // it has shown that it has the invitation
+    std::function<bool(const Address&)> is_known;   // it has passed a check, which may be a copy
+    std::function<bool(const Address&)> is_proven;  // it has shown that it has the invitation
   };
   // Without the port, it takes nobody.
   GuestTcp(asio::io_context& io, const Address& where, Owner owner);

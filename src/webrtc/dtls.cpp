@@ -36,10 +36,12 @@ Bytes between(const char* before, ByteView middle, const char* after) {
 }
 
 // OpenSSL 3.0 ends the connection on a record that is too short to hold its tag, which anybody could forge.
-bool has_short_record(ByteView datagram) {
+// Of a record of another version it skips only the header, and reads the body as further records.
+bool may_have_short_record(ByteView datagram, bool established) {
   constexpr size_t kHeaderBytes = 13;
   for (Reader in{datagram}; !in.empty();) {
-    in.bytes(3);
+    in.u8();
+    if (read16(in) != DTLS1_2_VERSION && established) return true;
     const bool encrypted = read16(in) != 0;
     in.bytes(6);
     const size_t length = in.bytes(read16(in)).size();
@@ -99,7 +101,7 @@ Dtls::Dtls(const Certificate& certificate, Role role) : ssl_(SSL_new(certificate
 
 std::vector<Bytes> Dtls::open(ByteView datagram) {
   std::vector<Bytes> texts;
-  if (failed_ || datagram.empty() || has_short_record(datagram)) return texts;
+  if (failed_ || datagram.empty() || may_have_short_record(datagram, is_established())) return texts;
   BIO_write(SSL_get_rbio(ssl_.get()), datagram.data(), static_cast<int>(datagram.size()));
   std::array<uint8_t, 2048> text;
   ERR_clear_error();

@@ -15,6 +15,18 @@ constexpr size_t kMostPaths = 16;
 constexpr size_t kMostAnswers = 64;
 // A page in a hidden tab is still heard once a second.
 constexpr Duration kSilence = 5s;
+// Each costs a signature and an exchange of keys.
+constexpr size_t kMostOpeningsInASecond = 256;
+// The handshake of SCTP and a hello take under 500, and the rest is for repeats.
+constexpr size_t kMostUnprovenBytes = 16 << 10;
+
+// Work is counted in steps, of which going past one fragment is one. Each connection has enough of its own
+// for a guest's speech and camera, and all may draw on the common stock. Beyond both, its packets are as if
+// lost.
+constexpr size_t kStepsForAMessage = 1000;
+constexpr double kOwnStepsPerSecond = 250'000;
+constexpr double kCommonStepsPerSecond = 10'000'000;
+constexpr Duration kCommonBurst = 100ms;
 
 // RFC 7983, and the high byte of the version.
 bool looks_like_dtls(ByteView packet) {
@@ -51,7 +63,8 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   const auto taken = paths_.find(from);
   if (taken != paths_.end() && (found == connections_.end() || taken->second != found->first)) return;
   if (found == connections_.end()) {
-    if (!make_room()) return;
+    if (!may_open(now, check->username) || !make_room()) return;
+    openings_.emplace_back(now, check->username);
     Connection fresh{check->username,
                      {certificate_, Dtls::Role::server},
                      Sctp{static_cast<uint32_t>(random_())},
@@ -70,11 +83,21 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   answers_.push_back({from, write_answer(*check, from.address, password_)});
 }
 
-// The oldest that has not finished its handshakes gives way.
+// Copies of one check open one connection for as long as that would have lasted, so they leave others their
+// turn.
+bool Endpoint::may_open(Instant now, const std::string& username) {
+  while (!openings_.empty() && now - openings_.front().first >= kSilence) openings_.pop_front();
+  if (openings_.size() >= kMostOpeningsInASecond &&
+      now - openings_[openings_.size() - kMostOpeningsInASecond].first < 1s)
+    return false;
+  return std::ranges::none_of(openings_, [&](const auto& each) { return each.second == username; });
+}
+
+// The oldest that has not proved itself gives way.
 bool Endpoint::make_room() {
   if (connections_.size() < kMostConnections) return true;
   const auto oldest =
-      std::ranges::find_if(connections_, [](const auto& each) { return !each.second.announced; });
+      std::ranges::find_if(connections_, [](const auto& each) { return !each.second.proven; });
   if (oldest == connections_.end()) return false;
   close(oldest->first);
   return true;
@@ -86,15 +109,37 @@ void Endpoint::handle_records(Instant now, Id id, const Path& from, ByteView pac
   for (const Bytes& text : connection.dtls.open(packet)) {
     connection.path = from;
     connection.heard_at = now;
-    connection.sctp.handle_packet(now, text);
+    if (!connection.proven && (connection.unproven_bytes += text.size()) > kMostUnprovenBytes)
+      return close(id);
+    if (connection.work.has(now) || common_work_.has(now)) handle_text(now, connection, id, text);
   }
   if (Bytes flight = connection.dtls.poll_handshake(); !flight.empty())
     connection.handshake = std::move(flight);
+  if (connection.dtls.has_failed() || connection.sctp.has_ended()) close(id);
+}
+
+void Endpoint::handle_text(Instant now, Connection& connection, Id id, ByteView text) {
+  size_t steps = connection.sctp.handle_packet(now, text);
   if (connection.sctp.is_open() && !std::exchange(connection.announced, true))
     events_.push_back({Event::Kind::opened, id, {}, connection.dtls.peer_fingerprint()});
-  while (std::optional<Message> message = connection.sctp.poll_message())
+  for (std::optional<Message> message; (message = connection.sctp.poll_message()); steps += kStepsForAMessage)
     events_.push_back({Event::Kind::message, id, std::move(*message)});
-  if (connection.dtls.has_failed() || connection.sctp.has_ended()) close(id);
+  if (connection.work.has(now)) {
+    connection.work.spend(now, from_seconds(static_cast<double>(steps) / kOwnStepsPerSecond));
+  } else {
+    common_work_.spend(now, from_seconds(static_cast<double>(steps) / kCommonStepsPerSecond), kCommonBurst);
+  }
+}
+
+void Endpoint::note_proof(Id id) {
+  if (const auto found = connections_.find(id); found != connections_.end()) found->second.proven = true;
+}
+
+bool Endpoint::is_proven(const Path& path) const {
+  const auto known = paths_.find(path);
+  if (known == paths_.end()) return false;
+  const Connection& connection = connections_.at(known->second);
+  return connection.proven && connection.path == path;
 }
 
 void Endpoint::handle_timeout(Instant now) {

@@ -4,6 +4,7 @@
 
 #include "base/datagram.h"
 #include "base/random.h"
+#include "mesh/allowance.h"
 #include "webrtc/dtls.h"
 #include "webrtc/sctp.h"
 
@@ -17,7 +18,8 @@ struct Path {
 };
 
 // Takes browsers' data channels with no signalling: ICE-lite, then DTLS, then SCTP. It has no socket. Only a
-// check made with the meeting's password is answered, or makes it keep any state.
+// check made with the meeting's password is answered, or makes it keep any state. But a check can be copied,
+// so a connection may say little, and gives way to others, until its user has seen it prove itself.
 class Endpoint {
  public:
   using Id = uint32_t;
@@ -39,6 +41,10 @@ class Endpoint {
   std::optional<Event> poll_event();
   bool is_idle() const { return connections_.empty() && answers_.empty(); }
   bool knows(const Path& path) const { return paths_.contains(path); }
+  // The connection has shown that it has the meeting's secret.
+  void note_proof(Id id);
+  // Whether such a connection is using this path.
+  bool is_proven(const Path& path) const;
 
   struct Packet {
     Path to;
@@ -63,10 +69,15 @@ class Endpoint {
     Instant heard_at;
     Bytes handshake;  // to send
     bool announced = false;
+    bool proven = false;
+    size_t unproven_bytes = 0;
+    Allowance work;
   };
 
   void handle_check(Instant now, const Path& from, ByteView packet);
   void handle_records(Instant now, Id id, const Path& from, ByteView packet);
+  void handle_text(Instant now, Connection& connection, Id id, ByteView text);
+  bool may_open(Instant now, const std::string& username);
   bool make_room();
 
   Certificate certificate_;
@@ -74,6 +85,8 @@ class Endpoint {
   Random random_;
   std::map<Id, Connection> connections_;
   std::map<Path, Id> paths_;
+  std::deque<std::pair<Instant, std::string>> openings_;  // the latest, with their usernames
+  Allowance common_work_;
   std::deque<Packet> answers_;
   std::deque<Event> events_;
   Id next_id_ = 1;

@@ -8,6 +8,8 @@ namespace {
 constexpr uint16_t kPort = 5000;
 constexpr uint16_t kChannels = 16;
 constexpr size_t kLongestEcho = 512;
+// The largest frame has 226.
+constexpr size_t kUsualFragments = 256;
 enum Parameter : uint16_t { cookie = 7, extensions = 0x8008, forward_tsn_supported = 0xc000 };
 
 using Crc32c = boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true>;
@@ -23,15 +25,19 @@ void write_parameter(Bytes& out, Parameter type, const Bytes& value) {
 
 void Sctp::connect() { their_tag_ == 0 ? write_init(Chunk::init) : reply(Chunk::cookie_echo, Bytes(4)); }
 
-void Sctp::handle_packet(Instant now, ByteView packet) {
+size_t Sctp::handle_packet(Instant now, ByteView packet) {
+  size_t steps = 0;
   Reader in{packet};
   in.bytes(kPacketHeaderBytes);
   while (!in.empty() && !ended_) {
     const Chunk type{in.u8()};
     const uint8_t flags = in.u8();
     const ByteView body = read_padded(in, static_cast<uint16_t>(read16(in) - 4));
+    const size_t held = type == Chunk::sack ? sender_.in_flight() : receiver_.held();
+    steps += held - std::min(held, kUsualFragments);
     if (in.ok()) handle_chunk(now, type, flags, Reader{body});
   }
+  return steps;
 }
 
 void Sctp::handle_chunk(Instant now, Chunk type, uint8_t flags, Reader body) {

@@ -14,7 +14,8 @@ class Sctp {
 
   // A browser does this, so a node need not. Repeat it until is_open().
   void connect();
-  void handle_packet(Instant now, ByteView packet);
+  // Returns how many fragments it may have gone through, beyond those that any connection has.
+  size_t handle_packet(Instant now, ByteView packet);
   // Empty if there is nothing to send.
   Bytes poll_packet(Instant now);
   Instant next_wake() const;

@@ -20,6 +20,7 @@ class SctpReceiver {
   bool handle_data(uint8_t flags, Reader body);
   void handle_forward(Reader body);
   bool owes_ack() const { return owes_ack_; }
+  size_t held() const { return fragments_.size(); }
   void write_ack(Bytes& packet);
   std::optional<Message> poll_message();
 

@@ -25,7 +25,7 @@ void SctpSender::send(Message message) {
     reliable_.push_back(std::move(message));
   } else if (expiring_.size() < kMostWaiting) {
     const auto place =
-        message.urgent ? std::ranges::find(expiring_, false, &Message::urgent) : expiring_.end();
+        message.urgent ? std::ranges::partition_point(expiring_, &Message::urgent) : expiring_.end();
     expiring_.insert(place, std::move(message));
   }
 }

@@ -26,6 +26,7 @@ class SctpSender {
 
   // Of the messages that do not expire, all that has not been acknowledged.
   size_t reliable_bytes() const { return reliable_bytes_; }
+  size_t in_flight() const { return flight_.size(); }
   // Covers the time since the last call.
   LineReport take_report() { return std::exchange(report_, {}); }
 

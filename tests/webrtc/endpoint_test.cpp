@@ -33,12 +33,31 @@ class AnEndpoint : public testing::Test {
       }
     }
   }
-  Endpoint::Id connect() {
-    check(kHome, "ours");
-    converse(kHome);
-    const Endpoint::Event opened = endpoint.poll_event().value();
+  Endpoint::Id connect(const Path& from = kHome, const std::string& username = "ours") {
+    dtls = Dtls{own, Dtls::Role::client};
+    sctp = Sctp{3};
+    check(from, username);
+    converse(from);
+    Endpoint::Event opened = endpoint.poll_event().value();
+    if (opened.kind == Endpoint::Event::Kind::closed) opened = endpoint.poll_event().value();  // to make room
     EXPECT_EQ(opened.fingerprint, own.fingerprint());
     return opened.id;
+  }
+  // A packet of these chunks of data, each of one byte. They are numbered from the first that `sctp` has.
+  void send_data(Tsn first, Tsn count, uint8_t flags) {
+    Bytes packet(kPacketHeaderBytes);
+    for (Tsn tsn = first; tsn < first + count; ++tsn) {
+      write_chunk(packet, Chunk::data, flags, [&] {
+        write32(packet, 3 + tsn);
+        packet.resize(packet.size() + 9);
+      });
+    }
+    endpoint.handle_packet(now, kHome, dtls.seal(packet));
+  }
+  size_t count_messages() {
+    size_t count = 0;
+    while (const auto event = endpoint.poll_event()) count += event->kind == Endpoint::Event::Kind::message;
+    return count;
   }
 
   Instant now{1000s};
@@ -92,6 +111,90 @@ TEST_F(AnEndpoint, OutlastsForgedRecordsOfEveryKindAndLength) {
     }
   }
   EXPECT_TRUE(endpoint.association(id));
+}
+
+TEST_F(AnEndpoint, OutlastsAForgedRecordThatIsHiddenInOneOfAnotherVersion) {
+  const Endpoint::Id id = connect();
+  Bytes outer{23, 0xfe, 0xff, 0, 1, 0, 0, 0, 0, 1, 0, 0, 40};
+  Writer{outer}.bytes(Bytes{23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 1, 1, 0, 1});
+  outer.resize(13 + 40);
+  endpoint.handle_packet(now, kHome, outer);
+  EXPECT_TRUE(endpoint.association(id));
+}
+
+TEST_F(AnEndpoint, EndsAConnectionThatSaysMuchBeforeItHasProvedItself) {
+  const Endpoint::Id id = connect();
+  for (Tsn first = 0; first < 2000; first += 50) send_data(first, 50, 0);
+  EXPECT_FALSE(endpoint.association(id));
+}
+
+TEST_F(AnEndpoint, ReadsOnlySoManyMessagesInASecond) {
+  const Endpoint::Id id = connect();
+  endpoint.note_proof(id);
+  for (Tsn first = 0; first < 50'000; first += 50) send_data(first, 50, kBegins | kEnds);
+  const size_t taken = count_messages();
+  EXPECT_LT(taken, 5000);
+  now += 1s;
+  send_data(static_cast<Tsn>(taken), 1, kBegins | kEnds);
+  EXPECT_EQ(count_messages(), 1);
+}
+
+TEST_F(AnEndpoint, StopsReadingAConnectionThatMakesItGoThroughAllThatItHolds) {
+  const Endpoint::Id id = connect();
+  endpoint.note_proof(id);
+  for (Tsn first = 0; first < 2000; first += 50, now += 100ms) send_data(first, 50, 0);
+  Tsn next = 2000;
+  for (int packets = 0; packets < 20; ++packets) {
+    Bytes packet(kPacketHeaderBytes);
+    for (int chunks = 0; chunks < 140; ++chunks)
+      write_chunk(packet, Chunk::forward_tsn, 0, [&] { write32(packet, 3 + next++); });
+    endpoint.handle_packet(now, kHome, dtls.seal(packet));
+  }
+  send_data(next, 1, kBegins | kEnds);
+  EXPECT_EQ(count_messages(), 0);
+
+  // Others are still heard.
+  connect(kElsewhere, "theirs");
+  sctp.send({2, {1}});
+  converse(kElsewhere);
+  EXPECT_EQ(count_messages(), 1);
+}
+
+TEST_F(AnEndpoint, ConnectionsThatHaveProvedNothingGiveWayHoweverFarTheyHaveCome) {
+  const Endpoint::Id first = connect();
+  endpoint.note_proof(first);
+  for (uint16_t port = 0; port < 520; ++port, now += 5ms)
+    connect({Address::v4(3, port)}, std::to_string(port));
+  // Nor does the next of the crowd take the place of a guest who is still shaking hands.
+  check(kElsewhere, "a guest");
+  check({Address::v4(4, 1)}, "one more");
+  EXPECT_TRUE(endpoint.knows(kElsewhere));
+  EXPECT_TRUE(endpoint.association(first));
+}
+
+TEST_F(AnEndpoint, OpensOnlySoManyConnectionsInASecondAndOneForCopiesOfACheck) {
+  endpoint.close(connect());
+  check(kHome, "ours");
+  EXPECT_FALSE(endpoint.knows(kHome));
+
+  size_t opened = 0;
+  for (uint16_t port = 0; port < 1000; ++port, sent()) {
+    check({Address::v4(3, port)}, std::to_string(port));
+    opened += endpoint.knows({Address::v4(3, port)});
+  }
+  EXPECT_LE(opened, 256);
+  now += 6s;
+  check(kHome, "ours");
+  EXPECT_TRUE(endpoint.knows(kHome));
+}
+
+TEST_F(AnEndpoint, ACopyOfAGuestsCheckProvesNothingOfThePathThatItCameBy) {
+  const Endpoint::Id id = connect();
+  EXPECT_FALSE(endpoint.is_proven(kHome));
+  endpoint.note_proof(id);
+  check(kElsewhere, "ours");
+  EXPECT_TRUE(endpoint.is_proven(kHome));
+  EXPECT_FALSE(endpoint.is_proven(kElsewhere));
 }
 
 TEST_F(AnEndpoint, KeepsItsGuestsThroughAFloodOfHalfOpenConnections) {
