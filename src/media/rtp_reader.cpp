@@ -38,6 +38,7 @@ void RtpReader::follow(const RtpPacket& packet) {
   const bool in_turn = same_sender && packet.sequence == static_cast<uint16_t>(last_->sequence + 1);
   const bool new_frame =
       !same_sender || last_->marker || last_->timestamp != packet.timestamp || format_.track == Track::speech;
+  if (!same_sender) h264_parameters_ = {};  // they were another encoder's
   if (!in_turn || (new_frame && !frame_.empty())) abandon_frame();
   if (new_frame) {
     skipping_ = false;

@@ -78,6 +78,20 @@ TEST(Rtp, EveryH264KeyFrameGetsTheParametersThatCameOnce) {
   EXPECT_EQ(pipe.pass(h264_key_slice(20)).value().data, h264_key(20));
 }
 
+TEST(Rtp, ANewSenderIsNotGivenTheParametersOfTheLast) {
+  Pipe pipe{kH264};
+  pipe.pass(h264_key(10));
+  for (Bytes packet : pipe.writer.write(h264_key_slice(20), pipe.now += 40ms)) {
+    packet[8] ^= 1;  // its SSRC
+    EXPECT_FALSE(pipe.take(packet));
+  }
+  for (Bytes packet : pipe.writer.write(h264_key_slice(20), pipe.now += 40ms)) {
+    packet[8] ^= 1;
+    EXPECT_FALSE(pipe.take(packet));
+  }
+  EXPECT_THAT(pipe.error, HasSubstr("lack SPS and PPS"));
+}
+
 TEST(Rtp, SpeechStaysGaplessThroughJitterButKeepsASilence) {
   RtpWriter writer{kOpus, Instant{}};
   std::vector<uint32_t> timestamps;
