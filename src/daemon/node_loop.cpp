@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxDatagramsPerTurn = 512;
 // Beyond the node's own, in case that never ends.
 constexpr Duration kLeavePatience = meeting::OrderCustody::kLongestWait + 2s;
+// Nor must a connection that never pauses keep the node waiting.
+constexpr Duration kLongestBetweenTurns = 1ms;
 // A wait does not count time asleep, so this bounds how long a node overlooks that its lid was closed.
 constexpr Duration kLongestWait = 250ms;
 
@@ -102,15 +104,21 @@ void NodeLoop::on_beat(Duration late) {
   turn_soon();
 }
 
+void NodeLoop::serve_ready() {
+  const Instant until = host_now() + kLongestBetweenTurns;
+  while (io_.poll_one() > 0 && host_now() < until) {
+  }
+}
+
 void NodeLoop::wait_for_beat() {
-  if (turn_wanted_) io_.poll();
+  if (turn_wanted_) serve_ready();
   while (!turn_wanted_) io_.run_one();
 }
 
 // This is epoll's own timeout, in whole milliseconds. A timer would cost two more system calls in every turn.
 void NodeLoop::wait(Duration longest) {
   if (turn_wanted_ || longest <= 0s) {
-    io_.poll();  // clients and signals get their go even from a node that is never idle
+    serve_ready();  // clients and signals get their go even from a node that is never idle
     return;
   }
   const auto until = std::chrono::steady_clock::now() + longest;

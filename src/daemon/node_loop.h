@@ -38,6 +38,7 @@ class NodeLoop {
   size_t receive();
   void transmit();
   void on_beat(Duration late);
+  void serve_ready();
   void wait_for_beat();
   void wait(Duration longest);
 
