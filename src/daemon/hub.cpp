@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/algorithms.h"
 #include "daemon/api_session.h"
@@ -78,10 +79,14 @@ Result<> Hub::claim(ApiSession& session, Track track, bool on) {
 
 void Hub::echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
                FrameNumber number) {
+  // A frame that is refused, for its rate or under a mute, keeps its number.
+  const FrameNumber expected = std::exchange(next_echo_[static_cast<size_t>(published.track)], number + 1);
   for (ApiSession* session : sessions_) {
     if (session == &publisher || published.track == Track::thumbnail || !session->watch() ||
         !contains(session->watch()->cameras, node_.id()))
       continue;
+    if (expected < number)
+      session->deliver(MissedFrames{node_.id(), node_.own_stream(published.track), expected, number - 1});
     session->deliver(PlayFrame{node_.id(),
                                node_.own_stream(published.track),
                                number,

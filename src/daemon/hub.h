@@ -65,6 +65,7 @@ class Hub {
   std::vector<ApiSession*> sessions_;
   std::array<ApiSession*, 2> publishers_{};  // of the camera, with its thumbnail, and of the microphone
   bool key_exported_ = false;
+  std::array<FrameNumber, kTracks.size()> next_echo_{};
   Watch merged_;
   std::map<meeting::Signal::Kind, std::set<const ApiSession*>> flags_;  // who holds each
 };

@@ -132,6 +132,28 @@ TEST_F(SessionTest, OnlyAClientThatWatchesItsOwnNodeByIdGetsWhatIsPublishedThere
   EXPECT_EQ(page.read_only<KeyFrameWanted>().size(), 1);
 }
 
+TEST_F(SessionTest, AClientThatWatchesItsOwnNodeIsToldOfTheFramesThatWereRefused) {
+  Application page{hub}, recorder{hub};
+  recorder.send(Watch{{node.id()}});
+  page.send(api::SetCamera{kRange});
+  const Bytes huge(kMaxFrameBytes);
+  page.send(api::Publish{Track::video, {}, now, kData});
+  for (int frame = 0; frame < 20; ++frame) page.send(api::Publish{Track::video, {}, now, huge});
+  ASSERT_THAT(page.read_only<api::Refused>(), testing::Not(IsEmpty()));
+  now += 1min;
+  page.send(api::Publish{Track::video, {}, now, kData});
+
+  FrameNumber next = 0;
+  for (const api::Notice& notice : recorder.read()) {
+    if (const auto* frame = std::get_if<api::Frame>(&notice)) {
+      EXPECT_EQ(frame->number, next++);
+    } else if (const auto* missed = std::get_if<MissedFrames>(&notice)) {
+      EXPECT_EQ(missed->first, std::exchange(next, missed->last + 1));
+    }
+  }
+  EXPECT_EQ(next, 22);
+}
+
 TEST_F(SessionTest, ATrackHasOnePublisherUntilThatClientGoesAway) {
   std::optional<Application> first{hub};
   Application second{hub};
