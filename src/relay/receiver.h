@@ -19,7 +19,8 @@ class Receiver {
   bool absorb(Instant now, Instant arrived, Sender from, StreamRoute& route, StreamFrames& frames,
               const Symbol& symbol);
   // A frame that was worked out from mixes. If it is false, nobody can tell which of them made it so.
-  void absorb_whole(Instant now, StreamRoute& route, StreamFrames& frames, Assembly whole);
+  void absorb_unmixed(Instant now, StreamRoute& route, StreamFrames& frames, FrameHeader header,
+                      ByteView symbols);
   // Drops what is past its deadline.
   void expire(Instant now, const StreamRoute& route, StreamFrames& frames);
 
@@ -32,6 +33,9 @@ class Receiver {
   };
 
   std::optional<Dating> date(Instant now, const StreamRoute& route, const FrameHeader& header) const;
+  // False if it fails its seal.
+  bool absorb_whole(Instant now, StreamRoute& route, StreamFrames& frames, Assembly whole,
+                    const Dating& dating);
   std::optional<PlainFrame> check(StreamFrames& frames, const Assembly& assembly, const Dating& dating);
   void accept(Instant now, StreamRoute& route, StreamFrames& frames, FrameSlot& slot, PlainFrame frame,
               const Dating& dating);

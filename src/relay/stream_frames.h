@@ -3,6 +3,7 @@
 #include "base/flat_map.h"
 #include "control/loss_weight.h"
 #include "relay/assembly.h"
+#include "relay/landmark.h"
 #include "relay/ledger.h"
 #include "route/spreader.h"
 
@@ -98,11 +99,12 @@ struct StreamFrames {
   FrameSeal seal;
   FlatMap<FrameNumber, FrameSlot> slots;
   size_t held_bytes = 0;
-  std::optional<FrameNumber> newest_done;
-  AgeEstimate arrival;                 // the age of symbols that come unasked
-  double patience = 3;                 // how many of its deviations to wait before asking
-  std::optional<Peer> second_opinion;  // whom to ask besides the upstream
-  bool thrifty = false;                // see Repair::is_thrifty
+  std::optional<FrameNumber> newest_done;  // kept up only while all layers are wanted
+  std::optional<Landmark> landmark;        // the newest frame that has passed its seal
+  AgeEstimate arrival;                     // the age of symbols that come unasked
+  double patience = 3;                     // how many of its deviations to wait before asking
+  std::optional<Peer> second_opinion;      // whom to ask besides the upstream
+  bool thrifty = false;                    // see Repair::is_thrifty
   Instant next_ask = kNever;
   LossWeight loss_weight;
 

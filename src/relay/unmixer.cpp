@@ -11,11 +11,6 @@ namespace {
 constexpr size_t kMaxHeldMixes = 32;
 constexpr size_t kRowBytes = kLabelBytes + kMaxSymbolBytes;
 
-// The number with this low byte that is nearest to `about`.
-FrameNumber number_near(FrameNumber about, uint8_t low_byte) {
-  return about + static_cast<FrameNumber>(static_cast<int8_t>(low_byte - static_cast<uint8_t>(about)));
-}
-
 }  // namespace
 
 // The symbols of all the missing frames, taken as one generation.
@@ -99,11 +94,11 @@ void Unmixer::add(Instant now, Peer from, const Mix& mix, std::span<const Stream
   Held& held = mixes_.emplace_back(Held{from, now, {}, {mix.sum.begin(), mix.sum.end()}});
   for (const auto& [seat, symbols, low_byte] : mix.parts) {
     const StreamFrames* frames = seat < seats.size() ? streams_.find(seats[seat]) : nullptr;
-    if (!frames || !frames->newest_done) {
+    if (!frames || !frames->landmark) {
       held.parts.clear();
       break;
     }
-    const Name name{frames->id, number_near(*frames->newest_done, low_byte), symbols};
+    const Name name{frames->id, frames->landmark->near(low_byte), symbols};
     held.parts.push_back({name, weights_in_mix(mix.seed, held.parts.size(), symbols)});
   }
   news_ = true;

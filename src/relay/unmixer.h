@@ -18,8 +18,8 @@ class Unmixer {
   void notice(StreamId stream, FrameNumber number);
 
   struct Found {
-    FrameHeader header;
-    Bytes symbols;  // end to end
+    FrameHeader header;  // after a gap in its stream, only the low byte of its number is sure
+    Bytes symbols;       // end to end
   };
   // The frames that can now be worked out. Call after either of the above.
   std::vector<Found> solve();

@@ -29,7 +29,7 @@ class Mixes : public testing::Test {
       const StreamId stream = seats_.emplace_back(StreamId{static_cast<uint32_t>(2 * sealed_.size())});
       sent_.emplace_back(FrameHeader{stream, kNumber, static_cast<uint32_t>(size), Stamp{999}, size == 90, 2},
                          sealed);
-      streams_.obtain(stream, Seed{}, PeerId{}, stream).newest_done = kNumber - 3;
+      streams_.obtain(stream, Seed{}, PeerId{}, stream).landmark = Landmark{kNumber - 3};
     }
   }
 
