@@ -14,6 +14,8 @@ constexpr size_t kMostStreams = 256;
 // Of the deadline. Planning for a guest who is further would only cost the others their time to ask for
 // repair.
 constexpr double kMostLead = 0.4;
+// Each makes the host go through every member for every guest. Further ones wait for the next tick.
+constexpr size_t kMostWatchesAtOnce = 4;
 constexpr Duration kNamingSpan = 1s;
 // A camera that was shed comes back only with this much to spare, so that it does not come and go.
 constexpr double kRoomToReturn = 0.9;
@@ -21,8 +23,10 @@ constexpr double kRoomToReturn = 0.9;
 }  // namespace
 
 void Guests::watch(GuestId id, Watch watch) {
-  if (Guest* guest = find_here(id)) guest->watch = std::move(watch);
-  stale_ = true;
+  Guest* guest = find_here(id);
+  if (!guest) return;
+  guest->watch = std::move(watch);
+  if (++watches_in_tick_ <= kMostWatchesAtOnce) stale_ = true;
 }
 
 void Guests::report(Instant now, GuestId id, const LineReport& report) {

@@ -180,7 +180,6 @@ void Guests::leave(Instant now) {
 
 void Guests::disconnect(Instant now, GuestId id) {
   if (auto gone = guests_.extract(id)) see_off(now, gone.mapped());
-  stale_ = true;
 }
 
 void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry) {
@@ -305,6 +304,7 @@ void Guests::handle_timeout(Instant now) {
   follow(upload_, sent_bytes_);
   if (guests_.empty()) upload_ = {};
   context_.uplink.set_aside(upload_);
+  watches_in_tick_ = 0;
   stale_ = true;
 }
 

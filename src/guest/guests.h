@@ -146,6 +146,7 @@ class Guests {
   std::vector<StreamId> wanted_;
   std::deque<Outgoing> outbox_;
   bool stale_ = false;
+  size_t watches_in_tick_ = 0;
   size_t sent_bytes_ = 0;  // since the last tick
   Rate upload_;
 };

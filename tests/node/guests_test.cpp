@@ -3,6 +3,30 @@
 namespace tidemesh::test {
 namespace {
 
+// Each time, the host goes through every member for every guest.
+TEST_F(Guests, AFloodOfWatchesMakesItsHostWorkOutWhatToSendOnlyAFewTimes) {
+  const Guest& guest = add(1);
+  run_for(1s);
+  guest::Guests& host = nodes[1]->guests();
+  const auto times_after = [&](auto act) {
+    int times = 0;
+    for (guest::GuestId each = 1000; each < 1100; ++each) {
+      host.refresh(now);
+      act(each);
+      times += host.next_wake() == kLongAgo;
+    }
+    return times;
+  };
+  EXPECT_EQ(times_after([&](guest::GuestId stranger) {
+              host.connect(stranger, {});
+              host.watch(stranger, {});
+              host.disconnect(now, stranger);
+            }),
+            0);
+  EXPECT_LT(times_after([&](guest::GuestId turn) { host.watch(guest.id, {.all_others = turn % 2 == 0}); }),
+            10);
+}
+
 TEST_F(Guests, SeeMembersAndEachOtherAtOneHostOrTwo) {
   add(1, true);
   Guest& beside = add(1);
