@@ -8,7 +8,6 @@
 namespace tidemesh {
 namespace {
 
-constexpr size_t kMaxMicrophones = 128;
 constexpr size_t kMaxCameras = 256;
 
 }  // namespace
@@ -71,14 +70,20 @@ std::optional<std::vector<StreamId>> WatchList::refresh() {
       others.push_back(stream_of(member.run, Track::video));
     }
   }
-  keep_likeliest(streams, kMaxMicrophones);
-
   std::ranges::sort(chosen);
+  left_out_ = streams;
+  for (const auto& [place, stream] : chosen) left_out_.push_back(stream);
+  left_out_.insert(left_out_.end(), others.begin(), others.end());
+
+  keep_likeliest(streams, most_microphones_);
   chosen.resize(std::min(chosen.size(), kMaxCameras));
   for (const auto& [place, stream] : chosen) streams.push_back(stream);
   keep_likeliest(others, kMaxCameras - chosen.size());
   std::ranges::sort(others);
   streams.insert(streams.end(), others.begin(), others.end());
+
+  if (left_out_.size() == streams.size()) left_out_.clear();
+  std::erase_if(left_out_, [&](StreamId stream) { return contains(streams, stream); });
 
   std::vector<StreamId> dropped = std::exchange(streams_, std::move(streams));
   std::erase_if(dropped, [&](StreamId stream) { return contains(streams_, stream); });

@@ -12,9 +12,11 @@ namespace tidemesh {
 class WatchList {
  public:
   using MaySend = std::function<bool(const Member&, Track)>;
+  static constexpr size_t kMaxMicrophones = 256;
   explicit WatchList(
-      const Mesh& mesh, MaySend may_send = [](const Member&, Track) { return true; })
-      : mesh_(mesh), may_send_(std::move(may_send)) {}
+      const Mesh& mesh, MaySend may_send = [](const Member&, Track) { return true; },
+      size_t most_microphones = kMaxMicrophones)
+      : mesh_(mesh), may_send_(std::move(may_send)), most_microphones_(most_microphones) {}
 
   void set(Watch watch);
   void handle(const MeshEvent& event);
@@ -27,6 +29,8 @@ class WatchList {
   std::optional<std::vector<StreamId>> refresh();
   // Speech first, then cameras in the user's order, each in the size that the user wants.
   const std::vector<StreamId>& streams() const { return streams_; }
+  // Those that are wanted beyond the most microphones and cameras that a node fetches.
+  const std::vector<StreamId>& left_out() const { return left_out_; }
   bool takes_thumbnails() const { return watch_.takes_thumbnails; }
 
  private:
@@ -35,9 +39,11 @@ class WatchList {
 
   const Mesh& mesh_;
   MaySend may_send_;
+  size_t most_microphones_;
   Watch watch_;
   std::vector<Peer> sources_;  // in the order in which they became known
   std::vector<StreamId> streams_;
+  std::vector<StreamId> left_out_;
   boost::container::flat_map<StreamId, Instant> played_at_;  // of those in streams_
   bool stale_ = false;
 };
