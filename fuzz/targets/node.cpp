@@ -9,6 +9,8 @@
 #include <map>
 #include <utility>
 
+#include "meeting/guest_list.h"
+#include "meeting/meeting.h"
 #include "relay/overlay.h"
 #include "target.h"
 
@@ -20,17 +22,21 @@ constexpr size_t kAttacker = 1;
 
 constexpr Duration kStep = 5ms;
 constexpr size_t kMostOverheard = 256;
-constexpr Duration kLongestCall = 6s;
 
 struct Shape {
   size_t nodes;
   size_t cameras;
   Duration deadline;
   size_t frames_to_settle;  // of the honest source's, played
+  size_t guests = 0;        // at each node, with every track on
+  Duration longest = 6s;
 };
 constexpr Shape kRelayedCall{5, 2, 150ms, 20};
 // So many cameras, and so little time to ask, that viewers take guardians and are sent mixes.
 constexpr Shape kGuardedCall{8, 8, 50ms, 120};
+// More microphones and cameras than a node fetches, so that every list of streams is as long as it can be.
+constexpr Shape kLargestCall{6, 2, 150ms, 20, meeting::kMostGuestsOfOneHost, 20s};
+constexpr uint8_t kAsksForLargest = UINT8_MAX;
 
 // Every node's delivery, so that the attacker hears all that is said and can speak through its own mesh.
 class Tapped : public Overlay {
@@ -88,7 +94,10 @@ class Call {
   explicit Call(const Shape& shape) : shape_(shape), nodes_(shape.nodes) {
     Tapped::overheard = {};
     for (uint8_t host = 0; host < nodes_.size(); ++host) {
-      const Rate cap = Rate::from_kbps(host == kAttacker ? 20'000 : host == kSource ? 1200 : 3000);
+      const Rate cap = Rate::from_kbps(host == kAttacker ? 20'000
+                                       : host == kSource ? 1200
+                                                         : 3000) *
+                       (shape.guests > 0 ? 30 : 1);
       Node& node =
           nodes_[host].emplace(NodeConfig{.identity = {host, 1},
                                           .entropy = Seed{host, 2},
@@ -101,6 +110,7 @@ class Call {
       node.watch(now_, {.all_others = true});
     }
     while (played_ < shape.frames_to_settle && !is_over()) step();
+    if (shape.guests > 0) take_in_guests();
     TM_CHECK(!is_over());
     imagine_rare_records();
   }
@@ -111,6 +121,8 @@ class Call {
       for (int steps = 1 + action / 32; steps > 0; --steps) step();
     } else if (action % 8 == 2) {
       publish_anything(in);
+    } else if (action % 8 == 3 && action >= 128 && shape_.guests > 0) {
+      subscribe_to_all(action / 8, in);
     } else if (action % 8 == 3) {
       send(action / 8, read_piece(in));
     } else {
@@ -140,9 +152,28 @@ class Call {
     }
   }
 
-  bool is_over() const { return now_ > kStart + kLongestCall; }
+  bool is_over() const { return now_ > kStart + shape_.longest; }
 
  private:
+  void take_in_guests() {
+    for (uint8_t host = 0; host < nodes_.size(); ++host) {
+      Node& node = *nodes_[host];
+      for (uint8_t number = 0; number < shape_.guests; ++number) {
+        const Identity guest{Seed{host, number, 3}};
+        // Tags that take as many bytes as any can.
+        meeting::Pass pass{guest.id(), RunTag{0x7fff0000u + host * 256u + number},
+                           run_of(node.own_stream(Track::video)), 1, "Guest"};
+        pass.signature = guest.sign(pass.signed_part(node.meeting().log().key(), node.id()));
+        node.meeting().host(now_, {.pass = pass, .camera = true, .microphone = true, .thumbnail = true});
+      }
+    }
+    const auto knows_all = [&](std::optional<Node>& node) {
+      return node->insides().mesh.guests().size() == nodes_.size() * shape_.guests;
+    };
+    while (!std::ranges::all_of(nodes_, knows_all) && !is_over()) step();
+    for (const Instant subscribed = now_ + 1s; now_ < subscribed;) step();
+  }
+
   // An honest call sends these seldom, or only behind other records.
   void imagine_rare_records() const {
     Guard guard{.interval = kStep};
@@ -183,6 +214,22 @@ class Call {
     attacker_->publish(now_, nodes_[kAttacker]->own_stream(Track::video), number, frame);
   }
 
+  void subscribe_to_all(size_t choice, Reader& in) {
+    const uint8_t flags = in.u8();
+    Subscribe terms{.trunk = (flags & 1) != 0,
+                    .cut_off = (flags & 2) != 0,
+                    .bridge = (flags & 4) != 0,
+                    .dependents = in.u8()};
+    for (const GuestMember& guest :
+         std::vector(attacker_->mesh.guests().begin(), attacker_->mesh.guests().end())) {
+      terms.stream = stream_of(guest.run, kTracks[flags / 8 % kTracks.size()]);
+      Bytes payload;
+      Writer out{payload};
+      write_message(out, terms);
+      send(choice, payload);
+    }
+  }
+
   void send(size_t choice, ByteView payload) {
     const std::span<const Peer> linked = attacker_->mesh.linked();
     Datagram out;
@@ -210,7 +257,8 @@ class Call {
 
 void run(ByteView input) {
   Reader in{input};
-  Call call{in.u8() % 4 == 0 ? kGuardedCall : kRelayedCall};
+  const uint8_t shape = in.u8();
+  Call call{shape == kAsksForLargest ? kLargestCall : shape % 4 == 0 ? kGuardedCall : kRelayedCall};
   while (!in.empty() && !call.is_over()) call.act(in);
   for (int steps = 0; steps < 40; ++steps) call.step();
 }
@@ -218,6 +266,12 @@ void run(ByteView input) {
 std::vector<Bytes> seeds() {
   std::vector<Bytes> scripts = noise(8, 3000);
   for (size_t first = 0; first < scripts.size(); ++first) scripts[first][0] = static_cast<uint8_t>(first);
+  // It subscribes to everything at each node in turn, and lets 40 ms pass after each.
+  Bytes largest{kAsksForLargest};
+  for (int turn = 0; turn < 30; ++turn)
+    largest.insert(largest.end(), {static_cast<uint8_t>(131 + turn % 5 * 8), 0, 1, 224});
+  largest.insert(largest.end(), scripts.back().begin(), scripts.back().begin() + 500);
+  scripts.push_back(largest);
   return scripts;
 }
 
