@@ -1,0 +1,11 @@
+# A client that watched its own node was not told of skipped frames
+
+**How it showed.** A recorder on the source's node got frames 1 and 3, and no word of 2.
+
+**Cause.** A frame that is refused, for its rate or under a mute, keeps its number. Other nodes report the gap, but the copy for the node's own clients did not.
+
+**Fix.** A `missed` for the gap goes before the next frame, whatever the reason for it.
+
+**Test.** `SessionTest.AClientThatWatchesItsOwnNodeIsToldOfTheFramesThatWereRefused`.
+
+**Cost.** None.

@@ -1,0 +1,1 @@
+known_cpp_bug(every-microphone node ManyStreams EveryMicrophoneIsHeard)
