@@ -4,7 +4,7 @@
 
 **Cause.** A limit, which keeps made-up microphones from making a node work without end, was set too low and dropped the rest in silence.
 
-**Fix.** A node fetches 256 microphones and 256 cameras, and has 768 routes in place of 512. `status` lists what is beyond that as `shed`. The meeting of 135 now plays all speech on time.
+**Fix.** A node fetches 256 microphones and 256 cameras. `status` lists what is beyond that as `shed`. The meeting of 135 now plays all speech on time.
 
 **Tests.** `ManyStreams.UpTo256OfEachKindAreFetchedAndTheRestAreListedAsShed`. The test of who keeps a place still runs with a limit of 128, which it now names.
 
