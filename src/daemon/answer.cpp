@@ -10,12 +10,6 @@ constexpr Duration kDiskPatience = 20s;
 // Time for a few rounds of asking for receipts.
 constexpr Duration kReceiptPatience = 3s;
 
-bool is_with_others(const meeting::Meeting& meeting, meeting::EntryId id) {
-  const meeting::Log::ById& chat = meeting.log().by_id(meeting::Section::chat);
-  const auto found = chat.find(id);
-  return found != chat.end() && meeting.state_of(*found->second) != meeting::ChatState::sending;
-}
-
 }  // namespace
 
 Answer Answer::once_saved(Instant now, MeetingKeeper& keeper, std::string json, const char* unsaved) {
@@ -45,7 +39,7 @@ bool Answer::may_be_overtaken_by_state() const {
 
 std::optional<Result<>> Answer::Write::poll(Instant now, const meeting::Meeting& meeting) const {
   std::optional<Result<>> saved = keeper->outcome_of(number);
-  if ((saved && *saved) || (message && is_with_others(meeting, *message))) return Result<>{};
+  if ((saved && *saved) || (message && meeting.is_on_a_disk(*message))) return Result<>{};
   if (!saved && now >= since + kDiskPatience) saved = fail("the disk does not answer");
   if (!saved || (message && now < since + kReceiptPatience)) return std::nullopt;
   return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);

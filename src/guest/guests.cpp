@@ -163,6 +163,7 @@ void Guests::see_off(Instant now, Guest& guest) {
   guest.intake.rate.reset();
   guest.intake.microphone = false;
   guest.watch.reset();
+  guest.receipts = {};  // it repeats those messages wherever it comes next
   meeting_.host(now, *guest.hosting);
   stale_ = true;
 }
@@ -185,9 +186,16 @@ void Guests::disconnect(Instant now, GuestId id) {
 void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry) {
   if (!guest.is_here() || entry.author != guest.hosting->pass.who) return;
   const bool is_chat = entry.as<meeting::Chat>();
+  if (is_chat && guest.receipts.is_full()) return;
+  const meeting::EntryId message = entry.id;
   const Result<> done = afford(now, guest.work) ? meeting_.submit(now, std::move(entry))
                                                 : fail("you are sending too fast; wait a moment");
-  if (is_chat) tell(id, Receipt{done ? "" : done.error().message});
+  if (is_chat) guest.receipts.add(now, message, done);
+  give_receipts(now, id, guest);
+}
+
+void Guests::give_receipts(Instant now, GuestId id, Guest& guest) {
+  while (std::optional<Receipt> receipt = guest.receipts.poll(now, meeting_)) tell(id, std::move(*receipt));
 }
 
 Guests::Guest* Guests::find_here(GuestId id) {
@@ -294,6 +302,7 @@ void Guests::handle_timeout(Instant now) {
       dismiss(now, id, guest, Answer::Verdict::displaced);
     if (!meeting_.is_admitted() || needs_another_run(now, guest))
       dismiss(now, id, guest, Answer::Verdict::no_room);
+    give_receipts(now, id, guest);
     if (guest.is_here()) follow_tracks(now, id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
   }

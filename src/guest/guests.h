@@ -7,6 +7,7 @@
 #include "control/key_frames.h"
 #include "control/size_changes.h"
 #include "guest/intake.h"
+#include "guest/receipts.h"
 #include "guest/room.h"
 #include "meeting/meeting.h"
 #include "relay/delivery.h"
@@ -90,6 +91,7 @@ class Guests {
     Intake intake;
     Instant arrived_at = kLongAgo;
     std::optional<RunTag> newest_at_contest;  // the last member to have come when its run was first claimed
+    OwedReceipts receipts;
 
     std::optional<Watch> watch;
     Downlink downlink;
@@ -121,6 +123,7 @@ class Guests {
   void see_off(Instant now, Guest& guest);
   void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);
+  void give_receipts(Instant now, GuestId id, Guest& guest);
   void publish(Instant now, Guest& guest, const Publish& published);
   bool may_send(const Guest& guest, Track track) const;
   void follow_tracks(Instant now, GuestId id, Guest& guest);

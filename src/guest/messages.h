@@ -80,7 +80,7 @@ struct KeyWanted {
 };
 // Answers each chat message, in order.
 struct Receipt {
-  std::string refusal;  // empty if it was taken
+  std::string refusal;  // empty if it is on a disk
 };
 
 using Notice = std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt>;

@@ -12,7 +12,7 @@ constexpr Duration kLongestGap = 2s;
 }  // namespace
 
 void Custody::add(Instant now, EntryId message) {
-  holders_[message];
+  if (sent_.contains(message) || !holders_.try_emplace(message).second) return;
   gap_ = kFirstGap;
   ask_at_ = std::min(ask_at_, now + gap_);
 }
@@ -26,6 +26,7 @@ void Custody::handle(Peer from, const AskReceipts& ask) {
 }
 
 void Custody::handle(Peer from, const Receipts& receipts) {
+  if (mesh_.member(from).id == mesh_.self().id) return;
   for (const EntryId id : receipts.ids) {
     const auto found = holders_.find(id);
     if (found == holders_.end() || !found->second.insert(mesh_.member(from).id).second) continue;
@@ -33,13 +34,32 @@ void Custody::handle(Peer from, const Receipts& receipts) {
     gap_ = kFirstGap;
     if (found->second.size() < kCopies) continue;
     holders_.erase(found);
-    sent_.push_back(id);
+    sent_.insert(id);
+    newly_sent_.push_back(id);
   }
 }
 
+// Takes on what was loaded or fetched, or was written at another host.
+void Custody::review(Instant now) {
+  std::vector<PeerId> authors{mesh_.self().id};
+  for (const GuestMember& guest : mesh_.guests()) {
+    if (guest.host == mesh_.self().run) authors.push_back(guest.id);
+  }
+  if (reviewed_chat_ == log_.hash(Section::chat) && reviewed_authors_ == authors) return;
+  const Log::ById& chat = log_.by_id(Section::chat);
+  std::erase_if(holders_, [&](const auto& each) { return !chat.contains(each.first); });
+  std::erase_if(sent_, [&](EntryId id) { return !chat.contains(id); });
+  for (const PeerId& author : authors) {
+    for (const Entry& message : log_.between({kTopic<Chat>, author}, {kTopic<Chat>, author, UINT64_MAX}))
+      add(now, message.id);
+  }
+  reviewed_chat_ = log_.hash(Section::chat);
+  reviewed_authors_ = std::move(authors);
+}
+
 void Custody::tick(Instant now) {
+  review(now);
   if (holders_.empty() || now < ask_at_) return;
-  std::erase_if(holders_, [&](const auto& each) { return !log_.by_id(Section::chat).contains(each.first); });
   // Its partners were sent it first.
   std::vector<Peer> candidates{mesh_.linked().begin(), mesh_.linked().end()};
   std::ranges::shuffle(candidates, random_);
@@ -63,7 +83,7 @@ void Custody::tick(Instant now) {
 
 ChatState Custody::state_of(EntryId message) const {
   const auto found = holders_.find(message);
-  if (found == holders_.end()) return ChatState::sent;
+  if (found == holders_.end()) return sent_.contains(message) ? ChatState::sent : ChatState::sending;
   const auto has_it = [&](Peer peer) { return found->second.contains(mesh_.member(peer).id); };
   const bool delivered = !found->second.empty() && std::ranges::all_of(mesh_.members(), has_it);
   return delivered ? ChatState::delivered : ChatState::sending;

@@ -7,7 +7,8 @@ namespace tidemesh::meeting {
 
 enum class ChatState : uint8_t { received, sending, delivered, sent };
 
-// Asks other members whether they have this node's chat messages on their disks, until three have each.
+// Asks other members whether they have the chat messages of this node and its guests on their disks, until
+// three have each. A message is sent only on those receipts, wherever this node has it from.
 class Custody {
  public:
   static constexpr size_t kCopies = 3;
@@ -15,24 +16,31 @@ class Custody {
   Custody(const Log& log, const Mesh& mesh, Outbox& outbox)
       : log_(log), mesh_(mesh), outbox_(outbox), random_(~static_cast<uint32_t>(mesh.self().run)) {}
 
+  // Those that were sent in earlier runs.
+  void restore(std::set<EntryId> sent) { sent_ = std::move(sent); }
   void add(Instant now, EntryId message);
   void handle(Peer from, const AskReceipts& ask);
   void handle(Peer from, const Receipts& receipts);
   void tick(Instant now);
 
-  // Of one of this node's own messages.
+  // Of a message by this node or one of its guests.
   ChatState state_of(EntryId message) const;
   uint64_t version() const { return version_; }
   // The messages that have become safe since the last call.
-  std::vector<EntryId> take_sent() { return std::exchange(sent_, {}); }
+  std::vector<EntryId> take_sent() { return std::exchange(newly_sent_, {}); }
 
  private:
+  void review(Instant now);
+
   const Log& log_;
   const Mesh& mesh_;
   Outbox& outbox_;
   Random random_;
   std::map<EntryId, std::set<PeerId>> holders_;  // of those that are not safe yet
-  std::vector<EntryId> sent_;
+  std::set<EntryId> sent_;
+  std::vector<EntryId> newly_sent_;
+  uint64_t reviewed_chat_ = 0;  // its hash
+  std::vector<PeerId> reviewed_authors_;
   Instant ask_at_ = kLongAgo;
   Duration gap_{};
   uint64_t version_ = 0;

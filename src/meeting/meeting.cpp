@@ -49,11 +49,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       today_(config.date),
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now) {
-  const std::set<EntryId> sent = load_records(config.saved, log_);
+  custody_.restore(load_records(config.saved, log_));
   taken_at_ = log_.version();
-  for (const Entry& message : log_.all<Chat>()) {
-    if (message.author == mesh.self().id && !sent.contains(message.id)) custody_.add(now, message.id);
-  }
   for (const Entry& order : log_.all<Certificate>()) {
     if (order.as<Removal>()) removals_at_start_.insert(order.id);
   }
@@ -359,6 +356,10 @@ ChatState Meeting::state_of(const Entry& message, const Member* guest) const {
                                                               : ChatState::received;
 }
 
+bool Meeting::is_on_a_disk(EntryId message) const {
+  return log_.is_saved(Section::chat, message) || custody_.state_of(message) != ChatState::sending;
+}
+
 std::vector<Attendee> Meeting::attendance() const { return meeting::attendance(log_, present(), today_); }
 
 Meeting::Unsaved Meeting::take_unsaved(bool everything) {
@@ -370,7 +371,7 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
     entries.clear();
     for (const Entry& entry : log_.between({}, {std::variant_size_v<Body>})) {
       entries.push_back(&entry);
-      if (entry.as<Chat>() && state_of(entry) == ChatState::sent) sent.push_back(entry.id);
+      if (entry.as<Chat>() && custody_.state_of(entry.id) == ChatState::sent) sent.push_back(entry.id);
     }
   }
   for (const Entry* entry : entries) append_record(unsaved.records, log_.key(), *entry);

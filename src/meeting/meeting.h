@@ -69,6 +69,8 @@ class Meeting {
   // The name that a chair has vouched for, or null.
   const std::string* vouched_name(const PeerId& id) const;
   ChatState state_of(const Entry& message, const Member* guest = nullptr) const;
+  // Of a message by this node or one of its guests: this node has saved it, or else the others have.
+  bool is_on_a_disk(EntryId message) const;
   std::vector<Attendee> attendance() const;
   const Log& log() const { return log_; }
   // Goes up whenever any of these may have changed.

@@ -5,7 +5,6 @@
 namespace tidemesh::test {
 namespace {
 
-using testing::HasSubstr;
 using Verb = meeting::Action::Verb;
 
 void retitle(Gathering& call) {
@@ -85,6 +84,58 @@ TEST(Leaving, ADismissalIsNotLeftWithTheDismissedAlone) {
   call.machines[2].disk_works = true;
   call.run_for(3s);
   EXPECT_TRUE(call[0].has_left() && call[0].check_orders_held());
+}
+
+meeting::ChatState state_of_only_message(Node& node, const Member* guest = nullptr) {
+  const meeting::Log::ById& chat = node.meeting().log().by_id(meeting::Section::chat);
+  EXPECT_EQ(chat.size(), 1u);
+  return chat.empty() ? meeting::ChatState::received : node.meeting().state_of(*chat.begin()->second, guest);
+}
+
+TEST(Sent, IsNotSaidOfAMessageThatItsAuthorHasFetchedBackUntilThreeHaveIt) {
+  for (const auto& [members, state] :
+       {std::pair{2u, meeting::ChatState::delivered}, {4u, meeting::ChatState::sent}}) {
+    Gathering call{members};
+    ASSERT_TRUE(call[1].meeting().act(call.now, {.text = "The bridge is down"}));
+    call.run_for(2s);
+    call.machines[1].disk.clear();
+    call.start(1);
+    call.run_for(8s);
+    EXPECT_EQ(state_of_only_message(call[1]), state);
+  }
+}
+
+TEST(Sent, IsNotSaidOfAGuestsMessageAtItsNextHostUntilThreeHaveIt) {
+  for (const auto& [members, state] :
+       {std::pair{2u, meeting::ChatState::delivered}, {4u, meeting::ChatState::sent}}) {
+    Gathering call{members};
+    Visitor guest{Gathering::kSecret, 1};
+    for (const size_t host : {0, 1}) {
+      guest.send(call.now, guest.greet(call.now, call[host]));
+      if (host == 0) guest.send(call.now, guest.entry(call.now, meeting::Chat{1, "Visitor", "Hello"}));
+      call.run_for(2s);
+      const Member self = call[host].guests().member(guest.id).value();
+      EXPECT_EQ(state_of_only_message(call[host], &self), state);
+    }
+  }
+}
+
+TEST(Sent, AGuestsReceiptWaitsForADisk) {
+  Gathering call{1};
+  Gathering::Machine& host = call.machines[0];
+  Visitor guest{Gathering::kSecret, 1};
+  guest.send(call.now, guest.greet(call.now, call[0]));
+  for (const bool mended : {true, false}) {
+    host.disk_works = false;
+    host.receipts.clear();
+    guest.send(call.now, guest.entry(call.now, meeting::Chat{1, "Visitor", "Hello"}));
+    call.run_for(2s);
+    EXPECT_THAT(host.receipts, testing::IsEmpty());
+    host.disk_works = mended;
+    call.run_for(10s);
+    ASSERT_EQ(host.receipts.size(), 1u);
+    EXPECT_EQ(host.receipts[0].empty(), mended);
+  }
 }
 
 }  // namespace

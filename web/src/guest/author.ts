@@ -27,8 +27,6 @@ export class Author {
   private arrived = 0;
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
-  /** Chat messages that three members do not yet have on their disks, by stamp. */
-  private readonly unsafe = new Map<number, Bytes>();
 
   constructor(
     private readonly identity: Identity,
@@ -72,12 +70,7 @@ export class Author {
     for (const [kind, signal] of this.signals)
       if (signal.on)
         this.writeSignal(kind, true, (signal.stamp = signal.stamp ? signal.stamp + 1 : this.nextStamp()));
-    for (const message of this.unsafe.values()) this.line?.send(message);
     this.noteVisit();
-  }
-
-  get unsafeCount(): number {
-    return this.unsafe.size;
   }
 
   noteVisit(): void {
@@ -100,32 +93,22 @@ export class Author {
     this.writeSignal(kind, on, stamp);
   }
 
-  /** Returns its stamp. */
-  say(text: string): number {
-    const { line } = this;
+  /** Signs a chat message. `send` hands it to whoever is the host by then. */
+  say(text: string): { stamp: number; send: () => void } {
     const stamp = this.nextStamp();
-    this.inTurn(async () => {
-      const message = await this.sign(
-        stamp,
-        u8(CHAT),
-        varint(Date.now()),
-        label(this.name),
-        counted(
-          write.text(
-            text.replace(CONTROLS, (control) => (control === "\n" ? control : " ")),
-            MAX_MESSAGE_BYTES,
-          ),
-        ),
-      );
-      line?.send(message);
-      this.unsafe.set(stamp, message);
-    });
-    return stamp;
-  }
-
-  /** That message is safe, or was refused. */
-  forget(stamp: number): void {
-    this.unsafe.delete(stamp);
+    const plain = text.replace(CONTROLS, (control) => (control === "\n" ? control : " "));
+    const message = this.sign(
+      stamp,
+      u8(CHAT),
+      varint(Date.now()),
+      label(this.name),
+      counted(write.text(plain, MAX_MESSAGE_BYTES)),
+    );
+    const send = () => {
+      const { line } = this;
+      this.inTurn(async () => line?.send(await message));
+    };
+    return { stamp, send };
   }
 
   private writeSignal(kind: SignalKind, on: boolean, stamp: number): void {

@@ -9,8 +9,10 @@ import type { Bytes, Identity } from "./keys";
 import { type Access, Line } from "./line";
 import { ask, type Told } from "./messages";
 import { FrameSeal } from "./seal";
+import { Unsent } from "./unsent";
 
 const STATUS_MS = 500;
+const REPEAT_MS = 500;
 const COMPLAIN_AFTER_MS = 8000;
 
 const PROBLEMS = {
@@ -33,8 +35,7 @@ export class GuestConnection extends Connection {
   private refusedBy: Line | null = null;
   private admitted = false;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
-  /** Chat messages that await their receipts, in order. One that is being repeated has no stamp. */
-  private saying: { stamp?: number; answer?: (done: boolean) => void }[] = [];
+  private readonly unsent = new Unsent();
   private everybody: Member[] = [];
   private watched: Watched[] = [];
   private hostsStatus: Status | null = null;
@@ -55,6 +56,7 @@ export class GuestConnection extends Connection {
     this.hosts.full.listen((line) => this.beRefusedBy(line));
     this.timer = window.setInterval(() => this.hosts.tick(performance.now()), TICK_MS);
     setInterval(() => this.report(), STATUS_MS);
+    setInterval(() => this.admitted && this.unsent.repeatNext(), REPEAT_MS);
     addEventListener("pagehide", () => this.hosts.host?.send(ask.depart()));
   }
 
@@ -87,11 +89,11 @@ export class GuestConnection extends Connection {
   }
 
   async act(action: Action): Promise<boolean> {
-    if (action.do === "say")
-      return (
-        this.connected &&
-        new Promise((answer) => this.saying.push({ stamp: this.author.say(action.text), answer }))
-      );
+    if (action.do === "say") {
+      if (!this.connected) return false;
+      const { stamp, send } = this.author.say(action.text);
+      return this.unsent.say(stamp, send);
+    }
     if (action.do === "screen") this.author.setSignal("screen_only", action.on && action.only);
     if (!("on" in action)) return false;
     this.author.setSignal(action.do, action.on);
@@ -131,7 +133,7 @@ export class GuestConnection extends Connection {
     if (notice.type === "meeting") this.followStanding(notice.state.standing === "admitted");
     for (const { from, state, order } of notice.type === "chat" ? notice.messages : [])
       if (from === this.identity.id && state === "sent")
-        this.author.forget(parseInt(order.slice(0, -16), 16));
+        this.unsent.forget(parseInt(order.slice(0, -16), 16));
     // These would be frames that nobody here has checked, or an order to reload.
     if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
   }
@@ -151,28 +153,21 @@ export class GuestConnection extends Connection {
       case "keyWanted":
         return this.keyFrameWanted.raise(told.size);
       case "receipt":
-        return this.takeReceipt(told.refusal);
+        if (this.unsent.takeReceipt(told.refusal)) this.noteRefusal(RequestType.act, told.refusal);
+        return;
       case "answer":
         if (told.verdict === "taken_in") return this.settleIn();
         this.hosts.giveUp();
         if (told.verdict === "no_room") return;
         clearInterval(this.timer);
         this.moveTo(null);
+        this.unsent.giveUp();
         this.trouble = PROBLEMS.displaced;
     }
   }
 
-  private takeReceipt(refusal: string): void {
-    const { stamp, answer } = this.saying.shift() ?? {};
-    answer?.(!refusal);
-    if (!refusal || !stamp) return;
-    this.author.forget(stamp);
-    this.noteRefusal(RequestType.act, refusal);
-  }
-
   private moveTo(line: Line | null): void {
-    // A message that was on its way is repeated at the next host.
-    for (const { answer } of this.saying.splice(0)) answer?.(true);
+    this.unsent.loseHost();
     this.tracks.clear();
     this.trouble = PROBLEMS.lost;
     this.admitted = this.connected = false;
@@ -197,8 +192,8 @@ export class GuestConnection extends Connection {
 
   private followStanding(admitted: boolean): void {
     if (admitted && !this.admitted) {
-      for (let left = this.author.unsafeCount; left > 0; left--) this.saying.push({});
       this.author.restate();
+      this.unsent.repeatAll();
     }
     this.admitted = admitted;
   }

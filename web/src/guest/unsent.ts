@@ -1,0 +1,77 @@
+// A guest has no disk, so its page looks after its chat messages until the meeting has them safe.
+
+/** A host takes a burst of 40 entries of all kinds, and then four a second. New messages need some. */
+const REPEATED_AT_ONCE = 20;
+
+interface Message {
+  /** Hands it to the present host, which answers each with a receipt, in order. */
+  send(): void;
+  /** Until a host has answered for it. */
+  answer?: (taken: boolean) => void;
+}
+
+/** The messages that three members do not yet have on their disks. Each is repeated at every new host. */
+export class Unsent {
+  private readonly byStamp = new Map<number, Message>();
+  private awaitingReceipts: number[] = [];
+  private toRepeat: number[] = [];
+
+  /** Says whether a host has taken it, however many moves that takes. */
+  say(stamp: number, send: () => void): Promise<boolean> {
+    return new Promise((answer) => {
+      this.byStamp.set(stamp, { send, answer });
+      this.send(stamp);
+    });
+  }
+
+  /** Returns whether the user should hear of that refusal. That of a repeat is only tried again. */
+  takeReceipt(refusal: string): boolean {
+    const stamp = this.awaitingReceipts.shift();
+    const message = stamp === undefined ? undefined : this.byStamp.get(stamp);
+    if (stamp === undefined || !message) return false;
+    const { answer } = message;
+    delete message.answer;
+    answer?.(!refusal);
+    if (!refusal) return false;
+    if (answer) this.byStamp.delete(stamp);
+    else if (!this.toRepeat.includes(stamp)) this.toRepeat.push(stamp);
+    return answer !== undefined;
+  }
+
+  /** That message is safe. */
+  forget(stamp: number): void {
+    this.byStamp.get(stamp)?.answer?.(true);
+    this.byStamp.delete(stamp);
+  }
+
+  loseHost(): void {
+    this.awaitingReceipts = [];
+    this.toRepeat = [];
+  }
+
+  /** At a new host. The newest go first, as they are the likeliest to be nowhere else. */
+  repeatAll(): void {
+    this.toRepeat = [...this.byStamp.keys()]
+      .filter((stamp) => !this.awaitingReceipts.includes(stamp))
+      .reverse();
+    for (let left = REPEATED_AT_ONCE; left > 0; left--) this.repeatNext();
+  }
+
+  /** Call about twice a second while there is a host. */
+  repeatNext(): void {
+    this.toRepeat = this.toRepeat.filter((stamp) => this.byStamp.has(stamp));
+    const stamp = this.awaitingReceipts.length < REPEATED_AT_ONCE ? this.toRepeat.shift() : undefined;
+    if (stamp !== undefined) this.send(stamp);
+  }
+
+  /** There will be no other host. */
+  giveUp(): void {
+    for (const { answer } of this.byStamp.values()) answer?.(false);
+    this.byStamp.clear();
+  }
+
+  private send(stamp: number): void {
+    this.awaitingReceipts.push(stamp);
+    this.byStamp.get(stamp)!.send();
+  }
+}
