@@ -114,7 +114,7 @@ std::vector<Bytes> seeds() {
                Door{DoorMode::locked, roll}, NewLink{victim, roll}, Mute{kEverybody, false}, LowerHand{},
                Spotlight{victim}, CameraOrder{victim, Place::barred}, Places{1}, Signal{},
                make_ticket({3}, Identity{kAttacker}.id()), Chat{kToday, "name", "text"},
-               Visit{{}, "name", kToday}, Departure{victim, {}, kToday}}) {
+               Visit{{}, "name", kToday}, Departure{victim, {}, kToday}, Acquaintance{roll.listed}}) {
         const Bytes whole = bytes_of({victim, stamp, body});
         out.u8(signed_entry);
         write_piece(

@@ -8,20 +8,24 @@ namespace tidemesh::meeting {
 
 using Verb = Action::Verb;
 
+// One author's oldest hosting gives way in time, and anybody at the door can make a host write more. So those
+// of the guests who are still here are written again well before that.
+constexpr uint64_t kRenewHostingAfter = 256;
+
 bool Author::Limit::take(Instant now) {
   if (!allowance.has(now)) return false;
   allowance.spend(now, spacing, (burst - 1) * spacing);
   return true;
 }
 
-EntryId Author::write(Moment at, Body body, Stamp after) {
+std::optional<EntryId> Author::write(Moment at, Body body, Stamp earliest) {
   const Entry draft{identity_.id(), 0, body};
-  if (const Entry* earlier = log_.find(draft.subject())) after = std::max(after, earlier->stamp);
-  const Stamp stamp = std::max(log_.next_stamp(draft.section(), at.today), after + 1);
+  if (const Entry* earlier = log_.find(draft.subject())) earliest = std::max(earliest, earlier->stamp + 1);
+  const Stamp stamp = std::max(log_.next_stamp(draft.section(), at.today), earliest);
   Entry entry = Entry::sign(identity_, log_.key(), stamp, std::move(body));
   const EntryId id = entry.id;
   replicator_.publish(at.now, at.today, std::move(entry));
-  return id;
+  return log_.by_id(draft.section()).contains(id) ? std::optional{id} : std::nullopt;
 }
 
 void Author::write_as(const Identity& signer, Moment at, Stamp stamp, Body body) {
@@ -34,18 +38,23 @@ Result<EntryId> Author::say(Moment at, const std::string& text) {
     return fail("a message may have {} bytes, not {}", kMaxChatBytes, text.size());
   if (!is_plain_text(text, true)) return fail("a message must be plain text, with no control characters");
   if (!chat_.take(at.now)) return fail("you are sending too fast; wait a moment");
-  const EntryId id = write(at, Chat{at.today, mesh_.self().name, text});
-  if (!log_.by_id(Section::chat).contains(id))
-    return fail("the chat is full of later messages; check this machine's clock");
-  return id;
+  const std::optional<EntryId> id = write(at, Chat{at.today, mesh_.self().name, text});
+  if (!id) return fail("the chat did not take that message; try again in a moment");
+  return *id;
 }
 
 Result<> Author::raise_hand(Moment at, bool up) {
   // Raising it again must not cost its place.
   if (up == (signal_of(log_, mesh_.self(), Signal::Kind::hand) != nullptr)) return {};
   if (!own_news_.take(at.now)) return fail("you are doing that too fast; wait a moment");
-  const Entry* lowering = lowering_of(log_, identity_.id());
-  write(at, Signal{Signal::Kind::hand, mesh_.self().run, up}, lowering ? lowering->stamp : 0);
+  return write_hand(at, up);
+}
+
+Result<> Author::write_hand(Moment at, bool up) {
+  const Entry* lowering = up ? lowering_of(log_, identity_.id()) : nullptr;
+  if (!write(at, Signal{Signal::Kind::hand, mesh_.self().run, up}, lowering ? lowering->stamp + 1 : 0))
+    return fail("the meeting did not take that; try again in a moment");
+  hand_up_ = up;
   return {};
 }
 
@@ -113,8 +122,13 @@ void Author::restate(Moment at, bool admitted) {
       own_news_.take(at.now)) {
     write(at, *own_ticket_);
   }
+  renew_hostings(at);
   if (!admitted || left_) return;
 
+  // An earlier run's word, which this node's disk lacked, may bear a later stamp.
+  const Signal* hand = log_.find<Signal>(self.id, static_cast<uint64_t>(Signal::Kind::hand));
+  if (hand_up_ && (!hand || hand->run != self.run) && own_news_.take(at.now))
+    std::ignore = write_hand(at, true);
   for (size_t place = 0; place < Signal::kKinds; ++place) {
     const auto kind = static_cast<Signal::Kind>(place);
     const bool on = signals_[place];
@@ -126,6 +140,35 @@ void Author::restate(Moment at, bool admitted) {
   const Visit* visit = log_.find<Visit>(self.id, static_cast<uint32_t>(self.run));
   if ((!visit || visit->name != self.name) && own_news_.take(at.now))
     write(at, Visit{self.run, self.name, arrived_});
+}
+
+void Author::host(Moment at, const Hosting& guest) {
+  write(at, guest);
+  ++hostings_written_;
+  guests_.erase(guest.pass.run);
+  if (guest.stage == Hosting::Stage::here) guests_.emplace(guest.pass.run, Hosted{guest, hostings_written_});
+  renew_hostings(at);
+}
+
+void Author::renew_hostings(Moment at) {
+  for (auto& [run, guest] : guests_) {
+    const bool ageing = hostings_written_ >= guest.written_as + kRenewHostingAfter;
+    const bool lost = !log_.find<Hosting>(identity_.id(), static_cast<uint32_t>(run));
+    if (!ageing && !(lost && own_news_.take(at.now))) continue;
+    write(at, guest.hosting);
+    guest.written_as = hostings_written_;
+  }
+}
+
+void Author::note_acquaintances(Moment at, const Present& present) {
+  if (!log_.is_chair(identity_.id())) return;
+  Acquaintance seen;
+  for (const Member* member : present) {
+    if (seen.listed.size() < Acquaintance::kMostListed && !log_.is_regular(member->id) &&
+        acquaintances_.take(at.now))
+      seen.listed.push_back(fingerprint_of(member->id));
+  }
+  if (!seen.listed.empty()) write(at, std::move(seen));
 }
 
 void Author::witness(Moment at, const Member& gone) {

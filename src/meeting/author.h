@@ -36,7 +36,9 @@ class Author {
   void set_signal(Signal::Kind kind, bool on) { signals_[static_cast<size_t>(kind)] = on; }
   // Writes whatever the log does not yet say of this run. Its visit begins once it is `admitted`.
   void restate(Moment at, bool admitted);
-  void host(Moment at, const Hosting& guest) { write(at, guest); }
+  void host(Moment at, const Hosting& guest);
+  // Only a chair's word counts.
+  void note_acquaintances(Moment at, const Present& present);
   void witness(Moment at, const Member& gone);
   void leave(Moment at);
 
@@ -56,7 +58,10 @@ class Author {
     bool take(Instant now);
   };
 
-  EntryId write(Moment at, Body body, Stamp after = 0);
+  // Nothing if the log did not take it.
+  std::optional<EntryId> write(Moment at, Body body, Stamp earliest = 0);
+  Result<> write_hand(Moment at, bool up);
+  void renew_hostings(Moment at);
   void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);
 
   Seed seed_;
@@ -69,12 +74,21 @@ class Author {
 
   std::array<bool, Signal::kKinds> signals_{};
   std::optional<std::vector<Entry>> given_alone_{std::in_place};  // nothing once it has caught up
+  bool hand_up_ = false;  // as its user left it; a chair may have lowered it since
+  struct Hosted {
+    Hosting hosting;
+    uint64_t written_as;  // by the count below
+  };
+  std::map<RunTag, Hosted> guests_;  // those who are here
+  uint64_t hostings_written_ = 0;
   std::optional<Ticket> own_ticket_;
   Date arrived_ = 0;
   bool left_ = false;
   Limit chat_{20, 500ms};
   Limit orders_{100, 50ms};
   Limit own_news_{20, 250ms};
+  // Twice the daily call. After that, made-up guests take most of a day to crowd out those who are real.
+  Limit acquaintances_{1200, 10s};
 };
 
 }  // namespace tidemesh::meeting

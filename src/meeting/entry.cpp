@@ -31,6 +31,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Visit>)        code(m.run, m.name, m.arrived, m.left);
   else if constexpr (Is<M, Departure>)    code(m.who, m.run, m.time);
   else if constexpr (Is<M, Hosting>)      code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail);
+  else if constexpr (Is<M, Acquaintance>) code(m.listed);
   else static_assert(sizeof(M) == 0, "list this entry's fields");
   // clang-format on
 }
@@ -66,9 +67,10 @@ bool in_range(const Body& body) {
           [](const Visit& m) { return is_label(m.name) && std::max(m.arrived, m.left) <= kLatestDate; },
           [](const Hosting& m) {
             const auto run = static_cast<uint32_t>(m.pass.run);
-            return m.stage <= Hosting::Stage::gone && is_label(m.pass.name) && m.pass.since <= kLatestDate &&
+            return m.stage <= Hosting::Stage::gone && is_label(m.pass.name) && m.pass.since <= kLatestStamp &&
                    run != 0 && run >> 31 == 0;
           },
+          [](const Acquaintance& m) { return m.listed.size() <= Acquaintance::kMostListed; },
           [](const Departure& m) { return m.time <= kLatestDate; }, [](const auto&) { return true; }},
       body);
 }
@@ -161,7 +163,7 @@ Entry Entry::read(Reader& in) {
 
 Section Entry::section() const {
   if (as<Signal>() || as<Ticket>() || as<Hosting>()) return Section::signals;
-  if (as<Visit>() || as<Departure>()) return Section::visits;
+  if (as<Visit>() || as<Departure>() || as<Acquaintance>()) return Section::visits;
   return as<Chat>() ? Section::chat : Section::orders;
 }
 
@@ -172,6 +174,9 @@ Subject Entry::subject() const {
                    return Subject{kTopic<Certificate>, m.who};
                  },
                  [&](const Dismissal& m) { return subject_of_page(m.who, stamp, m.roll.pages, m.roll.page); },
+                 [&](const Acquaintance&) {
+                   return Subject{topic, author, id};
+                 },
                  [&](const Spotlight&) { return Subject{topic}; },
                  [&](const Signal& m) {
                    return Subject{topic, author, static_cast<uint64_t>(m.kind)};

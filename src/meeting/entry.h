@@ -138,12 +138,18 @@ struct Departure {
   Date time = 0;
 };
 
+// A node's word that it has seen these keys take part. A key that is merely made up never has.
+struct Acquaintance {
+  static constexpr size_t kMostListed = 60;
+  std::vector<Fingerprint> listed;
+};
+
 // A guest's word that it has come to one run of one node.
 struct Pass {
   PeerId who;
   RunTag run{};
   RunTag host{};
-  Date since = 0;  // of a guest's passes, the latest counts
+  Stamp since = 0;  // of a guest's passes, the latest counts
   std::string name;
   Signature signature{};
 
@@ -162,9 +168,9 @@ struct Hosting {
 };
 
 // An entry's type on the wire is its place in this list. Only ever append.
-using Body =
-    std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
-                 Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting, Dismissal>;
+using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
+                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting,
+                          Dismissal, Acquaintance>;
 
 // Each is bounded and compared with other nodes' by itself, so that chat cannot hold up or push out an order.
 enum class Section : uint8_t { orders, signals, chat, visits };

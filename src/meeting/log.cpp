@@ -6,34 +6,96 @@
 namespace tidemesh::meeting {
 namespace {
 
-// By section. The visits are two weeks of a daily call of 600. A full log takes about 30 MB of memory.
+// By section. The visits are two weeks of a daily call of 600. A full log takes about 50 MB of memory.
 constexpr std::array<size_t, kSections> kCapacity{32'768, 16'384, 8192, 8192};
+constexpr size_t kMostAcquaintances = 2048;
 // Of one kind from one member, so that it cannot push out everybody else's.
 constexpr size_t kMostOfOneAuthor = 1024;
-// Entries dated further ahead would stay the newest for good, and could fill a section. They wait their time.
-constexpr Date kFurthestAhead = kDay;
-// A clock that is further ahead than this does not drag other members' stamps along.
-constexpr Date kFurthestFollowed = kHour;
+
+// Outside the orders, every stamp that is taken is followed, so that there is no date at which a flood stays
+// the newest. That needs a ceiling, lest the numbers run out. It lies beyond every date, so no wrong clock
+// meets it. And it rises, so there is room above a cheat who does.
+Stamp ceiling(Date today) { return kLatestDate + today; }
+
+// One for each section but the orders, and the last for acquaintances, on which the others depend.
+size_t retention_of(const Entry& entry) {
+  return (entry.as<Acquaintance>() ? kSections : static_cast<size_t>(entry.section())) - 1;
+}
 
 }  // namespace
 
-Log::Log(const Seed& meeting_secret)
-    : secret_(meeting_secret), key_(derive_key(meeting_secret, "tidemesh 1 entry")) {}
+Log::Log(const Seed& meeting_secret, IsThere is_there)
+    : secret_(meeting_secret),
+      key_(derive_key(meeting_secret, "tidemesh 1 entry")),
+      is_there_(std::move(is_there)) {
+  for (const size_t capacity : kCapacity | std::views::drop(1)) retentions_.emplace_back(capacity);
+  retentions_.emplace_back(kMostAcquaintances);
+}
 
 Log::Verdict Log::weigh(const Entry& entry, Date today) const {
   const Section section = entry.section();
   const Entry* earlier = find(entry.subject());
   if (by_id(section).contains(entry.id) || (earlier && earlier->order() > entry.order()))
     return Verdict::stale;
-  if (section != Section::orders) {
-    if (entry.stamp > std::max(today, newest_order()) + kFurthestAhead) return Verdict::refused;
-    const Entry* oldest = earlier ? nullptr : first_to_go(entry);
-    return oldest && oldest->order() > entry.order() ? Verdict::stale : Verdict::wanted;
-  }
+  if (section != Section::orders) return weigh_bounded(entry, today);
   // No order is ever pushed out. There is always room to dismiss the chair who has used it all.
   const bool has_room =
       earlier || by_id(section).size() < kCapacity[0] || entry.as<Appointment>() || entry.as<Dismissal>();
   return has_room && may_say(entry) ? Verdict::wanted : Verdict::refused;
+}
+
+Log::Verdict Log::weigh_bounded(const Entry& entry, Date today) const {
+  if (entry.stamp > ceiling(today)) return Verdict::refused;
+  const Entry* oldest = find(entry.subject()) ? nullptr : first_to_go(entry);
+  if (oldest && oldest->order() > entry.order()) return Verdict::stale;
+  return retentions_[retention_of(entry)].would_keep(entry, spares()) ? Verdict::wanted : Verdict::stale;
+}
+
+Retention::Spares Log::spares() const {
+  return [this](const Entry& entry) { return is_regular(entry.author) || is_there_(entry); };
+}
+
+// Returns the entry that has to go in its place, or null.
+const Entry* Log::retain(const Entry& entry) {
+  // Outsiders can show tickets, and nothing answers one. An old log may hold stamps that nobody could follow.
+  if (!entry.as<Ticket>() && entry.stamp <= ceiling(kLatestDate))
+    followed_ = std::max(followed_, entry.stamp + 1);
+  if (const Acquaintance* seen = entry.as<Acquaintance>()) {
+    for (const Fingerprint& member : seen->listed) acquaintances_.emplace(entry.author, member);
+  }
+  return retentions_[retention_of(entry)].add(entry, spares());
+}
+
+void Log::release(const Entry& entry) {
+  if (entry.section() == Section::orders) return;
+  if (const Acquaintance* seen = entry.as<Acquaintance>()) {
+    for (const Fingerprint& member : seen->listed)
+      acquaintances_.erase(acquaintances_.find({entry.author, member}));
+  }
+  retentions_[retention_of(entry)].remove(entry);
+}
+
+void Log::tidy() {
+  for (const Retention& retention : retentions_) {
+    for (const Entry* entry : retention.no_longer_spared(spares())) {
+      erase(*entry);
+      ++version_;
+    }
+  }
+}
+
+bool Log::is_regular(const PeerId& id) const {
+  const auto is_removed = [&](const PeerId& who) {
+    const Entry* membership = find({kTopic<Certificate>, who});
+    return membership && membership->as<Removal>() && !is_chair(who);
+  };
+  if (is_removed(id)) return false;
+  if (find<Appointment>(id) || find<Certificate>(id)) return true;
+  // What a chair saw before its dismissal still counts: it gives no rights.
+  return std::ranges::any_of(all<Appointment>(), [&](const Entry& appointment) {
+    const PeerId& chair = appointment.as<Appointment>()->who;
+    return acquaintances_.contains({chair, fingerprint_of(id)}) && !is_removed(chair);
+  });
 }
 
 const Entry* Log::first_to_go(const Entry& newcomer) const {
@@ -41,12 +103,8 @@ const Entry* Log::first_to_go(const Entry& newcomer) const {
   if (section == Section::orders) return nullptr;
   const size_t topic = newcomer.body.index();
   const auto own = between({topic, newcomer.author}, {topic, newcomer.author, UINT64_MAX});
-  if (static_cast<size_t>(std::ranges::distance(own)) >= kMostOfOneAuthor)
-    return &*std::ranges::min_element(own, {}, &Entry::order);
-  const Shelf& all = shelf(section);
-  return all.by_id.size() < kCapacity[static_cast<size_t>(section)]
-             ? nullptr
-             : all.by_id.at(all.by_age.begin()->second);
+  if (static_cast<size_t>(std::ranges::distance(own)) < kMostOfOneAuthor) return nullptr;
+  return &*std::ranges::min_element(own, {}, &Entry::order);
 }
 
 std::vector<Entry> Log::add(Entry entry) {
@@ -54,6 +112,10 @@ std::vector<Entry> Log::add(Entry entry) {
   if (earlier && earlier->section() == Section::orders) note_overruled(*earlier);
   if (const Entry* going = earlier ? earlier : first_to_go(entry)) erase(*going);
   const Held& held = insert(std::move(entry));
+  if (held.section() != Section::orders) {
+    if (const Entry* going = retain(held)) erase(*going);
+    return {};
+  }
   if (const auto* appointment = held.as<Appointment>()) return void_orders_of(appointment->who, held.version);
   return held.as<Dismissal>() ? complete_dismissal(held) : std::vector<Entry>{};
 }
@@ -72,6 +134,7 @@ const Log::Held& Log::insert(Entry entry) {
 void Log::erase(const Entry& entry) {
   const auto found = entries_.find(entry.subject());
   Shelf& from = shelves_[static_cast<size_t>(entry.section())];
+  release(entry);
   from.by_id.erase(entry.id);
   from.by_age.erase(entry.order());
   from.hash -= entry.id;
@@ -91,13 +154,11 @@ Stamp Log::newest_order() const {
 
 Stamp Log::next_stamp(Section section, Date today) const {
   if (section == Section::orders) return std::max(today, newest_order() + 1);
-  const auto& ages = shelf(section).by_age;
-  const auto beyond = ages.lower_bound({std::max(today, newest_order()) + kFurthestFollowed, 0});
-  return std::max({today, followed_, beyond == ages.begin() ? 0 : std::prev(beyond)->first + 1});
+  return std::max(today, std::min(followed_, ceiling(today)));
 }
 
 void Log::follow_clock(Stamp theirs, Date today) {
-  if (theirs < today + kFurthestFollowed) followed_ = std::max(followed_, theirs);
+  if (theirs <= ceiling(today)) followed_ = std::max(followed_, theirs);
 }
 
 std::vector<const Entry*> Log::take_unsaved() {

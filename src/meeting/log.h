@@ -4,15 +4,18 @@
 #include <ranges>
 #include <set>
 
-#include "meeting/entry.h"
+#include "meeting/retention.h"
 
 namespace tidemesh::meeting {
 
-// The entries that this node holds. What it ends up with depends on which entries it has been offered, and
-// not on their order or on repeats, so nodes that exchange theirs end with the same.
+// The entries that this node holds. What it ends up with depends on which entries it has been offered and on
+// who is there, and not on their order or on repeats, so nodes that exchange theirs end with the same.
 class Log {
  public:
-  explicit Log(const Seed& meeting_secret);
+  // Whether an entry's author is there now. Somebody who is only at the door is there for its ticket alone.
+  using IsThere = std::function<bool(const Entry&)>;
+  explicit Log(
+      const Seed& meeting_secret, IsThere is_there = [](const Entry&) { return false; });
 
   enum class Verdict : uint8_t {
     wanted,
@@ -24,6 +27,8 @@ class Log {
   // The entry must be wanted. If it completes a dismissal, returns the orders which that has made void, but
   // for those that came after its first page.
   std::vector<Entry> add(Entry entry);
+  // Lets go of old entries that were spared for authors who have since left or been removed.
+  void tidy();
 
   const Entry* find(const Subject& subject) const;
   template <typename T>
@@ -44,7 +49,7 @@ class Log {
   const ById& by_id(Section section) const { return shelf(section).by_id; }
   // The same wherever the section holds the same entries.
   uint64_t hash(Section section) const { return shelf(section).hash; }
-  // Later than all in that section, unless they come from a clock that is far ahead.
+  // Later than all that it could answer, whatever their authors' clocks said.
   Stamp next_stamp(Section section, Date today) const;
   // For another member's next stamp.
   void follow_clock(Stamp theirs, Date today);
@@ -56,6 +61,8 @@ class Log {
   bool is_chair(const PeerId& id) const;
   // A page of that member's latest dismissal, or null. It may have been appointed again since.
   const Entry* dismissal_of(const PeerId& id) const;
+  // A chair has vouched for it or seen it take part, and it has not been removed.
+  bool is_regular(const PeerId& id) const;
 
   // The entries added since the last call, oldest first. They are on the disk once confirm_saved() has been
   // given the version at that call.
@@ -85,7 +92,11 @@ class Log {
   void note_overruled(const Entry& order);
   void restore_overruled(const Subject& subject);
   Stamp newest_order() const;
+  Verdict weigh_bounded(const Entry& entry, Date today) const;
   const Entry* first_to_go(const Entry& newcomer) const;
+  Retention::Spares spares() const;
+  const Entry* retain(const Entry& entry);
+  void release(const Entry& entry);
   void erase(const Entry& entry);
 
   Seed secret_;
@@ -97,7 +108,10 @@ class Log {
   // Orders that have given way, and count again if a dismissal voids the one that they gave way to.
   std::multimap<Subject, Entry> overruled_;
   std::map<uint64_t, const Entry*> unsaved_;  // by version
-  Stamp followed_ = 0;
+  IsThere is_there_;
+  std::vector<Retention> retentions_;
+  std::multiset<std::pair<PeerId, Fingerprint>> acquaintances_;  // who has seen whom
+  Stamp followed_ = 0;  // after all that this node has seen outside the orders
   uint64_t version_ = 0;
   uint64_t saved_through_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/algorithms.h"
 #include "base/overloaded.h"
 #include "meeting/saved.h"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr Duration kTickWhileCatchingUp = 10ms;  // media waits for this
 constexpr Duration kExpiryCheckEvery = 5s;
+constexpr Duration kRollCallEvery = 3s;
 
 Result<> check_standing(Standing standing) {
   switch (standing) {
@@ -35,7 +37,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
     : secret_(invitation.secret),
       mesh_(mesh),
       counters_(counters),
-      log_(invitation.secret),
+      log_(invitation.secret, [this](const Entry& entry) { return is_there(entry); }),
       outbox_(mesh, counters, now),
       catch_up_(invitation.doors.empty() && config.saved.empty() &&
                     (invitation.names.empty() || config.organiser_key),
@@ -48,7 +50,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       date_set_(config.date),
       today_(config.date),
       tick_at_(now),
-      expiry_(kExpiryCheckEvery, now) {
+      expiry_(kExpiryCheckEvery, now),
+      roll_call_(kRollCallEvery, now) {
   custody_.restore(load_records(config.saved, log_));
   taken_at_ = log_.version();
   for (const Entry& order : log_.all<Certificate>()) {
@@ -91,6 +94,11 @@ bool Meeting::has_had_company() const {
   return std::ranges::any_of(log_.all<Visit>(), [&](const Entry& visit) {
     return visit.author != mesh_.self().id && standing(visit.author) != Standing::removed;
   });
+}
+
+bool Meeting::is_there(const Entry& entry) const {
+  return mesh_.participant(entry.author) ||
+         (entry.as<Ticket>() && contains(outside(), entry.author, &Member::id));
 }
 
 void Meeting::handle_letters(Instant now) {
@@ -146,6 +154,10 @@ void Meeting::handle_timeout(Instant now) {
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
+    if (roll_call_.due(now)) {
+      if (standing(now) == Standing::admitted) author_.note_acquaintances(at, present());
+      log_.tidy();
+    }
     if (cameras_stale_) review_guests();
     if (cameras_stale_) review_cameras();
   }
@@ -162,6 +174,10 @@ void Meeting::follow_log(Instant now) {
   if (signalled) review_guests();
   cameras_stale_ |= signalled;
   if (ordered) review_cameras();
+  // A guest stamps its hand as its host says, and it must come after the last lowering.
+  if (ordered) {
+    for (const Entry& order : log_.all<LowerHand>()) log_.follow_clock(order.stamp + 1, today_);
+  }
   floor_changed_ |= ordered;
   mesh_.set_serving(catch_up_.done() && own_standing_ == Standing::admitted);
   changes_ += std::exchange(shown_standing_, standing(now)) != shown_standing_;
@@ -205,7 +221,8 @@ void Meeting::host(Instant now, const Hosting& guest) {
 }
 
 Result<> Meeting::submit(Instant now, Entry entry) {
-  if (entry.section() == Section::orders || entry.as<Departure>() || entry.as<Hosting>())
+  if (entry.section() == Section::orders || entry.as<Departure>() || entry.as<Hosting>() ||
+      entry.as<Acquaintance>())
     return fail("a guest cannot say that; to chair, install Tidemesh");
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
@@ -230,11 +247,7 @@ bool Meeting::has_lost_run(const Pass& pass) const {
   return holder == guests_.holders.end() ? mesh_.is_nodes_run(pass.run) : holder->second != pass.who;
 }
 
-Stamp Meeting::next_stamp(Instant now) {
-  const Date today = moment(now).today;
-  return std::max({log_.next_stamp(Section::orders, today), log_.next_stamp(Section::signals, today),
-                   log_.next_stamp(Section::chat, today)});
-}
+Stamp Meeting::next_stamp(Instant now) { return log_.next_stamp(Section::signals, moment(now).today); }
 
 void Meeting::review_cameras() {
   cameras_stale_ = false;

@@ -97,6 +97,7 @@ class Meeting {
   Present present() const;
   Present outside() const;
   bool has_had_company() const;
+  bool is_there(const Entry& entry) const;
   void follow_log(Instant now);
   void keep_removals(Instant now);
   void review_admission(Instant now);
@@ -119,6 +120,7 @@ class Meeting {
   Date today_;
   Instant tick_at_;
   Periodic expiry_;
+  Periodic roll_call_;
   uint64_t orders_followed_ = 0;  // the hashes of those sections when they were last looked at
   uint64_t signals_followed_ = 0;
   Standing own_standing_ = Standing::admitted;  // as the log has it

@@ -1,5 +1,7 @@
 #include "meeting/saved.h"
 
+#include <algorithm>
+
 #include "base/datagram.h"
 #include "meeting/fields.h"
 
@@ -58,6 +60,7 @@ void append_record(Bytes& file, const Key& meeting, const Record& record) {
 
 std::set<EntryId> load_records(ByteView file, Log& log) {
   std::set<EntryId> sent;
+  std::vector<Entry> bounded;
   for (bool damaged = false; !file.empty(); damaged = true) {
     const size_t left = file.size();
     std::vector<Record> run;
@@ -67,14 +70,22 @@ std::set<EntryId> load_records(ByteView file, Log& log) {
     const bool may_be_planted = damaged && !file.empty() && left - file.size() < kMaxDatagramBytes;
     for (Record& record : run) {
       if (Entry* entry = std::get_if<Entry>(&record)) {
-        if (!may_be_planted || entry->is_authentic(log.key()))
+        if (may_be_planted && !entry->is_authentic(log.key())) continue;
+        if (entry->section() == Section::orders) {
           load(log, std::move(*entry), damaged && !may_be_planted);
+        } else {
+          bounded.push_back(std::move(*entry));
+        }
       } else if (!may_be_planted) {
         sent.insert(std::get<WasSent>(record).id);
       }
     }
     if (!file.empty()) file = file.subspan(1);
   }
+  // Which of these stay depends on who the regulars are.
+  std::ranges::stable_partition(bounded,
+                                [](const Entry& entry) { return entry.as<Acquaintance>() != nullptr; });
+  for (Entry& entry : bounded) load(log, std::move(entry), false);
   log.take_unsaved();
   log.confirm_saved(log.version());
   return sent;

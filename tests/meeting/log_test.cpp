@@ -103,7 +103,7 @@ TEST(Log, ADismissalVoidsAChairsOrdersEvenIfTheyAreAppointedAgain) {
 
 TEST(Log, OneAuthorCannotPushOutAnothersMessagesAndAllTogetherAreBounded) {
   Log log = founded_log();
-  const Entry early = entry_by(kAda.id(), 0, Chat{});
+  const Entry early = entry_by(kCy.id(), 0, Chat{});
   offer(log, early);
   for (Stamp at = 1; at < 3000; ++at) offer(log, entry_by(kBo.id(), at, Chat{}));
   EXPECT_EQ(log.by_id(Section::chat).size(), 1025u);
@@ -113,12 +113,76 @@ TEST(Log, OneAuthorCannotPushOutAnothersMessagesAndAllTogetherAreBounded) {
   EXPECT_FALSE(offer(log, early));
 }
 
-TEST(Log, AReplyComesAfterWhatItAnswersButAWildClockIsNotFollowed) {
+TEST(Log, AReplyComesAfterWhatItAnswersWhateverTheClocksSay) {
   Log log = founded_log();
-  offer(log, entry_by(kBo.id(), 60'000, Chat{}));
-  EXPECT_TRUE(offer(log, entry_by(kCy.id(), 5 * kHour, Chat{})));
-  EXPECT_FALSE(offer(log, entry_by(kCy.id(), 2 * kDay, Chat{})));
-  EXPECT_EQ(log.next_stamp(Section::chat, kToday), kToday + 60'001);
+  for (const Stamp ahead : {Stamp{60'000}, 5 * kHour, 2 * kDay, kLatestDate - kToday}) {
+    EXPECT_TRUE(offer(log, entry_by(kBo.id(), ahead, Chat{})));
+    EXPECT_EQ(log.next_stamp(Section::chat, kToday), kToday + ahead + 1);
+  }
+}
+
+TEST(Log, ACheatCannotUseUpTheStamps) {
+  Log log = founded_log();
+  EXPECT_FALSE(offer(log, entry_by(kCy.id(), kLatestStamp - kToday, Chat{})));
+  log.follow_clock(kLatestStamp, kToday);
+  EXPECT_EQ(log.next_stamp(Section::chat, kToday), kToday);
+
+  const Entry latest_taken = entry_by(kCy.id(), kLatestDate, Chat{});
+  EXPECT_TRUE(offer(log, latest_taken));
+  EXPECT_FALSE(offer(log, entry_by(kCy.id(), kLatestDate + 1, Chat{})));
+  const Entry reply = entry_by(kBo.id(), log.next_stamp(Section::chat, kToday + 1) - kToday, Chat{});
+  EXPECT_GT(reply.stamp, latest_taken.stamp);
+  EXPECT_EQ(log.weigh(reply, kToday + 1), Log::Verdict::wanted);
+}
+
+TEST(Log, AFloodByMadeUpKeysPushesOutNothingOfThoseWhomAChairHasSeen) {
+  Log log = founded_log();
+  const Entry message = entry_by(kBo.id(), 1, Chat{});
+  const Entry seen = entry_by(kAda.id(), 2, Acquaintance{{fingerprint_of(kBo.id())}});
+  offer(log, entry_by(kCy.id(), 2, Acquaintance{{fingerprint_of(kCy.id())}}));
+  EXPECT_FALSE(log.is_regular(kCy.id()));
+  offer(log, message);
+  offer(log, seen);
+  for (uint64_t key = 0; key < 9000; ++key) {
+    offer(log, entry_by(stranger(key), kDay + key, Chat{}));
+    offer(log, entry_by(stranger(key), kDay + key, Acquaintance{{fingerprint_of(stranger(key))}}));
+  }
+  log.tidy();
+  EXPECT_TRUE(log.by_id(Section::chat).contains(message.id));
+  EXPECT_EQ(log.by_id(Section::chat).size(), 8193u);
+
+  Log latecomer{kSecret};
+  for (int round = 0; round < 20; ++round) compare(latecomer, log);
+  EXPECT_EQ(hashes_of(latecomer), hashes_of(log));
+
+  Bytes file;
+  for (const Entry& entry : log.between({}, {std::variant_size_v<Body>}))
+    append_record(file, log.key(), entry);
+  Log reloaded{kSecret};
+  load_records(file, reloaded);
+  EXPECT_EQ(hashes_of(reloaded), hashes_of(log));
+
+  offer(log, entry_by(kAda.id(), 3, Removal{kBo.id()}));
+  log.tidy();
+  EXPECT_FALSE(log.by_id(Section::chat).contains(message.id));
+}
+
+TEST(Log, ThoseWhoAreThereShareTheRoomEvenlyAndEveryOrderOfArrivalEndsTheSame) {
+  std::vector<Entry> entries;
+  for (Stamp at = 0; at < 100; ++at) entries.push_back(entry_by(kBo.id(), at, Chat{}));
+  for (Stamp at = 0; at < 17'000; ++at) entries.push_back(entry_by(stranger(at % 64), kDay + at / 3, Chat{}));
+  Random random{1};
+  std::set<uint64_t> hashes;
+  for (int order = 0; order < 2; ++order) {
+    Log log{kSecret, [](const Entry&) { return true; }};
+    for (const Entry& entry : entries) offer(log, entry);
+    EXPECT_EQ(log.by_id(Section::chat).size(), 16'384u);
+    EXPECT_EQ(std::ranges::count(log.all<Chat>(), kBo.id(), &Entry::author), 100);
+    hashes.insert(log.hash(Section::chat));
+    EXPECT_TRUE(std::ranges::none_of(entries, [&](const Entry& entry) { return offer(log, entry); }));
+    std::ranges::shuffle(entries, random);
+  }
+  EXPECT_EQ(hashes.size(), 1u);
 }
 
 TEST(SavedLog, DamageAnywhereCostsOneRecordAtMost) {

@@ -1,0 +1,17 @@
+# A wrong clock misordered replies, hid hands and the recording sign, and cut its owner off from the chat
+
+**How it showed.** With one clock two hours ahead, a reply sorted before its question and a hand could not be lowered. A machine more than a day ahead could send no chat, and one more than a day
+behind saw none. After one call with its date a month ahead, a member's `hand`, `screen` and `record` answered `done` and were seen by nobody.
+
+**Cause.** A node judged others' stamps by its own date: it refused those over a day ahead, and did not follow those over an hour ahead. Nothing checked that the log had taken a node's own entry.
+
+**Fix.** Outside the orders, stamps are one logical clock that follows all that it sees. The only limit lies 8,000 years ahead of the node's date, so that no wrong clock meets it and the numbers
+cannot be used up. A hand that the log does not take is an error, and one that an earlier run's entry displaces is raised again.
+
+**Tests.** `WrongClock.*`, `Log.AReplyComesAfterWhatItAnswersWhateverTheClocksSay`, `Log.ACheatCannotUseUpTheStamps`.
+
+**Cost.** Once a clock has been ahead, stamps count up from there until the date overtakes them. Messages that were written on two sides of a cut are then interleaved by count, not by time.
+A guest's pass may carry any stamp.
+
+**Limits.** A cheat can sign at the limit itself. Others follow it, and a node whose clock is slower than theirs then takes their entries late by the difference, until that much time has passed.
+A fixed limit would be worse: there would be no room above the cheat, for good.

@@ -1,0 +1,65 @@
+#include "meeting/gathering.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using testing::ElementsAre;
+using Verb = Action::Verb;
+using WrongClock = Gathering;
+
+constexpr auto kMonth = static_cast<int64_t>(30 * kDay);
+
+std::vector<std::string> chat_of(const Log& log) {
+  std::map<std::pair<Stamp, EntryId>, std::string> in_order;
+  for (const Entry& entry : log.all<Chat>()) in_order[entry.order()] = entry.as<Chat>()->text;
+  const auto texts = std::views::values(in_order);
+  return {texts.begin(), texts.end()};
+}
+
+TEST_F(WrongClock, EverybodySeesEveryMessageAndEachReplyComesAfterItsQuestion) {
+  Machine &ada = add(), &bo = add(2 * kHour), &cy = add(kMonth),
+          &di = add(-static_cast<int64_t>(kToday - kDay));
+  int number = 0;
+  for (Machine* speaker : {&bo, &ada, &cy, &di, &ada}) EXPECT_TRUE(say(*speaker, std::to_string(++number)));
+  for (Machine& each : machines) EXPECT_THAT(chat_of(each->log()), ElementsAre("1", "2", "3", "4", "5"));
+}
+
+TEST_F(WrongClock, AHandIsLoweredAndRaisedAgainAndTheLineIsInTheOrderOfRaising) {
+  Machine &ada = add(), &bo = add(2 * kHour), &cy = add(-kMonth);
+  for (Machine* each : {&bo, &cy}) ASSERT_TRUE(act(*each, {.verb = Verb::hand, .on = true}));
+  EXPECT_THAT(ada->view(now).hands, ElementsAre(bo.id(), cy.id()));
+  ASSERT_TRUE(act(ada, {Verb::lower_hand, bo.id().to_string()}));
+  EXPECT_THAT(cy->view(now).hands, ElementsAre(cy.id()));
+  ASSERT_TRUE(act(bo, {.verb = Verb::hand, .on = true}));
+  EXPECT_THAT(ada->view(now).hands, ElementsAre(cy.id(), bo.id()));
+}
+
+TEST_F(WrongClock, SignalsShowOnceADateThatWasAheadIsPutRight) {
+  Machine &ada = add(), &bo = add(kMonth);
+  for (int call = 0; call < 2; ++call) {
+    bo->set_signal(now, Signal::Kind::recording, true);
+    ASSERT_TRUE(act(bo, {.verb = Verb::hand, .on = true}));
+    EXPECT_THAT(ada->view(now).hands, ElementsAre(bo.id()));
+    EXPECT_THAT(ada->view(now).recording, ElementsAre(bo.id()));
+    bo.clock_ahead = 0;
+    start(bo);
+    run_for(4s);
+  }
+}
+
+TEST_F(WrongClock, AHandStaysUpWhenAnEarlierRunsLaterStampComesAcrossACut) {
+  Machine &ada = add(), &bo = add(kMonth);
+  ASSERT_TRUE(act(bo, {.verb = Verb::hand, .on = true}));
+  bo.clock_ahead = 0;
+  bo.disk.clear();
+  bo.side = 1;
+  start(bo);
+  run_for(3s);
+  ASSERT_TRUE(act(bo, {.verb = Verb::hand, .on = true}));
+  bo.side = 0;
+  run_for(10s);
+  EXPECT_THAT(ada->view(now).hands, ElementsAre(bo.id()));
+}
+
+}  // namespace
+}  // namespace tidemesh::meeting
