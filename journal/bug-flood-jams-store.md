@@ -11,7 +11,7 @@ authors, so a few real keys cannot take it either. What stays is a function of t
 
 **Tests.** `Flood.*`, `Log.AFloodByMadeUpKeys...`, `Log.ThoseWhoAreThereShareTheRoomEvenly...`.
 
-**Cost.** A new kind of entry, which older programs reject. A chair's node writes one of at most 1 kB for every 60 newcomers, at most every 3 s. A section can now hold twice as many entries,
+**Cost.** A new kind of entry, which older programs reject. A chair's node writes one, of up to 60 keys, within 3 s of a newcomer's first message or ticket, and for the other newcomers every two minutes. A section can now hold twice as many entries,
 in memory and for a newcomer to fetch.
 
 **Limits.** While the door is open, a made-up key cannot be told from a newcomer who has left again. So the messages of somebody whom no chair has ever seen, and who is away, can still be pushed

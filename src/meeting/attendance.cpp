@@ -11,6 +11,8 @@ std::vector<Attendee> attendance(const Log& log, const Present& present, Date to
   std::map<std::pair<PeerId, RunTag>, Date> seen_to_go;
   for (const Entry& entry : log.all<Departure>()) {
     const Departure& departure = *entry.as<Departure>();
+    const Entry* visit = log.find({kTopic<Visit>, departure.who, static_cast<uint32_t>(departure.run)});
+    if (!visit || !ends(entry, *visit)) continue;
     Date& latest = seen_to_go[{departure.who, departure.run}];
     latest = std::max(latest, departure.time);
   }
@@ -29,10 +31,17 @@ std::vector<Attendee> attendance(const Log& log, const Present& present, Date to
   return attendees;
 }
 
-bool is_witness(const PeerId& self, const PeerId& gone, const Present& present) {
+bool ends(const Entry& departure, const Entry& visit) {
+  return departure.as<Departure>()->who == visit.author &&
+         departure.as<Departure>()->run == visit.as<Visit>()->run && departure.stamp > visit.stamp;
+}
+
+size_t rank_as_witness(const PeerId& self, const PeerId& gone, const Present& present) {
   const auto distance = [&](const PeerId& id) { return std::pair{id < gone, id}; };
-  return std::ranges::none_of(present,
-                              [&](const Member* other) { return distance(other->id) < distance(self); });
+  // Its own next run knows nothing of how the last one ended.
+  return static_cast<size_t>(std::ranges::count_if(present, [&](const Member* other) {
+    return other->id != gone && distance(other->id) < distance(self);
+  }));
 }
 
 }  // namespace tidemesh::meeting

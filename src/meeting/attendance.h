@@ -18,7 +18,12 @@ struct Attendee {
 // In the order of their arrival.
 std::vector<Attendee> attendance(const Log& log, const Present& present, Date today);
 
-// Whether it falls to `self` to record that this member has gone: it is the next by key of those present.
-bool is_witness(const PeerId& self, const PeerId& gone, const Present& present);
+// Whether that departure is of that visit, and later than its owner's last word. One who was given up, and
+// came back, writes its visit again.
+bool ends(const Entry& departure, const Entry& visit);
+
+// How many of those present come before `self` as witnesses that this member has gone: the next by key is
+// first.
+size_t rank_as_witness(const PeerId& self, const PeerId& gone, const Present& present);
 
 }  // namespace tidemesh::meeting

@@ -2,6 +2,7 @@
 
 #include "base/algorithms.h"
 #include "meeting/admission.h"
+#include "meeting/attendance.h"
 #include "meeting/stamps.h"
 
 namespace tidemesh::meeting {
@@ -11,6 +12,8 @@ using Verb = Action::Verb;
 // One author's oldest hosting gives way in time, and anybody at the door can make a host write more. So those
 // of the guests who are still here are written again well before that.
 constexpr uint64_t kRenewHostingAfter = 256;
+// A chair notes at once those who have chat or a ticket to lose. The rest wait, so that they share an entry.
+constexpr Duration kFullRoundEvery = 2min;
 
 bool Author::Limit::take(Instant now) {
   if (!allowance.has(now)) return false;
@@ -162,18 +165,27 @@ void Author::renew_hostings(Moment at) {
 
 void Author::note_acquaintances(Moment at, const Present& present) {
   if (!log_.is_chair(identity_.id())) return;
+  if (full_round_at_ == kNever) full_round_at_ = at.now + kFullRoundEvery;
+  const auto has_much_to_lose = [&](const PeerId& id) {
+    return log_.find<Ticket>(id) || !log_.between({kTopic<Chat>, id}, {kTopic<Chat>, id, UINT64_MAX}).empty();
+  };
   Acquaintance seen;
   for (const Member* member : present) {
-    if (seen.listed.size() < Acquaintance::kMostListed && !log_.is_regular(member->id) &&
+    if (seen.listed.size() < Acquaintance::kMostListed &&
+        (at.now >= full_round_at_ || has_much_to_lose(member->id)) && !log_.is_regular(member->id) &&
         acquaintances_.take(at.now))
       seen.listed.push_back(fingerprint_of(member->id));
   }
+  if (at.now >= full_round_at_ && seen.listed.size() < Acquaintance::kMostListed)
+    full_round_at_ = at.now + kFullRoundEvery;
   if (!seen.listed.empty()) write(at, std::move(seen));
 }
 
-void Author::witness(Moment at, const Member& gone) {
-  const Visit* visit = log_.find<Visit>(gone.id, static_cast<uint32_t>(gone.run));
-  if (visit && visit->left == 0 && own_news_.take(at.now)) write(at, Departure{gone.id, gone.run, at.today});
+void Author::deny_departure(Moment at) {
+  const Entry* visit = log_.find({kTopic<Visit>, identity_.id(), static_cast<uint32_t>(mesh_.self().run)});
+  if (visit && !left_ &&
+      std::ranges::any_of(log_.all<Departure>(), [&](const Entry& each) { return ends(each, *visit); }))
+    write(at, visit->body);
 }
 
 void Author::leave(Moment at) {

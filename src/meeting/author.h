@@ -39,7 +39,9 @@ class Author {
   void host(Moment at, const Hosting& guest);
   // Only a chair's word counts.
   void note_acquaintances(Moment at, const Present& present);
-  void witness(Moment at, const Member& gone);
+  void witness(Moment at, const Departure& departure) { write(at, departure); }
+  // If a witness has given this run up, says that it is still here.
+  void deny_departure(Moment at);
   void leave(Moment at);
 
   // The key must be this meeting's. Its holder becomes a chair, unless it has been dismissed and `insist` is
@@ -81,6 +83,7 @@ class Author {
   };
   std::map<RunTag, Hosted> guests_;  // those who are here
   uint64_t hostings_written_ = 0;
+  Instant full_round_at_ = kNever;  // of acquaintances
   std::optional<Ticket> own_ticket_;
   Date arrived_ = 0;
   bool left_ = false;

@@ -46,6 +46,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       custody_(log_, mesh, outbox_),
       order_custody_(log_, mesh, outbox_),
       author_(identity, invitation.ticket, log_, mesh, replicator_),
+      witness_(log_, mesh, now),
       date_set_at_(now),
       date_set_(config.date),
       today_(config.date),
@@ -130,15 +131,14 @@ void Meeting::handle(Instant now, const MeshEvent& event) {
   catch_up_.forget(event.peer);
   replicator_.forget(event.peer);
   if (mesh_.is_outsider(event.peer)) replicator_.turn_away(now, event.peer);
-  const Member& gone = mesh_.member(event.peer);
-  Present nodes = present();
-  nodes.resize(nodes.size() - mesh_.guests().size());
-  if (standing(now) == Standing::admitted && is_witness(mesh_.self().id, gone.id, nodes)) {
-    author_.witness(moment(now), gone);
-    for (const GuestMember& guest : mesh_.guests()) {
-      if (guest.host == gone.run) author_.witness(moment(now), guest);
-    }
-  }
+  witness_.look_around(now);
+  if (standing(now) == Standing::admitted) witness_.see_go(now, moment(now).today, mesh_.member(event.peer));
+  record_departures(now);
+}
+
+void Meeting::record_departures(Instant now) {
+  while (const std::optional<Departure> departure = witness_.poll(now))
+    author_.witness(moment(now), *departure);
 }
 
 void Meeting::handle_timeout(Instant now) {
@@ -154,8 +154,13 @@ void Meeting::handle_timeout(Instant now) {
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
+    witness_.look_around(now);
+    record_departures(now);
     if (roll_call_.due(now)) {
-      if (standing(now) == Standing::admitted) author_.note_acquaintances(at, present());
+      if (standing(now) == Standing::admitted) {
+        author_.note_acquaintances(at, present());
+        author_.deny_departure(at);
+      }
       log_.tidy();
     }
     if (cameras_stale_) review_guests();
@@ -215,7 +220,9 @@ void Meeting::review_guests() {
 
 void Meeting::host(Instant now, const Hosting& guest) {
   author_.host(moment(now), guest);
-  if (guest.stage == Hosting::Stage::gone) author_.witness(moment(now), {guest.pass.who, guest.pass.run});
+  witness_.look_around(now);
+  if (guest.stage == Hosting::Stage::gone) witness_.see_own_guest_go(now, today_, guest.pass);
+  record_departures(now);
   follow_log(now);
   review_cameras();
 }

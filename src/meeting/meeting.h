@@ -8,6 +8,7 @@
 #include "meeting/guest_list.h"
 #include "meeting/order_custody.h"
 #include "meeting/view.h"
+#include "meeting/witness.h"
 
 namespace tidemesh::meeting {
 
@@ -101,6 +102,7 @@ class Meeting {
   void follow_log(Instant now);
   void keep_removals(Instant now);
   void review_admission(Instant now);
+  void record_departures(Instant now);
   void review_guests();
   void review_cameras();
 
@@ -114,6 +116,7 @@ class Meeting {
   Custody custody_;
   OrderCustody order_custody_;
   Author author_;
+  Witness witness_;
 
   Instant date_set_at_;
   Date date_set_;

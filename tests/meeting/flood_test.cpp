@@ -79,6 +79,9 @@ TEST_F(Flood, GuestsTicketsAndSignalsStayAndANewcomerGetsInByTheNewLink) {
 
 TEST_F(Flood, VisitsStayAndNewOnesAreTaken) {
   Machine &ada = add(), &bo = add();
+  run_for(125s);
+  bo.run.reset();
+  run_for(30s);
   flood(Visit{}, 8300);
   Machine& cy = add();
   run_for(3s);

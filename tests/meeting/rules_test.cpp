@@ -105,9 +105,10 @@ TEST_F(RulesTest, AVisitEndsWhenItsOwnerSaysOrElseWhenAWitnessDoes) {
   std::vector<Date> left;
   for (const Attendee& each : attendance(log, {&members[2]}, kToday)) left.push_back(each.left);
   EXPECT_THAT(left, ElementsAre(kToday + 50, kToday + 90, 0));
-  EXPECT_EQ(std::ranges::count_if(members,
-                                  [&](const Member& each) { return is_witness(each.id, kCy.id(), present); }),
-            1);
+  EXPECT_EQ(
+      std::ranges::count_if(
+          members, [&](const Member& each) { return rank_as_witness(each.id, kCy.id(), present) == 0; }),
+      1);
 }
 
 }  // namespace

@@ -1,0 +1,81 @@
+#include "meeting/witness.h"
+
+#include "meeting/attendance.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// A shorter lapse leaves a time of leaving within the half minute that is promised.
+constexpr Duration kLongestLapse = 4s;
+// By then the mesh has given up all who went during a lapse, even a speaker.
+constexpr Duration kDoubtLasts = 2min;
+// And a host the guests who did.
+constexpr Duration kDoubtAboutGuestsLasts = 30s;
+// The first may have crashed too, or slept. Each of the others waits to hear from those before it.
+constexpr size_t kWitnesses = 3;
+constexpr Duration kStandInAfter = 10s;
+// Witnesses of one departure are this close. An older word is of an earlier absence.
+constexpr Date kSameDeparture = 15'000;
+constexpr size_t kMostDue = 4096;
+constexpr Duration kSpacing = 100ms;
+constexpr int kBurst = 20;
+
+}  // namespace
+
+void Witness::look_around(Instant now) {
+  if (now > std::exchange(awake_at_, now) + kLongestLapse) woke_at_ = now;
+  // With nobody listed there is nobody to be wrong about.
+  if (!mesh_.linked().empty() || mesh_.members().empty()) {
+    if (now > std::exchange(in_company_at_, now) + kLongestLapse) out_of_touch_at_ = now;
+  }
+  if (now > in_company_at_ + kLongestLapse || woke_at_ == now) out_of_touch_at_ = now;
+  if (out_of_touch_at_ == now || now > out_of_touch_at_ + kDoubtLasts) return heard_since_.clear();
+  for (const Peer peer : mesh_.linked()) {
+    if (mesh_.link(peer).confirmed_at > out_of_touch_at_) heard_since_.insert(mesh_.member(peer).run);
+  }
+}
+
+void Witness::see_go(Instant now, Date today, const Member& gone) {
+  if (now <= out_of_touch_at_ + kDoubtLasts && !heard_since_.contains(gone.run)) return;
+  Present nodes;
+  for (const Peer peer : mesh_.members()) nodes.push_back(&mesh_.member(peer));
+  const size_t rank = rank_as_witness(mesh_.self().id, gone.id, nodes);
+  if (rank >= kWitnesses) return;
+  const Instant due = now + static_cast<int>(rank) * kStandInAfter;
+  note(due, {{gone.id, gone.run, today}, rank > 0});
+  for (const GuestMember& guest : mesh_.guests()) {
+    if (guest.host == gone.run) note(due, {{guest.id, guest.run, today}, rank > 0});
+  }
+}
+
+void Witness::see_own_guest_go(Instant now, Date today, const Pass& pass) {
+  // Anybody at the door can come and go, and has no visit.
+  if (now > woke_at_ + kDoubtAboutGuestsLasts && log_.find<Visit>(pass.who, static_cast<uint32_t>(pass.run)))
+    note(now, {{pass.who, pass.run, today}});
+}
+
+void Witness::note(Instant due, const Seen& seen) {
+  if (due_.size() < kMostDue) due_.emplace(due, seen);
+}
+
+std::optional<Departure> Witness::poll(Instant now) {
+  while (!due_.empty() && due_.begin()->first <= now && writing_.has(now)) {
+    const Seen seen = due_.extract(due_.begin()).mapped();
+    if (!is_wanted(seen)) continue;
+    writing_.spend(now, kSpacing, kBurst * kSpacing);
+    return seen.departure;
+  }
+  return std::nullopt;
+}
+
+bool Witness::is_wanted(const Seen& seen) const {
+  const Departure& own = seen.departure;
+  const Entry* visit = log_.find({kTopic<Visit>, own.who, static_cast<uint32_t>(own.run)});
+  if (!visit || visit->as<Visit>()->left != 0 || mesh_.find(own.run)) return false;
+  if (!seen.stands_in) return true;
+  return !mesh_.guest(own.run) && std::ranges::none_of(log_.all<Departure>(), [&](const Entry& other) {
+    return ends(other, *visit) && other.as<Departure>()->time + kSameDeparture >= own.time;
+  });
+}
+
+}  // namespace tidemesh::meeting

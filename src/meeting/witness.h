@@ -1,0 +1,42 @@
+#pragma once
+
+#include "meeting/floor.h"
+#include "mesh/mesh.h"
+
+namespace tidemesh::meeting {
+
+// Decides which departures this node records: only those that it was awake and in company to see.
+class Witness {
+ public:
+  Witness(const Log& log, const Mesh& mesh, Instant now)
+      : log_(log), mesh_(mesh), awake_at_(now), in_company_at_(now) {}
+
+  // Call several times a second, and before either of the next two.
+  void look_around(Instant now);
+  // A node has gone, and its guests with it.
+  void see_go(Instant now, Date today, const Member& gone);
+  void see_own_guest_go(Instant now, Date today, const Pass& pass);
+  // One that is due to be written.
+  std::optional<Departure> poll(Instant now);
+
+ private:
+  struct Seen {
+    Departure departure;
+    bool stands_in = false;  // for a witness who may have failed
+  };
+
+  void note(Instant due, const Seen& seen);
+  bool is_wanted(const Seen& seen) const;
+
+  const Log& log_;
+  const Mesh& mesh_;
+  Instant awake_at_;
+  Instant in_company_at_;
+  Instant woke_at_ = kLongAgo;
+  Instant out_of_touch_at_ = kLongAgo;  // when it was last asleep or alone
+  std::set<RunTag> heard_since_;
+  std::multimap<Instant, Seen> due_;
+  Allowance writing_;
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,109 @@
+#include "meeting/gathering.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+class Attendance : public Gathering {
+ protected:
+  void gather(size_t count) {
+    while (machines.size() < count) add();
+  }
+  // Of its first visit.
+  Date left(Machine& who, Machine& according_to) {
+    const std::vector<Attendee> all = according_to->attendance();
+    const auto found = std::ranges::find(all, who.id(), &Attendee::id);
+    EXPECT_NE(found, all.end());
+    return found == all.end() ? 0 : found->left;
+  }
+  Date crash(Machine& machine) {
+    machine.run.reset();
+    return today();
+  }
+  static auto soon_after(Date date) { return AllOf(Ge(date), Le(date + 30'000)); }
+  // Each is the witness of the one before.
+  std::vector<Machine*> by_key() {
+    std::vector<Machine*> all;
+    for (Machine& machine : machines) all.push_back(&machine);
+    std::ranges::sort(all, {}, &Machine::id);
+    return all;
+  }
+};
+
+TEST_F(Attendance, SomebodyWhoRestartsAtOnceIsSeenToHaveLeft) {
+  gather(3);
+  const Date crashed = crash(machines[1]);
+  run_for(2s);
+  start(machines[1]);
+  run_for(5s);
+  EXPECT_THAT(left(machines[1], machines[0]), soon_after(crashed));
+}
+
+TEST_F(Attendance, SomebodyWhoWasGivenUpAndCameBackHasNotLeft) {
+  gather(3);
+  Machine &ada = machines[0], &bo = machines[1];
+  bo.asleep = true;
+  run_for(40s);
+  ASSERT_NE(left(bo, ada), 0u);
+  bo.asleep = false;
+  run_for(20s);
+  for (Machine& each : machines) crash(each);
+  start(ada);
+  EXPECT_EQ(left(bo, ada), 0u);
+}
+
+TEST_F(Attendance, ALaptopThatWakesAloneWitnessesNothing) {
+  gather(4);
+  Machine &gone = *by_key()[0], &witness = *by_key()[1], &sleeper = *by_key()[3];
+  sleeper.asleep = true;
+  const Date crashed = crash(gone);
+  run_for(60s);
+  sleeper.asleep = false;
+  sleeper.side = 1;
+  run_for(60s);
+  sleeper.side = 0;
+  run_for(30s);
+  EXPECT_THAT(left(gone, witness), soon_after(crashed));
+  EXPECT_EQ(std::ranges::count(sleeper->log().all<Departure>(), sleeper.id(), &Entry::author), 0);
+}
+
+TEST_F(Attendance, ALaptopThatWakesInTheCallDoesNotDateWhatItSleptThrough) {
+  gather(4);
+  Machine &gone = *by_key()[0], &sleeper = *by_key()[1], &witness = *by_key()[2];
+  sleeper.asleep = true;
+  run_for(40s);
+  const Date crashed = crash(gone);
+  run_for(60s);
+  sleeper.asleep = false;
+  run_for(60s);
+  EXPECT_THAT(left(gone, witness), soon_after(crashed));
+}
+
+TEST_F(Attendance, SomebodyWhoIsCutOffWitnessesNothingAndThoseWhomAnIslandGaveUpHaveNotLeft) {
+  gather(5);
+  machines[2].side = 1;
+  machines[3].side = machines[4].side = 2;
+  run_for(70s);
+  EXPECT_EQ(std::ranges::count(machines[2]->log().all<Departure>(), machines[2].id(), &Entry::author), 0);
+  for (Machine& each : machines) each.side = 0;
+  run_for(40s);
+  for (Machine& each : machines) crash(each);
+  start(machines[0]);
+  for (Machine& each : machines) EXPECT_EQ(left(each, machines[0]), 0u);
+}
+
+TEST_F(Attendance, SomebodyWhoseWitnessCrashesJustAfterThemIsStillSeenToLeave) {
+  gather(4);
+  const std::vector<Machine*> all = by_key();
+  const Date crashed = crash(*all[0]);
+  run_for(8s);
+  crash(*all[1]);
+  run_for(40s);
+  EXPECT_THAT(left(*all[0], *all[3]), soon_after(crashed));
+}
+
+}  // namespace
+}  // namespace tidemesh::meeting
