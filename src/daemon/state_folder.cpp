@@ -10,6 +10,7 @@
 #include "base/algorithms.h"
 #include "base/check.h"
 #include "base/text.h"
+#include "meeting/saved.h"
 #include "wire/keys.h"
 
 namespace tidemesh {
@@ -49,6 +50,14 @@ bool lock(Folder& folder) {
     std::this_thread::sleep_for(10ms);
   }
   return false;
+}
+
+Bytes read_records(const std::filesystem::path& path) {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(path, error);
+  Bytes log(error ? 0 : std::min<uintmax_t>(size, 2 * StateFolder::kLongestLogBytes));
+  std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(log.data()), std::ssize(log));
+  return log;
 }
 
 }  // namespace
@@ -181,11 +190,7 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
   const std::filesystem::path path = path_ / (stem_of(meeting) + ".log");
   // Other members will be told that all of it is safe here.
   folder_.sync(path.filename().string());
-  std::error_code error;
-  const uintmax_t size = std::filesystem::file_size(path, error);
-  Bytes log(error ? 0 : std::min<uintmax_t>(size, 2 * kLongestLogBytes));
-  std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(log.data()), std::ssize(log));
-  return log;
+  return read_records(path);
 }
 
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
@@ -193,11 +198,23 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
   const std::string_view contents{reinterpret_cast<const char*>(records.data()), records.size()};
   std::optional<size_t> size;
   if (!afresh) size = folder_.append(name, contents);
-  if (afresh && folder_.replace(name, contents, name + ".previous")) size = contents.size();
+  if (afresh && archive_chat(meeting) && folder_.replace(name, contents, name + ".previous"))
+    size = contents.size();
   if (!size) return note_failure();
   if (!owes() && std::exchange(warned_of_failure_, false))
     spdlog::info("everything has now been saved to {}", path_.string());
   return *size;
+}
+
+// The log that was put aside last time is about to be replaced, and may have the only copy of a message.
+bool StateFolder::archive_chat(const Invitation& meeting) {
+  const std::string name = stem_of(meeting) + ".log";
+  const Bytes previous = read_records(path_ / (name + ".previous"));
+  if (previous.empty()) return true;
+  const Bytes chat =
+      meeting::chat_only_in(previous, read_records(path_ / name), meeting::Log{meeting.secret}.key());
+  return chat.empty() ||
+         folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()});
 }
 
 Result<> StateFolder::save_owed() {

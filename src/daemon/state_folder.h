@@ -83,6 +83,7 @@ class StateFolder {
   }
   void store(const std::string& name, File file);
   tl::unexpected<Error> note_failure();
+  bool archive_chat(const Invitation& meeting);
   void put_aside(const std::string& name, const std::string& suffix);
 
   std::filesystem::path path_;

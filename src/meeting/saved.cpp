@@ -46,6 +46,15 @@ void load(Log& log, Entry entry, bool after_damage) {
     log.add(std::move(entry));
 }
 
+void for_each_message(ByteView file, const Key& meeting, const auto& take) {
+  while (!file.empty()) {
+    const std::optional<Record> record = take_record(file, meeting);
+    if (!record) file = file.subspan(1);
+    if (const Entry* entry = record ? std::get_if<Entry>(&*record) : nullptr; entry && entry->as<Chat>())
+      take(*entry);
+  }
+}
+
 }  // namespace
 
 void append_record(Bytes& file, const Key& meeting, const Record& record) {
@@ -89,6 +98,16 @@ std::set<EntryId> load_records(ByteView file, Log& log) {
   log.take_unsaved();
   log.confirm_saved(log.version());
   return sent;
+}
+
+Bytes chat_only_in(ByteView older, ByteView newer, const Key& meeting) {
+  std::set<EntryId> kept;
+  for_each_message(newer, meeting, [&](const Entry& message) { kept.insert(message.id); });
+  Bytes records;
+  for_each_message(older, meeting, [&](const Entry& message) {
+    if (kept.insert(message.id).second) append_record(records, meeting, message);
+  });
+  return records;
 }
 
 }  // namespace tidemesh::meeting

@@ -15,5 +15,7 @@ void append_record(Bytes& file, const Key& meeting, const std::variant<Entry, Wa
 // Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
 // which were checked before.
 std::set<EntryId> load_records(ByteView file, Log& log);
+// The records of the messages that `older` has and `newer` has not.
+Bytes chat_only_in(ByteView older, ByteView newer, const Key& meeting);
 
 }  // namespace tidemesh::meeting

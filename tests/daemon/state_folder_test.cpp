@@ -6,6 +6,7 @@
 
 #include "daemon/namespaces.h"
 #include "daemon/process.h"
+#include "meeting/saved.h"
 
 namespace tidemesh {
 namespace {
@@ -63,6 +64,32 @@ TEST(StateFolder, KeepsTheMeetingThatANewOneReplaces) {
   folder.save_meeting({.secret = {8}});
   folder.save_meeting({.secret = {8}});
   EXPECT_EQ(read_file(scratch / "state/meeting.previous"), meeting_with(2).to_string() + "\n");
+}
+
+TEST(StateFolder, KeepsEveryMessageHoweverOftenTheLogStartsAgain) {
+  const ScratchFolder scratch;
+  StateFolder folder = StateFolder::open(scratch / "state").value();
+  const Invitation link = meeting_with(1);
+  const Key key = meeting::Log{link.secret}.key();
+  const auto record_of = [&](const std::string& text) {
+    Bytes record;
+    meeting::append_record(record, key,
+                           meeting::Entry::sign(Identity{Seed{1}}, key, 1, meeting::Chat{0, "", text}));
+    return record;
+  };
+  const std::array texts{"the first", "the second", "the third", "the fourth"};
+  for (const char* text : texts) {
+    ASSERT_TRUE(folder.save_log(link, record_of("always held"), true));
+    ASSERT_TRUE(folder.save_log(link, record_of(text), false));
+  }
+  std::string all;
+  for (const fs::directory_entry& file : fs::directory_iterator{scratch / "state"}) {
+    all += read_file(file.path());
+    if (file.path().extension() == ".chat") {
+      EXPECT_THAT(read_file(file.path()), testing::Not(HasSubstr("always held")));
+    }
+  }
+  for (const char* text : texts) EXPECT_THAT(all, HasSubstr(text));
 }
 
 TEST(StateFolder, WhenDamagedSaysSoKeepsThePiecesAndTheCallGoesOn) {
