@@ -14,4 +14,4 @@ cannot be used up. A hand that the log does not take is an error, and one that a
 A guest's pass may carry any stamp.
 
 **Limits.** A cheat can sign at the limit itself. Others follow it, and a node whose clock is slower than theirs then takes their entries late by the difference, until that much time has passed.
-A fixed limit would be worse: there would be no room above the cheat, for good.
+A fixed limit would be worse: there would be no room above the cheat, for good. Taking later stamps without following them would let a cheat pin its words to the end of the chat, for good. `known.last-stamp` shows it.

@@ -61,5 +61,15 @@ TEST_F(WrongClock, AHandStaysUpWhenAnEarlierRunsLaterStampComesAcrossACut) {
   EXPECT_THAT(ada->view(now).hands, ElementsAre(bo.id()));
 }
 
+TEST_F(WrongClock, DISABLED_ACheatCannotMakeItHoldUpItsOwnersMessages) {
+  Machine &ada = add(), &bo = add(2 * kHour);
+  const Stamp last_allowed = kLatestDate + today() + 2 * kHour;
+  ASSERT_TRUE(bo->submit(now, Entry::sign(kCy, bo->log().key(), last_allowed, Chat{0, "", "cheat"})));
+  run_for(1s);
+  ASSERT_TRUE(say(bo, "honest"));
+  run_for(5s);
+  EXPECT_THAT(chat_of(ada->log()), testing::Contains("honest"));
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting

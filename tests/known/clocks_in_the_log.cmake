@@ -1,0 +1,1 @@
+known_cpp_bug(last-stamp meeting WrongClock ACheatCannotMakeItHoldUpItsOwnersMessages)
