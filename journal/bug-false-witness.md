@@ -6,6 +6,6 @@ So will an honest member who has yet to hear of the dismissal, and has been runn
 **Why it cannot be closed.** Take two histories. In one, the chair removes somebody during a cut, and one member accepts that before it hears of the dismissal. In the other, the two sign the same bytes afterwards.
 Every other node gets the same messages in both. The removal has to stay in the first, so it stays in the second. The other choice, to drop it in both, lets somebody who was removed back in unnoticed, which is worse.
 
-**What bounds it.** Only removals pass, and never of a chair. The witness cannot be the dismissed chair, or a key that came later. `admit` undoes the removal, and dismissing the chair a second time ends all witnessing.
+**What bounds it.** Only removals pass, and never of a chair. The witness cannot be the dismissed chair, or a key that came later. Dismissing the chair a second time ends all witnessing, and `admit` then undoes the removal.
 
 **Tests.** `known.false-witness` is expected to fail. `FalseWitness.IsShutOutByASecondDismissalWhichKeepsWhatStood` shows the remedy.

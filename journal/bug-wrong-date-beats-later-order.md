@@ -4,9 +4,13 @@
 
 **Cause.** Each order was stamped after the newest of all orders. So for that month stamps only counted, and a chair who had missed some orders stamped below them.
 
-**Fix.** An order is stamped after the orders that it overrules, and no others. A chair that gave orders before it had caught up looks at them again when it has. If one has lost to a stamp that lies in its own future,
+**Fix.** An order is stamped after the orders that it overrules, and no others. Members tell each other their dates, and a chair whose own differs from most of theirs stamps by theirs.
+A chair that gave orders before it had caught up looks at them again when it has. If one has lost to a stamp that lies in its own future,
 one of the two clocks was wrong, and it gives the order again. An order stamped beyond any clock is not followed: the chair is told whom to dismiss.
 
 **Tests.** `WrongDate.*` and `Dismissing.OneWildStampSpoilsNoLaterDismissal` in `test_meeting`.
 
-**Cost.** None in the format. Two orders about one thing from the two sides of a cut are still ranked by their chairs' dates: neither chair saw the other's, and nothing else says which came first.
+**Cost.** Six bytes in each summary, which older nodes cannot read.
+
+**Still open.** A chair with a wrong date that has heard fewer than two right ones stamps by its own. If another chair then orders the opposite without having seen that, and is restarted before it hears of it, the wrong date wins.
+Neither saw the other's order, and nothing is left that says which came first. `known.lone-wrong-date` shows it.

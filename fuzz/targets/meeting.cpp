@@ -109,8 +109,8 @@ std::vector<Bytes> seeds() {
     for (const Stamp stamp : {kToday + 5000, kLatestStamp}) {
       Writer out{inputs.emplace_back(Bytes{chairs})};
       for (const Body& body : std::vector<Body>{
-               Founding{}, Appointment{victim, false}, Dismissal{victim, roll}, Title{"title"},
-               Certificate{victim, "name", kToday + kDay}, Removal{victim, "name"},
+               Founding{}, Appointment{victim, false}, Dismissal{victim, roll}, Sighting{kToday, roll.listed},
+               Title{"title"}, Certificate{victim, "name", kToday + kDay}, Removal{victim, "name"},
                Door{DoorMode::locked, roll}, NewLink{victim, roll}, Mute{kEverybody, false}, LowerHand{},
                Spotlight{victim}, CameraOrder{victim, Place::barred}, Places{1}, Signal{},
                make_ticket({3}, Identity{kAttacker}.id()), Chat{kToday, "name", "text"},

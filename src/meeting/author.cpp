@@ -3,7 +3,6 @@
 #include "base/algorithms.h"
 #include "meeting/admission.h"
 #include "meeting/attendance.h"
-#include "meeting/stamps.h"
 
 namespace tidemesh::meeting {
 
@@ -14,6 +13,8 @@ using Verb = Action::Verb;
 constexpr uint64_t kRenewHostingAfter = 256;
 // A chair notes at once those who have chat or a ticket to lose. The rest wait, so that they share an entry.
 constexpr Duration kFullRoundEvery = 2min;
+// Longer than a made-up member lasts.
+constexpr Duration kReportEvery = 2500ms;
 
 bool Author::Limit::take(Instant now) {
   if (!allowance.has(now)) return false;
@@ -70,11 +71,14 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
 
   const Seed ticket = derive_key(seed_, fmt::format("tidemesh 1 ticket {} {} {}", at.today, log_.version(),
                                                     static_cast<uint32_t>(mesh_.self().run)));
-  Result<std::vector<Body>> orders =
-      draft_orders({log_, std::move(present), std::move(outside), at.today, Identity{ticket}.id()}, action);
+  Seen seen = seen_in(log_, present, at.today);
+  lookout_.add_to(seen, at.today);
+  Result<std::vector<Body>> orders = draft_orders(
+      {log_, std::move(present), std::move(outside), at.today, Identity{ticket}.id(), std::move(seen)},
+      action);
   if (!orders) return tl::unexpected{orders.error()};
   const Identity signer{for_organiser ? *organiser_key_ : seed_};
-  Result<Stamp> stamp = stamp_for(log_, signer.id(), *orders, at.today);
+  Result<Stamp> stamp = stamp_for(log_, signer.id(), *orders, common_date_.from(at.today));
   if (!stamp) return tl::unexpected{stamp.error()};
   // A hand may have gone up by a clock that is ahead of this one.
   if (action.verb == Verb::lower_hand) stamp = std::max(*stamp, log_.next_stamp(Section::signals, at.today));
@@ -97,12 +101,13 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
 void Author::note_caught_up(Moment at) {
   if (!given_alone_) return;
   const std::vector<Entry> given = *std::exchange(given_alone_, std::nullopt);
+  const Date today = std::min(at.today, common_date_.from(at.today));
   for (const Entry& order : given) {
     const bool has_lost = std::ranges::any_of(rivals_of(log_, order.body), [&](const Entry* rival) {
-      return rival->stamp > std::max(at.today, order.stamp) && !contains(given, rival->id, &Entry::id);
+      return rival->stamp > std::max(today, order.stamp) && !contains(given, rival->id, &Entry::id);
     });
     if (!has_lost || order.author != identity_.id()) continue;
-    if (const Result<Stamp> stamp = stamp_for(log_, order.author, {order.body}, at.today))
+    if (const Result<Stamp> stamp = stamp_for(log_, order.author, {order.body}, common_date_.from(at.today)))
       write_as(identity_, at, *stamp, order.body);
   }
 }
@@ -114,6 +119,13 @@ void Author::keep_removal(Moment at, Entry removal) {
   // The dismissal does not name this member, or the stamp is wild. A chair can give the order itself.
   const Stamp earliest = stamp_for(log_, identity_.id(), {}, 0).value();
   write_as(identity_, at, std::max(std::min(removal.stamp, kWildStamp), earliest), removal.body);
+}
+
+void Author::keep_lookout(Moment at, bool last) {
+  lookout_.look(mesh_);
+  if (at.now < report_at_ && !last) return;
+  report_at_ = at.now + kReportEvery;
+  for (Sighting& sighting : lookout_.report(log_, mesh_, at.today)) write(at, std::move(sighting));
 }
 
 void Author::restate(Moment at, bool admitted) {

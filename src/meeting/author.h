@@ -2,6 +2,7 @@
 
 #include "meeting/orders.h"
 #include "meeting/replicator.h"
+#include "meeting/stamps.h"
 
 namespace tidemesh::meeting {
 
@@ -26,6 +27,7 @@ class Author {
   Result<EntryId> say(Moment at, const std::string& text);
   Result<> raise_hand(Moment at, bool up);
   Result<> give_orders(Moment at, Present present, Present outside, const Action& action);
+  CommonDate& common_date() { return common_date_; }
   // Gives again those of the orders that it gave before then which have lost to a wrong date.
   void note_caught_up(Moment at);
   // For one that a dismissal has made void, so that it lets nobody back in, whatever the organiser had yet to
@@ -43,6 +45,9 @@ class Author {
   // If a witness has given this run up, says that it is still here.
   void deny_departure(Moment at);
   void leave(Moment at);
+  // Writes down who has been seen in. Call often, but only while this node knows who is admitted.
+  void keep_lookout(Moment at, bool last = false);
+  void note_loaded() { lookout_.start(log_, identity_.id()); }
 
   // The key must be this meeting's. Its holder becomes a chair, unless it has been dismissed and `insist` is
   // not set.
@@ -84,6 +89,9 @@ class Author {
   std::map<RunTag, Hosted> guests_;  // those who are here
   uint64_t hostings_written_ = 0;
   Instant full_round_at_ = kNever;  // of acquaintances
+  CommonDate common_date_;
+  Lookout lookout_;
+  Instant report_at_ = kLongAgo;
   std::optional<Ticket> own_ticket_;
   Date arrived_ = 0;
   bool left_ = false;

@@ -29,6 +29,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Ticket>)       code(m.key, m.proof);
   else if constexpr (Is<M, Chat>)         code(m.time, m.name, m.text);
   else if constexpr (Is<M, Visit>)        code(m.run, m.name, m.arrived, m.left);
+  else if constexpr (Is<M, Sighting>)     code(m.time, m.listed);
   else if constexpr (Is<M, Departure>)    code(m.who, m.run, m.time);
   else if constexpr (Is<M, Hosting>)      code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail);
   else if constexpr (Is<M, Acquaintance>) code(m.listed);
@@ -55,6 +56,7 @@ bool in_range(const Body& body) {
           [](const Certificate& m) { return is_label(m.name) && m.until <= kLatestDate; },
           [](const Removal& m) { return is_label(m.name); },
           [](const Door& m) { return m.mode <= DoorMode::locked && in_range(m.roll); },
+          [](const Sighting& m) { return m.time <= kLatestDate && m.listed.size() <= RollPage::kMostListed; },
           [](const NewLink& m) { return in_range(m.roll); },
           [](const Dismissal& m) { return in_range(m.roll); },
           [](const CameraOrder& m) { return m.place <= Place::barred; },
@@ -163,7 +165,7 @@ Entry Entry::read(Reader& in) {
 
 Section Entry::section() const {
   if (as<Signal>() || as<Ticket>() || as<Hosting>()) return Section::signals;
-  if (as<Visit>() || as<Departure>() || as<Acquaintance>()) return Section::visits;
+  if (as<Visit>() || as<Departure>() || as<Sighting>() || as<Acquaintance>()) return Section::visits;
   return as<Chat>() ? Section::chat : Section::orders;
 }
 
@@ -175,6 +177,9 @@ Subject Entry::subject() const {
                  },
                  [&](const Dismissal& m) { return subject_of_page(m.who, stamp, m.roll.pages, m.roll.page); },
                  [&](const Acquaintance&) {
+                   return Subject{topic, author, id};
+                 },
+                 [&](const Sighting&) {
                    return Subject{topic, author, id};
                  },
                  [&](const Spotlight&) { return Subject{topic}; },

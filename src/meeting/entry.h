@@ -144,6 +144,12 @@ struct Acquaintance {
   std::vector<Fingerprint> listed;
 };
 
+// A member's word that its node saw these in the meeting at that time. Rolls go by it.
+struct Sighting {
+  Date time = 0;
+  std::vector<Fingerprint> listed;
+};
+
 // A guest's word that it has come to one run of one node.
 struct Pass {
   PeerId who;
@@ -170,7 +176,7 @@ struct Hosting {
 // An entry's type on the wire is its place in this list. Only ever append.
 using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
                           Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting,
-                          Dismissal, Acquaintance>;
+                          Dismissal, Acquaintance, Sighting>;
 
 // Each is bounded and compared with other nodes' by itself, so that chat cannot hold up or push out an order.
 enum class Section : uint8_t { orders, signals, chat, visits };

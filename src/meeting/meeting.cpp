@@ -55,11 +55,10 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       roll_call_(kRollCallEvery, now) {
   custody_.restore(load_records(config.saved, log_));
   taken_at_ = log_.version();
-  for (const Entry& order : log_.all<Certificate>()) {
-    if (order.as<Removal>()) removals_at_start_.insert(order.id);
-  }
+  note_accepted_removals();
   if (config.organiser_key && secret_of(*config.organiser_key) == secret_)
     author_.take_organiser_key(moment(now), *config.organiser_key, false);
+  author_.note_loaded();
   const Title* title = log_.find<Title>();
   if (!config.title.empty() && (!title || title->text != config.title))
     author_.give_orders(moment(now), present(), {}, {.verb = Action::Verb::title, .text = config.title});
@@ -73,6 +72,7 @@ Author::Moment Meeting::moment(Instant now) {
 }
 
 void Meeting::set_date(Instant now, Date date) {
+  author_.common_date().note_jump(static_cast<int64_t>(date) - static_cast<int64_t>(moment(now).today));
   date_set_at_ = now;
   today_ = date_set_ = date;
 }
@@ -108,6 +108,9 @@ void Meeting::handle_letters(Instant now) {
     for (Reader in{letter->bytes}; !in.empty();) {
       std::optional<Message> message = decode(in);
       if (message) order_custody_.overhear(now, from, *message);
+      if (const auto* summary = message ? std::get_if<Summary>(&*message) : nullptr;
+          summary && !mesh_.is_outsider(from))
+        author_.common_date().note(mesh_.member(from).id, summary->date, moment(now).today);
       if (!message) {
         ++counters_.bad_messages;
       } else if (const auto* ask = std::get_if<AskReceipts>(&*message)) {
@@ -153,6 +156,8 @@ void Meeting::handle_timeout(Instant now) {
     // A guest who finds nobody has not attended.
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
+    if (standing(now) == Standing::admitted) author_.keep_lookout(at);
+    if (can_witness(now)) note_accepted_removals();
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
     witness_.look_around(now);
     record_departures(now);
@@ -189,11 +194,20 @@ void Meeting::follow_log(Instant now) {
   outbox_.flush(now);
 }
 
-// A node that has only just come may have been handed one by a chair who was dismissed long ago.
+// A node that has only just come, or woken, may have been handed one by a chair who was dismissed long ago.
+bool Meeting::can_witness(Instant now) const { return catch_up_.done() && catch_up_.has_searched(now); }
+
+void Meeting::note_accepted_removals() {
+  if (std::exchange(removals_noted_, log_.hash(Section::orders)) == removals_noted_) return;
+  accepted_removals_.clear();
+  for (const Entry& order : log_.all<Certificate>()) {
+    if (order.as<Removal>()) accepted_removals_.insert(order.id);
+  }
+}
+
 void Meeting::keep_removals(Instant now) {
-  const bool has_settled = catch_up_.done() && catch_up_.has_searched(now);
   for (Entry& order : replicator_.take_voided()) {
-    if (order.as<Removal>() && (has_settled || removals_at_start_.contains(order.id)))
+    if (order.as<Removal>() && (can_witness(now) || accepted_removals_.contains(order.id)))
       author_.keep_removal(moment(now), std::move(order));
   }
 }
@@ -229,7 +243,7 @@ void Meeting::host(Instant now, const Hosting& guest) {
 
 Result<> Meeting::submit(Instant now, Entry entry) {
   if (entry.section() == Section::orders || entry.as<Departure>() || entry.as<Hosting>() ||
-      entry.as<Acquaintance>())
+      entry.as<Sighting>() || entry.as<Acquaintance>())
     return fail("a guest cannot say that; to chair, install Tidemesh");
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
@@ -280,6 +294,7 @@ tl::unexpected<Error> Meeting::why_silenced(Track own) const {
 }
 
 void Meeting::leave(Instant now) {
+  if (standing(now) == Standing::admitted) author_.keep_lookout(moment(now), true);
   author_.leave(moment(now));
   follow_log(now);
 }
@@ -295,8 +310,8 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   }
   // Either would undo what was ordered, or strand those who came, while this node was away.
   const bool needs_news = action.verb == Action::Verb::dismiss || action.verb == Action::Verb::new_link;
-  if (needs_news && log_.is_chair(mesh_.self().id) && standing(now) == Standing::admitted &&
-      !catch_up_.done() && has_had_company()) {
+  if (needs_news && (log_.is_chair(mesh_.self().id) || organiser_key()) &&
+      standing(now) == Standing::admitted && !catch_up_.done() && has_had_company()) {
     return fail(
         "this node has not heard what happened while it was away; try again once another member has come");
   }

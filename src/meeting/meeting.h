@@ -100,6 +100,8 @@ class Meeting {
   bool has_had_company() const;
   bool is_there(const Entry& entry) const;
   void follow_log(Instant now);
+  bool can_witness(Instant now) const;
+  void note_accepted_removals();
   void keep_removals(Instant now);
   void review_admission(Instant now);
   void record_departures(Instant now);
@@ -129,7 +131,8 @@ class Meeting {
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
-  std::set<EntryId> removals_at_start_;
+  std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
+  uint64_t removals_noted_ = 0;                // the hash of the orders then
   GuestList guests_;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;

@@ -23,7 +23,7 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
     code(m.ids);
     code.require(m.ids.size() <= kMostIds);
   }
-  if constexpr (Is<M, Summary>) code(m.clock, m.caught_up, m.with_visits, m.is_answer);
+  if constexpr (Is<M, Summary>) code(m.clock, m.caught_up, m.with_visits, m.is_answer, m.date);
   if constexpr (Is<M, Branches>) code.require(m.range.digits < Range::kMostDigits);
   if constexpr (Is<M, Listing>) code(m.is_reply);
 }

@@ -22,6 +22,7 @@ struct Summary {
   bool caught_up = false;    // if not, it is answered with the receiver's
   bool with_visits = false;  // which are in no hurry, and are compared less often
   bool is_answer = false;
+  Date date = 0;  // by the sender's wall clock
 };
 
 // The entries of a section whose ids start with the same `digits` hex digits.

@@ -87,7 +87,10 @@ Result<Named> find_person(const Situation& at, const std::string& who, bool to_t
                 describe(fitting.front()), describe(fitting.back()));
   }
   const Candidate& person = fitting.front();
-  if (to_trust && person.where == Where::outside && !has_prefix(person))
+  const bool let_in = person.where == Where::here ||
+                      (person.where == Where::away &&
+                       (person.known_to_chairs || at.seen.contains(fingerprint_of(person.id))));
+  if (to_trust && !let_in && !has_prefix(person))
     return fail("only {} is called '{}'; admit them first, or use that id", describe(person), printable(who));
   return Named{person};
 }

@@ -29,15 +29,16 @@ Result<> check_label(const std::string& text, const char* what) {
   return {};
 }
 
-// Those who are admitted now, and of those who are away, all that came after `since` and may have meant to
-// stay.
+// Those who are admitted now, and of those who are away, all that were seen in after `since` and may have
+// meant to stay. Each of those is in the attendance, where a chair can look them over.
 std::vector<Fingerprint> members_of(const Situation& at, std::optional<Date> since) {
   std::vector<Fingerprint> members;
   for (const Member* member : at.present) members.push_back(fingerprint_of(member->id));
   for (const Attendee& each : attendance(at.log, at.present, at.today)) {
-    const bool counts = !since || (each.arrived >= *since && !each.said_goodbye);
-    if (counts && standing_of(at.log, each.id, at.today) != Standing::removed)
-      members.push_back(fingerprint_of(each.id));
+    const auto seen = at.seen.find(fingerprint_of(each.id));
+    if (seen == at.seen.end() || standing_of(at.log, each.id, at.today) == Standing::removed) continue;
+    if (!since || (std::min(each.arrived, seen->second + kSightingLasts) >= *since && !each.said_goodbye))
+      members.push_back(seen->first);
   }
   return members;
 }
@@ -50,7 +51,8 @@ Orders set_door(const Situation& at, DoorMode mode) {
   return pages;
 }
 
-// Visits are forgotten in time, but whoever is on an earlier roll or has a ticket has been in too.
+// Visits are forgotten in time, but whoever is on an earlier roll, or was seen with a ticket, has been in
+// too.
 Orders replace_link(const Situation& at) {
   std::vector<Fingerprint> earlier = members_of(at, std::nullopt);
   for (const Entry& entry : at.log.all<NewLink>()) {
@@ -59,9 +61,8 @@ Orders replace_link(const Situation& at) {
   }
   const std::optional<PeerId> ticket = current_ticket(at.log);
   for (const Entry& entry : at.log.all<Ticket>()) {
-    // Those who wait at the door have tickets too.
-    if (entry.as<Ticket>()->key == ticket &&
-        standing_of(at.log, entry.author, at.today) == Standing::admitted)
+    // Those who only wait at the door have tickets too.
+    if (entry.as<Ticket>()->key == ticket && at.seen.contains(fingerprint_of(entry.author)))
       earlier.push_back(fingerprint_of(entry.author));
   }
   std::vector<Body> pages;
@@ -97,7 +98,11 @@ Orders appoint(const Situation& at, const Named& person) {
 // somebody a second time names no witnesses, which shuts out one who helps them to that.
 Orders dismiss(const Situation& at, const Named& person) {
   const bool chairs = at.log.is_chair(person.id);
-  if (!chairs && !at.log.dismissal_of(person.id)) return fail("{} is not a chair", person.name);
+  // Merely trying again must not shut out the witnesses of the first.
+  const bool has_witnesses = std::ranges::any_of(at.log.all<Certificate>(), [&](const Entry& order) {
+    return order.author == person.id && order.witness;
+  });
+  if (!chairs && !has_witnesses) return fail("{} is not a chair", person.name);
   if (person.id == at.present.front()->id)
     return fail("the organiser is always a chair; hand the key over, and have its new holder do this");
 

@@ -2,7 +2,7 @@
 
 #include "base/result.h"
 #include "meeting/action.h"
-#include "meeting/floor.h"
+#include "meeting/sightings.h"
 
 namespace tidemesh::meeting {
 
@@ -13,6 +13,7 @@ struct Situation {
   Present outside;
   Date today;
   PeerId next_ticket;  // for a new link
+  Seen seen;
 };
 
 // One that leaves void what is void.

@@ -183,6 +183,7 @@ void Replicator::compare_with(Peer peer, bool with_visits, bool is_answer) {
                   .caught_up = catch_up_.done(),
                   .with_visits = with_visits,
                   .is_answer = is_answer};
+  summary.date = today_;
   for (size_t place = 0; place < kSections; ++place)
     summary.hashes[place] = log_.hash(static_cast<Section>(place));
   outbox_.send(peer, summary, Priority::order);

@@ -1,6 +1,36 @@
 #include "meeting/stamps.h"
 
+#include <algorithm>
+
 namespace tidemesh::meeting {
+namespace {
+
+constexpr size_t kMostReadings = 14;
+// A reading is as old as its letter, which can wait some seconds on a thin line.
+constexpr int64_t kLeastErrorMs = 5000;
+
+}  // namespace
+
+void CommonDate::note(const PeerId& member, Date theirs, Date own) {
+  if (theirs == 0 || theirs > kLatestDate) return;
+  std::erase_if(readings_, [&](const Reading& each) { return each.member == member; });
+  readings_.push_back({member, static_cast<int64_t>(theirs) - static_cast<int64_t>(own)});
+  if (readings_.size() > kMostReadings) readings_.pop_front();
+}
+
+void CommonDate::note_jump(int64_t forward_ms) {
+  for (Reading& each : readings_) each.ahead_ms -= forward_ms;
+}
+
+Date CommonDate::from(Date own) const {
+  std::vector<int64_t> ahead{0};
+  for (const Reading& each : readings_) ahead.push_back(each.ahead_ms);
+  std::ranges::sort(ahead);
+  // Of two in the middle, the one that is nearer to its own.
+  const int64_t error = std::clamp<int64_t>(0, ahead[(ahead.size() - 1) / 2], ahead[ahead.size() / 2]);
+  if (std::abs(error) < kLeastErrorMs) return own;
+  return static_cast<Date>(std::max<int64_t>(static_cast<int64_t>(own) + error, 1));
+}
 
 std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
   const Entry draft{{}, 0, order};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/result.h"
 #include "meeting/log.h"
 
@@ -12,6 +14,24 @@ inline constexpr Stamp kWildStamp = kLatestStamp / 2;
 // The line moves on with the date, and faster than chairs can give orders. So one that overrules an order
 // just short of it does not cross it.
 inline bool is_wild(Stamp stamp, Date today) { return stamp > kWildStamp + today; }
+
+// What the members' clocks say of this node's. Two chairs who cannot hear each other have only the date to
+// rank their orders by, so each goes by the one that most members have.
+class CommonDate {
+ public:
+  void note(const PeerId& member, Date theirs, Date own);
+  // This node's own clock has been set.
+  void note_jump(int64_t forward_ms);
+  // This node's own, unless most of those whom it has lately heard differ from it.
+  Date from(Date own) const;
+
+ private:
+  struct Reading {
+    PeerId member;
+    int64_t ahead_ms;
+  };
+  std::deque<Reading> readings_;  // the latest last
+};
 
 // The orders in the log that this one has to come after in order to have its full effect.
 std::vector<const Entry*> rivals_of(const Log& log, const Body& order);

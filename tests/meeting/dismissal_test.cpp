@@ -33,6 +33,7 @@ TEST_F(Dismissing, ARemovalThatTheOrganiserHadYetToHearOfStaysAndNeverLapses) {
   ada.side = 1;
   order(bo, Verb::remove, mal);
   order(ada, Verb::dismiss, bo);
+  EXPECT_FALSE(act(ada, {Verb::dismiss, "Bo"}));
   heal();
   pass(8s, [&] { ASSERT_EQ(standing(mal, cy), Standing::removed); });
   EXPECT_FALSE(cy.log().is_chair(bo.id));
@@ -59,6 +60,18 @@ TEST_F(Dismissing, SoDoesOneThatIsOnlyOnTheDiskOfSomebodyWhoComesTheNextDay) {
   gather(cy);
   expect_everywhere(mal, Standing::removed);
   expect_same_orders(ada, cy, di);
+}
+
+TEST_F(Dismissing, SoDoesOneWhoseOnlyWitnessHearsOfTheDismissalAsItComesBackFromACut) {
+  ada.side = di.side = 1;
+  order(bo, Verb::remove, mal);
+  stop(bo);
+  stop(mal);
+  order(ada, Verb::dismiss, bo);
+  pass(20s);
+  heal();
+  pass(20s);
+  expect_everywhere(mal, Standing::removed);
 }
 
 TEST_F(Dismissing, AnOrganiserWhoIsFirstInWaitsToHearWhatTheDeputyOrdered) {
@@ -170,8 +183,8 @@ TEST_F(FalseWitness, IsShutOutByASecondDismissalWhichKeepsWhatStood) {
   order(bo, Verb::mute, di);
   order(ada, Verb::dismiss, bo);
   bo_and_mal_remove(cy);
-  order(ada, Verb::admit, cy);
   order(ada, Verb::dismiss, bo);
+  order(ada, Verb::admit, cy);
   bo_and_mal_remove(cy);
   expect_everywhere(cy, Standing::admitted);
   EXPECT_TRUE(is_muted(cy.log(), di.id));

@@ -52,6 +52,38 @@ TEST_F(WrongDate, OfAChairWhoIsAloneDoesNotMakeItsOrderLose) {
   expect_adas_removal_next_morning_to_win();
 }
 
+TEST_F(WrongDate, OfOneChairDoesNotDecideBetweenOrdersFromTwoSidesOfACut) {
+  gather(ada, bo, cy, di, mal);
+  order(ada, Verb::appoint, bo);
+  for (const int64_t ahead_ms : {kMonth, -kMonth, int64_t{7'200'000}}) {
+    for (const bool bo_is_later : {false, true}) {
+      bo.run->meeting.set_date(now, today() + static_cast<Date>(ahead_ms));
+      pass(5s);
+      bo.side = di.side = 1;
+      order(bo_is_later ? ada : bo, {.verb = Verb::title, .text = "earlier"});
+      pass(2s);
+      order(bo_is_later ? bo : ada, {.verb = Verb::title, .text = "later"});
+      bo.side = di.side = 0;
+      pass(10s);
+      EXPECT_EQ(cy.run->meeting.view(now).title, "later") << ahead_ms << bo_is_later;
+    }
+  }
+}
+
+TEST_F(WrongDate, DISABLED_OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
+  gather(ada, bo, cy);
+  order(ada, Verb::appoint, bo);
+  bo.ahead_ms = kMonth;
+  for (Laptop* chair : {&bo, &ada}) {
+    stop_all();
+    gather(*chair);
+    order(*chair, {.verb = Verb::title, .text = chair->name});
+  }
+  stop_all();
+  gather(ada, bo, cy);
+  EXPECT_EQ(cy.run->meeting.view(now).title, "Ada");
+}
+
 using Naming = Room;
 
 TEST_F(Naming, AStrangerIsNotTakenForSomebodyWhoIsAway) {
@@ -109,6 +141,62 @@ TEST_F(Rolls, ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway) {
   ASSERT_FALSE(alone);
   EXPECT_THAT(alone.error().message, HasSubstr("another member"));
   gather(bo);
+  order(ada, {Verb::new_link});
+  expect_everywhere(cy, Standing::admitted);
+}
+
+TEST_F(Rolls, AKeyThatNeverCameIsOnNoneWhateverARemovedMemberSignedForIt) {
+  gather(ada, bo);
+  order(ada, {Verb::new_link});
+  mal.ticket = ada.run->meeting.ticket();
+  gather(mal);
+  Laptop& planted = laptop("Eve");
+  push(mal, signed_by(planted, today(), Visit{RunTag{1}, "Eve", today()}));
+  push(mal, signed_by(planted, today(), make_ticket(*mal.ticket, planted.id)));
+  pass(1s);
+  EXPECT_FALSE(act(ada, {Verb::appoint, "Eve"}));
+  for (const Laptop* author : {&mal, &planted})
+    push(mal, signed_by(*author, today(), Sighting{today(), {fingerprint_of(planted.id)}}));
+  pass(5s);
+  order(ada, Verb::remove, mal);
+  stop(mal);
+  order(ada, {Verb::new_link});
+  expect_everywhere(planted, Standing::waiting);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  expect_everywhere(planted, Standing::locked_out);
+}
+
+TEST_F(Rolls, AVisitDatedAheadPassesNoLockOnALaterDay) {
+  gather(ada, bo, mal);
+  push(mal, signed_by(mal, today(), Visit{RunTag{1}, "Mal", today() + 3650 * kDay}));
+  pass(1s);
+  stop_all();
+  now += 48h;
+  gather(ada, bo);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  expect_everywhere(mal, Standing::locked_out);
+}
+
+TEST_F(Rolls, TheWordOfThoseWhoWereSeenCountsThoughTheyAreAllAway) {
+  Laptop& newcomer = laptop("Eve");
+  gather(ada, bo, mal);
+  stop_all();
+  gather(bo, cy);
+  stop_all();
+  gather(cy, di);
+  gather(mal);
+  stop_all();
+  gather(ada, mal, newcomer);
+  order(ada, Verb::remove, mal);
+  order(ada, {Verb::new_link});
+  for (const Laptop* each : {&bo, &cy, &di}) expect_everywhere(*each, Standing::admitted);
+}
+
+TEST_F(Rolls, ThoseWhoseVisitsAreInAnOlderLogStillHaveBeenIn) {
+  append_record(ada.disk, key, signed_by(cy, today() - kDay, Visit{RunTag{1}, "Cy", today() - kDay}));
+  gather(ada, bo);
+  stop(ada);
+  gather(ada);
   order(ada, {Verb::new_link});
   expect_everywhere(cy, Standing::admitted);
 }

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "meeting/floor.h"
+#include "mesh/mesh.h"
+
+// Who has been seen in the meeting. A visit is only its author's word, and a member can sign one with a key
+// that never came, so a roll goes by what others saw.
+namespace tidemesh::meeting {
+
+// When each was last seen, by the word of a chair, of somebody who is vouched for or present, or of somebody
+// whom one of those saw, and so on. The word of somebody who has been removed counts for nothing.
+using Seen = std::map<Fingerprint, Date>;
+Seen seen_in(const Log& log, const Present& present, Date today);
+
+// Notes whom this node sees, and decides when it falls to this node to say so.
+class Lookout {
+ public:
+  // Once, with the log as the disk had it.
+  void start(const Log& log, const PeerId& self);
+  // Call often, but only while this node knows who is admitted.
+  void look(const Mesh& mesh);
+  // What this node should add to the log now.
+  std::vector<Sighting> report(const Log& log, const Mesh& mesh, Date today);
+  // Adds those that it has yet to report.
+  void add_to(Seen& seen, Date today) const;
+
+ private:
+  void note(const PeerId& id, bool own_guest);
+
+  std::map<Fingerprint, bool> unreported_;  // true for a guest of this node
+  std::set<Fingerprint> reported_;          // by this node or enough others
+  Date reported_since_ = 0;
+  std::set<PeerId> last_members_;
+};
+
+// Somebody who stays is reported again this often.
+inline constexpr Date kSightingLasts = 6 * kHour;
+
+}  // namespace tidemesh::meeting
