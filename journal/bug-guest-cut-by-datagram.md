@@ -9,4 +9,7 @@ and reads the body as further records. The short one hid in there.
 
 **Test.** `AnEndpoint.OutlastsAForgedRecordThatIsHiddenInOneOfAnotherVersion`.
 
-**Cost.** None. A handshake that is still under way can be spoilt by a forgery, as in any DTLS 1.2, since it has no keys yet.
+**Cost.** None.
+
+**Still open.** A handshake that is under way can be spoilt by a forgery: `known.forged-handshake`. It has no keys yet, and a browser signs nothing in it before its last flight,
+so a node cannot tell the guest's records from those of somebody who sees them and forges its address.

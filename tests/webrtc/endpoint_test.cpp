@@ -122,6 +122,17 @@ TEST_F(AnEndpoint, OutlastsAForgedRecordThatIsHiddenInOneOfAnotherVersion) {
   EXPECT_TRUE(endpoint.association(id));
 }
 
+// One is an alert, and the other a message of the handshake that is out of turn.
+TEST_F(AnEndpoint, DISABLED_FinishesAHandshakeInSpiteOfForgedRecords) {
+  check(kHome, "ours");
+  endpoint.handle_packet(now, kHome, Bytes{21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 2, 40});
+  Bytes message{22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 10, 0, 12, 14};
+  message.resize(13 + 12);
+  endpoint.handle_packet(now, kHome, message);
+  converse(kHome);
+  EXPECT_TRUE(sctp.is_open());
+}
+
 TEST_F(AnEndpoint, EndsAConnectionThatSaysMuchBeforeItHasProvedItself) {
   const Endpoint::Id id = connect();
   for (Tsn first = 0; first < 2000; first += 50) send_data(first, 50, 0);
