@@ -36,6 +36,16 @@ handlers of guards, covers and refusals reached, and mixes made, taken in and so
 
 At aa7bb87 all eight had ten minutes more, and found no fault: from 3,275 inputs and 13,128 edges for `node` to 73 million inputs for `records`.
 
+**The largest call.** `largest_call` plays the same attacker (`fuzz/call.h`) among six nodes with 64 guests each, all with every track on. That is more streams than a node fetches, and fills adverts.
+The guests send no frames, and the directory holds only six members. One input takes about 20 s under libFuzzer, so ten minutes tried only 27; 414 random scripts were also played without sanitizers.
+With it, all twelve targets had ten minutes each, sharing four cores, and found no fault:
+
+| | `wire` | `records` | `timings` | `mesh` | `meeting` | `node` | `api` | `webrtc` | `guest` | `media` | `scenario` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| inputs | 3,317,068 | 21,330,341 | 1,239,972 | 14,914 | 36,576 | 532 and 704 | 158,968 | 617,804 | 21,842 | 2,374,787 | 347,361 |
+
+They do not measure work. Reading found [a flood of mixes](bug-mix-flood.md) and [one of watches](bug-guest-port-stall.md).
+
 ## What it found
 None was in a parser, and none was a memory error.
 1. Lying timings could make a link's base round trip negative.
