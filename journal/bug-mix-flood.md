@@ -4,8 +4,8 @@
 
 **Cause.** The ward tried to solve after every record, and a mix of ten bytes costs as much as a full one.
 
-**Fix.** It solves once for each datagram. A ward holds 32 mixes, which bounds what that can cost.
+**Fix.** It solves after each of the first two media records, which is all that an honest datagram has, and once for the rest. A ward holds 32 mixes, which bounds what that can cost.
 
-**Test.** `MixFlood.ADatagramOfAHundredMixesIsSolvedOnce`.
+**Test.** `MixFlood.ADatagramOfAHundredMixesIsSolvedThreeTimesAtMost`.
 
 **Cost.** None.

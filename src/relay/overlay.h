@@ -66,6 +66,7 @@ class Overlay : public Delivery {
   Repair repair_{context_};
   Receiver receiver_{context_, distributor_, repair_, router_};
   Unmixer unmixer_{context_.counters, frames_};
+  size_t media_in_payload_ = 0;  // records, so far
   Instant next_ask_ = kNever;
   Periodic tidying_;
   Bytes record_;
