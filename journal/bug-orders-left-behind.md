@@ -6,8 +6,9 @@
 
 **Fix.** `OrderCustody` knows for each order a member who is present and holds it. For an order given here that takes a receipt, and one from a dismissed chair counts only if nobody else is there.
 `tidemesh chair` waits for that (the action `spread`), and so does `Node::leave`, for Ctrl-C too, with camera and microphone off. If they give up they say so and exit 1.
+A chair whose order was overtaken by its own dismissal is told that too, and one who is alone is told that nobody else knows yet.
 
-**Tests.** `Leaving.*` in tests/node/custody_test.cpp; `Saving.ChairAndLeaveSayWhenNoOtherMemberHasTheOrder`.
+**Tests.** `Leaving.*` in tests/node/custody_test.cpp; `Spreading.*`; `Saving.ChairAndLeaveSayWhenNoOtherMemberHasTheOrder`.
 
 **Cost.** An order's command waits for a round trip and another member's write. Leaving takes no longer when the orders have spread, and up to 50 s when they have not. Receipts may now name orders; no message is new.
 

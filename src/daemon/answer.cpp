@@ -53,6 +53,9 @@ std::optional<Answer::Outcome> Answer::poll(Instant now, meeting::Meeting& meeti
     if (safe && !*safe) {
       safe = fail("{}; they are in force here, and the node goes on passing them on, so keep it running",
                   safe->error().message);
+    } else if (safe && meeting.order_custody().has_lost_chair()) {
+      safe =
+          fail("you have been dismissed as a chair meanwhile, so the order may not stand; ask the organiser");
     }
   }
   if (!safe) return std::nullopt;

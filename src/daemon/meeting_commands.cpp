@@ -54,17 +54,33 @@ Result<Json> act(Client& client, const Json& action) {
       .map([](const api::Done& done) { return Json::parse(done.json); });
 }
 
-// Prints what the action gives, if anything. An order is done only once it would outlast this node.
+// An order is done only once it would outlast this node.
+Result<> wait_until_spread(Client& client, bool warn_if_alone) {
+  const Result<api::MeetingState> state = act(client, {{"do", "spread"}}).and_then([&](const Json&) {
+    return client.ask<api::MeetingState>(api::FollowMeeting{});
+  });
+  if (!state) return tl::unexpected{state.error()};
+  const Json people = Json::parse(state->json)["people"];
+  // A node that has long been cut off believes the same.
+  if (warn_if_alone &&
+      std::ranges::count_if(people, [](const Json& each) { return !each.contains("guest"); }) <= 1)
+    fmt::print(stderr, "No other member is here, so only this node knows that until it meets one.\n");
+  return {};
+}
+
+// Prints what the action gives, if anything.
 Result<> act_and_print(const Path& socket, const Json& action) {
   return follow_meeting(socket).and_then([&](Following following) {
     return act(following.client, action).and_then([&](const Json& outcome) -> Result<> {
       for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
       const Result<> written = flush_output();
-      if (action["do"] != "hand" && action["do"] != "forget_key") {
-        if (const Result<Json> held = act(following.client, {{"do", "spread"}}); !held)
-          return tl::unexpected{held.error()};
+      const Json& verb = action["do"];
+      if (verb != "hand" && verb != "forget_key") {
+        const bool shuts_out = verb == "remove" || verb == "new_link" || verb == "dismiss" || verb == "door";
+        if (const Result<> held = wait_until_spread(following.client, shuts_out && written); !held)
+          return held;
       }
-      if (action["do"] == "remove" && following.state["door"] == "open")
+      if (verb == "remove" && following.state["door"] == "open")
         fmt::print(
             "Removed. The link still lets them come back as somebody new; `tidemesh chair new-link` ends "
             "that.\n");

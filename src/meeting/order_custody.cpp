@@ -45,6 +45,7 @@ const std::set<EntryId>& OrderCustody::unheld() {
 
 void OrderCustody::note_own(Instant now) {
   own_unheld_ = true;
+  ordered_as_chair_ = log_.is_chair(mesh_.self().id);
   gap_ = kFirstGap;
   ask_at_ = std::min(ask_at_, now);
 }

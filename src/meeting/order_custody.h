@@ -36,6 +36,8 @@ class OrderCustody {
   std::optional<Result<>> outcome(Instant now, Wait& wait);
   // How things stand now.
   Result<> check(Wait& wait);
+  // It has ceased to be a chair since its last order, which may then be void rather than held.
+  bool has_lost_chair() const { return ordered_as_chair_ && !log_.is_chair(mesh_.self().id); }
 
  private:
   bool counts(Peer holder) const;
@@ -52,6 +54,7 @@ class OrderCustody {
   std::set<EntryId> unheld_;
   std::optional<uint64_t> reviewed_;  // the hash of the orders for which unheld_ is right
   bool own_unheld_ = false;
+  bool ordered_as_chair_ = false;
 
   Instant awaited_until_ = kLongAgo;
   Instant progress_at_ = kLongAgo;

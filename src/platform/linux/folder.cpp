@@ -21,10 +21,8 @@ bool write_all(const Fd& file, std::string_view text) {
   return true;
 }
 
-bool sync_folder(const std::filesystem::path& path) {
-  const Fd folder{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  return folder && fsync(folder.get()) == 0;
-}
+// Some file systems, such as a virtual machine's shared folders, have no way to sync one.
+bool sync_folder(int folder) { return fsync(folder) == 0 || errno == EINVAL; }
 
 // A new folder lasts through a power cut only once the one that names it is on the disk.
 std::error_code make_folders(const std::filesystem::path& path) {
@@ -34,7 +32,8 @@ std::error_code make_folders(const std::filesystem::path& path) {
        each.has_relative_path() && !std::filesystem::exists(each, error);)
     parents.push_back(each = each.parent_path());
   std::filesystem::create_directories(path, error);
-  for (const std::filesystem::path& parent : parents) sync_folder(parent);
+  for (const std::filesystem::path& parent : parents)
+    sync_folder(Fd{open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)}.get());
   return error;
 }
 
@@ -103,7 +102,7 @@ bool Folder::replace(const std::string& name, std::string_view contents, const s
     unlinkat(folder, keep_as.c_str(), 0);
     std::ignore = linkat(folder, name.c_str(), folder, keep_as.c_str(), 0);
   }
-  if (note(drafted && renameat(folder, draft.c_str(), folder, name.c_str()) == 0 && fsync(folder) == 0))
+  if (note(drafted && renameat(folder, draft.c_str(), folder, name.c_str()) == 0 && sync_folder(folder)))
     return true;
   unlinkat(folder, draft.c_str(), 0);  // it would hold space that other files need
   return false;
@@ -117,7 +116,7 @@ std::optional<size_t> Folder::append(const std::string& name, std::string_view c
   handle_->names_unsynced |= before == 0;
   const bool saved = file &&
                      (contents.empty() || (write_all(file, contents) && fdatasync(file.get()) == 0)) &&
-                     (!handle_->names_unsynced || fsync(folder) == 0);
+                     (!handle_->names_unsynced || sync_folder(folder));
   if (note(saved)) {
     handle_->names_unsynced = false;
     return static_cast<size_t>(before) + contents.size();
@@ -129,7 +128,7 @@ std::optional<size_t> Folder::append(const std::string& name, std::string_view c
 void Folder::sync(const std::string& name) const {
   if (const Fd file{openat(handle_->get(), name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)}) {
     fdatasync(file.get());
-    fsync(handle_->get());
+    sync_folder(handle_->get());
   }
 }
 
