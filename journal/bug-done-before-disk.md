@@ -9,4 +9,4 @@ The state of the meeting can now overtake the answer, and the page drops the doo
 
 **Tests.** `Saving.AnActionIsOnTheDiskWhenItIsDone`, `Saving.AnswersKeepTheirOrderAndAStateFollowsAnOrdersAnswer`.
 
-**Cost.** `done` takes a write and a sync longer; the action takes effect as soon as before. A `refused` that speaks of the disk does not mean that nothing changed.
+**Cost.** `done` takes a write and a sync longer; the action takes effect as soon as before. With 3 s put into every sync, the stored doors held an answer up beyond its 20 s, so they now give way to it. A `refused` that speaks of the disk does not mean that nothing changed.

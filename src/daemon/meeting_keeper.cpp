@@ -75,6 +75,7 @@ bool MeetingKeeper::tend(Instant now) {
 
 Result<> MeetingKeeper::finish(Instant now) {
   if (writing_.valid()) take_outcome(now);
+  wanted_ = 0;  // no chore may be left
   start_writing(now);
   take_outcome(now);
   return outcome_;
@@ -96,6 +97,7 @@ bool MeetingKeeper::has_work(Instant now) const {
 
 void MeetingKeeper::start_writing(Instant now) {
   meeting::Meeting& meeting = node_.meeting();
+  const size_t unhurried = chores_.size();
   if (std::exchange(organiser_key_, meeting.organiser_key()) != organiser_key_)
     chores_.push_back(
         [this, stored = stored_, key = organiser_key_] { folder_.save_organiser_key(stored, key); });
@@ -103,20 +105,22 @@ void MeetingKeeper::start_writing(Instant now) {
     chores_.push_back([this, stored = stored_] { folder_.save_meeting(stored); });
   pressing_hash_ = pressing_hash(meeting);
   written_at_ = now;
-  ++begun_;
+  // On a slow disk, doors and names must not hold up an answer. Chores keep their order, so all go or none.
+  const bool hurried = wanted_ == ++begun_ && chores_.size() == unhurried;
+  std::vector<std::function<void()>> due;
+  if (!hurried) due.swap(chores_);
 
   // After a failure nothing is known of what reached the disk, so all of it is appended again.
   const bool afresh = log_bytes_ > StateFolder::kLongestLogBytes;
-  writing_ =
-      std::async(std::launch::async, [this, afresh, stored = stored_, chores = std::exchange(chores_, {}),
-                                      unsaved = meeting.take_unsaved(afresh || failed_)] {
-        for (const auto& chore : chores) chore();
-        const Written written{unsaved.version, folder_.save_owed(),
-                              folder_.save_log(stored, unsaved.records, afresh), folder_.owes()};
-        written_ = true;
-        wake_();
-        return written;
-      });
+  writing_ = std::async(std::launch::async, [this, afresh, stored = stored_, chores = std::move(due),
+                                             unsaved = meeting.take_unsaved(afresh || failed_)] {
+    for (const auto& chore : chores) chore();
+    const Written written{unsaved.version, folder_.save_owed(),
+                          folder_.save_log(stored, unsaved.records, afresh), folder_.owes()};
+    written_ = true;
+    wake_();
+    return written;
+  });
 }
 
 void MeetingKeeper::take_outcome(Instant now) {
