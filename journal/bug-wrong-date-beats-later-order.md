@@ -12,5 +12,5 @@ one of the two clocks was wrong, and it gives the order again. An order stamped 
 
 **Cost.** Six bytes in each summary, which older nodes cannot read.
 
-**Still open.** A chair with a wrong date that has heard fewer than two right ones stamps by its own. If another chair then orders the opposite without having seen that, and is restarted before it hears of it, the wrong date wins.
+**Still open.** A chair with a wrong date that has heard fewer than two right ones stamps by its own, and members who lie together can lend it a wrong one until they are removed. If another chair then orders the opposite without having seen that, and is restarted before it hears of it, the wrong date wins.
 Neither saw the other's order, and nothing is left that says which came first. `known.lone-wrong-date` shows it.

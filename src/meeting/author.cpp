@@ -78,7 +78,7 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
       action);
   if (!orders) return tl::unexpected{orders.error()};
   const Identity signer{for_organiser ? *organiser_key_ : seed_};
-  Result<Stamp> stamp = stamp_for(log_, signer.id(), *orders, common_date_.from(at.today));
+  Result<Stamp> stamp = stamp_for(log_, signer.id(), *orders, common_date_.from(log_, at.today));
   if (!stamp) return tl::unexpected{stamp.error()};
   // A hand may have gone up by a clock that is ahead of this one.
   if (action.verb == Verb::lower_hand) stamp = std::max(*stamp, log_.next_stamp(Section::signals, at.today));
@@ -101,13 +101,14 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
 void Author::note_caught_up(Moment at) {
   if (!given_alone_) return;
   const std::vector<Entry> given = *std::exchange(given_alone_, std::nullopt);
-  const Date today = std::min(at.today, common_date_.from(at.today));
+  const Date today = std::min(at.today, common_date_.from(log_, at.today));
   for (const Entry& order : given) {
     const bool has_lost = std::ranges::any_of(rivals_of(log_, order.body), [&](const Entry* rival) {
       return rival->stamp > std::max(today, order.stamp) && !contains(given, rival->id, &Entry::id);
     });
     if (!has_lost || order.author != identity_.id()) continue;
-    if (const Result<Stamp> stamp = stamp_for(log_, order.author, {order.body}, common_date_.from(at.today)))
+    if (const Result<Stamp> stamp =
+            stamp_for(log_, order.author, {order.body}, common_date_.from(log_, at.today)))
       write_as(identity_, at, *stamp, order.body);
   }
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "meeting/admission.h"
+
 namespace tidemesh::meeting {
 namespace {
 
@@ -22,9 +24,11 @@ void CommonDate::note_jump(int64_t forward_ms) {
   for (Reading& each : readings_) each.ahead_ms -= forward_ms;
 }
 
-Date CommonDate::from(Date own) const {
+Date CommonDate::from(const Log& log, Date own) const {
   std::vector<int64_t> ahead{0};
-  for (const Reading& each : readings_) ahead.push_back(each.ahead_ms);
+  for (const Reading& each : readings_) {
+    if (standing_of(log, each.member, own) == Standing::admitted) ahead.push_back(each.ahead_ms);
+  }
   std::ranges::sort(ahead);
   // Of two in the middle, the one that is nearer to its own.
   const int64_t error = std::clamp<int64_t>(0, ahead[(ahead.size() - 1) / 2], ahead[ahead.size() / 2]);

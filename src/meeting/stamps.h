@@ -22,8 +22,9 @@ class CommonDate {
   void note(const PeerId& member, Date theirs, Date own);
   // This node's own clock has been set.
   void note_jump(int64_t forward_ms);
-  // This node's own, unless most of those whom it has lately heard differ from it.
-  Date from(Date own) const;
+  // This node's own, unless most of those whom it has lately heard differ from it. Those who have been shut
+  // out since do not count.
+  Date from(const Log& log, Date own) const;
 
  private:
   struct Reading {

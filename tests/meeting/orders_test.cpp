@@ -70,6 +70,14 @@ TEST_F(WrongDate, OfOneChairDoesNotDecideBetweenOrdersFromTwoSidesOfACut) {
   }
 }
 
+TEST_F(WrongDate, OfThoseWhoHaveBeenRemovedNoLongerCounts) {
+  di.ahead_ms = mal.ahead_ms = kMonth;
+  gather(ada, di, mal);
+  for (const Laptop* liar : {&di, &mal}) order(ada, Verb::remove, *liar);
+  order(ada, {.verb = Verb::title, .text = "Ours"});
+  EXPECT_LE(ada.log().find({kTopic<Title>})->stamp, today());
+}
+
 TEST_F(WrongDate, DISABLED_OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
   gather(ada, bo, cy);
   order(ada, Verb::appoint, bo);
