@@ -94,6 +94,12 @@ struct Status {
   std::optional<PeerId> site_gateway;  // which of them, or this node, brings the streams in for all
   std::vector<StreamStatus> streams;
   Counters counters;
+
+  // Only through the local API.
+  std::string meeting;  // tells one meeting from another, and gives nothing of either away
+  // Some other client than the one that asks has that track on.
+  bool others_camera = false;
+  bool others_microphone = false;
 };
 
 }  // namespace tidemesh

@@ -84,6 +84,9 @@ Status read_status(const Json& json) {
   if (json.contains("line")) status.line = read_line(json["line"]);
   for (const Json& id : json.value("site", Json::array())) status.site.push_back(read_id(id));
   if (!json.value("site_gateway", Json()).is_null()) status.site_gateway = read_id(json["site_gateway"]);
+  status.meeting = json.value("meeting", "");
+  status.others_camera = json.value("others_camera", false);
+  status.others_microphone = json.value("others_microphone", false);
   for (const Json& stream : json.at("streams")) status.streams.push_back(read_stream_status(stream));
   for (const CounterField& field : kCounterFields) {
     status.counters.*field.value = json.at("counters").value(field.name, uint64_t{0});
@@ -118,6 +121,9 @@ std::string status_to_json(const Status& status) {
             {"line", write_line(status.line)},
             {"site", Json::array()},
             {"site_gateway", status.site_gateway ? Json(status.site_gateway->to_string()) : Json()},
+            {"meeting", status.meeting},
+            {"others_camera", status.others_camera},
+            {"others_microphone", status.others_microphone},
             {"streams", Json::array()}};
   for (const PeerId& id : status.site) json["site"].push_back(id.to_string());
   for (const StreamStatus& stream : status.streams) json["streams"].push_back(write_stream_status(stream));

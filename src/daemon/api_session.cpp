@@ -124,7 +124,7 @@ Result<> ApiSession::handle(const api::SetName& request) {
 
 Result<> ApiSession::handle(api::GetMembers) { return reply(api::Members{hub_.node().members()}); }
 
-Result<> ApiSession::handle(api::GetStatus) { return reply(hub_.status()); }
+Result<> ApiSession::handle(api::GetStatus) { return reply(hub_.status_for(*this)); }
 
 Result<> ApiSession::handle(api::GetInvitation) {
   return hub_.invitation().and_then(

@@ -67,6 +67,15 @@ bool Hub::publishes(const ApiSession& session, Track track) const {
   return publishers_[slot(track)] == &session;
 }
 
+Status Hub::status_for(const ApiSession& session) const {
+  const auto is_others = [&](Track track) { return publishers_[slot(track)] && !publishes(session, track); };
+  Status told = status();
+  told.meeting = PeerId{derive_key(node_.meeting().log().key(), "tidemesh 1 meeting id")}.to_string();
+  told.others_camera = is_others(Track::video);
+  told.others_microphone = is_others(Track::speech);
+  return told;
+}
+
 Result<> Hub::claim(ApiSession& session, Track track, bool on) {
   ApiSession*& publisher = publishers_[slot(track)];
   if (publisher && publisher != &session) {

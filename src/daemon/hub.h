@@ -52,6 +52,7 @@ class Hub {
   Node& node() { return node_; }
   const Host& host() const { return host_; }
   Status status() const { return node_.status(host_.now()); }
+  Status status_for(const ApiSession& session) const;
   Result<std::string> invitation() const;  // a fresh one, for a person
 
  private:

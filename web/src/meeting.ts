@@ -52,7 +52,7 @@ export class Meeting {
   /** The key of a tile. */
   pinned: string | null = null;
   /** False in the lobby, where nothing is sent or played. */
-  joined = recall("joined") ?? false;
+  joined = false;
   audioOnly = recall("audioOnly") ?? false;
   /** When a chair last gave the user leave to speak. */
   unmutedAt = -Infinity;
@@ -77,8 +77,10 @@ export class Meeting {
       this.status = status;
       this.changed.raise();
     });
-    this.players.listen(this.joined);
-    if (this.joined) this.own.resume();
+    void node.meetingId.then((id) => {
+      if (this.own.sitting.beginIn(id) && recall("joined") && !this.joined) this.carryOn();
+      remember("joined", this.joined);
+    });
   }
 
   get self(): Person | undefined {
@@ -142,6 +144,14 @@ export class Meeting {
     return screen
       ? streams.find(({ track }) => track === "video")
       : withoutReplaced(streams).find(({ track }) => track !== "speech");
+  }
+
+  /** After a reload. */
+  private carryOn(): void {
+    this.players.listen((this.joined = true));
+    this.own.resume();
+    if (this.node.connected) this.introduce();
+    this.changed.raise();
   }
 
   private setJoined(joined: boolean): void {

@@ -1,5 +1,6 @@
 export interface Choices {
   joined: boolean;
+  sitting: { meeting: string; renewedAt: number } | null;
   camera: boolean;
   microphone: boolean;
   cameraDevice: string;
@@ -13,8 +14,8 @@ export interface Choices {
   guestPage: string;
 }
 
-// What is on the air lasts as long as the tab, so that a reload carries on and tomorrow starts with all off.
-const OF_THIS_TAB: (keyof Choices)[] = ["joined", "camera", "microphone", "name"];
+// What is on the air lasts as long as the tab, so that a reload can carry on. sitting.ts says when it may.
+const OF_THIS_TAB: (keyof Choices)[] = ["joined", "sitting", "camera", "microphone", "name"];
 const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);
 
 export function recall<Key extends keyof Choices>(key: Key): Choices[Key] | undefined {

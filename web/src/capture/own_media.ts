@@ -1,7 +1,9 @@
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
+import type { OwnFrame } from "../node/model";
 import { ScreenSender } from "../screen/sender";
 import { Signal } from "../signal";
+import { Sitting } from "../sitting";
 import { Input } from "./input";
 import { Layers } from "./layers";
 import { SpeechSender } from "./speech_sender";
@@ -9,6 +11,7 @@ import { divide, rangeFor, THUMBNAIL } from "./video_plan";
 import { VideoSender } from "./video_sender";
 
 const RETRY_MS = 1000;
+const CHECK_MS = 1000;
 
 /** What this user sends. The camera and a shared screen take turns in the member's one video stream. */
 export class OwnMedia {
@@ -16,6 +19,9 @@ export class OwnMedia {
   readonly camera = new Input("camera", recall("cameraDevice"));
   readonly microphone = new Input("microphone", recall("microphoneDevice"));
   readonly screen = new Input("screen");
+  readonly sitting = new Sitting(() => this.endSitting());
+  /** What was on has been turned off after a long break, and the user has turned nothing on since. */
+  lapsed = false;
   speech: SpeechSender | null = null;
   sharing: ScreenSender | null = null;
   /** For the camera and the screen together. Null until the node has set one. */
@@ -36,6 +42,8 @@ export class OwnMedia {
       this.video?.requestKeyFrame(size);
       if (size === "video") this.sharing?.repeat();
     });
+    node.heard.listen(() => this.sitting.renew());
+    setInterval(() => (this.anyWanted ? this.sitting.check() : this.sitting.renew()), CHECK_MS);
     // Another tab or tool holds a track. It may let go at any time.
     node.trackRefused.listen(() => {
       clearTimeout(this.retry);
@@ -57,8 +65,9 @@ export class OwnMedia {
 
   /** Off the air, the devices feed only the preview. Either way, all begin off. */
   setOnAir(onAir: boolean): void {
-    for (const input of [this.camera, this.microphone, this.screen]) void input.turn(false);
+    this.turnAllOff();
     this.onAir = onAir;
+    this.lapsed = false;
   }
 
   get shares(): { camera: number; screen: number } {
@@ -69,10 +78,30 @@ export class OwnMedia {
     return this.onAir && (this.video !== null || this.sharing !== null);
   }
 
+  private get anyWanted(): boolean {
+    return this.camera.wanted || this.microphone.wanted || this.screen.wanted;
+  }
+
+  private turnAllOff(): void {
+    for (const input of [this.camera, this.microphone, this.screen]) void input.turn(false);
+  }
+
+  private endSitting(): void {
+    if (!this.onAir || !this.anyWanted) return;
+    this.turnAllOff();
+    this.lapsed = true;
+  }
+
+  private publish(frame: OwnFrame): void {
+    // When a computer wakes, a device may be quicker than any timer.
+    this.sitting.check();
+    if (this.onAir && !this.lapsed) this.node.publish(frame);
+  }
+
   private followCamera(): void {
     const { track, wanted, device } = this.camera;
     this.video?.stop();
-    this.video = track && new VideoSender(track, this.layers, (frame) => this.node.publish(frame));
+    this.video = track && new VideoSender(track, this.layers, (frame) => this.publish(frame));
     remember("camera", wanted);
     remember("cameraDevice", device);
     this.announce();
@@ -81,14 +110,14 @@ export class OwnMedia {
   private followScreen(): void {
     const { track } = this.screen;
     this.sharing?.stop();
-    this.sharing = track && new ScreenSender(track, this.layers.video, (frame) => this.node.publish(frame));
+    this.sharing = track && new ScreenSender(track, this.layers.video, (frame) => this.publish(frame));
     this.announce();
   }
 
   private followMicrophone(): void {
     const { track, wanted, device } = this.microphone;
     this.speech?.stop();
-    this.speech = track && new SpeechSender(track, (frame) => this.onAir && this.node.publish(frame));
+    this.speech = track && new SpeechSender(track, (frame) => this.publish(frame));
     remember("microphone", wanted);
     remember("microphoneDevice", device);
     this.announce();
@@ -96,6 +125,7 @@ export class OwnMedia {
 
   private announce(): void {
     const { showing, node, announced } = this;
+    if (this.anyWanted) this.lapsed = false;
     this.setTarget(this.targetKbps);
     const [audible, sharing] = [this.onAir && this.speech !== null, showing && this.sharing !== null];
     // A page that has turned nothing on says nothing, since the tracks may be another tab's.

@@ -1,4 +1,4 @@
-import { scriptAt } from "../scripts";
+import { FETCH_AGAIN_MS, scriptAt } from "../scripts";
 
 export const canCapture = (): boolean => "VideoEncoder" in window && "AudioEncoder" in window;
 
@@ -76,7 +76,14 @@ export async function readSound(
   const lend = lender(stop, take);
   if (canReadDirectly()) return readDirectly(track, stop, lend);
   const context = new AudioContext();
-  await context.audioWorklet.addModule(scriptAt("sound.js"));
+  try {
+    await context.audioWorklet.addModule(scriptAt("sound.js"));
+  } catch {
+    // A context never fetches a script twice.
+    void context.close();
+    await new Promise((resume) => setTimeout(resume, FETCH_AGAIN_MS));
+    return stop.aborted ? undefined : readSound(track, stop, take);
+  }
   if (stop.aborted) return context.close();
   stop.addEventListener("abort", () => void context.close());
   const mono = { numberOfOutputs: 0, channelCount: 1, channelCountMode: "explicit" } as const;

@@ -1,11 +1,12 @@
 import { recall, remember } from "../memory";
+import { toHex, utf8 } from "../node/bytes";
 import { Connection } from "../node/connection";
 import { type Notice, request, RequestType, streamOf } from "../node/messages";
 import type { Action, Member, OwnFrame, RateRange, Status, Track, Watched } from "../node/model";
 import { Author } from "./author";
 import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
-import type { Bytes, Identity } from "./keys";
+import { type Bytes, type Identity, sha256 } from "./keys";
 import { type Access, Line } from "./line";
 import { ask, type Told } from "./messages";
 import { FrameSeal } from "./seal";
@@ -26,6 +27,7 @@ const PROBLEMS = {
 /** The page's line to the meeting when it has no node of its own. It does the signing and checking itself. */
 export class GuestConnection extends Connection {
   readonly isGuest = true;
+  readonly meetingId: Promise<string>;
   private readonly hosts: Hosts<Line>;
   private readonly author: Author;
   private readonly inbox: Inbox;
@@ -46,6 +48,8 @@ export class GuestConnection extends Connection {
   ) {
     super();
     const { invitation } = access;
+    // Of the whole link, since one with the same secret may lead to other doors.
+    this.meetingId = sha256(utf8(invitation.text)).then(toHex);
     this.author = new Author(identity, invitation, recall("guestName") ?? "Guest");
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
     this.hosts = new Hosts(
@@ -145,6 +149,7 @@ export class GuestConnection extends Connection {
   }
 
   private take(line: Line, told: Told): void {
+    if (this.connected) this.heard.raise();
     switch (told.type) {
       case "frame":
         return void this.inbox.take(told.frame, line.clock);

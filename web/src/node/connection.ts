@@ -22,6 +22,8 @@ export abstract class Connection {
   /** The node has forgotten what this page watches and sends, so say it again. */
   readonly opened = new Signal();
   readonly closed = new Signal();
+  /** The node is still there. It comes before what the node has said. */
+  readonly heard = new Signal();
   readonly frame = new Signal<Frame>();
   readonly target = new Signal<number>();
   readonly keyFrameWanted = new Signal<Size>();
@@ -37,6 +39,8 @@ export abstract class Connection {
   connected = false;
   /** The page has no node of its own. */
   abstract readonly isGuest: boolean;
+  /** Tells this meeting from any other. A connection never passes from one to another. */
+  abstract readonly meetingId: Promise<string>;
   private membersStale = false;
   private refused = { reason: "", at: -Infinity };
 

@@ -1,3 +1,5 @@
+import { remember } from "../memory";
+import { contain } from "../signal";
 import { NodeClock, readClocks, type Reading } from "./clock";
 import { Connection } from "./connection";
 import { type Notice, readNotices, request, RequestType } from "./messages";
@@ -16,9 +18,13 @@ const PROBLEMS = {
     "This address no longer opens the meeting. Use the one that Tidemesh printed when it last started.",
 };
 
-/** The line to the node on this computer. It reconnects for ever. */
+/** The line to the node on this computer. It reconnects for as long as that is in the same meeting. */
 export class LocalConnection extends Connection {
   readonly isGuest = false;
+  private identify!: (meeting: string) => void;
+  readonly meetingId = new Promise<string>((known) => (this.identify = known));
+  private firstMeeting: string | undefined;
+  private abandoned = false;
   private socket!: WebSocket;
   private clock = new NodeClock();
   private clockAsked: Reading[] = [];
@@ -62,7 +68,9 @@ export class LocalConnection extends Connection {
       this.poll();
     };
     this.socket.onmessage = ({ data }) => {
-      for (const notice of readNotices(new Uint8Array(data))) this.handle(notice);
+      this.heard.raise();
+      for (const notice of readNotices(new Uint8Array(data)))
+        if (!this.abandoned) contain(() => this.handle(notice));
     };
     this.socket.onclose = () => {
       this.connected = false;
@@ -70,7 +78,7 @@ export class LocalConnection extends Connection {
       this.clockAsked = [];
       for (const answer of this.acting.splice(0)) answer(false);
       this.closed.raise();
-      void this.waitForNode();
+      if (!this.abandoned) void this.waitForNode();
     };
   }
 
@@ -87,16 +95,30 @@ export class LocalConnection extends Connection {
   private poll(): void {
     if (this.socket.readyState !== WebSocket.OPEN || this.clockAsked.length >= MAX_UNANSWERED) return;
     this.clockAsked.push(readClocks());
-    this.socket.send(request.getClock());
+    // In this order, so that the meeting is known before the clock lets anything be sent.
     this.socket.send(request.getStatus());
+    this.socket.send(request.getClock());
   }
 
   protected override handle(notice: Notice): void {
     if (notice.type === "frame") return this.frame.raise(this.onPageClock(notice.frame));
     if (notice.type === "clock") return this.readClock(notice.now);
+    if (notice.type === "status") {
+      const { meeting = "" } = notice.status;
+      this.identify((this.firstMeeting ??= meeting));
+      if (meeting !== this.firstMeeting) return this.abandon();
+    }
     super.handle(notice);
     if (notice.type === "done" || (notice.type === "refused" && notice.request === RequestType.act))
       this.acting.shift()?.(notice.type === "done");
+  }
+
+  /** One address serves every meeting of a node. Nothing that this page has or does belongs in the next. */
+  private abandon(): void {
+    this.abandoned = true;
+    this.socket.close();
+    remember("joined", false);
+    location.reload();
   }
 
   private onPageClock(frame: Frame): Frame {

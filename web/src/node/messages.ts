@@ -1,5 +1,6 @@
 // The messages of docs/api.md that the page uses.
 
+import { contain } from "../signal";
 import { concat, Reader, write } from "./bytes";
 import type {
   Action,
@@ -166,10 +167,15 @@ function readNotice(from: Reader): Notice | null {
   }
 }
 
-/** The node puts only whole messages into a WebSocket message. */
-export function* readNotices(bytes: Uint8Array): Generator<Notice> {
+/** The node puts only whole messages into a WebSocket message. One that cannot be read is left out. */
+export function readNotices(bytes: Uint8Array): Notice[] {
+  const notices: Notice[] = [];
   for (const all = new Reader(bytes); !all.empty; ) {
-    const notice = readNotice(new Reader(all.bytes(all.u32())));
-    if (notice) yield notice;
+    const from = new Reader(all.bytes(all.u32()));
+    contain(() => {
+      const notice = readNotice(from);
+      if (notice) notices.push(notice);
+    });
   }
+  return notices;
 }

@@ -135,6 +135,11 @@ export interface Status {
   /** The others behind the same line, and the one that brings the streams in for all. */
   site?: PeerId[];
   siteGateway?: PeerId | null;
+  /** Tells one meeting from another. Not for a guest. */
+  meeting?: string;
+  /** Another tab or program has that track of the node on. */
+  othersCamera?: boolean;
+  othersMicrophone?: boolean;
   /** Only for a guest. `forged` counts the frames that failed their signatures. */
   guest?: { host: PeerId; rttMs: number; forged: number };
 }

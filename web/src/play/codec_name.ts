@@ -1,4 +1,6 @@
+import { toHex } from "../node/bytes";
 import type { Frame } from "../node/model";
+import { h264Units } from "./picture_size";
 
 const H264_PARAMETER_SET = 7;
 
@@ -6,13 +8,8 @@ const H264_PARAMETER_SET = 7;
 export function codecName({ codec, data }: Pick<Frame, "codec" | "data">): string | null {
   if (codec === "vp8") return "vp8";
   if (codec !== "h264") return null;
-  for (let i = 0; i + 7 <= data.length; i++) {
-    const startsUnit = data[i] === 0 && data[i + 1] === 0 && data[i + 2] === 1;
-    if (!startsUnit || (data[i + 3]! & 0x1f) !== H264_PARAMETER_SET) continue;
-    const profileAndLevel = Array.from(data.subarray(i + 4, i + 7), (byte) =>
-      byte.toString(16).padStart(2, "0"),
-    );
-    return `avc1.${profileAndLevel.join("")}`;
-  }
+  for (const unit of h264Units(data))
+    if (unit.length >= 4 && (unit[0]! & 0x1f) === H264_PARAMETER_SET)
+      return `avc1.${toHex(unit.subarray(1, 4))}`;
   return null;
 }

@@ -1,4 +1,4 @@
-import { scriptAt } from "../scripts";
+import { FETCH_AGAIN_MS, scriptAt } from "../scripts";
 import { CaptureClock } from "../capture/read_track";
 import { recall, remember } from "../memory";
 import type { Sound } from "../sound/mixer";
@@ -6,7 +6,6 @@ import { SAMPLE_RATE } from "../sound/pitch";
 
 // For a sound to get from the page's thread to the mixer's.
 const HANDOVER_MS = 3;
-const RETRY_MS = 500;
 // The smallest output buffer saves 27 ms. A computer that lets it run dry for this share of the time gets the
 // usual one instead.
 const MAX_DRY_SHARE = 0.005;
@@ -83,8 +82,8 @@ export class Loudspeaker {
     try {
       await this.context.audioWorklet.addModule(scriptAt("sound.js"));
     } catch {
-      // The node serves that script, and may be restarting. A context never fetches it twice.
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      // A context never fetches a script twice.
+      await new Promise((resolve) => setTimeout(resolve, FETCH_AGAIN_MS));
       void this.context.close();
       return this.open(latencyHint);
     }

@@ -1,5 +1,5 @@
 import type { Connection } from "../node/connection";
-import type { Frame, PeerId, Watched } from "../node/model";
+import type { Frame, PeerId, Standing, Watched } from "../node/model";
 import { isScreen } from "../screen/format";
 import { ScreenPlayer } from "../screen/player";
 import { Signal } from "../signal";
@@ -14,6 +14,8 @@ export interface SourcePlayer {
   /** Null while its tile is not watched. */
   video: VideoPlayer | null;
   screen: ScreenPlayer | null;
+  /** The sharing that was on show when they last stopped. */
+  stoppedSharing?: string;
   /** Frames that the node delivered in time, and that this computer was then too slow for. */
   dropped: number;
 }
@@ -25,12 +27,14 @@ export class Players {
   readonly pictureDue = new Signal<{ source: PeerId; picture: VideoFrame }>();
   private readonly sources = new Map<PeerId, SourcePlayer>();
   private watched: Watched[] = [];
+  private sharers: PeerId[] = [];
   private listening = false;
 
   constructor(private readonly node: Connection) {
     node.frame.listen((frame) => this.take(frame));
     node.opened.listen(() => node.watch(this.watched));
     node.members.listen((members) => this.keepOnly(new Set(members.map(({ id }) => id))));
+    node.meeting.listen(({ people }) => this.followScreens(people));
   }
 
   of(source: PeerId): SourcePlayer | undefined {
@@ -92,6 +96,19 @@ export class Players {
     };
     this.sources.set(id, source);
     return source;
+  }
+
+  /** What somebody has stopped sharing must not show again when they next share. */
+  private followScreens(people: Standing[]): void {
+    const before = this.sharers;
+    this.sharers = people.filter(({ screen }) => screen).map(({ id }) => id);
+    for (const [id, source] of this.sources) {
+      const shares = this.sharers.includes(id);
+      if (shares === before.includes(id)) continue;
+      if (!shares) source.stoppedSharing = source.screen?.sharing;
+      // Frames and the news of them go different ways, so some of the old ones may have come since.
+      if (source.screen?.sharing === source.stoppedSharing) source.screen = null;
+    }
   }
 
   private keepOnly(members: Set<PeerId>): void {

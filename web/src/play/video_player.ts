@@ -1,6 +1,7 @@
 import { THUMBNAIL } from "../capture/video_plan";
 import type { Frame } from "../node/model";
 import { codecName } from "./codec_name";
+import { isBearable } from "./picture_size";
 import { References } from "./references";
 import type { Timeline } from "./timeline";
 
@@ -47,8 +48,11 @@ export class VideoPlayer {
 
   /** Returns false if this computer was too slow for the frame. */
   take(frame: Frame): boolean {
-    if (frame.key) this.prepareDecoder(frame);
+    if (frame.key) this.prepareDecoder(codecName(frame));
     else if (this.isOtherSize(frame)) return true;
+    // By the decoder's codec, whichever the frame says that it has.
+    if (this.codec && !isBearable({ codec: this.codec === "vp8" ? "vp8" : "h264", data: frame.data }))
+      this.prepareDecoder(null);
     if (this.unplayable) return true;
     const type = frame.key ? "key" : "delta";
     const chunk = new EncodedVideoChunk({ type, timestamp: frame.capturedAt * 1000, data: frame.data });
@@ -59,7 +63,7 @@ export class VideoPlayer {
     if (this.references.admit(frame)) {
       this.admittedAt = now;
       this.small = frame.track === "thumbnail";
-      this.decoder?.decode(chunk);
+      this.decode(chunk);
     } else if (this.references.broken && now - this.lastAskedAt > ASK_AGAIN_MS) {
       this.lastAskedAt = now;
       this.askForKeyFrame();
@@ -81,8 +85,16 @@ export class VideoPlayer {
     );
   }
 
-  private prepareDecoder(keyFrame: Frame): void {
-    const codec = codecName(keyFrame);
+  private decode(chunk: EncodedVideoChunk): void {
+    try {
+      this.decoder?.decode(chunk);
+    } catch (error) {
+      this.fail(error as DOMException); // it is marked as a key frame, and is none
+    }
+  }
+
+  /** Null: nothing can be shown until another key frame. */
+  private prepareDecoder(codec: string | null): void {
     if (codec === null) this.unplayable = true;
     if (codec === this.codec) return;
     this.closeDecoder();

@@ -13,12 +13,13 @@ export type ScreenState = "waiting" | "partial" | "blurred" | "sharp" | "stalled
 
 /** Paints one member's shared screen. A block whose change was missed is blanked, never left to mislead. */
 export class ScreenPlayer {
+  /** Tells what is painted from any other sharing. */
+  sharing = "";
   private readonly canvas = document.createElement("canvas");
   private readonly pen = this.canvas.getContext("2d", { alpha: false })!;
   private readonly reduced = document.createElement("canvas");
   private reducedIsStale = true;
   private holdings: Holdings | null = null;
-  private sharing = "";
   private painting = Promise.resolve();
   private decoding = 0;
   private paintedAt = -Infinity;

@@ -2,7 +2,7 @@ import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
 import { button, byId, element, icon, setChildren } from "./dom";
 import type { Panels } from "./panels";
-import { count, ownVideoTrouble, type Tone } from "./words";
+import { count, ownVideoTrouble, sentFromElsewhere, type Tone } from "./words";
 
 const LEAVE_SHOWN_MS = 20_000;
 
@@ -11,6 +11,8 @@ interface Notice {
   text: string;
   /** A button, and what it does. */
   offer?: [string, () => void];
+  /** It cannot be dismissed. */
+  stays?: boolean;
 }
 
 function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
@@ -23,6 +25,10 @@ function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
     );
   if (joined && !meeting.keptOut) {
     warn.push(ownVideoTrouble(meeting));
+    if (own.lapsed)
+      warn.push(
+        "This page was out of the meeting for over a minute, so it has turned your camera, microphone and screen off.",
+      );
     if (players.loudspeaker.blocked)
       warn.push("The browser is holding back the sound. Click or press any key to hear the meeting.");
     if (self?.muted) warn.push("A chair has muted you. Raise your hand to ask to speak.");
@@ -53,6 +59,7 @@ function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
   }
   return [
     { tone: "bad", text: node.problem } as Notice,
+    { tone: "warn", text: sentFromElsewhere(meeting), stays: true } as Notice,
     ...warn.map((text): Notice => ({ tone: "warn", text })),
     ...news,
   ].filter(({ text }) => text);
@@ -74,14 +81,14 @@ export class Notices {
   }
 }
 
-function make({ tone, text, offer }: Notice): HTMLElement {
+function make({ tone, text, offer, stays }: Notice): HTMLElement {
   const dismiss = element("button", "plain", icon("close"));
   const notice = element(
     "div",
     "notice",
     element("p", "", text),
     offer ? button(...offer, "small") : "",
-    dismiss,
+    stays ? "" : dismiss,
   );
   notice.dataset.tone = tone;
   dismiss.ariaLabel = "Dismiss";

@@ -130,8 +130,22 @@ export function ownVideoTrouble({ own, state, status }: Meeting): string {
   return slow ? `Your screen gets through slowly, so text stays blurred for a while: ${why}.` : "";
 }
 
+/** The buttons tell only of this tab. This tells of all else that the node is sending. */
+export function sentFromElsewhere({ node, status, self }: Meeting): string {
+  if (!node.connected || !status) return "";
+  const { othersCamera, othersMicrophone } = status;
+  const on = Object.entries({
+    camera: othersCamera && !(self?.screen && self.screenOnly),
+    microphone: othersMicrophone,
+    screen: othersCamera && self?.screen,
+  }).flatMap(([what, isOn]) => (isOn ? what : []));
+  if (on.length === 0) return "";
+  return `Another tab or program on this computer is sending your ${new Intl.ListFormat("en").format(on)} to the meeting. Close it to stop that.`;
+}
+
 export function describeOwnVideo(meeting: Meeting): string {
   const { camera, screen, targetKbps, shares } = meeting.own;
+  if (meeting.status?.othersCamera) return sentFromElsewhere(meeting);
   if (!camera.track && !screen.track) return "Your camera is off.";
   if (targetKbps === null) return "Your video is starting.";
   const sentences = [

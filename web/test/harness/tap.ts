@@ -19,9 +19,9 @@ export class Tap {
     return tap;
   }
 
-  /** As if the node had said it. */
-  tell(message: Buffer): void {
-    this.page?.send(framed(message));
+  /** As if the node had said them, all at once. */
+  tell(...messages: Buffer[]): void {
+    this.page?.send(Buffer.concat(messages.map(framed)));
   }
 
   requestsOfType(type: number): Buffer[] {

@@ -1,0 +1,13 @@
+# One member's frames made pages lose notices, or take gigabytes
+
+**How it showed.** With frames that were falsely marked as key frames, a page showed 8 to 21 of 30 chat messages. A grey camera of 12000 by 12000 pixels took a tab to over 4 GB.
+
+**Cause.** The decoder threw inside the loop over a WebSocket message, and the rest of that was dropped. Nothing limited a camera's size.
+
+**Fix.** A decoder that throws is closed like one that fails later. Each notice is read, and each listener called, by itself, and a fault is reported without stopping the next.
+`web/src/play/picture_size.ts` reads the size from every frame, by the codec of the decoder that would get it: VP8's header, and every H.264 sequence parameter set.
+One that decoders could read in two ways is refused. The page now shows 30 of 30, and the tab goes from 215 MB to 216 MB.
+
+**Tests.** `page.odd_frames`, `page.picture_size`.
+
+**Cost.** Cameras of more than 4096 by 2304 pixels are not shown, nor is scalable or multiview H.264. The limit is for each camera: many at the limit still add up.

@@ -1,0 +1,106 @@
+// Only a person turns a device on, in this meeting and this sitting.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { RequestType } from "../src/node/messages";
+import { ADA, browserOf, button, enter, joinAs } from "./harness/browser";
+import { open } from "./harness/chairing";
+import { scratchFolder, startNode, stop, tidemesh } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+import { installSlides } from "./harness/slides";
+import { Tap } from "./harness/tap";
+
+const GET_CLOCK = 12;
+
+const passANight = (page: Page) =>
+  page.evaluate(() => {
+    const now = Date.now;
+    Date.now = () => now() + 12 * 3600_000;
+  });
+
+test("a tab that is left on the air", async (t) => {
+  const state = scratchFolder();
+  let node = await startNode(t, state, "host", "--title", "Board");
+  const ada = await browserOf(t, ADA);
+  const tap = await Tap.on(ada);
+  await ada.addInitScript(installSlides);
+
+  async function goOnAir() {
+    await joinAs(ada, node.page, ADA.name);
+    await button(ada, "Share screen").click();
+    await button(ada, "Stop sharing").waitFor();
+    await button(ada, "Stop camera").waitFor();
+    await button(ada, "Mute").waitFor();
+  }
+
+  async function stopNode() {
+    await stop(node.child, "SIGINT");
+    await ada.getByText("Tidemesh is not running").waitFor();
+  }
+
+  /** From the last time that the requests were cleared, until the page has been in touch for a while. */
+  async function assertNothingIsSent() {
+    const before = tap.requestsOfType(GET_CLOCK).length;
+    await eventually("it is in touch", () => tap.requestsOfType(GET_CLOCK).length > before + 4);
+    const { setCamera, setMicrophone, publish } = RequestType;
+    const turnedOn = [setCamera, setMicrophone]
+      .flatMap((type) => tap.requestsOfType(type))
+      .filter((each) => each[1]);
+    assert.deepEqual([turnedOn.length, tap.requestsOfType(publish).length], [0, 0]);
+  }
+
+  await t.test("is shown by any other tab, in the lobby too, for as long as it sends", async () => {
+    await goOnAir();
+    const second = await ada.context().newPage();
+    const notice = second.getByText("is sending your camera, microphone, and screen");
+    await second.goto(node.page);
+    await notice.waitFor();
+    await enter(second, node.page, ADA.name);
+    await notice.waitFor();
+    assert.equal(await ada.getByText("is sending your").count(), 0);
+    await button(ada, "Leave").click();
+    await second.getByText("is sending your").waitFor({ state: "detached" });
+    await second.close();
+  });
+
+  await t.test("sends nothing to the same meeting on the next day", async () => {
+    await goOnAir();
+    await stopNode();
+    await passANight(ada);
+    tap.requests.length = 0;
+    node = await startNode(t, state, "host");
+    await assertNothingIsSent();
+    await ada.getByText("has turned your camera, microphone and screen off").waitFor();
+    await button(ada, "Start camera").click();
+    await eventually("it sends when asked", () => tap.requestsOfType(RequestType.publish).length > 0);
+  });
+
+  await t.test("nor when its computer wakes, with the node still running", async () => {
+    await goOnAir();
+    await passANight(ada);
+    await button(ada, "Unmute").waitFor();
+    await button(ada, "Start camera").waitFor();
+    await button(ada, "Share screen").waitFor();
+  });
+
+  await t.test("sends nothing to another meeting, and shows none of the first one's chat there", async () => {
+    await goOnAir();
+    await open(ada, "Chat");
+    await ada.getByLabel("Write to everybody").fill("For the board only");
+    await ada.keyboard.press("Enter");
+    await ada.locator("#chat-list").getByText("For the board only").waitFor();
+    await stopNode();
+    tap.requests.length = 0;
+    const other = scratchFolder();
+    await startNode(t, other, "host", "--title", "Press");
+    node = await startNode(t, state, "join", (await tidemesh(other, "invite")).trim());
+    await eventually(
+      "it shows the other meeting",
+      async () => (await ada.title().catch(() => "")) === "Press",
+    );
+    await assertNothingIsSent();
+    assert.ok(await ada.locator("#lobby").isVisible());
+    assert.equal(await ada.getByText("For the board only").count(), 0);
+  });
+});

@@ -1,0 +1,43 @@
+// The sizes that frames claim, read from what real encoders write.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { isBearable } from "../src/play/picture_size";
+import { execute, scratchFolder } from "./harness/nodes";
+
+const [LARGEST, TOO_LARGE] = ["4096x2304", "4112x2304"];
+
+async function encode(size: string, coding: string): Promise<Buffer> {
+  const file = join(scratchFolder(), "picture");
+  await execute("ffmpeg", [
+    ...`-v error -f lavfi -i color=gray:s=${size} -frames:v 1 ${coding}`.split(" "),
+    file,
+  ]);
+  return readFileSync(file);
+}
+
+const h264 = (size: string, flags = "") => encode(size, `-c:v libx264 -preset ultrafast ${flags}-f h264`);
+const bears = (data: Uint8Array) => isBearable({ codec: "h264", data });
+
+test("VP8 is held to the recorder's limit", async () => {
+  for (const size of [LARGEST, TOO_LARGE]) {
+    const data = (await encode(size, "-c:v libvpx -deadline realtime -f ivf")).subarray(44);
+    assert.equal(isBearable({ codec: "vp8", data }), size === LARGEST);
+  }
+});
+
+test("so is H.264, in every profile", async () => {
+  for (const flags of ["", "-bf 2 ", "-x264-params cqm=jvt ", "-pix_fmt yuv444p ", "-flags +ildct "])
+    for (const size of [LARGEST, TOO_LARGE])
+      assert.equal(bears(await h264(size, flags)), size === LARGEST, `${size} ${flags}`);
+});
+
+test("a large size cannot hide behind a small one, or in a parameter set that cannot be read", async () => {
+  const [small, large] = [await h264("64x64"), await h264(TOO_LARGE)];
+  assert.ok(bears(small));
+  assert.ok(!bears(Buffer.concat([small, large])));
+  assert.ok(!bears(small.subarray(0, 9)));
+  assert.ok(!bears(Buffer.concat([small.subarray(0, 6), Buffer.of(0, 0, 3), small.subarray(8)])));
+});
