@@ -18,6 +18,8 @@ constexpr size_t kEnoughRefusals = 18;
 constexpr Duration kOverbookedFor = 10s;
 constexpr Duration kRttForEachTry = 1ms;
 constexpr Duration kWorthMoving = 10ms;
+constexpr double kStrandedBelow = 0.7;
+constexpr int kTriesWhenCutOff = 12;
 
 bool has_room(const GuestLine* line) { return line->cost() != GuestLine::kNoRoom; }
 
@@ -36,7 +38,8 @@ bool GuestHosts::tick(Instant now) {
     if (host_) host_->closed = true;
     host_ = *next;
     refusals_.clear();
-    refused_ = false;
+    refused_ = host_is_cut_off_ = false;
+    tries_left_ = host_ && host_->company.lacking ? kTriesWhenCutOff : 0;
   }
   answering = others();
   for (size_t place = 0; place < answering.size(); ++place)
@@ -54,9 +57,17 @@ std::vector<GuestLine*> GuestHosts::others() {
   for (GuestLine& line : lines_) {
     if (&line != host_ && line.answers() && line.unanswered < kSilentPings) found.push_back(&line);
   }
-  std::ranges::stable_sort(found, {}, &GuestLine::cost);
+  std::ranges::stable_sort(found, {}, [&](const GuestLine* line) {
+    return std::pair{!will_do(line), line->cost()};
+  });
   return found;
 }
+
+bool GuestHosts::is_stranded(const GuestLine& line) const {
+  return line.company.lacking && line.company.reached < kStrandedBelow * most_reached_;
+}
+
+bool GuestHosts::will_do(const GuestLine* line) const { return has_room(line) && !is_stranded(*line); }
 
 void GuestHosts::review(Instant now) {
   for (GuestLine& line : lines_) {
@@ -72,6 +83,14 @@ void GuestHosts::review(Instant now) {
     }
   }
   lines_.remove_if([&](const GuestLine& line) { return line.closed && &line != host_; });
+
+  const bool cut_off = host_ && host_->company.cut_off;
+  if (!std::exchange(host_is_cut_off_, cut_off) && cut_off) tries_left_ = kTriesWhenCutOff;
+  most_reached_ = host_ ? host_->company.reached : 0;
+  for (const GuestLine& line : lines_) {
+    if (has_room(&line) && line.unanswered < kSilentPings)
+      most_reached_ = std::max(most_reached_, line.company.reached);
+  }
 }
 
 std::optional<GuestLine*> GuestHosts::choose(Instant now, GuestLine* best) {
@@ -92,10 +111,12 @@ std::optional<GuestLine*> GuestHosts::watch(Instant now, GuestLine* standby) {
   const bool silent = host_->unanswered >= kSilentPings && now - host_->heard_at > kSilence;
   const bool replaced = standby && silent && standby->heard_at - host_->heard_at > kSilence / 2;
   const bool overbooked = standby && !has_room(host_) && random_.chance(to_ms(kTick) / to_ms(kOverbookedFor));
-  const bool nearer =
-      standby && standby->cost() < host_->cost() && standby->rtt() + kWorthMoving < host_->rtt();
-  if (host_->closed || replaced || overbooked) dialled_ = 0;
-  return host_->closed || replaced || overbooked || nearer ? std::optional{standby} : std::nullopt;
+  const bool nearer = standby && will_do(standby) && standby->cost() < host_->cost() &&
+                      standby->rtt() + kWorthMoving < host_->rtt();
+  const bool lost =
+      host_->closed || replaced || overbooked || (standby && will_do(standby) && is_stranded(*host_));
+  if (lost) dialled_ = 0;
+  return lost || nearer ? std::optional{standby} : std::nullopt;
 }
 
 bool GuestHosts::is_in_use(const Known& door) const {
@@ -105,7 +126,9 @@ bool GuestHosts::is_in_use(const Known& door) const {
 }
 
 void GuestHosts::dial_more(Instant now) {
-  const bool has_standby = host_ && std::ranges::any_of(others(), has_room);
+  const bool has_standby =
+      host_ && tries_left_ == 0 &&
+      std::ranges::any_of(others(), [&](const GuestLine* line) { return will_do(line); });
   const bool far = host_ && dialled_ * kRttForEachTry < host_->rtt();
   for (GuestLine& line : lines_) {
     if (!has_standby && ticks_ % kDoorsTicks == 0 && line.answers()) line.greet();
@@ -122,13 +145,14 @@ void GuestHosts::dial_more(Instant now) {
     return host_ && !has_standby ? std::tie(a->cost, a->dialled_at) < std::tie(b->cost, b->dialled_at)
                                  : std::tie(a->dialled_at, a->cost) < std::tie(b->dialled_at, b->cost);
   });
-  const bool hurry = far || (!host_ && !refused_);
+  const bool hurry = far || tries_left_ > 0 || (!host_ && !refused_);
   doors.resize(
       std::min(doors.size(), hurry ? kLines : ticks_ % (has_standby ? kDoorsTicks : kSlowTicks) == 0));
   for (Known* door : doors) {
     if (lines_.size() >= kLines) break;
     door->dialled_at = now;
     ++dialled_;
+    tries_left_ = std::max(tries_left_ - 1, 0);
     lines_.emplace_back(invitation_.secret, invitation_.deadline, door->address,
                         static_cast<uint32_t>(random_()), now);
   }

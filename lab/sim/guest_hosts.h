@@ -11,7 +11,8 @@
 namespace tidemesh::lab {
 
 // Chooses the node that takes a simulated guest in, and keeps a second one ready. It is
-// web/src/guest/hosts.ts, step for step, and the reasons are given there.
+// web/src/guest/hosts.ts, step for step, and the reasons are given there. It leaves out the asking of
+// witnesses, since no simulated node poses as a host.
 class GuestHosts {
  public:
   static constexpr Duration kTick = 100ms;
@@ -33,8 +34,10 @@ class GuestHosts {
     std::optional<Duration> rtt;
   };
 
-  // Those that answer, but for the host, the cheapest first.
+  // Those that answer, but for the host, the best first.
   std::vector<GuestLine*> others();
+  bool is_stranded(const GuestLine& line) const;
+  bool will_do(const GuestLine* line) const;
   void review(Instant now);
   // Nothing: it stays where it is.
   std::optional<GuestLine*> choose(Instant now, GuestLine* best);
@@ -51,7 +54,10 @@ class GuestHosts {
   Instant compare_until_ = kNever;
   bool refused_ = false;
   size_t ticks_ = 0;
-  int dialled_ = 0;  // since it last lost a host
+  uint32_t most_reached_ = 0;
+  bool host_is_cut_off_ = false;
+  int tries_left_ = 0;  // of the search that that began
+  int dialled_ = 0;     // since it last lost a host
 };
 
 }  // namespace tidemesh::lab

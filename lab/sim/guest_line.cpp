@@ -37,10 +37,13 @@ void GuestLine::handle_packet(Instant now, const guest_wire::Packet& packet) {
 std::optional<guest::Notice> GuestLine::poll_notice(Instant now) {
   const std::optional<webrtc::Message> message = closed ? std::nullopt : sctp_.poll_message();
   if (!message) return std::nullopt;
-  heard_at = now;
-  unanswered = 0;
   std::optional<guest::Notice> notice = guest_wire::decode_notice(message->bytes);
   if (!notice) return poll_notice(now);
+  if (holds_alternative<guest::Pong>(*notice) || holds_alternative<guest::Greeting>(*notice)) {
+    heard_at = now;
+    unanswered = 0;
+  }
+  if (const auto* latest = get_if<guest::Company>(&*notice)) company = *latest;
   if (const auto* pong = get_if<guest::Pong>(&*notice)) take_pong(now, *pong);
   if (const auto* latest = get_if<guest::Greeting>(&*notice)) {
     greeting = *latest;

@@ -36,7 +36,8 @@ class GuestLine {
   const uint32_t name;
   const Instant dialled_at;
   std::optional<guest::Greeting> greeting;
-  Instant heard_at;
+  guest::Company company;
+  Instant heard_at;    // its last answer
   int unanswered = 0;  // pings since then
   meeting::Stamp stamp = 0;
   bool closed = false;

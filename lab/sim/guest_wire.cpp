@@ -78,6 +78,8 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       return guest::Target{Rate::from_kbps(in.u32())};
     case 5:
       return guest::KeyWanted{Track{in.u8()}};
+    case 7:
+      return guest::Company{in.u32(), in.u8() != 0, in.u8() != 0};
     default:
       return std::nullopt;
   }

@@ -50,17 +50,16 @@ void Guests::handle(Instant now, GuestId id, Request request) {
   if (found == guests_.end()) return;
   Guest& guest = found->second;
   if (!guest.greeted && !std::holds_alternative<Hello>(request)) return;
-  std::visit(Overloaded{[&](Hello& m) {
-                          if (afford(now, guest.work)) greet(id, guest, m);
-                        },
-                        [&](Ping& m) {
-                          const Pong pong{m.number, now, meeting_.next_stamp(now), price_for(guest)};
-                          outbox_.push_back({id, pong, now + 1s, true});
-                        },
-                        [&](Arrive& m) { take_in(now, id, guest, m); },
-                        [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
-                        [&](Publish& m) { publish(now, guest, m); }, [&](Depart) { see_off(now, guest); }},
-             request);
+  std::visit(
+      Overloaded{[&](Hello& m) {
+                   if (afford(now, guest.work)) greet(id, guest, m);
+                 },
+                 [&](Ping& m) { answer(now, id, guest, m); }, [&](Challenge) { prove_self(now, id, guest); },
+                 [&](Inquire& m) { bear_witness(now, id, m.about); },
+                 [&](Arrive& m) { take_in(now, id, guest, m); },
+                 [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
+                 [&](Publish& m) { publish(now, guest, m); }, [&](Depart) { see_off(now, guest); }},
+      request);
 }
 
 void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
@@ -71,6 +70,30 @@ void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
   guest.greeted = true;
   const Member& self = context_.mesh.self();
   tell(id, Greeting{self.id, self.run, guest.run, choose_doors()});
+}
+
+void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
+  if (now >= company_measured_at_ + kTick / 2) {
+    company_ = company_meter_.measure(now, context_.mesh);
+    company_measured_at_ = now;
+  }
+  if (!guest.company || differs(*guest.company, company_)) tell(id, *(guest.company = company_));
+  outbox_.push_back({id, Pong{ping.number, now, meeting_.next_stamp(now), price_for(guest)}, now + 1s, true});
+}
+
+void Guests::prove_self(Instant now, GuestId id, Guest& guest) {
+  if (afford(now, guest.work))
+    tell(id, Proof{context_.mesh.identity().sign(proof_of_host(guest.connection))});
+}
+
+// By the orders alone, and not by who is in sight, so that the two sides of a cut do not accuse each other.
+void Guests::bear_witness(Instant now, GuestId id, const PeerId& about) {
+  using enum meeting::Standing;
+  const meeting::Standing standing = meeting_.standing(about);
+  Word word{about};
+  if (standing == removed || meeting_.standing(now) == admitted)
+    word.verdict = standing == admitted ? Word::Verdict::admitted : Word::Verdict::shut_out;
+  outbox_.push_back({id, word, now + 1s, true});
 }
 
 // Some that are near this node, which let a guest close in on its own region, and some from anywhere, drawn

@@ -6,6 +6,7 @@
 #include "base/periodic.h"
 #include "control/key_frames.h"
 #include "control/size_changes.h"
+#include "guest/company.h"
 #include "guest/intake.h"
 #include "guest/receipts.h"
 #include "guest/room.h"
@@ -87,6 +88,7 @@ class Guests {
     RunTag run;
     bool greeted = false;
     Allowance work;
+    std::optional<Company> company;           // as it has been told
     std::optional<meeting::Hosting> hosting;  // as the meeting has been told
     Intake intake;
     Instant arrived_at = kLongAgo;
@@ -116,6 +118,9 @@ class Guests {
   const GuestMember* admitted(const Guest& guest) const;
   void tell(GuestId id, Notice notice) { outbox_.push_back({id, std::move(notice)}); }
   void greet(GuestId id, Guest& guest, const Hello& hello);
+  void answer(Instant now, GuestId id, Guest& guest, Ping ping);
+  void prove_self(Instant now, GuestId id, Guest& guest);
+  void bear_witness(Instant now, GuestId id, const PeerId& about);
   std::vector<Door> choose_doors();
   std::optional<Duration> price_for(const Guest& guest) const;
   void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
@@ -143,6 +148,9 @@ class Guests {
   SecretSource runs_;  // whoever could foresee a run could claim it first
   Random random_;
   Periodic tick_;
+  CompanyMeter company_meter_;
+  Company company_;
+  Instant company_measured_at_ = kLongAgo;
 
   std::map<GuestId, Guest> guests_;
   std::map<StreamId, Stream> streams_;

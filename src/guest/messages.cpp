@@ -38,7 +38,7 @@ Bytes encode(const Request& request) {
                    out.u32(m.number);
                    out.bytes(m.sealed);
                  },
-                 [](Depart) {}},
+                 [](Depart) {}, [](Challenge) {}, [&](const Inquire& m) { out.bytes(m.about.key); }},
       request);
   return bytes;
 }
@@ -64,6 +64,12 @@ std::optional<Request> decode_request(ByteView bytes) {
       break;
     case 5:
       request = Depart{};
+      break;
+    case 6:
+      request = Challenge{};
+      break;
+    case 7:
+      in.fill(request.emplace<Inquire>().about.key);
       break;
     default:
       in.reject();
@@ -102,7 +108,17 @@ Bytes encode(const Notice& notice) {
                         },
                         [&](const Target& m) { out.u32(static_cast<uint32_t>(m.rate.kbps())); },
                         [&](const KeyWanted& m) { out.u8(static_cast<uint8_t>(m.track)); },
-                        [&](const Receipt& m) { write_text(out, m.refusal); }},
+                        [&](const Receipt& m) { write_text(out, m.refusal); },
+                        [&](const Company& m) {
+                          out.u32(m.reached);
+                          out.u8(m.cut_off);
+                          out.u8(m.lacking);
+                        },
+                        [&](const Proof& m) { out.bytes(m.signature); },
+                        [&](const Word& m) {
+                          out.bytes(m.about.key);
+                          out.u8(static_cast<uint8_t>(m.verdict));
+                        }},
              notice);
   return bytes;
 }
@@ -117,6 +133,14 @@ Bytes proof_of_arrival(const Key& connection, RunTag run) {
   write_text(out, "tidemesh 1 arrival");
   out.bytes(connection);
   write_run(out, run);
+  return bytes;
+}
+
+Bytes proof_of_host(const Key& connection) {
+  Bytes bytes;
+  Writer out{bytes};
+  write_text(out, "tidemesh 1 host");
+  out.bytes(connection);
   return bytes;
 }
 

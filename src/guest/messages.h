@@ -35,9 +35,15 @@ struct Publish {
   Bytes sealed;  // timed by the host's clock
 };
 struct Depart {};
+// Asks for a Proof.
+struct Challenge {};
+// Asks for this node's Word on another, which the guest has for a host or might take.
+struct Inquire {
+  PeerId about;
+};
 
 // A message's type on the wire is its place in its list. Only ever append.
-using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart>;
+using Request = std::variant<Hello, Ping, Arrive, Submit, Publish, Depart, Challenge, Inquire>;
 
 // From a host.
 
@@ -82,8 +88,23 @@ struct KeyWanted {
 struct Receipt {
   std::string refusal;  // empty if it is on a disk
 };
+// How much of the meeting this node reaches. It comes with the first pong, and then when it has changed.
+struct Company {
+  uint32_t reached = 0;  // members, itself too. One that sends counts for several.
+  bool cut_off = false;  // from many of those that it lists
+  bool lacking = false;  // it is alone, or has not got back what a cut took
+};
+// That the key in the greeting is at the other end of this very connection.
+struct Proof {
+  Signature signature{};
+};
+struct Word {
+  enum class Verdict : uint8_t { admitted, shut_out, cannot_tell };
+  PeerId about;
+  Verdict verdict = Verdict::cannot_tell;
+};
 
-using Notice = std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt>;
+using Notice = std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt, Company, Proof, Word>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);
@@ -92,5 +113,6 @@ std::optional<Request> decode_request(ByteView bytes);
 // `connection` is the fingerprint of the guest's own DTLS certificate.
 Hello hello_for(const Seed& meeting_secret, const Key& connection);
 Bytes proof_of_arrival(const Key& connection, RunTag run);
+Bytes proof_of_host(const Key& connection);
 
 }  // namespace tidemesh::guest

@@ -105,6 +105,24 @@ TEST(SimulatedGuests, HaveAnotherHostWithinTwoSecondsOfLosingTheirs) {
   EXPECT_LT(std::ranges::max(call.gaps()), 2s);
 }
 
+// The island has the best hosts, and goes on reaching the guests.
+TEST(SimulatedGuests, LeaveHostsThatAreCutOffAloneOrTogether) {
+  for (const int hosts : {1, 2}) {
+    std::string more = fmt::format(
+        "[[group]]\nname = 'island'\ncount = {}\nup_kbps = 500000\ndown_kbps = 500000\naccess_ms = 1\n",
+        hosts);
+    for (const char* group : {"office", "cable"})
+      more += fmt::format(
+          "[[event]]\nat_s = 22\ndo = 'cut'\nwho = {{ group = 'island' }}\nfrom = {{ group = '{}' }}\n",
+          group);
+    const Call call{50000, more};
+    call.expect_exact_in_time_and_within_caps();
+    EXPECT_EQ(call.gaps().size(), 12);
+    EXPECT_GT(std::ranges::max(call.gaps()), 400ms);
+    EXPECT_LT(std::ranges::max(call.gaps()), 2s) << hosts;
+  }
+}
+
 TEST(SimulatedGuests, AreTurnedAwayWhereThereIsNoRoomAndNoCapIsBroken) {
   const Call call{9000, ""};
   call.expect_exact_in_time_and_within_caps();

@@ -3,15 +3,15 @@
 import assert from "node:assert/strict";
 import { createHash, webcrypto } from "node:crypto";
 import { test } from "node:test";
-import { type Candidate, Hosts, TICK_MS } from "../src/guest/hosts";
 import { Inbox } from "../src/guest/inbox";
 import { Identity } from "../src/guest/keys";
-import type { Door, SealedFrame } from "../src/guest/messages";
+import type { SealedFrame } from "../src/guest/messages";
 import { FrameSeal } from "../src/guest/seal";
 import { Sequencer } from "../src/guest/sequencer";
 import { NodeClock } from "../src/node/clock";
 import { streamOf } from "../src/node/messages";
 import type { Frame } from "../src/node/model";
+import { type FakeNode, search } from "./harness/fake_hosts";
 
 Object.defineProperty(globalThis, "crypto", { value: webcrypto });
 
@@ -87,57 +87,6 @@ test("whatever its host does, a guest plays only what the source has signed, and
   assert.deepEqual(played, [1, 2, 3]);
 });
 
-interface FakeNode {
-  rttMs: number;
-  priceMs: number;
-  dead?: boolean;
-}
-
-/** The link leads to the first node alone. */
-function search(nodes: FakeNode[]) {
-  const doors: Door[] = nodes.map((_, run) => ({ run, addresses: [["node", run]] }));
-  const world = { now: 0, offline: false, toldFull: false, open: 0 };
-  class FakeLine implements Candidate {
-    readonly node: FakeNode;
-    readonly dialledAt = world.now;
-    greeting: Candidate["greeting"] = null;
-    heardAt = world.now;
-    unanswered = 0;
-    answers = false;
-    closed = false;
-    constructor(readonly door: Door) {
-      this.node = nodes[door.addresses[0]![1]]!;
-      world.open++;
-    }
-    get rttMs() {
-      return this.answers ? this.node.rttMs : Infinity;
-    }
-    get cost() {
-      return this.answers && !this.closed ? this.node.rttMs + this.node.priceMs : Infinity;
-    }
-    greet() {
-      this.greeting = { hostRun: nodes.indexOf(this.node), doors: [...doors] };
-    }
-    ping() {
-      this.unanswered += Number(this.answers);
-      if (this.node.dead || world.offline || world.now < this.dialledAt + 6 * this.node.rttMs) return;
-      if (!this.answers) this.greet();
-      [this.answers, this.heardAt, this.unanswered] = [true, world.now, 0];
-    }
-    close() {
-      world.open -= Number(!this.closed);
-      this.closed = true;
-    }
-  }
-  const hosts = new Hosts([{ addresses: doors[0]!.addresses }], (door) => new FakeLine(door));
-  hosts.full.listen(() => (world.toldFull = true));
-  const hostAfter = (ms: number) => {
-    for (const end = world.now + ms; world.now < end; ) hosts.tick((world.now += TICK_MS));
-    return hosts.host ? nodes.indexOf(hosts.host.node) : null;
-  };
-  return { world, hostAfter };
-}
-
 const SOME = (): FakeNode[] => [
   { rttMs: 90, priceMs: 0 },
   { rttMs: 10, priceMs: 100 },
@@ -193,4 +142,74 @@ test("a guest is told that there is no room only when there is none, and comes i
   assert.deepEqual([hostAfter(5000), world.toldFull], [null, true]);
   nodes[7]!.priceMs = 50;
   assert.equal(hostAfter(15_000), 7);
+});
+
+const row = (...rttsMs: number[]): FakeNode[] => rttsMs.map((rttMs) => ({ rttMs, priceMs: 0 }));
+
+test("a guest leaves a host that is cut off, even if its standby is cut off with it", () => {
+  for (const cut of [[1], [1, 2]]) {
+    const nodes = row(30, 10, 15, 25, 30, 30);
+    const { hostAfter } = search(nodes);
+    assert.equal(hostAfter(10_000), 1);
+    for (const [i, node] of nodes.entries()) {
+      const reached = cut.includes(i) ? cut.length : nodes.length - cut.length;
+      node.company = { reached, cutOff: cut.includes(i), lacking: cut.includes(i) };
+    }
+    const next = hostAfter(600)!;
+    assert(!cut.includes(next));
+    hostAfter(60_000);
+    assert(!cut.includes(hostAfter(1000)!));
+  }
+});
+
+test("but stays, and soon stops looking, if there is nothing better; and no boast draws it from a sound host", () => {
+  const nodes = row(30, 10, 15, 25);
+  const { world, hostAfter } = search(nodes);
+  hostAfter(5000);
+  nodes[2]!.company = { reached: 1000, cutOff: false, lacking: false };
+  hostAfter(5000);
+  for (const node of nodes) node.company = { reached: 4, cutOff: true, lacking: true };
+  hostAfter(60_000);
+  const before = world.dialled;
+  hostAfter(60_000);
+  assert.deepEqual([...world.hosts], [1]);
+  assert(world.dialled - before <= 3);
+});
+
+test("a removed member is never a guest's host, though it is nearest and has doors of its own that speak for it", () => {
+  for (const accuses of [[], [1]]) {
+    const nodes = row(5, 250, 5, 5, 5, 5, 5, 5);
+    const own = [0, 2, 3, 4, 5, 6, 7];
+    for (const i of own) Object.assign(nodes[i]!, { names: own, accuses });
+    Object.assign(nodes[1]!, { names: [], accuses: own });
+    const { world, hostAfter } = search(nodes, 2);
+    hostAfter(120_000);
+    assert.deepEqual([...world.hosts], accuses.length > 0 ? [] : [1]);
+  }
+});
+
+test("a guest leaves a host that is removed: at once, or soon if the standby is that host's own", () => {
+  for (const [removed, withinMs] of [
+    [[1], 1000],
+    [[1, 2], 22_000],
+  ] as [number[], number][]) {
+    const nodes = row(30, 10, 15, 25);
+    const { hostAfter } = search(nodes);
+    assert.equal(hostAfter(5000), 1);
+    for (const [i, node] of nodes.entries()) if (!removed.includes(i)) node.accuses = removed;
+    assert(!removed.includes(hostAfter(withinMs) ?? -1));
+    assert(!removed.includes(hostAfter(10_000) ?? 1));
+  }
+});
+
+test("two doors of the link outweigh a node that accuses all the others", () => {
+  for (const removed of [true, false]) {
+    const nodes = row(5, 30, 30, 20);
+    nodes[0]!.accuses = [1, 2, 3];
+    if (removed) for (const node of nodes.slice(1)) node.accuses = [0];
+    const { world, hostAfter } = search(nodes, 3);
+    assert.notEqual(hostAfter(10_000) ?? 0, 0);
+    hostAfter(120_000);
+    assert(!removed || !world.hosts.has(0));
+  }
 });

@@ -1,5 +1,6 @@
 import { Signal } from "../signal";
-import type { Door } from "./messages";
+import type { Company, Door } from "./messages";
+import { type Witness, Witnesses } from "./witnesses";
 
 export const TICK_MS = 100;
 // A host is given up once it has been silent for this long and the standby has not. That leaves over a second
@@ -26,11 +27,20 @@ const OVERBOOKED_MS = 10_000;
 const RTT_FOR_EACH_TRY_MS = 1;
 // A move stops the pictures for a moment.
 const WORTH_MOVING_MS = 10;
+// A node that reaches less than this share of what another does is on the wrong side of a cut.
+const STRANDED_BELOW = 0.7;
+// The standby may be cut off with the host, so the guest then looks at this many others.
+const TRIES_WHEN_CUT_OFF = 12;
+// The link's doors are the witnesses that no host has chosen. A guest with no host waits this long for them,
+// and one that is in goes back to one of them this often.
+const WAIT_FOR_LINKS_DOORS_MS = 2000;
+const VISIT_LINKS_DOOR_TICKS = 200;
 
 /** As much of a line as the choice needs. */
-export interface Candidate {
+export interface Candidate extends Witness {
   readonly door: Door;
   readonly greeting: { hostRun: number; doors: Door[] } | null;
+  readonly company: Company;
   readonly dialledAt: number;
   readonly heardAt: number;
   readonly unanswered: number;
@@ -67,6 +77,12 @@ export class Hosts<Line extends Candidate> {
   private readonly doors = new Map<string, Known>();
   private readonly heardFrom = new WeakSet<Line>();
   private readonly refusals = new Set<number>();
+  private readonly witnesses = new Witnesses<Line>(({ door }) => this.isOfLink(door));
+  private mostReached = 0;
+  private hostIsCutOff = false;
+  /** Of the search that that began. */
+  private triesLeft = 0;
+  private waitUntil = Infinity;
   private compareUntil = Infinity;
   private refused = false;
   private ticks = 0;
@@ -82,14 +98,25 @@ export class Hosts<Line extends Candidate> {
 
   tick(now: number): void {
     this.review(now);
-    const [best] = this.others.filter((line) => line.cost < Infinity);
+    this.witnesses.tick(
+      now,
+      this.lines.filter((line) => line.answers && line.unanswered < SILENT_PINGS),
+    );
+    this.compareCompany();
+    const [best] = this.candidates.filter((line) => line.cost < Infinity);
     if (this.host) this.watch(this.host, best, now);
     else this.choose(best, now);
     this.prune();
     this.dialMore(now);
+    this.visitLinksDoors(now);
     this.ticks++;
     for (const line of this.lines)
       if (line === this.host || !line.answers || this.ticks % STANDBY_TICKS === 0) line.ping();
+  }
+
+  /** Nodes answer, and accuse each other of not belonging to the meeting. */
+  get inDispute(): boolean {
+    return this.witnesses.inDispute;
   }
 
   /** The host turned out to have no room after all. */
@@ -102,9 +129,39 @@ export class Hosts<Line extends Candidate> {
     return this.lines.filter((line) => line !== this.host && line.answers && line.unanswered < SILENT_PINGS);
   }
 
+  /** Those of them that may be trusted, the best first. */
+  private get candidates(): Line[] {
+    return this.others
+      .filter((line) => this.witnesses.trusts(line))
+      .sort((a, b) => Number(this.willDo(b)) - Number(this.willDo(a)));
+  }
+
+  private willDo(line: Line): boolean {
+    return line.cost < Infinity && !this.isStranded(line);
+  }
+
+  /** It takes the node's own word too, so that no other can draw guests away by boasting. */
+  private isStranded({ company }: Line): boolean {
+    return company.lacking && company.reached < STRANDED_BELOW * this.mostReached;
+  }
+
+  private isOfLink(door: Door): boolean {
+    return this.given.some((each) => nameOf(each) === nameOf(door));
+  }
+
+  private compareCompany(): void {
+    const { host } = this;
+    const cutOff = host?.company.cutOff ?? false;
+    if (cutOff && !this.hostIsCutOff) this.triesLeft = TRIES_WHEN_CUT_OFF;
+    this.hostIsCutOff = cutOff;
+    const rivals = this.candidates.filter((line) => line.cost < Infinity);
+    this.mostReached = Math.max(host?.company.reached ?? 0, ...rivals.map(({ company }) => company.reached));
+  }
+
   private learn(door: Door, cost: number): void {
     const known = this.doors.get(nameOf(door));
-    if (known) known.door = door;
+    // No node may change where a door of the link leads.
+    if (known) known.door = this.isOfLink(door) ? { ...known.door, run: door.run } : door;
     else if (door.addresses.length > 0) this.doors.set(nameOf(door), { door, dialledAt: -Infinity, cost });
     // The oldest goes, but the invitation's doors stay.
     if (this.doors.size > DOORS_KEPT) this.doors.delete([...this.doors.keys()][this.given.length]!);
@@ -112,7 +169,11 @@ export class Hosts<Line extends Candidate> {
 
   private review(now: number): void {
     for (const line of this.lines) {
-      if (now - line.heardAt > DEAD_AFTER_MS && (!line.greeting || line.unanswered >= SILENT_PINGS))
+      if (now - line.heardAt > DEAD_AFTER_MS && line.unanswered >= SILENT_PINGS) line.close();
+      if (
+        now - (line.greeting ? line.dialledAt + DEAD_AFTER_MS : line.dialledAt) > DEAD_AFTER_MS &&
+        !line.answers
+      )
         line.close();
       const known = this.doors.get(nameOf(line.door));
       if (known) known.cost = line.unanswered < SILENT_PINGS ? line.cost : Infinity;
@@ -124,7 +185,11 @@ export class Hosts<Line extends Candidate> {
       if (this.heardFrom.has(line)) continue;
       // Two doors can lead to one node.
       const twin = this.lines.some(
-        (other) => !other.closed && this.heardFrom.has(other) && other.greeting!.hostRun === hostRun,
+        (other) =>
+          !other.closed &&
+          this.heardFrom.has(other) &&
+          other.key === line.key &&
+          other.greeting!.hostRun === hostRun,
       );
       this.heardFrom.add(line);
       if (twin) line.close();
@@ -133,10 +198,24 @@ export class Hosts<Line extends Candidate> {
   }
 
   private choose(best: Line | undefined, now: number): void {
-    const [witness] = this.others;
-    if (!witness) return;
+    if (this.others.length === 0) return void (this.waitUntil = Infinity);
     this.compareUntil = Math.min(this.compareUntil, now + COMPARE_MS);
+    this.waitUntil = Math.min(this.waitUntil, now + WAIT_FOR_LINKS_DOORS_MS);
+    const [witness] = this.candidates;
+    const awaited = (line: Line) => !line.answers && now - line.dialledAt < WAIT_FOR_LINKS_DOORS_MS;
+    if (
+      !witness ||
+      (now < this.waitUntil && this.lines.some((line) => this.isOfLink(line.door) && awaited(line)))
+    )
+      return;
+    // A door that has only just answered has yet to speak of the others.
+    if (
+      now < this.waitUntil &&
+      this.others.some((line) => this.isOfLink(line.door) && this.witnesses.needs(line))
+    )
+      return;
     const done =
+      this.others.every((line) => this.witnesses.trusts(line) || this.witnesses.distrusts(line)) &&
       this.lines.every((line) => line.answers || now - line.dialledAt > COMPARE_MS) &&
       [...this.doors.values()].every((known) => known.dialledAt > -Infinity || this.isInUse(known.door));
     if (best && (done || now >= this.compareUntil)) return this.moveTo(best);
@@ -148,8 +227,13 @@ export class Hosts<Line extends Candidate> {
     const silent = host.unanswered >= SILENT_PINGS && now - host.heardAt > SILENCE_MS;
     const replaced = standby && silent && standby.heardAt - host.heardAt > SILENCE_MS / 2;
     const overbooked = standby && host.cost === Infinity && Math.random() < TICK_MS / OVERBOOKED_MS;
-    const nearer = standby && standby.cost < host.cost && standby.rttMs + WORTH_MOVING_MS < host.rttMs;
-    const lost = host.closed || replaced || overbooked;
+    const stranded = standby && this.willDo(standby) && this.isStranded(host);
+    const nearer =
+      standby &&
+      this.willDo(standby) &&
+      standby.cost < host.cost &&
+      standby.rttMs + WORTH_MOVING_MS < host.rttMs;
+    const lost = host.closed || this.witnesses.distrusts(host) || replaced || overbooked || stranded;
     if (lost) this.dialled = 0;
     if (lost || nearer) this.moveTo(standby ?? null);
   }
@@ -158,15 +242,18 @@ export class Hosts<Line extends Candidate> {
     this.host?.close();
     this.host = line;
     this.refusals.clear();
-    this.refused = false;
+    this.refused = this.hostIsCutOff = false;
+    this.triesLeft = line?.company.lacking ? TRIES_WHEN_CUT_OFF : 0;
+    this.waitUntil = Infinity;
     this.moved.raise(line);
   }
 
   /** A guest that is in keeps one other. One that is not keeps two that have room, or one to be refused by. */
   private prune(): void {
-    this.others.forEach(
-      (line, place) => place >= (this.host || line.cost === Infinity ? 1 : 2) && line.close(),
+    const kept = this.candidates.filter(
+      (line, place) => place < (this.host || line.cost === Infinity ? 1 : 2),
     );
+    for (const line of this.others) if (!kept.includes(line) && !this.witnesses.needs(line)) line.close();
   }
 
   private isInUse(door: Door): boolean {
@@ -177,12 +264,15 @@ export class Hosts<Line extends Candidate> {
 
   private dialMore(now: number): void {
     const { host } = this;
-    const hasStandby = host !== null && this.others.some((line) => line.cost < Infinity);
+    const hasStandby =
+      host !== null &&
+      this.triesLeft === 0 &&
+      this.others.some((line) => this.willDo(line) && !this.witnesses.distrusts(line));
     const far = host !== null && this.dialled * RTT_FOR_EACH_TRY_MS < host.rttMs;
     if (!hasStandby && this.ticks % DOORS_TICKS === 0)
       for (const line of this.lines) if (line.answers) line.greet();
     // Only those with no host or a far one hurry, so that in a full meeting the search costs the nodes little.
-    const hurry = far || (!host && !this.refused);
+    const hurry = far || this.triesLeft > 0 || (!host && !this.refused);
     const due = this.ticks % (hasStandby ? DOORS_TICKS : SLOW_TICKS) === 0;
     const wanted = Math.min(LINES - this.lines.length, hurry ? LINES : Number(due));
     if (wanted <= 0) return;
@@ -195,9 +285,30 @@ export class Hosts<Line extends Candidate> {
       .filter((known) => !hasStandby || mayBeNearer(known))
       .sort((a, b) => (host && !hasStandby ? byCost(a, b) || byAge(a, b) : byAge(a, b) || byCost(a, b)));
     for (const known of doors.slice(0, wanted)) {
-      known.dialledAt = now;
       this.dialled++;
-      this.lines.push(this.dial(known.door));
+      this.triesLeft = Math.max(this.triesLeft - 1, 0);
+      this.call(known, now);
     }
+  }
+
+  /** Otherwise a host could fill the standby's place with a door of its own, and never be heard of again. */
+  private visitLinksDoors(now: number): void {
+    const due = this.host !== null && this.ticks > 0 && this.ticks % VISIT_LINKS_DOOR_TICKS === 0;
+    const unsettled = this.witnesses.isAnybodyAccused;
+    if (!due && !unsettled) return;
+    const pause = this.inDispute ? DIAL_AGAIN_MS : (VISIT_LINKS_DOOR_TICKS * TICK_MS) / 2;
+    const doors = [...this.doors.values()]
+      .slice(0, this.given.length)
+      .filter(
+        ({ door, dialledAt }) =>
+          now - dialledAt > pause && !this.lines.some((line) => nameOf(line.door) === nameOf(door)),
+      )
+      .sort((a, b) => a.dialledAt - b.dialledAt || 0);
+    for (const known of unsettled ? doors : doors.slice(0, 1)) this.call(known, now);
+  }
+
+  private call(known: Known, now: number): void {
+    known.dialledAt = now;
+    this.lines.push(this.dial(known.door));
   }
 }

@@ -12,6 +12,15 @@ export const sha256 = async (bytes: Bytes): Promise<Bytes> =>
 export const fromBase64 = (text: string): Bytes =>
   Uint8Array.from(atob(text.replace(/-/g, "+").replace(/_/g, "/")), (letter) => letter.charCodeAt(0));
 
+export async function isSignedBy(id: PeerId, signature: Bytes, ...parts: Uint8Array[]): Promise<boolean> {
+  try {
+    const key = await crypto.subtle.importKey("raw", fromHex(id), "Ed25519", false, ["verify"]);
+    return await crypto.subtle.verify("Ed25519", key, signature, concat(parts));
+  } catch {
+    return false; // it is no key
+  }
+}
+
 const BEFORE_SEED = fromHex("302e020100300506032b657004220420");
 
 /** An Ed25519 key, like a member's. */

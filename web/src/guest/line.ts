@@ -1,14 +1,17 @@
-import { fromHex, toHex } from "../node/bytes";
+import { fromHex, toHex, utf8 } from "../node/bytes";
 import { NodeClock, readClocks, type Reading } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
+import type { PeerId } from "../node/model";
 import { Signal } from "../signal";
 import type { Address, Invitation } from "./invitation";
-import { type Bytes, deriveKey, macOf } from "./keys";
-import { ask, type Door, type Greeting, NoticeStream, readTold, type Told } from "./messages";
+import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
+import { ask, type Company, type Door, type Greeting, NoticeStream, readTold, type Told } from "./messages";
+import type { Word } from "./witnesses";
 
 // Two machines' clocks, each up to 1,000 ppm out.
 const MAX_DRIFT = 2000e-6;
 const PINGS_KEPT = 64;
+const MOST_WORDS = 64;
 const MAX_MESSAGE_BYTES = 263_000;
 // Frames that would wait behind this much are late anyway.
 const MAX_UNSENT_BYTES = 100_000;
@@ -56,6 +59,11 @@ export class Line {
   greeting: Greeting | null = null;
   /** Of this page's own certificate. */
   fingerprint: Uint8Array = new Uint8Array();
+  /** The node's, once it has proved it. */
+  key: PeerId = "";
+  company: Company = { reached: 0, cutOff: false, lacking: false };
+  readonly words: Word[] = [];
+  /** When it last answered. What comes unasked does not show that the way there works. */
   heardAt = this.dialledAt;
   /** Pings sent since then. */
   unanswered = 0;
@@ -73,6 +81,7 @@ export class Line {
   private readonly notices = new NoticeStream();
   private readonly pings = new Map<number, Reading>();
   private nextPing = 0;
+  private proving = false;
 
   constructor(
     private readonly access: Access,
@@ -86,18 +95,21 @@ export class Line {
       for (const whole of this.notices.add(bytes))
         for (const notice of readNotices(whole)) this.notice.raise(notice);
     });
-    this.reliable.onopen = () => this.greet();
+    this.reliable.onopen = () => {
+      this.greet();
+      this.send(ask.challenge());
+    };
     this.reliable.onclose = () => this.close();
     this.dial().catch(() => this.close());
   }
 
   get answers(): boolean {
-    return !this.closed && this.rttMs < Infinity;
+    return !this.closed && this.key !== "" && this.company.reached > 0 && this.rttMs < Infinity;
   }
 
   /** A guest takes the host where this is least: see src/guest/room.h. */
   get cost(): number {
-    return this.closed ? Infinity : this.rttMs + this.priceMs;
+    return this.answers ? this.rttMs + this.priceMs : Infinity;
   }
 
   send(message: Bytes): void {
@@ -134,6 +146,10 @@ export class Line {
     this.unanswered++;
   }
 
+  inquire(about: PeerId): void {
+    this.sendTimely(ask.inquire(about));
+  }
+
   close(): void {
     this.closed = true;
     this.peer.close();
@@ -143,10 +159,7 @@ export class Line {
     const channel = this.peer.createDataChannel("", { ...options, negotiated: true });
     channel.binaryType = "arraybuffer";
     channel.onmessage = ({ data }) => {
-      if (this.closed) return;
-      this.heardAt = performance.now();
-      this.unanswered = 0;
-      take(new Uint8Array(data));
+      if (!this.closed) take(new Uint8Array(data));
     };
     return channel;
   }
@@ -159,7 +172,21 @@ export class Line {
     await this.peer.setRemoteDescription({ type: "answer", sdp: answer });
   }
 
+  /** No node can get another to sign this connection: that would take the key of this page's certificate. */
+  private async check(signature: Bytes): Promise<void> {
+    if (!this.greeting || this.proving) return;
+    this.proving = true;
+    const { host } = this.greeting;
+    if (await isSignedBy(host, signature, utf8("tidemesh 1 host"), this.fingerprint)) this.key = host;
+    else this.close();
+  }
+
   private take(told: Told | null): void {
+    if (told?.type === "greeting" || told?.type === "pong")
+      [this.heardAt, this.unanswered] = [performance.now(), 0];
+    if (told?.type === "company") this.company = told.company;
+    if (told?.type === "proof") void this.check(told.signature);
+    if (told?.type === "word" && this.words.length < MOST_WORDS) this.words.push(told.word);
     if (told?.type === "greeting") {
       this.greeting = { ...(this.greeting ?? told.greeting), doors: told.greeting.doors };
       this.ping();

@@ -5,6 +5,7 @@ import { readStream, type Stream, TRACKS } from "../node/messages";
 import type { PeerId, Size, Track } from "../node/model";
 import { type Address, readAddress } from "./invitation";
 import type { Bytes } from "./keys";
+import type { Word } from "./witnesses";
 
 const { u8, u32 } = write;
 
@@ -16,6 +17,8 @@ export const ask = {
   publish: (track: Track, number: number, sealed: Uint8Array) =>
     concat([u8(4), u8(TRACKS.indexOf(track)), u32(number), sealed]),
   depart: () => concat([u8(5)]),
+  challenge: () => concat([u8(6)]),
+  inquire: (about: PeerId) => concat([u8(7), write.id(about)]),
 };
 
 /** A node that may take guests. Those in an invitation have no known run. */
@@ -30,6 +33,16 @@ export interface Greeting {
   /** This guest's, at that host. */
   run: number;
   doors: Door[];
+}
+
+/** How much of the meeting a node reaches. */
+export interface Company {
+  /** Members, itself too. One that sends counts for several. */
+  reached: number;
+  /** From many of those that it lists. */
+  cutOff: boolean;
+  /** It is alone, or has not got back what a cut took. */
+  lacking: boolean;
 }
 
 export interface SealedFrame {
@@ -53,6 +66,9 @@ export type Told =
   | { type: "frame"; frame: SealedFrame }
   | { type: "target"; kbps: number }
   | { type: "keyWanted"; size: Size }
+  | { type: "company"; company: Company }
+  | { type: "proof"; signature: Bytes }
+  | { type: "word"; word: Word }
   | { type: "receipt"; refusal: string };
 
 function readGreeting(from: Reader): Greeting {
@@ -100,6 +116,15 @@ export function readTold(bytes: Bytes): Told | null {
       return { type: "keyWanted", size: from.u8() === 0 ? "video" : "thumbnail" };
     case 6:
       return { type: "receipt", refusal: from.text() };
+    case 7:
+      return {
+        type: "company",
+        company: { reached: from.u32(), cutOff: from.u8() !== 0, lacking: from.u8() !== 0 },
+      };
+    case 8:
+      return { type: "proof", signature: from.bytes() as Bytes };
+    case 9:
+      return { type: "word", word: { about: from.id(), admitted: [true, false][from.u8()] ?? null } };
     default:
       return null;
   }

@@ -141,7 +141,7 @@ export interface Status {
   othersCamera?: boolean;
   othersMicrophone?: boolean;
   /** Only for a guest. `forged` counts the frames that failed their signatures. */
-  guest?: { host: PeerId; rttMs: number; forged: number };
+  guest?: { host: PeerId; rttMs: number; forged: number; cutOff?: boolean };
 }
 
 export interface RateRange {

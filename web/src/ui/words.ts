@@ -164,6 +164,7 @@ export function summarise(
 ): { tone: Tone; text: string } {
   if (!node.connected || !status) return { tone: "bad", text: "Not connected" };
   if (!status.joined) return { tone: "warn", text: "Looking for the meeting…" };
+  if (status.guest?.cutOff) return { tone: "warn", text: "Cut off from part of the meeting" };
   const off = withoutReplaced(status.streams).filter(({ state }) =>
     ["shed", "too_far", "unreachable"].includes(state),
   );

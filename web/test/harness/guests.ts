@@ -57,6 +57,7 @@ export async function keepBrowsersAway(owner: Owner, rttMs: number): Promise<voi
 export async function startMember(owner: Owner, name: string, ...command: string[]) {
   const state = scratchFolder();
   const cap = command.includes("--cap-kbps") ? [] : ["--cap-kbps", "100000"];
+  const address = addressOf(++nodes);
   const node = await startNode(
     owner,
     state,
@@ -65,9 +66,9 @@ export async function startMember(owner: Owner, name: string, ...command: string
     "--name",
     name,
     "--listen",
-    `${addressOf(++nodes)}:${PORT}`,
+    `${address}:${PORT}`,
   );
-  return { ...node, name, state, socket: join(state, "api.sock") };
+  return { ...node, name, address, state, socket: join(state, "api.sock") };
 }
 export type MemberNode = Awaited<ReturnType<typeof startMember>>;
 

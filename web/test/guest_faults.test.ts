@@ -1,0 +1,178 @@
+// Guests whose hosts are cut off or removed, and a site that means harm. Run it with ./isolated.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { connect } from "node:net";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { request } from "../src/node/messages";
+import { ADA, BEN, browserOf, button, enter, joinAs } from "./harness/browser";
+import { Cameras, installWitness, shoot } from "./harness/cameras";
+import { guestLink, invitationOf, type MemberNode, spoilNetwork, startMember } from "./harness/guests";
+import { program, tidemesh } from "./harness/nodes";
+import { eventually, type Owner } from "./harness/patience";
+
+const HOST = ["host", "--deadline-ms", "2000"];
+const BROWSERS = "198.51.100.1";
+
+declare global {
+  interface Window {
+    /** What the page has sent on its first two channels, by type. */
+    asked: number[];
+  }
+}
+const [PING, ARRIVE] = [1, 2];
+
+/** Runs in the page, before its own script. */
+function countRequests(): void {
+  window.asked = [];
+  const { send } = RTCDataChannel.prototype;
+  RTCDataChannel.prototype.send = function (bytes: unknown) {
+    const type = (bytes as Uint8Array)[0]!;
+    if (this.id! < 2) window.asked[type] = (window.asked[type] ?? 0) + 1;
+    Reflect.apply(send, this, [bytes]);
+  };
+}
+
+const hostAmong = (page: Page, nodes: MemberNode[]) =>
+  eventually(`its host is one of ${nodes.map(({ name }) => name)}`, async () => {
+    const text = await page.locator("#health-connection").innerText();
+    return nodes.find(({ name }) => text.includes(name));
+  });
+
+/** From all other nodes, and not from the browsers. */
+function cutOff(owner: Owner, nodes: MemberNode[]): Promise<void> {
+  const addresses = nodes.map(({ address }) => address);
+  const [inside, outside] = [`{ ${addresses} }`, `!= { ${addresses}, ${BROWSERS} }`];
+  return spoilNetwork(
+    owner,
+    `ip saddr ${inside} ip daddr ${outside} drop; ip daddr ${inside} ip saddr ${outside} drop`,
+  );
+}
+
+test("a guest whose host still answers", async (t) => {
+  const source = await startMember(t, "Source", ...HOST, "--guests", "0");
+  const join = async (name: string) => startMember(t, name, "join", await invitationOf(source));
+  const offices = [await join("Geneva"), await join("Nairobi"), await join("Lima")];
+  await new Cameras({ video: await shoot("160x90", 10, 50) }).add(t, source);
+  const ben = await browserOf(t, BEN);
+  await ben.addInitScript(installWitness);
+  await enter(ben, guestLink(await invitationOf(source)), BEN.name);
+  await button(ben, "Health").click();
+  const others = (...but: MemberNode[]) => offices.filter((office) => !but.includes(office));
+  async function playsOn() {
+    const played = () => ben.evaluate(() => window.sightings.length);
+    const before = await played();
+    await eventually("it plays on", async () => (await played()) > before + 20);
+  }
+  await playsOn();
+
+  await t.test("moves when that is cut off from the meeting, along with a second node", async (cut) => {
+    const host = await hostAmong(ben, offices);
+    const [second, last] = others(host);
+    await cutOff(cut, [host, second!]);
+    await hostAmong(ben, [last!]);
+    await playsOn();
+  });
+
+  await t.test("says so when every node that it can take is cut off", async (cut) => {
+    await cutOff(cut, offices);
+    await ben.locator("#summary").getByText("Cut off").waitFor();
+  });
+
+  await t.test("moves when that does not hear it, though frames still come", async () => {
+    await playsOn();
+    // The pings are lost in the page, so that nothing below notices and ends the connection.
+    const host = await hostAmong(ben, offices);
+    await ben.evaluate((PING) => {
+      const { send } = RTCDataChannel.prototype;
+      const deaf = new Set<RTCDataChannel>();
+      const data = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data")!.get!;
+      Object.defineProperty(MessageEvent.prototype, "data", {
+        get() {
+          const message = data.call(this);
+          if (deaf.size === 0 && this.target.id === 1 && new Uint8Array(message)[0] === 3)
+            deaf.add(this.target);
+          return message;
+        },
+      });
+      RTCDataChannel.prototype.send = function (bytes: unknown) {
+        if (!deaf.has(this) || (bytes as Uint8Array)[0] !== PING) Reflect.apply(send, this, [bytes]);
+      };
+    }, PING);
+    await hostAmong(ben, others(host));
+  });
+});
+
+test("a removed member who goes on as if it were not", async (t) => {
+  const chair = await startMember(t, "Ada", ...HOST, "--cap-kbps", "500");
+  const mal = await startMember(t, "Mal", "join", await invitationOf(chair));
+  const link = guestLink(await invitationOf(mal));
+  const ben = await browserOf(t, BEN);
+  await ben.addInitScript(countRequests);
+  await joinAs(ben, link, BEN.name);
+  await button(ben, "Health").click();
+  await hostAmong(ben, [mal]);
+  await cutOff(t, [mal]);
+  await tidemesh(chair.state, "chair", "remove", "Mal").catch(() => {}); // nobody is left to confirm it
+
+  await t.test("loses the guest that it hosted", async () => {
+    await ben.getByText("no member's computer has taken you in").waitFor();
+  });
+
+  await t.test("and gets none that comes by its door", async () => {
+    // Room for one guest, at a far higher price than Mal's.
+    const client = connect(chair.socket)
+      .on("error", () => {})
+      .resume();
+    t.after(() => client.destroy());
+    for (const message of [request.hello(), request.setCap(1500)]) client.write(message);
+    await hostAmong(ben, [chair]);
+    await ben.reload();
+    await button(ben, "Health").click();
+    await hostAmong(ben, [chair]);
+  });
+
+  await t.test("nor under another's key", async () => {
+    await ben.addInitScript(() => {
+      const data = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data")!.get!;
+      Object.defineProperty(MessageEvent.prototype, "data", {
+        get() {
+          const message = data.call(this);
+          const isGreeting = this.target.id === 0 && new Uint8Array(message)[0] === 0;
+          if (isGreeting) new Uint8Array(message).fill(0x66, 1, 33)[1] = 0x58;
+          return message;
+        },
+      });
+    });
+    await ben.reload();
+    await ben.getByText("Nobody in the meeting answers").waitFor();
+    assert.equal(await ben.evaluate((type) => window.asked[type], ARRIVE), undefined);
+  });
+});
+
+test("a site that sends a guest's tab to the guests' page puts nobody on the air", async (t) => {
+  const [relief, stranger] = [
+    await startMember(t, "Relief", ...HOST),
+    await startMember(t, "Stranger", ...HOST),
+  ];
+  const page = "https://relief.example/tidemesh-guest.html";
+  const ada = await browserOf(t, ADA);
+  await ada.context().route(/^https:/, (route) =>
+    route.fulfill({
+      contentType: "text/html",
+      body: route.request().url().startsWith(page) ? readFileSync(program("tidemesh-guest.html")) : "News",
+    }),
+  );
+  const own = `${page}#${await invitationOf(relief)}`;
+  for (const trap of [`${page}#${await invitationOf(stranger)}`, own]) {
+    await ada.goto("about:blank");
+    await joinAs(ada, own, ADA.name);
+    await ada.reload();
+    await button(ada, "Stop camera").waitFor();
+    await ada.goto("https://stranger.example/news");
+    await ada.evaluate((trap) => void (location.href = trap), trap);
+    await ada.getByText("Nobody else is here yet").waitFor();
+    assert.ok(await ada.getByText("Your camera is off").first().isVisible());
+  }
+});

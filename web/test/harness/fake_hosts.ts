@@ -1,0 +1,77 @@
+// A guest's search for a host, among made-up nodes and in virtual time.
+
+import { type Candidate, Hosts, TICK_MS } from "../../src/guest/hosts";
+import type { Company, Door } from "../../src/guest/messages";
+import type { Word } from "../../src/guest/witnesses";
+
+export interface FakeNode {
+  rttMs: number;
+  priceMs: number;
+  dead?: boolean;
+  company?: Company;
+  /** The nodes that it says are not admitted, and the doors that it names if not all. */
+  accuses?: number[];
+  names?: number[];
+}
+
+/** The link leads to the first few nodes. */
+export function search(nodes: FakeNode[], linksDoors = 1) {
+  const doors: Door[] = nodes.map((_, run) => ({ run, addresses: [["node", run]] }));
+  const world = { now: 0, offline: false, toldFull: false, open: 0, dialled: 0, hosts: new Set<number>() };
+  class FakeLine implements Candidate {
+    readonly node: FakeNode;
+    readonly dialledAt = world.now;
+    greeting: Candidate["greeting"] = null;
+    heardAt = world.now;
+    unanswered = 0;
+    answers = false;
+    closed = false;
+    constructor(readonly door: Door) {
+      this.node = nodes[door.addresses[0]![1]]!;
+      world.open++;
+      world.dialled++;
+    }
+    readonly words: Word[] = [];
+    get key() {
+      return String(nodes.indexOf(this.node));
+    }
+    get company() {
+      return this.node.company ?? { reached: nodes.length, cutOff: false, lacking: false };
+    }
+    inquire(about: string) {
+      if (!this.node.dead && !world.offline)
+        this.words.push({ about, admitted: !this.node.accuses?.includes(Number(about)) });
+    }
+    get rttMs() {
+      return this.answers ? this.node.rttMs : Infinity;
+    }
+    get cost() {
+      return this.answers && !this.closed ? this.node.rttMs + this.node.priceMs : Infinity;
+    }
+    greet() {
+      this.greeting = {
+        hostRun: nodes.indexOf(this.node),
+        doors: doors.filter((_, i) => this.node.names?.includes(i) ?? true),
+      };
+    }
+    ping() {
+      this.unanswered += Number(this.answers);
+      if (this.node.dead || world.offline || world.now < this.dialledAt + 6 * this.node.rttMs) return;
+      if (!this.answers) this.greet();
+      [this.answers, this.heardAt, this.unanswered] = [true, world.now, 0];
+    }
+    close() {
+      world.open -= Number(!this.closed);
+      this.closed = true;
+    }
+  }
+  const given = doors.slice(0, linksDoors).map(({ addresses }) => ({ addresses }));
+  const hosts = new Hosts(given, (door) => new FakeLine(door));
+  hosts.moved.listen((line) => line && world.hosts.add(nodes.indexOf(line.node)));
+  hosts.full.listen(() => (world.toldFull = true));
+  const hostAfter = (ms: number) => {
+    for (const end = world.now + ms; world.now < end; ) hosts.tick((world.now += TICK_MS));
+    return hosts.host ? nodes.indexOf(hosts.host.node) : null;
+  };
+  return { world, hostAfter };
+}
