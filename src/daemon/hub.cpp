@@ -138,6 +138,9 @@ Answer Hub::once_saved(Answer::Outcome outcome, const char* unsaved) {
 
 Answer Hub::act(ApiSession&, const meeting::Action& action) {
   using Verb = meeting::Action::Verb;
+  // Its user may have been removed, and would be told that a message is on its way which nobody will get.
+  if (const Result<> caught_up = node_.meeting().check_caught_up(host_.now()); !caught_up)
+    return Answer{tl::unexpected{caught_up.error()}};
   const Result<meeting::EntryId> done = node_.meeting().act(host_.now(), action);
   if (!done) return Answer{tl::unexpected{done.error()}};
   // A hand goes down when the node stops, whatever its disk says.

@@ -34,18 +34,34 @@ struct Following {
   Json state;
 };
 
-// Gives a node that has only just started the time to catch up.
-Result<Following> follow_meeting(const Path& socket) {
+bool is_kept_out(const Json& state) {
+  return state["standing"] != "admitted" && state["standing"] != "catching_up";
+}
+
+// Gives a node that has only just started the time to catch up, and then to make `complete` true, if given.
+Result<Following> follow_meeting(const Path& socket, const char* complete = nullptr) {
   Result<Client> client = Client::connect(socket);
   if (!client) return tl::unexpected{client.error()};
   client->send(api::FollowMeeting{});
   Json state;
   const Result<bool> waited = follow<api::MeetingState>(*client, kCatchUpPatience, [&](const Json& latest) {
-    return (state = latest)["standing"] != "catching_up";
+    state = latest;
+    return is_kept_out(state) || (state["standing"] == "admitted" && (!complete || state[complete] == true));
   });
   if (!waited) return tl::unexpected{waited.error()};
   if (state.is_null()) return fail("the node does not answer; see whether it is paused");
   return Following{std::move(*client), std::move(state)};
+}
+
+// For after what there is has been printed.
+Result<> check_complete(const Json& state, const char* complete, std::string_view what) {
+  if (is_kept_out(state)) {
+    fmt::print(stderr, "This node is not in the meeting, so this is only the {} that it had before.\n", what);
+  } else if (state[complete] != true) {
+    return fail(
+        "the {} is incomplete: this node has yet to get it all from the others; try again in a moment", what);
+  }
+  return {};
 }
 
 Result<Json> act(Client& client, const Json& action) {
@@ -127,7 +143,8 @@ Result<> say(const Path& socket, const std::string& text) {
 Result<> print_chat(const Path& socket, bool keep_following, bool as_json) {
   // The history comes in parts, a tenth of a second apart.
   constexpr Duration kHistoryIsOver = 400ms;
-  Result<Following> following = follow_meeting(socket);
+  // Whoever follows is shown the rest as it comes.
+  Result<Following> following = follow_meeting(socket, keep_following ? nullptr : "chat_complete");
   if (!following) return tl::unexpected{following.error()};
   std::map<std::string, Json> unprinted;  // by order
   std::set<std::string> seen;
@@ -147,15 +164,18 @@ Result<> print_chat(const Path& socket, bool keep_following, bool as_json) {
     if (*more && host_now() < stop_by) continue;
     for (const auto& [order, message] : std::exchange(unprinted, {}))
       fmt::print("{}", as_json ? message.dump() + "\n" : describe_message(message));
-    if (const Result<> written = flush_output(); !written || !keep_following) return written;
+    if (const Result<> written = flush_output(); !written) return written;
+    if (!keep_following) return check_complete(following->state, "chat_complete", "chat");
   }
 }
 
 Result<> print_attendance(const Path& socket) {
-  return follow_meeting(socket)
-      .and_then(
-          [](Following following) { return following.client.ask<api::Attendance>(api::GetAttendance{}); })
-      .map([](const api::Attendance& attendance) { fmt::print("{}", attendance.csv); });
+  Result<Following> following = follow_meeting(socket, "attendance_complete");
+  if (!following) return tl::unexpected{following.error()};
+  return following->client.ask<api::Attendance>(api::GetAttendance{})
+      .map([](const api::Attendance& attendance) { fmt::print("{}", attendance.csv); })
+      .and_then(flush_output)
+      .and_then([&] { return check_complete(following->state, "attendance_complete", "attendance"); });
 }
 
 Result<> print_meetings(const Path& state) {

@@ -189,7 +189,9 @@ std::string view_to_json(const View& view) {
                {"no_room", people_to_json(view.no_room)},
                {"hands", ids_to_json(view.hands)},
                {"line", ids_to_json(view.line)},
-               {"recording", ids_to_json(view.recording)}});
+               {"recording", ids_to_json(view.recording)},
+               {"chat_complete", view.chat_complete},
+               {"attendance_complete", view.attendance_complete}});
 }
 
 std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>& messages,

@@ -60,7 +60,7 @@ void Guests::ask_for_key_frame(Instant now, Guest& guest, StreamId stream) {
 // Speech first, then cameras in its order.
 std::vector<StreamId> Guests::wishes_of(const Guest& guest) const {
   const Mesh& mesh = context_.mesh;
-  if (!guest.watch || !mesh.is_serving() || !admitted(guest)) return {};
+  if (!guest.watch || !meeting_.serves_guests() || !admitted(guest)) return {};
   std::vector<std::pair<size_t, StreamId>> ranked;
   const auto add = [&](const Member& source) {
     if (source.run == guest.run) return;

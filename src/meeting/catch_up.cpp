@@ -1,61 +1,138 @@
 #include "meeting/catch_up.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidemesh::meeting {
 namespace {
 
 constexpr size_t kWitnesses = 2;
-constexpr size_t kAskedAtOnce = 3;
 // By then every door that is up has been knocked at twice and greeted, whatever the first one said.
 constexpr Duration kSearch = 2s;
-// A member that never agrees must not keep this node out.
-constexpr Duration kLongestDispute = 5s;
+// How long a claim to have more may bring nothing. An honest member shows the first entry in three round
+// trips, and the thinnest door has had a turn for each of a crowd well within the second of these.
+constexpr Duration kPatienceAgainstWitnesses = 2s;
+constexpr Duration kPatience = 30s;
 constexpr Duration kLongestFetch = 30s;  // a full log, at the pace at which history is sent
 constexpr Duration kAnswerGrace = 50ms;
+constexpr Duration kLongestPause = 1s;
 
 }  // namespace
+
+CatchUp::CatchUp(bool founder, Instant now, size_t enough)
+    : founder_(founder), done_(founder), enough_(enough), started_at_(now), search_until_(now + kSearch) {}
 
 void CatchUp::note(Instant now, Peer from, Answer answer) {
   if (done_) return;
   asked_[from].answer = answer;
-  disputed_since_ = std::min(disputed_since_, now);
+  review(now);
+}
+
+void CatchUp::note_progress(Instant now, std::optional<Peer> from) {
+  if (done_) return;
+  if (disputed_since_ != kNever) disputed_since_ = now;
+  if (!from) return;
+  Asked& asked = asked_[*from];
+  asked.pause = {};
+  asked.again_at = asked.busy_until;
+  note_busy(*from, now);
+}
+
+void CatchUp::note_busy(Peer peer, Instant until) {
+  const auto found = asked_.find(peer);
+  if (done_ || found == asked_.end()) return;
+  Asked& asked = found->second;
+  asked.again_at = std::max(asked.again_at, until + kAnswerGrace);
+}
+
+void CatchUp::resume(Instant now, size_t links) {
+  if (done_) links_before_ = links;
+  // What it has yet to be shown is still owed, but what was the same may not be any more.
+  std::erase_if(asked_, [&](const auto& each) { return done_ || !each.second.is_ahead(); });
+  search_until_ = now + kSearch;
+  disputed_since_ = kNever;
+  done_ = false;
+}
+
+void CatchUp::follow_links(Instant now, std::span<const Peer> linked) {
+  if (done_) return;
+  for (auto& [peer, asked] : asked_) asked.linked = false;
+  for (const Peer peer : linked) asked_[peer].linked = true;
+  std::erase_if(asked_, [](const auto& each) { return !each.second.linked && !each.second.is_ahead(); });
   review(now);
 }
 
 void CatchUp::review(Instant now) {
   size_t witnesses = 0;
   size_t agreeing = 0;
-  size_t differing = 0;
+  size_t answering = 0;
+  size_t ahead = 0;
+  size_t vouched_ahead = 0;
   for (const auto& [peer, asked] : asked_) {
     if (!asked.answer) continue;
-    ++(asked.answer->in_step ? agreeing : differing);
-    if (asked.answer->in_step && asked.answer->caught_up) witnesses += asked.answer->chair ? kWitnesses : 1;
+    const Answer& answer = *asked.answer;
+    answering += asked.linked;
+    agreeing += answer.in_step && !answer.is_behind;
+    if (answer.in_step && answer.caught_up) witnesses += answer.chair ? kWitnesses : 1;
+    ahead += asked.is_ahead();
+    vouched_ahead += asked.is_ahead() && (answer.vouched || answer.chair);
   }
-  // Everybody may have started at once, or there may be only one other member.
-  const bool nobody_knows_more = has_searched(now) && agreeing > 0 && differing == 0;
-  done_ = witnesses >= kWitnesses || nobody_knows_more || now > disputed_since_ + kLongestDispute;
+  const bool enough =
+      agreeing >= enough_ && std::ranges::none_of(asked_ | std::views::values, &Asked::objects);
+  const bool all_agree = agreeing > 0 && (agreeing == asked_.size() || enough) && (!blank_ || witnesses > 0);
+  if (!all_agree && answering > 0) disputed_since_ = std::min(disputed_since_, now);
+
+  const bool searched = now >= search_until_ || agreeing > links_before_ / 2;
+  if (witnesses >= kWitnesses) {
+    done_ = ahead == 0 || has_stalled(now, vouched_ahead > 0 ? kPatience : kPatienceAgainstWitnesses);
+  } else if (all_agree) {
+    // Everybody may have started at once, or there may be only one other member.
+    done_ = searched;
+  } else {
+    const bool surely_lacks = vouched_ahead >= kWitnesses || (blank_ && ahead > 0);
+    done_ = answering > 0 && !surely_lacks && has_stalled(now, kPatience);
+  }
 }
 
-std::vector<Peer> CatchUp::take_due(Instant now, const Mesh& mesh) {
-  std::erase_if(asked_, [&](const auto& each) { return !mesh.link(each.first).up; });
-  if (!done_) review(now);
+bool CatchUp::has_stalled(Instant now, Duration patience) const {
+  return disputed_since_ != kNever && now >= disputed_since_ + patience;
+}
+
+std::vector<Peer> CatchUp::take_due(Instant now, const Mesh& mesh, size_t at_once) {
   std::vector<Peer> due;
   if (done_) return due;
-  auto waiting = static_cast<size_t>(
-      std::ranges::count_if(asked_, [&](const auto& each) { return now < each.second.again_at; }));
+  auto busy = static_cast<size_t>(
+      std::ranges::count_if(asked_, [&](const auto& each) { return now < each.second.busy_until; }));
   std::vector<Peer> linked{mesh.linked().begin(), mesh.linked().end()};
-  std::ranges::stable_sort(linked, {}, [&](Peer peer) { return asked_[peer].again_at; });
+  std::erase_if(linked, [&](Peer peer) { return now < asked_[peer].again_at; });
+  std::ranges::stable_sort(linked, {}, [&](Peer peer) {
+    const Asked& asked = asked_[peer];
+    // One that has caught up has all that is lacking, and costs the least talk.
+    return std::tuple{!(asked.is_ahead() && asked.answer->caught_up), !asked.objects(), asked.again_at};
+  });
   for (const Peer peer : linked) {
-    if (now < asked_[peer].again_at || waiting++ >= kAskedAtOnce) break;
-    asked_[peer].again_at = now + mesh.link(peer).rtt + kAnswerGrace;
+    Asked& asked = asked_[peer];
+    if (busy++ >= at_once) break;
+    asked.busy_until = now + mesh.link(peer).rtt + kAnswerGrace;
+    asked.again_at = asked.busy_until + asked.pause;
+    // Or a crowd's asking would take the place of what it asks for.
+    asked.pause = std::min(asked.pause * 3 / 2 + kAnswerGrace / 2, kLongestPause);
     due.push_back(peer);
   }
   return due;
 }
 
-bool CatchUp::is_newcomer(Instant now) const { return !founder_ && now < started_at_ + kLongestFetch; }
+bool CatchUp::is_behind() const {
+  return !done_ && std::ranges::any_of(asked_, [](const auto& each) { return each.second.is_ahead(); });
+}
 
 bool CatchUp::has_searched(Instant now) const { return now >= started_at_ + kSearch; }
+
+bool CatchUp::is_alone(Instant now) const {
+  const bool linked = std::ranges::any_of(asked_, [](const auto& each) { return each.second.linked; });
+  return !linked && now >= search_until_ && (!is_behind() || has_stalled(now, kPatience));
+}
+
+bool CatchUp::is_newcomer(Instant now) const { return !founder_ && now < started_at_ + kLongestFetch; }
 
 }  // namespace tidemesh::meeting

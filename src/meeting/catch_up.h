@@ -1,50 +1,80 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "mesh/mesh.h"
 
 namespace tidemesh::meeting {
 
-// Decides when a node that has just started, perhaps from an old or empty disk, has the latest orders. One
-// member's word is not enough unless it is a chair's: that member may be the one who was removed.
+// Decides when a node has all of one section of the log, after a start from an old or empty disk, a pause or
+// a cut. One member's word is not enough unless it is a chair's: that member may be the one who was removed.
+//
+// A member who says that it has more holds the node up, for as long as new entries come. Anybody can say so,
+// and so a claim that brings nothing is given up at last, unless it is made by two whose keys cannot be made
+// up.
 class CatchUp {
  public:
-  // A founder has nothing to catch up with.
-  CatchUp(bool founder, Instant now) : founder_(founder), done_(founder), started_at_(now) {}
+  // A founder has nothing to catch up with. Once `enough` members agree, it does not wait for those of its
+  // links that have yet to answer or are behind it.
+  CatchUp(bool founder, Instant now, size_t enough = SIZE_MAX);
 
   struct Answer {
-    bool in_step = false;  // it has the same orders as this node
+    bool in_step = false;  // it has nothing that this node lacks
     bool caught_up = false;
     bool chair = false;
+    bool has_more = false;   // by its count
+    bool is_behind = false;  // it knows of somebody who has more than itself
+    bool vouched = false;    // by a chair
   };
   void note(Instant now, Peer from, Answer answer);
-  // It has learnt another order, so any disagreement may only be a fetch that is not over.
-  void note_progress(Instant now) {
-    if (disputed_since_ != kNever) disputed_since_ = now;
-  }
+  // An entry has been fetched, so any disagreement may only be a fetch that is not over.
+  void note_progress(Instant now, std::optional<Peer> from = std::nullopt);
+  // A comparison with that member is under way, so another would only fetch the same again.
+  void note_busy(Peer peer, Instant until);
+  // The section lacks what every meeting has, so there is more to be had somewhere.
+  void set_blank(bool blank) { blank_ = blank; }
   void forget(Peer peer) { asked_.erase(peer); }
+  // This node has been out of touch, and starts again. It had that many links before.
+  void resume(Instant now, size_t links);
+  void follow_links(Instant now, std::span<const Peer> linked);
   // The linked members whose turn it is to be asked, or asked again.
-  std::vector<Peer> take_due(Instant now, const Mesh& mesh);
+  std::vector<Peer> take_due(Instant now, const Mesh& mesh, size_t at_once);
 
   bool done() const { return done_; }
-  // It has tried for long enough to believe that nobody else is there yet.
+  bool is_behind() const;
+  // It has run for long enough to have been answered by every door that is up.
   bool has_searched(Instant now) const;
+  // It has tried for long enough to believe that nobody else is there, and has heard of nothing that it
+  // lacks.
+  bool is_alone(Instant now) const;
   // It may still be fetching the rest of the log.
   bool is_newcomer(Instant now) const;
 
  private:
   struct Asked {
+    bool linked = true;
+    Instant busy_until = kLongAgo;  // an answer is on its way, or entries are
     Instant again_at = kLongAgo;
+    Duration pause{};
     std::optional<Answer> answer;
+
+    // That stands when its link goes down: what it has is still to be had.
+    bool is_ahead() const { return answer && !answer->in_step && (answer->caught_up || answer->has_more); }
+    bool objects() const { return is_ahead() || (answer && answer->is_behind); }
   };
 
   void review(Instant now);
+  bool has_stalled(Instant now, Duration patience) const;
 
   bool founder_;
   bool done_;
+  size_t enough_;
+  bool blank_ = false;
   Instant started_at_;
-  Instant disputed_since_ = kNever;
+  Instant search_until_;
+  size_t links_before_ = SIZE_MAX;
+  Instant disputed_since_ = kNever;  // with no new entry
   std::map<Peer, Asked> asked_;
 };
 

@@ -1,13 +1,20 @@
 #include "meeting/comparison.h"
 
 #include "base/algorithms.h"
+#include "meeting/urgency.h"
 
 namespace tidemesh::meeting {
 namespace {
 
+// Somebody is waiting for them, and what is left over from a range takes far more talk to find.
+constexpr size_t kMostOrdersAtOnce = 128;
+
 auto entries_in(const Log& log, const Range& range) {
   const Log::ById& all = log.by_id(range.section);
-  return std::ranges::subrange{all.lower_bound(range.first), all.upper_bound(range.last())};
+  return std::ranges::subrange{all.lower_bound(range.first), all.upper_bound(range.last())} |
+         std::views::filter([urgent_only = range.urgent_only](const auto& each) {
+           return !urgent_only || urgency_of(*each.second) != Urgency::bulk;
+         });
 }
 
 // Up to one more than a listing can hold.
@@ -48,8 +55,9 @@ std::vector<Message> answer(const Log& log, const Listing& theirs) {
     for (const Entry& entry : log.between({kTopic<Founding>}, {kTopic<Title>})) lacking.push_back(&entry);
     std::erase_if(lacking, [&](const Entry* entry) { return contains(theirs.ids, entry->id); });
   }
+  const size_t most = theirs.range.section == Section::orders ? kMostOrdersAtOnce : kMostIds;
   for (const auto& [id, entry] : entries_in(log, theirs.range)) {
-    if (lacking.size() >= kMostIds) break;
+    if (lacking.size() >= most) break;
     if (!contains(theirs.ids, id) && !contains(lacking, entry)) lacking.push_back(entry);
   }
   std::vector<Message> messages;

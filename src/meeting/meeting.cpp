@@ -13,6 +13,8 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kTickWhileCatchingUp = 10ms;  // media waits for this
 constexpr Duration kExpiryCheckEvery = 5s;
 constexpr Duration kRollCallEvery = 3s;
+// On some systems only the wall clock runs while the machine sleeps.
+constexpr Date kShortestSleep = 2000;
 
 Result<> check_standing(Standing standing) {
   switch (standing) {
@@ -38,7 +40,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       mesh_(mesh),
       counters_(counters),
       log_(invitation.secret, [this](const Entry& entry) { return is_there(entry); }),
-      outbox_(mesh, counters, now),
+      outbox_(log_, mesh, counters, now),
       catch_up_(invitation.doors.empty() && config.saved.empty() &&
                     (invitation.names.empty() || config.organiser_key),
                 now),
@@ -73,6 +75,7 @@ Author::Moment Meeting::moment(Instant now) {
 
 void Meeting::set_date(Instant now, Date date) {
   author_.common_date().note_jump(static_cast<int64_t>(date) - static_cast<int64_t>(moment(now).today));
+  if (date > moment(now).today + kShortestSleep) replicator_.freshness().resume(now);
   date_set_at_ = now;
   today_ = date_set_ = date;
 }
@@ -102,7 +105,15 @@ bool Meeting::is_there(const Entry& entry) const {
          (entry.as<Ticket>() && contains(outside(), entry.author, &Member::id));
 }
 
+void Meeting::notice_absence(Instant now) {
+  replicator_.freshness().notice_absence(now);
+  if (serves_members() == mesh_.is_serving() && standing(now) == shown_standing_) return;
+  tick_at_ = now;
+  review_serving(now);
+}
+
 void Meeting::handle_letters(Instant now) {
+  notice_absence(now);
   while (const std::optional<Mesh::Letter> letter = mesh_.poll_letter()) {
     const Peer from = letter->from;
     for (Reader in{letter->bytes}; !in.empty();) {
@@ -131,7 +142,6 @@ void Meeting::handle(Instant now, const MeshEvent& event) {
   order_custody_.note(event);
   if (event.kind != MeshEvent::Kind::gone) return replicator_.welcome(event.peer);
   outbox_.forget(event.peer);
-  catch_up_.forget(event.peer);
   replicator_.forget(event.peer);
   if (mesh_.is_outsider(event.peer)) replicator_.turn_away(now, event.peer);
   witness_.look_around(now);
@@ -189,8 +199,7 @@ void Meeting::follow_log(Instant now) {
     for (const Entry& order : log_.all<LowerHand>()) log_.follow_clock(order.stamp + 1, today_);
   }
   floor_changed_ |= ordered;
-  mesh_.set_serving(catch_up_.done() && own_standing_ == Standing::admitted);
-  changes_ += std::exchange(shown_standing_, standing(now)) != shown_standing_;
+  review_serving(now);
   outbox_.flush(now);
 }
 
@@ -210,6 +219,20 @@ void Meeting::keep_removals(Instant now) {
     if (order.as<Removal>() && (can_witness(now) || accepted_removals_.contains(order.id)))
       author_.keep_removal(moment(now), std::move(order));
   }
+}
+
+// A payload can pass on a link that is not up yet, and so before the node has noticed that it is back.
+bool Meeting::serves_members() const {
+  return own_standing_ == Standing::admitted && catch_up_.done() && !replicator_.freshness().is_cut_off();
+}
+
+void Meeting::review_serving(Instant now) {
+  mesh_.set_serving(serves_members());
+  const bool changed = std::exchange(shown_standing_, standing(now)) != shown_standing_;
+  floor_changed_ |= changed;
+  changes_ += changed;
+  const std::array complete{is_complete(Section::chat, now), is_complete(Section::visits, now)};
+  changes_ += std::exchange(shown_complete_, complete) != complete;
 }
 
 void Meeting::review_admission(Instant now) {
@@ -249,6 +272,7 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
     return admitted;
   const auto [id, is_chat] = std::pair{entry.id, entry.as<Chat>() != nullptr};
+  if (const Result<> caught_up = check_caught_up(now); !caught_up && is_chat) return caught_up;
   replicator_.publish(now, moment(now).today, std::move(entry));
   if (is_chat && !log_.by_id(Section::chat).contains(id))
     return fail("the chat does not take that message; check this machine's clock");
@@ -286,6 +310,10 @@ bool Meeting::may_send(const Member& member, Track track) const {
 
 Result<> Meeting::check_admitted() const { return check_standing(own_standing_); }
 
+Result<> Meeting::check_caught_up(Instant now) const {
+  return standing(now) == Standing::catching_up ? check_standing(Standing::catching_up) : Result<>{};
+}
+
 tl::unexpected<Error> Meeting::why_silenced(Track own) const {
   if (!is_admitted()) return tl::unexpected{check_standing(own_standing_).error()};
   if (own == Track::speech) return fail("a chair has muted you");
@@ -300,6 +328,7 @@ void Meeting::leave(Instant now) {
 }
 
 Result<EntryId> Meeting::act(Instant now, const Action& action) {
+  notice_absence(now);
   const Author::Moment at = moment(now);
   // A roll that was drawn up too soon would shut out those whom this node has yet to hear of.
   const bool needs_roll = action.verb == Action::Verb::new_link ||
@@ -356,19 +385,31 @@ bool Meeting::has_current_link() const {
 }
 
 Standing Meeting::standing(Instant now) const {
-  const bool alone = mesh_.linked().empty() && catch_up_.has_searched(now);
+  const bool alone = mesh_.linked().empty() && catch_up_.is_alone(now);
   return own_standing_ == Standing::admitted && !catch_up_.done() && !alone ? Standing::catching_up
                                                                             : own_standing_;
 }
 
+bool Meeting::is_complete(Section section, Instant now) const {
+  if (standing(now) != Standing::admitted) return false;
+  // With nobody to ask, its own disk is all that there is, unless it has never been in the meeting.
+  if (!catch_up_.done()) return log_.organiser().has_value();
+  return replicator_.freshness().is_complete(section);
+}
+
 View Meeting::view(Instant now, const Member* guest) const {
   const Member& viewer = guest ? *guest : mesh_.self();
-  const bool inside = own_standing_ == Standing::admitted && standing(viewer.id) == Standing::admitted;
+  // A node that is catching up cannot tell whether its guest is still in the meeting.
+  const bool unsure = guest && standing(now) == Standing::catching_up;
+  const bool inside =
+      own_standing_ == Standing::admitted && standing(viewer.id) == Standing::admitted && !unsure;
   Present people = inside ? present() : Present{};
   std::erase_if(people, [&](const Member* each) { return each->id == viewer.id; });
   people.insert(people.begin(), &viewer);
   View view = view_of(log_, people, inside ? outside() : Present{}, today_);
-  view.standing = guest ? standing(guest->id) : standing(now);
+  view.standing = guest && !unsure ? standing(guest->id) : standing(now);
+  view.chat_complete = is_complete(Section::chat, now);
+  view.attendance_complete = is_complete(Section::visits, now);
   if (guest && !inside) view.removed.clear();
   view.organiser = !guest && organiser_key().has_value();
   for (Person& person : view.people) {

@@ -22,6 +22,8 @@ class Meeting {
 
   // For the node.
 
+  // Before anything is served in a turn: the node may have been paused or cut off since the last.
+  void notice_absence(Instant now);
   void handle_letters(Instant now);
   void handle(Instant now, const MeshEvent& event);
   void handle_timeout(Instant now);
@@ -32,6 +34,10 @@ class Meeting {
   tl::unexpected<Error> why_silenced(Track own) const;
   bool is_admitted() const { return own_standing_ == Standing::admitted; }
   Result<> check_admitted() const;
+  // It is admitted, and has caught up or finds nobody to ask.
+  bool serves_guests() const { return shown_standing_ == Standing::admitted; }
+  // Fails while it is catching up.
+  Result<> check_caught_up(Instant now) const;
   // True if that may have changed for anybody since the last call.
   bool take_change() { return std::exchange(floor_changed_, false); }
 
@@ -65,6 +71,8 @@ class Meeting {
   OrderCustody& order_custody() { return order_custody_; }
 
   Standing standing(Instant now) const;
+  // Whether this node has all the chat, or all the visits, that it knows how to get.
+  bool is_complete(Section section, Instant now) const;
   // As this node's user sees it, or else one of its guests.
   View view(Instant now, const Member* guest = nullptr) const;
   // The name that a chair has vouched for, or null.
@@ -103,6 +111,8 @@ class Meeting {
   bool can_witness(Instant now) const;
   void note_accepted_removals();
   void keep_removals(Instant now);
+  bool serves_members() const;
+  void review_serving(Instant now);
   void review_admission(Instant now);
   void record_departures(Instant now);
   void review_guests();
@@ -130,6 +140,7 @@ class Meeting {
   uint64_t signals_followed_ = 0;
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
+  std::array<bool, 2> shown_complete_{};       // chat and visits
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then

@@ -7,7 +7,7 @@ namespace tidemesh::meeting {
 template <typename Coder, typename M>
 requires Is<M, Range>
 void fields(Coder& code, M& m) {
-  code(m.section, m.digits, Fixed{m.first});
+  code(m.section, m.digits, Fixed{m.first}, m.urgent_only);
   code.require(static_cast<size_t>(m.section) < kSections && m.digits <= Range::kMostDigits &&
                (m.first & UINT64_MAX >> 4 * m.digits) == 0);
 }
@@ -23,7 +23,11 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
     code(m.ids);
     code.require(m.ids.size() <= kMostIds);
   }
-  if constexpr (Is<M, Summary>) code(m.clock, m.caught_up, m.with_visits, m.is_answer, m.date);
+  if constexpr (Is<M, Summary>) {
+    code(m.clock, m.caught_up, m.with_visits, m.is_answer, m.date);
+    for (auto& holding : m.holdings) code(holding.entries, holding.complete, holding.is_behind);
+    code(m.question, m.answers);
+  }
   if constexpr (Is<M, Branches>) code.require(m.range.digits < Range::kMostDigits);
   if constexpr (Is<M, Listing>) code(m.is_reply);
 }

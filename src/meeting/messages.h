@@ -18,11 +18,20 @@ struct Fetched {
 // Opens a comparison.
 struct Summary {
   std::array<uint64_t, kSections> hashes{};
-  Stamp clock = 0;           // so that a newcomer whose own is slow does not jump the line for a camera
-  bool caught_up = false;    // if not, it is answered with the receiver's
+  Stamp clock = 0;  // so that a newcomer whose own is slow does not jump the line for a camera
+  bool caught_up = false;
   bool with_visits = false;  // which are in no hurry, and are compared less often
-  bool is_answer = false;
-  Date date = 0;  // by the sender's wall clock
+  bool is_answer = false;    // and so opens no comparison
+  Date date = 0;             // by the sender's wall clock
+
+  struct Holding {
+    uint64_t entries = 0;
+    bool complete = false;   // the sender has caught up with that section
+    bool is_behind = false;  // or else knows of somebody who has more of it
+  };
+  std::array<Holding, kSections> holdings{};
+  uint64_t question = 0;  // unless zero, it is answered with the receiver's summary
+  uint64_t answers = 0;   // the question that this one answers
 };
 
 // The entries of a section whose ids start with the same `digits` hex digits.
@@ -33,11 +42,13 @@ struct Range {
   Section section = Section::orders;
   uint8_t digits = 0;
   EntryId first = 0;
+  bool urgent_only = false;  // of the orders, all but certificates
 
   EntryId last() const { return first | UINT64_MAX >> 4 * digits; }
   size_t branch_of(EntryId id) const { return id >> (60 - 4 * digits) & 15; }
   Range branch(size_t digit) const {
-    return {section, static_cast<uint8_t>(digits + 1), first | uint64_t{digit} << (60 - 4 * digits)};
+    return {section, static_cast<uint8_t>(digits + 1), first | uint64_t{digit} << (60 - 4 * digits),
+            urgent_only};
   }
 };
 

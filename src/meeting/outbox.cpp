@@ -11,9 +11,14 @@ constexpr Rate kMostPace = Rate::from_kbps(1000);  // a newcomer's downlink take
 // A burst holds the uplink for 4 ms. Even the weakest member can pass an order to all its partners at once.
 constexpr Duration kBurst = 100ms;
 constexpr double kLeastBurstBytes = 4000;
-// By priority. Orders have room for the roll of a meeting of 600, to each partner.
-constexpr std::array<Duration, 3> kLongestQueue{4s, 1s, 500ms};
+// By priority.
+constexpr std::array<Duration, 3> kLongestQueue{1s, 1s, 500ms};
 constexpr double kLeastQueueBytes = 8000;
+// For each member. Four rolls of the largest meeting; and what it asks for in a few round trips.
+constexpr size_t kMostOrdersPassedOn = 2048;
+constexpr size_t kMostOrdersFetched = 128;
+// By lane: when all are busy, each gets bytes in inverse proportion to this.
+constexpr std::array<double, 5> kCostOfAByte{1, 1, 1, 4, 12};
 constexpr size_t kHeaderBytes = kIpv4UdpBytes + kMaxDatagramBytes - kMaxLetterBytes;
 static_assert(kMaxLetterBytes >= kMaxChatBytes + kMaxLabelBytes + 128, "the longest entry must fit");
 
@@ -38,9 +43,19 @@ void Outbox::send(Peer to, const Message& message, Priority priority) {
   }
 }
 
+void Outbox::push_order(Peer to, const Entry& order, bool own) {
+  (urgency_of(order) == Urgency::bulk ? certificates_ : urgent_)
+      .add(to, order, urgency_of(order), own ? SIZE_MAX : kMostOrdersPassedOn);
+}
+
+void Outbox::send_order(Peer to, const Entry& order, Urgency urgency) {
+  fetched_.add(to, order, urgency, kMostOrdersFetched);
+}
+
 bool Outbox::has_history_for(Peer peer) const { return contains(queues_.back().items, peer, &Item::to); }
 
 void Outbox::forget(Peer peer) {
+  for (OwedOrders* orders : {&urgent_, &certificates_, &fetched_}) orders->forget(peer);
   for (Queue& queue : queues_) {
     std::erase_if(queue.items, [&](const Item& item) { return item.to == peer; });
     queue.bytes = 0;
@@ -48,22 +63,71 @@ void Outbox::forget(Peer peer) {
   }
 }
 
+bool Outbox::is_waiting(Lane lane) const {
+  switch (lane) {
+    case Lane::talk:
+      return !queues_[0].items.empty();
+    case Lane::fetched:
+      return !fetched_.empty();
+    case Lane::certificates:
+      return !certificates_.empty();
+    case Lane::news:
+      return !queues_[1].items.empty();
+    case Lane::urgent:
+      return !urgent_.empty();
+    case Lane::history:
+      break;
+  }
+  return !queues_[2].items.empty();
+}
+
+std::optional<Outbox::Lane> Outbox::next_lane() const {
+  if (is_waiting(Lane::urgent)) return Lane::urgent;
+  std::optional<size_t> next;
+  for (size_t lane = 0; lane < kSharingLanes; ++lane) {
+    if (is_waiting(static_cast<Lane>(lane)) && (!next || lead_bytes_[lane] < lead_bytes_[*next])) next = lane;
+  }
+  return next ? std::optional{static_cast<Lane>(*next)} : std::nullopt;
+}
+
+Outbox::Item Outbox::take(Lane lane) {
+  Item item{};
+  if (lane == Lane::urgent || lane == Lane::certificates || lane == Lane::fetched) {
+    OwedOrders& orders = lane == Lane::urgent ? urgent_ : lane == Lane::fetched ? fetched_ : certificates_;
+    item.to = orders.take_letter(item.bytes);
+    return item;
+  }
+  Queue& queue = queues_[lane == Lane::talk ? 0 : lane == Lane::news ? 1 : 2];
+  item = std::move(queue.items.front());
+  queue.items.pop_front();
+  queue.bytes -= item.bytes.size();
+  return item;
+}
+
+void Outbox::charge(Lane lane, double bytes) {
+  credit_bytes_ -= bytes;
+  const auto place = static_cast<size_t>(lane);
+  if (place >= kSharingLanes) return;
+  // It was the furthest behind of those that wait. One that has been idle saves nothing up.
+  const double least = lead_bytes_[place];
+  for (double& lead : lead_bytes_) lead = std::max(lead - least, 0.0);
+  lead_bytes_[place] = bytes * kCostOfAByte[place];
+}
+
 void Outbox::flush(Instant now) {
   const double burst = std::max(pace().bytes_in(kBurst), kLeastBurstBytes);
   credit_bytes_ = std::min(credit_bytes_ + pace().bytes_in(now - std::exchange(filled_at_, now)), burst);
-  for (Queue& queue : queues_) {
-    for (; credit_bytes_ >= 0 && !queue.items.empty(); queue.items.pop_front()) {
-      Item& item = queue.items.front();
-      queue.bytes -= item.bytes.size();
-      credit_bytes_ -= static_cast<double>(item.bytes.size() + kHeaderBytes);
-      counters_.meeting_bytes_sent += item.bytes.size() + kHeaderBytes;
-      mesh_.post(item.to, std::move(item.bytes));
-    }
+  for (std::optional<Lane> lane; credit_bytes_ >= 0 && (lane = next_lane());) {
+    Item item = take(*lane);
+    if (item.bytes.empty()) continue;
+    charge(*lane, static_cast<double>(item.bytes.size() + kHeaderBytes));
+    counters_.meeting_bytes_sent += item.bytes.size() + kHeaderBytes;
+    mesh_.post(item.to, std::move(item.bytes));
   }
 }
 
 Instant Outbox::next_wake() const {
-  if (std::ranges::all_of(queues_, [](const Queue& queue) { return queue.items.empty(); })) return kNever;
+  if (!next_lane()) return kNever;
   return credit_bytes_ >= 0 ? filled_at_ : filled_at_ + pace().time_for(-credit_bytes_) + 1ms;
 }
 

@@ -3,19 +3,33 @@
 #include <deque>
 
 #include "meeting/messages.h"
+#include "meeting/owed_orders.h"
 #include "mesh/mesh.h"
 
 namespace tidemesh::meeting {
 
 // Holds all of the log's traffic to a small share of the uplink, whatever members say and however much a
-// newcomer has to fetch. What does not fit is dropped, and a later comparison makes up for it.
+// newcomer has to fetch. Urgent new orders go before all else. The rest share what is left, orders most and
+// history least, so that none starves another: a crowd that asks for orders would, and so would a busy chat
+// on a thin line. A message that does not fit is dropped, and a later comparison makes up for it.
 class Outbox {
  public:
   enum class Priority : uint8_t { order, news, history };
 
-  Outbox(Mesh& mesh, Counters& counters, Instant now) : mesh_(mesh), counters_(counters), filled_at_(now) {}
+  Outbox(const Log& log, Mesh& mesh, Counters& counters, Instant now)
+      : mesh_(mesh),
+        counters_(counters),
+        urgent_(log, true),
+        certificates_(log, true),
+        fetched_(log, false),
+        filled_at_(now) {}
 
   void send(Peer to, const Message& message, Priority priority);
+  // For orders, which must be in the log by the next flush. This node's own are never dropped.
+  void push_order(Peer to, const Entry& order, bool own);
+  void send_order(Peer to, const Entry& order, Urgency urgency);
+  bool has_orders_for(Peer peer) const { return fetched_.has_any_for(peer); }
+  bool is_talking() const { return is_waiting(Lane::talk); }
   bool has_history_for(Peer peer) const;
   void forget(Peer peer);
 
@@ -32,12 +46,22 @@ class Outbox {
     std::deque<Item> items;
     size_t bytes = 0;
   };
+  enum class Lane : uint8_t { talk, fetched, certificates, news, history, urgent };
+  static constexpr size_t kSharingLanes = 5;  // all but the last
 
   Rate pace() const;
+  bool is_waiting(Lane lane) const;
+  std::optional<Lane> next_lane() const;
+  Item take(Lane lane);
+  void charge(Lane lane, double bytes);
 
   Mesh& mesh_;
   Counters& counters_;
   std::array<Queue, 3> queues_;  // by priority
+  OwedOrders urgent_;
+  OwedOrders certificates_;
+  OwedOrders fetched_;
+  std::array<double, kSharingLanes> lead_bytes_{};  // how far each is ahead of its share
   double credit_bytes_ = 0;
   Instant filled_at_;
 };

@@ -23,6 +23,12 @@ constexpr Duration kTurnAwayEvery = 250ms;
 constexpr Duration kNewsSpacing = 150ms;
 constexpr int kNewsBurst = 40;
 constexpr size_t kMostAuthors = 4096;
+// A node that is catching up fetches different sixteenths of the orders from several members at once.
+constexpr size_t kAskedAtOnce = 3;
+constexpr size_t kBranchesAtOnce = 3;
+
+// What is said in a meeting, and who was there, is for those who are in it.
+bool is_private(Section section) { return section == Section::chat || section == Section::visits; }
 
 Priority priority_of(Section section) {
   if (section == Section::visits) return Priority::history;
@@ -38,8 +44,10 @@ Replicator::Replicator(Log& log, Mesh& mesh, Outbox& outbox, CatchUp& catch_up, 
       outbox_(outbox),
       catch_up_(catch_up),
       counters_(counters),
+      freshness_(log, mesh, catch_up, now),
       random_(static_cast<uint32_t>(mesh.self().run)),
-      compare_at_(now) {}
+      compare_at_(now),
+      next_branch_(random_.below(Range::kBranches)) {}
 
 Replicator::Contact& Replicator::contact(Peer peer) {
   if (index(peer) >= contacts_.size()) contacts_.resize(index(peer) + 1);
@@ -48,6 +56,7 @@ Replicator::Contact& Replicator::contact(Peer peer) {
 
 void Replicator::forget(Peer peer) {
   contact(peer) = {};
+  freshness_.forget(peer);
   if (fetching_from_ == peer) fetching_from_.reset();
 }
 
@@ -66,8 +75,23 @@ void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from)
   // A node that has only just come has links, but no partners yet.
   if (targets.empty() && !from && !mesh_.linked().empty()) targets.push_back(mesh_.linked().front());
   for (const Peer target : targets) {
-    if (target != from) outbox_.send(target, Pushed{entry}, priority_of(entry.section()));
+    if (target == from || !may_tell(target, entry)) continue;
+    if (entry.section() == Section::orders) {
+      outbox_.push_order(target, entry, !from);
+    } else {
+      outbox_.send(target, Pushed{entry}, priority_of(entry.section()));
+    }
   }
+}
+
+// A ticket is how a node that is not in yet gets in.
+bool Replicator::may_tell(Peer peer, const Entry& entry) const {
+  return entry.as<Ticket>() || may_compare(peer, entry.section());
+}
+
+bool Replicator::may_compare(Peer peer, Section section) const {
+  if (section == Section::orders) return true;
+  return catch_up_.done() && (!is_private(section) || (admitted_ && freshness_.has_same_orders(peer)));
 }
 
 void Replicator::handle(Instant now, Date today, Peer from, Message message) {
@@ -84,7 +108,7 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
                         [&](const Summary& m) {
                           if (!afford_answer()) return;
                           log_.follow_clock(m.clock, today);
-                          handle(now, from, m);
+                          handle(now, today, from, m);
                         },
                         [&](TurnedAway) {
                           Instant& told_at = contact(from).told_grounds_at;
@@ -94,7 +118,9 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
                         },
                         [&](const auto& m) {
                           if constexpr (requires { m.range; }) {
-                            if (afford_answer()) send(from, m.range, answer(log_, m));
+                            if (!afford_answer() || !may_compare(from, m.range.section)) return;
+                            catch_up_.note_busy(from, now + mesh_.link(from).rtt);
+                            handle(from, m);
                           }
                         }},
              message);
@@ -105,14 +131,19 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
   // Orders carry their own authority, and may be just what shows that their bearer is admitted.
   const bool own_ticket = entry.as<Ticket>() && entry.author == mesh_.member(from).id;
   if (outsider && entry.section() != Section::orders && !own_ticket) return;
-  if (log_.weigh(entry, today) != Log::Verdict::wanted) return;
+  // It cannot tell yet whether the bearer is in the meeting, or knows that it is not in it itself.
+  if (is_private(entry.section()) && !(admitted_ && catch_up_.done())) return;
+  if (log_.weigh(entry, today) != Log::Verdict::wanted) {
+    if (!pushed) freshness_.note_declined(from, entry);
+    return;
+  }
   contact(from).work.spend(now, kEntryCost * (outsider ? kOutsidersPay : 1));
   if (!entry.is_authentic(log_.key())) {
     ++counters_.bad_messages;
     return;
   }
   if (may_pass_on(now, entry, pushed)) push(now, entry, from);
-  if (entry.section() == Section::orders) catch_up_.note_progress(now);
+  if (!pushed) freshness_.note_fetched(now, from, entry.section());
   if (!pushed && !outsider) {
     fetching_from_ = from;
     fetched_at_ = now;
@@ -133,32 +164,72 @@ bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
   return true;
 }
 
-void Replicator::handle(Instant now, Peer from, const Summary& theirs) {
+void Replicator::handle(Instant now, Date today, Peer from, const Summary& theirs) {
   const bool was_catching_up = !catch_up_.done();
-  catch_up_.note(now, from,
-                 {theirs.hashes[0] == log_.hash(Section::orders), theirs.caught_up,
-                  log_.is_chair(mesh_.member(from).id)});
+  freshness_.note(now, today, from, theirs);
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
-  if (!theirs.caught_up && !theirs.is_answer) compare_with(from, false, true);
+  if (theirs.question != 0) summarise(from, {.is_answer = true, .answers = theirs.question});
   for (size_t place = 0; place < kSections; ++place) {
     const Range all{static_cast<Section>(place)};
     const bool same = theirs.hashes[place] == log_.hash(all.section);
     been_in_step_[place] |= same && theirs.caught_up;
-    // Orders come first, and are all that a node which is catching up asks of several members at once.
-    const bool due =
-        all.section == Section::orders ||
-        (theirs.caught_up && catch_up_.done() && (all.section != Section::visits || theirs.with_visits));
-    const bool still_sending =
-        outbox_.has_history_for(from) && (all.section != Section::orders || !theirs.caught_up);
-    if (!same && due && !theirs.is_answer && !still_sending) send(from, all, {describe(log_, all)});
+    if (same || theirs.is_answer || !may_compare(from, all.section)) continue;
+    if (all.section != Section::orders) {
+      const bool due = theirs.caught_up && (all.section != Section::visits || theirs.with_visits);
+      if (due && !outbox_.has_history_for(from)) send(from, all, {describe(log_, all)});
+    } else {
+      open_orders(from, theirs.holdings[place].entries);
+    }
   }
 }
 
+void Replicator::open_orders(Peer with, uint64_t it_has) {
+  const size_t own = log_.by_id(Section::orders).size();
+  // A node that is catching up fetches by its own questions, a part at a time.
+  if (outbox_.has_orders_for(with) || (!catch_up_.done() && it_has > own)) return;
+  // A removal must not wait its turn among hundreds of certificates.
+  if (own > it_has + kMostIds) outbox_.send(with, describe(log_, {.urgent_only = true}), Priority::order);
+  outbox_.send(with, describe(log_, {}), Priority::order);
+}
+
+void Replicator::handle(Peer from, const Branches& theirs) {
+  std::vector<Message> messages = answer(log_, theirs);
+  const Range& range = theirs.range;
+  if (!catch_up_.done() && range.digits == 0 && !range.urgent_only && messages.size() > kBranchesAtOnce) {
+    const auto branch_of = [&](const Message& message) {
+      const auto* listing = std::get_if<Listing>(&message);
+      return range.branch_of((listing ? listing->range : std::get<Branches>(message).range).first);
+    };
+    std::ranges::rotate(messages, std::ranges::lower_bound(messages, next_branch_, {}, branch_of));
+    messages.resize(kBranchesAtOnce);
+    next_branch_ = branch_of(messages.back()) + 1;
+  }
+  send(from, range, messages);
+}
+
+void Replicator::handle(Peer from, const Listing& theirs) { send(from, theirs.range, answer(log_, theirs)); }
+
 void Replicator::send(Peer to, const Range& about, const std::vector<Message>& messages) {
   // A few entries are news that a push has missed. Many are history.
-  const bool few = messages.size() <= Range::kBranches;
-  for (const Message& message : messages)
-    outbox_.send(to, message, few ? priority_of(about.section) : Priority::history);
+  const bool few = messages.size() <= Range::kBranches || about.section == Section::orders;
+  for (const Message& message : messages) {
+    const auto* fetched = std::get_if<Fetched>(&message);
+    if (fetched) freshness_.note_it_lacks(to, fetched->entry);
+    if (fetched && about.section == Section::orders) {
+      send_order(to, fetched->entry);
+    } else {
+      outbox_.send(to, message, few ? priority_of(about.section) : Priority::history);
+    }
+  }
+}
+
+void Replicator::send_order(Peer to, const Entry& order) {
+  outbox_.send_order(to, order, urgency_of(order));
+  if (!order.as<Door>() && !order.as<NewLink>()) return;
+  for (const PeerId& id : {mesh_.member(to).id, mesh_.self().id}) {
+    if (const Entry* pass = log_.find({kTopic<Certificate>, id}))
+      outbox_.send_order(to, *pass, Urgency::pass);
+  }
 }
 
 void Replicator::turn_away(Instant now, Peer outsider) {
@@ -178,15 +249,25 @@ void Replicator::send_grounds(Peer to, const PeerId& about) {
   for (const Entry* entry : grounds_for(log_, about)) outbox_.send(to, Fetched{*entry}, Priority::news);
 }
 
-void Replicator::compare_with(Peer peer, bool with_visits, bool is_answer) {
-  Summary summary{.clock = log_.next_stamp(Section::signals, today_),
-                  .caught_up = catch_up_.done(),
-                  .with_visits = with_visits,
-                  .is_answer = is_answer};
+void Replicator::summarise(Peer to, Summary summary) {
+  summary.clock = log_.next_stamp(Section::signals, today_);
   summary.date = today_;
-  for (size_t place = 0; place < kSections; ++place)
-    summary.hashes[place] = log_.hash(static_cast<Section>(place));
-  outbox_.send(peer, summary, Priority::order);
+  freshness_.describe(summary);
+  outbox_.send(to, summary, Priority::order);
+}
+
+void Replicator::compare_with(Peer peer, bool with_visits) {
+  const bool asks = freshness_.has_questions() || !freshness_.has_same_orders(peer);
+  summarise(peer, {.with_visits = with_visits, .question = asks ? freshness_.question() : 0});
+}
+
+// No chat is pushed to a partner until it is known to have the same orders.
+void Replicator::ask_new_partners(Instant now) {
+  for (const Peer partner : mesh_.partners(now)) {
+    if (freshness_.has_same_orders(partner) || now < contact(partner).asked_at + kCompareEvery) continue;
+    contact(partner).asked_at = now;
+    compare_with(partner, false);
+  }
 }
 
 // One is enough: when a partition heals, every member with a link across it does the same.
@@ -202,11 +283,17 @@ void Replicator::compare_on_new_links() {
 
 void Replicator::tick(Instant now, Date today, bool admitted) {
   today_ = today;
+  admitted_ = admitted;
+  freshness_.tick(now);
   const bool in_full = admitted && catch_up_.done();
-  if (admitted) {
-    for (const Peer peer : catch_up_.take_due(now, mesh_)) compare_with(peer, false);
+  // A question that waited in the queue would be out of date when it left.
+  if (admitted && !outbox_.is_talking()) {
+    for (const Peer peer : catch_up_.take_due(now, mesh_, kAskedAtOnce)) compare_with(peer, false);
+    const std::optional<Peer> peer = fetching_from_ ? std::nullopt : freshness_.take_due_for_history(now);
+    if (peer) compare_with(*peer, true);
   }
   if (in_full) compare_on_new_links();
+  if (in_full) ask_new_partners(now);
   if (in_full && fetching_from_ && now >= fetched_at_ + kFetchIsOver)
     compare_with(*std::exchange(fetching_from_, std::nullopt), true);
   if (now < compare_at_) return;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meeting/catch_up.h"
+#include "meeting/freshness.h"
 #include "meeting/log.h"
 #include "meeting/outbox.h"
 #include "mesh/allowance.h"
@@ -27,6 +27,8 @@ class Replicator {
 
   // Whether this node has had all that a member who had caught up had, at some time since it started.
   bool has_been_in_step(Section section) const { return been_in_step_[static_cast<size_t>(section)]; }
+  Freshness& freshness() { return freshness_; }
+  const Freshness& freshness() const { return freshness_; }
   // The orders that dismissals have made void since the last call.
   std::vector<Entry> take_voided() { return std::exchange(voided_, {}); }
 
@@ -36,6 +38,7 @@ class Replicator {
     Allowance work;  // the share of this node's time that its messages may take
     Instant turned_away_at = kLongAgo;
     Instant told_grounds_at = kLongAgo;
+    Instant asked_at = kLongAgo;  // whether it has the same orders
   };
 
   Contact& contact(Peer peer);
@@ -43,17 +46,26 @@ class Replicator {
   void add(Entry entry);
   void push(Instant now, const Entry& entry, std::optional<Peer> from);
   bool may_pass_on(Instant now, const Entry& entry, bool pushed);
-  void handle(Instant now, Peer from, const Summary& theirs);
+  bool may_tell(Peer peer, const Entry& entry) const;
+  bool may_compare(Peer peer, Section section) const;
+  void handle(Instant now, Date today, Peer from, const Summary& theirs);
+  void open_orders(Peer with, uint64_t it_has);
+  void handle(Peer from, const Branches& theirs);
+  void handle(Peer from, const Listing& theirs);
   void send_grounds(Peer to, const PeerId& about);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
-  void compare_with(Peer peer, bool with_visits, bool is_answer = false);
+  void send_order(Peer to, const Entry& order);
+  void summarise(Peer to, Summary summary);
+  void compare_with(Peer peer, bool with_visits);
   void compare_on_new_links();
+  void ask_new_partners(Instant now);
 
   Log& log_;
   Mesh& mesh_;
   Outbox& outbox_;
   CatchUp& catch_up_;
   Counters& counters_;
+  Freshness freshness_;
   Random random_;
   std::vector<Contact> contacts_;  // by peer
   std::map<PeerId, Allowance> authors_;
@@ -63,6 +75,8 @@ class Replicator {
   Date today_ = 0;  // at the last tick
   Instant compare_at_;
   uint64_t rounds_ = 0;
+  size_t next_branch_;                 // of the orders, while it fetches them
+  bool admitted_ = true;               // by its own log, at the last tick
   std::optional<Peer> fetching_from_;  // it has lately sent history, and may have more
   Instant fetched_at_ = kLongAgo;
 };

@@ -38,11 +38,13 @@ struct View {
   std::vector<PeerId> hands;
   std::vector<PeerId> line;
   std::vector<PeerId> recording;
+  bool chat_complete = false;
+  bool attendance_complete = false;
 
   bool operator==(const View&) const = default;
 };
 
-// All but `standing` and `organiser`, which the log does not tell.
+// All but `standing`, `organiser` and what is complete, which the log does not tell.
 View view_of(const Log& log, const Present& present, const Present& outside, Date today);
 
 }  // namespace tidemesh::meeting

@@ -101,6 +101,25 @@ TEST_F(ChairingTest, WhatIsBadOrNotAllowedGetsOneLineAndChangesNothing) {
   EXPECT_EQ(state_of(ada), before);
 }
 
+TEST_F(ChairingTest, ANodeThatReachesNobodySaysThatItsAnswersAreIncomplete) {
+  ASSERT_TRUE(obeys(ada, "chat hello"));
+  for (const RunningNode* node : {&ada, &bo, &cy}) node->signal(SIGSTOP);
+  const RunningNode di = join("Di", link);
+  Process chat{"tidemesh chat --state " + di.state()},
+      attendance{"tidemesh attendance --state " + di.state()};
+  for (Process* command : {&chat, &attendance}) {
+    EXPECT_EQ(command->wait(), 1);
+    EXPECT_THAT(command->err(), HasSubstr("incomplete"));
+  }
+
+  for (const RunningNode* node : {&ada, &bo, &cy}) node->signal(SIGCONT);
+  for (const auto& [words, wanted] : {std::pair{"chat", "hello"}, {"attendance", "Cy"}}) {
+    Outcome outcome{};
+    ASSERT_TRUE(eventually([&] { return (outcome = tell(di, words)).exit_code == 0; }));
+    EXPECT_THAT(outcome.out, HasSubstr(wanted));
+  }
+}
+
 TEST_F(ChairingTest, EverybodySeesMutesHandsTheSpotlightAndWhoRecords) {
   ASSERT_TRUE(obeys(ada, "chair mute --all"));
   ASSERT_TRUE(obeys(ada, "chair unmute cy"));

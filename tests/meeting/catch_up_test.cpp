@@ -6,6 +6,7 @@ namespace tidemesh::meeting {
 namespace {
 
 constexpr Instant kStart{100s};
+constexpr CatchUp::Answer kAhead{.caught_up = true, .has_more = true};
 constexpr CatchUp::Answer kAgrees{.in_step = true, .caught_up = true};
 
 TEST(CatchUp, OneMembersWordIsNotEnoughUnlessItChairs) {
@@ -33,12 +34,64 @@ TEST(CatchUp, NodesThatAllStartTogetherBelieveEachOtherOnceNobodyKnowsMore) {
 
 TEST(CatchUp, AMemberThatNeverAgreesHoldsItUpOnlyWhileOrdersComeOfIt) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, {});
-  node.note_progress(kStart + 4s);
-  node.note(kStart + 8s, Peer{1}, {});
+  node.note(kStart, Peer{1}, kAhead);
+  node.note_progress(kStart + 20s);
+  node.note(kStart + 49s, Peer{1}, kAhead);
   EXPECT_FALSE(node.done());
-  node.note(kStart + 10s, Peer{1}, {});
+  node.note(kStart + 51s, Peer{1}, kAhead);
   EXPECT_TRUE(node.done());
+}
+
+TEST(CatchUp, TwoWhoAgreeDoNotEndTheWaitWhileAThirdShowsNewOrders) {
+  CatchUp node{false, kStart};
+  node.note(kStart, Peer{1}, kAhead);
+  node.note(kStart, Peer{2}, kAgrees);
+  for (Instant now = kStart; now < kStart + 60s; now += 1s) {
+    node.note(now, Peer{3}, kAgrees);
+    ASSERT_FALSE(node.done());
+    node.note_progress(now);
+  }
+  node.note(kStart + 62s, Peer{1}, kAhead);
+  EXPECT_TRUE(node.done());
+}
+
+TEST(CatchUp, NoTimerEndsTheWaitWhileTwoWhoAreVouchedForHaveMore) {
+  CatchUp node{false, kStart};
+  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true});
+  node.note(kStart, Peer{2}, {.caught_up = true, .vouched = true});
+  node.note(kStart + 1h, Peer{3}, {.in_step = true});
+  EXPECT_FALSE(node.done());
+}
+
+TEST(CatchUp, NorWhileItHasNothingAndAnybodyHasMore) {
+  CatchUp node{false, kStart};
+  node.set_blank(true);
+  node.note(kStart, Peer{1}, kAhead);
+  node.note(kStart + 1h, Peer{2}, {.in_step = true});
+  EXPECT_FALSE(node.done());
+}
+
+TEST(CatchUp, MadeUpMembersCannotHoldItUpForEver) {
+  CatchUp node{false, kStart};
+  for (uint16_t liar = 0; liar < 32; ++liar) node.note(kStart + liar * 1s, Peer{liar}, kAhead);
+  EXPECT_TRUE(node.done());
+}
+
+TEST(CatchUp, NewcomersDoNotBelieveEachOtherWhileTheirDoorIsAheadSilentOrOutOfReach) {
+  const std::array both{Peer{1}, Peer{2}};
+  CatchUp node{false, kStart};
+  node.follow_links(kStart, both);
+  node.note(kStart + 5s, Peer{2}, {.in_step = true});
+  EXPECT_FALSE(node.done());
+  node.note(kStart + 6s, Peer{1}, kAhead);
+  node.follow_links(kStart + 10s, std::span{both}.last(1));
+  EXPECT_FALSE(node.done());
+  node.follow_links(kStart + 11s, {});
+  EXPECT_FALSE(node.is_alone(kStart + 11s));
+
+  CatchUp further{false, kStart};
+  further.note(kStart + 5s, Peer{3}, {.in_step = true, .is_behind = true});
+  EXPECT_FALSE(further.done());
 }
 
 }  // namespace

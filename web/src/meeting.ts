@@ -22,6 +22,8 @@ const UNKNOWN: MeetingState = {
   hands: [],
   line: [],
   recording: [],
+  chatComplete: false,
+  attendanceComplete: false,
 };
 
 const byName = new Intl.Collator(undefined, { numeric: true }).compare;

@@ -80,6 +80,9 @@ export interface MeetingState {
   hands: PeerId[];
   line: PeerId[];
   recording: PeerId[];
+  /** The node has all of these that it knows how to get. */
+  chatComplete: boolean;
+  attendanceComplete: boolean;
 }
 
 export interface ChatMessage {

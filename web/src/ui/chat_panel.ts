@@ -87,12 +87,13 @@ export class ChatPanel {
   }
 
   update(): void {
-    const { chat } = this.meeting;
+    const { chat, state } = this.meeting;
     if (!document.hidden) chat.unread = [];
     // The log is laid out from its end, so it stays at the newest message unless the user has scrolled.
     this.list.show(chat.messages.slice(-this.shown));
     setHidden(byId("chat-earlier"), chat.messages.length <= this.shown);
-    setHidden(byId("chat-empty"), chat.messages.length > 0);
+    setHidden(byId("chat-empty"), chat.messages.length > 0 || !state.chatComplete);
+    setHidden(byId("chat-incomplete"), state.chatComplete);
   }
 
   /** The words leave the box only once the node has them. */

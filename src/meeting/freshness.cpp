@@ -1,0 +1,152 @@
+#include "meeting/freshness.h"
+
+#include "base/algorithms.h"
+#include "meeting/admission.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// Signals hold only for the moment, so nobody waits for them.
+constexpr std::array kAwaited{Section::orders, Section::chat, Section::visits};
+// A node has a turn ten times a second. What it misses in a shorter pause is still in its socket.
+constexpr Duration kShortestPause = 1500ms;
+constexpr Duration kAskHistoryEvery = 200ms;
+// To ask every link at that pace would take many seconds.
+constexpr size_t kEnoughForHistory = 6;
+constexpr size_t kHashesRemembered = 32;
+
+size_t place_of(Section section) { return static_cast<size_t>(section); }
+
+}  // namespace
+
+Freshness::Freshness(const Log& log, const Mesh& mesh, CatchUp& orders, Instant now)
+    : log_(log),
+      mesh_(mesh),
+      orders_(orders),
+      chat_(orders.done(), now, kEnoughForHistory),
+      visits_(orders.done(), now, kEnoughForHistory),
+      awake_at_(now) {}
+
+const CatchUp& Freshness::catch_up(Section section) const {
+  return section == Section::chat ? chat_ : section == Section::visits ? visits_ : orders_;
+}
+
+CatchUp& Freshness::catch_up(Section section) {
+  return section == Section::chat ? chat_ : section == Section::visits ? visits_ : orders_;
+}
+
+void Freshness::describe(Summary& own) const {
+  own.caught_up = orders_.done();
+  for (size_t place = 0; place < kSections; ++place) {
+    const auto section = static_cast<Section>(place);
+    own.hashes[place] = log_.hash(section);
+    own.holdings[place] = {log_.by_id(section).size(), is_complete(section), catch_up(section).is_behind()};
+  }
+}
+
+void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) {
+  const PeerId& id = mesh_.member(from).id;
+  const bool is_recent = absences_ == 0 || theirs.answers == question();
+  orders_.set_blank(!log_.organiser());
+  remember_hashes();
+  for (const Section section : kAwaited) {
+    const size_t place = place_of(section);
+    const bool is_orders = section == Section::orders;
+    if (catch_up(section).done() && (!is_orders || agreed_.contains(from))) continue;
+    const uint64_t hash = theirs.hashes[place];
+    Difference& known = differences_[{from, section}];
+    const bool explained = known.is_explained(log_.hash(section), hash);
+    if (is_orders && (hash == log_.hash(section) || known.is_for_good()) && (is_recent || orders_.done()))
+      agreed_.insert(from);
+
+    const bool in_step = explained || hash == log_.hash(section) || contains(own_hashes_[place], hash);
+    if (in_step && !(is_recent && (is_orders || orders_.done()))) continue;
+    const Summary::Holding& holding = theirs.holdings[place];
+    catch_up(section).note(now, from,
+                           {.in_step = in_step,
+                            .caught_up = is_orders ? theirs.caught_up : holding.complete,
+                            .chair = log_.is_chair(id),
+                            .has_more = holding.entries > log_.by_id(section).size(),
+                            .is_behind = holding.is_behind,
+                            .vouched = certificate_of(log_, id, today) != nullptr});
+  }
+}
+
+// In a busy meeting two logs are seldom the same at one instant. Whoever has what this node had a moment ago
+// has nothing new for it.
+void Freshness::remember_hashes() {
+  for (const Section section : kAwaited) {
+    std::deque<uint64_t>& hashes = own_hashes_[place_of(section)];
+    if (hashes.empty() || hashes.back() != log_.hash(section)) hashes.push_back(log_.hash(section));
+    if (hashes.size() > kHashesRemembered) hashes.pop_front();
+  }
+}
+
+Difference* Freshness::difference(Peer peer, Section section) {
+  const auto found = differences_.find({peer, section});
+  return found == differences_.end() ? nullptr : &found->second;
+}
+
+void Freshness::note_it_lacks(Peer peer, const Entry& entry) {
+  if (Difference* known = difference(peer, entry.section())) known->note_it_lacks(entry.id);
+}
+
+void Freshness::note_declined(Peer from, const Entry& entry) {
+  Difference* known = difference(from, entry.section());
+  if (known && !log_.by_id(entry.section()).contains(entry.id)) known->note_declined(entry.id);
+}
+
+void Freshness::note_fetched(Instant now, Peer from, Section section) {
+  if (section == Section::signals) return;
+  catch_up(section).note_progress(now, mesh_.link(from).up ? std::optional{from} : std::nullopt);
+}
+
+void Freshness::forget(Peer peer) {
+  agreed_.erase(peer);
+  for (const Section section : kAwaited) {
+    catch_up(section).forget(peer);
+    differences_.erase({peer, section});
+  }
+}
+
+// While it is cut off there is nobody to ask, so catching up begins when the first link is back.
+void Freshness::notice_absence(Instant now) {
+  const bool paused = now - std::exchange(awake_at_, now) > kShortestPause;
+  const size_t links = mesh_.linked().size();
+  if ((paused && links_ > 0 && !cut_off_) || (cut_off_ && links > 0)) resume(now);
+  cut_off_ = links_ > 0 && links == 0;
+  links_ = std::max(links_, links);
+}
+
+void Freshness::resume(Instant now) {
+  if (links_ == 0) return;
+  ++absences_;
+  agreed_.clear();
+  for (const Section section : kAwaited) catch_up(section).resume(now, links_);
+}
+
+void Freshness::tick(Instant now) {
+  std::erase_if(agreed_, [&](Peer peer) { return !mesh_.link(peer).up; });
+  std::erase_if(differences_, [&](const auto& each) {
+    const auto [peer, section] = each.first;
+    return !mesh_.link(peer).up ||
+           (catch_up(section).done() && (section != Section::orders || agreed_.contains(peer)));
+  });
+  remember_hashes();
+  orders_.set_blank(!log_.organiser());
+  for (const Section section : kAwaited) {
+    // Nothing else is fetched until the orders are here.
+    if (section != Section::orders && !orders_.done()) catch_up(section).note_progress(now);
+    catch_up(section).follow_links(now, mesh_.linked());
+  }
+}
+
+std::optional<Peer> Freshness::take_due_for_history(Instant now) {
+  if (!orders_.done() || now < ask_history_at_) return std::nullopt;
+  const std::vector<Peer> due = (visits_.done() ? chat_ : visits_).take_due(now, mesh_, 1);
+  if (due.empty()) return std::nullopt;
+  ask_history_at_ = now + kAskHistoryEvery;
+  return due.front();
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "meeting/catch_up.h"
+#include "meeting/difference.h"
+#include "meeting/log.h"
+#include "meeting/messages.h"
+
+namespace tidemesh::meeting {
+
+// What others' summaries say of how far this node's log is up to date, and of who has the same orders.
+class Freshness {
+ public:
+  Freshness(const Log& log, const Mesh& mesh, CatchUp& orders, Instant now);
+
+  // Fills in all that a summary says of this node's log.
+  void describe(Summary& own) const;
+  void note(Instant now, Date today, Peer from, const Summary& theirs);
+  // A comparison has shown that member to lack this entry, or has brought this one from it.
+  void note_it_lacks(Peer peer, const Entry& entry);
+  void note_declined(Peer from, const Entry& entry);
+  void note_fetched(Instant now, Peer from, Section section);
+  void forget(Peer peer);
+  // Call whenever the node is given a turn. It starts to catch up again if it has been paused or cut off.
+  void notice_absence(Instant now);
+  // The same, for a sleep that only the wall clock has shown.
+  void resume(Instant now);
+  void tick(Instant now);
+  // It has had links, and has none now.
+  bool is_cut_off() const { return cut_off_; }
+
+  // For chat and visits: it has caught up, and has all of that section too.
+  bool is_complete(Section section) const { return orders_.done() && catch_up(section).done(); }
+  // Whether it is worth asking for another member's summary.
+  bool has_questions() const { return !is_complete(Section::chat) || !is_complete(Section::visits); }
+  // A linked member to ask about chat and visits, if it is time for one.
+  std::optional<Peer> take_due_for_history(Instant now);
+  // Since its link came up, that member has been seen to have the same orders. Until then it may not know
+  // that it is shut out, or that those are to whom it would pass things on.
+  bool has_same_orders(Peer peer) const { return orders_.done() && agreed_.contains(peer); }
+  // For Summary::question. An answer that was on its way before an absence says nothing of the present.
+  uint64_t question() const { return absences_ + 1; }
+
+ private:
+  const CatchUp& catch_up(Section section) const;
+  CatchUp& catch_up(Section section);
+  Difference* difference(Peer peer, Section section);
+  void remember_hashes();
+
+  const Log& log_;
+  const Mesh& mesh_;
+  CatchUp& orders_;
+  CatchUp chat_;
+  CatchUp visits_;
+  std::map<std::pair<Peer, Section>, Difference> differences_;
+  std::array<std::deque<uint64_t>, kSections> own_hashes_;  // the latest few
+  std::set<Peer> agreed_;
+
+  uint64_t absences_ = 0;
+  Instant awake_at_;
+  size_t links_ = 0;  // the most that it has had at once
+  bool cut_off_ = false;
+  Instant ask_history_at_ = kLongAgo;
+};
+
+}  // namespace tidemesh::meeting

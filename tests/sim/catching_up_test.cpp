@@ -1,0 +1,253 @@
+#include <gmock/gmock.h>
+
+#include "mesh/mesh.h"
+#include "sim/chaired_call.h"
+
+namespace tidemesh::lab {
+namespace {
+
+using namespace meeting;
+using Verb = meeting::Action::Verb;
+
+std::string group(std::string_view name, int count, int up_kbps = 20000, std::string_view more = "") {
+  return fmt::format(
+      "[[group]]\nname = '{}'\ncount = {}\nup_kbps = {}\ndown_kbps = 50000\naccess_ms = [1, 8]\nnat = "
+      "'none'\n{}\n",
+      name, count, up_kbps, more);
+}
+
+std::string event(double at_s, std::string_view what, std::string_view who, double for_s,
+                  std::string_view more = "") {
+  return fmt::format("[[event]]\nat_s = {}\ndo = '{}'\nwho = {{ group = {} }}\nfor_s = {}\n{}\n", at_s, what,
+                     who, for_s, more);
+}
+
+std::string camera(std::string_view who) {
+  return fmt::format(
+      "[[camera]]\nwho = {{ group = '{}' }}\nstart_s = 3\nmax_kbps = 200\nmin_kbps = 100\nfps = 30\ntrace = "
+      "'mixed'\n",
+      who);
+}
+
+// The three of `main` are there from the start, and the organiser is one of them.
+Scenario scenario(uint64_t seed, int duration_s, const std::string& rest, int main_kbps = 20000) {
+  return parse_scenario(
+             fmt::format("name = 'catching-up'\nseed = {}\nduration_s = {}\nwarmup_s = 4\n"
+                         "[network]\nregions = ['a', 'b']\nrtt_ms = [[4, 60], [60, 4]]\nloss = 0.01\n",
+                         seed, duration_s) +
+             group("main", 3, main_kbps) + rest)
+      .value();
+}
+
+std::vector<PeerIndex> in_group(const ChairedCall& call, std::string_view name) {
+  std::vector<PeerIndex> found;
+  for (PeerIndex peer = 0; peer < call.peers.size(); ++peer) {
+    if (call.record.cast.peers[peer].name.starts_with(name)) found.push_back(peer);
+  }
+  return found;
+}
+
+PeerId stranger(int number) { return {derive_key({}, std::to_string(number))}; }
+Log& log_of(Node& node) { return const_cast<Log&>(node.meeting().log()); }
+
+constexpr size_t kVouched = 600;
+constexpr size_t kRemoved = 20;
+
+// Straight into the logs of `main`, as if from earlier days.
+void give_history(ChairedCall& call, size_t messages = 0, size_t visits = 0) {
+  const auto history = std::make_shared<std::vector<Entry>>();
+  call.at(2s, call.organiser(), [=](Node& node, Instant) {
+    const Identity chair{node.insides().config.identity};
+    const Log& log = node.meeting().log();
+    const Date today =
+        log.find<Visit>(node.id(), static_cast<uint32_t>(node.insides().mesh.self().run))->arrived;
+    const auto add = [&](const Identity& author, Body body) {
+      history->push_back(Entry::sign(author, log.key(), today + history->size(), std::move(body)));
+    };
+    for (size_t number = 0; number < kVouched; ++number)
+      add(chair, Certificate{stranger(number), "Somebody Else", today + kDay});
+    for (size_t number = 0; number < kRemoved; ++number) add(chair, Removal{stranger(1000 + number), "Gone"});
+    for (size_t number = 0; number < messages; ++number) add(chair, Chat{today, "", std::string(80, 'x')});
+    for (size_t number = 0; number < visits; ++number)
+      add(chair, Visit{RunTag{static_cast<uint32_t>(number)}, "Ada", today, today + 1});
+  });
+  for (const PeerIndex peer : in_group(call, "main")) {
+    call.at(2500ms, peer, [=](Node& node, Instant) {
+      for (const Entry& entry : *history) log_of(node).add(entry);
+    });
+  }
+}
+
+void every_so_often(ChairedCall& call, PeerIndex peer, Duration from, Duration to,
+                    std::function<void(Duration, Node&, Instant)> look) {
+  for (Duration at = from; at < to; at += 20ms) call.at(at, peer, std::bind_front(look, at));
+}
+
+struct Waits {
+  Duration for_removals{};
+  Duration to_be_admitted{};
+};
+
+// The longest of the newcomers'.
+Waits join_six_hundred(uint64_t seed, int newcomers, int kbps, int duration_s) {
+  constexpr Duration kJoinAt = 5s;
+  ChairedCall call{scenario(seed, duration_s, group("new", newcomers, kbps, "start_s = 5"), kbps)};
+  give_history(call);
+  Waits waits;
+  for (const PeerIndex peer : in_group(call, "new")) {
+    every_so_often(call, peer, kJoinAt, duration_s * 1s, [&](Duration at, Node& node, Instant reading) {
+      const Log& log = node.meeting().log();
+      const auto orders = log.all<Certificate>();
+      if (static_cast<size_t>(std::ranges::count_if(orders, &Entry::as<Removal>)) < kRemoved)
+        waits.for_removals = std::max(waits.for_removals, at - kJoinAt);
+      if (node.meeting().standing(reading) != Standing::admitted) {
+        waits.to_be_admitted = std::max(waits.to_be_admitted, at - kJoinAt);
+      } else if (log.by_id(Section::orders).size() < kVouched + kRemoved) {
+        ADD_FAILURE_AT(__FILE__, __LINE__)
+            << "admitted with " << log.by_id(Section::orders).size() << " orders";
+      }
+    });
+  }
+  call.run();
+  fmt::print("{} at {} kbit/s: the removals after {:.1f} s, admitted after {:.1f} s\n", newcomers, kbps,
+             to_seconds(waits.for_removals), to_seconds(waits.to_be_admitted));
+  return waits;
+}
+
+class CatchingUp : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Of, CatchingUp, testing::Values(1, 2));
+
+TEST_P(CatchingUp, ACrowdWaitsForAllOfSixHundredOrdersAndGetsTheRemovalsFirst) {
+  const Waits waits = join_six_hundred(GetParam(), 12, 3000, 40);
+  EXPECT_LT(waits.for_removals, 5s);
+  EXPECT_LT(waits.to_be_admitted, 33s);
+}
+
+TEST_P(CatchingUp, OneNewcomerToSixHundredWaitsAFewSeconds) {
+  EXPECT_LT(join_six_hundred(GetParam(), 1, 3000, 14).to_be_admitted, 6s);
+  EXPECT_LT(join_six_hundred(GetParam(), 1, 20000, 10).to_be_admitted, 3s);
+}
+
+TEST_P(CatchingUp, AChairsRollOfSixHundredGoesOutWholeAtOnce) {
+  ChairedCall call{scenario(GetParam(), 9, "", 2000)};
+  give_history(call);
+  call.at(4s, call.organiser(), [](Node& node, Instant reading) {
+    ASSERT_TRUE(node.meeting().act(reading, {Verb::new_link}));
+    ASSERT_TRUE(node.meeting().act(reading, {.verb = Verb::door, .door = DoorMode::locked}));
+  });
+  call.run();
+  for (const ChairedCall::Peer& peer : call.peers)
+    EXPECT_EQ(peer.hashes[0], call.peers[call.organiser()].hashes[0]);
+}
+
+TEST_P(CatchingUp, ANodeThatWasPausedOrCutOffServesNobodyWhoWasRemovedMeanwhile) {
+  for (const char* fault : {"pause", "cut"}) {
+    // For a moment afterwards, only the one who was removed answers.
+    ChairedCall call{scenario(GetParam(), 18,
+                              group("away", 1) + group("outcast", 1) + camera("away") +
+                                  event(8, fault, "'away'", 4) +
+                                  event(11, "cut", "'away'", 2, "from = { group = 'main' }"))};
+    const PeerIndex away = in_group(call, "away").front(), outcast = in_group(call, "outcast").front();
+    call.deafen(7s, outcast);
+    call.act(9s, call.organiser(), {Verb::remove}, outcast);
+    call.run();
+    EXPECT_GT(call.frames(away, outcast, Track::video, 6s, 8s), 0u);
+    EXPECT_EQ(call.frames(away, outcast, Track::video, 9s, 18s), 0u) << fault;
+    EXPECT_GE(call.frames(away, call.organiser(), Track::video, 16s, 17s), 29u) << fault;
+  }
+}
+
+TEST_P(CatchingUp, ANodeWithAnOldDiskTakesNoFrameAndPassesOnNoChatBeforeItKnows) {
+  ChairedCall call{scenario(GetParam(), 18,
+                            group("late", 1) + group("outcast", 1) +
+                                event(7, "cut", "['late', 'outcast']", 5.5, "from = { group = 'main' }") +
+                                event(7.1, "crash", "['late', 'outcast']", 3.9, "disk = 'keep'"))};
+  const PeerIndex late = in_group(call, "late").front(), outcast = in_group(call, "outcast").front();
+  call.act(7500ms, call.organiser(), {Verb::remove}, outcast);
+  for (Duration at = 11300ms; at < 12s; at += 100ms)
+    call.act(at, late, {.verb = Verb::say, .text = "not for all"});
+  call.at(12s, late, [](Node& node, Instant reading) {
+    EXPECT_EQ(node.status(reading).links, 1u);
+    node.set_microphone(reading, true);
+    EXPECT_FALSE(node.publish(reading, reading, Track::speech, {}, Bytes(40)));
+  });
+  call.run();
+  EXPECT_EQ(call.peers[call.organiser()].chat.size(), 7u);
+  EXPECT_THAT(call.peers[outcast].chat, testing::IsEmpty());
+}
+
+TEST_P(CatchingUp, WhenAPartitionHealsSomebodyWhoWasRemovedGetsNoChatFromTheSideThatHadNotHeard) {
+  ChairedCall call{
+      scenario(GetParam(), 22, group("island", 6) + group("outcast", 1) + event(7, "cut", "'island'", 6))};
+  const PeerIndex outcast = in_group(call, "outcast").front();
+  call.act(8s, call.organiser(), {Verb::remove}, outcast);
+  const std::vector<PeerIndex> island = in_group(call, "island");
+  size_t said = 0;
+  for (Duration at = 9s; at < 17s; at += 50ms)
+    call.act(at, island[said++ % island.size()], {.verb = Verb::say, .text = "not for all"});
+  call.run();
+  EXPECT_EQ(call.peers[call.organiser()].chat.size(), said);
+  EXPECT_THAT(call.peers[outcast].chat, testing::IsEmpty());
+}
+
+TEST_P(CatchingUp, AMemberWhoClaimsOrdersThatItCannotShowHoldsNobodyUpForLong) {
+  ChairedCall call{scenario(GetParam(), 12, group("new", 1, 20000, "start_s = 6"))};
+  const PeerIndex liar = call.record.cast.doors.back();
+  call.at(4s, liar, [](Node& node, Instant) {
+    const Identity own{node.insides().config.identity};
+    Entry forged = Entry::sign(own, log_of(node).key(), 5, Removal{stranger(1)});
+    forged.author = *log_of(node).organiser();
+    log_of(node).add(forged);
+  });
+  call.at(10s, in_group(call, "new").front(), [](Node& node, Instant reading) {
+    EXPECT_EQ(node.meeting().standing(reading), Standing::admitted);
+  });
+  call.run();
+}
+
+TEST_P(CatchingUp, AnOrderThatAllOthersHoldAndANewcomerRefusesKeepsNeitherItNorTheChatOut) {
+  ChairedCall call{scenario(GetParam(), 14, group("new", 1, 20000, "start_s = 6"))};
+  for (const PeerIndex peer : in_group(call, "main")) {
+    call.at(4s, peer, [](Node& node, Instant) {
+      log_of(node).add(Entry::sign(Identity{Seed{7}}, log_of(node).key(), 5, Title{"by nobody"}));
+    });
+  }
+  call.act(5s, call.organiser(), {.verb = Verb::say, .text = "hello"});
+  const PeerIndex newcomer = in_group(call, "new").front();
+  call.at(8s, newcomer, [](Node& node, Instant reading) {
+    EXPECT_EQ(node.meeting().standing(reading), Standing::admitted);
+  });
+  call.run();
+  EXPECT_EQ(call.peers[newcomer].chat.size(), 1u);
+}
+
+TEST_P(CatchingUp, NewcomersCallChatAndAttendanceCompleteOnlyWhenTheyAre) {
+  constexpr size_t kEach = 900;
+  ChairedCall call{scenario(GetParam(), 45, group("new", 4, 10000, "start_s = 5"), 10000)};
+  give_history(call, kEach, kEach);
+  for (const PeerIndex peer : in_group(call, "new")) {
+    every_so_often(call, peer, 5s, 45s, [&](Duration at, Node& node, Instant reading) {
+      for (const Section section : {Section::chat, Section::visits}) {
+        const bool complete = node.meeting().is_complete(section, reading);
+        ASSERT_TRUE(!complete || node.meeting().log().by_id(section).size() >= kEach) << to_seconds(at);
+        ASSERT_TRUE(complete || at < 44s);
+      }
+    });
+  }
+  call.run();
+}
+
+TEST_P(CatchingUp, WhenAllStartAgainTogetherTheirRecordIsSoonComplete) {
+  ChairedCall call{scenario(GetParam(), 19,
+                            group("more", 21) + event(8, "crash", "['main', 'more']", 1, "disk = 'keep'"))};
+  for (PeerIndex peer = 0; peer < call.peers.size(); ++peer) {
+    call.at(18s, peer, [](Node& node, Instant reading) {
+      EXPECT_TRUE(node.meeting().is_complete(Section::chat, reading));
+      EXPECT_TRUE(node.meeting().is_complete(Section::visits, reading));
+    });
+  }
+  call.run();
+}
+
+}  // namespace
+}  // namespace tidemesh::lab

@@ -1,0 +1,35 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { enter, launch, openTab } from "./harness/browser";
+import { open } from "./harness/chairing";
+import { scratchFolder, startNode } from "./harness/nodes";
+import { eventually } from "./harness/patience";
+import { Tap } from "./harness/tap";
+
+test("the page does not give a part of the chat or the attendance as the whole", async (t) => {
+  const node = await startNode(t, scratchFolder(), "host");
+  const page = await openTab(await launch(t));
+  const tap = await Tap.on(page);
+  let lastState: Buffer | undefined;
+  const withComplete = (state: Buffer, complete: boolean) => {
+    const fields = JSON.parse(state.subarray(1).toString());
+    const changed = { ...fields, chat_complete: complete, attendance_complete: complete };
+    return Buffer.concat([state.subarray(0, 1), Buffer.from(JSON.stringify(changed))]);
+  };
+  let complete = false;
+  tap.toPage = (message, notice) =>
+    notice?.type === "meeting" ? withComplete((lastState = message), complete) : message;
+  await enter(page, node.page, "Ada");
+
+  await open(page, "Chat");
+  await page.getByText("Some messages may be missing").waitFor();
+  assert.ok(await page.getByText("No messages yet").isHidden());
+  await open(page, "Chair");
+  await page.getByText("The attendance is still being fetched").waitFor();
+  const download = page.getByRole("button", { name: "Download attendance" });
+  assert.ok(await download.isDisabled());
+
+  complete = true;
+  tap.tell(withComplete(lastState!, true));
+  await eventually("it can be downloaded", () => download.isEnabled());
+});
