@@ -73,6 +73,7 @@ class Links {
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_wake_; }
   bool has_transmit() const { return !outbox_.empty(); }
+  bool has_backlog() const { return outbox_.has_backlog(); }
   uint64_t pushed_bytes() const { return outbox_.pushed_bytes(); }
   bool poll_transmit(Instant now, Datagram& out);
   // A peer whose link has come up or gone down.
