@@ -105,5 +105,16 @@ TEST_F(Attendance, SomebodyWhoseWitnessCrashesJustAfterThemIsStillSeenToLeave) {
   EXPECT_THAT(left(*all[0], *all[3]), soon_after(crashed));
 }
 
+// The nodes of a gathering have measured no upload, so the log gets the least pace that there is.
+TEST_F(Attendance, AVisitSpreadsFromANodeWhoseLineIsFullOfChat) {
+  gather(4);
+  for (int turn = 0; turn < 60; ++turn, run_for(500ms)) {
+    if (turn == 10) start(machines.emplace_back(4));
+    for (Machine& each : machines)
+      std::ignore = each->act(now, {.verb = Action::Verb::say, .text = std::string(300, 'x')});
+  }
+  EXPECT_EQ(left(machines[4], machines[0]), 0u);
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting
