@@ -8,11 +8,13 @@ import { button } from "./harness/browser";
 import { shoot } from "./harness/cameras";
 import { startGallery, watchGallery } from "./harness/gallery";
 import { LOSE_2_PERCENT, spoilNetwork } from "./harness/guests";
-import { stop } from "./harness/nodes";
+import { stop, waitedForCoreMs } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 
 const DEADLINE_MS = 2000;
 const FRAMES = 50;
+// Every frame was still played when a host waited for a core for three quarters of the time.
+const STARVED_ABOVE = 0.75;
 
 /** Runs in the page. From now on, one in ten of the frames that it is sent has a bit turned over. */
 function spoilFrames(): void {
@@ -52,12 +54,25 @@ test("forty cameras", async (t) => {
     return shares.reduce((sum, share) => sum + share) / shares.length;
   }
 
+  /** The first window counts, unless it was bad and a host was starved in it: that one judges only the machine. */
+  async function firstValidShare(page: Page): Promise<number> {
+    const waits = () => offices.map(({ child }) => waitedForCoreMs(child));
+    const { share } = await eventually("the machine has time for the nodes", async () => {
+      const [from, before] = [performance.now(), waits()];
+      const share = await judge(page);
+      const waited = Math.max(...waits().map((ms, i) => ms - before[i]!)) / (performance.now() - from);
+      t.diagnostic(`${share} were played, and a host had no core for ${waited.toFixed(2)} of the time`);
+      return share >= 0.98 || waited <= STARVED_ABOVE ? { share } : null;
+    });
+    return share;
+  }
+
   for (const browser of ["chromium", "firefox"] as const)
     await t.test(
       `a guest in ${browser} plays 98% of frames, and none that has been tampered with`,
       async (t) => {
         const page = await watchGallery(t, browser, link);
-        const share = await judge(page);
+        const share = await firstValidShare(page);
         assert(share >= 0.98, `only ${share} were played`);
         await page.evaluate(spoilFrames);
         assert((await judge(page)) < 0.95);

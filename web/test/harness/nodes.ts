@@ -1,7 +1,7 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -29,6 +29,15 @@ export async function start(owner: Owner, name: string, flags: string[], awaited
     child.on("error", failed).on("exit", () => failed(new Error(`${name} ended too soon`)));
   });
   return { child, printed };
+}
+
+/** How long it has been ready to run and had no core. Zero where the kernel does not say. */
+export function waitedForCoreMs({ pid }: ChildProcess): number {
+  try {
+    return Number(readFileSync(`/proc/${pid}/schedstat`, "utf8").split(" ")[1]) / 1e6;
+  } catch {
+    return 0;
+  }
 }
 
 export async function freePort(): Promise<number> {
