@@ -38,6 +38,7 @@ large = 2
 name = "guest"
 count = 12
 guest = true
+start_s = {guests_start_s}
 up_kbps = 5000
 down_kbps = 30000
 access_ms = 6
@@ -53,10 +54,11 @@ talking = 1
 )";
 
 struct Call {
-  Call(int office_kbps, std::string_view more)
+  Call(int office_kbps, std::string_view more, int guests_start_s = 0)
       : record{[&] {
           const Scenario scenario =
-              parse_scenario(fmt::format(kCall, fmt::arg("office_kbps", office_kbps), fmt::arg("more", more)))
+              parse_scenario(fmt::format(kCall, fmt::arg("office_kbps", office_kbps), fmt::arg("more", more),
+                                         fmt::arg("guests_start_s", guests_start_s)))
                   .value();
           return Record{scenario, draw_cast(scenario).value()};
         }()} {
@@ -123,8 +125,15 @@ TEST(SimulatedGuests, LeaveHostsThatAreCutOffAloneOrTogether) {
   }
 }
 
-TEST(SimulatedGuests, AreTurnedAwayWhereThereIsNoRoomAndNoCapIsBroken) {
+// Before the cameras are on there is room for all, and whoever has been taken in may stay.
+TEST(SimulatedGuests, BreakNoCapWhenTheCamerasLeaveTooLittleRoomForThoseWhoAreIn) {
   const Call call{9000, ""};
+  call.expect_exact_in_time_and_within_caps();
+  EXPECT_GE(std::ranges::count_if(call.gaps(), [](Duration gap) { return gap < 1s; }), 4);
+}
+
+TEST(SimulatedGuests, AreTurnedAwayWhereThereIsNoRoomAndNoCapIsBroken) {
+  const Call call{9000, "", 7};
   call.expect_exact_in_time_and_within_caps();
   EXPECT_THAT(std::ranges::count_if(call.gaps(), [](Duration gap) { return gap < 1s; }),
               testing::AllOf(testing::Ge(4), testing::Lt(12)));
