@@ -57,6 +57,13 @@ enum class StreamState : uint8_t {
   unreachable,  // no path to its source
 };
 
+// What it rests on that a stream's frames are not played late. See docs/promises.md.
+enum class DeadlineBasis : uint8_t {
+  timings,      // its path is about as quick one way as the other
+  wall_clocks,  // that, or else the wall clocks at its two ends are right
+  proof,        // nothing but causality
+};
+
 // A stream that this node's user wants.
 struct StreamStatus {
   PeerId source;
@@ -65,6 +72,8 @@ struct StreamStatus {
   Duration delay{};  // typical, of late
   uint64_t frames_played = 0;
   uint64_t frames_missed = 0;
+  std::optional<DeadlineBasis> basis;       // once its source's clock is known
+  std::optional<Duration> deadline_needed;  // if it is too far for the meeting's: about what would do
 };
 
 // What a node has found out about its own line.

@@ -22,8 +22,8 @@ class Client {
  public:
   using Clock = std::function<Instant()>;
 
-  // Says hello, so the first notice is api::Welcome. `clock` must read what the node's own clock reads.
-  static Result<Client> connect(const std::filesystem::path& socket, Clock clock = host_now);
+  // Says hello, so the first notice is api::Welcome. `clock` must read what the node's api_now() reads.
+  static Result<Client> connect(const std::filesystem::path& socket, Clock clock = api_now);
   // The same, over a stream socket that is already connected.
   Client(Fd socket, Clock clock);
 

@@ -40,16 +40,24 @@ Json write_stream_status(const StreamStatus& stream) {
           {"state", kStreamStateNames[static_cast<size_t>(stream.state)]},
           {"delay_ms", to_ms(stream.delay)},
           {"frames_played", stream.frames_played},
-          {"frames_missed", stream.frames_missed}};
+          {"frames_missed", stream.frames_missed},
+          {"deadline_rests_on",
+           stream.basis ? Json(kDeadlineBasisNames[static_cast<size_t>(*stream.basis)]) : Json()},
+          {"deadline_needed_ms", stream.deadline_needed ? Json(to_ms(*stream.deadline_needed)) : Json()}};
 }
 
 StreamStatus read_stream_status(const Json& json) {
-  return {.source = read_id(json.at("source")),
-          .track = read_enum<Track>(json.at("track"), kTrackNames),
-          .state = read_enum<StreamState>(json.at("state"), kStreamStateNames),
-          .delay = read_ms(json.at("delay_ms")),
-          .frames_played = json.at("frames_played"),
-          .frames_missed = json.at("frames_missed")};
+  StreamStatus stream{.source = read_id(json.at("source")),
+                      .track = read_enum<Track>(json.at("track"), kTrackNames),
+                      .state = read_enum<StreamState>(json.at("state"), kStreamStateNames),
+                      .delay = read_ms(json.at("delay_ms")),
+                      .frames_played = json.at("frames_played"),
+                      .frames_missed = json.at("frames_missed")};
+  if (const Json basis = json.value("deadline_rests_on", Json()); !basis.is_null())
+    stream.basis = read_enum<DeadlineBasis>(basis, kDeadlineBasisNames);
+  if (const Json needed = json.value("deadline_needed_ms", Json()); !needed.is_null())
+    stream.deadline_needed = read_ms(needed);
+  return stream;
 }
 
 Json write_line(const LineStatus& line) {

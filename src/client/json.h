@@ -18,6 +18,7 @@ inline constexpr std::array kReachNames{"unknown", "open", "cone", "symmetric"};
 inline constexpr std::array kTrackNames{"video", "speech", "thumbnail"};
 inline constexpr std::array kStreamStateNames{"connecting", "playing", "thinned",
                                               "shed",       "too_far", "unreachable"};
+inline constexpr std::array kDeadlineBasisNames{"timings", "wall_clocks", "proof"};
 
 struct CounterField {
   const char* name;

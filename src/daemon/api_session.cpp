@@ -78,11 +78,11 @@ Result<> ApiSession::handle(const api::SetMicrophone& request) {
 
 Result<> ApiSession::handle(const api::Publish& request) {
   if (!hub_.publishes(*this, request.track)) return fail("turn the track on before publishing to it");
+  const Instant claimed = hub_.api_clock().to_host(request.handed_at);
   const Instant now = hub_.host().now();
-  if (request.handed_at > now + kMaxClockLead)
-    return fail("handed_at is in the future; use the node's clock");
+  if (claimed > now + kMaxClockLead) return fail("handed_at is in the future; use the node's clock");
   // A browser only estimates this clock. A frame from the future would be given more than its deadline.
-  const Instant handed_at = std::clamp(request.handed_at, now - 1h, now);
+  const Instant handed_at = std::clamp(claimed, now - 1h, now);
   return hub_.node()
       .publish(now, handed_at, request.track, request.info, request.data)
       .and_then([&](FrameNumber number) {
@@ -131,7 +131,9 @@ Result<> ApiSession::handle(api::GetInvitation) {
       [this](std::string text) { return reply(api::InvitationText{std::move(text)}); });
 }
 
-Result<> ApiSession::handle(api::GetClock) { return reply(api::ClockReading{hub_.host().now()}); }
+Result<> ApiSession::handle(api::GetClock) {
+  return reply(api::ClockReading{hub_.host().now() + hub_.host().api_lead()});
+}
 
 Result<> ApiSession::handle(api::Leave) {
   asked_to_leave_ = true;

@@ -100,8 +100,8 @@ void Hub::echo(const ApiSession& publisher, const api::Publish& published, Insta
                                node_.own_stream(published.track),
                                number,
                                published.info,
-                               handed_at,
-                               handed_at + deadline_,
+                               api_clock_.to_api(handed_at),
+                               api_clock_.to_api(handed_at + deadline_),
                                {published.data.begin(), published.data.end()}});
   }
 }

@@ -6,6 +6,7 @@
 
 #include "client/messages.h"
 #include "daemon/answer.h"
+#include "daemon/api_clock.h"
 #include "daemon/meeting_json.h"
 #include "node/node.h"
 
@@ -21,11 +22,12 @@ class Hub {
     std::function<Instant()> now;
     std::function<void()> on_request;  // the node may have something to send, and sessions some output
     std::function<void()> leave;
+    std::function<Duration()> api_lead = [] { return Duration{}; };  // of the clients' clock over `now`
   };
   Hub(Node& node, Host host) : node_(node), host_(std::move(host)), deadline_(node.invitation(0).deadline) {}
 
   // For the loop.
-  void deliver(const Event& event);
+  void deliver(const Event& event);  // a frame's times are on the API's clock by now
   void flush();
   // From then on, what is to last is confirmed only once that keeper has written it. A node with none has no
   // disk.
@@ -51,6 +53,10 @@ class Hub {
 
   Node& node() { return node_; }
   const Host& host() const { return host_; }
+  const ApiClock& api_clock() {
+    api_clock_.read(host_.now(), host_.api_lead());
+    return api_clock_;
+  }
   Status status() const { return node_.status(host_.now()); }
   Status status_for(const ApiSession& session) const;
   Result<std::string> invitation() const;  // a fresh one, for a person
@@ -63,6 +69,7 @@ class Hub {
   MeetingKeeper* keeper_ = nullptr;
   Host host_;
   Duration deadline_;
+  ApiClock api_clock_;
   std::vector<ApiSession*> sessions_;
   std::array<ApiSession*, 2> publishers_{};  // of the camera, with its thumbnail, and of the microphone
   bool key_exported_ = false;

@@ -27,6 +27,11 @@ Result<std::optional<Invitation>> hosted_before(const NodeOptions& options, std:
         "another",
         to_ms(found->invitation.deadline));
   }
+  if (options.proves_deadline && !found->invitation.proves_deadline) {
+    return fail(
+        "the meeting that this node hosts began without --prove-deadline, which cannot change; add --new for "
+        "another");
+  }
   return found->invitation;
 }
 
@@ -48,7 +53,9 @@ ChosenMeeting recall(Invitation invitation, StateFolder& folder) {
 
 ChosenMeeting found(const NodeOptions& options) {
   const Seed key = fresh_seed();
-  return {{.secret = meeting::secret_of(key), .deadline = options.deadline.value_or(Invitation{}.deadline)},
+  return {{.secret = meeting::secret_of(key),
+           .deadline = options.deadline.value_or(Invitation{}.deadline),
+           .proves_deadline = options.proves_deadline},
           {.date = wall_clock(), .organiser_key = key},
           true};
 }
@@ -65,8 +72,11 @@ Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& fo
         ChosenMeeting chosen = earlier ? recall(std::move(*earlier), folder) : found(options);
         chosen.config.title = options.title;
         const Invitation& old = chosen.invitation;
-        chosen.invitation =
-            with_doors_of({.secret = old.secret, .deadline = old.deadline, .names = options.doors}, old);
+        chosen.invitation = with_doors_of({.secret = old.secret,
+                                           .deadline = old.deadline,
+                                           .names = options.doors,
+                                           .proves_deadline = old.proves_deadline},
+                                          old);
         return chosen;
       });
 }

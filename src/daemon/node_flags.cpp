@@ -112,6 +112,9 @@ void add_meeting_flags(CLI::App& command, NodeOptions& options) {
   add_number(command, "--deadline-ms", {20, 2000},
              "Frames later than this are dropped; raise it for a worldwide meeting (default: 150)",
              [&](double ms) { options.deadline = from_ms(ms); });
+  command.add_flag("--prove-deadline", options.proves_deadline,
+                   "Assume nothing of the network or the wall clocks; a frame then needs a whole round trip, "
+                   "so raise the deadline");
 }
 
 }  // namespace tidemesh

@@ -16,6 +16,8 @@ constexpr Duration kLeavePatience = meeting::OrderCustody::kLongestWait + 2s;
 constexpr Duration kLongestBetweenTurns = 1ms;
 // A wait does not count time asleep, so this bounds how long a node overlooks that its lid was closed.
 constexpr Duration kLongestWait = 250ms;
+// Two readings that are further apart than this had a wait for the core between them.
+constexpr Duration kOneMoment = 500us;
 
 }  // namespace
 
@@ -23,7 +25,10 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
     : io_(io),
       socket_(std::move(socket)),
       node_(std::move(config), host_now()),
-      hub_(node_, {.now = host_now, .on_request = [this] { turn_soon(); }, .leave = [this] { leave(); }}),
+      hub_(node_, {.now = host_now,
+                   .on_request = [this] { turn_soon(); },
+                   .leave = [this] { leave(); },
+                   .api_lead = api_lead}),
       guests_(io, socket_.bound(), node_, [this] { turn_soon(); }),
       batch_(batch),
       metronome_(io, [this](Duration late) { on_beat(late); }),
@@ -56,17 +61,24 @@ void NodeLoop::leave() {
 
 void NodeLoop::turn() {
   node_.expect_turn();
+  read_wall_clock();
   // Datagrams before timers: after a stall, what waits in the socket shows that the peers were not silent.
   const size_t datagrams = receive();
   const Instant now = host_now();
   if (now >= node_.next_wake()) node_.handle_timeout(now);
   guests_.tend(now);
   transmit();
-  while (const std::optional<Event> event = node_.poll_event()) hub_.deliver(*event);
+  deliver_events();
   hub_.flush();
 
   turn_wanted_ = datagrams >= kMaxDatagramsPerTurn;
   wake_rule_.on_turn(now, datagrams, batch_.length());
+}
+
+void NodeLoop::read_wall_clock() {
+  const Instant before = host_now();
+  const auto wall = std::chrono::system_clock::now().time_since_epoch();
+  if (host_now() - before < kOneMoment) node_.set_wall_clock(before, std::chrono::floor<Duration>(wall));
 }
 
 size_t NodeLoop::receive() {
@@ -95,6 +107,17 @@ void NodeLoop::transmit() {
     for (count = 0; count < outbox_.size() && poll(outbox_[count]);) ++count;
     socket_.send(std::span{outbox_}.first(count));
     if (count > 0) node_.report_send_delay(host_now() - now);
+  }
+}
+
+void NodeLoop::deliver_events() {
+  const ApiClock& clock = hub_.api_clock();
+  while (std::optional<Event> event = node_.poll_event()) {
+    if (auto* frame = std::get_if<PlayFrame>(&*event)) {
+      frame->sent_at = clock.to_api(frame->sent_at);
+      frame->play_by = clock.to_api(frame->play_by);
+    }
+    hub_.deliver(*event);
   }
 }
 

@@ -35,8 +35,10 @@ class NodeLoop {
 
  private:
   void turn();
+  void read_wall_clock();
   size_t receive();
   void transmit();
+  void deliver_events();
   void on_beat(Duration late);
   void serve_ready();
   void wait_for_beat();

@@ -18,6 +18,7 @@ struct NodeOptions {
   bool new_meeting = false;  // even if it has hosted one before
   std::string title;         // chooses among those that it remembers, or names a new one
   std::optional<Duration> deadline;
+  bool proves_deadline = false;
   std::vector<DoorName> doors;           // for the link of the meeting that it hosts
   std::optional<Invitation> invitation;  // nothing: rejoin the stored meeting
 

@@ -50,6 +50,24 @@ const char* describe(StreamState state) {
   return "";
 }
 
+const char* describe(DeadlineBasis basis) {
+  switch (basis) {
+    case DeadlineBasis::timings:
+      return "an even path";
+    case DeadlineBasis::wall_clocks:
+      return "wall clocks";
+    case DeadlineBasis::proof:
+      return "proof";
+  }
+  return "";
+}
+
+std::string describe_state(const StreamStatus& stream) {
+  if (!stream.deadline_needed) return describe(stream.state);
+  return fmt::format("{}; a meeting hosted with --deadline-ms {:.0f} would bring it back",
+                     describe(stream.state), to_ms(*stream.deadline_needed));
+}
+
 std::string describe_site(const Status& status, const std::vector<MemberStatus>& members) {
   if (!status.site_gateway) return "";
   std::vector<std::string> names;
@@ -62,13 +80,14 @@ std::string describe_site(const Status& status, const std::vector<MemberStatus>&
 
 std::string describe_streams(const Status& status, const std::vector<MemberStatus>& members) {
   if (status.streams.empty()) return "";
-  constexpr auto kRow = "{:<20} {:<9} {:>7} {:>9} {:>7}  {}\n";
-  std::string text = "\n" + fmt::format(kRow, "SOURCE", "TRACK", "DELAY", "PLAYED", "MISSED", "STATE");
+  constexpr auto kRow = "{:<20} {:<9} {:>7} {:>9} {:>7}  {:<12} {}\n";
+  std::string text =
+      "\n" + fmt::format(kRow, "SOURCE", "TRACK", "DELAY", "PLAYED", "MISSED", "IN TIME BY", "STATE");
   for (const StreamStatus& stream : status.streams) {
-    text += fmt::format(kRow, name_of(stream.source, members),
-                        api::kTrackNames[static_cast<size_t>(stream.track)],
-                        fmt::format("{:.0f} ms", to_ms(stream.delay)), stream.frames_played,
-                        stream.frames_missed, describe(stream.state));
+    text += fmt::format(
+        kRow, name_of(stream.source, members), api::kTrackNames[static_cast<size_t>(stream.track)],
+        fmt::format("{:.0f} ms", to_ms(stream.delay)), stream.frames_played, stream.frames_missed,
+        stream.basis ? describe(*stream.basis) : "-", describe_state(stream));
   }
   return text;
 }

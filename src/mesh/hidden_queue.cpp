@@ -113,6 +113,12 @@ Duration HiddenQueue::at_most(DelaySample::Direction direction) const {
                                                              : nearest;
 }
 
+// A queue that keeps still is in every link's floor.
+Duration HiddenQueue::untested(DelaySample::Direction direction) const {
+  if (probes_[static_cast<size_t>(direction)].conclusive || surveyed_at_ == kLongAgo) return {};
+  return std::max(survey_.lowest_rtt - at_most(direction), Duration{});
+}
+
 Duration HiddenQueue::movement() const {
   const Duration hidden = std::max(at_most(DelaySample::Direction::in), at_most(DelaySample::Direction::out));
   return std::clamp(std::max(recent_[0], recent_[1]) - lowest_ever_, Duration{}, hidden);

@@ -43,8 +43,9 @@ class HiddenQueue {
   // The latest LoadProbe that one direction has passed.
   struct Probe {
     Instant passed_at = kLongAgo;
-    Duration nearest_rtt{};  // the least since it began
-    bool telling = false;    // its load would have shown any queue that the long wait could
+    Duration nearest_rtt{};   // the least since it began
+    bool telling = false;     // its load would have shown any queue that the long wait could
+    bool conclusive = false;  // it was telling, or its load was fitted to a line that is known to be slow
   };
 
   // Call it when a link comes up, and a few times a second.
@@ -55,6 +56,10 @@ class HiddenQueue {
   }
 
   bool needs_load_probe(Instant now, DelaySample::Direction direction) const;
+  bool passed_inconclusively(DelaySample::Direction direction) const {
+    const Probe& probe = probes_[static_cast<size_t>(direction)];
+    return probe.passed_at != kLongAgo && !probe.conclusive;
+  }
   Duration nearest_rtt() const { return survey_.lowest_rtt; }
   void set_probe(DelaySample::Direction direction, const Probe& probe);
 
@@ -64,6 +69,8 @@ class HiddenQueue {
   bool looks_idle(DelaySample::Direction direction) const;
   Duration least_jitter() const { return survey_.jitter; }
   Duration at_most(DelaySample::Direction direction) const;
+  // What may stand there beyond that, because the probe was too light or too noisy to tell.
+  Duration untested(DelaySample::Direction direction) const;
   // The most by which it may differ between two links, both directions together.
   Duration movement() const;
 

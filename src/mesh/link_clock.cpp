@@ -17,6 +17,8 @@ constexpr double kVagueMs = 1.6;
 constexpr Duration kVagueness = 2s;
 constexpr double kMiddleKeptMs = 300;       // past a burst, but no longer than HiddenQueue recalls a queue
 constexpr double kMostUnprovenMs = 10'000;  // a spell proves nothing until it has timed both ways
+// Those further down a chain age a reading only as a crystal would, and have a new one this soon.
+constexpr double kPassedOnWithinMs = 1000;
 
 double fastest(const OffsetRange& range) { return std::max(-range.least_drift, range.most_drift); }
 
@@ -25,10 +27,14 @@ double fastest(const OffsetRange& range) { return std::max(-range.least_drift, r
 Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Duration queues) {
   const std::optional<Duration> queued = floors_.add(now, way, at, apparent, queues, vouched_);
   if (!queued) {
+    const CausalBounds bounds = bounds_;
     *this = {};
+    bounds_ = bounds;
+    bounds_.restart();
     return add(now, way, at, apparent, queues);
   }
 
+  bounds_.add(way, at, apparent, floors_.jitter());
   first_at_ = std::min(first_at_, now);
   const Spell::Sample sample{.now = to_ms(now - first_at_),
                              .way = way,
@@ -97,10 +103,16 @@ Duration LinkClock::holds_for() const {
 }
 
 ClockOffset LinkClock::offset(Instant now) const {
+  // The low end of the bounds can only make frames seem older.
+  if (bounds_.runs_away()) {
+    return {.offset = bounds_.least(now + holds_for()),
+            .uncertainty = from_ms(bounds_.most_drift() * kPassedOnWithinMs)};
+  }
   const OffsetRange range =
       range_.aged_to(to_ms(now - first_at_)).joined(range_.aged_to(to_ms(now + holds_for() - first_at_)));
-  return {from_ms(range.middle()), from_ms(std::max(range.width(), 0.0) / 2 + kRoundingMs),
-          from_seconds(fastest(range)), drained_};
+  const Duration middle = from_ms(range.middle());
+  return {middle, from_ms(std::max(range.width(), 0.0) / 2 + kRoundingMs), from_seconds(fastest(range)),
+          drained_, std::max(middle - bounds_.least(now + holds_for()), Duration{})};
 }
 
 }  // namespace tidemesh

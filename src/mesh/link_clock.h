@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/causal_bounds.h"
 #include "mesh/delay_floors.h"
 #include "mesh/peer.h"
 #include "mesh/spell.h"
@@ -34,6 +35,8 @@ class LinkClock {
   bool is_borne_out(Instant now) const { return spell_.is_calm(to_ms(now - first_at_)); }
   // The path has lately changed, or the jitter is heavy, so that more timings would help.
   bool is_relearning(Instant now) const { return now < vague_until_ || floors_.is_relearning(now); }
+  const CausalBounds& bounds() const { return bounds_; }
+  void allow_for_drift(double drift) { bounds_.allow_for(drift); }
   const DelayFloors& floors() const { return floors_; }
 
  private:
@@ -45,6 +48,7 @@ class LinkClock {
   void reckon(double now);
 
   Instant first_at_ = kNever;
+  CausalBounds bounds_;
   DelayFloors floors_;
   Spell spell_{kFirstCalmMs};
   bool vouched_ = false;           // any spell so far

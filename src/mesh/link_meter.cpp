@@ -218,6 +218,7 @@ void LinkMeter::restart_counting_gaps(const ReplayWindow& window) {
 bool LinkMeter::read_clock(Instant now, LinkView& view) const {
   if (!clock_.ready()) return false;
   view.clock = clock_.offset(now);
+  view.clock_at_most = clock_.bounds().most(now);
   view.clock_unconfirmed = clock_.unconfirmed();
   view.clock_unproven = clock_.unproven();
   view.base_rtt = clock_.floors().base_rtt();

@@ -34,6 +34,7 @@ class LinkMeter {
   bool read_clock(Instant now, LinkView& view) const;
 
   const LinkClock& clock() const { return clock_; }
+  void allow_for_drift(double drift) { clock_.allow_for_drift(drift); }
   const FloorHistory& history() const { return history_; }
   // Adds what this link knows of this node's last mile.
   void testify(Instant now, const LinkView& view, HiddenQueue::Survey& survey) const;

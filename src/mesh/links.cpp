@@ -12,6 +12,7 @@ constexpr Duration kShunLasts = 60s;
 // Keys outlast a short cut or pause, after which the link is back in one round trip.
 constexpr Duration kKeysOutlastSilence = 8s;
 constexpr Duration kSurveyEvery = 200ms;
+constexpr Duration kOwnUpEvery = 1s;
 // No last mile is as quick as the first. The second allows for Wi-Fi, and is less than most tunnels take.
 constexpr Duration kLocalRoundTrip = 1500us;
 constexpr Duration kLocalRoundTripIfPrivate = 10ms;
@@ -168,6 +169,25 @@ void Links::survey_last_mile(Instant now) {
   survey_at_ = now + (charged ? kSurveyEvery / 8 : kSurveyEvery);
 }
 
+// A clock that runs away from most others is this node's own.
+void Links::own_up_to_drift(Instant now) {
+  if (now < own_up_at_) return;
+  own_up_at_ = now + kOwnUpEvery;
+  size_t count = 0;
+  Runaway runaway;
+  for (const Peer peer : up_) {
+    const CausalBounds& bounds = find(peer)->meter.clock().bounds();
+    count += bounds.runs_away();
+    runaway.drift = std::max(runaway.drift, bounds.most_drift());
+  }
+  if (2 * count < up_.size() || count < 2) return;
+  for (const Peer peer : up_) send(peer, runaway);
+}
+
+void Links::handle(Peer from, const Runaway& runaway) {
+  if (Link* link = find(from)) link->meter.allow_for_drift(runaway.drift);
+}
+
 void Links::set_up(Peer peer, bool up) {
   const bool was_up = std::exchange(tie(peer).view.up, up);
   place(peer);
@@ -194,6 +214,7 @@ void Links::handle_timeout(Instant now) {
     next_wake_ = std::min(next_wake_, std::max(alarm.at, now + kWakeSpacing));
   }
   for (const Peer peer : silent) drop(peer);
+  own_up_to_drift(now);
 }
 
 std::optional<Instant> Links::tend(Instant now, Peer peer) {

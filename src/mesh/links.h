@@ -68,6 +68,7 @@ class Links {
   void check_path(Instant now, Peer peer, const Address& candidate);
   void handle(Peer from, const Address& address, const PathCheck& check);
   void handle(Peer from, const Address& address, const PathReply& reply);
+  void handle(Peer from, const Runaway& runaway);
   void drop(Peer peer);
 
   void handle_timeout(Instant now);
@@ -124,6 +125,7 @@ class Links {
   void refresh(Instant now, Peer peer);
   void set_up(Peer peer, bool up);
   void survey_last_mile(Instant now);
+  void own_up_to_drift(Instant now);
   void place(Peer peer);
   // Returns when to tend it again, or nothing if the link is to be dropped.
   std::optional<Instant> tend(Instant now, Peer peer);
@@ -148,6 +150,7 @@ class Links {
   Outbox outbox_;
   LastMile last_mile_;
   Instant survey_at_ = kLongAgo;
+  Instant own_up_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;          // on any link
   Instant unanswered_since_ = kLongAgo;  // the latest question whose answer is overdue
   LinkView no_view_;

@@ -23,6 +23,9 @@ class LoadProbe {
   // If that is known to be short. A small share of it is then load enough.
   void set_downlink(std::optional<Rate> rate);
 
+  // A queue on the uplink can make only a source's own frames late.
+  void set_source(bool is_source) { is_source_ = is_source; }
+
   void handle(Instant now, Peer from, const AskLoad& ask);
   void handle(Instant arrived, Peer from, const Load& load);
   void handle(Instant arrived, Peer from, const LoadEcho& echo);
@@ -72,15 +75,33 @@ class LoadProbe {
     size_t paddings = 0;  // that have come
     std::optional<uint32_t> origin;
     std::array<Floor, Load::kTimedPhases> floors;
+    Floor padding_floor;  // of a light load on the uplink
     std::optional<Lighter> lighter;
     Duration pause = kShortestPause;
     int failures = 1;  // that no pass has made up for. It begins at one, since other traffic can fake a pass
+    bool adds_up = false;  // the running one is only for the Tally
+  };
+  // A probe that is too light or too noisy to tell is repeated, since the mean of many rises is sharper.
+  struct Tally {
+    bool overran =
+        false;  // the full load once seemed to fill the line, which a burst of other traffic can fake
+    int tries = 0;
+    int count = 0;
+    double rise_ms = 0;  // these four are sums
+    double squared_rise = 0;
+    Duration tolerance{};
+    Duration telling_rise{};
   };
 
   std::optional<Peer> choose_peer();
   void begin(Instant now, Direction direction);
   void finish(Instant now, Direction direction);
-  void count_pass(Instant now, Direction direction, Duration tolerance);
+  bool is_uplink_slow(Peer peer, Duration tolerance);
+  Rate load_of(Direction direction);
+  bool wants_repeat(Direction direction) const;
+  void add_up(Instant now, Direction direction, Duration rise, Duration tolerance);
+  void conclude(Instant now, Direction direction);
+  void count_pass(Instant now, Direction direction, Duration tolerance, bool slow);
   void take_result(Instant now, const Probed& probed, Duration nearest_rtt);
   // Returns about how many bytes that will be.
   size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
@@ -94,7 +115,9 @@ class LoadProbe {
   Rate most_sent_ = kMostRate;  // by this node in any probe
   Rate most_asked_ = kMostRate;
   Rate passed_out_;  // the load that its uplink passed
+  bool is_source_ = false;
   std::array<Trial, 2> trials_;
+  std::array<Tally, 2> tallies_;
   std::deque<Planned> planned_;  // soonest first
   std::deque<Planned> due_;
   Instant obliging_from_ = kLongAgo;

@@ -86,6 +86,7 @@ void Mesh::handle_timeout(Instant now) {
   parts.vetting.handle_timeout(now);
   parts.gossip.handle_timeout(now);
   parts.load_probe.handle_timeout(now);
+  parts.wall_witness.handle_timeout(now);
   parts.propagate(now);
 }
 
@@ -205,6 +206,9 @@ ClockOffset Mesh::clock_from(Peer peer, Duration its_hidden_queue) const {
   return link(peer).clock_behind(its_hidden_queue + own);
 }
 
+void Mesh::set_wall_lead(Duration lead) { parts_->wall_witness.set_lead(lead); }
+std::optional<Duration> Mesh::wall_lead() const { return parts_->wall_witness.lead(); }
+
 // A member whose own key is unsound gets one that anybody could work out, which harms only that member.
 Key Mesh::key_shared_with(Peer peer, std::string_view purpose) const {
   const Key theirs = exchange_key_of(member(peer).id).value_or(Key{});
@@ -229,6 +233,7 @@ void Mesh::set_stalls(Instant now, double share) {
 }
 
 void Mesh::set_tracks(Instant now, bool camera, bool microphone, bool thumbnail) {
+  parts_->load_probe.set_source(camera || microphone);
   parts_->self.set_tracks(camera, microphone, thumbnail);
   parts_->propagate(now);
 }

@@ -86,33 +86,29 @@ void write(Writer& out, const AskLoad& ask) {
 }
 void read(Reader& in, AskLoad& ask) { ask = {in.u16() * 1ms, Rate::from_kbps(in.u16())}; }
 
-Load::Phase read_phase(Reader& in, Load::Phase last) {
+Load::Phase read_phase(Reader& in) {
   const uint8_t phase = in.u8();
-  if (phase > last) in.reject();
-  return std::min(static_cast<Load::Phase>(phase), last);
+  if (phase > Load::padding) in.reject();
+  return std::min(static_cast<Load::Phase>(phase), Load::padding);
 }
 
 void write(Writer& out, const Load& load) {
   static constexpr std::array<uint8_t, Load::kPaddingBytes> kZeros{};
   out.u8(load.phase);
-  if (load.phase == Load::padding) return out.bytes(kZeros);
   out.u8(load.wants_echo);
   out.u32(load.sent_at);
+  if (load.phase == Load::padding) out.bytes(kZeros);
 }
 void read(Reader& in, Load& load) {
-  load.phase = read_phase(in, Load::padding);
-  if (load.phase == Load::padding) {
-    in.bytes(Load::kPaddingBytes);
-  } else {
-    load = {load.phase, in.u8() != 0, in.u32()};
-  }
+  load = {read_phase(in), in.u8() != 0, in.u32()};
+  if (load.phase == Load::padding) in.bytes(Load::kPaddingBytes);
 }
 
 void write(Writer& out, const LoadEcho& echo) {
   out.u8(echo.phase);
   out.u32(echo.delay);
 }
-void read(Reader& in, LoadEcho& echo) { echo = {read_phase(in, Load::after), in.u32()}; }
+void read(Reader& in, LoadEcho& echo) { echo = {read_phase(in), in.u32()}; }
 
 void write(Writer& out, const Probing& probing) { out.u16(static_cast<uint16_t>(to_ms(probing.lasts))); }
 void read(Reader& in, Probing& probing) { probing.lasts = in.u16() * 1ms; }
@@ -121,10 +117,27 @@ void write(Writer& out, const Probed& probed) {
   out.u8(probed.direction == DelaySample::Direction::in);
   out.u16(static_cast<uint16_t>(probed.load.kbps()));
   out.u8(probed.telling);
+  out.u8(probed.conclusive);
 }
 void read(Reader& in, Probed& probed) {
-  probed = {static_cast<DelaySample::Direction>(in.u8() != 0), Rate::from_kbps(in.u16()), in.u8() != 0};
+  probed = {static_cast<DelaySample::Direction>(in.u8() != 0), Rate::from_kbps(in.u16()), in.u8() != 0,
+            in.u8() != 0};
 }
+
+void write(Writer& out, const WallReading& reading) {
+  out.u64(static_cast<uint64_t>(reading.lead.count()));
+  out.u8(reading.refuted);
+}
+void read(Reader& in, WallReading& reading) {
+  reading = {Duration{static_cast<int64_t>(in.u64())}, in.u8() != 0};
+  if (reading.lead > ClockOffset::kMostOffset || reading.lead < -ClockOffset::kMostOffset) in.reject();
+}
+
+constexpr double kDriftUnit = 10e-6;
+void write(Writer& out, const Runaway& runaway) {
+  out.u16(static_cast<uint16_t>(std::min<double>(runaway.drift / kDriftUnit, UINT16_MAX)));
+}
+void read(Reader& in, Runaway& runaway) { runaway.drift = in.u16() * kDriftUnit; }
 
 template <size_t kKind = 0>
 std::optional<MeshMessage> blank_message(size_t kind) {

@@ -82,10 +82,23 @@ struct Probed {
   DelaySample::Direction direction = DelaySample::Direction::in;
   Rate load;  // the most for which that holds
   bool telling = false;
+  bool conclusive = false;
 };
 
-using MeshMessage = std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement,
-                                 Have, Want, Digest, MeetingLetter, AskLoad, Load, LoadEcho, Probing, Probed>;
+// For a WallWitness.
+struct WallReading {
+  Duration lead{};       // of the sender's wall clock over its host clock
+  bool refuted = false;  // on most of the sender's links
+};
+
+// The sender's clock parts from others by up to this share, which is more than any crystal's does.
+struct Runaway {
+  double drift = 0;
+};
+
+using MeshMessage =
+    std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement, Have, Want, Digest,
+                 MeetingLetter, AskLoad, Load, LoadEcho, Probing, Probed, WallReading, Runaway>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

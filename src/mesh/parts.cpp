@@ -187,6 +187,8 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                  [&](LoadEcho& echo) { load_probe.handle(arrived, peer, echo); },
                  [&](Probing& probing) { load_probe.handle(now, peer, probing); },
                  [&](Probed& probed) { load_probe.handle(now, peer, probed); },
+                 [&](Runaway& runaway) { links.handle(peer, runaway); },
+                 [&](WallReading& reading) { wall_witness.handle(peer, reading); },
                  [&](auto& other) { gossip.handle(peer, other); },
              },
              message);
@@ -263,6 +265,7 @@ void Mesh::Parts::member_gone(Instant now, Peer peer) {
   survey.forget(peer);
   site_finder.forget(peer);
   load_probe.forget(peer);
+  wall_witness.forget(peer);
   neighbourhood.forget(now, peer);
 }
 

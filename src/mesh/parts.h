@@ -7,6 +7,7 @@
 #include "mesh/seeker.h"
 #include "mesh/site_finder.h"
 #include "mesh/vigil.h"
+#include "mesh/wall_witness.h"
 
 namespace tidemesh {
 
@@ -51,6 +52,7 @@ struct Mesh::Parts {
   Survey survey;
   Neighbourhood neighbourhood;
   LoadProbe load_probe;
+  WallWitness wall_witness{links};
   std::deque<Mesh::Letter> letters;
   bool serving = true;
   int turn = 0;  // of the four that send

@@ -40,27 +40,42 @@ struct GuestMember : Member {
 // along a path and are allowed for once at its end, the result is off by at most `uncertainty`. It may be too
 // late by `queue_doubt` as well, while a last mile on the way has not been shown to be idle.
 struct ClockOffset {
-  static constexpr Duration kMostWander = 2ms;           // two clocks, each up to 1,000 ppm out
-  static constexpr Duration kUsualUncertainty = 2500us;  // of a chain of settled links
+  static constexpr Duration kMostWander = 2ms;            // two clocks, each up to 1,000 ppm out
+  static constexpr Duration kMostOffset{INT64_MAX / 64};  // that a member may claim, so that no sum overflows
+  static constexpr Duration kUsualUncertainty = 2500us;   // of a chain of settled links
 
   Duration offset{};
   Duration uncertainty{};
   Duration wander = kMostWander;  // the most that the offset moves in a second
   Duration queue_doubt{};
+  // However lopsided the path is, the result is too late by no more than this.
+  Duration way_back{};
+  // Of a source's clock alone: the lead of its wall clock over it, if that is a witness, and the most that
+  // may stand on its uplink because no probe could tell.
+  std::optional<Duration> wall_lead;
+  Duration untested_queue{};
+  // What the viewer takes off on top of the rest. It is never passed on. See relay/caution.h.
+  Duration caution{};
 
   // What must come off a deadline. A clock that is vaguer than usual is of a path that keeps changing, and
   // its bound has been seen to be a millisecond short.
   Duration margin() const {
-    return uncertainty + std::clamp<Duration>(uncertainty - kUsualUncertainty, 0ms, 1ms) + queue_doubt;
+    return uncertainty + std::clamp<Duration>(uncertainty - kUsualUncertainty, 0ms, 1ms) + queue_doubt +
+           caution;
   }
   ClockOffset aged(Duration by) const {
-    const Duration most = std::min(wander, kMostWander);
-    return {offset, uncertainty + from_ms(to_ms(most) * to_seconds(by)), most, queue_doubt};
+    ClockOffset older = *this;
+    older.wander = std::min(wander, kMostWander);
+    older.uncertainty += from_ms(to_ms(older.wander) * to_seconds(by));
+    older.way_back += from_ms(to_ms(kMostWander) * to_seconds(by));
+    return older;
   }
-  // Of two hops in a row.
+  // Of two hops in a row, of which the first begins at the source.
   friend ClockOffset operator+(const ClockOffset& a, const ClockOffset& b) {
-    return {a.offset + b.offset, a.uncertainty + b.uncertainty, a.wander + b.wander,
-            a.queue_doubt + b.queue_doubt};
+    return {a.offset + b.offset,     a.uncertainty + b.uncertainty,
+            a.wander + b.wander,     a.queue_doubt + b.queue_doubt,
+            a.way_back + b.way_back, a.wall_lead,
+            a.untested_queue};
   }
 };
 
@@ -78,6 +93,7 @@ struct LinkView {
   bool local = false;  // it stays on the local network, and so does not cross the last mile
   bool on_site = false;  // and it is up, and its other end is known to share that last mile
   ClockOffset clock;
+  Duration clock_at_most{};   // the highest offset that causality allows
   Duration clock_unproven{};  // how much of that clock's low end rests on both ways being alike
   // The most that may have stood unseen on this node's uplink and downlink since that clock was last borne
   // out.

@@ -57,6 +57,8 @@ class Node {
   void expect_turn() const;
   void expect_datagram(ByteView bytes);
   void handle_timeout(Instant now);
+  // What the wall clock reads at `now`, since 1970. Tell it in every turn. It can only shorten deadlines.
+  void set_wall_clock(Instant now, Duration reading);
   // For each turn that the host takes while its processors cannot keep up. The node then takes on less work.
   void report_overrun();
 

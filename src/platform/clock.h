@@ -19,8 +19,14 @@ inline Duration next_multiple(Duration after, Duration period) { return (after /
 // The clock to sleep by.
 Duration steady_now();
 
-// The one clock that a node and its clients share. Nobody can step it, and it runs on while the lid is
-// closed, so a frame from before a sleep is seen to be late after it.
+// The clock that a node times frames by. No time daemon can step it or slew it, and it runs on while the lid
+// is closed, so a frame from before a sleep is seen to be late after it. It is one process's own: it begins
+// at what api_now() reads, and parts from that by as much as that is slewed.
 Instant host_now();
+
+// The clock of the local API, which a node and its clients share. It is the same, but that it may be slewed.
+Instant api_now();
+// api_now() less host_now(), at one moment.
+Duration api_lead();
 
 }  // namespace tidemesh

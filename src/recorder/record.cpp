@@ -58,7 +58,7 @@ class Handover {
 Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Handover& handover) {
   for (;; std::this_thread::sleep_for(kTurn)) {
     const bool last = ended;
-    const Instant now = host_now();
+    const Instant now = api_now();
     handover.exchange_with(recording);
     if (last) return recording.finish(now);
     if (const Result<> written = recording.advance(now); !written) return written;
@@ -73,8 +73,8 @@ class Listener {
 
   // Fails when the node stops.
   Result<> take_turn() {
-    if (host_now() - asked_at_ >= kKeyRequestInterval) {
-      asked_at_ = host_now();
+    if (api_now() - asked_at_ >= kKeyRequestInterval) {
+      asked_at_ = api_now();
       for (const PeerId& source : handover_.take_key_frames_wanted())
         client_.send(api::RequestKeyFrame{source});
     }
@@ -123,7 +123,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
              options.file.native());
   std::fflush(stdout);
 
-  const Instant start = host_now();
+  const Instant start = api_now();
   Recording recording{**file, size, start, kPatienceWithDecoders};
   Handover handover;
   std::atomic<bool> ended = false;
@@ -135,7 +135,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
     listening = listener.take_turn();
   ended = true;
   return writing.get().and_then([&]() -> Result<> {
-    const Duration length = host_now() - start;
+    const Duration length = api_now() - start;
     const std::string saved =
         fmt::format("{} holds {} min {} s", options.file.native(), length / 1min, length % 1min / 1s);
     if (!listening) return fail("the node stopped, and so did the recording; {}", saved);

@@ -9,8 +9,8 @@
 namespace tidemesh {
 
 // Lopsided last miles put a clock estimate out by half the difference between the source's and the
-// receiver's, and promise 2 allows a difference of 10 ms. The rest is for a clock that is a little worse than
-// it claims: with no slack, one chaos seed in 500 played a frame 0.04 ms late.
+// receiver's, and a difference of 10 ms is always allowed for; for more, see Caution. The rest is for a clock
+// that is a little worse than it claims: with no slack, one chaos seed in 500 played a frame 0.04 ms late.
 inline constexpr Duration kAsymmetryMargin = 5600us;
 
 // The part of a deadline in which a frame can be played, before the clocks' own uncertainty.
@@ -36,6 +36,7 @@ struct DeliveryContext {
   Seed secret;
   Duration deadline;
   uint64_t seed;
+  bool proves_deadline = false;
 };
 
 // How frames get from sources to receivers. Tidemesh's own way is Overlay; the lab has rivals.
@@ -81,6 +82,8 @@ class Delivery {
 
   // Why a watched stream is not playing.
   virtual StreamState diagnose(Instant, StreamId) const { return StreamState::connecting; }
+  // Fills in what its deadline rests on, and the deadline that it needs if it is too far for this one.
+  virtual void explain_deadline(Instant, StreamId, StreamStatus&) const {}
   virtual size_t streams_relayed() const { return 0; }
 };
 

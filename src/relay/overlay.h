@@ -45,9 +45,11 @@ class Overlay : public Delivery {
   RateLimit steer_guests_camera(StreamId stream, Rate following, RateRange range) override;
 
   StreamState diagnose(Instant now, StreamId stream) const override;
+  void explain_deadline(Instant now, StreamId stream, StreamStatus& status) const override;
   size_t streams_relayed() const override;
 
  private:
+  Duration time_needed(Instant now, const StreamRoute& route) const;
   bool handle_record(Instant now, Instant arrived, Peer from, Reader& in);
   void handle_message(Instant now, Peer from, Message message);
   void handle_symbol(Instant now, Instant arrived, Peer from, const Symbol& symbol, bool forwarded);

@@ -89,6 +89,8 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
     // The time that a timing takes on a slow uplink is a lopsided delay too, on top of the last mile's.
     feed.clock.uncertainty = std::max(context_.uplink.capacity, kSlowestUplink).time_for(kTimingBytes) / 2;
     feed.clock.wander = {};
+    feed.clock.wall_lead = context_.mesh.wall_lead();
+    feed.clock.untested_queue = context_.mesh.hidden_queue().untested(DelaySample::Direction::out);
   } else if (feed.live) {
     const Upstream& upstream = *stream.feeding();
     feed.clock = *stream.clock.at(now);
@@ -137,7 +139,13 @@ void Audience::allow_for_queues(const StreamRoute& stream, Peer to, Feed& feed) 
   const Upstream* upstream = stream.feeding();
   const Duration out = mesh.hidden_queue().at_most(DelaySample::Direction::out);
   feed.hidden_queue = std::max(out, mesh.link(to).hidden_then_out);
-  if (!upstream || mesh.link(upstream->peer).local || mesh.link(to).local) return;
+  if (!upstream) return;
+  const bool from_lan = mesh.link(upstream->peer).local, to_lan = mesh.link(to).local;
+  if (from_lan != to_lan) {
+    feed.clock.untested_queue +=
+        mesh.hidden_queue().untested(to_lan ? DelaySample::Direction::in : DelaySample::Direction::out);
+  }
+  if (from_lan || to_lan) return;
   feed.hidden_queue -= out;
   const LinkView& in = mesh.link(upstream->peer);
   const Duration theirs = upstream->feed.hidden_queue;

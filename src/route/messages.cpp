@@ -18,7 +18,6 @@ constexpr uint64_t kMaxShareUnits = 16'000;
 constexpr float kStepsPerDoubling = 10.5f;
 constexpr float kStepsBelowOne = 84;
 constexpr uint64_t kMaxKbps = 100'000'000;
-constexpr int64_t kMaxClockOffsetUs = INT64_MAX / 64;
 
 template <typename Record, typename Kind>
 concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
@@ -59,10 +58,10 @@ class Encoder {
   void operator()(Rate rate) { bounded(rate.kbps(), kMaxKbps); }
   void operator()(Duration time) { bounded(std::ceil(to_ms(time) / to_ms(kTimeUnit)), kMaxTimeUnits); }
   void operator()(const ClockOffset& clock) {
-    out_.u64(static_cast<uint64_t>(clock.offset.count()));
-    (*this)(clock.uncertainty);
-    (*this)(clock.wander);
-    (*this)(clock.queue_doubt);
+    offset(clock.offset);
+    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.untested_queue);
+    (*this)(clock.wall_lead.has_value());
+    if (clock.wall_lead) offset(*clock.wall_lead);
   }
   template <typename T>
   void operator()(const std::optional<T>& item) {
@@ -90,6 +89,7 @@ class Encoder {
   }
 
  private:
+  void offset(Duration between_clocks) { out_.u64(static_cast<uint64_t>(between_clocks.count())); }
   void bounded(double value, uint64_t most) {
     out_.varint(static_cast<uint64_t>(std::clamp(value, 0.0, static_cast<double>(most))));
   }
@@ -119,12 +119,9 @@ class Decoder {
   void operator()(Rate& rate) { rate = Rate::from_kbps(static_cast<double>(bounded(kMaxKbps))); }
   void operator()(Duration& time) { time = kTimeUnit * static_cast<int64_t>(bounded(kMaxTimeUnits)); }
   void operator()(ClockOffset& clock) {
-    const auto offset_us = static_cast<int64_t>(in_.u64());
-    if (offset_us > kMaxClockOffsetUs || offset_us < -kMaxClockOffsetUs) in_.reject();
-    clock.offset = Duration{offset_us};
-    (*this)(clock.uncertainty);
-    (*this)(clock.wander);
-    (*this)(clock.queue_doubt);
+    clock.offset = offset();
+    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.untested_queue);
+    if (bounded(1)) clock.wall_lead = offset();
   }
   void operator()(Part auto& part) { fields(*this, part); }
   void factor(float& value) { value = std::exp2((in_.u8() - kStepsBelowOne) / kStepsPerDoubling); }
@@ -135,6 +132,11 @@ class Decoder {
   }
 
  private:
+  Duration offset() {
+    const Duration between_clocks{static_cast<int64_t>(in_.u64())};
+    if (between_clocks > ClockOffset::kMostOffset || between_clocks < -ClockOffset::kMostOffset) in_.reject();
+    return between_clocks;
+  }
   uint64_t bounded(uint64_t most) {
     const uint64_t value = in_.varint();
     if (value <= most) return value;

@@ -19,11 +19,14 @@ class SourceClock {
   // old one kept if it seems too generous: a new link can be too sure of itself.
   void learn(Instant now, ClockOffset reading) {
     const std::optional<ClockOffset> known = at(now);
-    heard_at_ = now;
     if (known && known->margin() < reading.margin() && !too_generous(now, reading) &&
         reading.offset - known->offset <= known->uncertainty + reading.uncertainty) {
-      doubt_at_least(reading.queue_doubt);
-      return;
+      // Only the estimate is kept. What is proven, and what the source says of itself, is always the newest.
+      reading.way_back = std::max(reading.way_back + known->offset - reading.offset, Duration{});
+      reading.offset = known->offset;
+      reading.uncertainty = known->uncertainty;
+      reading.wander = known->wander;
+      reading.queue_doubt = std::max(reading.queue_doubt, known->queue_doubt);
     }
     reading_ = reading;
     read_at_ = now;
@@ -46,7 +49,7 @@ class SourceClock {
   }
 
   std::optional<ClockOffset> at(Instant now) const {
-    if (now - heard_at_ > kLifetime) return std::nullopt;
+    if (now - read_at_ > kLifetime) return std::nullopt;
     return reading_.aged(now - read_at_);
   }
 
@@ -55,7 +58,6 @@ class SourceClock {
 
   ClockOffset reading_;
   Instant read_at_ = kLongAgo;
-  Instant heard_at_ = kLongAgo;  // any reading, kept or not
 };
 
 }  // namespace tidemesh

@@ -18,16 +18,22 @@ constexpr uint64_t kLongestDeadlineUs = 60'000'000;
 // In place of an address's length.
 constexpr uint8_t kTicketTag = 1;
 constexpr uint8_t kNameTag = 2;
+constexpr uint8_t kProofTag = 3;
 
 bool is_host_name(std::string_view text) {
   const auto fits = [](uint8_t c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
   return !text.empty() && text.size() <= 253 && std::ranges::all_of(text, fits);
 }
 
-void read_door_or_ticket(Reader& in, Invitation& invitation) {
+void read_item(Reader& in, Invitation& invitation) {
   const uint8_t tag = in.rest().front();
-  if (tag != kTicketTag && tag != kNameTag) return invitation.doors.push_back(read_address(in));
+  if (tag != kTicketTag && tag != kNameTag && tag != kProofTag)
+    return invitation.doors.push_back(read_address(in));
   in.u8();
+  if (tag == kProofTag) {
+    invitation.proves_deadline = true;
+    return;
+  }
   if (tag == kTicketTag) return in.fill(invitation.ticket.emplace());
   const ByteView host = in.bytes(in.u8());
   const DoorName& name = invitation.names.emplace_back(DoorName{{host.begin(), host.end()}, in.u16()});
@@ -76,6 +82,7 @@ std::string Invitation::to_string() const {
   Writer out{bytes};
   out.bytes(secret);
   out.varint(static_cast<uint64_t>(deadline.count()));
+  if (proves_deadline) out.u8(kProofTag);
   for (const Address& door : doors) write_address(out, door);
   for (const DoorName& name : names) {
     out.u8(kNameTag);
@@ -111,7 +118,7 @@ Result<Invitation> Invitation::parse(std::string_view text) {
   Reader in{*body};
   in.fill(invitation.secret);
   const uint64_t deadline_us = in.varint();
-  while (!in.empty()) read_door_or_ticket(in, invitation);
+  while (!in.empty()) read_item(in, invitation);
   if (!in.ok() || deadline_us == 0 || deadline_us > kLongestDeadlineUs) {
     return fail("the invitation makes no sense: ask a member for a fresh one");
   }

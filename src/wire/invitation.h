@@ -30,7 +30,8 @@ struct Invitation {
   Duration deadline = 150ms;
   std::vector<Address> doors;  // none for the founder
   std::vector<DoorName> names;
-  std::optional<Seed> ticket;  // a key that only links made since the first was replaced carry
+  std::optional<Seed> ticket;    // a key that only links made since the first was replaced carry
+  bool proves_deadline = false;  // frames are played only if causality alone shows them to be in time
 
   std::string to_string() const;  // one shell-safe word, with a checksum
   static Result<Invitation> parse(std::string_view text);

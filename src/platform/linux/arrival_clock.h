@@ -13,11 +13,14 @@ namespace tidemesh {
 class ArrivalClock {
  public:
   // Call after each read of the socket, with `wall` read just before `now`.
-  // `drained` says that the read left the socket empty.
-  void after_read(Duration wall, Instant now, bool drained) {
+  // `drained` says that the read left the socket empty. `slewed` is api_now() less `now`.
+  void after_read(Duration wall, Instant now, bool drained, Duration slewed = {}) {
     const Duration offset = wall - now.time_since_epoch();
     if (was_drained_) stepped_ = false;
-    stepped_ |= std::chrono::abs(offset - offset_) > kLeastStep;
+    stepped_ |= std::chrono::abs(offset - offset_ - (slewed - slewed_)) > kLeastStep;
+    // A slew moves the offset while datagrams wait.
+    least_offset_ = std::min(was_drained_ ? offset_ : least_offset_, offset);
+    slewed_ = slewed;
     was_drained_ = drained;
     offset_ = offset;
     now_ = now;
@@ -26,14 +29,17 @@ class ArrivalClock {
   // For a datagram of that read.
   Instant arrival(Duration stamp) const {
     // What waited in the socket during a step may be stamped by either clock.
-    return stepped_ ? now_ : std::min(Instant{stamp - offset_}, now_);
+    return stepped_ ? now_ : std::min(Instant{stamp - least_offset_}, now_);
   }
 
  private:
-  // Both clocks are slewed alike, so only a step, or a delay between the two readings, moves their offset.
+  // The wall clock and the API's are slewed alike, so only a step, or a delay between two readings, parts
+  // them.
   static constexpr Duration kLeastStep = 100us;
 
   Duration offset_{};
+  Duration least_offset_{};  // since the socket was last empty
+  Duration slewed_{};
   Instant now_;
   bool stepped_ = false;
   bool was_drained_ = true;

@@ -88,7 +88,7 @@ std::span<const UdpSocket::Arrival> UdpSocket::receive() {
   timespec wall;
   clock_gettime(CLOCK_REALTIME, &wall);
   const Instant now = host_now();
-  state_->clock.after_read(to_duration(wall), now, count < kBatch);
+  state_->clock.after_read(to_duration(wall), now, count < kBatch, api_now() - now);
 
   for (size_t i = 0; i < count; ++i) {
     State::Slot& slot = state_->slots[i];

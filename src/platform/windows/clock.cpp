@@ -15,4 +15,8 @@ Duration steady_now() {
 
 Instant host_now() { return Instant{steady_now()}; }
 
+// Nothing slews the counter.
+Instant api_now() { return host_now(); }
+Duration api_lead() { return {}; }
+
 }  // namespace tidemesh

@@ -2,7 +2,7 @@ import { Reader, toHex } from "../node/bytes";
 import { deriveKey, fromBase64, macOf } from "./keys";
 
 const PREFIX = "tidemesh1_";
-const [TICKET, NAME] = [1, 2];
+const [TICKET, NAME, PROOF] = [1, 2, 3];
 
 /** An IP address or a DNS name, and a port. */
 export type Address = [host: string, port: number];
@@ -38,6 +38,8 @@ export function parseInvitation(within: string): Invitation | null {
     };
     while (!from.empty) {
       const tag = from.u8();
+      // A guest always allows for all of its own way back, and its host for the rest.
+      if (tag === PROOF) continue;
       if (tag === TICKET) invitation.ticket = from.bytes(32);
       else invitation.doors.push(tag === NAME ? [from.text(from.u8()), from.u16()] : readAddress(from, tag));
     }

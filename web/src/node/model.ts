@@ -119,6 +119,9 @@ export interface StreamStatus {
   delayMs: number;
   framesPlayed: number;
   framesMissed: number;
+  /** A guest is told neither of these. */
+  deadlineRestsOn?: "timings" | "wall_clocks" | "proof" | null;
+  deadlineNeededMs?: number | null;
 }
 
 export interface Status {

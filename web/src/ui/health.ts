@@ -4,6 +4,7 @@ import type { SourcePlayer } from "../play/players";
 import { byId, element, List, setAttribute, setText } from "./dom";
 import {
   count,
+  describeBasis,
   describeConnection,
   describeHost,
   describeLine,
@@ -30,12 +31,14 @@ class Reception {
   private readonly name = element("span", "name");
   private readonly figures = element("span", "quiet");
   private readonly delay = element("p", "quiet");
+  private readonly basis = element("p", "quiet");
   private readonly reason = element("p", "quiet");
   readonly root = element(
     "li",
     "reception",
     element("div", "", this.name, this.figures),
     this.delay,
+    this.basis,
     this.reason,
   );
 
@@ -65,6 +68,7 @@ class Reception {
       played + missed > 0 ? `missed ${missed} of ${count(played + missed, "frame")}` : "",
     );
     setText(this.delay, player ? describeDelay(player, delayMs) : "");
+    setText(this.basis, describeBasis(coming));
     setText(this.reason, reasons.join(" "));
     setAttribute(this.root, "data-tone", tone);
   }

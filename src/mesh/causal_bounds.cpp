@@ -1,0 +1,73 @@
+#include "mesh/causal_bounds.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidemesh {
+namespace {
+
+constexpr Duration kPeriod = 800ms;  // every link is timed in each
+constexpr int kPeriodsToForget = 12;
+constexpr double kMostMismatch = 0.7;
+constexpr double kMostShareOfOnePeriod = 0.7;
+constexpr double kJitterRange = 3;  // times its mean change
+constexpr double kDriftMargin = 2;
+
+}  // namespace
+
+Duration CausalBounds::as_of(const Timed& bound, Instant now) const {
+  return bound.apparent + from_ms(to_ms(std::chrono::abs(now - bound.at)) * most_drift_);
+}
+
+void CausalBounds::add(Way way, Instant at, Duration apparent, Duration jitter) {
+  if (at > period_began_ + kPeriod && floors_.back()[0].at != kLongAgo && floors_.back()[1].at != kLongAgo) {
+    end_period(jitter);
+    period_began_ = at;
+  }
+  Timed& floor = floors_.back()[index(way)];
+  if (floor.at == kLongAgo || apparent < floor.apparent) floor = {apparent, at};
+  Timed& bound = bounds_[index(way)];
+  if (bound.at == kLongAgo || apparent < as_of(bound, at)) bound = {apparent, at};
+}
+
+void CausalBounds::allow_for(double drift) {
+  if (steady_ < kPeriodsToForget) most_drift_ = std::max(most_drift_, drift);
+}
+
+// Over the last few periods. Nothing unless it was gradual and moved both ways alike: a step of a clock or of
+// a route is not, and nor are queues.
+std::optional<double> CausalBounds::drift() const {
+  const auto moved = [](const BothWays& from, const BothWays& to, Way way) {
+    return to_ms(to[index(way)].apparent - from[index(way)].apparent);
+  };
+  const BothWays &first = floors_.front(), &last = floors_.back();
+  if (first[0].at == kLongAgo) return std::nullopt;
+  const auto slope = [&](Way way) {
+    return moved(first, last, way) / to_ms(std::max(last[index(way)].at - first[index(way)].at, kPeriod));
+  };
+  const double in = slope(Way::in), out = slope(Way::out);
+  const double drift = (in - out) / 2;
+  if (std::abs(in + out) > kMostMismatch * std::max(std::abs(drift), OffsetRange::kMostDrift))
+    return std::nullopt;
+  for (size_t i = 1; i < floors_.size() && std::abs(drift) > OffsetRange::kMostDrift; ++i) {
+    for (const Way way : {Way::in, Way::out}) {
+      if (moved(floors_[i - 1], floors_[i], way) / moved(first, last, way) > kMostShareOfOnePeriod)
+        return std::nullopt;
+    }
+  }
+  return drift;
+}
+
+void CausalBounds::end_period(Duration jitter) {
+  const std::optional<double> seen = drift();
+  const double noise = to_ms(jitter) * kJitterRange / to_ms(kPeriod * (std::ssize(floors_) - 1));
+  const bool ran = seen && std::abs(*seen) > OffsetRange::kMostDrift + noise;
+  if (seen) steady_ = std::abs(*seen) < OffsetRange::kMostDrift ? steady_ + 1 : 0;
+  if (ran && ran_) allow_for(kDriftMargin * std::abs(*seen));
+  ran_ = ran;
+  if (steady_ >= kPeriodsToForget) most_drift_ = OffsetRange::kMostDrift;
+  std::shift_left(floors_.begin(), floors_.end(), 1);
+  floors_.back() = {};
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "mesh/corridor.h"
+
+namespace tidemesh {
+
+// Where a link's clock offset must lie, since no datagram arrives before it is sent. This assumes nothing of
+// the network, and of the two clocks only that they drift by no more than crystals do, or than they have been
+// seen to.
+class CausalBounds {
+ public:
+  // `apparent` is arrival less sending, each on its own host's clock; `at` is when it passed this host.
+  // `jitter` is the mean change from one timing to the next.
+  void add(Way way, Instant at, Duration apparent, Duration jitter);
+  // One of the clocks has jumped, or so it seems when they run away. What was seen of their drift stands.
+  void restart() { bounds_ = {}; }
+
+  // Each needs a timing of its way.
+  Duration least(Instant now) const { return -as_of(bounds_[index(Way::out)], now); }
+  Duration most(Instant now) const { return as_of(bounds_[index(Way::in)], now); }
+
+  // The clocks part faster than any two crystals, as a virtual machine's may. No estimate can follow that.
+  bool runs_away() const { return most_drift_ > OffsetRange::kMostDrift; }
+  double most_drift() const { return most_drift_; }
+  // The peer says that its clock runs away. A link that opened behind a queue cannot see that for itself.
+  void allow_for(double drift);
+
+ private:
+  struct Timed {
+    Duration apparent{};
+    Instant at = kLongAgo;
+  };
+  using BothWays = std::array<Timed, 2>;
+
+  Duration as_of(const Timed& bound, Instant now) const;
+  std::optional<double> drift() const;
+  void end_period(Duration jitter);
+
+  BothWays bounds_;
+  double most_drift_ = OffsetRange::kMostDrift;
+  Instant period_began_ = kLongAgo;
+  std::array<BothWays, 4> floors_;  // of the last few periods, ending with this one
+  bool ran_ = false;                // in the period before
+  int steady_ = 0;                  // periods in a row in which they were seen to drift as crystals do
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,40 @@
+#include "relay/caution.h"
+
+namespace tidemesh {
+namespace {
+
+// Wall clocks that go only a little beyond what causality allows are taken to say all that it does.
+constexpr Duration kWallTolerance = 10ms;
+
+// How much older the wall clocks say that a frame is. Nothing unless both are witnesses.
+std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mesh& mesh) {
+  const std::optional<Duration> own_lead = mesh.wall_lead();
+  if (!clock.wall_lead || !own_lead) return std::nullopt;
+  const Duration older = clock.offset - (*clock.wall_lead - *own_lead);
+  // The offset is about midway between its bounds.
+  if (older > clock.way_back + kWallTolerance ||
+      -older > clock.way_back + 2 * clock.uncertainty + kWallTolerance)
+    return std::nullopt;
+  return older;
+}
+
+// Half of a queue goes into the offset. A relay's cancels, so only the two ends' count.
+Duration doubt_without_witnesses(const ClockOffset& clock, const DeliveryContext& context) {
+  const Duration own = context.mesh.hidden_queue().untested(DelaySample::Direction::in);
+  return clock.margin() + (clock.untested_queue + own) / 2;
+}
+
+}  // namespace
+
+Caution caution_for(const ClockOffset& clock, const DeliveryContext& context) {
+  const std::optional<Duration> older = older_by_wall_clocks(clock, context.mesh);
+  const Duration wanted = context.proves_deadline ? clock.way_back
+                          : older                 ? *older
+                                                  : doubt_without_witnesses(clock, context);
+  const Duration doubt = std::max(std::min(wanted, clock.way_back), clock.margin());
+  return {doubt - clock.margin(), doubt >= clock.way_back ? DeadlineBasis::proof
+                                  : older                 ? DeadlineBasis::wall_clocks
+                                                          : DeadlineBasis::timings};
+}
+
+}  // namespace tidemesh
