@@ -2,12 +2,13 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace tidemesh::lab {
 
 // A whole scenario, as the text of its file: the map, the people, their links and NATs, the cameras and the
 // accidents. Even seeds give meetings that could happen any day. Odd seeds give harsh ones, with short links,
-// heavy loss and overlapping faults. Promise 2's condition, at most 10 ms of asymmetry, holds in all.
+// heavy loss and overlapping faults. No last mile is over 10 ms lopsided.
 // With `real_lines` it is the same meeting, on lines that are shared, bursty, stalling, narrow or busy.
 std::string draw_scenario(uint64_t seed, bool real_lines = false);
 
@@ -21,5 +22,10 @@ std::string draw_clock_scenario(uint64_t seed);
 std::string draw_queue_scenario(uint64_t seed, bool still = false);
 // A longer one in which queues come and go at any time, while restarts keep opening links behind them.
 std::string draw_late_queue_scenario(uint64_t seed);
+
+// The same meeting as `scenario`, in which last miles and backbones are up to 150 ms slower one way. Its wall
+// clocks are right, or else each group's are wrong in a way of their own: off, stepped or slewed.
+enum class WallClocks : uint8_t { right, wrong };
+std::string make_lopsided(std::string_view scenario, uint64_t seed, WallClocks walls);
 
 }  // namespace tidemesh::lab

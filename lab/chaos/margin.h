@@ -10,8 +10,9 @@ namespace tidemesh::lab {
 
 // How near a run came to breaking promise 2.
 //
-// A frame is late only if a clock is wrong, the last miles are as lopsided as is allowed, and the frame comes
-// in its last moment. So this supposes the last two of every frame, and sees a wrong clock in any run.
+// A frame is late only if a clock is wrong, the path is lopsided, and the frame comes in its last moment. So
+// this supposes the last of every frame. Where no path is more lopsided than is usual, it supposes that each
+// is that lopsided too, and so sees a wrong clock in any run.
 struct Margin {
   Duration least{};  // from a `play_by` to its frame's true deadline. Below zero, that could have been late.
   std::string where;

@@ -27,9 +27,18 @@ struct ChaosFlags {
   bool still_queues = false;
   bool late_queues = false;
   bool lines = false;
+  bool lopsided = false;
+  bool wrong_wall_clocks = false;
+  bool prove_deadline = false;
   unsigned threads;
 
   std::string draw(uint64_t seed) const {
+    std::string text = draw_meeting(seed);
+    if (lopsided) text = make_lopsided(text, seed, wrong_wall_clocks ? WallClocks::wrong : WallClocks::right);
+    return (prove_deadline ? "prove_deadline = true\n" : "") + text;
+  }
+
+  std::string draw_meeting(uint64_t seed) const {
     if (queues || still_queues) return draw_queue_scenario(seed, still_queues);
     if (late_queues) return draw_late_queue_scenario(seed);
     return clocks ? draw_clock_scenario(seed) : draw_scenario(seed, lines);
@@ -143,6 +152,14 @@ Command add_chaos_command(CLI::App& app) {
       ->excludes("--clocks", "--lines");
   parser->add_flag("--still-queues", flags->still_queues,
                    "The same as --queues, with queues that never move");
+  parser->add_flag(
+      "--lopsided", flags->lopsided,
+      "Make last miles and backbones up to 150 ms slower one way, and set the wall clocks right");
+  parser
+      ->add_flag("--wrong-wall-clocks", flags->wrong_wall_clocks,
+                 "Let them be off, stepped or slewed instead")
+      ->needs("--lopsided");
+  parser->add_flag("--prove-deadline", flags->prove_deadline, "Host each meeting with that flag");
   add_threads_flag(*parser, flags->threads);
   return {parser, [flags] { return run_chaos(*flags); }};
 }

@@ -18,7 +18,7 @@ constexpr Duration kPollGap = 100ms;
 Result<std::vector<std::jthread>> start_speakers(Stage& stage, const Conversation& conversation,
                                                  const Showing& showing) {
   std::vector<std::jthread> threads;
-  const Instant start = host_now();
+  const Instant start = api_now();
   for (const PeerIndex peer : stage.playing(Part::speaker)) {
     Result<Client> client = stage.connect(peer);
     if (!client) return tl::unexpected{client.error()};
@@ -67,25 +67,25 @@ void tell_person(const DemoOptions& options, const Showing& showing, const std::
 
 // Calls `step`, which takes about kPollGap, until the showing is over.
 void hold(Fleet& fleet, const Showing& showing, const std::function<void()>& step) {
-  for (const Instant end = host_now() + showing.length; host_now() < end && !showing.interrupted(); step()) {
+  for (const Instant end = api_now() + showing.length; api_now() < end && !showing.interrupted(); step()) {
     for (const std::string& death : fleet.poll_deaths()) fmt::print("{}\n", death);
   }
 }
 
 Result<> hold_and_score(Stage& stage, Client& listener, const Showing& showing) {
   Score score;
-  const Instant start = host_now();
+  const Instant start = api_now();
   Instant next_progress = start + kProgressGap;
   hold(stage.fleet(), showing, [&] {
-    for (const Instant until = host_now() + kPollGap; host_now() < until;) {
+    for (const Instant until = api_now() + kPollGap; api_now() < until;) {
       const auto notice = listener.wait(kPollGap);
       if (!notice) return std::this_thread::sleep_for(kPollGap);
       if (*notice) score.note(**notice);
       if (*notice && std::holds_alternative<MembersChanged>(**notice)) listener.send(api::GetMembers{});
     }
-    if (host_now() < next_progress) return;
+    if (api_now() < next_progress) return;
     next_progress += kProgressGap;
-    fmt::print("{:4.0f} s  {}\n", to_seconds(host_now() - start), score.progress());
+    fmt::print("{:4.0f} s  {}\n", to_seconds(api_now() - start), score.progress());
   });
   if (!score.anything_played()) return fail("no frame reached the listener");
   fmt::print("\nVideo and speech, as played by a listener behind a home router:\n\n{}", score.table());

@@ -16,7 +16,7 @@ constexpr Duration kMaxBehind = 200ms;
 
 // Gives the tick that is due and moves on. A host that cannot keep up skips ticks, as a camera would.
 Instant take_tick(Instant& next, Duration interval) {
-  const Duration behind = host_now() - next;
+  const Duration behind = api_now() - next;
   if (behind > kMaxBehind) next += behind / interval * interval;
   return std::exchange(next, next + interval);
 }
@@ -57,7 +57,7 @@ Result<> Speaker::run(std::stop_token stop) {
 
 Result<> Speaker::listen_until(Instant until) {
   for (;;) {
-    const auto notice = client_.wait(std::max(until - host_now(), Duration{}));
+    const auto notice = client_.wait(std::max(until - api_now(), Duration{}));
     if (!notice) return tl::unexpected{notice.error()};
     if (!*notice) return {};
     if (const auto* target = std::get_if<TargetRate>(&**notice)) target_ = target->rate;
@@ -88,7 +88,7 @@ Result<> Speaker::send_speech() {
 
 Result<> Speaker::publish(Track track, EncodedFrame frame, Instant captured_at) {
   if (frame.data.empty()) return {};
-  frame.info.capture_lead = std::clamp<Duration>(host_now() - captured_at, {}, 1s);
+  frame.info.capture_lead = std::clamp<Duration>(api_now() - captured_at, {}, 1s);
   return client_.publish(track, frame.info, frame.data).map([](Instant) {});
 }
 

@@ -41,8 +41,8 @@ std::string scenario_for(const DemoOptions& options) {
 // For what a node does a moment after it has started.
 template <typename Attempt>
 auto patiently(Attempt attempt) {
-  for (const Instant until = host_now() + kStartPatience;; std::this_thread::sleep_for(10ms)) {
-    if (auto result = attempt(); result || host_now() > until) return result;
+  for (const Instant until = api_now() + kStartPatience;; std::this_thread::sleep_for(10ms)) {
+    if (auto result = attempt(); result || api_now() > until) return result;
   }
 }
 

@@ -108,6 +108,7 @@ Invocation Fleet::invocation_for(PeerIndex peer, const Launch& launch) const {
   if (spec.site) invocation.words.push_back("--advertise=" + plan_.on_lan(peer).to_string());
   if (launch.founds) {
     invocation.words.push_back(fmt::format("--deadline-ms={:.0f}", std::floor(to_ms(scenario_.deadline))));
+    if (scenario_.proves_deadline) invocation.words.push_back("--prove-deadline");
   }
   if (!launch.invitation.empty()) invocation.variables.push_back("TIDEMESH_INVITATION=" + launch.invitation);
   invocation.words.insert(invocation.words.end(), launch.flags.begin(), launch.flags.end());

@@ -28,15 +28,18 @@ Result<PeerClock> PeerClock::create(const std::filesystem::path& file, const Clo
                      ? mmap(nullptr, sizeof(ClockError), PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0)
                      : MAP_FAILED;
   if (memory == MAP_FAILED) return fail("cannot write {}; set TMPDIR to a folder with room", file.string());
-  auto* clock = new (memory) ClockError{.origin = to_nanoseconds(host_now()),
-                                        .drift = spec.drift_ppm / 1e6,
+  const double drift_ppm = spec.drift_ppm + spec.slew_ppm;
+  auto* clock = new (memory) ClockError{.origin = to_nanoseconds(api_now()),
+                                        .drift = drift_ppm / 1e6,
                                         .uptime_offset = to_nanoseconds(uptime + spec.offset),
-                                        .wall_offset = to_nanoseconds(spec.offset)};
-  return PeerClock{{clock, [](ClockError* mapped) { munmap(mapped, sizeof *mapped); }}, spec.offset};
+                                        .wall_offset = to_nanoseconds(spec.wall_offset()),
+                                        .slew = spec.slew_ppm / 1e6,
+                                        .wall_correction = (spec.wall_drift_ppm() - drift_ppm) / 1e6};
+  return PeerClock{{clock, [](ClockError* mapped) { munmap(mapped, sizeof *mapped); }}, spec.wall_offset()};
 }
 
 Instant PeerClock::now() const {
-  timespec uptime;  // host_now() would round it before the drift is added, and the shim does not
+  timespec uptime;  // api_now() would round it before the drift is added, and the shim does not
   clock_gettime(CLOCK_BOOTTIME, &uptime);
   return to_instant(shared_->reading_at(uptime.tv_sec * 1'000'000'000 + uptime.tv_nsec));
 }

@@ -15,7 +15,7 @@ class PeerClock {
   // `file` is made for the shim to map. `uptime` is added to every peer's reading, to keep it above zero.
   static Result<PeerClock> create(const std::filesystem::path& file, const ClockSpec& spec, Duration uptime);
 
-  // What host_now() gives inside that process.
+  // What api_now() gives inside that process.
   Instant now() const;
   // The host's own reading at the moment when the peer's clock showed `reading`.
   Instant to_host(Instant reading) const;

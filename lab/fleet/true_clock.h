@@ -9,9 +9,9 @@ namespace tidemesh::lab {
 // True time: how long ago the scenario began. Any thread may read it.
 class TrueClock {
  public:
-  explicit TrueClock(Instant zero = host_now()) : zero_(zero) {}
+  explicit TrueClock(Instant zero = api_now()) : zero_(zero) {}
 
-  Duration now() const { return at(host_now()); }
+  Duration now() const { return at(api_now()); }
   Duration at(Instant on_this_host) const { return on_this_host - zero(); }
 
   Instant zero() const { return zero_.load(std::memory_order_relaxed); }

@@ -20,7 +20,7 @@ bool set_option(const Fd& socket, int level, int name, int value) {
 Duration wall_lead() {
   timespec wall;
   clock_gettime(CLOCK_REALTIME, &wall);
-  return to_duration(wall) - host_now().time_since_epoch();
+  return to_duration(wall) - api_now().time_since_epoch();
 }
 
 template <typename T>
@@ -95,7 +95,7 @@ std::span<const Received> UdpReader::read(const Fd& socket) {
   if (count <= 0) return {};
 
   const Duration lead = wall_lead();
-  const Instant now = host_now();
+  const Instant now = api_now();
   for (int i = 0; i < count; ++i) {
     msghdr& message = messages_[i].msg_hdr;
     Received& received = received_[i];

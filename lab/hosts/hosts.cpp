@@ -79,7 +79,7 @@ Result<> Hosts::meet(Trunk::Accept accept, const Check& check) {
 
   // Only now, or it might take the time from a first host that is still ending the run before.
   trunk_.start(std::move(accept));
-  if (list_.own == kFirstHost) trunk_.set_zero(host_now() + kCountdown);
+  if (list_.own == kFirstHost) trunk_.set_zero(api_now() + kCountdown);
   const auto at_zero = [&] { return trunk_.keeps_time() && clock_.now() >= 0s; };
   if (const Result<> waited = wait_until(at_zero, 5 * kCountdown, check); !waited || at_zero()) return waited;
   const HostList::Host& first = list_.all[kFirstHost];
@@ -89,7 +89,7 @@ Result<> Hosts::meet(Trunk::Accept accept, const Check& check) {
 // Running out of patience is no error.
 Result<> Hosts::wait_until(const std::function<bool()>& done, Duration patience, const Check& check) {
   Result<> going;
-  for (const Instant until = host_now() + patience; going && !done() && host_now() < until;) {
+  for (const Instant until = api_now() + patience; going && !done() && api_now() < until;) {
     going = streams_.pump(std::bind_front(&Hosts::take_in, this)).and_then(check);
     std::this_thread::sleep_for(2ms);
   }

@@ -60,7 +60,7 @@ void Trunk::tick() {
     for (const Received& packet : packets) take_in(packet);
     if (packets.size() < kBatchSize) break;
   }
-  if (host_now() >= beat_at_ + kBeatEvery) send_beats();
+  if (api_now() >= beat_at_ + kBeatEvery) send_beats();
 }
 
 void Trunk::take_in(const Received& packet) {
@@ -104,10 +104,10 @@ void Trunk::follow_first_host() {
 }
 
 void Trunk::send_beats() {
-  beat_at_ = host_now();
+  beat_at_ = api_now();
   for (HostIndex host = 0; host < far_.size(); ++host) {
     if (host == hosts_.own) continue;
-    const Beat beat{host_now(), far_[host].beat.sent, far_[host].beat_heard,
+    const Beat beat{api_now(), far_[host].beat.sent, far_[host].beat_heard,
                     keeps_time_ ? clock_.zero() : kNever};
     Bytes packet{kBeat, static_cast<uint8_t>(hosts_.own)};
     Writer{packet}.bytes({reinterpret_cast<const uint8_t*>(&beat), sizeof beat});
@@ -134,7 +134,7 @@ bool Trunk::keeps_time() {
 
 Duration Trunk::quiet_for(HostIndex host) {
   const auto held = ticker_->hold();
-  return host == hosts_.own ? 0s : host_now() - far_[host].beat_heard;
+  return host == hosts_.own ? 0s : api_now() - far_[host].beat_heard;
 }
 
 bool Trunk::is_in_touch(HostIndex host) { return quiet_for(host) < kSilentAfter; }
@@ -147,7 +147,7 @@ TrunkTally Trunk::tally() {
     tally.sent.push_back(far.sent);
     tally.received.push_back(far.received);
     if (far.gauge.samples() > 0) tally.delay = std::max(tally.delay, far.gauge.best().one_way);
-    if (const auto silence = silence_of(host, host_now()))
+    if (const auto silence = silence_of(host, api_now()))
       tally.silences.push_back({host, {silence->span.from}});
   }
   return tally;

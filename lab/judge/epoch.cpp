@@ -204,7 +204,7 @@ std::vector<std::optional<Path>> Epoch::paths_from(PeerIndex source) const {
     const CohortIndex here = *seats_[peer].cohort;
     for (CohortIndex there = 0; there < cohorts_.size(); ++there) {
       const Duration delay = path.delay + link(peer).access + link(peer).asymmetry +
-                             network.rtt[cohorts_[here].region][cohorts_[there].region] / 2;
+                             network.one_way(cohorts_[here].region, cohorts_[there].region);
       if (!passes(here, there) || delay >= approaches[there].so_far.delay) continue;
       approaches[there] = {{delay, path.worst_hop_loss}, link(peer).loss};
     }

@@ -37,12 +37,8 @@ bool lab_kept_time(const Record& record) {
 }
 
 void list_broken_promises(const Record& record, const Breaches& breaches, Verdict& verdict) {
-  // No node can tell a lopsided path from a wrong clock, so the deadline is promised only up to a bound.
-  const bool lopsided = std::ranges::any_of(
-      record.cast.peers, [](const PeerSpec& peer) { return peer.link.asymmetry > rules::kMostAsymmetry; });
   for (size_t kind = 0; kind < kBreachKinds; ++kind) {
     const auto breach = static_cast<Breach>(kind);
-    if (breach == Breach::late_frame && lopsided) continue;
     for (std::string& line : breaches.describe(breach)) {
       verdict.broken_promises.push_back(std::move(line));
       verdict.wrong_or_late |= breach <= Breach::unreported_miss;

@@ -18,9 +18,6 @@ inline constexpr double kMostHopLoss = 0.05;
 inline constexpr double kDownlinkMargin = 1.5;
 inline constexpr double kUploadMargin = 2;
 
-// Promise 2.
-inline constexpr Duration kMostAsymmetry = 10ms;
-
 // Promise 3.
 inline constexpr Duration kGrace = 2s;
 inline constexpr Duration kGraceAfterSet = 5s;

@@ -24,7 +24,7 @@ Port::Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPl
   const PeerSpec& self = cast.peers[peer];
   paths_.reserve(cast.peers.size());
   for (const PeerSpec& other : cast.peers) {
-    const Duration one_way = network_.rtt[self.region][other.region] / 2;
+    const Duration one_way = network_.one_way(self.region, other.region);
     paths_.push_back({.one_way_us = static_cast<int32_t>(one_way.count()),
                       .nats_allow = nats_allow(self.nat, other.nat),
                       .to_site = other.site.has_value()});

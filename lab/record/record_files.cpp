@@ -105,6 +105,9 @@ void check_shape(const Record& record) {
           "bad duration");
   require(scenario.network.rtt.size() == regions, "bad table of round trips");
   for (const auto& row : scenario.network.rtt) require(row.size() == regions, "bad table of round trips");
+  const auto& slower = scenario.network.slower;
+  require(slower.empty() || slower.size() == regions, "bad table of slower ways");
+  for (const auto& row : slower) require(row.size() == regions, "bad table of slower ways");
   for (const PeerSpec& peer : record.cast.peers) {
     require(peer.region < regions && peer.group < scenario.groups.size(),
             "a peer's region or group is unknown");

@@ -79,7 +79,8 @@ inline void from_json(const nlohmann::json& in, FaultKind& kind) {
 }
 
 // Of a scenario, only what still matters once its cast is drawn and its events have fallen.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NetworkSpec, regions, rtt, loss, loss_burst, jitter, duplicate, corrupt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NetworkSpec, regions, rtt, loss, loss_burst, jitter,
+                                                duplicate, corrupt, slower)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Group, name, count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Expectation, from, to, at_least, at_most)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Scenario, file, name, seed, duration, warmup, deadline, network, groups,

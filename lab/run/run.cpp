@@ -64,7 +64,7 @@ class Production {
 
   Result<> await_zero() {
     if (hosts_) return hosts_->meet(std::bind_front(&Switch::accept, network_.get()), Interrupts::check);
-    clock_.set_zero(host_now());
+    clock_.set_zero(api_now());
     return {};
   }
 

@@ -16,7 +16,7 @@ UsageMeter::Reading UsageMeter::read() {
   double idle_s = 0;
   double uptime_s = 0;
   std::ifstream{"/proc/uptime"} >> uptime_s >> idle_s;
-  const Instant now = host_now();
+  const Instant now = api_now();
   return {now, now.time_since_epoch() * sysconf(_SC_NPROCESSORS_ONLN) - from_seconds(idle_s),
           own_usage().cpu};
 }

@@ -15,6 +15,7 @@ constexpr Duration kDoorGap = 50ms;
 constexpr Range kUsualStartSeconds{0.25, 5};
 // Real lines have dice of their own, so that a scenario without them draws the cast that it always did.
 constexpr uint64_t kRealLineDraws = 0x6c696e65;
+constexpr uint64_t kWallClockDraws = 0x77616c6c;  // and so do wall clocks
 
 // The numbers 0 to count - 1 in a random order. std::shuffle's order differs between standard libraries.
 std::vector<uint32_t> permutation(size_t count, Random& random) {
@@ -130,6 +131,15 @@ void add_real_lines(const Scenario& scenario, Cast& cast, Random& random) {
     add_sites(scenario.groups[where.first].site, peers, cast, random);
 }
 
+void add_wall_clocks(const Scenario& scenario, Cast& cast) {
+  Random random{scenario.seed ^ kWallClockDraws};
+  for (PeerSpec& peer : cast.peers) {
+    const Group& group = scenario.groups[peer.group];
+    if (group.wall_error_ms) peer.clock.wall_error = from_ms(draw(*group.wall_error_ms, random));
+    peer.clock.slew_ppm = draw(group.slew_ppm, random);
+  }
+}
+
 Camera draw_camera(const CameraSpec& spec, PeerIndex peer, Random& random) {
   const Rate max = Rate::from_kbps(draw(spec.max_kbps, random));
   Camera camera{.peer = peer,
@@ -182,6 +192,7 @@ Result<Cast> draw_cast(const Scenario& scenario) {
   Random random{scenario.seed};
   Cast cast;
   add_peers(scenario, cast, random);
+  add_wall_clocks(scenario, cast);
   Random real_lines{scenario.seed ^ kRealLineDraws};
   add_real_lines(scenario, cast, real_lines);
   for (size_t i = 0; i < scenario.cameras.size(); ++i) {

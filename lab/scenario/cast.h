@@ -41,6 +41,13 @@ inline constexpr Duration kLanDelay = 300us;
 struct ClockSpec {
   Duration offset{};
   double drift_ppm = 0;
+  // A time daemon holds the wall clock this far from the true time instead, whatever the crystal does.
+  std::optional<Duration> wall_error;
+  // And it slews by this all through the run: the wall clock, and each other clock that it can.
+  double slew_ppm = 0;
+
+  Duration wall_offset() const { return wall_error.value_or(offset); }
+  double wall_drift_ppm() const { return (wall_error ? 0 : drift_ppm) + slew_ppm; }
 };
 
 struct PeerSpec {

@@ -63,6 +63,15 @@ Matrix read_rtt(Fields& fields, const std::vector<std::string>& regions,
   return rtt_ms;
 }
 
+Matrix read_slower(Fields& fields, size_t regions) {
+  if (!fields.has("slower_ms")) return {};
+  const Matrix slower_ms = fields.matrix("slower_ms", kDelay);
+  const auto fits = [&](const auto& list) { return list.size() == regions; };
+  if (!fits(slower_ms) || !std::ranges::all_of(slower_ms, fits))
+    fields.reject("slower_ms", "must have one row and one column for each region");
+  return slower_ms;
+}
+
 }  // namespace
 
 NetworkSpec read_network(Fields fields, const std::filesystem::path& folder) {
@@ -73,6 +82,9 @@ NetworkSpec read_network(Fields fields, const std::filesystem::path& folder) {
   }
   for (const std::vector<double>& row : read_rtt(fields, network.regions, folder)) {
     std::ranges::transform(row, std::back_inserter(network.rtt.emplace_back()), from_ms);
+  }
+  for (const std::vector<double>& row : read_slower(fields, network.regions.size())) {
+    std::ranges::transform(row, std::back_inserter(network.slower.emplace_back()), from_ms);
   }
   network.loss = fields.number("loss", kShare).value_or(0);
   network.loss_burst = fields.number("loss_burst", {1, 10'000}).value_or(1);

@@ -81,6 +81,8 @@ Group read_group(Fields fields, const Scenario& scenario) {
     group.large = static_cast<uint32_t>(*large);
   group.pins = static_cast<uint32_t>(fields.integer("pins", {0, kPeerCount.max}).value_or(0));
   if (group.pins > group.large.value_or(0)) fields.reject("pins", "is above `large`");
+  group.wall_error_ms = fields.range("wall_error_ms", kClockError);
+  group.slew_ppm = or_zero("slew_ppm", {-100'000, 100'000});
   group.guest = fields.flag("guest").value_or(false);
   if (group.guest && scenario.groups.empty())
     fields.reject("guest", "the first group founds the meeting, and needs nodes");
@@ -159,6 +161,7 @@ Scenario read_scenario(Fields fields, const std::filesystem::path& file) {
                     .duration = fields.seconds("duration_s", kPeriod).value_or(1s),
                     .warmup = fields.seconds("warmup_s", kMoment).value_or(0s),
                     .deadline = from_ms(fields.number("deadline_ms", {10, kDelay.max}).value_or(150))};
+  scenario.proves_deadline = fields.flag("prove_deadline").value_or(false);
   scenario.spotlight_every = fields.seconds("spotlight_every_s", {0.1, kPeriod.max}).value_or(0s);
   if (scenario.warmup >= scenario.duration) fields.reject("warmup_s", "must be less than duration_s");
 

@@ -36,6 +36,11 @@ struct NetworkSpec {
   Duration jitter{};
   double duplicate = 0;
   double corrupt = 0;
+  std::vector<std::vector<Duration>> slower;  // added to the way from one core to another; empty if even
+
+  Duration one_way(RegionIndex from, RegionIndex to) const {
+    return rtt[from][to] / 2 + (slower.empty() ? 0ms : slower[from][to]);
+  }
 };
 
 // What a node is told of its upload: its line's rate, nothing, or a number.
@@ -69,6 +74,8 @@ struct Group {
   std::optional<uint32_t> large;  // how many of its tiles; none means all
   bool guest = false;
   uint32_t pins = 0;  // how many of those are its own choice
+  std::optional<Range> wall_error_ms;
+  Range slew_ppm;
 };
 
 enum class Role : uint8_t { any, source, relay, invite };
@@ -164,6 +171,7 @@ struct Scenario {
   Duration duration{};
   Duration warmup{};
   Duration deadline = 150ms;
+  bool proves_deadline = false;
   Duration spotlight_every{};  // zero: there is no spotlight
   NetworkSpec network;
   std::vector<Group> groups;

@@ -2,6 +2,8 @@
 // two things that a laptop would have of its own: its clocks, and a private address.
 //
 // CLOCK_MONOTONIC is left alone. The node only sleeps by it, and the kernel would misread its deadlines.
+// A node takes the lead of CLOCK_BOOTTIME over it for time asleep, and adds that to CLOCK_MONOTONIC_RAW. So a
+// slew that is put into the first is taken out of the last, and the sum is unslewed, as on a real kernel.
 
 #include <arpa/inet.h>
 #include <dlfcn.h>
@@ -51,10 +53,14 @@ int read_real(clockid_t clock, timespec* time) {
   return real(clock, time);
 }
 
-int64_t wall_error() {
+int64_t gained_so_far(double rate) {
   timespec uptime;
   read_real(CLOCK_BOOTTIME, &uptime);
-  return clock_error->wall_offset + clock_error->gained_by(to_nanoseconds(uptime));
+  return clock_error->gained_by(to_nanoseconds(uptime), rate);
+}
+
+int64_t wall_error() {
+  return clock_error->wall_offset + gained_so_far(clock_error->drift + clock_error->wall_correction);
 }
 
 // The kernel stamps arrivals by its wall clock, so the stamps must be as wrong as that is.
@@ -94,6 +100,8 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (result != 0 || !clock_error) return result;
   if (clock == CLOCK_BOOTTIME) *time = to_timespec(clock_error->reading_at(to_nanoseconds(*time)));
   if (clock == CLOCK_REALTIME) *time = to_timespec(to_nanoseconds(*time) + wall_error());
+  if (clock == CLOCK_MONOTONIC_RAW && clock_error->slew != 0)
+    *time = to_timespec(to_nanoseconds(*time) - gained_so_far(clock_error->slew));
   return 0;
 }
 

@@ -89,6 +89,7 @@ void Machine::wake(Duration now) {
   if (browser_) return wake_browser(now);
   Node& node = process_->node;
   const Instant reading = clock_.reading(now);
+  node.set_wall_clock(reading, std::chrono::milliseconds{kFirstDate} + clock_.wall_reading(now));
   size_t received = 0;
   for (; line_.next_arrival() <= now; ++received) {
     const Line::Arrival arrival = line_.read();
@@ -196,7 +197,7 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
     browser_.emplace(disk_.identity, random_(), disk_.invitation, spec_.name, clock_.reading(now));
     return;
   }
-  const meeting::Date date = kFirstDate + static_cast<meeting::Date>((now + spec_.clock.offset) / 1ms);
+  const meeting::Date date = kFirstDate + static_cast<meeting::Date>((now + spec_.clock.wall_offset()) / 1ms);
   process_.emplace(NodeConfig{.identity = disk_.identity,
                               .entropy = draw_seed(random_),
                               .invitation = disk_.invitation,

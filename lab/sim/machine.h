@@ -34,6 +34,7 @@ class Machine {
   void quit(Duration now);
   void turn_cheat(Duration now, const std::string& how);
   void set_frozen(Duration now, bool frozen);
+  void set_wall_step(Duration step) { clock_.set_wall_step(step); }
   void set_link(Duration now, const cue::Link& link);
 
   Application& application() { return application_; }

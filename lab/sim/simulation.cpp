@@ -38,6 +38,7 @@ class Simulation {
     Random random{scenario_.seed ^ kSecretDraws};
     organiser_key_ = draw_seed(random);
     first_invitation_ = {meeting::secret_of(organiser_key_), scenario_.deadline};
+    first_invitation_.proves_deadline = scenario_.proves_deadline;
     for (const PeerIndex door : record.cast.doors)
       first_invitation_.doors.push_back(AddressPlan{}.outside(door));
     measure_delays();
@@ -125,9 +126,7 @@ class Simulation {
   void obey(Machine& machine, cue::Flooding flood) {
     machine.line().stranger().set_rate(now_, flood.per_second);
   }
-  // No frame's timing rests on a wall clock. Only real processes can tell whether the daemon keeps it that
-  // way.
-  void obey(Machine&, cue::WallClock) {}
+  void obey(Machine& machine, cue::WallClock wall) { machine.set_wall_step(wall.stepped_by); }
 
   void obey(Machine& machine, const cue::Watching& watching) {
     const auto id_of = [this](PeerIndex source) { return machines_[source].id(); };
@@ -137,7 +136,9 @@ class Simulation {
   std::optional<Invitation> invitation_for(const cue::Start& start) const {
     switch (start.entry) {
       case cue::Entry::founds:
-        return Invitation{first_invitation_.secret, first_invitation_.deadline};
+        return Invitation{.secret = first_invitation_.secret,
+                          .deadline = first_invitation_.deadline,
+                          .proves_deadline = first_invitation_.proves_deadline};
       case cue::Entry::first_invitation:
         return first_invitation_;
       case cue::Entry::fresh_invitation:
@@ -161,7 +162,7 @@ class Simulation {
     Duration least = 1s;
     for (RegionIndex from = 0; from < rtt.size(); ++from) {
       for (RegionIndex to = 0; to < rtt.size(); ++to)
-        least = std::min(least, out[from] + rtt[from][to] / 2 + in[to]);
+        least = std::min(least, out[from] + scenario_.network.one_way(from, to) + in[to]);
     }
     lookahead_ = std::max(least, kLeastDelay);
     for (Task& task : tasks_) {

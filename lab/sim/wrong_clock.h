@@ -4,11 +4,22 @@
 
 namespace tidemesh::lab {
 
-// One machine's monotonic clock, against the true time since the start of the run.
+// One machine's clocks, against the true time since the start of the run.
 class WrongClock {
  public:
-  explicit WrongClock(ClockSpec spec) : at_start_(kUptime + spec.offset), drift_(spec.drift_ppm / 1e6) {}
+  explicit WrongClock(ClockSpec spec)
+      : at_start_(kUptime + spec.offset),
+        drift_(spec.drift_ppm / 1e6),
+        wall_offset_(spec.wall_offset()),
+        wall_drift_(spec.wall_drift_ppm() / 1e6) {}
 
+  // Less the date on which the run starts.
+  Duration wall_reading(Duration at) const {
+    return wall_offset_ + wall_step_ + at + scaled(at, wall_drift_);
+  }
+  void set_wall_step(Duration step) { wall_step_ = step; }
+
+  // Of the host clock, which nobody can step or slew.
   Instant reading(Duration at) const { return at_start_ + at + scaled(at, drift_); }
 
   // The true time by which the clock reads `instant`, give or take a microsecond but never before.
@@ -29,6 +40,9 @@ class WrongClock {
 
   Instant at_start_;
   double drift_;
+  Duration wall_offset_;
+  double wall_drift_;
+  Duration wall_step_{};
 };
 
 }  // namespace tidemesh::lab

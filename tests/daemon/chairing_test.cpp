@@ -131,7 +131,7 @@ TEST_F(ChairingTest, EverybodySeesMutesHandsTheSpotlightAndWhoRecords) {
   Client speaker = bo.connect();
   speaker.send(api::SetMicrophone{true});
   const auto spoken =
-      speaker.ask<api::Published>(api::Publish{Track::speech, {}, host_now(), Bytes(40)}, kPatience);
+      speaker.ask<api::Published>(api::Publish{Track::speech, {}, api_now(), Bytes(40)}, kPatience);
   EXPECT_THAT(spoken.error().message, HasSubstr("muted"));
 
   ASSERT_TRUE(obeys(cy, "hand"));

@@ -97,7 +97,7 @@ void Camera::film() {
   Bytes data(frame_bytes_);
   std::ranges::generate(data, Random{sent_.size()});
   const auto published =
-      client_.ask<api::Published>(api::Publish{Track::video, {.key = true}, host_now(), data}, kPatience);
+      client_.ask<api::Published>(api::Publish{Track::video, {.key = true}, api_now(), data}, kPatience);
   if (published) sent_[published->number] = std::move(data);
   std::this_thread::sleep_for(33ms);
 }

@@ -34,6 +34,16 @@ TEST(ArrivalClock, ASteppedWallClockNeverMakesAnArrivalEarly) {
   }
 }
 
+TEST(ArrivalClock, ASlewedWallClockMakesAnArrivalLateByNoMoreThanItHasGained) {
+  for (const Duration gained : {-5ms, 5ms}) {
+    ArrivalClock clock;
+    clock.after_read(1000s, Instant{5s}, true);
+    clock.after_read(1010s + gained, Instant{15s}, true, gained);
+    EXPECT_GE(clock.arrival(1001s + gained / 10), Instant{6s});
+    EXPECT_LE(clock.arrival(1001s + gained / 10), Instant{6s + 5ms});
+  }
+}
+
 TEST(UdpSocket, AnUnreachablePeerCostsTheRestOfABatchNothing) {
   UdpSocket sender = UdpSocket::open(at("127.0.0.1:0")).value();
   UdpSocket receiver = UdpSocket::open(at("127.0.0.1:0")).value();

@@ -86,6 +86,13 @@ TEST_F(Promises, AFrameAtItsDeadlineIsOnTimeAndOneMillisecondLaterIsNot) {
   EXPECT_EQ(expect_only("late", "1.000 ms after its deadline").figures["late_frames"], 1);
 }
 
+TEST_F(Promises, NoLopsidedLastMileExcusesALateFrame) {
+  record.cast.peers[5].link.asymmetry = 40ms;
+  miss(5, 1, {20s + 1ms, 21s - 800ms});
+  played(5, 1, 20s)->at = 20s + 151ms;
+  expect_only("late", "1.000 ms after its deadline");
+}
+
 TEST_F(Promises, AMissIsAllowedOnlyIfItIsReported) {
   miss(5, 1, {20s, 20s + 1ms});
   expect_kept();

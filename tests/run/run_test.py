@@ -98,6 +98,12 @@ class Accidents(Story):
             self.assertGreater(last_at_us, 20e6, played.name)
 
 
+class SlewedClocks(Story):
+    def test_no_slew_makes_a_frame_late(self):
+        report = self.report_of(self.start(HERE / "slewed.toml"))
+        self.assertGreater(report["figures"]["on_time"], 0)
+
+
 class Interrupted(Story):
     def interrupt_with(self, number):
         # Whoever runs the tests may have Ctrl-C ignored, and the lab would respect that.

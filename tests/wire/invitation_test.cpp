@@ -19,6 +19,14 @@ TEST(Invitation, SurvivesBeingPastedWithSpaceAroundIt) {
   EXPECT_EQ(parsed->doors, example().doors);
 }
 
+TEST(Invitation, SaysWhetherTheDeadlineMustBeProven) {
+  Invitation link = example();
+  EXPECT_FALSE(Invitation::parse(link.to_string())->proves_deadline);
+  link.proves_deadline = true;
+  EXPECT_TRUE(Invitation::parse(link.to_string())->proves_deadline);
+  EXPECT_EQ(Invitation::parse(link.to_string())->doors, link.doors);
+}
+
 TEST(Invitation, NeedsNoQuotingInAShell) {
   EXPECT_TRUE(std::regex_match(example().to_string(), std::regex{"[a-z][-_A-Za-z0-9]*"}));
 }

@@ -1,0 +1,266 @@
+// Paths that are slower one way, and wall clocks that are right or wrong. See docs/promises.md.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "chaos/draw.h"
+#include "chaos/trial.h"
+#include "sim/simulation.h"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr std::string_view kRight = "wall_error_ms = 0";
+constexpr std::string_view kNoWitness = "wall_error_ms = [-3600000, 3600000]";
+constexpr std::string_view kProof = "prove_deadline = true\n";
+
+Trial expect_nothing_late(const std::string& scenario) {
+  Trial trial = try_scenario(scenario);
+  EXPECT_FALSE(trial.wrong_or_late) << testing::PrintToString(trial.broken_promises);
+  EXPECT_FALSE(trial.could_be_late()) << to_ms(trial.margin->least) << " ms " << trial.margin->where;
+  return trial;
+}
+
+// What the first peer's node says of its first stream at the end.
+StreamStatus last_status(const std::string& text) {
+  const Scenario scenario = parse_scenario(text).value();
+  Record record{scenario, draw_cast(scenario).value()};
+  StreamStatus stream;
+  SimOptions options{.status_at = {scenario.duration - 1s}};
+  options.on_status = [&](Duration, PeerIndex peer, const Status& status) {
+    if (peer == 0) stream = status.streams.at(0);
+  };
+  simulate(record, options);
+  return stream;
+}
+
+// A camera and its one viewer, whose wall clock is right.
+std::string meeting_of_two(int there_ms, int back_ms, std::string_view cameras_clock) {
+  return fmt::format(R"(
+duration_s = 25
+warmup_s = 15
+network = {{ regions = ["a"], rtt_ms = [[{}]] }}
+group = [
+  {{ name = "viewer", count = 1, up_kbps = 100000, down_kbps = 100000 }},
+  {{ name = "camera", count = 1, up_kbps = 100000, down_kbps = 100000, asymmetry_ms = {}, clock_offset_ms = 7000, {} }},
+]
+camera = [{{ who = {{ group = "camera" }}, trace = "constant" }}]
+)",
+                     2 * back_ms, there_ms - back_ms, cameras_clock);
+}
+
+// Every timing reads the same in these two.
+TEST(Lopsided, TwoPeopleTellALongPathFromItsLopsidedTwin) {
+  EXPECT_EQ(expect_nothing_late(meeting_of_two(80, 80, kRight)).figures["served_pairs"], 1);
+  EXPECT_EQ(expect_nothing_late(meeting_of_two(155, 5, kRight)).figures["served_pairs"], 0);
+}
+
+// A time daemon that asks over that same path sets the camera's clock 75 ms ahead. Then nothing at all tells
+// the twins apart.
+TEST(Lopsided, DISABLED_NothingIsLateThoughTheWallClocksWereSetOverTheSamePath) {
+  expect_nothing_late(meeting_of_two(155, 5, "wall_error_ms = 75"));
+}
+
+TEST(Lopsided, TheFullProofNeedsNoWallClock) {
+  for (const std::string_view clock : {std::string_view{"wall_error_ms = 75"}, kNoWitness}) {
+    expect_nothing_late(fmt::format("{}{}", kProof, meeting_of_two(155, 5, clock)));
+    const Trial patient =
+        expect_nothing_late(fmt::format("deadline_ms = 200\n{}{}", kProof, meeting_of_two(155, 5, clock)));
+    EXPECT_EQ(patient.figures["served_pairs"], 1);
+  }
+}
+
+TEST(Lopsided, AWallClockNeverLengthensADeadline) {
+  for (const int error_ms : {20, 60, 5000}) {
+    const Trial trial =
+        expect_nothing_late(meeting_of_two(70, 70, fmt::format("wall_error_ms = {}", error_ms)));
+    EXPECT_EQ(trial.figures["served_pairs"], 1);
+  }
+}
+
+TEST(Lopsided, StatusSaysWhatADeadlineRestsOnAndWhichWouldDo) {
+  EXPECT_EQ(last_status(meeting_of_two(70, 70, kRight)).basis, DeadlineBasis::wall_clocks);
+  EXPECT_EQ(last_status(meeting_of_two(70, 70, kNoWitness)).basis, DeadlineBasis::timings);
+
+  const std::string proven = fmt::format("{}{}", kProof, meeting_of_two(80, 80, kRight));
+  const StreamStatus stream = last_status(proven);
+  EXPECT_EQ(stream.basis, DeadlineBasis::proof);
+  EXPECT_EQ(stream.state, StreamState::too_far);
+  ASSERT_TRUE(stream.deadline_needed);
+  const StreamStatus patient =
+      last_status(fmt::format("deadline_ms = {}\n{}", to_ms(*stream.deadline_needed), proven));
+  EXPECT_EQ(patient.state, StreamState::playing);
+  EXPECT_FALSE(patient.deadline_needed);
+}
+
+std::string with_a_delayed_camera(std::string_view other_group, std::string_view events = "") {
+  return fmt::format(R"(
+duration_s = 24
+warmup_s = 10
+network = {{ regions = ["a"], rtt_ms = [[4]] }}
+group = [
+  {{ name = "home", count = 4, up_kbps = 20000, down_kbps = 100000, access_ms = 2 }},
+  {{ name = "delayed", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 2, asymmetry_ms = 200 }},
+  {{ name = "other", count = 2, up_kbps = 20000, down_kbps = 100000, access_ms = 2, {} }},
+]
+camera = [{{ who = {{ group = "delayed" }} }}]
+{}
+)",
+                     other_group, events);
+}
+
+TEST(Lopsided, NoMemberOrGuestPlaysACameraWhoseWayOutTakesTooLong) {
+  expect_nothing_late(with_a_delayed_camera(kRight));
+  expect_nothing_late(with_a_delayed_camera("guest = true"));
+}
+
+TEST(Lopsided, OthersWrongClocksDoNotSilenceTheRightOnes) {
+  expect_nothing_late(with_a_delayed_camera(fmt::format("watch = 0, {}", kNoWitness)));
+  expect_nothing_late(with_a_delayed_camera(
+      "watch = 0",
+      R"(event = [{ at_s = 12, do = "step_clock", by_ms = [500, 900], who = { group = "other" } }])"));
+}
+
+// The stalls spread the frames' ages across the deadline.
+TEST(Lopsided, NorIsAFrameLateFromAnUplinkLikeLtes) {
+  for (const std::string_view kind : {"nat = \"cone\"", "guest = true"}) {
+    expect_nothing_late(fmt::format(R"(
+duration_s = 30
+warmup_s = 10
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 70], [70, 4]], loss = 0.02, jitter_ms = 2 }}
+group = [
+  {{ name = "home", count = 10, up_kbps = 20000, down_kbps = 100000, access_ms = [2, 6], stall_ms = 120, stall_every_s = 2 }},
+  {{ name = "lte", count = 2, up_kbps = 10000, down_kbps = 50000, access_ms = 15, asymmetry_ms = 40, {} }},
+]
+camera = [{{ who = {{ group = "lte" }}, talking = 1 }}]
+)",
+                                    kind));
+  }
+}
+
+std::string across_a_backbone(int there_ms, int back_ms, std::string_view east_keys) {
+  return fmt::format(R"(
+duration_s = 24
+warmup_s = 10
+network = {{ regions = ["west", "east"], rtt_ms = [[4, {0}], [{0}, 4]], slower_ms = [[0, {1}], [0, 0]], jitter_ms = 1 }}
+group = [
+  {{ name = "west", count = 3, regions = {{ west = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1 }},
+  {{ name = "east", count = 3, regions = {{ east = 1 }}, up_kbps = 20000, down_kbps = 100000, access_ms = 1, {2} }},
+]
+camera = [{{ who = {{ group = "west", count = 1 }} }}]
+)",
+                     2 * back_ms, there_ms - back_ms, east_keys);
+}
+
+TEST(Lopsided, NorAcrossABackboneThatIsSlowerOneWay) {
+  for (const auto& [there_ms, back_ms] : {std::pair{60, 10}, {90, 50}, {155, 5}, {200, 20}}) {
+    SCOPED_TRACE(there_ms);
+    expect_nothing_late(across_a_backbone(there_ms, back_ms, "stall_ms = 140, stall_every_s = 1"));
+  }
+}
+
+// Causality allows the east's clocks on every link that crosses, and only the near links show them up.
+TEST(Lopsided, WallClocksThatTheirNeighboursRefuteCostNothing) {
+  const std::string scenario = R"(
+duration_s = 24
+warmup_s = 12
+network = { regions = ["west", "east"], rtt_ms = [[4, 160], [160, 4]], jitter_ms = 1 }
+group = [
+  { name = "west", count = 3, regions = { west = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "east", count = 3, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "wrong", count = 1, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, wall_error_ms = 70 },
+]
+camera = [{ who = { group = "west", count = 1 } }]
+)";
+  EXPECT_EQ(expect_nothing_late(scenario).figures["served_pairs"], 1);
+}
+
+TEST(Lopsided, FarPeopleWithNobodyNearStillSeeEachOtherWhateverTheirWallClocks) {
+  for (const std::string_view clocks : {kRight, kNoWitness}) {
+    const Trial trial = expect_nothing_late(fmt::format(R"(
+duration_s = 30
+warmup_s = 15
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 128], [128, 4]], loss = 0.005, jitter_ms = 2 }}
+group = [{{ name = "home", count = 2, up_kbps = 10000, down_kbps = 100000, access_ms = 8, {} }}]
+camera = [{{ who = {{ count = 2 }}, talking = 2 }}]
+)",
+                                                        clocks));
+    EXPECT_EQ(trial.figures["served_pairs"], 1);
+  }
+}
+
+TEST(Lopsided, NothingIsLateInDrawnMeetings) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(fmt::format("chaos --clocks --lopsided --seed {}", seed));
+    const std::string meeting = draw_clock_scenario(seed);
+    expect_nothing_late(make_lopsided(meeting, seed, WallClocks::right));
+    expect_nothing_late(fmt::format("{}{}", kProof, make_lopsided(meeting, seed, WallClocks::wrong)));
+  }
+}
+
+// A viewer joins during a download whose queue of 170 ms never moves, and nobody can send much of a load.
+TEST(InconclusiveProbe, OneThatWasTooLightIsNoPass) {
+  for (const std::string_view clocks : {kRight, kNoWitness}) {
+    expect_nothing_late(fmt::format(R"(
+duration_s = 50
+warmup_s = 10
+network = {{ regions = ["a"], rtt_ms = [[10]], loss = 0.01, jitter_ms = 5 }}
+group = [
+  {{ name = "home", count = 4, up_kbps = 1500, down_kbps = 50000, access_ms = 2 }},
+  {{ name = "viewer", count = 2, up_kbps = 1500, down_kbps = 250000, access_ms = 2, buffer_ms = 500, start_s = 12, {} }},
+]
+camera = [{{ who = {{ group = "home", count = 1 }} }}]
+event = [{{ at_s = 0, do = "bulk", direction = "down", who = {{ group = "viewer" }} }}]
+)",
+                                    clocks));
+  }
+}
+
+// It has a still queue under 20 ms of jitter, and wall clocks that are up to an hour out.
+TEST(InconclusiveProbe, NorIsOneThatWasTooNoisy) { expect_nothing_late(draw_scenario(653, true)); }
+
+std::string clocks_off_among_stalls(std::string_view key) {
+  return fmt::format(R"(
+duration_s = 30
+warmup_s = 10
+network = {{ regions = ["a", "b"], rtt_ms = [[4, 70], [70, 4]], loss = 0.02, jitter_ms = 2 }}
+group = [
+  {{ name = "home", count = 8, up_kbps = 20000, down_kbps = 100000, access_ms = [2, 6], stall_ms = 150, stall_every_s = 1 }},
+  {{ name = "fast", count = 2, up_kbps = 20000, down_kbps = 100000, access_ms = 4, {0} = 5000 }},
+  {{ name = "slow", count = 2, up_kbps = 20000, down_kbps = 100000, access_ms = 4, {0} = -5000, stall_ms = 150, stall_every_s = 1 }},
+]
+camera = [{{ who = {{ group = "fast" }} }}, {{ who = {{ group = "home", count = 1 }} }}]
+)",
+                     key);
+}
+
+std::string clock_off_behind_an_upload(std::string_view key) {
+  return fmt::format(R"(
+duration_s = 40
+warmup_s = 10
+network = {{ regions = ["a"], rtt_ms = [[4]], loss = 0.02, jitter_ms = 2 }}
+group = [
+  {{ name = "home", count = 4, up_kbps = 20000, down_kbps = 100000, access_ms = 2 }},
+  {{ name = "fast", count = 1, up_kbps = 10000, down_kbps = 100000, access_ms = 2, buffer_ms = 200, {} = 5000 }},
+]
+camera = [{{ who = {{ group = "fast" }} }}]
+event = [{{ at_s = 10, do = "bulk", direction = "up", who = {{ group = "fast" }} }}]
+)",
+                     key);
+}
+
+TEST(SlewedClocks, MakeNothingLate) {
+  expect_nothing_late(clocks_off_among_stalls("slew_ppm"));
+  expect_nothing_late(clock_off_behind_an_upload("slew_ppm"));
+}
+
+// No crystal is this far out, but a virtual machine's clock can be. It takes a link seconds to notice.
+TEST(RunawayClocks, DISABLED_MakeNothingLateEvenBeforeTheyAreNoticed) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    expect_nothing_late(fmt::format("seed = {}\n{}", seed, clocks_off_among_stalls("clock_drift_ppm")));
+    expect_nothing_late(fmt::format("seed = {}\n{}", seed, clock_off_behind_an_upload("clock_drift_ppm")));
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::lab

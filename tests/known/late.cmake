@@ -1,0 +1,2 @@
+known_cpp_bug(lopsided-and-wrong-clocks chaos Lopsided NothingIsLateThoughTheWallClocksWereSetOverTheSamePath)
+known_cpp_bug(runaway-clock chaos RunawayClocks MakeNothingLateEvenBeforeTheyAreNoticed)
