@@ -1,0 +1,18 @@
+# Frames were played late while a time daemon slewed a clock
+
+**How it showed.** With a camera's clock 0.5% fast and an upload on its line, four simulated seeds played 3,012 frames late.
+
+**Cause.** Frames were timed by `CLOCK_BOOTTIME`, which a time daemon may slew by several percent. A link allows for a drift of 0.21%.
+
+**Fix.** A node now works by `CLOCK_MONOTONIC_RAW` plus the time asleep, which is the lead of `CLOCK_BOOTTIME` over `CLOCK_MONOTONIC`. The local API keeps `CLOCK_BOOTTIME`, and
+`daemon/api_clock` turns each time as it passes, with allowance for a slew that is going on.
+
+A clock can also run off by itself, as a virtual machine's may. A link that sees both ways' floors move apart steadily, faster than crystals can, gives up its estimate and uses
+the low end of its causal bounds. A node that sees this on most of its links tells them all, since one that opened behind a queue cannot see it.
+
+**Tests.** `run.SlewedClocks` slews real processes by 8%. Also `SlewedClocks.MakeNothingLate`, `ApiClock.*` and `CausalBounds.*`.
+
+**What is left.** Noticing a runaway takes about 4 s of a calm link. With a crystal that is 0.5% out, the upload case still played late frames on 3 of 24 seeds: `known.runaway-clock`.
+A slew that begins just after a frame was given to a client stretches the time that it has left by that share.
+
+**Cost.** Each reading of the time is four of the kernel's clocks instead of one. One new mesh message.
