@@ -2,10 +2,10 @@
 
 **How it showed.** Those who had first come on a day when the chair was away were not on the new link's roll.
 
-**Cause.** The check that the node knows who has come was skipped while it was alone.
+**Cause.** The check that the node knows who has come was skipped while it was alone, and given up after 30 s.
 
-**Fix.** `new-link` is refused until the node has caught up with another member, unless nobody else has ever been in.
+**Fix.** `new-link` is refused until the node has caught up with another member, visits included, unless nobody else has ever been in.
 
-**Test.** `Rolls.ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway` in `test_meeting`.
+**Tests.** `Rolls.ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway` and the one after it, in `test_meeting`.
 
 **Cost.** A chair who is first in has to wait for another member. `door waiting-room` works meanwhile.

@@ -333,8 +333,10 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   // A roll that was drawn up too soon would shut out those whom this node has yet to hear of.
   const bool needs_roll = action.verb == Action::Verb::new_link ||
                           (action.verb == Action::Verb::door && action.door != DoorMode::open);
-  if (needs_roll && log_.is_chair(mesh_.self().id) && catch_up_.is_newcomer(now) && !mesh_.linked().empty() &&
-      !replicator_.has_been_in_step(Section::visits)) {
+  // The door is urgent, and only about today, so it does not wait for long.
+  const bool is_learning = (catch_up_.is_newcomer(now) && !replicator_.has_been_in_step(Section::visits)) ||
+                           (action.verb == Action::Verb::new_link && !is_complete(Section::visits, now));
+  if (needs_roll && log_.is_chair(mesh_.self().id) && !mesh_.linked().empty() && is_learning) {
     return fail("this node is still learning who has come; try again in a moment");
   }
   // Either would undo what was ordered, or strand those who came, while this node was away.

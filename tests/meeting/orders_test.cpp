@@ -153,6 +153,22 @@ TEST_F(Rolls, ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway) {
   expect_everywhere(cy, Standing::admitted);
 }
 
+TEST_F(Rolls, NorWhileTheChairIsStillFetchingTheVisitsHoweverLongThatTakes) {
+  gather(ada, bo);
+  stop_all();
+  for (uint32_t run = 1; run <= 1000; ++run) {
+    for (const Laptop* visitor : {&bo, &cy, &di, &mal})
+      append_record(bo.disk, key,
+                    signed_by(*visitor, today(), Visit{RunTag{run}, std::string(60, 'x'), today()}));
+  }
+  gather(bo, ada);
+  pass(30s);
+  ASSERT_NE(ada.log().hash(Section::visits), bo.log().hash(Section::visits));
+  EXPECT_FALSE(act(ada, {Verb::new_link}));
+  pass(200s);
+  order(ada, {Verb::new_link});
+}
+
 TEST_F(Rolls, AKeyThatNeverCameIsOnNoneWhateverARemovedMemberSignedForIt) {
   gather(ada, bo);
   order(ada, {Verb::new_link});
