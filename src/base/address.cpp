@@ -57,6 +57,11 @@ bool Address::is_private() const {
   return v4 >> 24 == 10 || v4 >> 20 == 0xac1 || v4 >> 16 == 0xc0a8 || v4 >> 16 == 0xa9fe;
 }
 
+bool Address::is_loopback() const {
+  return is_v4() ? v4_ip() >> 24 == 127
+                 : ip == std::array<uint8_t, 16>{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+}
+
 std::string Address::to_string() const {
   if (is_v4()) return fmt::format("{}.{}.{}.{}:{}", ip[12], ip[13], ip[14], ip[15], port);
   char text[INET6_ADDRSTRLEN];

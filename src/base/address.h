@@ -30,6 +30,7 @@ struct Address {
   bool is_v4() const;
   uint32_t v4_ip() const;   // in host order; only if is_v4()
   bool is_private() const;  // not routed on the internet
+  bool is_loopback() const;
   std::string to_string() const;
 };
 

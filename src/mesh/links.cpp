@@ -31,15 +31,22 @@ void Links::want(Instant now, Peer peer) { tie(peer).wanted_until = now + kWantL
 
 void Links::want_partner(Instant now, Peer peer) { tie(peer).partner_until = now + kWantLasts; }
 
-void Links::expect_on_site(Peer peer, std::optional<Duration> within) {
-  tie(peer).on_site_within = within.value_or(0s);
+void Links::expect_on_site(Peer peer, bool expected) {
+  tie(peer).expected_on_site = expected;
+  if (!expected) tie(peer).on_site_at.reset();
+  place(peer);
+}
+
+void Links::allow_on_site(Peer peer, const Address& address, Duration within) {
+  tie(peer).on_site_at = address;
+  tie(peer).on_site_within = within;
   place(peer);
 }
 
 void Links::place(Peer peer) {
   Tie& own = ties_[index(peer)];
-  own.view.on_site =
-      own.on_site_within > 0s && own.view.up && (own.view.on_site || own.view.base_rtt < own.on_site_within);
+  own.view.on_site = own.on_site_at && own.view.up && own.on_site_at == address(peer) &&
+                     (own.view.on_site || own.view.base_rtt < own.on_site_within);
   if (!own.view.on_site || own.outsider) {
     std::erase(on_site_, peer);
   } else if (std::ranges::count(on_site_, peer) == 0) {

@@ -25,8 +25,11 @@ class Links {
   // Both last for a few seconds. Partners gossip, if either of them wants to.
   void want(Instant now, Peer peer);
   void want_partner(Instant now, Peer peer);
-  // The peer is seen where this node is. Its link is on the site if its round trip is ever this short.
-  void expect_on_site(Peer peer, std::optional<Duration> within);
+  // The peer says that it is seen where this node is, so its addresses on the LAN are worth a knock.
+  void expect_on_site(Peer peer, bool expected);
+  // It has proved to be near at that address. While its link goes there, the link is on the site if its round
+  // trip is ever this short.
+  void allow_on_site(Peer peer, const Address& address, Duration within);
   void shun(Instant now, Peer peer);
   void forget(Peer peer);
   bool is_wanted(Instant now, Peer peer) const;
@@ -89,7 +92,7 @@ class Links {
   std::span<const Peer> up() const { return up_; }
   std::span<const Peer> on_site() const { return on_site_; }
   bool may_be_on_site(Peer peer) const {
-    return index(peer) < ties_.size() && ties_[index(peer)].on_site_within > 0s;
+    return index(peer) < ties_.size() && ties_[index(peer)].expected_on_site;
   }
   // Nothing has come on any link since a question was asked that is now overdue.
   bool are_all_silent() const { return up_.empty() || heard_at_ <= unanswered_since_; }
@@ -110,6 +113,8 @@ class Links {
     Instant partner_until = kLongAgo;
     Instant shunned_until = kLongAgo;
     bool outsider = false;
+    bool expected_on_site = false;
+    std::optional<Address> on_site_at;
     Duration on_site_within{};
   };
   struct Alarm {

@@ -53,6 +53,8 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       reachability(self.run(), std::move(config.local_addresses), directory, links, knocker,
                    secrets.next_u64(), now),
       dialer(directory, links, knocker, handshakes, reachability),
+      site_finder(directory, links, dialer, reachability.address(),
+                  derive_key(config.entropy.seed(), "tidemesh 1 site")),
       seeker(invitation, self.run(), directory, links, greeter, handshakes, secrets.next_u64(), now),
       vetting(self, directory, links, knocker, reachability),
       gossip(self, directory, links, vetting, counters, secrets.next_u64(), now),
@@ -166,7 +168,10 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                    links.handle(peer, from, check);
                    reachability.observe(now, {directory.member(peer).run, from, check.sent_to});
                  },
-                 [&](PathReply& reply) { links.handle(peer, from, reply); },
+                 [&](PathReply& reply) {
+                   links.handle(peer, from, reply);
+                   site_finder.handle(arrived, peer, from, reply);
+                 },
                  [&](PassedKnock& passed) { knocker.handle(now, passed); },
                  [&](AskIntroductions& ask) {
                    introduce(peer, ask, neighbourhood.neighbours(), directory, links, random);
@@ -220,6 +225,7 @@ void Mesh::Parts::propagate(Instant now) {
   if (relist) gate.relist();
   while (const std::optional<Peer> peer = links.poll_change()) {
     dialer.link_changed(now, *peer);
+    site_finder.link_changed(now, *peer);
     neighbourhood.link_changed(now, *peer);
     if (links.view(*peer).up) gossip.link_came_up(now, *peer);
   }

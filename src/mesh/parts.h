@@ -44,7 +44,7 @@ struct Mesh::Parts {
   Knocker knocker;
   Reachability reachability;
   Dialer dialer;
-  SiteFinder site_finder{directory, links, dialer, reachability.address()};
+  SiteFinder site_finder;
   Seeker seeker;
   Vetting vetting;
   Gossip gossip;

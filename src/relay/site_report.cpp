@@ -78,7 +78,9 @@ std::optional<SiteReport> SiteReport::decode(ByteView payload) {
   for (uint64_t left = in.varint(); left > 0 && in.ok(); --left) report.wanted.push_back(read_stream(in));
   while (!in.empty()) {
     const StreamId camera = read_stream(in);
-    report.shed[camera] = std::min(in.u8(), kAllLayers);
+    const uint8_t layers = std::min(in.u8(), kAllLayers);
+    // Speech is never shed, whatever a gateway says.
+    if (is_picture(camera)) report.shed[camera] = layers;
   }
   return in.ok() ? std::optional{report} : std::nullopt;
 }

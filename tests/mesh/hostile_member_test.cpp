@@ -188,5 +188,41 @@ TEST_F(HostileMember, ItsWordAloneChangesNobodysAddress) {
   }
 }
 
+// It announces a member's address as its own, and says that it held each timing for nearly all of the round
+// trip.
+struct FalseColleague : HostileMember {
+  bool is_taken_for_one(size_t poser, size_t victim) {
+    Mesh::Parts& parts = *network[poser].mesh->parts_;
+    network[poser].wants = {victim};
+    network.run_for(2s);
+    network[poser].backdates = {
+        network[poser].mesh->parts_->links.address(*network.peer(poser, victim)).value(),
+        network.link(poser, victim).base_rtt - 1ms};
+    bool taken = false;
+    every(100ms, 15s, [&] {
+      parts.self.set_reach(Reach::open, {{network[victim].address.ip, 9}, network[poser].address});
+      parts.propagate(network.clock(poser));
+      taken |= !network[victim].mesh->on_site().empty();
+    });
+    EXPECT_LT(network.link(victim, poser).base_rtt, 8ms) << "the lie was not believed";
+    return taken;
+  }
+};
+
+TEST_F(FalseColleague, OnTheInternetIsNotBelievedHoweverNear) {
+  const size_t victim = network.add({.access = 0ms, .nat = Reach::cone});
+  const size_t poser = network.add({.access = 0ms});
+  network.run_for(2s);
+  EXPECT_FALSE(is_taken_for_one(poser, victim));
+}
+
+TEST_F(FalseColleague, AtTheFarEndOfACompanysTunnelIsNotBelievedEither) {
+  network.lan_delay = 20ms;
+  const size_t victim = network.add({.nat = Reach::cone});
+  const size_t poser = network.add({.nat = Reach::cone, .lan_of = victim});
+  network.run_for(2s);
+  EXPECT_FALSE(is_taken_for_one(poser, victim));
+}
+
 }  // namespace
 }  // namespace tidemesh::test

@@ -157,7 +157,7 @@ void Network::send(size_t host, const Datagram& datagram) {
   const Host& receiver = hosts_[*found];
   const bool same_lan = *found != host && receiver.address.ip == sender.address.ip;
   if (same_lan != (packet.to != receiver.address && packet.to == receiver.local)) return;
-  if (same_lan) return inject({sender.local, packet.to, std::move(packet.bytes)}, 300us);
+  if (same_lan) return inject({sender.local, packet.to, std::move(packet.bytes)}, lan_delay);
   if (receiver.side != sender.side) return;
   const Duration delay = sender.up_queue + sender.spec.access + 2ms +
                          10ms * std::abs(sender.spec.region - receiver.spec.region) + receiver.spec.access +
@@ -183,6 +183,7 @@ void Network::arrive(size_t host, Packet packet) {
 }
 
 void Network::hand_over(size_t host, Instant arrived, Packet& packet) {
+  if (const auto& [from, by] = hosts_[host].backdates; packet.from == from) arrived -= by;
   Host& receiver = hosts_[host];
   if (const auto received = receiver.mesh->handle_datagram(clock(host), arrived, packet.from, packet.bytes)) {
     ++receiver.payloads_from[Reader{received->payload}.u64()];

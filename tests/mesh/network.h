@@ -28,9 +28,10 @@ struct Host {
   Duration up_queue{};
   Duration down_queue{};
   bool paused = false;
-  int side = 0;            // nothing passes between different sides
-  std::set<size_t> wants;  // hosts that it keeps asking for a link to
-  bool talks = false;      // sends each of them a payload every 20 ms
+  std::pair<Address, Duration> backdates;  // it says that what comes from there arrived so much earlier
+  int side = 0;                            // nothing passes between different sides
+  std::set<size_t> wants;                  // hosts that it keeps asking for a link to
+  bool talks = false;                      // sends each of them a payload every 20 ms
   int payloads_sent = 0;
   std::map<size_t, int> payloads_from;
   std::vector<DelaySample> samples;
@@ -76,6 +77,7 @@ class Network {
 
   double loss = 0.02;
   Duration jitter = 2ms;
+  Duration lan_delay = 300us;
   Invitation invitation{.secret = {42}};
   std::function<void(const Packet&)> tap;
 

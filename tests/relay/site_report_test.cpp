@@ -36,5 +36,9 @@ TEST(SiteReport, IsRefusedIfCutShort) {
     EXPECT_FALSE(SiteReport::decode({payload.data(), size}));
 }
 
+TEST(SiteReport, CannotShedSpeech) {
+  EXPECT_TRUE(SiteReport::decode(full_report(Track::speech).encode()).value().shed.empty());
+}
+
 }  // namespace
 }  // namespace tidemesh
