@@ -10,7 +10,9 @@ namespace tidemesh {
 namespace {
 
 constexpr uint8_t kTopStrengthStep = 50;
-constexpr uint8_t kThumbnailFlag = 0x80;  // in the same byte
+// In the same byte.
+constexpr uint8_t kThumbnailFlag = 0x80;
+constexpr uint8_t kEarlierRunsFlag = 0x40;
 
 uint8_t strength_step(Rate upload) {
   return static_cast<uint8_t>(
@@ -34,13 +36,18 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
   const auto stall_step = std::ranges::upper_bound(kStallSteps, member.stalls) - kStallSteps.begin() - 1;
   out.u8(static_cast<uint8_t>(stall_step << 6 | static_cast<int>(announcement.stage) << 4 |
                               static_cast<int>(member.reach) << 2 | member.camera << 1 | member.microphone));
-  out.u8(strength_step(member.strength) | (member.thumbnail ? kThumbnailFlag : 0));
+  const std::vector<RunTag>& earlier = announcement.earlier_runs;
+  out.u8(strength_step(member.strength) | (member.thumbnail ? kThumbnailFlag : 0) |
+         (earlier.empty() ? 0 : kEarlierRunsFlag));
   out.u8(static_cast<uint8_t>(member.name.size()));
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
   out.u8(static_cast<uint8_t>(member.anchors.size()));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.u8(static_cast<uint8_t>(announcement.addresses.size()));
   for (const Address& address : announcement.addresses) write_address(out, address);
+  if (earlier.empty()) return;
+  out.u8(static_cast<uint8_t>(earlier.size()));
+  for (const RunTag run : earlier) out.u32(static_cast<uint32_t>(run));
 }
 
 Bytes signed_message(const Announcement& announcement, const Key& meeting) {
@@ -78,7 +85,7 @@ Announcement Announcement::read(Reader& in) {
   member.microphone = flags & 1;
   const uint8_t strength = in.u8();
   member.thumbnail = strength & kThumbnailFlag;
-  const auto step = static_cast<uint8_t>(strength & ~kThumbnailFlag);
+  const auto step = static_cast<uint8_t>(strength & ~(kThumbnailFlag | kEarlierRunsFlag));
   if (step > kTopStrengthStep) in.reject();
   member.strength = strength_at(step);
   const ByteView name = in.bytes(read_up_to(in, kMaxNameBytes));
@@ -88,6 +95,11 @@ Announcement Announcement::read(Reader& in) {
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
   result.addresses.resize(read_up_to(in, kMaxAddresses));
   for (Address& address : result.addresses) address = read_address(in);
+  if (strength & kEarlierRunsFlag) {
+    result.earlier_runs.resize(read_up_to(in, kMaxEarlierRuns));
+    if (result.earlier_runs.empty()) in.reject();
+    for (RunTag& earlier : result.earlier_runs) earlier = RunTag{in.u32()};
+  }
   in.fill(result.signature);
   return result;
 }

@@ -8,6 +8,7 @@ namespace tidemesh {
 inline constexpr size_t kMaxNameBytes = 64;
 inline constexpr size_t kMaxAnchors = 3;
 inline constexpr size_t kMaxAddresses = 5;
+inline constexpr size_t kMaxEarlierRuns = 3;
 
 // Orders one identity's announcements, across its runs too.
 using Version = uint32_t;
@@ -26,6 +27,8 @@ struct Announcement {
   Stage stage = Stage::arriving;
   std::vector<Address> addresses;  // the one that others see comes first
   Signature signature{};
+  // Of the same identity. Runs are random, so only one that came after them could have named them.
+  std::vector<RunTag> earlier_runs;
 
   void write(Writer& out) const;
   static Announcement read(Reader& in);

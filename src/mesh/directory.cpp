@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -9,8 +11,16 @@ constexpr size_t kMaxDeparted = 4096;
 // For this long, the two sides of a partition keep looking for each other.
 constexpr Duration kDepartedKept = 30min;
 
-bool supersedes(const Announcement& a, const Announcement& b) {
-  return std::pair{a.version, a.member.run} > std::pair{b.version, b.member.run};
+// A living member refutes a suspicion well within this.
+constexpr Duration kRefutedWithin = 3s;
+
+// Versions alone cannot tell which of an identity's runs is the later. They begin again once everybody has
+// forgotten it, and its old announcements are as well signed as ever.
+bool supersedes(Instant now, const Announcement& other, const Directory::Entry& listed) {
+  if (listed.suspected_at != kNever && now >= listed.suspected_at + kRefutedWithin) return true;
+  const Announcement& held = listed.announcement;
+  return contains(other.earlier_runs, held.member.run) &&
+         std::pair{other.version, other.member.run} > std::pair{held.version, held.member.run};
 }
 
 std::optional<Peer> look_up(const auto& map, const auto& key) {
@@ -33,7 +43,7 @@ bool Directory::learn(Instant now, Announcement announcement) {
   }
   const std::optional<Peer> peer = find(run);
   const std::optional<Peer> other_run = peer ? std::nullopt : find(announcement.member.id);
-  if (other_run && supersedes(announcement, entry(*other_run).announcement)) remove(now, *other_run);
+  if (other_run && supersedes(now, announcement, entry(*other_run))) remove(now, *other_run);
 
   if (announcement.stage == Announcement::Stage::left || (other_run && is_listed(*other_run))) {
     if (peer) remove(now, *peer);

@@ -120,11 +120,11 @@ void Gossip::learn(Instant now, Peer from, Announcement announcement) {
   }
   if (before) changes.spend(now, OwnAnnouncement::kAtOnceSpacing);
   if (announcement.member.id == self_.member().id) {
-    self_.outbid(announcement.version, true);
+    self_.succeed({run, announcement.version});
     return directory_.bury(now, {std::move(announcement)});
   }
   const std::optional<Peer> namesake = before ? std::nullopt : directory_.find(announcement.member.id);
-  // A run that has only just come has yet to outbid its predecessor, which must not displace it meanwhile.
+  // A run that has only just come has yet to hear of its predecessor, which must not displace it meanwhile.
   if (namesake && directory_.entry(*namesake).announcement.stage == Stage::arriving &&
       links_.view(*namesake).up)
     return links_.gossip(*namesake, encode(announcement));
@@ -133,7 +133,11 @@ void Gossip::learn(Instant now, Peer from, Announcement announcement) {
       (restarted || is_pressing(before, announcement)) && self_.member().strength >= kLeastStrengthToPush;
   if (!directory_.learn(now, announcement)) return;
   news_at_ = now;
-  if (directory_.find(run) || announcement.stage == Stage::left) spread(now, announcement, pressing, from);
+  if (directory_.find(run) || announcement.stage == Stage::left)
+    return spread(now, announcement, pressing, from);
+  // Another run of that identity is listed. Whoever lists this one keeps it until its owner has heard of it.
+  if (namesake && !contains(directory_.entry(*namesake).announcement.earlier_runs, run))
+    spread_rumour(now, {run, announcement.version}, from);
 }
 
 void Gossip::handle(Instant now, Peer from, const Have& have) {
@@ -148,7 +152,7 @@ void Gossip::handle(Instant now, Peer from, const Have& have) {
 
 std::optional<Rumour> Gossip::weigh(Instant now, Peer from, const Rumour& rumour) {
   if (rumour.run == self_.run()) {
-    if (rumour.suspected) self_.outbid(rumour.version, false);
+    if (rumour.suspected) self_.refute(rumour.version);
     return rumour.version < self_.announced().version
                ? std::optional{Rumour{rumour.run, self_.announced().version}}
                : std::nullopt;

@@ -79,11 +79,22 @@ void OwnAnnouncement::arrive() { change(draft_.stage, Announcement::Stage::prese
 
 void OwnAnnouncement::leave() { change(draft_.stage, Announcement::Stage::left, Haste::at_once); }
 
-void OwnAnnouncement::outbid(Version version, bool of_another_run) {
-  if (version < announced_.version || (!of_another_run && version != announced_.version)) return;
-  draft_.version =
-      std::max(draft_.version, std::min(version + (of_another_run ? kLeadOverEarlierRun : 0), kMaxVersion));
-  haste_ = std::max(haste_, Haste::prompt);
+void OwnAnnouncement::refute(Version suspected) {
+  if (suspected == announced_.version) haste_ = std::max(haste_, Haste::prompt);
+}
+
+// The latest runs have the highest versions, and are the likeliest to be listed still.
+void OwnAnnouncement::succeed(const Rumour& earlier) {
+  const bool named = std::erase_if(earlier_, [&](const Rumour& each) { return each.run == earlier.run; }) > 0;
+  if (earlier_.size() == kMaxEarlierRuns)
+    earlier_.erase(std::ranges::min_element(earlier_, {}, &Rumour::version));
+  earlier_.push_back(earlier);
+  draft_.earlier_runs.clear();
+  for (const Rumour& each : earlier_) draft_.earlier_runs.push_back(each.run);
+  const bool outbid = earlier.version < announced_.version;
+  if (!outbid)
+    draft_.version = std::max(draft_.version, std::min(earlier.version + kLeadOverEarlierRun, kMaxVersion));
+  if (!named || !outbid) haste_ = std::max(haste_, Haste::prompt);
 }
 
 Instant OwnAnnouncement::next_wake() const {

@@ -30,8 +30,10 @@ class OwnAnnouncement {
   void set_anchors(std::vector<RunTag> anchors);
   void arrive();
   void leave();
-  // The meeting holds `version` against this run: a suspicion, or an announcement of an earlier run.
-  void outbid(Version version, bool of_another_run);
+  // Somebody suspects this run at that version.
+  void refute(Version suspected);
+  // Somebody holds an announcement of another run of this identity, and will until this one has named it.
+  void succeed(const Rumour& earlier);
 
   // When publish() is next due.
   Instant next_wake() const;
@@ -48,6 +50,7 @@ class OwnAnnouncement {
   Key meeting_;
   Announcement draft_;
   Announcement announced_;
+  std::vector<Rumour> earlier_;  // those that the draft names
   Haste haste_ = Haste::none;
   Instant published_at_ = kLongAgo;
 };

@@ -224,5 +224,52 @@ TEST_F(FalseColleague, AtTheFarEndOfACompanysTunnelIsNotBelievedEither) {
   EXPECT_FALSE(is_taken_for_one(poser, victim));
 }
 
+// The others have forgotten the last call, in which everybody announced itself often, and have begun again.
+struct OldAnnouncements : HostileMember {
+  void SetUp() override {
+    HostileMember::SetUp();
+    for (int change = 0; change < 10; ++change, network.run_for(100ms)) {
+      for (size_t host = 0; host < kMembers; ++host)
+        network[host].mesh->set_tracks(network.clock(host), false, change % 2 == 1);
+    }
+    network.run_for(1s);
+    for (size_t host = 0; host < kMembers; ++host)
+      old.push_back(network[host].mesh->parts_->self.announced());
+    network[kLiar].paused = true;
+    for (size_t host = 0; host < kMembers; ++host) network.crash(host);
+    network.run_for(60s);
+    for (size_t host = 0; host < kMembers; ++host) network.start(host);
+    network.run_for(10s);
+    ASSERT_TRUE(all_know_each_other());
+  }
+
+  void expect_nobody_displaced(Duration lasting) {
+    bool displaced = false;
+    every(10ms, lasting, [&] { displaced |= !all_know_each_other(); });
+    EXPECT_FALSE(displaced);
+  }
+
+  std::vector<Announcement> old;
+};
+
+TEST_F(OldAnnouncements, InALaptopThatWakesDisplaceNobodyAndItSoonKnowsTheLiving) {
+  network.resume(kLiar);
+  expect_nobody_displaced(3s);
+  EXPECT_TRUE(network.everyone_knows_everyone());
+}
+
+TEST_F(OldAnnouncements, ThatAreReplayedWithFalseSuspicionsDisplaceNobody) {
+  network[kLiar].paused = false;
+  network.start(kLiar);
+  network.run_for(3s);
+  for (size_t host = 0; host < kMembers; ++host) {
+    const size_t told = (host + 1) % kMembers;
+    const Announcement& living = network[host].mesh->parts_->self.announced();
+    say(told, Have{{{living.member.run, living.version, true}}});
+    say(told, old[host]);
+  }
+  expect_nobody_displaced(5s);
+}
+
 }  // namespace
 }  // namespace tidemesh::test

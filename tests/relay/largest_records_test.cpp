@@ -103,7 +103,8 @@ TEST(LargestRecords, OfTheMeshFit) {
                  .name = std::string(kMaxNameBytes, 'x'),
                  .anchors = std::vector(kMaxAnchors, kRun)},
       .version = kMaxVersion,
-      .addresses = std::vector(kMaxAddresses, Address::parse("[2001:db8::1]:1").value())};
+      .addresses = std::vector(kMaxAddresses, Address::parse("[2001:db8::1]:1").value()),
+      .earlier_runs = std::vector(kMaxEarlierRuns, kRun)};
   for (const MeshMessage& message : {MeshMessage{announcement},
                                      {Have{std::vector(kMaxListed, Rumour{kRun, kMaxVersion, true})}},
                                      {Want{std::vector(kMaxListed, kRun)}},

@@ -1,0 +1,15 @@
+# Old announcements displaced living members
+
+**How it showed.** A laptop slept through the end of one call and woke in the next. It gossiped the last call's directory, and everybody dropped living members for their dead runs.
+Any member could do the same on purpose, by replaying what it had kept.
+
+**Cause.** Of two runs of one identity, the higher version won. But versions begin again once everybody has forgotten a member.
+
+**Fix.** An announcement names up to three earlier runs of its identity. Runs are random, so naming one proves that it came later. A listed run gives way only to a run that names it, to one that shakes hands,
+or once it has left a suspicion unanswered for 3 s. The loser's announcement is still passed on, so that its owner can name it, and the laptop then drops it too.
+
+**Tests.** `OldAnnouncements.*`.
+
+**Cost.** The announcement's format has changed: 5 to 13 more bytes for a member that has restarted, and none for any other. Each old run that comes to light costs its owner one announcement.
+
+**Considered.** Emptying the directory after a long sleep does not stop a replay. Dating announcements would make the order of runs depend on wall clocks.
