@@ -13,8 +13,10 @@ using meeting::Hosting;
 
 constexpr Duration kTick = 100ms;
 constexpr double kBlend = 0.1;  // of rates, in a tick
-// Its copies are sent from its host's uplink. The page asks for 800 kbit/s at most.
-constexpr Rate kMostForCamera = Rate::from_kbps(1000);
+// Its copies are sent from its host's uplink. The page asks for 800 kbit/s at most, and an encoder may
+// overshoot by a fifth.
+constexpr Rate kMostForCamera = Rate::from_kbps(800);
+constexpr Rate kPolicedCamera = Rate::from_kbps(1000 / Policer::kTolerance);
 constexpr size_t kNearDoors = 4;
 constexpr size_t kDoors = 10;
 // A guest's entries spread on its host's credit, so it may make about as many as a member's node would.
@@ -309,6 +311,9 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
 
 void Guests::publish(Instant now, Guest& guest, const Publish& published) {
   if (!may_send(guest, published.track)) return;
+  if (published.track == Track::video &&
+      !cameras_[guest.hosting->pass.who].admit(now, published.sealed.size(), kPolicedCamera))
+    return;
   std::optional<PlainFrame> frame =
       guest.intake.open(now, context_.secret, guest.hosting->pass, context_.deadline, published);
   if (!frame) return;
@@ -329,6 +334,7 @@ void Guests::handle_timeout(Instant now) {
     if (guest.is_here()) follow_tracks(now, id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
   }
+  std::erase_if(cameras_, [&](const auto& each) { return each.second.is_rested(now, kPolicedCamera); });
   const auto follow = [](Rate& rate, size_t& bytes) {
     rate = rate + (Rate::of(static_cast<double>(std::exchange(bytes, 0)), kTick) - rate) * kBlend;
   };

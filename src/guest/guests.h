@@ -153,6 +153,8 @@ class Guests {
   Instant company_measured_at_ = kLongAgo;
 
   std::map<GuestId, Guest> guests_;
+  // By key, so that neither turning a camera off and on nor coming again earns a new allowance.
+  std::map<PeerId, Policer> cameras_;
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> wanted_;
   std::deque<Outgoing> outbox_;
