@@ -1,9 +1,8 @@
 #include "guest/guests.h"
 
-#include <cmath>
-
 #include "base/overloaded.h"
 #include "control/fair_rate.h"
+#include "guest/doors.h"
 
 // Taking guests in, and passing on what they send. forwarding.cpp has the other direction.
 namespace tidemesh::guest {
@@ -17,8 +16,6 @@ constexpr double kBlend = 0.1;  // of rates, in a tick
 // overshoot by a fifth.
 constexpr Rate kMostForCamera = Rate::from_kbps(800);
 constexpr Rate kPolicedCamera = Rate::from_kbps(1000 / Policer::kTolerance);
-constexpr size_t kNearDoors = 4;
-constexpr size_t kDoors = 10;
 // A guest's entries spread on its host's credit, so it may make about as many as a member's node would.
 constexpr Duration kEntrySpacing = 250ms;
 constexpr int kEntryBurst = 40;
@@ -70,8 +67,7 @@ void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
     return;
   }
   guest.greeted = true;
-  const Member& self = context_.mesh.self();
-  tell(id, Greeting{self.id, self.run, guest.run, choose_doors()});
+  send_greeting(id, guest);
 }
 
 void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
@@ -98,29 +94,23 @@ void Guests::bear_witness(Instant now, GuestId id, const PeerId& about) {
   outbox_.push_back({id, word, now + 1s, true});
 }
 
-// Some that are near this node, which let a guest close in on its own region, and some from anywhere, drawn
-// by their upload.
-std::vector<Door> Guests::choose_doors() {
+void Guests::send_greeting(GuestId id, Guest& guest) {
   const Mesh& mesh = context_.mesh;
-  std::vector<Door> doors;
-  const auto draw = [&](std::span<const Peer> peers, size_t up_to) {
-    std::vector<std::pair<double, Peer>> ranked;
-    for (const Peer peer : peers) {
-      const Member& member = mesh.member(peer);
-      if (member.reach > Reach::open || mesh.addresses(peer).empty() ||
-          contains(doors, member.run, &Door::run))
-        continue;
-      ranked.emplace_back(-std::log1p(-random_.unit()) / std::max(member.strength.kbps(), 1.0), peer);
-    }
-    std::ranges::sort(ranked);
-    for (size_t i = 0; i < ranked.size() && doors.size() < up_to; ++i) {
-      const std::span<const Address> addresses = mesh.addresses(ranked[i].second);
-      doors.push_back({mesh.member(ranked[i].second).run, {addresses.begin(), addresses.end()}});
-    }
-  };
-  draw(mesh.neighbours(), kNearDoors);
-  draw(mesh.members(), kDoors);
-  return doors;
+  guest.is_owed_doors = !may_know_doors(guest);
+  // Nobody can wait for a chair at a node that has no room.
+  const bool must_wait_elsewhere =
+      mesh.is_serving() && door_mode(meeting_.log()) != meeting::DoorMode::locked && !price_for(guest);
+  tell(id, Greeting{mesh.self().id, mesh.self().run, guest.run,
+                    !guest.is_owed_doors  ? draw_doors(mesh, random_)
+                    : must_wait_elsewhere ? front_doors(mesh)
+                                          : std::vector<Door>{}});
+}
+
+// Enough greetings give away every open member. Until it shows its key, a guest is anybody who has a link.
+bool Guests::may_know_doors(const Guest& guest) const {
+  if (!context_.mesh.is_serving()) return false;
+  if (guest.hosting) return meeting_.standing(guest.hosting->pass.who) == meeting::Standing::admitted;
+  return door_mode(meeting_.log()) == meeting::DoorMode::open && !current_ticket(meeting_.log());
 }
 
 size_t Guests::count() const {
@@ -331,6 +321,7 @@ void Guests::handle_timeout(Instant now) {
     if (!meeting_.is_admitted() || needs_another_run(now, guest))
       dismiss(now, id, guest, Answer::Verdict::no_room);
     give_receipts(now, id, guest);
+    if (guest.is_owed_doors && may_know_doors(guest)) send_greeting(id, guest);
     if (guest.is_here()) follow_tracks(now, id, guest);
     if (guest.intake.rate) steer_camera(now, id, guest);
   }

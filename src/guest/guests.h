@@ -91,6 +91,7 @@ class Guests {
     std::optional<Company> company;           // as it has been told
     std::optional<meeting::Hosting> hosting;  // as the meeting has been told
     Intake intake;
+    bool is_owed_doors = false;  // they were left out of its last greeting
     Instant arrived_at = kLongAgo;
     std::optional<RunTag> newest_at_contest;  // the last member to have come when its run was first claimed
     OwedReceipts receipts;
@@ -121,7 +122,8 @@ class Guests {
   void answer(Instant now, GuestId id, Guest& guest, Ping ping);
   void prove_self(Instant now, GuestId id, Guest& guest);
   void bear_witness(Instant now, GuestId id, const PeerId& about);
-  std::vector<Door> choose_doors();
+  void send_greeting(GuestId id, Guest& guest);
+  bool may_know_doors(const Guest& guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;
   void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
   bool needs_another_run(Instant now, Guest& guest) const;

@@ -26,7 +26,6 @@ class Guests : public testing::Test {
     std::map<Track, size_t> frames;  // that have passed their signatures
     std::vector<std::string> receipts;
     Rate target;
-    std::vector<guest::Door> doors;  // that it has been told of unasked
   };
 
   Guests() {

@@ -195,5 +195,34 @@ TEST_F(Guests, AreHeldToAMegabitHoweverOftenTheyTurnTheirCamerasOffAndOn) {
   EXPECT_LT(kbps, 1030);
 }
 
+TEST_F(Guests, AreToldWhereTheMembersAreOnlyIfTheyMayComeIn) {
+  const auto set_door = [&](meeting::DoorMode mode) {
+    ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = mode}));
+    run_for(1s);
+  };
+  Guest& regular = add(1);
+  EXPECT_FALSE(regular.doors.empty());
+  run_for(2s);
+
+  set_door(meeting::DoorMode::waiting_room);
+  Guest& waits = add(1);
+  Guest& at_a_full_node = add(0);
+  run_for(1s);
+  EXPECT_TRUE(waits.doors.empty());
+  EXPECT_FALSE(at_a_full_node.doors.empty());
+  order(Verb::admit, waits);
+  EXPECT_FALSE(waits.doors.empty());
+
+  set_door(meeting::DoorMode::locked);
+  for (const size_t host : {0, 1}) {
+    Guest& stranger = add(host);
+    run_for(1s);
+    EXPECT_TRUE(stranger.doors.empty()) << host;
+  }
+  arrive(waits, 0);
+  run_for(200ms);
+  EXPECT_FALSE(waits.doors.empty());
+}
+
 }  // namespace
 }  // namespace tidemesh::test

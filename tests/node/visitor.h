@@ -16,6 +16,7 @@ struct Visitor {
     node.guests().connect(id += 256, connection);
     send(now, guest::hello_for(secret, connection));
     const auto greeting = std::get<guest::Greeting>(node.guests().poll_notice().value().notice);
+    doors = greeting.doors;
     pass = {identity.id(), greeting.run, greeting.host_run, pass.since + 1, "Visitor"};
     pass.signature = identity.sign(pass.signed_part(node.meeting().log().key(), greeting.host));
     return {pass, identity.sign(guest::proof_of_arrival(connection, pass.run))};
@@ -41,6 +42,7 @@ struct Visitor {
   Key connection;
   Node* host = nullptr;
   meeting::Pass pass;
+  std::vector<guest::Door> doors;  // in its last greeting
 };
 
 }  // namespace tidemesh::test

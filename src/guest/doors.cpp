@@ -1,0 +1,55 @@
+#include "guest/doors.h"
+
+#include <cmath>
+
+#include "base/algorithms.h"
+
+namespace tidemesh::guest {
+namespace {
+
+constexpr size_t kNearDoors = 4;
+constexpr size_t kDoors = 10;
+constexpr size_t kFrontDoors = 3;
+
+bool is_door(const Mesh& mesh, Peer peer) {
+  return mesh.member(peer).reach <= Reach::open && !mesh.addresses(peer).empty();
+}
+
+Door door_of(const Mesh& mesh, Peer peer) {
+  const std::span<const Address> addresses = mesh.addresses(peer);
+  return {mesh.member(peer).run, {addresses.begin(), addresses.end()}};
+}
+
+}  // namespace
+
+std::vector<Door> draw_doors(const Mesh& mesh, Random& random) {
+  std::vector<Door> doors;
+  const auto draw = [&](std::span<const Peer> peers, size_t up_to) {
+    std::vector<std::pair<double, Peer>> ranked;
+    for (const Peer peer : peers) {
+      const Member& member = mesh.member(peer);
+      if (!is_door(mesh, peer) || contains(doors, member.run, &Door::run)) continue;
+      ranked.emplace_back(-std::log1p(-random.unit()) / std::max(member.strength.kbps(), 1.0), peer);
+    }
+    std::ranges::sort(ranked);
+    for (size_t i = 0; i < ranked.size() && doors.size() < up_to; ++i)
+      doors.push_back(door_of(mesh, ranked[i].second));
+  };
+  draw(mesh.neighbours(), kNearDoors);
+  draw(mesh.members(), kDoors);
+  return doors;
+}
+
+std::vector<Door> front_doors(const Mesh& mesh) {
+  std::vector<Peer> open;
+  std::ranges::copy_if(mesh.members(), std::back_inserter(open),
+                       [&](Peer peer) { return is_door(mesh, peer); });
+  std::ranges::sort(open, std::greater{}, [&](Peer peer) {
+    return std::pair{mesh.member(peer).strength, mesh.member(peer).id};
+  });
+  std::vector<Door> doors;
+  for (size_t i = 0; i < std::min(open.size(), kFrontDoors); ++i) doors.push_back(door_of(mesh, open[i]));
+  return doors;
+}
+
+}  // namespace tidemesh::guest

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "guest/messages.h"
+#include "mesh/mesh.h"
+
+// The other nodes that a host tells a guest of.
+namespace tidemesh::guest {
+
+// Some that are near this node, which let a guest close in on its own region, and some from anywhere, drawn
+// by their upload.
+std::vector<Door> draw_doors(const Mesh& mesh, Random& random);
+
+// For those who are not admitted. Every node names the same few, so asking again or elsewhere tells no more
+// than an invitation does.
+std::vector<Door> front_doors(const Mesh& mesh);
+
+}  // namespace tidemesh::guest
