@@ -136,7 +136,8 @@ void Gossip::learn(Instant now, Peer from, Announcement announcement) {
   if (directory_.find(run) || announcement.stage == Stage::left)
     return spread(now, announcement, pressing, from);
   // Another run of that identity is listed. Whoever lists this one keeps it until its owner has heard of it.
-  if (namesake && !contains(directory_.entry(*namesake).announcement.earlier_runs, run))
+  const std::optional<Peer> listed = directory_.find(announcement.member.id);
+  if (listed && !contains(directory_.entry(*listed).announcement.earlier_runs, run))
     spread_rumour(now, {run, announcement.version}, from);
 }
 

@@ -240,12 +240,21 @@ struct OldAnnouncements : HostileMember {
     network.run_for(60s);
     for (size_t host = 0; host < kMembers; ++host) network.start(host);
     network.run_for(10s);
-    ASSERT_TRUE(all_know_each_other());
+    ASSERT_TRUE(the_living_know_each_other());
+  }
+
+  bool the_living_know_each_other() const {
+    for (size_t host = 0; host < kMembers; ++host) {
+      for (size_t other = 0; other < kMembers; ++other) {
+        if (host != other && !network.peer(host, other)) return false;
+      }
+    }
+    return true;
   }
 
   void expect_nobody_displaced(Duration lasting) {
     bool displaced = false;
-    every(10ms, lasting, [&] { displaced |= !all_know_each_other(); });
+    every(10ms, lasting, [&] { displaced |= !the_living_know_each_other(); });
     EXPECT_FALSE(displaced);
   }
 
