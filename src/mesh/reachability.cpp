@@ -11,7 +11,7 @@ constexpr Duration kAskOnlyPeer = 1s;  // a second may come at any time, and tel
 constexpr int kKnocksAtEach = 3;       // against loss
 constexpr Duration kAnswerGrace = 50ms;
 
-constexpr size_t kMaxContacted = 16384;
+constexpr Duration kReviewContactsEvery = 1min;
 constexpr Duration kNatMemory = 35s;
 constexpr size_t kWitnesses = 3;
 constexpr int kTestRounds = 3;
@@ -92,12 +92,18 @@ void Reachability::observe(Instant now, const OwnAddress::Report& report, size_t
   if (!address_.is_sure(links_.up().size())) ask_at_ = std::min(ask_at_, now + kAskWhileUnsure);
 }
 
-void Reachability::note_sent(const Address& to) {
-  if (contacted_.size() < kMaxContacted) contacted_.insert(to);
+// Payloads and keep-alives are not noted as they leave, but they keep the NAT open too.
+void Reachability::review_contacts(Instant now) {
+  contacts_reviewed_at_ = now;
+  for (const Peer peer : directory_.members()) {
+    const std::optional<Address> address = links_.address(peer);
+    if (address) contacted_.note(now, *address);
+  }
+  if (contacted_.is_crowded()) contacted_.forget_old(now);
 }
 
 void Reachability::note_greeted(Instant now, const Address& from) {
-  if (!address_.is_outside(from) || contacted_.size() == kMaxContacted || contacted_.contains(from)) return;
+  if (!address_.is_outside(from) || !contacted_.is_stranger(now, from)) return;
   if (follows_run_behind_nat_ && now < started_at_ + kNatMemory) return;
   set_filter(Reach::open);
   proven_open_here_ = true;
@@ -127,6 +133,7 @@ void Reachability::set_filter(Reach filter) {
 bool Reachability::is_witness(Peer peer) const { return std::ranges::count(witnesses_, peer) > 0; }
 
 void Reachability::handle_timeout(Instant now) {
+  if (now >= contacts_reviewed_at_ + kReviewContactsEvery) review_contacts(now);
   if (now >= weigh_claim_at_) weigh_claim(now);
   if (now >= ask_at_) ask_where(now);
   if (now >= test_at_) test_filter(now);

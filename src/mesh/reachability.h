@@ -1,8 +1,8 @@
 #pragma once
 
-#include <set>
 #include <utility>
 
+#include "mesh/contacts.h"
 #include "mesh/knocker.h"
 #include "mesh/own_address.h"
 
@@ -19,7 +19,7 @@ class Reachability {
   void set_local_addresses(Instant now, std::vector<Address> local);
   void observe(Instant now, const OwnAddress::Report& report);
   // Every address that is sent anything, and every one that a greeting for this run comes from.
-  void note_sent(const Address& to);
+  void note_sent(Instant now, const Address& to) { contacted_.note(now, to); }
   void note_greeted(Instant now, const Address& from);
   // An earlier run at this address may have left its NAT open to all that it knew.
   void note_member(Instant now);
@@ -41,6 +41,7 @@ class Reachability {
   void weigh_claim(Instant now);
   void ask_where(Instant now);
   void set_filter(Reach filter);
+  void review_contacts(Instant now);
   void choose_witnesses();
   bool is_linked_to_the_walled() const;
   void test_filter(Instant now);
@@ -59,7 +60,8 @@ class Reachability {
   Instant upheld_at_ = kLongAgo;  // the address as it stands
   Instant weigh_claim_at_ = kNever;
 
-  std::set<Address> contacted_;
+  Contacts contacted_;
+  Instant contacts_reviewed_at_ = kLongAgo;
   Reach filter_ = Reach::unknown;
   bool proven_open_here_ = false;
   bool follows_run_behind_nat_ = false;

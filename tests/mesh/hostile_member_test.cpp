@@ -280,5 +280,24 @@ TEST_F(OldAnnouncements, ThatAreReplayedWithFalseSuspicionsDisplaceNobody) {
   expect_nobody_displaced(5s);
 }
 
+TEST(ANodeThatHasAnsweredVeryManyAddresses, CanStillProveThatItIsOpenWhenItMoves) {
+  Network network;
+  for (int i = 0; i < 4; ++i) network.add({});
+  const size_t host = network.add({.nat = Reach::cone});
+  network.run_for(5s);
+  Mesh& mesh = *network[host].mesh;
+  ASSERT_EQ(mesh.self().reach, Reach::cone);
+  for (uint32_t i = 0; i < 20'000; ++i) {
+    mesh.parts_->greeter.knock(kAnyRun, Address::v4(0xcb000000 + i, 666));
+    for (Datagram out; mesh.poll_transmit(network.clock(host), out);) continue;
+  }
+  network.run_for(12min);
+
+  network[host].spec.nat = Reach::open;
+  network.move(host);
+  for (int i = 0; i < 5; ++i, network.run_for(2s)) network[network.add({})].wants = {host};
+  EXPECT_LT(network.run_until([&] { return mesh.self().reach == Reach::open; }, 30s), 30s);
+}
+
 }  // namespace
 }  // namespace tidemesh::test
