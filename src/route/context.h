@@ -71,6 +71,7 @@ struct RouteContext {
   bool has_room_for_trunks = false;  // for more direct copies
   float usual_stalls = 0;            // of the steadier among its neighbours
   std::vector<Peer> convicted;       // by Trust: relays that are believed in nobody's name, and given no work
+  bool subscribes_by_key = false;    // ever since it first struck an upstream
   std::optional<Peer> site_gateway;  // nothing if it is this node
   std::vector<Letter> outbox;
 

@@ -52,6 +52,7 @@ class Encoder {
   void operator()(uint16_t value) { out_.varint(value); }
   void operator()(uint32_t value) { out_.varint(value); }
   void operator()(Handover value) { out_.u8(static_cast<uint8_t>(value)); }
+  void operator()(const PeerId& id) { out_.bytes(id.key); }
   void operator()(StreamId value) { write_stream(out_, value); }
   void operator()(RunTag value) { out_.u32(static_cast<uint32_t>(value)); }
   void operator()(float share) { bounded(std::round(share / kShareUnit), kMaxShareUnits); }
@@ -109,6 +110,7 @@ class Decoder {
   void operator()(Handover& value) {
     value = static_cast<Handover>(bounded(static_cast<uint8_t>(Handover::required)));
   }
+  void operator()(PeerId& id) { in_.fill(id.key); }
   void operator()(StreamId& value) { value = read_stream(in_); }
   void operator()(RunTag& value) { value = RunTag{in_.u32()}; }
   template <typename T>
@@ -154,6 +156,10 @@ void fields(auto& code, Is<Subscribe> auto& m) {
   code.factor(m.loss_weight);
   code.list(m.reports, kMaxRateReports);
   code.list(m.quotes, kMaxQuotes);
+}
+void fields(auto& code, Is<SubscribeByKey> auto& m) {
+  code(m.signer);
+  fields(code, m.terms);
 }
 void fields(auto& code, Is<Cancel> auto& m) { code(m.stream); }
 void fields(auto& code, Is<Offer> auto& m) {

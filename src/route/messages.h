@@ -204,8 +204,16 @@ struct Ways {
   std::vector<Entry> streams;
 };
 
+// A Subscribe from one who has been sent false symbols. Two nodes can be led to hold one run under two keys,
+// and what one passes on in good faith would then be forged to the other. So: only if you check it against
+// this key.
+struct SubscribeByKey {
+  Subscribe terms;
+  PeerId signer;
+};
+
 using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest, Guard,
-                             Cover, Refusal, Barred, Decline, Seek, Ways>;
+                             Cover, Refusal, Barred, Decline, Seek, Ways, SubscribeByKey>;
 
 // A record's first byte is its place in Message. Values from here up belong to the relay layer.
 inline constexpr uint8_t kFirstRelayRecord = 0x40;

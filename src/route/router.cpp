@@ -82,6 +82,15 @@ std::optional<Resumption> Router::handle_message(Instant now, Peer from, Message
   std::optional<Resumption> resumption;
   std::visit(Overloaded{
                  [&](Subscribe& terms) { resumption = handle_subscribe(now, from, terms); },
+                 [&](SubscribeByKey& by_key) {
+                   const StreamId id = by_key.terms.stream;
+                   const Member* source = context_.mesh.participant(run_of(id));
+                   if (source && source->id == by_key.signer) {
+                     resumption = handle_subscribe(now, from, by_key.terms);
+                   } else if (StreamRoute* stream = route(id)) {
+                     audience_.remove(*stream, from);
+                   }
+                 },
                  [&](Cancel& cancel) {
                    if (StreamRoute* stream = route(cancel.stream)) audience_.remove(*stream, from);
                  },
@@ -183,6 +192,8 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   if (quick || now >= watchdog_.next_wake()) follow_up(now);
   if (!quick) return;
 
+  // At once, since a few more strikes would have that upstream shunned.
+  if (context_.subscribes_by_key && !std::exchange(renewed_by_key_, true)) renew(now, true);
   const bool half = half_.due(now);
   const bool tenth = tenth_.due(now);
   if (half) context_.measure_usual_loss();

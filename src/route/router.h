@@ -115,6 +115,7 @@ class Router {
   Periodic quarter_;
   Periodic half_;
   Instant hold_choices_until_ = kLongAgo;
+  bool renewed_by_key_ = false;
   bool audience_grew_ = false;
 };
 

@@ -89,6 +89,7 @@ void Trust::complain(Instant now, Sender sender, Complaint& complaint) {
 
 void Trust::strike(Instant now, const StreamRoute& stream, Peer upstream) {
   if (upstream == stream.source) return;  // nobody else has anything better
+  context_.subscribes_by_key = true;
   Strikes& strikes = strikes_[upstream];
   if (now - strikes.latest < context_.deadline) return;
   if (now - strikes.first > kDeadlinesOfStrikes * context_.deadline) strikes = {.first = now};

@@ -24,7 +24,7 @@ std::vector<T> many(const T& item) {
 }
 
 std::vector<Message> largest_routing_records(StreamId stream) {
-  return {
+  std::vector<Message> records{
       Subscribe{
           stream,       true,       true,  true,  UINT16_MAX, kLong,
           kLong,        kLong,      kLong, kLong, kLong,      kHuge,
@@ -57,6 +57,8 @@ std::vector<Message> largest_routing_records(StreamId stream) {
       Seek{many(stream)},
       Ways{kFast, kHuge, many(Ways::Entry{stream, kLong, UINT16_MAX, true})},
   };
+  records.push_back(SubscribeByKey{std::get<Subscribe>(records.front())});
+  return records;
 }
 
 TEST(LargestRecords, OfRoutingFitAndCanBeRead) {

@@ -93,10 +93,8 @@ TEST(Forgery, NobodyIsShunnedForRubbishThatItPassedOnInGoodFaith) {
   attack.expect_no_harm();
 }
 
-// One member dates every other frame before the last. That one is of two symbols, so a viewer who has lost
-// one of them holds a claim that the next frame seems to refute.
-TEST(Forgery, NobodyIsShunnedForCarryingFramesThatTheirSourceBackdated) {
-  const Scenario scenario = parse_scenario(R"(
+// A source that is too weak to serve everybody itself, and that the test makes say odd things.
+constexpr std::string_view kCallOfAWeakSource = R"(
 duration_s = 16
 warmup_s = 6
 network = { regions = ["a", "b"], rtt_ms = [[4, 38], [38, 4]], loss = 0.02, jitter_ms = 2 }
@@ -105,9 +103,13 @@ group = [
   { name = "home", count = 12, up_kbps = 2500, down_kbps = 100000, access_ms = 6, nat = "cone" },
 ]
 camera = [{ who = { group = "office", count = 1 } }]
-)")
-                                .value();
-  constexpr PeerIndex kSource = 4;
+)";
+constexpr PeerIndex kSource = 4;
+
+// One member dates every other frame before the last. That one is of two symbols, so a viewer who has lost
+// one of them holds a claim that the next frame seems to refute.
+TEST(Forgery, NobodyIsShunnedForCarryingFramesThatTheirSourceBackdated) {
+  const Scenario scenario = parse_scenario(kCallOfAWeakSource).value();
   Record record{scenario, draw_cast(scenario).value()};
   SimOptions options{.status_at = {15s}};
   Duration due = 6s;
@@ -129,6 +131,41 @@ camera = [{ who = { group = "office", count = 1 } }]
   };
   simulate(record, options);
   EXPECT_GT(heard, 1000u);
+  EXPECT_EQ(shunnings, 0u);
+}
+
+// A member has given one run to two made-up guests, and some nodes heard first of one, and some of the other.
+TEST(Forgery, NobodyIsShunnedForHoldingARunUnderAnotherKey) {
+  const Scenario scenario = parse_scenario(kCallOfAWeakSource).value();
+  const Identity signer{Seed{1}}, twin{Seed{2}};
+  const StreamId stream = stream_of(RunTag{12345}, Track::speech);
+  Record record{scenario, draw_cast(scenario).value()};
+  SimOptions options{.status_at = {15s}};
+  RunTag host{};
+  Duration due = 6s;
+  FrameNumber number = 0;
+  options.on_turn = [&](Duration now, PeerIndex peer, Node& node, Instant reading) {
+    Mesh& mesh = node.insides().mesh;
+    if (peer == kSource) host = mesh.self().run;
+    if (now > 5s && mesh.guests().empty()) {
+      mesh.set_guests(
+          {{{.id = (peer < 10 ? signer : twin).id(), .run = run_of(stream), .microphone = true}, host}});
+      node.watch(reading, {.all_others = true, .takes_thumbnails = true});
+    }
+    if (peer != kSource || now < due) return;
+    due = now + 20ms;
+    FrameSeal seal{node.insides().config.invitation.secret, signer.id(), stream};
+    const Bytes sealed = seal.seal(signer, number, {{.key = true}, reading, 20ms, Bytes(1000)});
+    node.insides().delivery.publish_for_guest(reading, stream, number, seal.open(number, sealed).value());
+    ++number;
+  };
+  uint64_t shunnings = 0, refused = 0;
+  options.on_status = [&](Duration, PeerIndex, const Status& status) {
+    shunnings += status.counters.members_shunned;
+    refused += status.counters.corrupt_frames;
+  };
+  simulate(record, options);
+  EXPECT_GT(refused, 0u);
   EXPECT_EQ(shunnings, 0u);
 }
 

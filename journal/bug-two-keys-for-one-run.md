@@ -1,0 +1,14 @@
+# Honest gateways were shunned for holding a run under another key
+
+**How it showed.** By reading, and then in the simulator. A member can give one run to two keys of its own, so that some nodes hear first of one and some of the other.
+What a gateway then passed on in good faith was forged to its viewers, who shunned it.
+
+**Cause.** A subscription named its stream by run alone.
+
+**Fix.** From its first strike against an upstream, a node names the source's key in every subscription, and renews them all at once. An upstream that holds another key ends the subscription,
+before the strikes add up. A liar gains nothing by that, since it must stop sending.
+
+**Test.** `Forgery.NobodyIsShunnedForHoldingARunUnderAnotherKey`.
+
+**Cost.** One more routing record. A node that has been sent a false symbol adds 32 bytes to each subscription until it stops; no other does.
+Requests for repair still name a stream by its run, so a standby that holds the other key can still be struck for its answers. That has not been shown.
