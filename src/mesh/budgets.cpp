@@ -13,10 +13,11 @@ struct Terms {
 };
 
 // In the order of Errand.
-constexpr std::array<Terms, 11> kTerms{{
+constexpr std::array<Terms, 12> kTerms{{
     {16, 5us, 32'000},     // knock: a few hundred newcomers at a door
     {8, 300us, 96'000},    // hello: the same; a signature and five key agreements
-    {32, 5us, 32'000},     // path: a region that looks for one member through its anchor
+    {32, 5us, 32'000},     // path: a link that keeps moving
+    {32, 5us, 32'000},     // passed knock: a region that looks for one member through its anchor
     {1024, 1ms, 100'000},  // introductions: a newcomer asks two or three times, and then never
     {32, 60us, 32'000},    // announcement: a signature
     {32, 200us, 32'000},   // rumours: corrections of a whole directory

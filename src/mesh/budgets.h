@@ -12,7 +12,8 @@ enum class Errand : uint8_t {
   knock,
   hello,
   // From a member.
-  path,  // checks of a link's address, and knocks that are passed on
+  path,  // checks of a link's address
+  passed_knock,
   introductions,
   announcement,
   rumours,

@@ -20,6 +20,7 @@ RunTag draw_run(SecretSource& secrets) {
 Errand errand_of(const MeshMessage& message) {
   return std::visit(
       Overloaded{[](const AskIntroductions&) { return Errand::introductions; },
+                 [](const PassedKnock&) { return Errand::passed_knock; },
                  [](const Announcement&) { return Errand::announcement; },
                  [](const Have&) { return Errand::rumours; }, [](const Want&) { return Errand::lookup; },
                  [](const Digest&) { return Errand::lookup; },
@@ -147,15 +148,16 @@ void Mesh::Parts::handle_messages(Instant now, Instant arrived, Peer peer, const
     if (links.is_outsider(peer) && !is_open_to_outsiders(*message, directory.member(peer))) continue;
     const Errand errand = errand_of(*message);
     if (!budgets.allows(now, peer, errand)) {
-      counters.bad_messages += errand != Errand::load;  // an honest node behind a queue may ask for more
+      // An honest node behind a queue may ask for more load, and none chooses how many knocks it is brought.
+      counters.bad_messages += errand != Errand::load && errand != Errand::passed_knock;
       continue;
     }
     // What is passed on to others is not charged, or the best connected would be the first to be ignored.
     const uint64_t before = links.pushed_bytes();
     handle_message(now, arrived, peer, from, *message);
-    const size_t sent = errand == Errand::announcement             ? 0
-                        : holds_alternative<PassedKnock>(*message) ? kAnswerBytes
-                                                                   : links.pushed_bytes() - before;
+    const size_t sent = errand == Errand::announcement   ? 0
+                        : errand == Errand::passed_knock ? kAnswerBytes
+                                                         : links.pushed_bytes() - before;
     budgets.charge(now, peer, errand, sent);
   }
 }

@@ -90,6 +90,17 @@ TEST_F(HostileMember, ACrowdThatItMakesUpIsSoonGoneAndKeepsNoNewcomerOut) {
   EXPECT_TRUE(all_know_each_other());
 }
 
+// An honest member passes on whatever knocks it is brought, and a crowd brings many.
+TEST_F(HostileMember, IsNotBlamedForTheKnocksThatItPassesOn) {
+  network[0].mesh->set_strength(network.clock(0), Rate::from_kbps(1500));
+  every(100ms, 3s, [&] {
+    for (int knock = 0; knock < 40; ++knock)
+      say(0, PassedKnock{{any_run(), any_run()}, network[kLiar].address, 1});
+    say(0, PathCheck{.sent_to = network[0].address});
+  });
+  EXPECT_EQ(network[0].counters.bad_messages, 0u);
+}
+
 TEST_F(HostileMember, ACrowdBehindNatsThatFewCouldKnockAtFaresNoBetter) {
   every(100ms, 5s, [&] { invent(Reach::symmetric); });
   EXPECT_EQ(most_made_up(), 0u);
