@@ -8,7 +8,7 @@
 Fetched orders and talk about orders get equal shares. A comparison with a node that lacks many begins with all but the certificates. A newcomer asks less often when asking brings nothing,
 and fetches different sixteenths from different members.
 
-**Tests.** `sim.Of/CatchingUp.ACrowdWaitsForAllOfSixHundredOrdersAndGetsTheRemovalsFirst` and `AChairsRollOfSixHundredGoesOutWholeAtOnce`.
+**Tests.** `sim.Of/CatchingUp.ACrowdWaitsForAllOfSixHundredOrdersAndGetsTheRemovalsFirst` and `OneNewcomerToSixHundredWaitsAFewSeconds`.
 
 **Cost.** A range has one more byte. While a node is sending orders to newcomers, its chat gets a smaller share. [The waits](bug-served-before-catching-up.md) were measured.
 

@@ -190,6 +190,23 @@ TEST_P(CatchingUp, WhenAPartitionHealsSomebodyWhoWasRemovedGetsNoChatFromTheSide
   EXPECT_THAT(call.peers[outcast].chat, testing::IsEmpty());
 }
 
+TEST_P(CatchingUp, SomebodyWhoWasRemovedTakesNoChatFromAMemberWhoSendsItAllTheSame) {
+  ChairedCall call{scenario(GetParam(), 9, group("outcast", 1))};
+  const PeerIndex outcast = in_group(call, "outcast").front();
+  call.act(5s, call.organiser(), {Verb::remove}, outcast);
+  call.act(5500ms, call.organiser(), {.verb = Verb::say, .text = "not for all"});
+  for (Duration at = 6s; at < 7s; at += 200ms) {
+    call.at(at, call.organiser(), [](Node& node, Instant) {
+      Mesh& mesh = node.insides().mesh;
+      ASSERT_EQ(mesh.outsiders().size(), 1u);
+      for (const Entry& message : node.meeting().log().all<Chat>())
+        mesh.post(mesh.outsiders().front(), encode(Message{Pushed{message}}));
+    });
+  }
+  call.run();
+  EXPECT_THAT(call.peers[outcast].chat, testing::IsEmpty());
+}
+
 TEST_P(CatchingUp, AMemberWhoClaimsOrdersThatItCannotShowHoldsNobodyUpForLong) {
   ChairedCall call{scenario(GetParam(), 12, group("new", 1, 20000, "start_s = 6"))};
   const PeerIndex liar = call.record.cast.doors.back();
