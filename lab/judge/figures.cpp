@@ -17,8 +17,8 @@ std::optional<double> in_units(std::optional<Duration> time, double (*convert)(D
 
 // A figure that has no value because nothing of its kind happened cannot miss a goal. Any other can.
 bool may_be_absent(std::string_view key) {
-  constexpr std::array<std::string_view, 8> kKeys{"switch_s",       "recovery_s", "settle_s",   "join_s",
-                                                  "cores_per_peer", "max_cores",  "max_rss_mb", "lab_lag_ms"};
+  constexpr std::array<std::string_view, 7> kKeys{"recovery_s", "settle_s",   "join_s",    "cores_per_peer",
+                                                  "max_cores",  "max_rss_mb", "lab_lag_ms"};
   return std::ranges::find(kKeys, key) != kKeys.end();
 }
 

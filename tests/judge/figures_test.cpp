@@ -105,6 +105,13 @@ TEST(Figures, AnExpectationSeesOnlyItsOwnWindow) {
   EXPECT_EQ(verdict.exit_code(), 1);
 }
 
+TEST(Figures, ALimitOnSwitchingIsMissedWhereNobodySwitched) {
+  FlawlessCall call{R"(
+    [[expect]]
+    at_most = { switch_s = 0.5 })"};
+  EXPECT_THAT(judge(call.record, 2).missed_expectations, ElementsAre(HasSubstr("switch_s")));
+}
+
 TEST(Figures, AreTheSameOnAnyNumberOfThreads) {
   FlawlessCall call;
   for (PeerIndex receiver = 3; receiver < 10; ++receiver) call.miss_all(receiver, {20s, 22s});
