@@ -1,7 +1,7 @@
 # The journal
 
 Why Tidemesh is as it is. Each entry gives a problem, what was tried with its measured figures, what was chosen, and what we guessed wrong.
-Figures are from the commit of their day; the current ones are in [docs/results](../docs/results/README.md).
+Figures are from the commit of their day; the current ones are in [the README](../README.md#how-well-it-works).
 The entries take [the architecture](../docs/architecture.md) and its [words](../docs/glossary.md) as read. Where they speak of *the design study*, that is
 the sketch on paper from which we began, and which is not kept here.
 

@@ -9,7 +9,7 @@ without knowing what it holds: between them, a frame's symbols and one spare. No
 their full rate.
 
 ## The figures
-Commit **82620ae**, tagged `baseline`. Simulated, seed 1, each scenario at its full length.
+Commit **82620ae**, which this entry calls the tag. Simulated, seed 1, each scenario at its full length.
 
 | | daily-call | shared-relays | slow-tail |
 | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 scenarios from a seed ([docs/lab.md](../docs/lab.md#chaos)): even seeds are everyday meetings, odd ones are harsh. One takes about 4 CPU seconds.
 
 ## Where it stands
-In [the latest thousand](#the-latest-thousand) no frame was wrong or late, and 127 meetings broke promise 3 or 4 without a proof that they had to. The rest of this entry is in order of time.
+In [the last thousand of this entry](#the-latest-thousand) no frame was wrong or late, and 127 meetings broke promise 3 or 4 without a proof that they had to. [Later](target.md#the-final-figures) it was 172 of 1,008. The rest of this entry is in order of time.
 
 The first three thousands, each fresh when it was run:
 

@@ -1,6 +1,7 @@
 # Runs on real processes
 
-Every run of 200 peers or more that we made, in order, the bad and the invalid ones too. How the lab works is in [real-lab.md](real-lab.md).
+Every run of 200 peers or more that we made up to 1148763, in order, the bad and the invalid ones too. [Later ones](target.md#the-final-figures) did worse, and
+not all of them were written down. In one, 600 peers on 12 slower machines, one of them full, played 94.8% of frames with their rates cut, so no pair was served. How the lab works is in [real-lab.md](real-lab.md).
 
 The hosts were virtual machines with 8 cores and 32 GB, at a 1,500-byte MTU, joined by tunnels that use those same cores. Their
 processors differed by up to a factor of two. A few times a minute the tunnel between two hosts stalled, for up to a second. The nodes

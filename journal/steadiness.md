@@ -171,4 +171,4 @@ The fresh seeds were looked at while we chose, and their counts are too small to
 `nasty/mostly-walled` failed on all of eight seeds before. It now keeps every promise on 16, but on seed 1 its lowest rate is 189 against a goal of 200: most walled viewers sit at one region's open peers until the target is still. That is not cured.
 
 **Caps, traced and not cured.** 90621 is another restart behind a shrunken link, like 20517. In 90743 the first measurement of a 922 kbit/s link was 18% high, and in 90303 an idle node behind a cut had not scouted its shrink.
-Those two pass now, by chance for all we know.
+Those two then passed by chance, and were broken again at b8965d0.

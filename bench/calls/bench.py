@@ -68,7 +68,7 @@ def main():
     choice.add_argument("--only", default="", metavar="REGEX", help="only the jobs whose names match")
     choice.add_argument("--shard", type=shard_of, default=(0, 1), metavar="I/N", help="this machine's share, from 0")
     choice.add_argument("--shrink", type=float, default=1, metavar="SHARE", help="of the peers and cameras to keep")
-    choice.add_argument("--baseline-lab", type=Path, metavar="FILE", help="tidemesh-lab, built at the `baseline` tag")
+    choice.add_argument("--baseline-lab", type=Path, metavar="FILE", help="tidemesh-lab, built at the first version (see journal/baseline.md)")
     folder = argparse.ArgumentParser(add_help=False)
     folder.add_argument("--results", type=Path, default=Path("build/results"), metavar="FOLDER")
 
