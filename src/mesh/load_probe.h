@@ -118,6 +118,7 @@ class LoadProbe {
   bool is_source_ = false;
   std::array<Trial, 2> trials_;
   std::array<Tally, 2> tallies_;
+  Floor padding_lag_;  // behind the small datagrams, in all probes of the uplink since a conclusive one
   std::deque<Planned> planned_;  // soonest first
   std::deque<Planned> due_;
   Instant obliging_from_ = kLongAgo;
