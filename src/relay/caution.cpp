@@ -5,6 +5,9 @@ namespace {
 
 // Wall clocks that go only a little beyond what causality allows are taken to say all that it does.
 constexpr Duration kWallTolerance = 10ms;
+// A route that takes up to this part of the deadline can afford the full proof. A fifth would take in
+// nasty/three-people, whose thin uplinks leave no time for it.
+constexpr int kShortRouteDivisor = 10;
 
 // How much older the wall clocks say that a frame is. Nothing unless both are witnesses.
 std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mesh& mesh) {
@@ -18,8 +21,9 @@ std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mes
   return older;
 }
 
-// Half of a queue goes into the offset. A relay's cancels, so only the two ends' count.
 Duration doubt_without_witnesses(const ClockOffset& clock, const DeliveryContext& context) {
+  if (clock.way_back < context.deadline / kShortRouteDivisor) return clock.way_back;
+  // Half of a queue goes into the offset. A relay's cancels, so only the two ends' count.
   const Duration own = context.mesh.hidden_queue().untested(DelaySample::Direction::in);
   return clock.margin() + (clock.untested_queue + own) / 2;
 }

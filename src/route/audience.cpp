@@ -90,7 +90,7 @@ void Audience::send_feed(Instant now, const StreamRoute& stream, Peer to) {
     feed.clock.uncertainty = std::max(context_.uplink.capacity, kSlowestUplink).time_for(kTimingBytes) / 2;
     feed.clock.wander = {};
     feed.clock.wall_lead = context_.mesh.wall_lead();
-    feed.clock.untested_queue = context_.mesh.hidden_queue().untested(DelaySample::Direction::out);
+    feed.clock.untested_queue = doubt_of_own_uplink();
   } else if (feed.live) {
     const Upstream& upstream = *stream.feeding();
     feed.clock = *stream.clock.at(now);
@@ -130,6 +130,15 @@ std::vector<Sibling> Audience::siblings_of(const StreamRoute& stream, Peer gatew
     siblings.push_back({context_.mesh.member(s.peer).run, context_.distance(s.peer) / 2});
   }
   return siblings;
+}
+
+// A source whose nearest peer is so far that no viewer is promised its frames may just as well have a slow
+// way out. Charging every source like that broke promise 3 for two people 70 ms apart.
+Duration Audience::doubt_of_own_uplink() const {
+  const HiddenQueue& hidden = context_.mesh.hidden_queue();
+  const Duration nearest = hidden.nearest_rtt();
+  const bool remote = nearest != Duration::max() && nearest > context_.deadline * 5 / 4;
+  return remote ? nearest : hidden.untested(DelaySample::Direction::out);
 }
 
 // A relay's queue is on the way there of one link and on the way back of the other, so it cancels, as far as

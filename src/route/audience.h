@@ -31,6 +31,7 @@ class Audience {
 
  private:
   void allow_for_queues(const StreamRoute& stream, Peer to, Feed& feed) const;
+  Duration doubt_of_own_uplink() const;
   Duration queue_doubt(Instant now, const StreamRoute& stream) const;
   bool live(Instant now, const StreamRoute& stream) const;
   std::vector<Sibling> siblings_of(const StreamRoute& stream, Peer gateway) const;

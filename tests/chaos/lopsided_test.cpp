@@ -114,6 +114,12 @@ TEST(Lopsided, NoMemberOrGuestPlaysACameraWhoseWayOutTakesTooLong) {
   expect_nothing_late(with_a_delayed_camera("guest = true"));
 }
 
+TEST(Lopsided, NorDoesAnybodyWithoutWitnesses) { expect_nothing_late(meeting_of_two(210, 10, kNoWitness)); }
+
+TEST(Lopsided, AShortRouteNeedsNoWitnesses) {
+  EXPECT_EQ(expect_nothing_late(meeting_of_two(22, 2, kNoWitness)).figures["served_pairs"], 1);
+}
+
 TEST(Lopsided, OthersWrongClocksDoNotSilenceTheRightOnes) {
   expect_nothing_late(with_a_delayed_camera(fmt::format("watch = 0, {}", kNoWitness)));
   expect_nothing_late(with_a_delayed_camera(
