@@ -47,8 +47,8 @@ void set_wall_clocks_wrong(toml::table& scenario, Dice dice) {
     group.as_table()->insert("wall_error_ms", either_way(dice.one_of({0, 10, 30, 100, 2'000})));
     if (dice.chance(0.3)) group.as_table()->insert("slew_ppm", either_way(dice.one_of({500, 5'000, 80'000})));
   }
-  scenario.insert("event", toml::array{});
   for (size_t steps = dice.count(0, 2); steps > 0; --steps) {
+    scenario.insert("event", toml::array{});  // unless it has some already
     scenario["event"].as_array()->push_back(toml::table{{"at_s", std::round(dice.between(2, 20))},
                                                         {"do", "step_clock"},
                                                         {"who", toml::table{{"count", 1}}},

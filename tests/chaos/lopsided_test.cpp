@@ -195,6 +195,13 @@ camera = [{{ who = {{ count = 2 }}, talking = 2 }}]
   }
 }
 
+TEST(Lopsided, SeedsDrawValidScenarios) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    for (const WallClocks walls : {WallClocks::right, WallClocks::wrong})
+      ASSERT_TRUE(parse_scenario(make_lopsided(draw_scenario(seed), seed, walls))) << seed;
+  }
+}
+
 TEST(Lopsided, NothingIsLateInDrawnMeetings) {
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(fmt::format("chaos --clocks --lopsided --seed {}", seed));

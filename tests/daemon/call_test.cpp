@@ -18,6 +18,20 @@ TEST_F(CallTest, FramesCrossBetweenRealProcessesUnchangedAndInOrder) {
   EXPECT_TRUE(Camera{host}.is_seen_by(viewer));
 }
 
+TEST(ProvenCall, TheLinkCarriesTheFlagAndStatusSaysWhatTheDeadlineRestsOn) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + " --prove-deadline" + kLocal, folder / "host"};
+  const RunningNode guest{"tidemesh join " + host.invitation() + kLocal, folder / "guest"};
+  Client viewer = guest.connect();
+  viewer.send(Watch{.all_others = true});
+  Camera camera{host};
+  ASSERT_TRUE(camera.is_seen_by(viewer));
+  EXPECT_TRUE(Invitation::parse(guest.invitation()).value().proves_deadline);
+  EXPECT_TRUE(eventually([&] {
+    return run("tidemesh status --state " + guest.state()).out.find(" proof ") != std::string::npos;
+  }));
+}
+
 TEST_F(CallTest, TheLargestFrameCrosses) {
   EXPECT_TRUE((Camera{host, kMaxFrameBytes}.is_seen_by(viewer, 2)));
 }

@@ -15,6 +15,7 @@ import { readScreenFrame, writeScreenFrame } from "../src/screen/format";
 import { Mixer } from "../src/sound/mixer";
 import { shorten } from "../src/sound/pitch";
 import { arrange, capacity, compose } from "../src/ui/layout";
+import { describeBasis, explainStream } from "../src/ui/words";
 
 const range = (count: number) => Array.from({ length: count }, (_, i) => i);
 /** Between 0 and 1, and the same in every run. */
@@ -273,4 +274,20 @@ test("a screen's frame that is cut short, or whose picture claims to be huge, is
   assert.equal(readScreenFrame(frame(128))?.patches.length, 1);
   for (const bad of [frame(16_000), frame(128, 2), frame(128).subarray(0, 11), frame(128).subarray(0, 16)])
     assert.equal(readScreenFrame(bad), null);
+});
+
+test("Health names the weakest thing that a deadline rests on, and the deadline that would do", () => {
+  const stream = {
+    source: "a",
+    track: "video",
+    state: "too_far",
+    delayMs: 0,
+    framesPlayed: 0,
+    framesMissed: 9,
+  } as const;
+  const proven = { ...stream, deadlineRestsOn: "proof" } as const;
+  assert.match(describeBasis([proven]), /Proven/);
+  assert.match(describeBasis([proven, { ...stream, deadlineRestsOn: "timings" }]), /as quick both ways/);
+  assert.equal(describeBasis([stream]), "");
+  assert.match(explainStream({ ...proven, deadlineNeededMs: 250 }, 150), /longer deadline, of about 250 ms/);
 });
