@@ -15,7 +15,7 @@ import { readScreenFrame, writeScreenFrame } from "../src/screen/format";
 import { Mixer } from "../src/sound/mixer";
 import { shorten } from "../src/sound/pitch";
 import { arrange, capacity, compose } from "../src/ui/layout";
-import { describeBasis, explainStream } from "../src/ui/words";
+import { describeBasis, explainStream } from "../src/ui/stream_words";
 
 const range = (count: number) => Array.from({ length: count }, (_, i) => i);
 /** Between 0 and 1, and the same in every run. */

@@ -2,15 +2,14 @@ import { type Meeting, withoutReplaced } from "../meeting";
 import type { Member, Status } from "../node/model";
 import type { SourcePlayer } from "../play/players";
 import { byId, element, List, setAttribute, setText } from "./dom";
+import { describeBasis, explainStream } from "./stream_words";
 import {
   count,
-  describeBasis,
   describeConnection,
   describeHost,
   describeLine,
   describeOwnVideo,
   describeUpload,
-  explainStream,
   type Tone,
 } from "./words";
 
