@@ -1,0 +1,67 @@
+#!/usr/bin/env python3
+"""Small meetings of one to five real nodes, one for each promise that no large run looks at. None of them judges timing.
+
+Usage: probes.py [--results FILE] [NAME...]     from the root of a checkout. Exit 0: held. 1: broken. 2: it could not set itself up.
+"""
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+import probes_meeting  # noqa: F401 (each of these adds its probes)
+import probes_disks  # noqa: F401
+import probes_leaving  # noqa: F401
+import probes_clocks  # noqa: F401
+import probes_paths  # noqa: F401
+from room import PROBES, PROGRAM, Broken, Room
+
+
+def run(name):
+    with tempfile.TemporaryDirectory() as folder:
+        os.chdir(folder)
+        room = Room()
+        try:
+            PROBES[name](room)
+            return "held", ""
+        except Broken as complaint:
+            return "BROKEN", complaint
+        except Exception as error:
+            ended = {node: process.returncode for node, process in room.nodes.items() if process.poll() is not None}
+            return ("BROKEN", f"ended by itself: {ended}") if any(code < 0 for code in ended.values()) else ("no evidence", repr(error))
+        finally:
+            for process in room.others:
+                process.kill()
+                process.wait()
+            room.afterwards.close()
+
+
+def main(names):
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a background shell ignores it, and so would all that we start
+    results = Path(names[1]).resolve() if names[:1] == ["--results"] else None
+    names = names[2:] if results else names
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    if not set(names) <= set(PROBES) or not PROGRAM.exists():
+        print(__doc__, "Names:", *PROBES)
+        return 2
+    if os.getpid() != 1 or not os.environ.get("PROMISES_INSIDE"):
+        unshare = ["unshare", *["--map-root-user"] * bool(os.getuid()), "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        if subprocess.run([*unshare, "true"]).returncode:
+            return 2
+        os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], os.environ | {"PROMISES_INSIDE": "1"})
+    if subprocess.run("ip link set lo up && ip route add local 198.18.0.0/24 dev lo", shell=True).returncode:
+        return 2
+    outcomes = {}
+    for name in names or PROBES:
+        outcomes[f"probe:{name}"], why = run(name)
+        print(f"{name}: {outcomes[f'probe:{name}']}" + f": {why}" * bool(why), flush=True)
+    if results:
+        results.write_text(json.dumps(outcomes))
+    return 1 if "BROKEN" in outcomes.values() else 2 if "no evidence" in outcomes.values() else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))
