@@ -13,3 +13,5 @@ so that in an even split the guest goes where the cameras are. If there is nowhe
 **Cost.** One more notice in the guests' protocol. When much of a meeting dies at once, each guest opens up to twelve connections, and may move once for nothing.
 
 **What failed.** Comparing nodes by their numbers alone. In a meeting that is filling up they differ by chance, and a node could have drawn guests by boasting.
+
+**Attacked.** An isolated node's accusation could undo the move: see [the slander](bug-guest-slander.md). `page.guest_faults` now has that cut too. Cuts in large meetings were not tried.

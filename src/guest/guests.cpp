@@ -54,7 +54,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
                    if (afford(now, guest.work)) greet(id, guest, m);
                  },
                  [&](Ping& m) { answer(now, id, guest, m); }, [&](Challenge) { prove_self(now, id, guest); },
-                 [&](Inquire& m) { bear_witness(now, id, m.about); },
+                 [&](Inquire& m) { bear_witness(now, id, guest, m.about); },
                  [&](Arrive& m) { take_in(now, id, guest, m); },
                  [&](Submit& m) { submit(now, id, guest, std::move(m.entry)); },
                  [&](Publish& m) { publish(now, guest, m); }, [&](Depart) { see_off(now, guest); }},
@@ -82,16 +82,6 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
 void Guests::prove_self(Instant now, GuestId id, Guest& guest) {
   if (afford(now, guest.work))
     tell(id, Proof{context_.mesh.identity().sign(proof_of_host(guest.connection))});
-}
-
-// By the orders alone, and not by who is in sight, so that the two sides of a cut do not accuse each other.
-void Guests::bear_witness(Instant now, GuestId id, const PeerId& about) {
-  using enum meeting::Standing;
-  const meeting::Standing standing = meeting_.standing(about);
-  Word word{about};
-  if (standing == removed || meeting_.standing(now) == admitted)
-    word.verdict = standing == admitted ? Word::Verdict::admitted : Word::Verdict::shut_out;
-  outbox_.push_back({id, word, now + 1s, true});
 }
 
 void Guests::send_greeting(GuestId id, Guest& guest) {

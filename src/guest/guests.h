@@ -77,6 +77,7 @@ class Guests {
   // Sends them elsewhere.
   void leave(Instant now);
   size_t count() const;
+  bool is_here(GuestId id) const { return guests_.contains(id) && guests_.at(id).is_here(); }
 
  private:
   struct Taken {
@@ -89,6 +90,7 @@ class Guests {
     bool greeted = false;
     Allowance work;
     std::optional<Company> company;           // as it has been told
+    std::set<meeting::EntryId> grounds;       // that it has been sent
     std::optional<meeting::Hosting> hosting;  // as the meeting has been told
     Intake intake;
     bool is_owed_doors = false;  // they were left out of its last greeting
@@ -121,7 +123,7 @@ class Guests {
   void greet(GuestId id, Guest& guest, const Hello& hello);
   void answer(Instant now, GuestId id, Guest& guest, Ping ping);
   void prove_self(Instant now, GuestId id, Guest& guest);
-  void bear_witness(Instant now, GuestId id, const PeerId& about);
+  void bear_witness(Instant now, GuestId id, Guest& guest, const PeerId& about);
   void send_greeting(GuestId id, Guest& guest);
   bool may_know_doors(const Guest& guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;

@@ -21,6 +21,17 @@ Publish read_publish(Reader& in) {
   return publish;
 }
 
+// In the log a countersignature is marked by a bit of the stamp, which a page's numbers cannot hold.
+void write_ground(Writer& out, meeting::Entry entry) {
+  out.u8(entry.witness.has_value());
+  if (entry.witness) {
+    out.bytes(entry.witness->by.key);
+    out.bytes(entry.witness->signature);
+  }
+  entry.witness.reset();
+  entry.write(out);
+}
+
 }  // namespace
 
 Bytes encode(const Request& request) {
@@ -118,7 +129,8 @@ Bytes encode(const Notice& notice) {
                         [&](const Word& m) {
                           out.bytes(m.about.key);
                           out.u8(static_cast<uint8_t>(m.verdict));
-                        }},
+                        },
+                        [&](const Ground& m) { write_ground(out, m.entry); }},
              notice);
   return bytes;
 }

@@ -98,13 +98,18 @@ struct Company {
 struct Proof {
   Signature signature{};
 };
+// A signed entry that the next Word rests on. A connection is sent each once.
+struct Ground {
+  meeting::Entry entry;
+};
 struct Word {
   enum class Verdict : uint8_t { admitted, shut_out, cannot_tell };
   PeerId about;
   Verdict verdict = Verdict::cannot_tell;
 };
 
-using Notice = std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt, Company, Proof, Word>;
+using Notice =
+    std::variant<Greeting, Pong, Answer, Frame, Target, KeyWanted, Receipt, Company, Proof, Word, Ground>;
 
 Bytes encode(const Request& request);
 Bytes encode(const Notice& notice);

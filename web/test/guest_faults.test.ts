@@ -151,6 +151,29 @@ test("a removed member who goes on as if it were not", async (t) => {
   });
 });
 
+test("a door that was cut off while a host was admitted neither keeps a guest from that nor draws it away", async (t) => {
+  const chair = await startMember(t, "Ada", ...HOST, "--guests", "0");
+  const door = await startMember(t, "Old", "join", await invitationOf(chair));
+  const ben = await browserOf(t, BEN);
+  await enter(ben, guestLink(await invitationOf(door)), BEN.name);
+  await button(ben, "Health").click();
+  await hostAmong(ben, [door]);
+  const order = (...words: string[]) =>
+    eventually(`the chair can ${words[0]}`, () =>
+      tidemesh(chair.state, "chair", ...words).then(
+        () => true,
+        () => false,
+      ),
+    );
+  await order("admit", BEN.name);
+  await order("door", "waiting-room");
+  await cutOff(t, [door]);
+  const host = await startMember(t, "New", "join", await invitationOf(chair));
+  await order("admit", "New");
+  await eventually("the host is in", () => invitationOf(host).catch(() => null));
+  await hostAmong(ben, [host]);
+});
+
 test("a site that sends a guest's tab to the guests' page puts nobody on the air", async (t) => {
   const [relief, stranger] = [
     await startMember(t, "Relief", ...HOST),

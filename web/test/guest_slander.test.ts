@@ -1,11 +1,125 @@
-// An open bug: see journal/bug-false-host.md.
+// Nodes that speak against each other to a guest: because they lie, or because they are behind.
 
 import assert from "node:assert/strict";
+import { webcrypto } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { search } from "./harness/fake_hosts";
+import { type Bytes, Identity, macOf } from "../src/guest/keys";
+import { type Order, Orders, readOrder } from "../src/guest/orders";
+import { fromHex, Reader, toHex } from "../src/node/bytes";
+import { type FakeNode, FOUNDING, keyOf, knowsRemoved, order, search } from "./harness/fake_hosts";
+
+Object.defineProperty(globalThis, "crypto", { value: webcrypto });
+
+const node = (rttMs: number, more: Partial<FakeNode> = {}): FakeNode => ({ rttMs, priceMs: 0, ...more });
+const roll = (...listed: string[]) => ({
+  pages: 1,
+  page: 0,
+  listed: listed.map((each) => each.slice(0, 32)),
+});
+const admit = (who: string, by?: string) => order({ kind: "certificate", who, until: Infinity }, by);
 
 test("a guest takes the honest door of its link, though a removed member accuses that in turn", () => {
-  const honest = { rttMs: 30, priceMs: 0, accuses: [1] };
-  const removed = { rttMs: 30, priceMs: 0, accuses: [0] };
-  assert.equal(search([honest, removed], 2).hostAfter(60_000), 0, "the guest is kept out");
+  const forged = [FOUNDING, order({ kind: "removal", who: keyOf(0) }, keyOf(1))];
+  for (const orders of [[], forged]) {
+    const nodes = [node(30, knowsRemoved([1])), node(5, { accuses: [0], orders })];
+    const { world, hostAfter } = search(nodes, 2);
+    assert.equal(hostAfter(60_000), 0, "the guest is kept out");
+    assert.deepEqual([...world.hosts], [0]);
+  }
+});
+
+test("two doors of the link that speak for a removed member do not outweigh one honest node", () => {
+  const { world, hostAfter } = search([node(5), node(5), node(5), node(30, knowsRemoved([0, 1, 2]))], 4);
+  hostAfter(60_000);
+  assert.deepEqual([...world.hosts], [3]);
+});
+
+test("a node that has missed a host's admission neither keeps a guest from it nor draws one away", () => {
+  for (const fromTheStart of [true, false]) {
+    const door = order({ kind: "door", open: false, roll: roll(keyOf(0)) });
+    const nodes = [node(30), node(5, { orders: [FOUNDING, door, admit(keyOf(1))] })];
+    const { world, hostAfter } = search(nodes);
+    if (!fromTheStart) hostAfter(10_000);
+    const before = [...world.hosts];
+    Object.assign(nodes[0]!, { accuses: [1], orders: [FOUNDING, door] });
+    for (let second = 5; second < 60; second++) assert.equal(hostAfter(second === 5 ? 5000 : 1000), 1);
+    if (!fromTheStart) assert.deepEqual([...world.hosts], before);
+  }
+});
+
+test("a guest waits a little for a door that is catching up, and hears at once what that then learns", () => {
+  for (const [afterMs, taken] of [
+    [1800, false],
+    [6000, true],
+  ] as const) {
+    const nodes = [node(30, { catchingUp: true }), node(5), node(5)];
+    const { world, hostAfter } = search(nodes, 2);
+    hostAfter(afterMs);
+    Object.assign(nodes[0]!, { catchingUp: false }, knowsRemoved([1, 2]));
+    assert.equal(hostAfter(1000), 0);
+    assert.equal(world.hosts.size > 1, taken);
+  }
+});
+
+const [ADA, MAL, EVE] = [keyOf(1), keyOf(2), keyOf(3)];
+const isOut = (who: string, ...orders: Order[]) => new Orders([FOUNDING, ...orders]).shutOut(who, 1000);
+
+test("of a removal and an admission the later counts, and only a chair's", () => {
+  const [first, removal, again] = [admit(ADA), order({ kind: "removal", who: ADA }), admit(ADA, MAL)];
+  const appointment = { kind: "appointment", who: MAL, chair: true, since: 0 } as const;
+  assert(isOut(ADA, removal, first));
+  assert(isOut(ADA, removal, again));
+  assert(isOut(ADA, removal, again, order(appointment, MAL)));
+  assert(!isOut(ADA, removal, again, order(appointment)));
+  assert(isOut(ADA, removal, again, order(appointment), order({ ...appointment, chair: false })));
+});
+
+test("a dismissed chair can neither let itself in nor put another out, but what its dismissal names stands", () => {
+  const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
+  const early = order({ kind: "removal", who: EVE }, MAL);
+  const dismissal = order({ kind: "dismissal", who: MAL, roll: roll(early.fingerprint, keyOf(9)) });
+  const removal = order({ kind: "removal", who: MAL });
+  const late = order({ kind: "removal", who: ADA }, MAL);
+  const all = [appointment, early, dismissal, removal, late, admit(MAL, MAL)];
+  assert.deepEqual(
+    [ADA, MAL, EVE].map((who) => isOut(who, ...all)),
+    [false, true, true],
+  );
+  assert(!isOut(ADA, ...all, { ...late, witness: MAL }));
+  assert(isOut(ADA, ...all, { ...late, witness: keyOf(9) }));
+});
+
+test("the latest door and link count, but for those on their rolls or with the link's ticket", () => {
+  const locked = order({ kind: "door", open: false, roll: roll(ADA) });
+  const open = order({ kind: "door", open: true, roll: roll() });
+  const link = order({ kind: "link", ticket: keyOf(7), roll: roll(ADA) });
+  assert(isOut(EVE, locked) && !isOut(ADA, locked) && !isOut(EVE, open, locked));
+  assert(isOut(EVE, locked, order({ kind: "certificate", who: EVE, until: 999 })));
+  assert(isOut(EVE, link) && !isOut(ADA, link));
+  assert(!isOut(EVE, link, order({ kind: "ticket", ticket: keyOf(7) }, EVE)));
+  assert(isOut(EVE, link, order({ kind: "ticket", ticket: keyOf(6) }, EVE)));
+});
+
+// tests/guest/grounds_test.cpp makes these, prints them if they change, and finds the same members shut out.
+test("the page reads what a node sends, judges it as the node does, and takes nothing that was changed", async () => {
+  const secret = fromHex("04fd099e2b3f8bf51a1c6005ee2d3ca22a9221a15fb3d3ab11532a2e0e02d760");
+  const all = fromHex(readFileSync("test/grounds.hex", "utf8").replace(/\s/g, ""));
+  assert.equal(toHex(macOf(secret, all)), "20ec24ed2ff87e81d267a9d6ecafb316");
+  const orders: Order[] = [];
+  for (const from = new Reader(all); !from.empty; ) {
+    const ground = from.bytes(from.varint()).subarray(1) as Bytes;
+    orders.push((await readOrder(ground, secret))!);
+    for (const at of [1, 40, ground.length - 70, ground.length - 1]) {
+      const changed = ground.slice();
+      changed[at]! ^= 1;
+      assert.equal(await readOrder(changed, secret), null);
+    }
+  }
+  const shutOut = [];
+  for (let member = 10; member <= 16; member++) {
+    const { id } = await Identity.of(Uint8Array.from({ length: 32 }, (_, i) => (i ? 0 : member)));
+    if (new Orders(orders).shutOut(id, 2000)) shutOut.push(member);
+  }
+  assert.deepEqual(shutOut, [10, 11, 15, 16]);
 });

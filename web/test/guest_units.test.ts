@@ -11,7 +11,7 @@ import { Sequencer } from "../src/guest/sequencer";
 import { NodeClock } from "../src/node/clock";
 import { streamOf } from "../src/node/messages";
 import type { Frame } from "../src/node/model";
-import { type FakeNode, search } from "./harness/fake_hosts";
+import { type FakeNode, knowsRemoved, search } from "./harness/fake_hosts";
 
 Object.defineProperty(globalThis, "crypto", { value: webcrypto });
 
@@ -181,10 +181,10 @@ test("a removed member is never a guest's host, though it is nearest and has doo
     const nodes = row(5, 250, 5, 5, 5, 5, 5, 5);
     const own = [0, 2, 3, 4, 5, 6, 7];
     for (const i of own) Object.assign(nodes[i]!, { names: own, accuses });
-    Object.assign(nodes[1]!, { names: [], accuses: own });
+    Object.assign(nodes[1]!, { names: [] }, knowsRemoved(own));
     const { world, hostAfter } = search(nodes, 2);
     hostAfter(120_000);
-    assert.deepEqual([...world.hosts], accuses.length > 0 ? [] : [1]);
+    assert.deepEqual([...world.hosts], [1]);
   }
 });
 
@@ -196,19 +196,20 @@ test("a guest leaves a host that is removed: at once, or soon if the standby is 
     const nodes = row(30, 10, 15, 25);
     const { hostAfter } = search(nodes);
     assert.equal(hostAfter(5000), 1);
-    for (const [i, node] of nodes.entries()) if (!removed.includes(i)) node.accuses = removed;
+    for (const [i, node] of nodes.entries())
+      if (!removed.includes(i)) Object.assign(node, knowsRemoved(removed));
     assert(!removed.includes(hostAfter(withinMs) ?? -1));
     assert(!removed.includes(hostAfter(10_000) ?? 1));
   }
 });
 
-test("two doors of the link outweigh a node that accuses all the others", () => {
+test("a node that accuses all the others keeps no guest out", () => {
   for (const removed of [true, false]) {
     const nodes = row(5, 30, 30, 20);
     nodes[0]!.accuses = [1, 2, 3];
-    if (removed) for (const node of nodes.slice(1)) node.accuses = [0];
+    if (removed) for (const node of nodes.slice(1)) Object.assign(node, knowsRemoved([0]));
     const { world, hostAfter } = search(nodes, 3);
-    assert.notEqual(hostAfter(10_000) ?? 0, 0);
+    assert.notEqual(hostAfter(10_000), null);
     hostAfter(120_000);
     assert(!removed || !world.hosts.has(0));
   }

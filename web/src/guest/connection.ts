@@ -21,8 +21,6 @@ const PROBLEMS = {
     "Nobody in the meeting answers. It may not have begun, the link may be out of date, or this network may block it. This page keeps trying.",
   lost: "The computer that brought you the meeting has gone. This page is looking for another.",
   full: "The meeting has no room for another guest: no member has upload to spare. The chair has been told, and this page goes on by itself when there is room.",
-  disputed:
-    "The computers that answer disagree about which of them belong to the meeting, so this page sends nothing to any. Ask a chair for a fresh link.",
   displaced: "You have opened this meeting somewhere else. Reload this page to go on here.",
 };
 
@@ -68,7 +66,6 @@ export class GuestConnection extends Connection {
 
   get problem(): string {
     if (this.connected || this.hosts.host?.closed === false) return "";
-    if (this.hosts.inDispute) return PROBLEMS.disputed;
     return this.trouble || (performance.now() - this.startedAt > COMPLAIN_AFTER_MS ? PROBLEMS.unreached : "");
   }
 

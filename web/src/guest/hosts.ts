@@ -101,6 +101,7 @@ export class Hosts<Line extends Candidate> {
     this.witnesses.tick(
       now,
       this.lines.filter((line) => line.answers && line.unanswered < SILENT_PINGS),
+      this.host,
     );
     this.compareCompany();
     const [best] = this.candidates.filter((line) => line.cost < Infinity);
@@ -112,11 +113,6 @@ export class Hosts<Line extends Candidate> {
     this.ticks++;
     for (const line of this.lines)
       if (line === this.host || !line.answers || this.ticks % STANDBY_TICKS === 0) line.ping();
-  }
-
-  /** Nodes answer, and accuse each other of not belonging to the meeting. */
-  get inDispute(): boolean {
-    return this.witnesses.inDispute;
   }
 
   /** The host turned out to have no room after all. */
@@ -294,9 +290,9 @@ export class Hosts<Line extends Candidate> {
   /** Otherwise a host could fill the standby's place with a door of its own, and never be heard of again. */
   private visitLinksDoors(now: number): void {
     const due = this.host !== null && this.ticks > 0 && this.ticks % VISIT_LINKS_DOOR_TICKS === 0;
-    const unsettled = this.witnesses.isAnybodyAccused;
+    const unsettled = this.witnesses.isAnybodyShutOut;
     if (!due && !unsettled) return;
-    const pause = this.inDispute ? DIAL_AGAIN_MS : (VISIT_LINKS_DOOR_TICKS * TICK_MS) / 2;
+    const pause = (VISIT_LINKS_DOOR_TICKS * TICK_MS) / 2;
     const doors = [...this.doors.values()]
       .slice(0, this.given.length)
       .filter(

@@ -6,12 +6,16 @@ import { Signal } from "../signal";
 import type { Address, Invitation } from "./invitation";
 import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
 import { ask, type Company, type Door, type Greeting, NoticeStream, readTold, type Told } from "./messages";
+import { type Order, readOrder } from "./orders";
 import type { Word } from "./witnesses";
 
 // Two machines' clocks, each up to 1,000 ppm out.
 const MAX_DRIFT = 2000e-6;
 const PINGS_KEPT = 64;
 const MOST_WORDS = 64;
+// Over twice what the longest rolls have. An honest node sends a handful.
+const MOST_GROUNDS = 4096;
+const LONGEST_GROUND_BYTES = 1300;
 const MAX_MESSAGE_BYTES = 263_000;
 // Frames that would wait behind this much are late anyway.
 const MAX_UNSENT_BYTES = 100_000;
@@ -63,6 +67,7 @@ export class Line {
   key: PeerId = "";
   company: Company = { reached: 0, cutOff: false, lacking: false };
   readonly words: Word[] = [];
+  readonly orders: Order[] = [];
   /** When it last answered. What comes unasked does not show that the way there works. */
   heardAt = this.dialledAt;
   /** Pings sent since then. */
@@ -82,6 +87,9 @@ export class Line {
   private readonly pings = new Map<number, Reading>();
   private nextPing = 0;
   private proving = false;
+  private grounds = 0;
+  /** A word waits for the signatures of the grounds that came before it. */
+  private reading: Promise<unknown> = Promise.resolve();
 
   constructor(
     private readonly access: Access,
@@ -181,12 +189,22 @@ export class Line {
     else this.close();
   }
 
+  private takeGround(ground: Bytes): void {
+    if (++this.grounds > MOST_GROUNDS || ground.length > LONGEST_GROUND_BYTES) return this.close();
+    this.reading = this.reading
+      .then(() => readOrder(ground, this.access.invitation.secret))
+      .then((order) => order && this.orders.push(order))
+      .catch(() => this.close());
+  }
+
   private take(told: Told | null): void {
     if (told?.type === "greeting" || told?.type === "pong")
       [this.heardAt, this.unanswered] = [performance.now(), 0];
     if (told?.type === "company") this.company = told.company;
     if (told?.type === "proof") void this.check(told.signature);
-    if (told?.type === "word" && this.words.length < MOST_WORDS) this.words.push(told.word);
+    if (told?.type === "ground") this.takeGround(told.ground);
+    if (told?.type === "word")
+      void this.reading.then(() => this.words.length < MOST_WORDS && this.words.push(told.word));
     if (told?.type === "greeting") {
       this.greeting = { ...(this.greeting ?? told.greeting), doors: told.greeting.doors };
       this.ping();

@@ -68,6 +68,7 @@ export type Told =
   | { type: "keyWanted"; size: Size }
   | { type: "company"; company: Company }
   | { type: "proof"; signature: Bytes }
+  | { type: "ground"; ground: Bytes }
   | { type: "word"; word: Word }
   | { type: "receipt"; refusal: string };
 
@@ -125,6 +126,8 @@ export function readTold(bytes: Bytes): Told | null {
       return { type: "proof", signature: from.bytes() as Bytes };
     case 9:
       return { type: "word", word: { about: from.id(), admitted: [true, false][from.u8()] ?? null } };
+    case 10:
+      return { type: "ground", ground: from.bytes() as Bytes };
     default:
       return null;
   }

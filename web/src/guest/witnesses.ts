@@ -1,16 +1,17 @@
 // Whoever has the meeting's secret can answer a guest, a removed member too. So each node proves its key, and the
-// guest asks every other node that it has a line to whether that key is admitted.
+// guest asks every other node that it has a line to whether that key is admitted. Any of them may be lying, or
+// behind, so a charge counts only if the signed orders bear it out, with those that the accused shows.
 
 import type { PeerId } from "../node/model";
+import { type Order, Orders } from "./orders";
 
 const ASK_AGAIN_MS = 500;
-// A node that answers pings and not this must not hold a guest up.
-const WAIT_FOR_WORD_MS = 1000;
+// A node that answers pings and not this must not hold a guest up for long. A charge's orders take a few packets.
+const WAIT_FOR_WORD_MS = 3000;
+// For a door of the link that is catching up, and may be about to hear of a removal.
+const WAIT_FOR_CATCHING_UP_MS = 10_000;
 const FORGET_AFTER_MS = 30_000;
-// One honest voice is enough against a node. Only so many of the link's own doors can outweigh it, since a
-// liar can name any number of other doors.
-const ENOUGH_DOORS = 2;
-const MOST_ACCUSED = 8;
+const MOST_ABSENT = 8;
 
 export interface Word {
   about: PeerId;
@@ -24,15 +25,15 @@ export interface Witness {
   readonly key: PeerId;
   /** Those that have come since it was last emptied. */
   readonly words: Word[];
+  /** All that its words have rested on. Asked about itself, a node shows why it is admitted. */
+  readonly orders: Order[];
   inquire(about: PeerId): void;
 }
 
 interface Said {
   admitted: boolean | null;
-  byLinksDoor: boolean;
-  /** When it first said so, and when last. */
-  since: number;
   at: number;
+  orders: Order[];
 }
 
 /** Knows which nodes a guest may take for its host. */
@@ -41,74 +42,66 @@ export class Witnesses<Line extends Witness> {
   private readonly files = new Map<PeerId, { seenAt: number; said: Map<PeerId, Said> }>();
   private readonly times = new WeakMap<Line, { metAt: number; askedAt: number }>();
   private readonly checked = new WeakSet<Line>();
-  private accused = new Set<PeerId>();
-  private accusers = new Set<PeerId>();
-  /** Those whose word the link's doors have outweighed. */
-  private liars = new Set<PeerId>();
+  /** Some node has spoken against them. */
+  private charged: PeerId[] = [];
+  /** The orders bear that out. */
+  private shutOut: PeerId[] = [];
   private now = 0;
 
   constructor(private readonly isLinksDoor: (line: Line) => boolean) {}
 
   /** `lines` are all that answer. */
-  tick(now: number, lines: Line[]): void {
+  tick(now: number, lines: Line[], host: Line | null): void {
     [this.now, this.lines] = [now, lines];
     for (const line of lines) {
       if (!this.times.has(line)) this.times.set(line, { metAt: now, askedAt: -Infinity });
       this.files.set(line.key, { seenAt: now, said: this.files.get(line.key)?.said ?? new Map() });
     }
-    for (const line of lines) for (const word of line.words.splice(0)) this.note(line, word);
+    for (const { key, words, orders } of lines)
+      for (const { about, admitted } of words.splice(0))
+        this.files.get(about)?.said.set(key, { admitted, at: now, orders });
     this.forget();
     this.judge();
     for (const line of lines) {
       if (lines.every((other) => this.hasSpoken(other, line))) this.checked.add(line);
-      this.ask(line);
+      this.ask(line, line === host);
     }
   }
 
-  /** All the others have had their say, and none has spoken against it. */
+  /** All the others have had their say, and nothing stands against it. */
   trusts(line: Line): boolean {
     return this.checked.has(line) && !this.distrusts(line);
   }
 
   distrusts({ key }: Line): boolean {
-    return this.accused.has(key) || this.liars.has(key);
+    return this.shutOut.includes(key);
   }
 
-  get isAnybodyAccused(): boolean {
-    return this.accused.size > 0;
+  get isAnybodyShutOut(): boolean {
+    return this.shutOut.length > 0;
   }
 
-  /** Some nodes accuse each other. Only the link's doors can settle that. */
-  get inDispute(): boolean {
-    return [...this.accusers].some((key) => this.accused.has(key));
-  }
-
-  /** Its line should stay open: it has yet to be checked or to speak, or it may be the one honest voice. */
+  /** Its line should stay open: it has yet to be checked, or to speak. */
   needs(line: Line): boolean {
-    if (!this.checked.has(line) || (this.accusers.has(line.key) && this.accused.has(line.key))) return true;
-    return !this.lines.every((other) => this.hasSpoken(line, other));
+    if (!this.checked.has(line) || !this.lines.every((other) => this.hasSpoken(line, other))) return true;
+    return (
+      this.isLinksDoor(line) &&
+      this.now - this.times.get(line)!.metAt < WAIT_FOR_CATCHING_UP_MS &&
+      this.lines.some((other) => other !== line && this.wordOf(line, other.key)?.admitted === null)
+    );
   }
 
   private wordOf(by: Line, about: PeerId): Said | undefined {
-    const said = this.files.get(about)?.said.get(by.key);
-    return said && said.at >= this.times.get(by)!.metAt ? said : undefined;
+    return this.files.get(about)?.said.get(by.key);
   }
 
   private hasSpoken(by: Line, about: Line): boolean {
     const bothMetAt = Math.max(this.times.get(by)!.metAt, this.times.get(about)!.metAt);
-    const said = this.wordOf(by, about.key);
     return (
-      by.key === about.key ||
-      (said !== undefined && said.at >= bothMetAt) ||
+      (by.key === about.key && !this.charged.includes(by.key)) ||
+      (this.wordOf(by, about.key)?.at ?? -Infinity) >= bothMetAt ||
       this.now - bothMetAt > WAIT_FOR_WORD_MS
     );
-  }
-
-  private note(by: Line, { about, admitted }: Word): void {
-    const said = this.files.get(about)?.said;
-    const before = said?.get(by.key);
-    const since = before?.admitted === admitted ? before.since : this.now;
-    said?.set(by.key, { admitted, byLinksDoor: this.isLinksDoor(by), since, at: this.now });
   }
 
   private forget(): void {
@@ -119,33 +112,23 @@ export class Witnesses<Line extends Witness> {
   }
 
   private judge(): void {
-    const charges = [...this.files].flatMap(([about, { said }]) =>
-      [...said]
-        .filter(([, word]) => word.admitted === false)
-        .map(([by, { since }]) => ({ about, by, since })),
+    const saidOf = (key: PeerId) => [...this.files.get(key)!.said.values()];
+    this.charged = [...this.files.keys()].filter((key) =>
+      saidOf(key).some(({ admitted }) => admitted === false),
     );
-    this.liars = new Set(
-      charges.filter(({ about, since }) => this.isCleared(about, since)).map(({ by }) => by),
+    this.shutOut = this.charged.filter((key) =>
+      new Orders(saidOf(key).flatMap(({ orders }) => orders)).shutOut(key, Date.now()),
     );
-    const standing = charges.filter(({ by }) => !this.liars.has(by));
-    this.accused = new Set(standing.map(({ about }) => about));
-    this.accusers = new Set(standing.map(({ by }) => by));
   }
 
-  /** What the doors said before the charge may be older than a removal. */
-  private isCleared(key: PeerId, chargedAt: number): boolean {
-    const doors = [...this.files.get(key)!.said.values()].filter(({ byLinksDoor }) => byLinksDoor);
-    const ayes = doors.filter(({ admitted, at }) => admitted && at > chargedAt + ASK_AGAIN_MS).length;
-    return ayes >= ENOUGH_DOORS && ayes > doors.filter(({ admitted }) => admitted === false).length;
-  }
-
-  private ask(line: Line): void {
+  /** The host's defence is kept ready, so that a false charge does not cost the guest a move. */
+  private ask(line: Line, isHost: boolean): void {
     const times = this.times.get(line)!;
     const due = this.now - times.askedAt >= ASK_AGAIN_MS;
     if (due) times.askedAt = this.now;
     const present = this.lines.filter((other) => due || !this.hasSpoken(line, other)).map(({ key }) => key);
-    const accused = due ? [...this.accused].slice(-MOST_ACCUSED) : [];
-    for (const key of new Set([...present, ...accused]))
-      if (key !== line.key || this.accused.has(key)) line.inquire(key);
+    const absent = due ? this.shutOut.slice(-MOST_ABSENT) : [];
+    for (const key of new Set([...present, ...absent]))
+      if (key !== line.key || isHost || this.charged.includes(key)) line.inquire(key);
   }
 }

@@ -2,6 +2,7 @@
 
 import { type Candidate, Hosts, TICK_MS } from "../../src/guest/hosts";
 import type { Company, Door } from "../../src/guest/messages";
+import type { Body, Order } from "../../src/guest/orders";
 import type { Word } from "../../src/guest/witnesses";
 
 export interface FakeNode {
@@ -12,7 +13,28 @@ export interface FakeNode {
   /** The nodes that it says are not admitted, and the doors that it names if not all. */
   accuses?: number[];
   names?: number[];
+  /** What it shows with a charge, or in its own defence. */
+  orders?: Order[];
+  catchingUp?: boolean;
 }
+
+export const keyOf = (node: number) => node.toString(16).padStart(2, "0").repeat(32);
+export const ORGANISER = keyOf(255);
+let made = 0;
+/** Each is later than the last. */
+export const order = (body: Body, author = ORGANISER): Order => ({
+  ...body,
+  author,
+  stamp: ++made,
+  fingerprint: made.toString(16).padStart(32, "0"),
+});
+export const FOUNDING = order({ kind: "founding" });
+
+/** What a node does that knows of those removals. */
+export const knowsRemoved = (removed: number[]) => ({
+  accuses: removed,
+  orders: [FOUNDING, ...removed.map((node) => order({ kind: "removal", who: keyOf(node) }))],
+});
 
 /** The link leads to the first few nodes. */
 export function search(nodes: FakeNode[], linksDoors = 1) {
@@ -32,15 +54,19 @@ export function search(nodes: FakeNode[], linksDoors = 1) {
       world.dialled++;
     }
     readonly words: Word[] = [];
+    readonly orders: Order[] = [];
     get key() {
-      return String(nodes.indexOf(this.node));
+      return keyOf(nodes.indexOf(this.node));
     }
     get company() {
       return this.node.company ?? { reached: nodes.length, cutOff: false, lacking: false };
     }
     inquire(about: string) {
-      if (!this.node.dead && !world.offline)
-        this.words.push({ about, admitted: !this.node.accuses?.includes(Number(about)) });
+      if (this.node.dead || world.offline) return;
+      const accuses = this.node.accuses?.map(keyOf).includes(about);
+      if (accuses || about === this.key)
+        this.orders.push(...(this.node.orders ?? []).filter((each) => !this.orders.includes(each)));
+      this.words.push({ about, admitted: accuses ? false : this.node.catchingUp ? null : true });
     }
     get rttMs() {
       return this.answers ? this.node.rttMs : Infinity;

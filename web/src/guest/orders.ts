@@ -1,0 +1,169 @@
+// Whether the meeting's signed orders shut a key out. These are a node's own rules, from
+// src/meeting/admission.cpp and authority.cpp: see "The meeting's log" in docs/protocol.md.
+
+import { concat, fromHex, Reader, toHex } from "../node/bytes";
+import type { PeerId } from "../node/model";
+import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
+
+const SIGNATURE_BYTES = 64;
+const FINGERPRINT_BYTES = 16;
+
+/** One page of a list of fingerprints. It speaks for all that fall on it. */
+export interface Roll {
+  pages: number;
+  page: number;
+  listed: string[];
+}
+
+export type Body =
+  | { kind: "founding" }
+  | { kind: "appointment"; who: PeerId; chair: boolean; since: number }
+  | { kind: "dismissal"; who: PeerId; roll: Roll }
+  | { kind: "certificate"; who: PeerId; until: number }
+  | { kind: "removal"; who: PeerId }
+  | { kind: "door"; open: boolean; roll: Roll }
+  | { kind: "link"; ticket: PeerId; roll: Roll }
+  | { kind: "ticket"; ticket: PeerId };
+
+/** Its signatures have been checked, but not whether its author may say it. */
+export type Order = Body & { author: PeerId; stamp: number; fingerprint: string; witness?: PeerId };
+
+function readRoll(from: Reader): Roll {
+  const roll: Roll = { pages: from.varint(), page: from.varint(), listed: [] };
+  for (let left = from.varint(); left > 0 && !from.empty; left--)
+    roll.listed.push(toHex(from.bytes(FINGERPRINT_BYTES)));
+  return roll;
+}
+
+async function readBody(from: Reader, author: PeerId, secret: Uint8Array): Promise<Body | null> {
+  switch (from.u8()) {
+    case 0: {
+      const founded = deriveKey(from.bytes(32), `tidemesh 1 meeting of ${author}`);
+      return toHex(founded) === toHex(secret) ? { kind: "founding" } : null;
+    }
+    case 1:
+      return { kind: "appointment", who: from.id(), chair: from.u8() !== 0, since: from.varint() };
+    case 3: {
+      const who = from.id();
+      from.bytes(from.varint()); // the name
+      return { kind: "certificate", who, until: from.varint() };
+    }
+    case 4:
+      return { kind: "removal", who: from.id() };
+    case 5:
+      return { kind: "door", open: from.u8() === 0, roll: readRoll(from) };
+    case 6:
+      return { kind: "link", ticket: from.id(), roll: readRoll(from) };
+    case 13: {
+      const ticket = from.id();
+      const proven = await isSignedBy(ticket, from.bytes() as Bytes, fromHex(author));
+      return proven ? { kind: "ticket", ticket } : null;
+    }
+    case 18:
+      return { kind: "dismissal", who: from.id(), roll: readRoll(from) };
+    default:
+      return null;
+  }
+}
+
+/** From a `ground` notice. Null if it is not authentic. Throws if it is cut short. */
+export async function readOrder(ground: Bytes, secret: Uint8Array): Promise<Order | null> {
+  const whole = new Reader(ground);
+  const witness = whole.u8() ? { id: whole.id(), signature: whole.bytes(SIGNATURE_BYTES) as Bytes } : null;
+  const entry = whole.bytes() as Bytes;
+  const [signed, signature] = [entry.subarray(0, -SIGNATURE_BYTES), entry.subarray(-SIGNATURE_BYTES)];
+  const from = new Reader(signed);
+  const [author, stamp] = [from.id(), from.varint()];
+  const key = deriveKey(secret, "tidemesh 1 entry");
+  const authentic =
+    (await isSignedBy(author, signature, key, signed)) &&
+    (!witness ||
+      (await isSignedBy(witness.id, witness.signature, deriveKey(key, "tidemesh 1 witness"), signed)));
+  const body = authentic && (await readBody(from, author, secret));
+  if (!body) return null;
+  const nothing = new Uint8Array(32);
+  const fingerprint = toHex(macOf(nothing, concat([nothing, signed])));
+  return { ...body, author, stamp, fingerprint, witness: body.kind === "removal" ? witness?.id : undefined };
+}
+
+const fingerprintOf = (id: PeerId) => id.slice(0, 2 * FINGERPRINT_BYTES);
+const numberOf = (fingerprint: string) => new DataView(fromHex(fingerprint).buffer).getBigUint64(0, true);
+const covers = ({ pages, page }: Roll, fingerprint: string) =>
+  Number(BigInt.asUintN(32, numberOf(fingerprint))) % pages === page;
+const isLater = (a: Order, b: Order) =>
+  a.stamp === b.stamp ? numberOf(a.fingerprint) > numberOf(b.fingerprint) : a.stamp > b.stamp;
+
+type Of<Kind extends Body["kind"]> = Extract<Order, { kind: Kind }>;
+
+function latest<Some extends Order>(orders: Some[]): Some | undefined {
+  return orders.reduce<Some | undefined>((a, b) => (a && isLater(a, b) ? a : b), undefined);
+}
+
+/** Orders from several nodes together. Leaving one out gains a node nothing if another has shown it. */
+export class Orders {
+  private readonly organiser: PeerId | undefined;
+  private readonly appointments: Of<"appointment">[];
+  private readonly dismissals: Of<"dismissal">[];
+
+  constructor(private readonly all: Order[]) {
+    this.organiser = this.of("founding")[0]?.author;
+    this.appointments = this.of("appointment").filter(({ author }) => author === this.organiser);
+    this.dismissals = this.of("dismissal").filter(({ author }) => author === this.organiser);
+  }
+
+  shutOut(id: PeerId, today: number): boolean {
+    if (this.isChair(id)) return false;
+    const membership = this.inForce(this.of("certificate", "removal").filter(({ who }) => who === id));
+    if (membership?.kind === "removal") return true;
+    if (membership && today < membership.until) return false;
+    if (this.hurdle("door", id)?.open === false) return true;
+    const link = this.hurdle("link", id);
+    return !!link && !this.of("ticket").some(({ author, ticket }) => author === id && ticket === link.ticket);
+  }
+
+  private of<Kind extends Body["kind"]>(...kinds: Kind[]): Of<Kind>[] {
+    return this.all.filter((order): order is Of<Kind> => kinds.includes(order.kind as Kind));
+  }
+
+  private inForce<Some extends Order>(orders: Some[]): Some | undefined {
+    return latest(orders.filter((order) => order.author === this.organiser || this.isChairs(order)));
+  }
+
+  /** The order that it has to meet, unless it is on its roll. */
+  private hurdle<Kind extends "door" | "link">(kind: Kind, id: PeerId): Of<Kind> | undefined {
+    const member = fingerprintOf(id);
+    const pages = this.of<"door" | "link">(kind).filter(({ roll }) => covers(roll, member));
+    const page = this.inForce(pages);
+    return page?.roll.listed.includes(member) ? undefined : (page as Of<Kind> | undefined);
+  }
+
+  private appointmentOf(id: PeerId): Of<"appointment"> | undefined {
+    const appointment = latest(this.appointments.filter(({ who }) => who === id));
+    return appointment?.chair ? appointment : undefined;
+  }
+
+  private isChair(id: PeerId): boolean {
+    const appointment = this.appointmentOf(id);
+    return (
+      !!appointment && this.dismissals.every(({ who, stamp }) => who !== id || stamp < appointment.stamp)
+    );
+  }
+
+  /** Whether its author chaired when it gave it, by the organiser's word. */
+  private isChairs(order: Order): boolean {
+    const appointment = this.appointmentOf(order.author);
+    if (!appointment || order.stamp <= appointment.since) return false;
+    const stands = (fingerprint: string) => {
+      const pages = this.dismissals.filter(
+        ({ who, roll }) => who === order.author && covers(roll, fingerprint),
+      );
+      const page = latest(pages);
+      return (
+        !page ||
+        Math.min(appointment.stamp, order.stamp) > page.stamp ||
+        page.roll.listed.includes(fingerprint)
+      );
+    };
+    return stands(order.fingerprint) || (order.witness !== undefined && stands(fingerprintOf(order.witness)));
+  }
+}
