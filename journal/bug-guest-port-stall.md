@@ -19,3 +19,7 @@ The same attack now leaves 400 frames of 400.
 **Cost.** In a rush, a guest's check may have to be repeated, and its watch may wait 100 ms. No format changed.
 
 **Not taken.** One such chunk to a packet. A datagram can hold over twenty packets, and it left the other ways open.
+
+**Attacked.** Anybody with the secret, locked out or not, had two ways round the count. The first 256 fragments were free for each of a packet's 147 chunks; now 1,024 steps are free for the whole packet.
+And each of 512 connections had a full share; now only a guest who has been taken in does, and any other has enough for 30 messages a second.
+`AnEndpoint.CountsTheWorkOfManyChunksThoughFewFragmentsAreHeld`, `.GivesAFullShareOfWorkOnlyToGuestsWithASeat`.

@@ -10,3 +10,6 @@ A place for TCP is kept only by the path that a proven connection is using.
 **Tests.** `AnEndpoint.ConnectionsThatHaveProvedNothingGiveWayHoweverFarTheyHaveCome`, `.ACopyOfAGuestsCheckProvesNothingOfThePathThatItCameBy`.
 
 **Cost.** None.
+
+**Attacked.** With 1,500 copied checks, or new ones from one address, a stranger took all 256 openings of each second. Now the last 48 are kept for checks that are new to the node, from networks that have had few
+(`src/webrtc/openings.cpp`): `AnEndpoint.KeepsOpeningsForGuestsThoughAStrangerHasThousandsOfChecks`. One office's guests come in at 208 a second, 400 within 2 s. Somebody who has the secret and can also forge addresses can still take them all.

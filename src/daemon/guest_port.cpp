@@ -79,6 +79,7 @@ void GuestPort::tend(Instant now) {
 void GuestPort::do_chores(Instant now) {
   for (auto& [id, session] : sessions_) {
     webrtc::Sctp& association = *endpoint_.association(id);
+    endpoint_.set_seated(id, node_.guests().is_here(id));
     node_.guests().report(now, id, association.take_report());
     const Bytes news = association.reliable_bytes() < kBehindBytes ? session.poll(now) : Bytes{};
     // In pieces, between which frames can go.

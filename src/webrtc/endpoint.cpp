@@ -15,16 +15,15 @@ constexpr size_t kMostPaths = 16;
 constexpr size_t kMostAnswers = 64;
 // A page in a hidden tab is still heard once a second.
 constexpr Duration kSilence = 5s;
-// Each costs a signature and an exchange of keys.
-constexpr size_t kMostOpeningsInASecond = 256;
 // The handshake of SCTP and a hello take under 500, and the rest is for repeats.
 constexpr size_t kMostUnprovenBytes = 16 << 10;
 
-// Work is counted in steps, of which going past one fragment is one. Each connection has enough of its own
-// for a guest's speech and camera, and all may draw on the common stock. Beyond both, its packets are as if
-// lost.
+// Work is counted in steps, of which going past one fragment is one. A seated guest has enough of its own
+// for its speech and camera, and any other connection for a standby's pings and inquiries. All may draw on
+// the common stock. Beyond both, its packets are as if lost.
 constexpr size_t kStepsForAMessage = 1000;
-constexpr double kOwnStepsPerSecond = 250'000;
+constexpr double kSeatedStepsPerSecond = 250'000;
+constexpr double kUnseatedStepsPerSecond = 30'000;
 constexpr double kCommonStepsPerSecond = 10'000'000;
 constexpr Duration kCommonBurst = 100ms;
 
@@ -63,8 +62,7 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   const auto taken = paths_.find(from);
   if (taken != paths_.end() && (found == connections_.end() || taken->second != found->first)) return;
   if (found == connections_.end()) {
-    if (!may_open(now, check->username) || !make_room()) return;
-    openings_.emplace_back(now, check->username);
+    if (!openings_.take(now, from.address, check->username) || !make_room()) return;
     Connection fresh{check->username,
                      {certificate_, Dtls::Role::server},
                      Sctp{static_cast<uint32_t>(random_())},
@@ -81,16 +79,6 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
     connection.paths.erase(oldest);
   }
   answers_.push_back({from, write_answer(*check, from.address, password_)});
-}
-
-// Copies of one check open one connection for as long as that would have lasted, so they leave others their
-// turn.
-bool Endpoint::may_open(Instant now, const std::string& username) {
-  while (!openings_.empty() && now - openings_.front().first >= kSilence) openings_.pop_front();
-  if (openings_.size() >= kMostOpeningsInASecond &&
-      now - openings_[openings_.size() - kMostOpeningsInASecond].first < 1s)
-    return false;
-  return std::ranges::none_of(openings_, [&](const auto& each) { return each.second == username; });
 }
 
 // The oldest that has not proved itself gives way.
@@ -125,7 +113,8 @@ void Endpoint::handle_text(Instant now, Connection& connection, Id id, ByteView 
   for (std::optional<Message> message; (message = connection.sctp.poll_message()); steps += kStepsForAMessage)
     events_.push_back({Event::Kind::message, id, std::move(*message)});
   if (connection.work.has(now)) {
-    connection.work.spend(now, from_seconds(static_cast<double>(steps) / kOwnStepsPerSecond));
+    const double per_second = connection.seated ? kSeatedStepsPerSecond : kUnseatedStepsPerSecond;
+    connection.work.spend(now, from_seconds(static_cast<double>(steps) / per_second));
   } else {
     common_work_.spend(now, from_seconds(static_cast<double>(steps) / kCommonStepsPerSecond), kCommonBurst);
   }
@@ -133,6 +122,10 @@ void Endpoint::handle_text(Instant now, Connection& connection, Id id, ByteView 
 
 void Endpoint::note_proof(Id id) {
   if (const auto found = connections_.find(id); found != connections_.end()) found->second.proven = true;
+}
+
+void Endpoint::set_seated(Id id, bool seated) {
+  if (const auto found = connections_.find(id); found != connections_.end()) found->second.seated = seated;
 }
 
 bool Endpoint::is_proven(const Path& path) const {

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "mesh/allowance.h"
 #include "webrtc/dtls.h"
+#include "webrtc/openings.h"
 #include "webrtc/sctp.h"
 
 namespace tidemesh::webrtc {
@@ -43,6 +44,8 @@ class Endpoint {
   bool knows(const Path& path) const { return paths_.contains(path); }
   // The connection has shown that it has the meeting's secret.
   void note_proof(Id id);
+  // Its guest has one of the host's few places. Anybody with the secret can open all the other connections.
+  void set_seated(Id id, bool seated);
   // Whether such a connection is using this path.
   bool is_proven(const Path& path) const;
 
@@ -70,6 +73,7 @@ class Endpoint {
     Bytes handshake;  // to send
     bool announced = false;
     bool proven = false;
+    bool seated = false;
     size_t unproven_bytes = 0;
     Allowance work;
   };
@@ -77,7 +81,6 @@ class Endpoint {
   void handle_check(Instant now, const Path& from, ByteView packet);
   void handle_records(Instant now, Id id, const Path& from, ByteView packet);
   void handle_text(Instant now, Connection& connection, Id id, ByteView text);
-  bool may_open(Instant now, const std::string& username);
   bool make_room();
 
   Certificate certificate_;
@@ -85,7 +88,7 @@ class Endpoint {
   Random random_;
   std::map<Id, Connection> connections_;
   std::map<Path, Id> paths_;
-  std::deque<std::pair<Instant, std::string>> openings_;  // the latest, with their usernames
+  Openings openings_;
   Allowance common_work_;
   std::deque<Packet> answers_;
   std::deque<Event> events_;

@@ -8,8 +8,9 @@ namespace {
 constexpr uint16_t kPort = 5000;
 constexpr uint16_t kChannels = 16;
 constexpr size_t kLongestEcho = 512;
-// The largest frame has 226.
-constexpr size_t kUsualFragments = 256;
+// For a whole packet, which can hold 147 chunks. The largest frame has 226 fragments, and an honest packet
+// has an acknowledgement and a few chunks of data.
+constexpr size_t kUsualSteps = 1024;
 enum Parameter : uint16_t { cookie = 7, extensions = 0x8008, forward_tsn_supported = 0xc000 };
 
 using Crc32c = boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true>;
@@ -33,11 +34,10 @@ size_t Sctp::handle_packet(Instant now, ByteView packet) {
     const Chunk type{in.u8()};
     const uint8_t flags = in.u8();
     const ByteView body = read_padded(in, static_cast<uint16_t>(read16(in) - 4));
-    const size_t held = type == Chunk::sack ? sender_.in_flight() : receiver_.held();
-    steps += held - std::min(held, kUsualFragments);
+    steps += type == Chunk::sack ? sender_.in_flight() : receiver_.held();
     if (in.ok()) handle_chunk(now, type, flags, Reader{body});
   }
-  return steps;
+  return steps - std::min(steps, kUsualSteps);
 }
 
 void Sctp::handle_chunk(Instant now, Chunk type, uint8_t flags, Reader body) {

@@ -14,7 +14,7 @@ class Sctp {
 
   // A browser does this, so a node need not. Repeat it until is_open().
   void connect();
-  // Returns how many fragments it may have gone through, beyond those that any connection has.
+  // Returns how many fragments it may have gone through, beyond those that an honest packet may.
   size_t handle_packet(Instant now, ByteView packet);
   // Empty if there is nothing to send.
   Bytes poll_packet(Instant now);

@@ -183,6 +183,61 @@ TEST_F(AnEndpoint, ConnectionsThatHaveProvedNothingGiveWayHoweverFarTheyHaveCome
   EXPECT_TRUE(endpoint.association(first));
 }
 
+TEST_F(AnEndpoint, KeepsOpeningsForGuestsThoughAStrangerHasThousandsOfChecks) {
+  for (const bool forges_addresses : {false, true}) {
+    size_t kept_out = 0;
+    for (uint32_t turn = 0; turn < 20'000; ++turn, now += 1ms, sent()) {
+      // From one address, it may as well be able to make its own. Copies come round again.
+      const Path from{Address::v4(forges_addresses ? 100 + turn : 3, static_cast<uint16_t>(turn))};
+      check(from, forges_addresses ? "copy" + std::to_string(turn % 1500) : std::to_string(turn));
+      if (turn < 12'000 || turn % 100 != 0) continue;
+      const Path guest{Address::v4(1'000'000 + turn, forges_addresses)};
+      check(guest, guest.address.to_string());
+      kept_out += !endpoint.knows(guest);
+    }
+    EXPECT_EQ(kept_out, 0) << forges_addresses;
+  }
+}
+
+TEST_F(AnEndpoint, TakesFourHundredGuestsOfOneOfficeWithinTwoSeconds) {
+  const auto path_of = [](uint16_t guest) { return Path{Address::v4(3, guest)}; };
+  for (int repeats = 0; repeats < 20; ++repeats, now += 100ms) {
+    for (uint16_t guest = 0; guest < 400; ++guest, sent()) check(path_of(guest), std::to_string(guest));
+  }
+  for (uint16_t guest = 0; guest < 400; ++guest) ASSERT_TRUE(endpoint.knows(path_of(guest)));
+}
+
+TEST_F(AnEndpoint, CountsTheWorkOfManyChunksThoughFewFragmentsAreHeld) {
+  endpoint.note_proof(connect());
+  for (Tsn first = 0; first < 250; first += 50) send_data(first, 50, 0);
+  Tsn next = 250;
+  for (int packets = 0; packets < 200; ++packets) {
+    Bytes packet(kPacketHeaderBytes);
+    for (int chunks = 0; chunks < 140; ++chunks)
+      write_chunk(packet, Chunk::forward_tsn, 0, [&] { write32(packet, 3 + next++); });
+    endpoint.handle_packet(now, kHome, dtls.seal(packet));
+  }
+  send_data(next, 1, kBegins | kEnds);
+  EXPECT_EQ(count_messages(), 0);
+}
+
+TEST_F(AnEndpoint, GivesAFullShareOfWorkOnlyToGuestsWithASeat) {
+  const auto flood = [&](bool seated) {
+    const Endpoint::Id id = connect(kHome, std::to_string(now.time_since_epoch().count()));
+    endpoint.note_proof(id);
+    endpoint.set_seated(id, seated);
+    for (Tsn first = 0; first < 2000; first += 10) send_data(first, 10, kBegins | kEnds);
+    const size_t taken = count_messages();
+    endpoint.close(id);
+    endpoint.poll_event();
+    now += 1us;
+    return taken;
+  };
+  flood(false);  // which uses up what is common
+  EXPECT_LE(flood(false), 50);
+  EXPECT_GE(flood(true), 240);
+}
+
 TEST_F(AnEndpoint, OpensOnlySoManyConnectionsInASecondAndOneForCopiesOfACheck) {
   endpoint.close(connect());
   check(kHome, "ours");
