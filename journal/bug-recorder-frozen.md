@@ -16,3 +16,8 @@ The same attack now leaves 54.0 s of 54.0 s.
 **Cost.** A frame that takes over 15 ms is shown a picture later, and a tile can be grey for a picture when the layout changes. A hostile stream can keep one core busy.
 
 **Not taken.** A budget of time on the one thread. A call into FFmpeg cannot be broken off, so one packet could still overrun it.
+
+**Attacked.** ThreadSanitizer found no race in the recorder's own code, and three inside Fontconfig and GLib, whose locks it cannot see. Two holes were mended:
+- Each of 49 H.264 streams could keep sixteen pictures of 4096 by 2304. Now a decoder has 32 MB of its own, and all share 1 GB more. Once that is gone, a camera that needs more is not recorded.
+  `Decoder.ManyThatKeepHugePicturesShareOneStockOfMemoryAndLeaveUsualCamerasAlone`
+- Behind a stalled disk, one source could fill the queue, and everybody's speech was then dropped. Now none may hold more than is left. `Handover.ThoseWhoSendTooMuchWhileTheDiskStallsLeaveRoomForTheOthers`

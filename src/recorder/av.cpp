@@ -1,5 +1,9 @@
 #include "recorder/av.h"
 
+extern "C" {
+#include <libavutil/imgutils.h>
+}
+
 #include <algorithm>
 
 namespace tidemesh::recorder {
@@ -15,12 +19,27 @@ size_t count_h264_units(ByteView packet) {
   return units;
 }
 
+// Beside those that it refers to or puts in order: the one that it is making, and those that are in use.
+constexpr int kSparePictures = 4;
+
+int get_claimed_buffer(AVCodecContext* codec, AVFrame* frame, int flags) {
+  const int64_t each =
+      av_image_get_buffer_size(static_cast<AVPixelFormat>(frame->format), frame->width, frame->height, 1);
+  const int pictures = codec->refs + codec->has_b_frames + kSparePictures;
+  if (!static_cast<PictureMemory*>(codec->opaque)->claim(each * pictures)) return AVERROR(ENOMEM);
+  return avcodec_default_get_buffer2(codec, frame, flags);
+}
+
 }  // namespace
 
 Decoder::Decoder(AVCodecID codec, int64_t max_pixels)
     : context_(avcodec_alloc_context3(avcodec_find_decoder(codec))) {
   context_->max_pixels = max_pixels;
   context_->flags |= AV_CODEC_FLAG_LOW_DELAY;
+  if (codec == AV_CODEC_ID_VP8 || codec == AV_CODEC_ID_H264) {
+    context_->opaque = memory_.get();
+    context_->get_buffer2 = get_claimed_buffer;
+  }
   if (codec == AV_CODEC_ID_OPUS) {
     context_->sample_rate = kSampleRate;
     av_channel_layout_default(&context_->ch_layout, 1);

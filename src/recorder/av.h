@@ -9,6 +9,7 @@ extern "C" {
 #include <memory>
 
 #include "base/bytes.h"
+#include "recorder/picture_memory.h"
 
 // FFmpeg's libraries, with owners for what they allocate.
 namespace tidemesh::recorder {
@@ -37,10 +38,11 @@ class Decoder {
 
   explicit Decoder(AVCodecID codec, int64_t max_pixels = kMaxPixels);
 
-  // Null if the packet is damaged, or its picture absurdly large.
+  // Null if the packet is damaged, or there is no memory for its pictures.
   Av<AVFrame> decode(ByteView packet);
 
  private:
+  std::unique_ptr<PictureMemory> memory_ = std::make_unique<PictureMemory>();
   Av<AVCodecContext> context_;
 };
 

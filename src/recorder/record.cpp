@@ -1,12 +1,10 @@
 #include "recorder/record.h"
 
 #include <future>
-#include <mutex>
-#include <set>
 #include <thread>
 
 #include "client/client.h"
-#include "recorder/recording.h"
+#include "recorder/handover.h"
 
 namespace tidemesh::recorder {
 namespace {
@@ -15,45 +13,6 @@ constexpr Duration kTurn = 10ms;
 // Leaves over half of a picture's time for drawing and encoding it.
 constexpr Duration kPatienceWithDecoders = 15ms;
 constexpr Duration kKeyRequestInterval = 1s;
-// Half a minute of forty cameras. Behind a disk that stalls for longer, video is dropped; and then speech.
-constexpr size_t kMaxWaitingBytes = 64 << 20;
-
-// Between the thread that reads the node, which must never be late, and the one that encodes and writes.
-class Handover {
- public:
-  void put(Scene scene) {
-    const std::lock_guard lock{mutex_};
-    scene_ = std::move(scene);
-  }
-  void put(PlayFrame frame) {
-    const std::lock_guard lock{mutex_};
-    if (bytes_ > kMaxWaitingBytes * (track_of(frame.stream) == Track::speech ? 2 : 1)) return;
-    bytes_ += sizeof frame + frame.data.size();
-    frames_.push_back(std::move(frame));
-  }
-  std::set<PeerId> take_key_frames_wanted() {
-    const std::lock_guard lock{mutex_};
-    return std::exchange(key_frames_wanted_, {});
-  }
-
-  void exchange_with(Recording& recording) {
-    std::unique_lock lock{mutex_};
-    for (const PeerId& source : recording.take_key_frames_wanted()) key_frames_wanted_.insert(source);
-    std::optional<Scene> scene = std::exchange(scene_, std::nullopt);
-    std::vector<PlayFrame> frames = std::exchange(frames_, {});
-    bytes_ = 0;
-    lock.unlock();
-    if (scene) recording.set_scene(std::move(*scene));
-    for (PlayFrame& frame : frames) recording.add(std::move(frame));
-  }
-
- private:
-  std::mutex mutex_;
-  std::optional<Scene> scene_;
-  std::vector<PlayFrame> frames_;
-  size_t bytes_ = 0;
-  std::set<PeerId> key_frames_wanted_;
-};
 
 Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Handover& handover) {
   for (;; std::this_thread::sleep_for(kTurn)) {

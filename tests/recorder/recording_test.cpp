@@ -7,6 +7,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "recorder/handover.h"
+
 // Fontconfig keeps offsets where others keep pointers, so LeakSanitizer takes its settings for lost.
 extern "C" const char* __lsan_default_suppressions() { return "leak:libfontconfig"; }
 
@@ -296,6 +298,47 @@ TEST_F(RecordingTest, ACameraThatIsTooMuchToDecodeHoldsUpNobodyElseAndIsAskedToB
   const Movie movie = play(path);
   EXPECT_GT(movie.length(), 2800ms);
   EXPECT_NEAR(movie.level_at(2500ms, 500), 0.3, 0.05);
+}
+
+TEST(Decoder, ManyThatKeepHugePicturesShareOneStockOfMemoryAndLeaveUsualCamerasAlone) {
+  av_log_set_level(AV_LOG_QUIET);
+  const auto key_frame = [](int width, int height, int references) {
+    Picture picture{width, height};
+    picture.fill(picture.box(), 100);
+    picture.frame().pts = 0;
+    const auto encoder = open_encoder("libx264", [&](AVCodecContext& it) {
+      it.width = width;
+      it.height = height;
+      it.max_b_frames = 0;
+      it.refs = references;
+      it.pix_fmt = AV_PIX_FMT_YUV420P;
+    });
+    return encode(*encoder, picture.frame(), true);
+  };
+  // It may come to keep 280 MB.
+  const Bytes huge = key_frame(4096, 2304, 16);
+  std::vector<Decoder> decoders;
+  size_t decoded = 0;
+  for (int camera = 0; camera < 8; ++camera)
+    decoded += decoders.emplace_back(AV_CODEC_ID_H264).decode(huge) != nullptr;
+  EXPECT_EQ(decoded, 4);
+  EXPECT_TRUE(Decoder{AV_CODEC_ID_H264}.decode(key_frame(1920, 1080, 4)));
+  decoders.clear();
+  EXPECT_TRUE(Decoder{AV_CODEC_ID_H264}.decode(huge));
+}
+
+TEST(Handover, ThoseWhoSendTooMuchWhileTheDiskStallsLeaveRoomForTheOthers) {
+  for (const Track track : {Track::video, Track::speech}) {
+    Handover handover;
+    const auto put = [&](uint8_t source, size_t bytes) {
+      return handover.put(
+          {{{source}}, stream_of(RunTag{source}, track), 0, {}, kStart, kStart, Bytes(bytes)});
+    };
+    size_t taken = 0;
+    for (int frame = 0; frame < 3000; ++frame) taken += put(1 + frame % 3, 50'000);
+    EXPECT_LT(taken * 50'000, 64 << 20);
+    for (int frame = 0; frame < 15'000; ++frame) ASSERT_TRUE(put(9, 160));  // five minutes of speech
+  }
 }
 
 TEST(Decoder, RefusesAPacketOfMoreSlicesThanAPictureHas) {

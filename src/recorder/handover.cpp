@@ -1,0 +1,45 @@
+#include "recorder/handover.h"
+
+namespace tidemesh::recorder {
+namespace {
+
+// Of video, half a minute of forty cameras. Speech has as much again.
+constexpr size_t kRoomBytes = 64 << 20;
+
+}  // namespace
+
+void Handover::put(Scene scene) {
+  const std::lock_guard lock{mutex_};
+  scene_ = std::move(scene);
+}
+
+// No source may hold more than is left, so that those who send too much always leave room for the others.
+bool Handover::put(PlayFrame frame) {
+  const std::lock_guard lock{mutex_};
+  Room& room = track_of(frame.stream) == Track::speech ? speech_ : video_;
+  size_t& held = room.by_source[frame.source];
+  const size_t bytes = sizeof frame + frame.data.size();
+  if (held + room.bytes + bytes > kRoomBytes) return false;
+  held += bytes;
+  room.bytes += bytes;
+  frames_.push_back(std::move(frame));
+  return true;
+}
+
+std::set<PeerId> Handover::take_key_frames_wanted() {
+  const std::lock_guard lock{mutex_};
+  return std::exchange(key_frames_wanted_, {});
+}
+
+void Handover::exchange_with(Recording& recording) {
+  std::unique_lock lock{mutex_};
+  for (const PeerId& source : recording.take_key_frames_wanted()) key_frames_wanted_.insert(source);
+  std::optional<Scene> scene = std::exchange(scene_, std::nullopt);
+  std::vector<PlayFrame> frames = std::exchange(frames_, {});
+  video_ = speech_ = {};
+  lock.unlock();
+  if (scene) recording.set_scene(std::move(*scene));
+  for (PlayFrame& frame : frames) recording.add(std::move(frame));
+}
+
+}  // namespace tidemesh::recorder

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "recorder/recording.h"
+
+namespace tidemesh::recorder {
+
+// Between the thread that reads the node, which must never be late, and the one that encodes and writes.
+class Handover {
+ public:
+  void put(Scene scene);
+  // False if it is dropped, behind a disk that has stalled.
+  bool put(PlayFrame frame);
+  std::set<PeerId> take_key_frames_wanted();
+
+  void exchange_with(Recording& recording);
+
+ private:
+  struct Room {
+    size_t bytes = 0;
+    std::map<PeerId, size_t> by_source;
+  };
+
+  std::mutex mutex_;
+  std::optional<Scene> scene_;
+  std::vector<PlayFrame> frames_;
+  Room video_, speech_;
+  std::set<PeerId> key_frames_wanted_;
+};
+
+}  // namespace tidemesh::recorder
