@@ -13,3 +13,6 @@ if it has changed, the page loads afresh into the lobby. `status` also says whic
 
 **Cost.** After an outage of over a minute, or a step of the wall clock that large, people turn their devices on again. A reloaded page shows the lobby until the node's
 first answer. `status` has three more fields.
+
+**Attacked.** By reading: a changed fragment, a duplicated or restored tab, and a reload while the node is down all lead to the lobby, or carry on only within the minute. But a page that the browser keeps for its Back button
+is never loaded again, so the next site could have gone back to it with the devices on. They are now turned off as it is put away. The test raises that event itself: no browser was seen to keep the page.

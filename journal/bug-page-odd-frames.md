@@ -10,4 +10,7 @@ One that decoders could read in two ways is refused. The page now shows 30 of 30
 
 **Tests.** `page.odd_frames`, `page.picture_size`.
 
-**Cost.** Cameras of more than 4096 by 2304 pixels are not shown, nor is scalable or multiview H.264. The limit is for each camera: many at the limit still add up.
+**Cost.** Cameras of more than 4096 by 2304 pixels are not shown, nor is scalable or multiview H.264.
+
+**Attacked.** Forty cameras could each be at the limit. Now only three at once may be larger than 1920 by 1088, and a fourth is not shown. The chat's list grew for as long as a flood lasted, and now keeps
+20,000 messages (`page.units`). Reading the H.264 parser found no way past it. It does not count a stream's reference pictures.

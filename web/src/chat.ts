@@ -3,6 +3,8 @@ import type { ChatMessage } from "./node/model";
 
 export const MAX_MESSAGE_BYTES = 1000;
 const MOST_IN_A_NOTICE = 500;
+// More than a node holds at once. Under a flood it passes on new ones for ever.
+export const MOST_KEPT = 20_000;
 
 /** The meeting's messages, in the order that everybody has. */
 export class Chat {
@@ -19,6 +21,11 @@ export class Chat {
           this.unread.push(message);
         this.byId.set(message.id, message);
       }
+      for (const id of this.byId.keys()) {
+        if (this.byId.size <= MOST_KEPT) break;
+        this.byId.delete(id);
+      }
+      this.unread = this.unread.slice(-MOST_KEPT);
       this.hasHistory ||= messages.length < MOST_IN_A_NOTICE;
       this.messages = [...this.byId.values()].sort(
         (a, b) => Number(a.order > b.order) - Number(a.order < b.order),

@@ -18,7 +18,11 @@ export class Sitting {
   private renewedAt = Date.now();
 
   constructor(private readonly end: () => void) {
-    addEventListener("pagehide", () => this.save());
+    addEventListener("pagehide", ({ persisted }) => {
+      // The browser keeps this page as it is, and the next site can go back to it with no click.
+      if (persisted) this.end();
+      this.save();
+    });
   }
 
   /** Says whether this page carries on from one that was reloaded a moment ago, in the same meeting. */

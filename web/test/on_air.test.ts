@@ -84,6 +84,15 @@ test("a tab that is left on the air", async (t) => {
     await button(ada, "Share screen").waitFor();
   });
 
+  await t.test("nor when the browser has kept it for the Back button", async () => {
+    await goOnAir();
+    // Whether a real visit elsewhere would keep it is the browser's choice.
+    await ada.evaluate(() => dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true })));
+    await button(ada, "Unmute").waitFor();
+    await button(ada, "Start camera").waitFor();
+    await button(ada, "Share screen").waitFor();
+  });
+
   await t.test("sends nothing to another meeting, and shows none of the first one's chat there", async () => {
     await goOnAir();
     await open(ada, "Chat");

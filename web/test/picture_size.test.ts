@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { isBearable } from "../src/play/picture_size";
+import { PictureRoom } from "../src/play/picture_size";
 import { execute, scratchFolder } from "./harness/nodes";
 
 const [LARGEST, TOO_LARGE] = ["4096x2304", "4112x2304"];
@@ -19,6 +19,8 @@ async function encode(size: string, coding: string): Promise<Buffer> {
 }
 
 const h264 = (size: string, flags = "") => encode(size, `-c:v libx264 -preset ultrafast ${flags}-f h264`);
+const isBearable = (frame: { codec: "vp8" | "h264"; data: Uint8Array }) =>
+  new PictureRoom().admits({}, frame);
 const bears = (data: Uint8Array) => isBearable({ codec: "h264", data });
 
 test("VP8 is held to the recorder's limit", async () => {
@@ -40,4 +42,17 @@ test("a large size cannot hide behind a small one, or in a parameter set that ca
   assert.ok(!bears(Buffer.concat([small, large])));
   assert.ok(!bears(small.subarray(0, 9)));
   assert.ok(!bears(Buffer.concat([small.subarray(0, 6), Buffer.of(0, 0, 3), small.subarray(8)])));
+});
+
+test("only a few cameras at once may be larger than 1080 lines, and any number may be that", async () => {
+  const room = new PictureRoom();
+  const decoders = Array.from({ length: 40 }, () => ({}));
+  const admitted = (data: Uint8Array) =>
+    decoders.filter((each) => room.admits(each, { codec: "h264", data }));
+  const [usual, large] = [await h264("1920x1080"), await h264(LARGEST)];
+  assert.equal(admitted(large).length, 3);
+  assert.equal(admitted(large).length, 3);
+  assert.equal(admitted(usual).length, 40);
+  room.release(decoders[0]!);
+  assert.ok(room.admits(decoders[39]!, { codec: "h264", data: large }));
 });

@@ -6,12 +6,15 @@ import { Layers } from "../src/capture/layers";
 import { CaptureClock } from "../src/capture/read_track";
 import { Overspend } from "../src/capture/video_plan";
 import { VoiceGate } from "../src/capture/voice_gate";
-import { splitLinks } from "../src/chat";
+import { Chat, MOST_KEPT, splitLinks } from "../src/chat";
 import { NodeClock } from "../src/node/clock";
+import type { Connection } from "../src/node/connection";
+import type { ChatMessage } from "../src/node/model";
 import { codecName } from "../src/play/codec_name";
 import { References } from "../src/play/references";
 import { Timeline } from "../src/play/timeline";
 import { readScreenFrame, writeScreenFrame } from "../src/screen/format";
+import { Signal } from "../src/signal";
 import { Mixer } from "../src/sound/mixer";
 import { shorten } from "../src/sound/pitch";
 import { arrange, capacity, compose } from "../src/ui/layout";
@@ -290,4 +293,16 @@ test("Health names the weakest thing that a deadline rests on, and the deadline 
   assert.match(describeBasis([proven, { ...stream, deadlineRestsOn: "timings" }]), /as quick both ways/);
   assert.equal(describeBasis([stream]), "");
   assert.match(explainStream({ ...proven, deadlineNeededMs: 250 }, 150), /longer deadline, of about 250 ms/);
+});
+
+test("a flood of chat does not grow the page without end, and the newest message is shown", () => {
+  const node = { chat: new Signal<ChatMessage[]>() };
+  const chat = new Chat(node as Connection);
+  const message = (n: number) =>
+    ({ id: `${n}`, order: `${n}`.padStart(9, "0"), state: "received" }) as ChatMessage;
+  node.chat.raise([]);
+  for (let first = 0; first < 2 * MOST_KEPT; first += 500)
+    node.chat.raise(Array.from({ length: 500 }, (_, i) => message(first + i)));
+  assert.deepEqual([chat.messages.length, chat.unread.length], [MOST_KEPT, MOST_KEPT]);
+  assert.equal(chat.messages.at(-1)!.id, `${2 * MOST_KEPT - 1}`);
 });

@@ -4,19 +4,41 @@ import type { Frame } from "../node/model";
 
 // As in the recorder: a little over 4K.
 const MAX_PIXELS = 4096 * 2304;
+// Only so many cameras at once may be larger than this.
+const USUAL_PIXELS = 1920 * 1088;
+const MOST_LARGE = 3;
 const [H264_SPS, H264_SUBSET_SPS] = [7, 15];
 const PLAIN_PROFILES = [66, 77, 88];
 const HIGH_PROFILES = [44, 100, 110, 122, 244];
 
-/** Whether every size that the frame names is bearable. Any frame may name one, whatever it is marked as. */
-export function isBearable({ codec, data }: Pick<Frame, "codec" | "data">): boolean {
-  if (codec === "vp8") return vp8Pixels(data) <= MAX_PIXELS;
-  if (codec !== "h264") return true;
-  for (const unit of h264Units(data)) {
+/** The largest size that the frame names, or zero. Any frame may name one, whatever it is marked as. */
+function pixelsOf({ codec, data }: Pick<Frame, "codec" | "data">): number {
+  if (codec === "vp8") return vp8Pixels(data);
+  let most = 0;
+  for (const unit of codec === "h264" ? h264Units(data) : []) {
     const type = unit[0]! & 0x1f;
-    if (type === H264_SUBSET_SPS || (type === H264_SPS && h264Pixels(unit) > MAX_PIXELS)) return false;
+    if (type === H264_SUBSET_SPS) return Infinity;
+    if (type === H264_SPS) most = Math.max(most, h264Pixels(unit));
   }
-  return true;
+  return most;
+}
+
+/** Keeps the page's decoders within its memory. One member can make up many cameras. */
+export class PictureRoom {
+  private readonly large = new Set<object>();
+
+  /** Whether that decoder may be given the frame. */
+  admits(decoder: object, frame: Pick<Frame, "codec" | "data">): boolean {
+    const pixels = pixelsOf(frame);
+    if (pixels <= USUAL_PIXELS) return true;
+    if (pixels > MAX_PIXELS) return false;
+    if (this.large.size < MOST_LARGE) this.large.add(decoder);
+    return this.large.has(decoder);
+  }
+
+  release(decoder: object): void {
+    this.large.delete(decoder);
+  }
 }
 
 function vp8Pixels(data: Uint8Array): number {

@@ -1,7 +1,7 @@
 import { THUMBNAIL } from "../capture/video_plan";
 import type { Frame } from "../node/model";
 import { codecName } from "./codec_name";
-import { isBearable } from "./picture_size";
+import { PictureRoom } from "./picture_size";
 import { References } from "./references";
 import type { Timeline } from "./timeline";
 
@@ -14,6 +14,8 @@ const DISPLAY_MS = 38;
 const BEAT_MS = 1000 / THUMBNAIL.fps;
 const ASK_AGAIN_MS = 500;
 const STALLED_AFTER_MS = 3000;
+
+const pictureRoom = new PictureRoom();
 
 export type PictureState = "waiting" | "live" | "held" | "stalled" | "unplayable";
 
@@ -51,7 +53,10 @@ export class VideoPlayer {
     if (frame.key) this.prepareDecoder(codecName(frame));
     else if (this.isOtherSize(frame)) return true;
     // By the decoder's codec, whichever the frame says that it has.
-    if (this.codec && !isBearable({ codec: this.codec === "vp8" ? "vp8" : "h264", data: frame.data }))
+    if (
+      this.codec &&
+      !pictureRoom.admits(this, { codec: this.codec === "vp8" ? "vp8" : "h264", data: frame.data })
+    )
       this.prepareDecoder(null);
     if (this.unplayable) return true;
     const type = frame.key ? "key" : "delta";
@@ -154,6 +159,7 @@ export class VideoPlayer {
   private closeDecoder(): void {
     if (this.decoder?.state === "configured") this.decoder.close();
     this.decoder = null;
+    pictureRoom.release(this);
     this.references.reset();
   }
 }

@@ -27,7 +27,7 @@ function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
     warn.push(ownVideoTrouble(meeting));
     if (own.lapsed)
       warn.push(
-        "This page was out of the meeting for over a minute, so it has turned your camera, microphone and screen off.",
+        "This page was away from the meeting, so it has turned your camera, microphone and screen off.",
       );
     if (players.loudspeaker.blocked)
       warn.push("The browser is holding back the sound. Click or press any key to hear the meeting.");
