@@ -9,3 +9,5 @@
 **Test.** `NodeLoop.TakesItsTurnsThoughAConnectionNeverPauses`.
 
 **Cost.** None.
+
+**Attacked.** By reading both ways in which the loop waits. Nothing was found.

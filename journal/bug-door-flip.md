@@ -9,3 +9,5 @@
 **Test.** `page.door` holds the answer back and hands the page an older state. It fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** Its test was run three times on a busy machine, and passed.

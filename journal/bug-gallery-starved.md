@@ -8,3 +8,5 @@
 Any other window must pass the first time, as before, and no window may hold a wrong, late or repeated frame. The limit and the workload are unchanged.
 
 **Cost.** None on a machine that keeps up. One that stays starved for two minutes still fails the test, which then says so.
+
+**Checked by somebody else.** It passed three times of three on four cores of a busy machine. It is as strict as before wherever the hosts get a quarter of the time. A starved browser or camera is not excused, and would still fail it.

@@ -12,3 +12,5 @@
 
 **Still open.** Beyond 256 microphones some are not heard, and their speakers are not told: `known.every-microphone`. A guest is sent 256 streams in all. A higher limit only moves this.
 To end it, a speaker's node would have to announce whether it is speaking, and not only that its microphone is on.
+
+**Attacked.** By reading. The crowd test has the same crowd and limit as before, and the new test holds the node to 256. Nothing was done for the microphones beyond that.

@@ -9,3 +9,5 @@
 **Test.** `page.odd_frames`.
 
 **Cost.** If the flag lapses while a sharing goes on, viewers ask for that screen again.
+
+**Attacked.** By reading, and by running its test three times on a busy machine. Nothing was found.

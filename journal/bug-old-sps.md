@@ -9,3 +9,5 @@
 **Test.** `Rtp.ANewSenderIsNotGivenTheParametersOfTheLast`.
 
 **Cost.** None.
+
+**Attacked.** By reading. A sender that keeps its SSRC and changes its size without sending parameters cannot be told from the last. Nothing else was found.

@@ -9,3 +9,5 @@
 **Test.** `SessionTest.AClientThatWatchesItsOwnNodeIsToldOfTheFramesThatWereRefused`.
 
 **Cost.** None.
+
+**Attacked.** A mute had no test. It holds: `SessionTest.AClientThatWatchesItsOwnNodeHearsNothingUnderAMuteAndIsToldOfTheGap`.

@@ -9,3 +9,5 @@
 **Test.** `page.odd_frames`.
 
 **Cost.** None.
+
+**Attacked.** By reading the microphone's retry, which ends when the device is turned off. Nothing was found.

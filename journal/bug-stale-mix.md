@@ -13,3 +13,5 @@ The signature tells which is right. A frame that passes under neither is dropped
 **Cost.** At most one more check of a signature for such a frame. A false mix for a stream that has been silent for a second is no longer counted.
 
 **Not taken.** Ignoring such a mix. It has parts of many streams, so one silent speaker would make it useless for all.
+
+**Attacked.** By reading. A wrong number cannot be played, since the seal covers it. The `Mixes` fixture sets the same number in the field that replaced the old one, so it is as strict.

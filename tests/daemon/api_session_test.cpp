@@ -132,6 +132,38 @@ TEST_F(SessionTest, OnlyAClientThatWatchesItsOwnNodeByIdGetsWhatIsPublishedThere
   EXPECT_EQ(page.read_only<KeyFrameWanted>().size(), 1);
 }
 
+TEST_F(SessionTest, AClientThatWatchesItsOwnNodeHearsNothingUnderAMuteAndIsToldOfTheGap) {
+  const Seed organiser{3};
+  Node own{{.identity = {1},
+            .entropy = Seed{2},
+            .invitation = {meeting::secret_of(organiser), 150ms},
+            .cap = Rate::from_kbps(10000),
+            .meeting = {.organiser_key = organiser}},
+           now};
+  Hub own_hub{own, {.now = [this] { return now; }, .on_request = [] {}, .leave = [] {}}};
+  Application page{own_hub}, recorder{own_hub};
+  const auto wait = [&] {
+    for (const Instant end = now + 15s; now < end; now += 10ms) own.handle_timeout(now);
+  };
+  const auto speak_after = [&](meeting::Action::Verb verb) {
+    ASSERT_TRUE(own.meeting().act(now, {verb, own.id().to_string()}));
+    wait();
+    page.send(api::Publish{Track::speech, {}, now, kData});
+  };
+  wait();
+  recorder.send(Watch{{own.id()}});
+  page.send(api::SetMicrophone{true});
+  page.send(api::Publish{Track::speech, {}, now, kData});
+  speak_after(meeting::Action::Verb::mute);
+  EXPECT_THAT(recorder.read_frame_numbers(), ElementsAre(0));
+  speak_after(meeting::Action::Verb::unmute);
+  const std::vector<api::Notice> notices = recorder.read();
+  ASSERT_EQ(notices.size(), 2);
+  EXPECT_EQ(get<MissedFrames>(notices[0]).first, 1);
+  EXPECT_EQ(get<MissedFrames>(notices[0]).last, 1);
+  EXPECT_EQ(get<api::Frame>(notices[1]).number, 2);
+}
+
 TEST_F(SessionTest, AClientThatWatchesItsOwnNodeIsToldOfTheFramesThatWereRefused) {
   Application page{hub}, recorder{hub};
   recorder.send(Watch{{node.id()}});
