@@ -93,6 +93,7 @@ TEST(Lopsided, StatusSaysWhatADeadlineRestsOnAndWhichWouldDo) {
   EXPECT_FALSE(patient.deadline_needed);
 }
 
+// Its frames take 156 ms, though it is not so remote that it is doubted without witnesses.
 std::string with_a_delayed_camera(std::string_view other_group, std::string_view events = "") {
   return fmt::format(R"(
 duration_s = 24
@@ -100,7 +101,7 @@ warmup_s = 10
 network = {{ regions = ["a"], rtt_ms = [[4]] }}
 group = [
   {{ name = "home", count = 4, up_kbps = 20000, down_kbps = 100000, access_ms = 2 }},
-  {{ name = "delayed", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 2, asymmetry_ms = 200 }},
+  {{ name = "delayed", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 2, asymmetry_ms = 150 }},
   {{ name = "other", count = 2, up_kbps = 20000, down_kbps = 100000, access_ms = 2, {} }},
 ]
 camera = [{{ who = {{ group = "delayed" }} }}]
