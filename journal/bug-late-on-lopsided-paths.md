@@ -18,3 +18,25 @@ see [the proof](../docs/promises.md#what-the-deadline-rests-on).
 **Tests.** `Lopsided.*` in `tests/chaos`, and `Promises.NoLopsidedLastMileExcusesALateFrame`. What is left is `known.lopsided-and-wrong-clocks`.
 
 **Cost.** The protocol changed: a mesh message of 10 bytes on each link every 16 s, 3 to 15 bytes more in each feed, and one byte in an invitation that has the flag.
+
+| `daily-call`, simulated | pairs served | upload per useful byte | promises |
+| --- | --- | --- | --- |
+| as it is, with wall clocks up to 2 s wrong: seeds 4101 to 4103 | 100% each | 1.25 | held |
+| wall clocks wrong by up to 10, 30 and 100 ms: 40 s of seed 4101 | 100% each | 1.25 to 1.26 | held |
+| `--prove-deadline`: 30 s of seed 4101 | 78.6% | 1.76 | promise 3 broken |
+
+| `chaos --clocks --lopsided`, 1,000 seeds from 9400001 | played a late frame | could have | broke promise 3 or 4 instead |
+| --- | --- | --- | --- |
+| wall clocks right | 0 | 0 | 163 |
+| wrong, with `--prove-deadline` | 0 | 0 | 265 |
+| wrong, without it | 236 | 102 | 100 |
+
+Of plain `chaos --lopsided`, 163 seeds with right wall clocks and 190 with wrong ones and the flag had no late frame and no negative margin.
+
+**With no witness,** a route of under a tenth of the deadline takes the whole proof, and so does a source with no peer within 180 ms there and back. Such a source is not seen at 150 ms
+unless the wall clocks are right. These were tried as well, and left out:
+- Every source pays for its own end. Two people 70 ms apart then played 80% of their frames, and `quick/daily-call` missed its bound.
+- Every route of over 105 ms takes the proof. That broke nothing in five scenarios, but it cannot tell such a route from a near viewer with a slow uplink, whom promise 3 covers.
+- Routes of up to a fifth of the deadline take it. That broke nothing in the same five, but would charge `nasty/three-people` for good what it [cannot afford for seconds](bug-inconclusive-probe.md).
+
+**Also left.** Right wall clocks stop being witnesses if most of a node's links lead to wrong ones, or if more than a tenth of them, and at least two, lead to members who lie.

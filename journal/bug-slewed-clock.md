@@ -12,7 +12,7 @@ the low end of its causal bounds. A node that sees this on most of its links tel
 
 **Tests.** `run.SlewedClocks` slews real processes by 8%. Also `SlewedClocks.MakeNothingLate`, `ApiClock.*` and `CausalBounds.*`.
 
-**What is left.** Noticing a runaway takes about 4 s of a calm link. With a crystal that is 0.5% out, the upload case still played late frames on 3 of 24 seeds: `known.runaway-clock`.
+**What is left.** Noticing a runaway takes about 4 s of a calm link. With a crystal that is 0.5% out, the upload case still played late frames on 3 of 24 seeds, and one among stalls on 1: `known.runaway-clock`.
 A slew that begins just after a frame was given to a client stretches the time that it has left by that share.
 
 **Cost.** Each reading of the time is four of the kernel's clocks instead of one. One new mesh message.
