@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Small meetings of one to five real nodes, one for each promise that no large run looks at. None of them judges timing.
+"""Small meetings of one to six real nodes, one for each promise that no large run looks at. None of them times a recovery.
 
 Usage: probes.py [--results FILE] [NAME...]     from the root of a checkout. Exit 0: held. 1: broken. 2: it could not set itself up.
 """
@@ -17,6 +17,7 @@ import probes_disks  # noqa: F401
 import probes_leaving  # noqa: F401
 import probes_clocks  # noqa: F401
 import probes_paths  # noqa: F401
+import probes_lines  # noqa: F401
 from room import PROBES, PROGRAM, Broken, Room
 
 
