@@ -18,6 +18,7 @@ namespace tidemesh::fuzz {
 
 inline constexpr size_t kSource = 0;
 inline constexpr size_t kAttacker = 1;
+inline constexpr Seed kOrganiserKey{1};  // the source's
 
 inline constexpr Duration kStep = 5ms;
 inline constexpr size_t kMostOverheard = 256;
@@ -91,13 +92,16 @@ class Call {
                                        : host == kSource ? 1200
                                                          : 3000) *
                        (shape.guests > 0 ? 30 : 1);
-      Node& node =
-          nodes_[host].emplace(NodeConfig{.identity = {host, 1},
-                                          .entropy = Seed{host, 2},
-                                          .invitation = {{1}, shape.deadline, {Address::v4(kSource, 1)}},
-                                          .cap = cap,
-                                          .delivery = Tapped::make},
-                               now_);
+      const std::optional<Seed> organiser_key = host == kSource ? std::optional{kOrganiserKey} : std::nullopt;
+      Node& node = nodes_[host].emplace(
+          NodeConfig{
+              .identity = {host, 1},
+              .entropy = Seed{host, 2},
+              .invitation = {meeting::secret_of(kOrganiserKey), shape.deadline, {Address::v4(kSource, 1)}},
+              .cap = cap,
+              .delivery = Tapped::make,
+              .meeting = {.organiser_key = organiser_key}},
+          now_);
       if (host == kAttacker) attacker_ = Tapped::newest;
       if (host < shape.cameras) node.set_camera(now_, RateRange{Rate::from_kbps(100), Rate::from_kbps(400)});
       node.watch(now_, {.all_others = true});
