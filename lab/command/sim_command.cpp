@@ -20,7 +20,7 @@ struct SimFlags {
   unsigned threads;
   std::string design = "tidemesh";
   std::vector<std::string> tunes;
-  double batch_ms = to_ms(kUsualBatch);
+  double batch_ms = to_ms(shaken_batch());
   std::optional<double> cores;
   double stall_ms = 0;
   double hiccup_ms = 0;

@@ -12,12 +12,16 @@
 
 namespace tidemesh::lab {
 
+// The daemon's own, moved by as many microseconds as $TIDEMESH_SHAKE_US says. That stands for any harmless
+// change to the nodes, and so shows which tests pass only by the luck of their run.
+Duration shaken_batch();
+
 struct SimOptions {
   unsigned threads = 1;              // changes nothing but the speed
   DeliveryFactory design = nullptr;  // null for Tidemesh's own
   Tuning tuning;
   // A daemon under load wakes this often, and for its clients. Zero: for every datagram, always.
-  Duration batch = kUsualBatch;
+  Duration batch = shaken_batch();
   // The share of a core that each daemon may have. Without one, its work takes no time.
   std::optional<double> cores;
   // On a busy machine it then waits for a core as well: this long on average, exponentially distributed.
