@@ -21,6 +21,12 @@ class Room : public testing::Test {
     Mesh mesh;
     Meeting meeting;
   };
+  struct Laptop;
+  struct Waiting {
+    const Laptop* from;
+    Instant since;
+    Datagram datagram;
+  };
   struct Laptop {
     std::string name;
     Seed seed;
@@ -30,7 +36,10 @@ class Room : public testing::Test {
     std::optional<Seed> ticket{};
     int64_t ahead_ms = 0;
     int side = 0;  // of a cut
+    bool organises = false;
+    bool asleep = false;
     std::unique_ptr<Run> run{};
+    std::vector<Waiting> socket{};  // what has come while it was asleep
 
     const Log& log() const { return run->meeting.log(); }
   };
@@ -41,15 +50,18 @@ class Room : public testing::Test {
         Laptop{std::move(name), Seed{number, 1}, Address::v4(0xc6120000u + number, 7400)});
   }
 
-  // The first laptop is the organiser's. Each knows the addresses of all that are on.
-  void start(Laptop& own) {
+  // The first laptop is the organiser's. Each knows the addresses of all that are on, and `knows_all` of the
+  // rest too.
+  void start(Laptop& own, bool knows_all = false) {
     Invitation invitation{kSecret};
     invitation.ticket = own.ticket;
     for (const Laptop& other : laptops_) {
-      if (other.run) invitation.doors.push_back(other.address);
+      if (other.run || (knows_all && &other != &own)) invitation.doors.push_back(other.address);
     }
     Config config{today() + static_cast<Date>(own.ahead_ms), own.disk};
-    if (&own == &laptops_.front()) config.organiser_key = kOrganiserKey;
+    if (&own == &laptops_.front() || own.organises) config.organiser_key = kOrganiserKey;
+    own.asleep = false;
+    own.socket.clear();
     own.run = std::make_unique<Run>(
         MeshConfig{own.seed, Seed{++runs_, 2}, invitation, own.name, {own.address}}, std::move(config), now);
     own.run->mesh.set_strength(now, Rate::from_kbps(2000));
@@ -70,9 +82,9 @@ class Room : public testing::Test {
 
   void pass(
       Duration time, const std::function<void()>& at_each_step = [] {}) {
-    for (const Instant end = now + time; now < end; now += 5ms, at_each_step()) {
+    for (const Instant end = now + time; now < end; now += step, at_each_step()) {
       for (Laptop& each : laptops_) {
-        if (each.run) take_turn(each);
+        if (each.run && !each.asleep) take_turn(each);
       }
     }
   }
@@ -106,17 +118,30 @@ class Room : public testing::Test {
   }
   Date today() const { return kToday + static_cast<Date>((now - kStart) / 1ms); }
 
+  virtual void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) {
+    to.run->mesh.handle_datagram(now, arrived, from.address,
+                                 MutableBytes{datagram.bytes}.first(datagram.size));
+    to.run->meeting.handle_letters(now);
+  }
+
  private:
+  static constexpr size_t kSocketHolds = 100;
+
   void take_turn(Laptop& own) {
     auto& [counters, mesh, meeting] = *own.run;
+    for (Waiting& each : std::exchange(own.socket, {})) deliver(*each.from, own, each.since, each.datagram);
     mesh.handle_timeout(now);
+    meeting.notice_absence(now);
     while (const std::optional<MeshEvent> event = mesh.poll_event()) meeting.handle(now, *event);
     meeting.handle_timeout(now);
     for (Datagram out; mesh.poll_transmit(now, out);) {
       const auto to = std::ranges::find(laptops_, out.to, &Laptop::address);
       if (to == laptops_.end() || !to->run || to->side != own.side) continue;
-      to->run->mesh.handle_datagram(now, now, own.address, MutableBytes{out.bytes}.first(out.size));
-      to->run->meeting.handle_letters(now);
+      if (!to->asleep && to->socket.empty()) {
+        deliver(own, *to, now, out);
+      } else if (to->socket.size() < kSocketHolds) {
+        to->socket.push_back({&own, now, out});
+      }
     }
   }
 
@@ -126,6 +151,7 @@ class Room : public testing::Test {
 
  protected:
   Instant now = kStart;
+  Duration step = 5ms;
   const Key key = Log{kSecret}.key();
   Laptop& ada = laptop("Ada");
   Laptop& bo = laptop("Bo");
