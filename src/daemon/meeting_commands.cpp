@@ -86,23 +86,28 @@ Result<> wait_until_spread(Client& client, bool warn_if_alone) {
 
 // Prints what the action gives, if anything.
 Result<> act_and_print(const Path& socket, const Json& action) {
-  return follow_meeting(socket).and_then([&](Following following) {
-    return act(following.client, action).and_then([&](const Json& outcome) -> Result<> {
-      for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
-      const Result<> written = flush_output();
-      const Json& verb = action["do"];
-      if (verb != "hand" && verb != "forget_key") {
-        const bool shuts_out = verb == "remove" || verb == "new_link" || verb == "dismiss" || verb == "door";
-        if (const Result<> held = wait_until_spread(following.client, shuts_out && written); !held)
-          return held;
-      }
-      if (verb == "remove" && following.state["door"] == "open")
-        fmt::print(
-            "Removed. The link still lets them come back as somebody new; `tidemesh chair new-link` ends "
-            "that.\n");
-      return written;
-    });
-  });
+  // Both list those who have been in.
+  const bool needs_visits =
+      (action["do"] == "new_link" || action["do"] == "dismiss") && !action.contains("now");
+  return follow_meeting(socket, needs_visits ? "attendance_complete" : nullptr)
+      .and_then([&](Following following) {
+        return act(following.client, action).and_then([&](const Json& outcome) -> Result<> {
+          for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
+          const Result<> written = flush_output();
+          const Json& verb = action["do"];
+          if (verb != "hand" && verb != "forget_key") {
+            const bool shuts_out =
+                verb == "remove" || verb == "new_link" || verb == "dismiss" || verb == "door";
+            if (const Result<> held = wait_until_spread(following.client, shuts_out && written); !held)
+              return held;
+          }
+          if (verb == "remove" && following.state["door"] == "open")
+            fmt::print(
+                "Removed. The link still lets them come back as somebody new; `tidemesh chair new-link` ends "
+                "that.\n");
+          return written;
+        });
+      });
 }
 
 // Only a backup that is on its disk lets the node forget the key.
@@ -266,10 +271,13 @@ void add_chair(const AddCommand& add, const Path& socket) {
       .word("--name", "The name to vouch for (default: the one that they give)", false)
       .number("--days", "For how long (default: 30)");
   order("remove", "Shut somebody out. Follow with new-link, or they can come back as somebody new").who();
-  order("new-link", "Print a new link. The old one then works only for those who have been in");
+  order("new-link", "Print a new link. The old one then works only for those who have been in")
+      .flag("--now", "now", true, "Do not wait to hear who came while this node was away");
   order("title", "Name the meeting").word("text", "Up to 64 bytes");
   order("appoint", "Make somebody a chair (for the organiser)").who();
-  order("dismiss", "End that (for the organiser)").who();
+  order("dismiss", "End that (for the organiser)")
+      .who()
+      .flag("--now", "now", true, "Do not wait to hear what they ordered while this node was away");
   add(&chair, "export-key", "Print the organiser's key, to back it up or hand it over. It is a secret",
       [&socket] { return export_key(socket); });
   add(&chair, "import-key", "Read the organiser's key from standard input, and become an organiser",

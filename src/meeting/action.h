@@ -35,6 +35,7 @@ struct Action {
   int64_t days = 30;
   Place place = Place::line;
   DoorMode door = DoorMode::open;
+  bool at_once = false;  // without waiting to hear what happened while this node was away
 };
 
 }  // namespace tidemesh::meeting

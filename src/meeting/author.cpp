@@ -15,6 +15,9 @@ constexpr uint64_t kRenewHostingAfter = 256;
 constexpr Duration kFullRoundEvery = 2min;
 // Longer than a made-up member lasts.
 constexpr Duration kReportEvery = 2500ms;
+constexpr Date kSlowestClock = 366 * kDay;
+// From another holder of the organiser's key, or from a member who got them before this node crashed.
+constexpr Duration kPagesComeWithin = 30s;
 
 bool Author::Limit::take(Instant now) {
   if (!allowance.has(now)) return false;
@@ -71,11 +74,13 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
 
   const Seed ticket = derive_key(seed_, fmt::format("tidemesh 1 ticket {} {} {}", at.today, log_.version(),
                                                     static_cast<uint32_t>(mesh_.self().run)));
-  Seen seen = seen_in(log_, present, at.today);
-  lookout_.add_to(seen, at.today);
+  // By a slow clock a certificate would be born expired, and a lock would pass last week's visitors. Members
+  // who lie about the date can only make a certificate last longer, and not for ever.
+  const Date today = std::clamp(common_date_.from(log_, at.today), at.today, at.today + kSlowestClock);
+  Seen seen = seen_in(log_, present, today);
+  lookout_.add_to(seen, today);
   Result<std::vector<Body>> orders = draft_orders(
-      {log_, std::move(present), std::move(outside), at.today, Identity{ticket}.id(), std::move(seen)},
-      action);
+      {log_, std::move(present), std::move(outside), today, Identity{ticket}.id(), std::move(seen)}, action);
   if (!orders) return tl::unexpected{orders.error()};
   const Identity signer{for_organiser ? *organiser_key_ : seed_};
   Result<Stamp> stamp = stamp_for(log_, signer.id(), *orders, common_date_.from(log_, at.today));
@@ -118,8 +123,23 @@ void Author::keep_removal(Moment at, Entry removal) {
   replicator_.publish(at.now, at.today, removal);
   if (log_.by_id(Section::orders).contains(removal.id) || !log_.is_chair(identity_.id())) return;
   // The dismissal does not name this member, or the stamp is wild. A chair can give the order itself.
-  const Stamp earliest = stamp_for(log_, identity_.id(), {}, 0).value();
-  write_as(identity_, at, std::max(std::min(removal.stamp, kWildStamp), earliest), removal.body);
+  // But not with a later stamp, by which it would beat the orders that have overruled it elsewhere.
+  const Stamp stamp = std::min(removal.stamp, kWildStamp);
+  if (stamp >= stamp_for(log_, identity_.id(), {}, 0).value()) write_as(identity_, at, stamp, removal.body);
+}
+
+void Author::finish_dismissals(Moment at, const Present& present) {
+  if (!organiser_key_) return;
+  std::map<PeerId, Instant> earlier = std::exchange(half_dismissed_since_, {});
+  for (const Entry& page : log_.all<Dismissal>()) {
+    const PeerId& who = page.as<Dismissal>()->who;
+    if (log_.is_half_dismissed(who) && !log_.is_chair(who))
+      half_dismissed_since_[who] = earlier.try_emplace(who, at.now).first->second;
+  }
+  for (const auto& [who, since] : half_dismissed_since_) {
+    if (at.now >= since + kPagesComeWithin)
+      std::ignore = give_orders(at, present, {}, {Verb::dismiss, who.to_string()});
+  }
 }
 
 void Author::keep_lookout(Moment at, bool last) {

@@ -34,6 +34,10 @@ class Author {
   // hear of.
   void keep_removal(Moment at, Entry removal);
 
+  // A crash can leave a dismissal without its last pages, and so without effect on a chair who cheats. Call
+  // every few seconds, while this node has caught up.
+  void finish_dismissals(Moment at, const Present& present);
+
   // Takes effect at the next restate().
   void set_signal(Signal::Kind kind, bool on) { signals_[static_cast<size_t>(kind)] = on; }
   // Writes whatever the log does not yet say of this run. Its visit begins once it is `admitted`.
@@ -89,6 +93,7 @@ class Author {
   std::map<RunTag, Hosted> guests_;  // those who are here
   uint64_t hostings_written_ = 0;
   Instant full_round_at_ = kNever;  // of acquaintances
+  std::map<PeerId, Instant> half_dismissed_since_;
   CommonDate common_date_;
   Lookout lookout_;
   Instant report_at_ = kLongAgo;

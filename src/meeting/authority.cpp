@@ -8,7 +8,7 @@
 namespace tidemesh::meeting {
 namespace {
 
-// Of one author about one subject. A chair's latest may be void while the one before it stands.
+// Of one author and kind about one subject. A chair's latest may be void while the one before it stands.
 constexpr size_t kOverruledOfOneAuthor = 2;
 constexpr size_t kMostOverruled = 16'384;
 
@@ -22,6 +22,12 @@ std::optional<PeerId> Log::organiser() const {
 const Entry* Log::dismissal_of(const PeerId& id) const {
   const auto pages = pages_about(id);
   return pages.empty() ? nullptr : &pages.back();
+}
+
+bool Log::is_half_dismissed(const PeerId& id) const {
+  const Entry* page = dismissal_of(id);
+  const auto whole = dismissed_.find(id);
+  return page && (whole == dismissed_.end() || find(whole->second)->stamp < page->stamp);
 }
 
 bool Log::is_chair(const PeerId& id) const {
@@ -84,15 +90,40 @@ std::vector<Entry> Log::void_orders_of(const PeerId& chair, uint64_t heard_at) {
     erase(order);
     // The dismissals of older logs brought nothing back, and must leave what they left then.
     if (dismissed_.contains(chair)) restore_overruled(order.subject());
+    for (auto [each, end] = overruled_.equal_range(order.subject()); each != end; ++each) {
+      if (each->second.version < heard_at && !may_say(each->second)) accepted_before.push_back(each->second);
+    }
     if (order.version < heard_at) accepted_before.push_back(std::move(order));
   }
   return accepted_before;
 }
 
-void Log::note_overruled(const Entry& order) {
+std::vector<const Entry*> Log::overruled() const {
+  std::vector<const Entry*> orders;
+  for (const auto& [subject, order] : overruled_) {
+    if (const Entry* latest = find(subject); latest && latest->order() > order.order())
+      orders.push_back(&order);
+  }
+  return orders;
+}
+
+// A countersigned copy of a removal that is held counts too, since it outlasts a dismissal.
+void Log::recall_overruled(Entry order) {
+  if (order.witness || !by_id(Section::orders).contains(order.id))
+    note_overruled({std::move(order), version_});
+}
+
+void Log::note_overruled(Held order) {
   if (order.as<Founding>() || order.as<Appointment>() || order.as<Dismissal>()) return;
   const auto [first, end] = overruled_.equal_range(order.subject());
-  const auto is_own = [&](const auto& each) { return each.second.author == order.author; };
+  const auto same = std::find_if(first, end, [&](const auto& each) { return each.second.id == order.id; });
+  if (same != end) {
+    if (order.witness) same->second.witness = order.witness;
+    return;
+  }
+  const auto is_own = [&](const auto& each) {
+    return each.second.author == order.author && each.second.body.index() == order.body.index();
+  };
   if (static_cast<size_t>(std::count_if(first, end, is_own)) >= kOverruledOfOneAuthor)
     overruled_.erase(std::find_if(first, end, is_own));
   if (overruled_.size() < kMostOverruled) overruled_.emplace(order.subject(), order);

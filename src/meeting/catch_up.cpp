@@ -126,7 +126,7 @@ bool CatchUp::is_behind() const {
   return !done_ && std::ranges::any_of(asked_, [](const auto& each) { return each.second.is_ahead(); });
 }
 
-bool CatchUp::has_searched(Instant now) const { return now >= started_at_ + kSearch; }
+bool CatchUp::has_searched(Instant now) const { return now >= search_until_; }
 
 bool CatchUp::is_alone(Instant now) const {
   const bool linked = std::ranges::any_of(asked_, [](const auto& each) { return each.second.linked; });

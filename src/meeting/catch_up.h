@@ -43,7 +43,7 @@ class CatchUp {
 
   bool done() const { return done_; }
   bool is_behind() const;
-  // It has run for long enough to have been answered by every door that is up.
+  // Since it started or came back, every door that is up has had time to answer.
   bool has_searched(Instant now) const;
   // It has tried for long enough to believe that nobody else is there, and has heard of nothing that it
   // lacks.

@@ -109,7 +109,7 @@ const Entry* Log::first_to_go(const Entry& newcomer) const {
 
 std::vector<Entry> Log::add(Entry entry) {
   const Entry* earlier = find(entry.subject());
-  if (earlier && earlier->section() == Section::orders) note_overruled(*earlier);
+  if (earlier && earlier->section() == Section::orders) note_overruled(*static_cast<const Held*>(earlier));
   if (const Entry* going = earlier ? earlier : first_to_go(entry)) erase(*going);
   const Held& held = insert(std::move(entry));
   if (held.section() != Section::orders) {

@@ -24,8 +24,8 @@ class Log {
   };
   // Does not check the signature, which costs far more.
   Verdict weigh(const Entry& entry, Date today) const;
-  // The entry must be wanted. If it completes a dismissal, returns the orders which that has made void, but
-  // for those that came after its first page.
+  // The entry must be wanted. If it completes a dismissal, returns the orders which that has made void, and
+  // the void ones that those had overruled, but for any that came after its first page.
   std::vector<Entry> add(Entry entry);
   // Lets go of old entries that were spared for authors who have since left or been removed.
   void tidy();
@@ -59,8 +59,18 @@ class Log {
   const Key& key() const { return key_; }
   std::optional<PeerId> organiser() const;
   bool is_chair(const PeerId& id) const;
+  // Of its dismissals, the latest last.
+  auto pages_about(const PeerId& chair) const {
+    return between({kTopic<Dismissal>, chair}, {kTopic<Dismissal>, chair, UINT64_MAX});
+  }
   // A page of that member's latest dismissal, or null. It may have been appointed again since.
   const Entry* dismissal_of(const PeerId& id) const;
+  // The latest dismissal of that member has pages missing, so it has made nothing void yet.
+  bool is_half_dismissed(const PeerId& id) const;
+  // Orders that have given way, and count again if a dismissal voids the one that they gave way to.
+  std::vector<const Entry*> overruled() const;
+  // For a stale order from this node's own disk.
+  void recall_overruled(Entry order);
   // A chair has vouched for it or seen it take part, and it has not been removed.
   bool is_regular(const PeerId& id) const;
 
@@ -81,15 +91,12 @@ class Log {
   };
 
   const Shelf& shelf(Section section) const { return shelves_[static_cast<size_t>(section)]; }
-  auto pages_about(const PeerId& chair) const {
-    return between({kTopic<Dismissal>, chair}, {kTopic<Dismissal>, chair, UINT64_MAX});
-  }
   bool may_say(const Entry& entry) const;
   bool is_void(const Entry& order, const Entry& appointment) const;
   const Held& insert(Entry entry);
   std::vector<Entry> void_orders_of(const PeerId& chair, uint64_t heard_at);
   std::vector<Entry> complete_dismissal(const Entry& page);
-  void note_overruled(const Entry& order);
+  void note_overruled(Held order);
   void restore_overruled(const Subject& subject);
   Stamp newest_order() const;
   Verdict weigh_bounded(const Entry& entry, Date today) const;
@@ -105,8 +112,7 @@ class Log {
   std::array<Shelf, kSections> shelves_;
   // The first page of each member's latest dismissal of which all pages are here.
   std::map<PeerId, Subject> dismissed_;
-  // Orders that have given way, and count again if a dismissal voids the one that they gave way to.
-  std::multimap<Subject, Entry> overruled_;
+  std::multimap<Subject, Held> overruled_;
   std::map<uint64_t, const Entry*> unsaved_;  // by version
   IsThere is_there_;
   std::vector<Retention> retentions_;

@@ -121,7 +121,7 @@ void Meeting::handle_letters(Instant now) {
       if (message) order_custody_.overhear(now, from, *message);
       if (const auto* summary = message ? std::get_if<Summary>(&*message) : nullptr;
           summary && !mesh_.is_outsider(from))
-        author_.common_date().note(mesh_.member(from).id, summary->date, moment(now).today);
+        author_.common_date().note(log_, mesh_.member(from).id, summary->date, moment(now).today);
       if (!message) {
         ++counters_.bad_messages;
       } else if (const auto* ask = std::get_if<AskReceipts>(&*message)) {
@@ -175,6 +175,7 @@ void Meeting::handle_timeout(Instant now) {
       if (standing(now) == Standing::admitted) {
         author_.note_acquaintances(at, present());
         author_.deny_departure(at);
+        if (catch_up_.done()) author_.finish_dismissals(at, present());
       }
       log_.tidy();
     }
@@ -211,6 +212,9 @@ void Meeting::note_accepted_removals() {
   accepted_removals_.clear();
   for (const Entry& order : log_.all<Certificate>()) {
     if (order.as<Removal>()) accepted_removals_.insert(order.id);
+  }
+  for (const Entry* order : log_.overruled()) {
+    if (order->as<Removal>()) accepted_removals_.insert(order->id);
   }
 }
 
@@ -336,15 +340,24 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   // The door is urgent, and only about today, so it does not wait for long.
   const bool is_learning = (catch_up_.is_newcomer(now) && !replicator_.has_been_in_step(Section::visits)) ||
                            (action.verb == Action::Verb::new_link && !is_complete(Section::visits, now));
-  if (needs_roll && log_.is_chair(mesh_.self().id) && !mesh_.linked().empty() && is_learning) {
-    return fail("this node is still learning who has come; try again in a moment");
+  if (needs_roll && log_.is_chair(mesh_.self().id) && !mesh_.linked().empty() && is_learning &&
+      !action.at_once) {
+    return fail("this node is still learning who has come; try again in a moment{}",
+                action.verb == Action::Verb::new_link
+                    ? ", or use `tidemesh chair new-link --now` and admit any who then have to wait"
+                    : "");
   }
   // Either would undo what was ordered, or strand those who came, while this node was away.
   const bool needs_news = action.verb == Action::Verb::dismiss || action.verb == Action::Verb::new_link;
-  if (needs_news && (log_.is_chair(mesh_.self().id) || organiser_key()) &&
+  if (needs_news && !action.at_once && (log_.is_chair(mesh_.self().id) || organiser_key()) &&
       standing(now) == Standing::admitted && !catch_up_.done() && has_had_company()) {
     return fail(
-        "this node has not heard what happened while it was away; try again once another member has come");
+        "this node has not heard what happened while it was away; try again once another member has come, or "
+        "use {}",
+        action.verb == Action::Verb::new_link ? "`tidemesh chair new-link --now`, after which those who "
+                                                "first came meanwhile have to be admitted"
+                                              : "`tidemesh chair dismiss WHO --now`, which undoes that "
+                                                "chair's orders of that time, but for removals");
   }
   // A message decides nothing, so it need not wait for this node to catch up.
   const auto no_id = [] { return EntryId{}; };
@@ -443,16 +456,12 @@ std::vector<Attendee> Meeting::attendance() const { return meeting::attendance(l
 Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   Unsaved unsaved{.version = log_.version()};
   taken_at_ = log_.version() + custody_.version();
-  std::vector<const Entry*> entries = log_.take_unsaved();
   std::vector<EntryId> sent = custody_.take_sent();
-  if (everything) {
-    entries.clear();
-    for (const Entry& entry : log_.between({}, {std::variant_size_v<Body>})) {
-      entries.push_back(&entry);
-      if (entry.as<Chat>() && custody_.state_of(entry.id) == ChatState::sent) sent.push_back(entry.id);
-    }
+  for (const Entry* entry : take_entries_to_save(log_, everything)) {
+    append_record(unsaved.records, log_.key(), *entry);
+    if (everything && entry->as<Chat>() && custody_.state_of(entry->id) == ChatState::sent)
+      sent.push_back(entry->id);
   }
-  for (const Entry* entry : entries) append_record(unsaved.records, log_.key(), *entry);
   for (const EntryId id : sent) append_record(unsaved.records, log_.key(), WasSent{id});
   return unsaved;
 }

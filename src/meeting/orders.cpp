@@ -55,9 +55,10 @@ Orders set_door(const Situation& at, DoorMode mode) {
 // too.
 Orders replace_link(const Situation& at) {
   std::vector<Fingerprint> earlier = members_of(at, std::nullopt);
+  const std::set<Fingerprint> planted = discredited(at.log, at.seen);
   for (const Entry& entry : at.log.all<NewLink>()) {
-    const std::vector<Fingerprint>& listed = entry.as<NewLink>()->roll.listed;
-    earlier.insert(earlier.end(), listed.begin(), listed.end());
+    std::ranges::copy_if(entry.as<NewLink>()->roll.listed, std::back_inserter(earlier),
+                         [&](const Fingerprint& member) { return !planted.contains(member); });
   }
   const std::optional<PeerId> ticket = current_ticket(at.log);
   for (const Entry& entry : at.log.all<Ticket>()) {
@@ -94,6 +95,14 @@ Orders appoint(const Situation& at, const Named& person) {
   return one(appointment_of(at.log, person.id));
 }
 
+// By the pages that are here of the dismissal to which this page belongs.
+bool leaves_out(const Log& log, const Entry& any_page, const Fingerprint& name) {
+  const auto& [who, roll] = *any_page.as<Dismissal>();
+  const Entry* page =
+      log.find(subject_of_page(who, any_page.stamp, roll.pages, RollPage::page_of(name, roll.pages)));
+  return page && !contains(page->as<Dismissal>()->roll.listed, name);
+}
+
 // It names what stands, since a dismissed chair could go on signing new orders with old stamps. Dismissing
 // somebody a second time names no witnesses, which shuts out one who helps them to that.
 Orders dismiss(const Situation& at, const Named& person) {
@@ -102,7 +111,8 @@ Orders dismiss(const Situation& at, const Named& person) {
   const bool has_witnesses = std::ranges::any_of(at.log.all<Certificate>(), [&](const Entry& order) {
     return order.author == person.id && order.witness;
   });
-  if (!chairs && !has_witnesses) return fail("{} is not a chair", person.name);
+  const bool finishes = !chairs && at.log.is_half_dismissed(person.id);
+  if (!chairs && !has_witnesses && !finishes) return fail("{} is not a chair", person.name);
   if (person.id == at.present.front()->id)
     return fail("the organiser is always a chair; hand the key over, and have its new holder do this");
 
@@ -115,9 +125,14 @@ Orders dismiss(const Situation& at, const Named& person) {
   }
   // Should a flood of orders overflow the roll, it is certificates that are left out.
   std::ranges::stable_partition(standing, [](const Entry* order) { return !order->as<Certificate>(); });
-  std::vector<Fingerprint> names = chairs ? members_of(at, std::nullopt) : std::vector<Fingerprint>{};
+  std::vector<Fingerprint> names =
+      chairs || finishes ? members_of(at, std::nullopt) : std::vector<Fingerprint>{};
   std::erase(names, fingerprint_of(person.id));
   for (const Entry* order : standing) names.push_back(order->fingerprint());
+  if (finishes) {
+    const Entry& half = *at.log.dismissal_of(person.id);
+    std::erase_if(names, [&](const Fingerprint& name) { return leaves_out(at.log, half, name); });
+  }
 
   std::vector<Body> pages;
   for (RollPage& page : make_roll(names)) pages.push_back(Dismissal{person.id, std::move(page)});

@@ -19,6 +19,7 @@ constexpr Duration kEntryCost = 1ms;
 constexpr Duration kAnswerCost = 5ms;
 constexpr int kOutsidersPay = 40;
 constexpr Duration kTurnAwayEvery = 250ms;
+constexpr Duration kExplainEvery = 3s;  // a dismissal can be many pages
 // A little more than an honest node lets its user send. The rest spreads only by comparisons.
 constexpr Duration kNewsSpacing = 150ms;
 constexpr int kNewsBurst = 40;
@@ -133,7 +134,8 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
   if (outsider && entry.section() != Section::orders && !own_ticket) return;
   // It cannot tell yet whether the bearer is in the meeting, or knows that it is not in it itself.
   if (is_private(entry.section()) && !(admitted_ && catch_up_.done())) return;
-  if (log_.weigh(entry, today) != Log::Verdict::wanted) {
+  if (const Log::Verdict verdict = log_.weigh(entry, today); verdict != Log::Verdict::wanted) {
+    if (outsider && verdict == Log::Verdict::refused) explain_void(now, from, entry);
     if (!pushed) freshness_.note_declined(from, entry);
     return;
   }
@@ -238,6 +240,16 @@ void Replicator::turn_away(Instant now, Peer outsider) {
   turned_away_at = now;
   send_grounds(outsider, mesh_.member(outsider).id);
   outbox_.send(outsider, TurnedAway{}, Priority::news);
+}
+
+// It may take itself to be admitted by that order, and compares logs with nobody who would show it wrong.
+void Replicator::explain_void(Instant now, Peer outsider, const Entry& order) {
+  const Entry* appointment = log_.find({kTopic<Appointment>, order.author});
+  if (!appointment || now < contact(outsider).explained_at + kExplainEvery) return;
+  contact(outsider).explained_at = now;
+  if (!order.is_authentic(log_.key())) return;
+  send_order(outsider, *appointment);
+  for (const Entry& page : log_.pages_about(order.author)) send_order(outsider, page);
 }
 
 void Replicator::welcome(Peer peer) {

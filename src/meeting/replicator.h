@@ -38,6 +38,7 @@ class Replicator {
     Allowance work;  // the share of this node's time that its messages may take
     Instant turned_away_at = kLongAgo;
     Instant told_grounds_at = kLongAgo;
+    Instant explained_at = kLongAgo;
     Instant asked_at = kLongAgo;  // whether it has the same orders
   };
 
@@ -52,6 +53,7 @@ class Replicator {
   void open_orders(Peer with, uint64_t it_has);
   void handle(Peer from, const Branches& theirs);
   void handle(Peer from, const Listing& theirs);
+  void explain_void(Instant now, Peer outsider, const Entry& order);
   void send_grounds(Peer to, const PeerId& about);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
   void send_order(Peer to, const Entry& order);

@@ -44,6 +44,8 @@ void load(Log& log, Entry entry, bool after_damage) {
   const bool lacks_grounds = verdict == Log::Verdict::refused && entry.section() == Section::orders;
   if (verdict == Log::Verdict::wanted || (after_damage && lacks_grounds && !entry.as<Founding>()))
     log.add(std::move(entry));
+  else if (verdict == Log::Verdict::stale && entry.section() == Section::orders)
+    log.recall_overruled(std::move(entry));
 }
 
 void for_each_message(ByteView file, const Key& meeting, const auto& take) {
@@ -65,6 +67,26 @@ void append_record(Bytes& file, const Key& meeting, const Record& record) {
   out.u16(static_cast<uint16_t>(body.size()));
   out.bytes(body);
   out.u64(checksum_of(meeting, body));
+}
+
+std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
+  std::vector<const Entry*> entries = log.take_unsaved();
+  if (everything) {
+    entries.clear();
+    for (const Entry& entry : log.between({}, {kTopic<Dismissal>})) entries.push_back(&entry);
+    std::ranges::copy(log.overruled(), std::back_inserter(entries));
+    for (const Entry& entry : log.between({kTopic<Dismissal>}, {std::variant_size_v<Body>}))
+      entries.push_back(&entry);
+    return entries;
+  }
+  // A write can be torn, and no dismissal may be on the disk without the countersignatures that it called
+  // for.
+  std::vector<const Entry*> ahead;
+  if (std::ranges::any_of(entries, [](const Entry* entry) { return entry->as<Dismissal>() != nullptr; }))
+    std::ranges::copy_if(entries, std::back_inserter(ahead),
+                         [](const Entry* each) { return each->witness.has_value(); });
+  entries.insert(entries.begin(), ahead.begin(), ahead.end());
+  return entries;
 }
 
 std::set<EntryId> load_records(ByteView file, Log& log) {

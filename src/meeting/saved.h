@@ -12,6 +12,8 @@ struct WasSent {
 };
 
 void append_record(Bytes& file, const Key& meeting, const std::variant<Entry, WasSent>& record);
+// Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.
+std::vector<const Entry*> take_entries_to_save(Log& log, bool everything);
 // Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
 // which were checked before.
 std::set<EntryId> load_records(ByteView file, Log& log);

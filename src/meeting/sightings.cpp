@@ -8,6 +8,9 @@ namespace {
 // Nobody is forgotten because the one member who saw them is removed later.
 constexpr size_t kReporters = 2;
 constexpr size_t kMostNoted = 16'384;
+// Names in the sightings of those who have never chaired. Two reporters of a daily call of 600 list a quarter
+// as many in two weeks. Made-up keys that have seen each other could list half a million, and stall the node.
+constexpr size_t kMostFollowed = 65'536;
 
 auto sightings_by(const Log& log, const PeerId& id) {
   return log.between({kTopic<Sighting>, id}, {kTopic<Sighting>, id, UINT64_MAX});
@@ -29,9 +32,12 @@ void follow_sightings(const Log& log, const Present& present, Date today, const 
     if (is_known_to_chairs(log, id, today)) prove(member);
   }
   for (const Member* member : present) prove(fingerprint_of(member->id));
+  size_t followed = 0;
   for (size_t next = 0; next < proven.size(); ++next) {
     if (standing_of(log, proven[next], today) == Standing::removed) continue;
+    const bool has_chaired = log.find<Appointment>(proven[next]) != nullptr;
     for (const Entry& entry : sightings_by(log, proven[next])) {
+      if (!has_chaired && (followed += entry.as<Sighting>()->listed.size()) > kMostFollowed) break;
       visit(entry.author, *entry.as<Sighting>());
       for (const Fingerprint& member : entry.as<Sighting>()->listed) prove(member);
     }
@@ -39,10 +45,10 @@ void follow_sightings(const Log& log, const Present& present, Date today, const 
 }
 
 // The chairs, and as many more as it takes: first those whose word counts, by key.
-bool is_reporter(const Log& log, const Mesh& mesh, const std::set<Fingerprint>& seen, Date today) {
+bool is_reporter(const Log& log, const Mesh& mesh, const std::set<Fingerprint>& unseen, Date today) {
   const auto rank = [&](const PeerId& id) {
     return std::tuple{!log.is_chair(id),
-                      !is_known_to_chairs(log, id, today) && !seen.contains(fingerprint_of(id)), id};
+                      !is_known_to_chairs(log, id, today) && unseen.contains(fingerprint_of(id)), id};
   };
   const auto own = rank(mesh.self().id);
   const auto ahead =
@@ -58,6 +64,21 @@ Seen seen_in(const Log& log, const Present& present, Date today) {
     for (const Fingerprint& member : sighting.listed) seen[member] = std::max(seen[member], sighting.time);
   });
   return seen;
+}
+
+std::set<Fingerprint> discredited(const Log& log, const Seen& seen) {
+  std::set<Fingerprint> unseen;
+  for (const Entry& visit : log.all<Visit>()) {
+    const Fingerprint member = fingerprint_of(visit.author);
+    if (!seen.contains(member) && !log.is_regular(visit.author)) unseen.insert(member);
+  }
+  std::set<Fingerprint> claimed;
+  for (const Entry& entry : log.all<Sighting>()) {
+    for (const Fingerprint& member : entry.as<Sighting>()->listed) {
+      if (unseen.contains(member)) claimed.insert(member);
+    }
+  }
+  return claimed;
 }
 
 // An older log has no sightings, and its visits are all there is to go by.
@@ -94,16 +115,17 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
   note(mesh.self().id, false);
   if (unreported_.empty() || !log.organiser()) return {};
 
-  std::set<Fingerprint> seen;
+  std::set<Fingerprint> unseen{fingerprint_of(mesh.self().id)};
+  for (const PeerId& id : last_members_) unseen.insert(fingerprint_of(id));
   std::map<Fingerprint, std::set<PeerId>> lately_by;
   follow_sightings(log, {}, today, [&](const PeerId& author, const Sighting& sighting) {
-    seen.insert(sighting.listed.begin(), sighting.listed.end());
+    for (const Fingerprint& member : sighting.listed) unseen.erase(member);
     if (sighting.time > today + kHour || sighting.time + kSightingLasts / 2 < today) return;
     for (const Fingerprint& member : sighting.listed) {
       if (unreported_.contains(member)) lately_by[member].insert(author);
     }
   });
-  const bool reports_all = is_reporter(log, mesh, seen, today);
+  const bool reports_all = is_reporter(log, mesh, unseen, today);
   std::vector<Sighting> sightings;
   std::erase_if(unreported_, [&](const auto& each) {
     const auto& [member, own_guest] = each;

@@ -11,6 +11,8 @@ namespace tidemesh::meeting {
 // whom one of those saw, and so on. The word of somebody who has been removed counts for nothing.
 using Seen = std::map<Fingerprint, Date>;
 Seen seen_in(const Log& log, const Present& present, Date today);
+// Visitors whom no chair knows, and for whom there is only word that does not count, or no longer does.
+std::set<Fingerprint> discredited(const Log& log, const Seen& seen);
 
 // Notes whom this node sees, and decides when it falls to this node to say so.
 class Lookout {

@@ -19,11 +19,12 @@ inline bool is_wild(Stamp stamp, Date today) { return stamp > kWildStamp + today
 // rank their orders by, so each goes by the one that most members have.
 class CommonDate {
  public:
-  void note(const PeerId& member, Date theirs, Date own);
+  void note(const Log& log, const PeerId& member, Date theirs, Date own);
   // This node's own clock has been set.
   void note_jump(int64_t forward_ms);
   // This node's own, unless most of those whom it has lately heard differ from it. Those who have been shut
-  // out since do not count.
+  // out since do not count. Members can be made up, so if it has heard any who chair or are vouched for,
+  // the rest only choose among their dates and its own.
   Date from(const Log& log, Date own) const;
 
  private:

@@ -163,6 +163,188 @@ TEST_F(Dismissing, NorByHandingItToAChairWhoMissedTheDismissal) {
   EXPECT_EQ(standing(cy, ada), Standing::admitted);
 }
 
+TEST_F(Dismissing, NorToAMemberWhoWakesAndHearsItJustBeforeTheOthers) {
+  di.asleep = true;
+  bo.side = di.side = mal.side = 1;
+  order(ada, Verb::dismiss, bo);
+  pass(3s);
+  order(bo, Verb::remove, cy);
+  stop(mal);
+  di.asleep = false;
+  pass(1s);
+  ASSERT_EQ(standing(cy, di), Standing::removed);
+  for (const auto& [id, entry] : ada.log().by_id(Section::orders)) push(bo, *entry);
+  pass(100ms);
+  heal();
+  pass(10s);
+  EXPECT_EQ(standing(cy, ada), Standing::admitted);
+}
+
+// Cy alone has accepted Bo's removal of Mal, and has just heard of the dismissal.
+class OnlyWitness : public Dismissing {
+ protected:
+  void SetUp() override {
+    stop(mal);
+    bo.side = cy.side = 1;
+    order(bo, Verb::remove, mal);
+    pass(1s);
+    Writer{cy.disk}.bytes(cy.run->meeting.take_unsaved().records);
+    order(ada, Verb::dismiss, bo);
+    push(bo, *ada.log().dismissal_of(bo.id));
+    pass(100ms);
+    ASSERT_FALSE(cy.log().is_chair(bo.id));
+  }
+  void restart_cy_with(const Bytes& disk, ByteView more) {
+    cy.disk = disk;
+    Writer{cy.disk}.bytes(more);
+    start(cy);
+  }
+};
+
+TEST_F(OnlyWitness, KeepsTheRemovalWhereverItsWriteIsTorn) {
+  const Bytes before = cy.disk;
+  const Bytes write = cy.run->meeting.take_unsaved().records;
+  for (size_t kept = 0; kept <= write.size(); kept += 16) {
+    restart_cy_with(before, ByteView{write}.first(kept));
+    ASSERT_EQ(standing(mal, cy), Standing::removed) << kept;
+  }
+}
+
+TEST_F(OnlyWitness, KeepsItWhenAllIsWrittenAgainAfterAFailedWrite) {
+  restart_cy_with(Bytes{cy.disk}, cy.run->meeting.take_unsaved(true).records);
+  EXPECT_FALSE(cy.log().is_chair(bo.id));
+  EXPECT_EQ(standing(mal, cy), Standing::removed);
+}
+
+TEST_F(Dismissing, ARemovalStaysThoughAVoidOrderHadOverruledItAndTheLogWasCompacted) {
+  ada.side = 1;
+  order(bo, Verb::remove, mal);
+  order(bo, Verb::admit, mal);
+  order(ada, Verb::dismiss, bo);
+  cy.disk = cy.run->meeting.take_unsaved(true).records;
+  for (Laptop* each : {&bo, &cy, &di, &mal}) stop(*each);
+  heal();
+  gather(cy);
+  expect_everywhere(mal, Standing::removed);
+}
+
+TEST_F(Dismissing, AChairWhoIsAppointedAgainDoesNotRenewItsOldRemoval) {
+  bo.side = 1;
+  order(bo, Verb::remove, mal);
+  order(ada, Verb::admit, mal);
+  order(ada, Verb::dismiss, bo);
+  order(ada, Verb::appoint, bo);
+  const Entry* news[] = {ada.log().find({kTopic<Appointment>, bo.id}), ada.log().dismissal_of(bo.id)};
+  stop(bo);
+  append_record(bo.disk, key, *news[0]);
+  cy.side = 1;
+  stop(cy);
+  cy.disk.clear();
+  for (const Entry* entry : {ada.log().find({kTopic<Founding>}), news[0], news[1]})
+    append_record(cy.disk, key, *entry);
+  gather(bo, cy);
+  heal();
+  pass(20s);
+  expect_everywhere(mal, Standing::admitted);
+}
+
+TEST_F(Dismissing, SomebodyWhomOnlyAVoidOrderLetInIsToldSo) {
+  order(ada, Verb::remove, mal);
+  bo.side = mal.side = 1;
+  order(bo, Verb::admit, mal);
+  pass(3s);
+  ASSERT_EQ(standing(mal, mal), Standing::admitted);
+  stop(bo);
+  order(ada, Verb::dismiss, bo);
+  heal();
+  pass(20s);
+  EXPECT_EQ(mal.run->meeting.standing(now), Standing::removed);
+}
+
+TEST_F(Dismissing, TwoCopiesOfTheKeyThatDismissAtOnceLoseNoRemovalAndEndAlike) {
+  ASSERT_TRUE(di.run->meeting.import_organiser_key(now, kOrganiserKey));
+  Laptop& eve = laptop("Eve");
+  gather(eve);
+  di.side = 1;
+  order(bo, Verb::remove, mal);
+  order(ada, Verb::dismiss, bo);
+  order(di, Verb::dismiss, bo);
+  heal();
+  pass(15s, [&] { ASSERT_EQ(standing(mal, cy), Standing::removed); });
+  EXPECT_FALSE(eve.log().is_chair(bo.id));
+  expect_same_orders(ada, bo, cy, di, eve);
+}
+
+// The organiser's machine has lost all but the first page, before any other left it.
+class HalfADismissal : public Dismissing {
+ protected:
+  void SetUp() override {
+    give_bo_a_long_past();
+    const Bytes before = cy.run->meeting.take_unsaved(true).records;
+    ASSERT_TRUE(act(ada, {Verb::dismiss, "Bo"}));
+    for (const Entry& page : ada.log().all<Dismissal>()) pages.push_back(page);
+    ada.run.reset();
+    ada.disk = before;
+    for (const Entry& page : std::span{pages}.first(pages.size() / 2)) append_record(ada.disk, key, page);
+    gather(ada);
+    ASSERT_FALSE(cy.log().is_chair(bo.id));
+  }
+  // One for which the pages that are there speak.
+  Entry late_order(Body body) const {
+    for (Stamp stamp = today();; ++stamp) {
+      const Entry order = signed_by(bo, stamp, body);
+      if (RollPage::page_of(order.fingerprint(), pages.size()) < pages.size() / 2) return order;
+    }
+  }
+  std::vector<Entry> pages;
+};
+
+TEST_F(HalfADismissal, WhatTheChairOrdersMeanwhileIsUndoneByTheLastPage) {
+  push(bo, late_order(Removal{cy.id}));
+  push(bo, late_order(Title{"Mine"}));
+  pass(3s);
+  for (const Entry& page : pages) push(ada, page);
+  pass(15s);
+  expect_everywhere(cy, Standing::admitted);
+  EXPECT_EQ(di.run->meeting.view(now).title, "");
+  EXPECT_EQ(memberships_at(di), 620u);
+}
+
+TEST_F(HalfADismissal, IsFinishedByTheOrganisersNode) {
+  pass(40s);
+  push(bo, late_order(Mute{cy.id}));
+  pass(3s);
+  EXPECT_FALSE(is_muted(di.log(), cy.id));
+  EXPECT_EQ(memberships_at(di), 620u);
+}
+
+TEST_F(HalfADismissal, CanBeGivenAgainAndAdoptsNothingThatItsPagesLeftOut) {
+  push(bo, late_order(Title{"Mine"}));
+  pass(3s);
+  order(ada, Verb::dismiss, bo);
+  pass(10s);
+  push(bo, late_order(Mute{cy.id}));
+  pass(3s);
+  EXPECT_FALSE(is_muted(di.log(), cy.id));
+  EXPECT_EQ(di.run->meeting.view(now).title, "");
+  EXPECT_EQ(memberships_at(di), 620u);
+}
+
+TEST_F(Dismissing, AnOrganiserWhoStaysAloneIsToldHowToGoAhead) {
+  stop_all();
+  gather(ada);
+  for (Action action : {Action{Verb::dismiss, "Bo"}, Action{Verb::new_link}}) {
+    EXPECT_THAT(act(ada, action).error().message, testing::HasSubstr("--now"));
+    action.at_once = true;
+    order(ada, action);
+  }
+  Laptop& stranger = laptop("Eve");
+  gather(cy, stranger);
+  EXPECT_FALSE(cy.log().is_chair(bo.id));
+  expect_everywhere(cy, Standing::admitted);
+  expect_everywhere(stranger, Standing::waiting);
+}
+
 class FalseWitness : public Dismissing {
  protected:
   void bo_and_mal_remove(const Laptop& victim) {

@@ -78,6 +78,52 @@ TEST_F(WrongDate, OfThoseWhoHaveBeenRemovedNoLongerCounts) {
   EXPECT_LE(ada.log().find({kTopic<Title>})->stamp, today());
 }
 
+TEST_F(WrongDate, OfManyMadeUpMembersDoesNotOutvoteAnotherChair) {
+  gather(ada, bo);
+  order(ada, Verb::appoint, bo);
+  for (int count = 0; count < 20; ++count) {
+    Laptop& liar = laptop("Liar");
+    liar.ahead_ms = kMonth;
+    start(liar);
+  }
+  pass(10s);
+  for (int round = 0; round < 10; ++round) {
+    order(ada, {.verb = Verb::title, .text = "Ours"});
+    ASSERT_LE(ada.log().find({kTopic<Title>})->stamp, today());
+    pass(1s);
+  }
+}
+
+TEST_F(WrongDate, OfAChairDoesNotMakeItsCertificatesExpireAtOnce) {
+  ada.ahead_ms = -2 * kMonth;
+  gather(ada, bo, cy);
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  gather(di);
+  order(ada, Verb::admit, di);
+  pass(3s);
+  expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(WrongDate, OfAChairDoesNotLetLastWeeksVisitorPassTheLock) {
+  gather(ada, bo, cy, mal);
+  stop_all();
+  now += 7 * 24h;
+  ada.ahead_ms = -kMonth;
+  gather(ada, bo, cy);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  expect_everywhere(mal, Standing::locked_out);
+}
+
+TEST_F(WrongDate, DISABLED_OfItsOwnDoesNotMakeANodeMisjudgeCertificates) {
+  gather(ada, bo, cy);
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  di.ahead_ms = 2 * kMonth;
+  gather(di);
+  order(ada, Verb::admit, di);
+  pass(20s);
+  EXPECT_EQ(di.run->meeting.standing(now), Standing::admitted);
+}
+
 TEST_F(WrongDate, DISABLED_OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
   gather(ada, bo, cy);
   order(ada, Verb::appoint, bo);
@@ -188,6 +234,48 @@ TEST_F(Rolls, AKeyThatNeverCameIsOnNoneWhateverARemovedMemberSignedForIt) {
   expect_everywhere(planted, Standing::waiting);
   order(ada, {.verb = Verb::door, .door = DoorMode::locked});
   expect_everywhere(planted, Standing::locked_out);
+}
+
+TEST_F(Rolls, NorIfItWasPlantedInTimeForAnEarlierLink) {
+  gather(ada, bo, cy, mal);
+  stop(cy);
+  Laptop& planted = laptop("Eve");
+  push(mal, signed_by(planted, today(), Visit{RunTag{1}, "Eve", today()}));
+  push(mal, signed_by(mal, today(), Sighting{today(), {fingerprint_of(planted.id), fingerprint_of(cy.id)}}));
+  pass(5s);
+  order(ada, {Verb::new_link});
+  order(ada, Verb::remove, mal);
+  stop(mal);
+  order(ada, {Verb::new_link});
+  expect_everywhere(planted, Standing::waiting);
+  expect_everywhere(cy, Standing::admitted);
+}
+
+TEST_F(Rolls, AFloodOfVisitsThatIsStillComingNeedNotHoldUpANewLink) {
+  gather(ada, bo, mal);
+  stop_all();
+  for (uint64_t number = 0; number < 4000; ++number)
+    append_record(mal.disk, key,
+                  Entry::sign(Identity{stranger(number).key}, key, today(), Visit{RunTag{1}, "", today()}));
+  gather(mal, ada);
+  EXPECT_THAT(act(ada, {Verb::new_link}).error().message, HasSubstr("--now"));
+  order(ada, {.verb = Verb::new_link, .at_once = true});
+  expect_everywhere(bo, Standing::admitted);
+}
+
+TEST(Sightings, AChainOfMadeUpOnesIsFollowedOnlySoFarAndHidesNoneOfAChairs) {
+  Log log = founded_log();
+  offer(log,
+        entry_by(kAda.id(), 1, Sighting{kToday, {fingerprint_of(kBo.id()), fingerprint_of(stranger(0))}}));
+  for (uint64_t number = 0; number < 8000; ++number) {
+    Sighting sighting{kToday, {fingerprint_of(stranger(number + 1))}};
+    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
+      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
+    offer(log, entry_by(stranger(number), 2, sighting));
+  }
+  const Seen seen = seen_in(log, {}, kToday);
+  EXPECT_TRUE(seen.contains(fingerprint_of(kBo.id())));
+  EXPECT_LT(seen.size(), 70'000u);
 }
 
 TEST_F(Rolls, AVisitDatedAheadPassesNoLockOnALaterDay) {
