@@ -39,6 +39,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     wait(3s);
     if (random_.chance(0.3)) give_a_long_past(kFirstDeputy);
     for (int draw = 0; draw < kDraws; ++draw) {
+      if (random_.chance(0.04)) draw_race();
       random_.chance(0.55) ? draw_action() : draw_fault();
       wait(random_.chance(0.06)  ? between(10s, 40s)
            : random_.chance(0.5) ? between(0s, 200ms)
@@ -112,11 +113,23 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
 
   // The users.
 
+  bool can_act(size_t member) {
+    return is_awake(member) && !seats_[member].leaving && seats_[member].gone_at == kNever &&
+           meeting(member).standing(now) == Standing::admitted;
+  }
+
+  // Chance alone seldom has a deputy remove somebody just as it is dismissed across a cut.
+  void draw_race() {
+    const size_t deputy = kFirstDeputy + random_.below(2);
+    if (!can_act(0) || !can_act(deputy) || !ada.log().is_chair(at(deputy).id)) return;
+    do cut(2);
+    while (at(deputy).side == ada.side);
+    give(deputy, Verb::remove, kFirstDeputy + 2 + random_.below(kMembers - kFirstDeputy - 2));
+    give(0, Verb::dismiss, deputy);
+    wait(between(0s, 8s));
+  }
+
   void draw_action() {
-    const auto can_act = [&](size_t member) {
-      return is_awake(member) && !seats_[member].leaving && seats_[member].gone_at == kNever &&
-             meeting(member).standing(now) == Standing::admitted;
-    };
     const uint64_t draw = random_.below(20);
     const std::optional<size_t> by = any([&](size_t member) {
       return can_act(member) && (draw < 5   ? true
@@ -152,11 +165,13 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       if (member < kFounders && meeting(by).standing(each.id) != Standing::removed) item.knew_of.set(member);
     }
     const bool names_somebody = verb != Verb::title && verb != Verb::door && verb != Verb::new_link;
+    // Certificates are to outlast the error of every clock, since each node judges them by its own.
     const Result<EntryId> done = act(at(by), {.verb = verb,
                                               .who = names_somebody ? at(about).id.to_string() : "",
                                               .text = fmt::format("#{}", history_.items.size()),
                                               .days = 366,
-                                              .door = static_cast<DoorMode>(random_.below(3))});
+                                              .door = static_cast<DoorMode>(random_.below(3)),
+                                              .at_once = random_.chance(0.3)});
     if (!done) return tell(by, "is refused: " + done.error().message);
 
     item.needs_no_chair = verb == Verb::appoint || verb == Verb::dismiss;
@@ -516,7 +531,7 @@ TEST_P(Drawn, AllEndAlikeNothingConfirmedIsLostAndNobodyShutOutIsServed) {
 
 std::vector<uint64_t> seeds() {
   unsigned long long first = 1;
-  unsigned long long count = 20;
+  unsigned long long count = 40;
   if (const char* chosen = std::getenv("TIDEMESH_DRAWN_SEEDS"))
     std::sscanf(chosen, "%llu,%llu", &first, &count);
   std::vector<uint64_t> all(count);

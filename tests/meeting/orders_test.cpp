@@ -263,6 +263,19 @@ TEST_F(Rolls, AFloodOfVisitsThatIsStillComingNeedNotHoldUpANewLink) {
   expect_everywhere(bo, Standing::admitted);
 }
 
+TEST_F(Rolls, DISABLED_AFloodOfVisitsStrandsNobodyWhomNoChairSaw) {
+  gather(ada, bo);
+  stop(ada);
+  gather(cy);
+  stop_all();
+  for (uint64_t number = 0; number < 8200; ++number)
+    append_record(bo.disk, key, entry_by(stranger(number), kDay, Visit{RunTag{1}, "", today()}));
+  ada.disk = bo.disk;
+  gather(ada, bo);
+  order(ada, {Verb::new_link});
+  expect_everywhere(cy, Standing::admitted);
+}
+
 TEST(Sightings, AChainOfMadeUpOnesIsFollowedOnlySoFarAndHidesNoneOfAChairs) {
   Log log = founded_log();
   offer(log,
