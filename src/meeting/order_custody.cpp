@@ -43,9 +43,15 @@ const std::set<EntryId>& OrderCustody::unheld() {
   return unheld_;
 }
 
+Stamp OrderCustody::last_dismissal() const {
+  const Entry* page = log_.dismissal_of(mesh_.self().id);
+  return page ? page->stamp : 0;
+}
+
 void OrderCustody::note_own(Instant now) {
   own_unheld_ = true;
   ordered_as_chair_ = log_.is_chair(mesh_.self().id);
+  dismissal_then_ = last_dismissal();
   gap_ = kFirstGap;
   ask_at_ = std::min(ask_at_, now);
 }

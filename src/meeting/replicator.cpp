@@ -135,7 +135,8 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
   // It cannot tell yet whether the bearer is in the meeting, or knows that it is not in it itself.
   if (is_private(entry.section()) && !(admitted_ && catch_up_.done())) return;
   if (const Log::Verdict verdict = log_.weigh(entry, today); verdict != Log::Verdict::wanted) {
-    if (outsider && verdict == Log::Verdict::refused) explain_void(now, from, entry);
+    const bool may_be_grounds = outsider || (!pushed && urgency_of(entry) == Urgency::barrier);
+    if (may_be_grounds && verdict == Log::Verdict::refused) explain_void(now, from, entry);
     if (!pushed) freshness_.note_declined(from, entry);
     return;
   }
@@ -242,14 +243,16 @@ void Replicator::turn_away(Instant now, Peer outsider) {
   outbox_.send(outsider, TurnedAway{}, Priority::news);
 }
 
-// It may take itself to be admitted by that order, and compares logs with nobody who would show it wrong.
-void Replicator::explain_void(Instant now, Peer outsider, const Entry& order) {
-  const Entry* appointment = log_.find({kTopic<Appointment>, order.author});
-  if (!appointment || now < contact(outsider).explained_at + kExplainEvery) return;
-  contact(outsider).explained_at = now;
+// An outsider compares logs with nobody. So if one of the two refuses the grounds that the other gives, only
+// this shows which of them has missed a dismissal.
+void Replicator::explain_void(Instant now, Peer to, const Entry& order) {
+  const PeerId& chair = order.as<Dismissal>() ? order.as<Dismissal>()->who : order.author;
+  const Entry* appointment = log_.find({kTopic<Appointment>, chair});
+  if (!appointment || now < contact(to).explained_at + kExplainEvery) return;
+  contact(to).explained_at = now;
   if (!order.is_authentic(log_.key())) return;
-  send_order(outsider, *appointment);
-  for (const Entry& page : log_.pages_about(order.author)) send_order(outsider, page);
+  send_order(to, *appointment);
+  for (const Entry& page : log_.pages_about(chair)) send_order(to, page);
 }
 
 void Replicator::welcome(Peer peer) {

@@ -53,7 +53,7 @@ class Replicator {
   void open_orders(Peer with, uint64_t it_has);
   void handle(Peer from, const Branches& theirs);
   void handle(Peer from, const Listing& theirs);
-  void explain_void(Instant now, Peer outsider, const Entry& order);
+  void explain_void(Instant now, Peer to, const Entry& order);
   void send_grounds(Peer to, const PeerId& about);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
   void send_order(Peer to, const Entry& order);

@@ -261,6 +261,32 @@ TEST_F(Dismissing, SomebodyWhomOnlyAVoidOrderLetInIsToldSo) {
   EXPECT_EQ(mal.run->meeting.standing(now), Standing::removed);
 }
 
+TEST_F(Dismissing, SoIsSomebodyWhoseRemovalStandsOnlyByALaterDismissalThanItHolds) {
+  ASSERT_TRUE(di.run->meeting.import_organiser_key(now, kOrganiserKey));
+  pass(1s);
+  di.side = mal.side = 1;
+  order(di, Verb::dismiss, bo);
+  stop(di);
+  order(bo, Verb::remove, mal);
+  order(ada, Verb::dismiss, bo);
+  heal();
+  pass(20s);
+  EXPECT_EQ(mal.run->meeting.standing(now), Standing::removed);
+}
+
+TEST_F(Dismissing, AChairIsToldOfOneThatMayHaveVoidedItsOrderThoughItHasBeenAppointedAgain) {
+  bo.side = 1;
+  order(ada, Verb::dismiss, bo);
+  order(ada, Verb::appoint, bo);
+  order(bo, Verb::mute, cy);
+  heal();
+  pass(5s);
+  ASSERT_TRUE(bo.log().is_chair(bo.id));
+  EXPECT_TRUE(bo.run->meeting.order_custody().has_lost_chair());
+  order(bo, Verb::mute, cy);
+  EXPECT_FALSE(bo.run->meeting.order_custody().has_lost_chair());
+}
+
 TEST_F(Dismissing, TwoCopiesOfTheKeyThatDismissAtOnceLoseNoRemovalAndEndAlike) {
   ASSERT_TRUE(di.run->meeting.import_organiser_key(now, kOrganiserKey));
   Laptop& eve = laptop("Eve");

@@ -386,6 +386,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   void promise_copies(size_t number, size_t copies) {
     Item& item = history_.items[number];
     item.copies_promised = copies;
+    tell(item.by, fmt::format("is told that {} {} is safe", item.subject, item.value));
     item.copies_then = history::Members{item.ever_on}.reset(item.by).count();
   }
 
