@@ -11,6 +11,8 @@ constexpr double kResumeAt = 1.5;  // times the floor
 constexpr Duration kSuspensionDelay = 2s;
 constexpr Duration kLongestWait = 30s;
 constexpr int kWaitGrows = 4;
+constexpr double kPlainRoom = 3;           // times the ceiling, which no viewers' control traffic uses up
+constexpr Duration kRoomProvedAfter = 5s;  // of sending, by when the viewers are back
 // A target at its ceiling says that nobody is short, so an excess harms nobody yet. This lets through an
 // encoder that budgets for half of the frame rate that it gets.
 constexpr double kLeniencyAtCeiling = 1.6;
@@ -45,6 +47,9 @@ void CameraRate::update(Instant now, const RateLimit& limit, Rate spare) {
 
   const bool no_room = spare < range_.min * (suspended_ ? kResumeAt : 1);
   in_doubt_since_ = no_room != suspended_ ? std::min(in_doubt_since_, now) : kNever;
+  // The wait is for room that lasts only while the camera is stopped. Any other has come from the line.
+  if (suspended_ || no_room) cramped_at_ = now;
+  if (spare > range_.max * kPlainRoom || now > cramped_at_ + kRoomProvedAfter) resumes_after_ = {};
   if (now - in_doubt_since_ >= (suspended_ ? resumes_after_ : kSuspensionDelay)) {
     suspended_ = no_room;
     // Its viewers cost it control traffic, so there may be room only for as long as it is stopped.

@@ -41,7 +41,8 @@ class CameraRate {
   std::optional<Rate> most_;
   std::optional<Rate> told_;
   bool suspended_ = false;
-  Duration resumes_after_{};         // of room
+  Duration resumes_after_{};  // of room
+  Instant cramped_at_ = kLongAgo;
   Instant in_doubt_since_ = kNever;  // whether it should be
 };
 

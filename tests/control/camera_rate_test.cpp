@@ -115,6 +115,16 @@ TEST_F(Camera, StartsAgainFromItsFloorAfterAStop) {
   EXPECT_EQ(run(5s, std::nullopt, kbps(300)).front(), 100);
 }
 
+TEST_F(Camera, ComesBackAsSoonAfterItsFourthStopAsAfterItsFirst) {
+  for (const Rate room : {kbps(5000), kbps(500)}) {
+    for (int stop = 0; stop < 4; ++stop) {
+      EXPECT_EQ(run(4s, std::nullopt, kbps(60)).back(), 0);
+      EXPECT_THAT(run(3s, std::nullopt, room), testing::Not(testing::IsEmpty()));
+      run(6s, std::nullopt, room);
+    }
+  }
+}
+
 TEST_F(Camera, StopsWhileItsOwnUplinkCannotCarryTheFloor) {
   run(5s, kbps(50));
   EXPECT_THAT(run(1s, kbps(50), kbps(60)), ElementsAre());
