@@ -31,6 +31,8 @@ constexpr Duration kAdvertMayWait = 40ms;
 // Of its ceiling. With one threshold, gateways went back and forth every 2 s.
 constexpr double kCopiesOfAWeakSource = 7;
 constexpr double kCopiesThatEndADeputy = 10;
+// A slower camera's trunks cost nearly as much in parity, speech and control traffic.
+constexpr Rate kCheapestCopy = Rate::from_kbps(400);
 constexpr double kDeputyStrength = 3;  // times the source's
 constexpr Duration kDeputyBeyondNearest = 15ms;
 // While one takes over from another the source serves both, and loses frames.
@@ -90,7 +92,8 @@ std::optional<RunTag> Succession::choose_deputy() const {
   const Mesh& mesh = context_.mesh;
   const StreamRoute& camera = *context_.streams.find(stream_of(mesh.self().run, Track::video));
   const Rate capacity = context_.uplink.capacity;
-  if (capacity > camera.range.max * (camera.deputy ? kCopiesThatEndADeputy : kCopiesOfAWeakSource))
+  if (capacity > std::max(camera.range.max, kCheapestCopy) *
+                     (camera.deputy ? kCopiesThatEndADeputy : kCopiesOfAWeakSource))
     return std::nullopt;
 
   std::optional<RunTag> best;
