@@ -24,6 +24,8 @@ constexpr Duration kSurgeWindow = 24ms;
 constexpr double kSurge = 1.25;
 constexpr Duration kProbeEvery = 900ms;
 constexpr Duration kProbation = 3s;
+// After a surge has misled it. A line that comes back meanwhile goes unseen, and promise 3 allows 5 s in all.
+constexpr Duration kBlindFor = 2500ms;
 // Room that comes by degrees makes no surge, so an old estimate is tried again.
 constexpr int kEstimateLastsDistrusts = 4;
 
@@ -71,7 +73,7 @@ void DownlinkCapacity::on_cut(Instant now, bool was_short) {
   // Back where it was, so soon: a shaper's burst allowance passes for a surge.
   const bool fooled = now - lifted_at_ < kProbation && line_.rate() < lifted_from_ * kSurge;
   fooled ? distrust_.lengthen() : distrust_.reset();
-  trusted_from_ = fooled ? now + distrust_.wait() : now;
+  trusted_from_ = fooled ? now + kBlindFor : now;
 }
 
 size_t DownlinkCapacity::poll_probe(Instant now) {
