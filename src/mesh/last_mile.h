@@ -47,6 +47,7 @@ class LastMile {
   // What those links may have missed in their turn.
   HiddenQueue& hidden_queue() { return hidden_queue_; }
   const HiddenQueue& hidden_queue() const { return hidden_queue_; }
+  Duration downlink_busy_for(Instant now) const { return busy_.length(now); }
   Duration downlink_strain() const { return strain_.usual(); }
 
   void add_loss(DelaySample::Direction direction, const LossTally& tally);

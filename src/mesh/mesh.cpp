@@ -197,6 +197,9 @@ std::span<const Peer> Mesh::neighbours() const { return parts_->neighbourhood.ne
 std::span<const Peer> Mesh::on_site() const { return parts_->links.on_site(); }
 bool Mesh::settled() const { return parts_->neighbourhood.settled(); }
 Duration Mesh::downlink_strain() const { return parts_->links.last_mile().downlink_strain(); }
+Duration Mesh::downlink_busy_for(Instant now) const {
+  return parts_->links.last_mile().downlink_busy_for(now);
+}
 float Mesh::loss_persistence() const { return parts_->links.last_mile().loss_persistence(); }
 
 const HiddenQueue& Mesh::hidden_queue() const { return parts_->links.last_mile().hidden_queue(); }

@@ -145,6 +145,8 @@ class Mesh {
   // The queue that is usual on this node's own downlink.
   Duration downlink_strain() const;
 
+  // For how long datagrams have now been arriving back to back.
+  Duration downlink_busy_for(Instant now) const;
   // Changes are announced at leisure, unless this one replaces a mere guess.
   void set_strength(Instant now, Rate upload, bool replaces_guess = false);
   // These bound the load of a probe.

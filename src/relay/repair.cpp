@@ -25,6 +25,9 @@ constexpr Duration kReminderAfter = 12ms;
 constexpr Duration kWakeMargin = 2ms;
 // Of a short downlink. It lies between what the shedder allows and what a full line measures.
 constexpr double kFullShare = 0.9;
+// On a downlink that has been busy for this long, what is missing is probably in its queue. Answers would
+// lengthen that, and bring more requests. 10 and 40 ms left more slow viewers short.
+constexpr Duration kQueuedAfter = 20ms;
 constexpr int kMostAsks = 5;
 constexpr FrameNumber kMostExpectedAhead = 3;
 constexpr FrameNumber kMostExpectedBehind = 16;
@@ -146,7 +149,8 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   if (!upstream || now > last + kAnswerMargin) return;
 
   // What is missing is probably held, and the request or its answer would be too.
-  if (context_.uplink.stalls().is_stalled(now) || (frames.thrifty && downlink_is_full())) {
+  if (context_.uplink.stalls().is_stalled(now) || context_.mesh.downlink_busy_for(now) > kQueuedAfter ||
+      (frames.thrifty && downlink_is_full())) {
     slot.ask_at = now + kPause;
     return;
   }

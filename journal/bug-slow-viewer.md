@@ -1,0 +1,14 @@
+# Repair flooded a slow viewer's downlink
+
+**How it showed.** Viewers with 8 to 9 Mbit/s for nine cameras played 89 to 94% of their worst one, and froze for about a second. `slow-tail` broke promise 3 in the same way.
+
+**Cause.** After a burst, a viewer asked for symbols that were only in its own downlink's queue. The answers and their spares lengthened that queue, which brought more requests.
+
+**Fix.** A node puts off its requests while datagrams have been arriving back to back for over 20 ms.
+
+**Test.** `outages/slow-viewer`.
+
+**Cost.** None seen: `call-200` plays 99.995 and 99.997% on two seeds, against 99.995 and 99.996%.
+
+**Tried.** No spares with answers to lone viewers. By itself that mended two seeds of six. On top of the fix it mended all six, but `call-200` missed four to five times as many frames.
+Going by the downlink's usual strain, for spares, second opinions or the time to ask, mended none: that figure rises too slowly.
