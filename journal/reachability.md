@@ -41,8 +41,7 @@ The opposite mistake, taking an open member for a cone, happened to restarted do
 8,389 frames missed. A member that is open and has a link to a walled one now stays open, and 55 are missed. Two attempts at a small meeting that shows this failed, so only that seed tests it.
 
 ## What is left
-- A member behind a NAT that restarts when no open member is left is found only if its neighbours are still knocking for it, which they are not after a goodbye (90053). Its disk could name
-  neighbours behind cones, whose NATs let it in for 30 s more. That was not built: a restarted cone would take such a knock for proof that it is open.
+- A member behind a NAT that restarts when no open member is left [gets back in](bug-no-door.md) only while its neighbours' NATs remember it.
 - In a meeting of about five or fewer, everybody has already sent to everybody, and reach stays unknown. Links are then simply tried.
 - A cone and a symmetric NAT are never linked, although guessing ports sometimes works in the field. Routing goes around.
 - A node that moves when no open member is left cannot be found again.

@@ -176,7 +176,9 @@ size_t Machine::transmit(Duration now, Duration sent_at, Node& node) {
 void Machine::keep_books(Duration now) {
   if (!process_ || !process_->scored()) return;
   sample_counters(now);
-  if (!frozen_ && now >= process_->save_at) save(now);
+  if (frozen_) return;
+  disk_.nat = process_->node.nat();
+  if (now >= process_->save_at) save(now);
 }
 
 void Machine::start(Duration now, const cue::Start& start, const std::optional<Invitation>& invitation) {
@@ -206,7 +208,8 @@ void Machine::start(Duration now, const cue::Start& start, const std::optional<I
                               .local_addresses = {line_.port().own_address()},
                               .delivery = options_.design,
                               .tuning = options_.tuning,
-                              .meeting = {date, disk_.log, organiser_key_}},
+                              .meeting = {date, disk_.log, organiser_key_},
+                              .earlier_nat = disk_.nat},
                    clock_.reading(now));
 }
 
@@ -276,7 +279,7 @@ void Machine::write_log(Duration now) {
 }
 
 void Machine::save(Duration now) {
-  Invitation fresh = process_->node.invitation(kSavedDoors);
+  Invitation fresh = process_->node.way_back(kSavedDoors);
   if (!status(now)->joined || fresh.doors.empty()) return;
   disk_.invitation = std::move(fresh);
   if (!old_disk_) old_disk_ = disk_;

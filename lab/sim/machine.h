@@ -50,6 +50,7 @@ class Machine {
     Seed identity{};
     Invitation invitation;
     Bytes log;
+    std::optional<Address> nat;
   };
   struct Process {
     Process(NodeConfig config, Instant now)

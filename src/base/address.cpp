@@ -51,10 +51,11 @@ bool Address::has_network_of(const Address& other) const {
 
 uint32_t Address::v4_ip() const { return uint32_t{ip[12]} << 24 | ip[13] << 16 | ip[14] << 8 | ip[15]; }
 
+// RFC 1918, RFC 4193, link-local, and the 100.64/10 of RFC 6598.
 bool Address::is_private() const {
   if (!is_v4()) return (ip[0] & 0xfe) == 0xfc || ip[0] == 0xfe;
   const uint32_t v4 = v4_ip();
-  return v4 >> 24 == 10 || v4 >> 20 == 0xac1 || v4 >> 16 == 0xc0a8 || v4 >> 16 == 0xa9fe;
+  return v4 >> 24 == 10 || v4 >> 20 == 0xac1 || v4 >> 16 == 0xc0a8 || v4 >> 16 == 0xa9fe || v4 >> 22 == 0x191;
 }
 
 bool Address::is_loopback() const {

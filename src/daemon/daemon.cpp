@@ -45,7 +45,8 @@ class Daemon {
                .local_addresses = addresses_,
                .meeting = std::move(meeting.config),
                .most_guests = options.most_guests,
-               .hosts = options.hosts},
+               .hosts = options.hosts,
+               .earlier_nat = folder_.load_nat()},
               options.batch) {}
 
   Result<> run() {

@@ -39,7 +39,8 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
       stored_(std::move(meeting)),
       organiser_key_(node.meeting().organiser_key()),
       name_(folder.load_name().value_or("")),
-      lines_(folder.load_lines()) {
+      lines_(folder.load_lines()),
+      nat_(folder.load_nat()) {
   if (organiser_key_) folder_.save_organiser_key(stored_, organiser_key_);
   folder_.save_meeting(stored_);
   owing_ = folder_.owes();
@@ -52,10 +53,12 @@ void MeetingKeeper::look_around(Instant now, const Status& status, const std::ve
   const meeting::Title* title = node_.meeting().log().find<meeting::Title>();
   if (title && std::exchange(title_, title->text) != title_)
     chores_.push_back([this, meeting = stored_, text = title_] { folder_.save_title(meeting, text); });
+  if (std::exchange(nat_, node_.nat()) != nat_)
+    chores_.push_back([this, nat = nat_] { folder_.save_nat(nat); });
   if (now < doors_at_) return;
   if (status.line.up && lines_.note(name_network(own), *status.line.up))
     chores_.push_back([this, lines = lines_] { folder_.save_lines(lines); });
-  Invitation fresh = node_.invitation(kStoredDoors);
+  Invitation fresh = node_.way_back(kStoredDoors);
   std::erase_if(fresh.doors, [&](const Address& door) { return contains(own, door); });
   if (fresh.doors.empty()) return;
 

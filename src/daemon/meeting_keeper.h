@@ -55,6 +55,7 @@ class MeetingKeeper {
   std::string title_;
   std::string name_;
   KnownLines lines_;
+  std::optional<Address> nat_;
   std::vector<std::function<void()>> chores_;  // for the next write
   Instant doors_at_ = kLongAgo;
   Duration doors_gap_ = 500ms;

@@ -39,6 +39,11 @@ class StateFolder {
   KnownLines load_lines() const { return KnownLines{read("lines").value_or("")}; }
   void save_lines(const KnownLines& lines) { store("lines", {lines.to_text(), Need::handy}); }
 
+  std::optional<Address> load_nat() const { return Address::parse(read("nat").value_or("")); }
+  void save_nat(const std::optional<Address>& nat) {
+    store("nat", {nat ? nat->to_string() : "", Need::handy});
+  }
+
   struct KnownMeeting {
     Invitation invitation;
     std::string title;

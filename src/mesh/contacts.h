@@ -12,6 +12,8 @@ namespace tidemesh {
 class Contacts {
  public:
   static constexpr size_t kMost = 16384;
+  // The most forgetful NATs close a hole after 30 s of quiet.
+  static constexpr Duration kShortestMemory = 35s;
   // Twice the five minutes for which RFC 4787 advises a NAT to remember.
   static constexpr Duration kKeptAtLeast = 10min;
 
@@ -26,6 +28,10 @@ class Contacts {
   // For certain, which it cannot be while some were left out.
   bool is_stranger(Instant now, const Address& address) const {
     return !contains(address) && now > overflowed_at_ + kKeptAtLeast;
+  }
+  bool is_quiet(Instant now, const Address& address) const {
+    const auto found = sent_at_.find(address);
+    return found == sent_at_.end() || now > found->second + kShortestMemory;
   }
 
   bool is_crowded() const { return sent_at_.size() > kMost / 2; }

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace tidemesh {
+namespace {
+
+constexpr size_t kBackDoors = 4;
+
+}  // namespace
 
 std::vector<Address> choose_doors(size_t count, const Directory& directory, const Links& links,
                                   const Reachability& reachability, const std::vector<Address>& given) {
@@ -29,8 +34,24 @@ std::vector<Address> choose_doors(size_t count, const Directory& directory, cons
   // Those with no link come second: they may have died a moment ago.
   for (const Reach reach : {Reach::open, Reach::unknown}) add_members(directory.members(), reach);
   std::ranges::for_each(given, add);
-  // A founder has been seen by nobody yet, and can offer only what its host has told it.
-  if (doors.empty()) std::ranges::for_each(reachability.address().local(), add);
+  if (!doors.empty()) return doors;
+
+  // A founder may not know yet where it is seen, nor have heard from those who have just come.
+  if (reachability.address().seen_at()) add(*reachability.address().seen_at());
+  for (const Peer peer : links.up()) {
+    if (doors.size() + 1 < count && !links.is_outsider(peer) && directory.reach(peer) == Reach::unknown)
+      add(*links.address(peer));
+  }
+  std::ranges::for_each(reachability.address().local(), add);
+  return doors;
+}
+
+std::vector<Address> choose_back_doors(const Directory& directory, const Links& links) {
+  std::vector<Address> doors;
+  for (const Peer peer : links.up()) {
+    if (doors.size() < kBackDoors && directory.reach(peer) == Reach::cone && !links.is_outsider(peer))
+      doors.push_back(*links.address(peer));
+  }
   return doors;
 }
 

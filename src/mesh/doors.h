@@ -9,4 +9,7 @@ namespace tidemesh {
 std::vector<Address> choose_doors(size_t count, const Directory& directory, const Links& links,
                                   const Reachability& reachability, const std::vector<Address>& given);
 
+// A few members behind cones that this node is linked to.
+std::vector<Address> choose_back_doors(const Directory& directory, const Links& links);
+
 }  // namespace tidemesh

@@ -294,6 +294,10 @@ bool Mesh::joined() const { return !parts_->links.up().empty() || parts_->seeker
 
 std::optional<Address> Mesh::seen_at() const { return parts_->reachability.address().seen_at(); }
 
+std::optional<Address> Mesh::nat() const { return parts_->reachability.nat(); }
+
+std::vector<Address> Mesh::back_doors() const { return choose_back_doors(parts_->directory, parts_->links); }
+
 Invitation Mesh::invitation(size_t doors) const {
   Invitation fresh = parts_->invitation;
   fresh.doors = choose_doors(doors, parts_->directory, parts_->links, parts_->reachability, fresh.doors);

@@ -25,6 +25,7 @@ struct MeshConfig {
   Invitation invitation;
   std::string name;
   std::vector<Address> local_addresses;
+  std::optional<Address> earlier_nat;  // Mesh::nat() of the run before
 };
 
 // Sees the payloads of the layers above while they are not sealed. For tests and the lab.
@@ -144,9 +145,9 @@ class Mesh {
   std::optional<Duration> wall_lead() const;
   // The queue that is usual on this node's own downlink.
   Duration downlink_strain() const;
-
   // For how long datagrams have now been arriving back to back.
   Duration downlink_busy_for(Instant now) const;
+
   // Changes are announced at leisure, unless this one replaces a mere guess.
   void set_strength(Instant now, Rate upload, bool replaces_guess = false);
   // These bound the load of a probe.
@@ -186,7 +187,13 @@ class Mesh {
 
   bool joined() const;
   std::optional<Address> seen_at() const;
+  // Where it is seen, if that is behind a cone NAT. A host keeps this for the next run, which finds that NAT
+  // open to all whom this run knew.
+  std::optional<Address> nat() const;
   Invitation invitation(size_t doors) const;
+  // Members whose NATs will let this node in for a while after it has stopped, though they let in nobody
+  // else.
+  std::vector<Address> back_doors() const;
 
  private:
   struct Parts;

@@ -10,8 +10,8 @@ constexpr size_t kObservations = 3;
 constexpr Duration kViewLasts = 60s;
 // Sooner than this, yet another address is an answer that was on its way, or a NAT with a pool of addresses.
 constexpr Duration kShortestStay = 1500ms;
+constexpr int kLanHostBits = 16;  // a guess: the host does not tell
 
-// RFC 1918, RFC 4193, and link-local.
 }  // namespace
 
 void OwnAddress::set_local(std::vector<Address> local) {
@@ -81,6 +81,12 @@ bool OwnAddress::is_sure(size_t observers) const {
 
 bool OwnAddress::is_outside(const Address& from) const {
   if (!seen_at_) return true;
+  // Not every LAN has private addresses.
+  const auto is_on_lan_of = [&](const Address& own) {
+    return own.is_v4() && from.is_v4() && !own.has_ip_of(*seen_at_) &&
+           own.v4_ip() >> kLanHostBits == from.v4_ip() >> kLanHostBits;
+  };
+  if (std::ranges::any_of(local_, is_on_lan_of)) return false;
   if (from.is_v4() != seen_at_->is_v4() || (from.is_private() && !seen_at_->is_private())) return false;
   return !from.has_network_of(*seen_at_) || (from.ip == seen_at_->ip && is_local(*seen_at_));
 }

@@ -51,8 +51,8 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       greeter(invitation.secret, self.run(), secrets.next(), counters),
       handshakes(invitation.secret, secrets.next(), self, directory, greeter, links),
       knocker(self, directory, greeter, links, secrets.next_u64()),
-      reachability(self.run(), std::move(config.local_addresses), directory, links, knocker,
-                   secrets.next_u64(), now),
+      reachability(self.run(), std::move(config.local_addresses), config.earlier_nat, directory, links,
+                   knocker, secrets.next_u64(), now),
       dialer(directory, links, knocker, handshakes, reachability),
       site_finder(directory, links, dialer, reachability.address(),
                   derive_key(config.entropy.seed(), "tidemesh 1 site")),
@@ -84,7 +84,7 @@ void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& f
   };
   const auto on_knock = [&](const Knock& knock) {
     if (knock.from != self.run() && (knock.to == self.run() || knock.to == kAnyRun))
-      reachability.note_greeted(now, from);
+      reachability.note_greeted(now, from, knock.from);
     if (!budgets.admit(now, from, Errand::knock, reply_bytes)) return false;
     if (!self.has_left()) knocker.handle(now, from, knock);
     return true;
@@ -113,7 +113,7 @@ bool Mesh::Parts::handle_answer(Instant now, Instant arrived, const Address& fro
   if (answer.to != self.run() || answer.knocked_at > arrived || answer.knocked_at < now - kAnswerLasts)
     return false;
   if (answer.from != self.run()) {
-    if (answer.passed_on) reachability.note_greeted(now, from);
+    if (answer.passed_on) reachability.handle_passed_on(now, from, answer);
     if (!answer.passed_on) reachability.observe(now, {answer.from, from, answer.seen});
     vetting.handle(now, from, answer);
   }

@@ -12,7 +12,7 @@ constexpr int kKnocksAtEach = 3;       // against loss
 constexpr Duration kAnswerGrace = 50ms;
 
 constexpr Duration kReviewContactsEvery = 1min;
-constexpr Duration kNatMemory = 35s;
+constexpr Duration kLongNatMemory = 5min;  // what RFC 4787 advises
 constexpr size_t kWitnesses = 3;
 constexpr int kTestRounds = 3;
 constexpr Duration kTestRoundEvery = 70ms;
@@ -23,11 +23,15 @@ constexpr Duration kFirstTestPause = 1s;
 constexpr Duration kLookForWitnessesEvery = 20ms;
 constexpr Duration kLongestTestPause = 60s;
 constexpr int kDrawsForWitnesses = 24;
+// An outage that ends in the middle of a check makes it fail too. It takes twice as many if the walled depend
+// on this node.
+constexpr int kFailuresThatRefute = 2;
 
 }  // namespace
 
-Reachability::Reachability(RunTag own_run, std::vector<Address> local, const Directory& directory,
-                           const Links& links, Knocker& knocker, uint64_t seed, Instant now)
+Reachability::Reachability(RunTag own_run, std::vector<Address> local, std::optional<Address> earlier_nat,
+                           const Directory& directory, const Links& links, Knocker& knocker, uint64_t seed,
+                           Instant now)
     : own_run_(own_run),
       directory_(directory),
       links_(links),
@@ -36,6 +40,9 @@ Reachability::Reachability(RunTag own_run, std::vector<Address> local, const Dir
       started_at_(now),
       address_(std::move(local)),
       ask_at_(now),
+      holes_at_(earlier_nat),
+      holes_until_(now + kLongNatMemory),
+      open_check_(directory, links, knocker, address_, contacted_, seed + 1, now),
       test_pause_(kFirstTestPause),
       test_at_(now) {}
 
@@ -88,6 +95,7 @@ void Reachability::observe(Instant now, const OwnAddress::Report& report, size_t
     test_pause_ = kFirstTestPause;
     test_rounds_ = 0;
     proven_open_here_ = false;
+    if (may_have_holes(now)) set_cone();
   }
   if (!address_.is_sure(links_.up().size())) ask_at_ = std::min(ask_at_, now + kAskWhileUnsure);
 }
@@ -102,21 +110,50 @@ void Reachability::review_contacts(Instant now) {
   if (contacted_.is_crowded()) contacted_.forget_old(now);
 }
 
-void Reachability::note_greeted(Instant now, const Address& from) {
-  if (!address_.is_outside(from) || !contacted_.is_stranger(now, from)) return;
-  if (follows_run_behind_nat_ && now < started_at_ + kNatMemory) return;
-  set_filter(Reach::open);
-  proven_open_here_ = true;
-  witnesses_.clear();
+bool Reachability::may_have_holes(Instant now) const {
+  return holes_at_ && now < holes_until_ && (!address_.seen_at() || address_.seen_at() == holes_at_);
+}
+
+// Its greetings come over the LAN, whatever numbers that has.
+bool Reachability::is_colleague(RunTag run) const {
+  const Directory::Entry* entry = directory_.recall(run);
+  return entry && !entry->announcement.addresses.empty() &&
+         !address_.is_outside(entry->announcement.addresses.front());
+}
+
+void Reachability::note_greeted(Instant now, const Address& from, RunTag by) {
+  if (!address_.is_outside(from) || !contacted_.is_stranger(now, from) || is_colleague(by)) return;
+  if (!may_have_holes(now)) return set_open(now);
+  greeted_in_doubt_ = true;
+}
+
+void Reachability::handle_passed_on(Instant now, const Address& from, const Answer& answer) {
+  note_greeted(now, from, answer.from);
+  open_check_.handle(now, answer);
+  const int failures = open_check_.failures();
+  if (failures < kFailuresThatRefute || (failures < 2 * kFailuresThatRefute && is_linked_to_the_walled()))
+    return;
+  // What misled it once may do so again.
+  holes_at_ = address_.seen_at();
+  holes_until_ = started_at_ + kLongNatMemory;
+  test_pause_ = kFirstTestPause;
+  set_cone();
 }
 
 void Reachability::note_announcement(Instant now, const Announcement& other) {
-  if (now > started_at_ + kNatMemory || other.member.run == own_run_ || other.member.reach != Reach::cone ||
-      other.addresses.empty() || other.addresses.front() != address_.seen_at()) {
+  const Instant forgotten_at = started_at_ + Contacts::kShortestMemory;
+  if (now > forgotten_at || other.member.run == own_run_ || other.member.reach != Reach::cone ||
+      other.addresses.empty() || other.addresses.front() != address_.seen_at() || may_have_holes(now)) {
     return;
   }
-  follows_run_behind_nat_ = true;
-  set_filter(Reach::cone);
+  holes_at_ = address_.seen_at();
+  holes_until_ = forgotten_at;
+  set_cone();
+}
+
+std::optional<Address> Reachability::nat() const {
+  if (reach() == Reach::unknown) return holes_at_;
+  return reach() == Reach::cone ? address_.seen_at() : std::nullopt;
 }
 
 // Witnesses must be chosen before anything else knocks at them, or a small meeting soon has none left.
@@ -125,9 +162,19 @@ void Reachability::note_member(Instant now) {
     test_at_ = std::min(test_at_, now);
 }
 
-void Reachability::set_filter(Reach filter) {
-  filter_ = filter;
+void Reachability::set_open(Instant now) {
+  filter_ = Reach::open;
+  changed_ = proven_open_here_ = true;
+  greeted_in_doubt_ = false;
+  witnesses_.clear();
+  open_check_.start(now);
+}
+
+void Reachability::set_cone() {
+  filter_ = Reach::cone;
   changed_ = true;
+  proven_open_here_ = false;
+  open_check_.stop();
 }
 
 bool Reachability::is_witness(Peer peer) const { return std::ranges::count(witnesses_, peer) > 0; }
@@ -137,6 +184,7 @@ void Reachability::handle_timeout(Instant now) {
   if (now >= weigh_claim_at_) weigh_claim(now);
   if (now >= ask_at_) ask_where(now);
   if (now >= test_at_) test_filter(now);
+  open_check_.handle_timeout(now);
 }
 
 void Reachability::ask_where(Instant now) {
@@ -174,11 +222,13 @@ bool Reachability::is_linked_to_the_walled() const {
 }
 
 void Reachability::test_filter(Instant now) {
+  // The walled use ports that no earlier run can have sent to.
+  if (greeted_in_doubt_ && is_linked_to_the_walled()) set_open(now);
   const bool finished = test_rounds_ == kTestRounds;
   // One that was open where it came from gets a second test: its witnesses may have moved along with it.
   const bool failed = finished && !witnesses_.empty() && !proven_open_here_;
   if (failed && (filter_ != Reach::open || (test_pause_ > kFirstTestPause && !is_linked_to_the_walled())))
-    set_filter(Reach::cone);
+    set_cone();
   if (test_rounds_ == 0 && !address_.is_symmetric() && !proven_open_here_) choose_witnesses();
   std::erase_if(witnesses_,
                 [&](Peer peer) { return finished || !directory_.is_listed(peer) || links_.address(peer); });

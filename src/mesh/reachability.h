@@ -4,34 +4,40 @@
 
 #include "mesh/contacts.h"
 #include "mesh/knocker.h"
+#include "mesh/open_check.h"
 #include "mesh/own_address.h"
 
 namespace tidemesh {
 
 // Works out what lies between this node and the others. Unless its NAT is symmetric, it is open if a greeting
 // arrives from somewhere that it has never sent to, and behind a cone if members that it has asked for one,
-// by way of others, do not get through.
+// by way of others, do not get through. Either verdict is tested again.
 class Reachability {
  public:
-  Reachability(RunTag own_run, std::vector<Address> local, const Directory& directory, const Links& links,
-               Knocker& knocker, uint64_t seed, Instant now);
+  Reachability(RunTag own_run, std::vector<Address> local, std::optional<Address> earlier_nat,
+               const Directory& directory, const Links& links, Knocker& knocker, uint64_t seed, Instant now);
 
   void set_local_addresses(Instant now, std::vector<Address> local);
   void observe(Instant now, const OwnAddress::Report& report);
   // Every address that is sent anything, and every one that a greeting for this run comes from.
   void note_sent(Instant now, const Address& to) { contacted_.note(now, to); }
-  void note_greeted(Instant now, const Address& from);
+  void note_greeted(Instant now, const Address& from, RunTag by);
+  void handle_passed_on(Instant now, const Address& from, const Answer& answer);
   // An earlier run at this address may have left its NAT open to all that it knew.
   void note_member(Instant now);
   void note_announcement(Instant now, const Announcement& other);
 
   void handle_timeout(Instant now);
-  Instant next_wake() const { return std::min({test_at_, ask_at_, weigh_claim_at_}); }
+  Instant next_wake() const {
+    return std::min({test_at_, ask_at_, weigh_claim_at_, open_check_.next_wake()});
+  }
 
   // True once after reach() or address() may have changed.
   bool take_change() { return std::exchange(changed_, false); }
   Reach reach() const { return address_.is_symmetric() ? Reach::symmetric : filter_; }
   const OwnAddress& address() const { return address_; }
+  // Where the next run should expect to find a NAT that this one has left open.
+  std::optional<Address> nat() const;
   // It has been asked for a greeting, which would prove nothing if this node sent to it first.
   bool is_witness(Peer peer) const;
 
@@ -40,7 +46,10 @@ class Reachability {
   void check_claim(Instant now);
   void weigh_claim(Instant now);
   void ask_where(Instant now);
-  void set_filter(Reach filter);
+  void set_open(Instant now);
+  void set_cone();
+  bool is_colleague(RunTag run) const;
+  bool may_have_holes(Instant now) const;
   void review_contacts(Instant now);
   void choose_witnesses();
   bool is_linked_to_the_walled() const;
@@ -64,7 +73,11 @@ class Reachability {
   Instant contacts_reviewed_at_ = kLongAgo;
   Reach filter_ = Reach::unknown;
   bool proven_open_here_ = false;
-  bool follows_run_behind_nat_ = false;
+  // Until then, a stranger may get in at that address by a hole that this run knows nothing of.
+  std::optional<Address> holes_at_;
+  Instant holes_until_;
+  bool greeted_in_doubt_ = false;
+  OpenCheck open_check_;
   std::vector<Peer> witnesses_;
   int test_rounds_ = 0;
   Duration test_pause_;

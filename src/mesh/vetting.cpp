@@ -271,13 +271,17 @@ void Vetting::pursue(Instant now, Trial& trial) {
   const int turn = trial.knocks++;
   const Announcement* target = announcement_of(trial.run);
   if (!target) return;
+  // It may be wrong about being open, so the last try is also the one for a member behind a NAT.
+  const bool last = turn == kKnocks - 1;
   if (could_knock_at(*target)) {
     const std::optional<Peer> peer = directory_.find(trial.run);
     const bool straight =
         target->member.reach != Reach::symmetric && !(peer && reachability_.is_witness(*peer));
     if (straight) knocker_.knock_straight(*target, reachability_.address().seen_at());
-    if (!straight || target->member.reach != Reach::open) knocker_.knock_by_anchor(target->member, turn);
-  } else if (trial.from) {
+    if (!straight || target->member.reach != Reach::open || last)
+      knocker_.knock_by_anchor(target->member, turn);
+  }
+  if (trial.from && (!could_knock_at(*target) || (last && reachability_.reach() == Reach::symmetric))) {
     trial.asked = referee(*trial.from);
     links_.send(*trial.asked, Want{{trial.run}});
   }

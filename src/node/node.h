@@ -39,6 +39,7 @@ struct NodeConfig {
   meeting::Config meeting;
   size_t most_guests = SIZE_MAX;  // as far as its upload goes
   bool hosts = false;  // it is in the meeting even if nobody else is, and others come in at its address
+  std::optional<Address> earlier_nat;  // Node::nat() of the run before
 };
 
 // One participant, as a value with no clock, socket or thread. After feeding it anything, the host
@@ -105,8 +106,11 @@ class Node {
   // Guests too. The first is this node, or else the guest that asks.
   std::vector<MemberStatus> members(const Member* guest = nullptr) const;
   // A fresh invitation with up to `doors` members that are up and easy to reach. Three suit a person.
-  // A host stores one with many, and starts from it after a restart.
   Invitation invitation(size_t doors) const;
+  // What a host stores, and starts from after a restart: an invitation whose last doors may be open to this
+  // node alone, and NodeConfig::earlier_nat.
+  Invitation way_back(size_t doors) const;
+  std::optional<Address> nat() const;
 
   // For tests and the lab, which play members that do not keep to the protocol.
   struct Insides {

@@ -41,8 +41,8 @@ size_t Network::add(const HostSpec& spec) {
 void Network::start(size_t host, bool new_identity) {
   if (new_identity) identities_[host] = draw_seed(random_);
   Host& machine = hosts_[host];
-  MeshConfig config{
-      identities_[host], draw_seed(random_), invitation, "host " + std::to_string(host), {machine.local}};
+  MeshConfig config{identities_[host], draw_seed(random_), invitation, "host " + std::to_string(host),
+                    {machine.local},   machine.earlier_nat};
   machine.mesh = std::make_unique<Mesh>(std::move(config), machine.counters, clock(host));
   machine.mesh->set_strength(clock(host), machine.spec.upload);
   machine.mesh->set_pace(machine.spec.upload);

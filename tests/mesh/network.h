@@ -25,6 +25,7 @@ struct Host {
   HostSpec spec;
   Address address;
   Address local;
+  std::optional<Address> earlier_nat;  // on its disk
   Duration up_queue{};
   Duration down_queue{};
   bool paused = false;

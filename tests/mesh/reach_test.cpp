@@ -1,0 +1,104 @@
+// Verdicts about a node's own NAT that are easy to get wrong, and must not last.
+#include <gmock/gmock.h>
+
+#include "mesh/network.h"
+#include "mesh/own_address.h"
+
+namespace tidemesh::test {
+namespace {
+
+struct Reaches : testing::Test {
+  void SetUp() override {
+    gather(network, 60, 3, 1s);
+    network.run_for(5s);
+    ASSERT_EQ(mistaken(), 0);
+  }
+
+  int mistaken() {
+    int count = 0;
+    for (size_t host = 0; host < network.size(); ++host)
+      count += network[host].mesh && network[host].mesh->self().reach != network[host].spec.nat;
+    return count;
+  }
+  // Everybody has sent to everybody, and the NATs still know it when they all start again.
+  void restart_everybody(bool with_disks) {
+    for (size_t host = 0; host < network.size(); ++host) {
+      for (size_t other = 0; other < host; ++other) network[host].wants.insert(other);
+    }
+    network.run_for(3s);
+    for (size_t host = 0; host < network.size(); ++host) {
+      network[host].wants.clear();
+      if (with_disks) network[host].earlier_nat = network[host].mesh->nat();
+      network.crash(host);
+    }
+    network.run_for(5s);
+    for (size_t host = 0; host < network.size(); ++host) network.start(host);
+  }
+
+  Network network;
+};
+
+TEST_F(Reaches, AreRightAtOnceWhenEverybodyRestarts) {
+  restart_everybody(true);
+  network.run_for(4s);
+  EXPECT_EQ(mistaken(), 0);
+}
+
+TEST_F(Reaches, ComeRightWhenEverybodyRestartsWithAnEmptyDisk) {
+  restart_everybody(false);
+  network.run_for(4s);
+  ASSERT_GT(mistaken(), 20);
+  network.run_for(45s);
+  for (size_t host = 0; host < network.size(); ++host) {
+    const Mesh& mesh = *network[host].mesh;
+    // One that keeps sending to nearly everybody has no witnesses.
+    if (mesh.linked().size() > network.size() * 3 / 4) continue;
+    EXPECT_EQ(mesh.self().reach, network[host].spec.nat) << host;
+  }
+  EXPECT_TRUE(network.everyone_knows_everyone());
+}
+
+TEST_F(Reaches, DISABLED_ComeRightEvenForThoseWhoAreLinkedToEverybody) {
+  restart_everybody(false);
+  network.run_for(4s);
+  for (size_t host = 0; host < network.size(); ++host) network[host].wants = {20, 21, 22, 23, 24, 25};
+  network.run_for(60s);
+  EXPECT_EQ(mistaken(), 0);
+}
+
+TEST_F(Reaches, FollowAPortThatCloses) {
+  network.run_for(40s);
+  const size_t host = network.add({.region = 6});  // too far off to be anybody's anchor
+  network.run_for(5s);
+  ASSERT_EQ(mistaken(), 0);
+  network[host].spec.nat = Reach::cone;
+  network.run_until([&] { return mistaken() == 0; }, 90s);
+  EXPECT_EQ(mistaken(), 0);
+}
+
+TEST_F(Reaches, OutlastCutsAndHeavyLoss) {
+  network.loss = 0.1;
+  for (int round = 0; round < 30; ++round) {
+    for (size_t host = 0; host < network.size(); ++host) network[host].side = round % 2 && host % 3 == 0;
+    network.run_for(2300ms);
+    for (size_t host = 0; host < network.size(); ++host) {
+      if (network[host].spec.nat != Reach::open) continue;
+      ASSERT_EQ(network[host].mesh->self().reach, Reach::open);
+    }
+  }
+}
+
+TEST(OwnAddress, AColleagueIsNotOutsideWhateverNumbersTheLanHas) {
+  const auto at = [](const char* text) { return *Address::parse(text); };
+  for (const auto& [own, colleague] : {std::pair{"192.168.1.2:7400", "10.0.0.3:7400"},
+                                       {"100.64.1.2:7400", "100.99.0.3:7400"},
+                                       {"203.0.113.2:7400", "203.0.113.3:7400"}}) {
+    OwnAddress address{{at(own)}};
+    address.observe({}, {RunTag{1}, at("192.0.2.1:7400"), at("198.51.100.7:7400")}, 1);
+    EXPECT_FALSE(address.is_outside(at(colleague))) << colleague;
+    EXPECT_TRUE(address.is_outside(at("192.0.2.9:7400")));
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::test
