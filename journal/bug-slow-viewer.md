@@ -12,3 +12,6 @@
 
 **Tried.** No spares with answers to lone viewers. By itself that mended two seeds of six. On top of the fix it mended all six, but `call-200` missed four to five times as many frames.
 Going by the downlink's usual strain, for spares, second opinions or the time to ask, mended none: that figure rises too slowly.
+
+**Still open.** Two seeds of eleven have a viewer that plays 94 and 97% of a camera (`known.slow-viewer`). On seed 1 of `slow-tail` no pair starves, and every expectation is met,
+but one phone plays 97.96% in the 2 s after a grace, which breaks promise 3. Neither was traced.

@@ -9,3 +9,5 @@
 **Tests.** `Camera.ComesBackAsSoonAfterItsFourthStopAsAfterItsFirst` and `outages/stays-off`.
 
 **Cost.** None seen.
+
+**Still open.** In 3 of 100 drawn meetings with a repeated fault, a camera was still low or off 10 s after the last. Each had an uplink that is a token bucket and shrank untold (`known.outages/bucket-relapse`).

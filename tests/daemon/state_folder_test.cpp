@@ -29,6 +29,17 @@ TEST(StateFolder, IsPrivateToItsUser) {
   }
 }
 
+TEST(StateFolder, RemembersANatUntilThereIsNone) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  const std::optional<Address> nat = Address::parse("198.51.100.7:7400");
+  EXPECT_FALSE(StateFolder::open(path)->load_nat());
+  StateFolder::open(path)->save_nat(nat);
+  EXPECT_EQ(StateFolder::open(path)->load_nat(), nat);
+  StateFolder::open(path)->save_nat(std::nullopt);
+  EXPECT_FALSE(StateFolder::open(path)->load_nat());
+}
+
 TEST(StateFolder, SurvivesKillsInMidWrite) {
   const ScratchFolder scratch;
   const std::string path = scratch / "state";
