@@ -9,3 +9,5 @@
 **Tests.** `Forgery.NobodyIsShunnedForCarryingFramesThatTheirSourceBackdated` and `OwnTrack.NeverDatesAFrameBeforeTheLast`.
 
 **Cost.** Whoever sends half a false frame under a far-off number is no longer barred for that alone. The claim is dropped as before.
+
+**Attacked.** The reproducer passes. But a gateway now dropped a claim that it had passed on without turning wary, and whoever sent such claims was never stopped. Both are [mended](bug-two-frames-for-one-number.md).

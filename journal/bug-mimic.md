@@ -15,3 +15,5 @@ The verifier, the route, the sequence and the seal all begin afresh when a run c
 **Cost.** One comparison of keys for each symbol and each frame.
 
 **Tried.** Comparing the signer alone stopped the forgery, but the test showed that the true owner was still not heard.
+
+**Attacked.** Both reproducers pass. A run that changed hands seven times a second got honest gateways shunned, which is [mended](bug-two-frames-for-one-number.md).

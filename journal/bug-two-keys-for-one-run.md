@@ -11,4 +11,5 @@ before the strikes add up. A liar gains nothing by that, since it must stop send
 **Test.** `Forgery.NobodyIsShunnedForHoldingARunUnderAnotherKey`.
 
 **Cost.** One more routing record. A node that has been sent a false symbol adds 32 bytes to each subscription until it stops; no other does.
-Requests for repair still name a stream by its run, so a standby that holds the other key can still be struck for its answers. That has not been shown.
+
+**Attacked.** A standby that held the other key was still shunned for its repairs, and so were gateways when the run changed hands quickly. Both are [mended](bug-two-frames-for-one-number.md).

@@ -40,7 +40,9 @@ class Receiver {
   void accept(Instant now, StreamRoute& route, StreamFrames& frames, FrameSlot& slot, PlainFrame frame,
               const Dating& dating);
   void pass_on(Instant now, const StreamRoute& route, StreamFrames& frames, FrameSlot& slot);
-  void blame(Instant now, const StreamRoute& route, const std::vector<Sender>& liars);
+  void settle(Instant now, StreamRoute& route, StreamFrames& frames, FrameSlot& slot, Assembly& passed);
+  // `knew`: what it sent is enough to show that it knew of the fault.
+  void blame(Instant now, StreamRoute& route, const StreamFrames& frames, Sender sender, bool knew);
   bool may_be_needed(const StreamRoute& route) const;
 
   const DeliveryContext& context_;

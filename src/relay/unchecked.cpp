@@ -128,12 +128,16 @@ std::vector<Sender> settle(StreamFrames& frames, FrameSlot& slot, Assembly& pass
   return liars;
 }
 
-void refute(StreamFrames& frames, const FrameHeader& truth) {
+std::vector<Sender> refute(StreamFrames& frames, const FrameHeader& truth) {
+  std::vector<Sender> carriers;
   drop_if(frames, [&](const Assembly& claim) {
     const FrameHeader& header = claim.header();
-    return header.number > truth.number ? header.stamp.is_before(truth.stamp)
-                                        : truth.stamp.is_before(header.stamp);
+    const bool impossible = header.number > truth.number ? header.stamp.is_before(truth.stamp)
+                                                         : truth.stamp.is_before(header.stamp);
+    if (impossible) std::ranges::copy(claim.senders(), std::back_inserter(carriers));
+    return impossible;
   });
+  return carriers;
 }
 
 }  // namespace tidemesh::unchecked

@@ -23,8 +23,8 @@ std::optional<PlainFrame> open(FrameSeal& seal, const Assembly& assembly, Instan
 void set_aside(FrameSlot& slot, const Assembly& failed);
 // One of them has passed, and is all that the slot keeps. Returns who sent symbols that disagree with it.
 std::vector<Sender> settle(StreamFrames& frames, FrameSlot& slot, Assembly& passed);
-// An honest source's numbers rise with time. Drops the claims that do not, if this one is true. That is no
-// proof against those who carried them, since a source can sign what times it likes.
-void refute(StreamFrames& frames, const FrameHeader& truth);
+// An honest source's numbers rise with time. Drops the claims that do not, if this one is true, and returns
+// who carried them. That is no proof against those, since a source can sign what times it likes.
+std::vector<Sender> refute(StreamFrames& frames, const FrameHeader& truth);
 
 }  // namespace tidemesh::unchecked

@@ -193,6 +193,7 @@ struct StreamRoute {
   CopyCount copies;
 
   // Kept up to date by the relay layer.
+  Instant first_symbol_at = kNever;
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
   FrameNumber next_frame = 0;    // after the newest that is done
   Duration newest_age{};         // of that one, when it was
@@ -215,6 +216,10 @@ struct StreamRoute {
   // By this node's user, or by another on its site.
   bool wanted() const { return watched || !lan_subscribers.empty(); }
   bool passed_on() const { return !subscribers.empty() || !lan_subscribers.empty(); }
+  std::optional<Peer> sole_subscriber() const {
+    if (subscribers.size() + lan_subscribers.size() != 1) return std::nullopt;
+    return subscribers.empty() ? lan_subscribers.front().peer : subscribers.front().peer;
+  }
   // What it would take at its ceiling. A route that fits only while the camera is cut would end the cut.
   Rate full_rate() const { return rate + std::max(range.max - following, Rate{}); }
   // What serving every subscriber directly would take.

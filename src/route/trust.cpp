@@ -24,6 +24,10 @@ std::optional<Sender> Trust::admit(Instant now, const StreamRoute* stream, Peer 
   const std::optional<Peer> named = distributor == RunTag{} ? from : context_.mesh.find(distributor);
   if (!named) return std::nullopt;
   const Sender sender{from, *named};
+  if (stream && !disputes_.empty()) {
+    const auto dispute = disputes_.find({sender.distributor, stream->id});
+    if (dispute != disputes_.end() && now < dispute->second.refused_until) return std::nullopt;
+  }
   if (!expects(now, stream, sender.distributor)) {
     if (!sender.direct()) decline(now, sender);
     return std::nullopt;
@@ -65,11 +69,24 @@ void Trust::decline(Instant now, Sender sender) {
   context_.send(sender.peer, Decline{context_.mesh.member(sender.distributor).run});
 }
 
+void Trust::beware(Instant now, const StreamRoute& stream) {
+  if (stream.subscribers.empty()) return;
+  if (!wary(now)) fooled_at_ = now;
+  wary_until_ = now + kDeadlinesOfWariness * context_.deadline;
+}
+
+void Trust::dispute(Instant now, StreamRoute& stream, Sender sender) {
+  beware(now, stream);
+  if (!sender.direct() || sender.peer == stream.source) return;
+  context_.subscribes_by_key = true;
+  Dispute& dispute = disputes_[{sender.peer, stream.id}];
+  if (!dispute.strikes.add(now, context_.deadline)) return;
+  dispute.refused_until = now + kComplaintLapses;
+  stream.avoided.push_back({sender.peer, dispute.refused_until});
+}
+
 void Trust::blame(Instant now, const StreamRoute& stream, Sender sender) {
-  if (!stream.subscribers.empty()) {
-    if (!wary(now)) fooled_at_ = now;
-    wary_until_ = now + kDeadlinesOfWariness * context_.deadline;
-  }
+  beware(now, stream);
   if (sender.direct()) return strike(now, stream, sender.peer);
 
   Complaint& complaint = complaints_.try_emplace(sender, now).first->second;
@@ -87,14 +104,17 @@ void Trust::complain(Instant now, Sender sender, Complaint& complaint) {
   context_.send(sender.distributor, Refusal{context_.mesh.member(sender.peer).run});
 }
 
+bool Trust::Strikes::add(Instant now, Duration deadline) {
+  if (now - latest < deadline) return false;
+  if (now - first > kDeadlinesOfStrikes * deadline) *this = {.first = now};
+  latest = now;
+  return ++count == kStrikesToShun;
+}
+
 void Trust::strike(Instant now, const StreamRoute& stream, Peer upstream) {
   if (upstream == stream.source) return;  // nobody else has anything better
   context_.subscribes_by_key = true;
-  Strikes& strikes = strikes_[upstream];
-  if (now - strikes.latest < context_.deadline) return;
-  if (now - strikes.first > kDeadlinesOfStrikes * context_.deadline) strikes = {.first = now};
-  strikes.latest = now;
-  if (++strikes.count != kStrikesToShun) return;
+  if (!strikes_[upstream].add(now, context_.deadline)) return;
   ++context_.counters.members_shunned;
   heard(upstream).shunned = true;
   context_.mesh.shun(now, upstream);
@@ -128,6 +148,7 @@ void Trust::forget(Peer peer) {
   std::erase(context_.convicted, peer);
   heard(peer) = {};
   strikes_.erase(peer);
+  std::erase_if(disputes_, [&](const auto& entry) { return entry.first.first == peer; });
   std::erase_if(complaints_, [&](const auto& entry) {
     return entry.first.peer == peer || entry.first.distributor == peer;
   });
@@ -139,6 +160,8 @@ void Trust::review(Instant now) {
     return now - complaint.told_at >
            (complaint.upheld ? kComplaintLapses : kDeadlinesOfStrikes * context_.deadline);
   });
+  std::erase_if(disputes_,
+                [&](const auto& entry) { return now - entry.second.strikes.latest > kComplaintLapses; });
   convict();
 }
 

@@ -30,6 +30,11 @@ class Trust {
   std::optional<Sender> admit(Instant now, const StreamRoute* stream, Peer from, RunTag distributor);
   // A symbol of this stream has proved false.
   void blame(Instant now, const StreamRoute& stream, Sender sender);
+  // One is either false or the work of a source that cheats, and nothing shows which. Whoever goes on sending
+  // such is given up for this stream alone, which in the second case harms only the cheat.
+  void dispute(Instant now, StreamRoute& stream, Sender sender);
+  // This node may have passed on false symbols of this stream.
+  void beware(Instant now, const StreamRoute& stream);
 
   // This node has lately been sent false symbols, so it must pass on none that it has not checked.
   bool wary(Instant now) const { return now < wary_until_; }
@@ -51,6 +56,13 @@ class Trust {
     int count = 0;
     Instant first = kLongAgo;
     Instant latest = kLongAgo;
+
+    // Whether that was one too many.
+    bool add(Instant now, Duration deadline);
+  };
+  struct Dispute {
+    Strikes strikes;
+    Instant refused_until = kLongAgo;
   };
   struct Heard {
     Instant fed_at = kLongAgo;       // as an upstream
@@ -69,6 +81,7 @@ class Trust {
   std::vector<Heard> heard_;  // by peer
   std::map<Sender, Complaint> complaints_;
   std::map<Peer, Strikes> strikes_;
+  std::map<std::pair<Peer, StreamId>, Dispute> disputes_;
   Instant fooled_at_ = kLongAgo;
   Instant wary_until_ = kLongAgo;
 };

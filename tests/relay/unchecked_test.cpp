@@ -98,7 +98,7 @@ TEST_F(Unchecked, AFarOffNumberIsRefutedByTheNextTrueFrame) {
   give(kLiar, {kStream, 4'000'000'000, 2000, Stamp::of(frame.sent_at - 5ms)}, 0);
   give(kHonest, {kStream, 6, 2000, Stamp::of(frame.sent_at - 33ms)}, 0);
   give(kHonest, {kStream, 8, 2000, Stamp::of(frame.sent_at + 33ms)}, 0);
-  unchecked::refute(frames, header);
+  EXPECT_THAT(unchecked::refute(frames, header), ElementsAre(kLiar));
   EXPECT_EQ(frames.slots.size(), 2u);
 }
 

@@ -169,5 +169,40 @@ TEST(Forgery, NobodyIsShunnedForHoldingARunUnderAnotherKey) {
   EXPECT_EQ(shunnings, 0u);
 }
 
+// The same, but the run changes hands seven times a second, and the news reaches each node at its own time.
+TEST(Forgery, NobodyIsShunnedWhileARunGoesBackAndForthBetweenTwoKeys) {
+  const Scenario scenario = parse_scenario(kCallOfAWeakSource).value();
+  const std::array keys{Identity{Seed{1}}, Identity{Seed{2}}};
+  const StreamId stream = stream_of(RunTag{12345}, Track::speech);
+  Record record{scenario, draw_cast(scenario).value()};
+  SimOptions options{.status_at = {15s}};
+  RunTag host{};
+  Duration due = 6s;
+  FrameNumber number = 0;
+  options.on_turn = [&](Duration now, PeerIndex peer, Node& node, Instant reading) {
+    Mesh& mesh = node.insides().mesh;
+    if (peer == kSource) host = mesh.self().run;
+    const Identity& signer = keys[(now + peer * 7 % 16 * 8ms) / 150ms % 2];
+    if (now > 5s && !mesh.guest(run_of(stream), signer.id())) {
+      mesh.set_guests({{{.id = signer.id(), .run = run_of(stream), .microphone = true}, host}});
+      node.insides().delivery.set_watched(reading, {&stream, 1});
+    }
+    if (peer != kSource || now < due) return;
+    due = now + 10ms;
+    FrameSeal seal{node.insides().config.invitation.secret, signer.id(), stream};
+    const Bytes sealed = seal.seal(signer, number, {{.key = true}, reading, 10ms, Bytes(100)});
+    node.insides().delivery.publish_for_guest(reading, stream, number, seal.open(number, sealed).value());
+    ++number;
+  };
+  uint64_t shunnings = 0, refused = 0;
+  options.on_status = [&](Duration, PeerIndex, const Status& status) {
+    shunnings += status.counters.members_shunned;
+    refused += status.counters.corrupt_frames;
+  };
+  simulate(record, options);
+  EXPECT_GT(refused, 0u);
+  EXPECT_EQ(shunnings, 0u);
+}
+
 }  // namespace
 }  // namespace tidemesh::lab
