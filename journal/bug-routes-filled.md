@@ -9,4 +9,6 @@
 **Tests.** `AGreedySubscriber.*`.
 
 **Cost.** A subscriber who has heard of a stream before its upstream has may have to ask again, while those 40 are taken.
-A member that announces enough made-up streams can still keep a node from relaying more than it watches. Its subscribers then go elsewhere.
+
+**Attacked.** A member that announced 600 streams and asked for them still kept others from a route, and with 200 it pushed another's stream out of the advert. Now whoever has the most routes to itself loses one to a subscriber who has fewer.
+A long advert begins with the streams that have carried frames, and among those with the streams of modest subscribers. `AGreedySubscriber` has both tests.

@@ -48,18 +48,34 @@ StreamRoute* Router::open_route(StreamId stream) {
   return &opened;
 }
 
-StreamRoute* Router::open_route_for_subscriber(StreamId stream) {
+StreamRoute* Router::open_route_for_subscriber(StreamId stream, Peer subscriber) {
   if (StreamRoute* known = route(stream)) return known;
   const Mesh& mesh = context_.mesh;
   const Member* source = mesh.participant(run_of(stream));
   if (!source) return nullptr;
   if (mesh.origin_of(source->run) == mesh.self().run) return open_route(stream);
   const bool on_trust = !announces(*source, track_of(stream));
-  if (context_.streams.size() >= kMaxRoutes || (on_trust && routes_on_trust() >= kMostRoutesOnTrust))
-    return nullptr;
+  if (on_trust && routes_on_trust() >= kMostRoutesOnTrust) return nullptr;
+  if (context_.streams.size() >= kMaxRoutes && !take_route_from_greediest(subscriber)) return nullptr;
   StreamRoute* opened = open_route(stream);
   if (opened) opened->on_trust = on_trust;
   return opened;
+}
+
+// Of the routes that are open for one subscriber alone, whoever has the most loses one.
+bool Router::take_route_from_greediest(Peer taker) {
+  std::map<Peer, std::vector<StreamId>> held;
+  for (const StreamRoute& stream : context_.streams) {
+    const std::optional<Peer> subscriber = stream.sole_subscriber();
+    if (subscriber && !stream.own() && !stream.watched) held[*subscriber].push_back(stream.id);
+  }
+  const size_t own = held[taker].size();
+  const std::vector<StreamId>& most =
+      std::ranges::max_element(held, {}, [](const auto& each) { return each.second.size(); })->second;
+  if (most.size() <= own + 1) return false;
+  subscriptions_.cancel(*route(most.back()));
+  context_.streams.erase_if([&](const StreamRoute& stream) { return stream.id == most.back(); });
+  return true;
 }
 
 size_t Router::routes_on_trust() const {
@@ -114,7 +130,7 @@ std::optional<Resumption> Router::handle_message(Instant now, Peer from, Message
 
 std::optional<Resumption> Router::handle_subscribe(Instant now, Peer from, const Subscribe& terms) {
   const bool has_frames = route(terms.stream) != nullptr;
-  StreamRoute* stream = open_route_for_subscriber(terms.stream);
+  StreamRoute* stream = open_route_for_subscriber(terms.stream, from);
   if (!stream) return std::nullopt;
   if (context_.mesh.is_on_site(from)) {
     audience_.admit_on_lan(now, *stream, from, terms);

@@ -1,5 +1,7 @@
 #include "route/succession.h"
 
+#include <map>
+
 #include "control/path_cost.h"
 #include "mesh/directory.h"
 #include "route/quotes.h"
@@ -37,6 +39,25 @@ constexpr double kDeputyStrength = 3;  // times the source's
 constexpr Duration kDeputyBeyondNearest = 15ms;
 // While one takes over from another the source serves both, and loses frames.
 constexpr double kDeputyLoyalty = 4;
+// So many entries fit in a datagram, however long each is.
+constexpr size_t kSurelyAdvertised = 84;
+
+// The end of a long advert is cut off. So each subscriber's streams count for less the more of them it takes,
+// and one that asks for hundreds crowds out nobody else's.
+void put_in_turn(std::vector<Advert::Entry>& entries, const FlatMap<StreamId, StreamRoute>& routes) {
+  std::map<Peer, int> taken;
+  for (const StreamRoute& stream : routes) {
+    for (const Subscriber& subscriber : stream.subscribers) ++taken[subscriber.peer];
+  }
+  std::map<StreamId, double> weight;
+  for (const StreamRoute& stream : routes) {
+    for (const Subscriber& subscriber : stream.subscribers) weight[stream.id] += 1.0 / taken[subscriber.peer];
+  }
+  // Anybody can announce a microphone that everybody then asks for, so those that have been heard go first.
+  std::ranges::stable_sort(entries, std::greater{}, [&](const Advert::Entry& entry) {
+    return std::pair{routes.find(entry.stream)->next_frame > 0, weight[entry.stream]};
+  });
+}
 
 }  // namespace
 
@@ -170,6 +191,7 @@ void Succession::advertise() {
     advert.streams.push_back({stream.id, static_cast<uint16_t>(receivers), stream.quote.age,
                               stream.quote.overhead, stream.on_trunk()});
   }
+  if (advert.streams.size() > kSurelyAdvertised) put_in_turn(advert.streams, context_.streams);
   if (advert.streams.empty() && advert.demand == 0 && !advert.closed) return;
 
   std::vector<Peer> hearers;
