@@ -10,3 +10,6 @@ Somebody who may wait for a chair, at a node with no room, is told of the three 
 **Test.** `Guests.AreToldWhereTheMembersAreOnlyIfTheyMayComeIn`.
 
 **Cost.** Behind a waiting room, a lock or a new link, a guest learns of other nodes only from those that it has arrived at, so it finds a nearer host more slowly.
+
+**Attacked.** The reproducer passes. But honest guests were hurt: behind a waiting room or a new link, a newcomer was told of the same three nodes even once those were full, and found no room while others had plenty.
+It is now told of the three strongest with no guests, and of the three hosts with most upload for each guest (`FrontDoors.LeadToRoomForAsLongAsAnyNodeHasSome`). So somebody who waits learns of six nodes, and of more as guests fill those.

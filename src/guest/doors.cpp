@@ -1,6 +1,7 @@
 #include "guest/doors.h"
 
 #include <cmath>
+#include <map>
 
 #include "base/algorithms.h"
 
@@ -41,14 +42,22 @@ std::vector<Door> draw_doors(const Mesh& mesh, Random& random) {
 }
 
 std::vector<Door> front_doors(const Mesh& mesh) {
-  std::vector<Peer> open;
-  std::ranges::copy_if(mesh.members(), std::back_inserter(open),
-                       [&](Peer peer) { return is_door(mesh, peer); });
-  std::ranges::sort(open, std::greater{}, [&](Peer peer) {
-    return std::pair{mesh.member(peer).strength, mesh.member(peer).id};
-  });
+  std::map<RunTag, double> hosted;
+  for (const GuestMember& guest : mesh.guests()) ++hosted[guest.host];
   std::vector<Door> doors;
-  for (size_t i = 0; i < std::min(open.size(), kFrontDoors); ++i) doors.push_back(door_of(mesh, open[i]));
+  // Those with no guests may take none, and those with some may be full, so it takes both kinds.
+  for (const bool hosts : {false, true}) {
+    std::vector<Peer> open;
+    std::ranges::copy_if(mesh.members(), std::back_inserter(open), [&](Peer peer) {
+      return is_door(mesh, peer) && hosted.contains(mesh.member(peer).run) == hosts;
+    });
+    std::ranges::sort(open, std::greater{}, [&](Peer peer) {
+      const Member& member = mesh.member(peer);
+      return std::pair{std::max(member.strength.kbps(), 1.0) / (hosts ? hosted.at(member.run) : 1),
+                       member.id};
+    });
+    for (size_t i = 0; i < std::min(open.size(), kFrontDoors); ++i) doors.push_back(door_of(mesh, open[i]));
+  }
   return doors;
 }
 

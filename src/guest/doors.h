@@ -11,7 +11,7 @@ namespace tidemesh::guest {
 std::vector<Door> draw_doors(const Mesh& mesh, Random& random);
 
 // For those who are not admitted. Every node names the same few, so asking again or elsewhere tells no more
-// than an invitation does.
+// than an invitation does. They change only as those who are admitted fill them.
 std::vector<Door> front_doors(const Mesh& mesh);
 
 }  // namespace tidemesh::guest
