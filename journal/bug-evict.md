@@ -13,3 +13,7 @@ its host sends it on, and it comes back under a new run, which the newcomer hear
 **Cost.** A guest under attack may have to move, at most once in 10 s, and a newcomer may not see it until then. No format changed.
 
 **Considered.** Deriving the run from a key would need no order of arrival, but 31 bits can be searched.
+
+**Attacked.** The reproducer passes. Three ways round the fix were shown, and are mended (`ClaimedRuns`).
+A guest did not move if the claim came with the newcomer that it misled, or if the claim was a made-up node's: now it does. A node that had listed such a made-up node never matched a partner's directory, and so never protected any guest:
+it now begins after eight comparisons at the latest. A claim that is heard first is [still believed](bug-run-claimed-first.md).

@@ -28,6 +28,10 @@ bool afford(Instant now, Allowance& work) {
   return true;
 }
 
+RunTag newest_member(const Mesh& mesh) {
+  return mesh.members().empty() ? RunTag{} : mesh.member(mesh.members().back()).run;
+}
+
 }  // namespace
 
 Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meeting& meeting, size_t most,
@@ -140,7 +144,10 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
       dismiss(now, other_id, other, Answer::Verdict::displaced);
   }
   const bool fits = guest.is_here() || price_for(guest);
-  if (!guest.is_here()) guest.arrived_at = now;
+  if (!guest.is_here()) {
+    guest.arrived_at = now;
+    guest.newest_at_arrival = newest_member(context_.mesh);
+  }
   Hosting hosting = guest.hosting.value_or(Hosting{});
   hosting.pass = pass;
   hosting.stage = fits ? Hosting::Stage::here : Hosting::Stage::no_room;
@@ -151,14 +158,13 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
 // Each node leaves a run with the first that it heard of. One that joins later hears of both at once, and
 // cannot tell. So the guest is sent on, and comes back under a run that this node will hear of before any
 // copy.
-bool Guests::needs_another_run(Instant now, Guest& guest) const {
+bool Guests::needs_another_run(Instant now, const Guest& guest) const {
   if (!guest.is_here()) return false;
   if (meeting_.has_lost_run(guest.hosting->pass)) return true;
-  const std::span<const Peer> members = context_.mesh.members();
-  if (members.empty() || !meeting_.is_contested(guest.hosting->pass)) return false;
-  const RunTag newest = context_.mesh.member(members.back()).run;
-  if (!guest.newest_at_contest) guest.newest_at_contest = newest;
-  return guest.newest_at_contest != newest && now >= guest.arrived_at + kShortestContestedStay;
+  const bool contested =
+      meeting_.is_contested(guest.hosting->pass) || context_.mesh.is_claimed_by_a_node(guest.run);
+  return contested && guest.newest_at_arrival != newest_member(context_.mesh) &&
+         now >= guest.arrived_at + kShortestContestedStay;
 }
 
 void Guests::see_off(Instant now, Guest& guest) {

@@ -95,7 +95,7 @@ class Guests {
     Intake intake;
     bool is_owed_doors = false;  // they were left out of its last greeting
     Instant arrived_at = kLongAgo;
-    std::optional<RunTag> newest_at_contest;  // the last member to have come when its run was first claimed
+    RunTag newest_at_arrival{};  // the last member to have come before it
     OwedReceipts receipts;
 
     std::optional<Watch> watch;
@@ -128,7 +128,7 @@ class Guests {
   bool may_know_doors(const Guest& guest) const;
   std::optional<Duration> price_for(const Guest& guest) const;
   void take_in(Instant now, GuestId id, Guest& guest, const Arrive& arrival);
-  bool needs_another_run(Instant now, Guest& guest) const;
+  bool needs_another_run(Instant now, const Guest& guest) const;
   void see_off(Instant now, Guest& guest);
   void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);

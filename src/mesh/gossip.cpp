@@ -15,6 +15,9 @@ constexpr Duration kCompareEvery = 1s;
 // When news has lately come, other news may have been lost.
 constexpr Duration kCompareAfterNews = 500ms;
 constexpr Duration kNewsIsLateFor = 3s;
+// To have fetched the directory, though it has matched no partner's. One member can see to it that it never
+// does.
+constexpr uint64_t kEnoughComparisons = 8;
 constexpr size_t kSparePlaces = 256;
 constexpr Duration kAloneAfter = 200ms;  // of silence on every link, though they are not down yet
 // A member weaker than this passes on only rumours, which its partners will mostly have had already. One that
@@ -102,13 +105,20 @@ void Gossip::make_room(Instant now) {
   }
 }
 
-bool Gossip::is_reserved(RunTag run) const {
-  return knows_everybody_ && !directory_.recall(run) && contains(reserved_, run);
+void Gossip::reserve(std::vector<RunTag> runs) {
+  reserved_ = std::move(runs);
+  std::erase_if(claimed_, [&](RunTag run) { return !contains(reserved_, run); });
+}
+
+bool Gossip::refuses_claim(RunTag run) {
+  if (!knows_everybody_ || directory_.recall(run) || !contains(reserved_, run)) return false;
+  claimed_.insert(run);
+  return true;
 }
 
 void Gossip::learn(Instant now, Peer from, Announcement announcement) {
   const RunTag run = announcement.member.run;
-  if (is_reserved(run)) return;
+  if (refuses_claim(run)) return;
   const Directory::Entry* before = directory_.recall(run);
   if (before && before->announcement.version >= announcement.version) return;
   // Every change costs every member a signature check, whichever link it comes by.
@@ -194,7 +204,7 @@ void Gossip::handle(Peer from, const Digest& digest) {
 }
 
 std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
-  if (is_reserved(announcement.member.run)) return std::nullopt;
+  if (refuses_claim(announcement.member.run)) return std::nullopt;
   const Directory::Entry* before = directory_.recall(announcement.member.run);
   const bool is_news = announcement.stage == Stage::present &&
                        (!before || before->announcement.version < announcement.version);
@@ -238,8 +248,10 @@ void Gossip::handle_timeout(Instant now) {
   if (now >= flush_at_) flush(now);
   if (now < compare_at_) return;
   compare_at_ = now + (now < news_at_ + kNewsIsLateFor ? kCompareAfterNews : kCompareEvery);
-  if (const std::vector<Peer> peers = partners(now); !peers.empty())
-    compare_with(peers[random_.below(peers.size())]);
+  const std::vector<Peer> peers = partners(now);
+  if (peers.empty()) return;
+  compare_with(peers[random_.below(peers.size())]);
+  if (++comparisons_ == kEnoughComparisons) note_knows_everybody();
 }
 
 void Gossip::publish(Instant now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "mesh/own_announcement.h"
 #include "mesh/vetting.h"
 #include "mesh/wishes.h"
@@ -28,7 +30,9 @@ class Gossip {
   std::optional<Peer> admit(Instant now, Announcement announcement);
   // Runs that guests have. No node is listed under one of them, once this node knows who is there: until then
   // it cannot tell which of the two came first, and takes it that the node did.
-  void reserve(std::vector<RunTag> runs) { reserved_ = std::move(runs); }
+  void reserve(std::vector<RunTag> runs);
+  // A node was refused under that one. Others, who joined later, may have listed it.
+  bool is_claimed(RunTag reserved) const { return claimed_.contains(reserved); }
   void note_knows_everybody() { knows_everybody_ = true; }
   void link_came_up(Instant now, Peer peer);
   // They may have moved, along with the partners who would have said so. Whoever spoke last is asked for
@@ -51,7 +55,7 @@ class Gossip {
 
   void learn(Instant now, Peer from, Announcement announcement);
   void make_room(Instant now);
-  bool is_reserved(RunTag run) const;
+  bool refuses_claim(RunTag run);
   void spread(Instant now, const Announcement& announcement, bool pressing, std::optional<Peer> from);
   void spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer> from);
   // Returns what this node knows better, if anything.
@@ -72,6 +76,8 @@ class Gossip {
   std::array<Allowance, 512> changes_;  // by a hash of the run
   std::vector<News> news_;
   std::vector<RunTag> reserved_;
+  std::set<RunTag> claimed_;  // of those
+  uint64_t comparisons_ = 0;
   bool knows_everybody_ = false;  // it has had the same directory as a partner, or it began the meeting
   Instant flush_at_ = kNever;
   Instant compare_at_;

@@ -166,6 +166,7 @@ const GuestMember* Mesh::guest(RunTag run, const PeerId& id) const {
 }
 
 void Mesh::reserve_runs(std::vector<RunTag> runs) { parts_->gossip.reserve(std::move(runs)); }
+bool Mesh::is_claimed_by_a_node(RunTag reserved) const { return parts_->gossip.is_claimed(reserved); }
 bool Mesh::is_nodes_run(RunTag run) const { return run == self().run || parts_->directory.recall(run); }
 
 const Member* Mesh::participant(RunTag run) const {

@@ -110,6 +110,7 @@ class Mesh {
   // A run stays with whoever was first heard to have it. These are guests', admitted or not, and no node is
   // listed under them from now on.
   void reserve_runs(std::vector<RunTag> runs);
+  bool is_claimed_by_a_node(RunTag reserved) const;
   // Whether a node has that run, or lately had it. That includes this node, and those who are not admitted.
   bool is_nodes_run(RunTag run) const;
   // The member or guest with that run or key, which may be this node. Null if there is none.

@@ -20,6 +20,23 @@ struct ClaimedRuns : Guests {
     pass.signature = who.sign(pass.signed_part(liar().meeting().log().key(), liar().id()));
     liar().meeting().host(now, {.pass = pass, .microphone = microphone});
   }
+  // And that there is a node with this run.
+  Announcement twin_node(RunTag run, const Identity& who) {
+    Announcement twin{
+        .member = {who.id(), run, "Twin", Reach::open}, .version = 1, .stage = Announcement::Stage::present};
+    twin.sign(who, liars_mesh().parts_->self.meeting());
+    return twin;
+  }
+  void say(size_t node, const MeshMessage& message) {
+    liars_mesh().parts_->links.gossip(liars_mesh().find(nodes[node]->id()).value(), encode(message));
+  }
+  // It joins afresh, and is told of a node with that run before it can have heard of the guest.
+  void join_misled(uint8_t node, RunTag run) {
+    start(node);
+    Mesh::Parts& parts = *nodes[node]->insides().mesh.parts_;
+    parts.directory.learn(now, twin_node(run, made_up));
+    parts.propagate(now);
+  }
   // Of two keys that are heard of together, the lower has the run.
   static Seed key_below(const PeerId& id) {
     for (uint8_t i = 0;; ++i) {
@@ -149,6 +166,52 @@ TEST_F(ClaimedRuns, AGuestMovesToAnotherRunForANodeThatCameTooLateToKnowWhoseItW
   claim(Identity{key_below(guest.identity.id())}, guest.pass.run);
   run_for(2s);
   expect_unharmed(guest);
+}
+
+TEST_F(ClaimedRuns, AGuestAlsoMovesIfTheClaimComesOnlyWithTheNodeThatItMisled) {
+  Guest& guest = add(1, true);
+  run_for(12s);
+  start(3);
+  run_for(1s);
+  claim(Identity{key_below(guest.identity.id())}, guest.pass.run);
+  run_for(2s);
+  EXPECT_EQ(guest.verdict, Verdict::no_room);
+}
+
+TEST_F(ClaimedRuns, AndIfThatNodeWasToldOfAnotherNodeWithItsRun) {
+  Guest& guest = add(1, true);
+  run_for(12s);
+  join_misled(3, guest.pass.run);
+  run_for(3s);
+  ASSERT_EQ(guest.verdict, Verdict::no_room);
+
+  waiting[1].clear();
+  arrive(guest, 1);
+  run_for(2s);
+  expect_unharmed(guest);
+}
+
+// The others refuse the made-up node, so its directory never matches theirs.
+TEST_F(ClaimedRuns, ANodeThatIsKeptFromAgreeingWithAnybodyStillComesToProtectGuests) {
+  claim(Identity{Seed{3, 98}}, RunTag{12345});
+  run_for(2s);
+  join_misled(3, RunTag{12345});
+  run_for(7s);
+  Guest& guest = add(1, true);
+  run_for(1s);
+  say(3, twin_node(guest.pass.run, Identity{Seed{4, 98}}));
+  run_for(1s);
+  EXPECT_TRUE(lists(3, guest.identity.id()));
+}
+
+// The liar gets the newcomer's run from a greeting, and its own claim to a node that has not been greeted
+// yet.
+TEST_F(ClaimedRuns, DISABLED_ANewcomerIsListedThoughAClaimToItsRunCameFirst) {
+  const Peer told = liars_mesh().find(nodes[1]->id()).value();
+  start(3);
+  liars_mesh().parts_->links.gossip(told, encode(twin_node(nodes[3]->insides().mesh.self().run, made_up)));
+  run_for(60s);
+  EXPECT_TRUE(lists(1, nodes[3]->id()));
 }
 
 }  // namespace
