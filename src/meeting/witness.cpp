@@ -16,6 +16,8 @@ constexpr size_t kWitnesses = 3;
 constexpr Duration kStandInAfter = 10s;
 // Witnesses of one departure are this close. An older word is of an earlier absence.
 constexpr Date kSameDeparture = 15'000;
+// Members forget a run after this long, and its old announcement is then news again.
+constexpr Date kForgottenAfter = 30 * 60'000;
 constexpr size_t kMostDue = 4096;
 constexpr Duration kSpacing = 100ms;
 constexpr int kBurst = 20;
@@ -23,6 +25,7 @@ constexpr int kBurst = 20;
 }  // namespace
 
 void Witness::look_around(Instant now) {
+  note_listings(now);
   if (now > std::exchange(awake_at_, now) + kLongestLapse) woke_at_ = now;
   // With nobody listed there is nobody to be wrong about.
   if (!mesh_.linked().empty() || mesh_.members().empty()) {
@@ -35,7 +38,29 @@ void Witness::look_around(Instant now) {
   }
 }
 
+void Witness::note_listings(Instant now) {
+  for (const Peer peer : mesh_.members()) {
+    if (index(peer) >= listings_.size()) listings_.resize(index(peer) + 1);
+    Listing& listing = listings_[index(peer)];
+    const RunTag run = mesh_.member(peer).run;
+    if (listing.run != run) listing = {run, now};
+    listing.is_real |= mesh_.link(peer).up || now > listing.since + kDoubtLasts;
+  }
+}
+
+// An old announcement, from a laptop that wakes or from a cheat, lists a run that ended long ago until the
+// mesh gives it up again. That is not when it left.
+bool Witness::may_be_ghost(Date today, const Member& gone) {
+  const auto listing = std::ranges::find(listings_, gone.run, &Listing::run);
+  if (listing != listings_.end() && std::exchange(*listing, {}).is_real) return false;
+  const Entry* visit = log_.find({kTopic<Visit>, gone.id, static_cast<uint32_t>(gone.run)});
+  if (!visit) return false;
+  return visit->as<Visit>()->arrived + kForgottenAfter < today ||
+         std::ranges::any_of(log_.all<Departure>(), [&](const Entry& other) { return ends(other, *visit); });
+}
+
 void Witness::see_go(Instant now, Date today, const Member& gone) {
+  if (may_be_ghost(today, gone)) return;
   if (now <= out_of_touch_at_ + kDoubtLasts && !heard_since_.contains(gone.run)) return;
   Present nodes;
   for (const Peer peer : mesh_.members()) nodes.push_back(&mesh_.member(peer));

@@ -25,6 +25,14 @@ class Witness {
     bool stands_in = false;  // for a witness who may have failed
   };
 
+  struct Listing {
+    RunTag run{};
+    Instant since = kLongAgo;
+    bool is_real = false;  // it has had a link here, or has outlasted any ghost
+  };
+
+  void note_listings(Instant now);
+  bool may_be_ghost(Date today, const Member& gone);
   void note(Instant due, const Seen& seen);
   bool is_wanted(const Seen& seen) const;
 
@@ -35,6 +43,7 @@ class Witness {
   Instant woke_at_ = kLongAgo;
   Instant out_of_touch_at_ = kLongAgo;  // when it was last asleep or alone
   std::set<RunTag> heard_since_;
+  std::vector<Listing> listings_;  // by peer
   std::multimap<Instant, Seen> due_;
   Allowance writing_;
 };

@@ -116,5 +116,53 @@ TEST_F(Attendance, AVisitSpreadsFromANodeWhoseLineIsFullOfChat) {
   EXPECT_EQ(left(machines[4], machines[0]), 0u);
 }
 
+// The laptop still has the announcement of somebody whom the others forgot long ago, and lists them again.
+struct AGhost : Attendance {
+  Machine& haunt(bool was_seen_to_go) {
+    gather(4);
+    Machine &gone = *by_key()[0], &laptop = *by_key()[3];
+    laptop.asleep = true;
+    crashed = crash(gone);
+    if (was_seen_to_go) run_for(60s);
+    for (const size_t place : {1, 2}) crash(*by_key()[place]);
+    now += 1h;
+    for (const size_t place : {1, 2}) start(*by_key()[place]);
+    run_for(150s);
+    laptop.asleep = false;
+    run_for(5s);
+    EXPECT_TRUE(by_key()[1]->run->mesh.find(gone.id()));
+    run_for(60s);
+    return gone;
+  }
+  Date crashed = 0;
+};
+
+TEST_F(AGhost, DoesNotLeaveASecondTime) {
+  Machine& gone = haunt(true);
+  EXPECT_THAT(left(gone, *by_key()[1]), soon_after(crashed));
+}
+
+TEST_F(AGhost, DISABLED_OfSomebodyWhoOnlyEverWaitedIsOnNoRoll) {
+  gather(3);
+  Machine &chair = machines[0], &other = machines[1], &laptop = machines[2];
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));
+  Machine& eve = add();
+  laptop.asleep = true;
+  for (Machine* each : {&eve, &chair, &other}) crash(*each);
+  now += 1h;
+  for (Machine* each : {&chair, &other}) start(*each);
+  run_for(10s);
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::open}));
+  laptop.asleep = false;
+  run_for(8s);
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  EXPECT_NE(chair->standing(eve.id()), Standing::admitted);
+}
+
+TEST_F(AGhost, WhomNobodySawGoIsNotGivenTheTimeOfItsHaunting) {
+  Machine& gone = haunt(false);
+  EXPECT_LE(left(gone, *by_key()[1]), crashed + 30'000);
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting
