@@ -9,3 +9,5 @@
 **Test.** `ANodeThatHasAnsweredVeryManyAddresses.CanStillProveThatItIsOpenWhenItMoves`.
 
 **Cost.** A node with that many contacts, behind a NAT that remembers for over ten minutes, may take itself for open.
+
+**Attacked.** Only by reading, which found nothing.

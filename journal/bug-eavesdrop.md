@@ -10,3 +10,5 @@ under the same run, the visitor was sent all media and the list of members, and 
 **Tests.** `ClaimedRuns.SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn` and `ClaimedRuns.AGuestsRunDoesNotFollowFromItsHosts`.
 
 **Cost.** None.
+
+**Attacked.** The reproducer passes, and reading found no other grant that goes by run alone.

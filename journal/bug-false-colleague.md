@@ -12,3 +12,5 @@ who are near on the internet, and the token those at the far end of a tunnel or 
 
 **Cost.** A site forms one round trip later, or half a second for each token that is lost or slow. The token is an ordinary path check, so no format changed.
 A LAN behind a NAT that uses public addresses inside is no longer a site.
+
+**Attacked.** Both reproducers pass. Reading found no way to get the token from afar, and no ordinary office that it shuts out.

@@ -9,3 +9,5 @@
 **Test.** `Guests.AreHeldToAMegabitHoweverOftenTheyTurnTheirCamerasOffAndOn`.
 
 **Cost.** A guest's target is now 800 kbit/s at most, which is all that the page asks for. An encoder that overshoots that by more than a quarter for long loses frames.
+
+**Attacked.** The reproducer passes, with 1,020 kbit/s played. Nothing else was tried.

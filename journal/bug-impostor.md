@@ -9,3 +9,5 @@
 **Test.** `Watch.AnIdNeverMeansOnlySomebodyWhoHasTakenItForAName`.
 
 **Cost.** None.
+
+**Attacked.** The reproducer passes, and reading found nothing.

@@ -13,3 +13,6 @@ or once it has left a suspicion unanswered for 3 s. The loser's announcement is 
 **Cost.** The announcement's format has changed: 5 to 13 more bytes for a member that has restarted, and none for any other. Each old run that comes to light costs its owner one announcement.
 
 **Considered.** Emptying the directory after a long sleep does not stop a replay. Dating announcements would make the order of runs depend on wall clocks.
+
+**Attacked.** The reproducer passes. Eight old runs, given to a member as it restarted, kept it from naming its last one: some of 90 members listed it only after 4 s, once that run was suspected.
+An old run replayed during a suspicion that a pause left unanswered cost less than 2 s after the pause. Both are left so, and `HostileMember` bounds them. The old run of an absent member [falsified the attendance](bug-ghosts.md).

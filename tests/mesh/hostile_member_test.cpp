@@ -199,6 +199,20 @@ TEST_F(HostileMember, ItsWordAloneChangesNobodysAddress) {
   }
 }
 
+TEST_F(HostileMember, CanNeitherChangeAnothersAnnouncementNorHaveItGivenUp) {
+  const OwnAnnouncement& victim = network[7].mesh->parts_->self;
+  every(200ms, 20s, [&] {
+    Announcement changed = victim.announced();
+    ++changed.version;
+    changed.stage = Announcement::Stage::left;
+    say(0, changed);
+    changed.sign(liar().self.identity(), liar().self.meeting());
+    say(1, changed);
+    say(2, Have{{{victim.run(), victim.announced().version, true}}});
+    ASSERT_TRUE(all_know_each_other());
+  });
+}
+
 // It announces a member's address as its own, and says that it held each timing for nearly all of the round
 // trip.
 struct FalseColleague : HostileMember {
@@ -289,6 +303,47 @@ TEST_F(OldAnnouncements, ThatAreReplayedWithFalseSuspicionsDisplaceNobody) {
     say(told, old[host]);
   }
   expect_nobody_displaced(5s);
+}
+
+// It has kept announcements of more of a member's runs than one announcement can name.
+TEST_F(HostileMember, AFloodOfOldRunsHidesAMemberThatRestartsOnlyUntilItsLastRunIsSuspected) {
+  constexpr size_t kVictim = 7;
+  std::vector<Announcement> old;
+  for (Version version = 1000; version < 1008; ++version) {
+    const OwnAnnouncement& victim = network[kVictim].mesh->parts_->self;
+    Announcement& earlier = old.emplace_back(victim.announced());
+    earlier.member.run = any_run();
+    earlier.version = version;
+    earlier.sign(victim.identity(), victim.meeting());
+  }
+  // Too many for it to shake hands with all, which would settle the matter.
+  for (int i = 0; i < 60; ++i) network.add({.region = i % 3, .nat = Reach::cone});
+  network.run_for(4s);
+  network.start(kVictim);
+  // Just after it has heard of the run that the others list, and before it can say so.
+  Mesh::Parts& victim = *network[kVictim].mesh->parts_;
+  network.run_until([&] { return !victim.directory.departed().empty(); }, 1s);
+  ASSERT_TRUE(victim.self.announced().earlier_runs.empty());
+  for (const Announcement& earlier : old)
+    victim.gossip.handle(network.clock(kVictim), victim.links.up().front(), earlier);
+  EXPECT_LT(network.run_until([&] { return bool{all_know_each_other()}; }, 30s), 8s);
+}
+
+// Nothing at all is heard from the member for longer than a suspicion may go unanswered.
+TEST_F(HostileMember, AMemberThatAnOldRunDisplacedWhileItWasPausedIsSoonBack) {
+  constexpr size_t kVictim = 7;
+  const OwnAnnouncement& victim = network[kVictim].mesh->parts_->self;
+  Announcement earlier = victim.announced();
+  earlier.member.run = any_run();
+  earlier.version = 1000;
+  earlier.sign(victim.identity(), victim.meeting());
+  network[kVictim].paused = true;
+  say(0, Have{{{victim.run(), victim.announced().version, true}}});
+  network.run_for(3500ms);
+  say(0, earlier);
+  network.run_for(500ms);
+  network.resume(kVictim);
+  EXPECT_LT(network.run_until([&] { return bool{all_know_each_other()}; }, 30s), 2s);
 }
 
 TEST(ANodeThatHasAnsweredVeryManyAddresses, CanStillProveThatItIsOpenWhenItMoves) {

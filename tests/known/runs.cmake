@@ -1,0 +1,2 @@
+known_cpp_bug(run-claimed-first node ClaimedRuns ANewcomerIsListedThoughAClaimToItsRunCameFirst)
+known_cpp_bug(ghost-on-roll meeting AGhost OfSomebodyWhoOnlyEverWaitedIsOnNoRoll)
