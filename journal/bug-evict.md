@@ -16,4 +16,5 @@ its host sends it on, and it comes back under a new run, which the newcomer hear
 
 **Attacked.** The reproducer passes. Three ways round the fix were shown, and are mended (`ClaimedRuns`).
 A guest did not move if the claim came with the newcomer that it misled, or if the claim was a made-up node's: now it does. A node that had listed such a made-up node never matched a partner's directory, and so never protected any guest:
-it now begins after eight comparisons at the latest. A claim that is heard first is [still believed](bug-run-claimed-first.md).
+it now begins after eight comparisons at the latest. Moving for every newcomer made the reproducer fail again, as the liar is one, so whoever makes the claim does not count.
+A claim that is heard first is [still believed](bug-run-claimed-first.md).

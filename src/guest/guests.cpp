@@ -1,5 +1,7 @@
 #include "guest/guests.h"
 
+#include <ranges>
+
 #include "base/overloaded.h"
 #include "control/fair_rate.h"
 #include "guest/doors.h"
@@ -163,8 +165,14 @@ bool Guests::needs_another_run(Instant now, const Guest& guest) const {
   if (meeting_.has_lost_run(guest.hosting->pass)) return true;
   const bool contested =
       meeting_.is_contested(guest.hosting->pass) || context_.mesh.is_claimed_by_a_node(guest.run);
-  return contested && guest.newest_at_arrival != newest_member(context_.mesh) &&
-         now >= guest.arrived_at + kShortestContestedStay;
+  if (!contested || now < guest.arrived_at + kShortestContestedStay) return false;
+  for (const Peer peer : context_.mesh.members() | std::views::reverse) {
+    const RunTag run = context_.mesh.member(peer).run;
+    if (run == guest.newest_at_arrival) break;
+    // Whoever makes the claim has not been misled by it.
+    if (!meeting_.is_claimed_by(guest.hosting->pass, run)) return true;
+  }
+  return false;
 }
 
 void Guests::see_off(Instant now, Guest& guest) {

@@ -27,6 +27,7 @@ GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestL
     if (hosting.stage != Hosting::Stage::here || mesh.is_nodes_run(pass.run) ||
         ++hosted[pass.host] > kMostGuestsOfOneHost)
       continue;
+    list.claims.emplace(pass.run, pass.host);
     const auto [holder, is_first] = list.holders.try_emplace(pass.run, id);
     if (is_first) continue;
     list.contested.insert(pass.run);

@@ -15,8 +15,9 @@ struct GuestList {
   std::map<PeerId, Hosting> latest;   // each one's latest pass, and its host's word on that
   std::vector<GuestMember> admitted;  // in the order of their runs
   std::vector<GuestMember> outside;
-  std::map<RunTag, PeerId> holders;  // of the runs of both
-  std::set<RunTag> contested;        // another pass names the same run
+  std::map<RunTag, PeerId> holders;            // of the runs of both
+  std::set<std::pair<RunTag, RunTag>> claims;  // the run and the host of every pass that is here, held or not
+  std::set<RunTag> contested;                  // another pass names the same run
 };
 // Anybody can sign a pass for any run, so a run stays with whoever had it `before`.
 GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestList& before);

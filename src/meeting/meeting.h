@@ -52,6 +52,9 @@ class Meeting {
   bool is_outdated(const Pass& pass) const;
   // Somebody else has its run here, or else only claims it, and may have it at other nodes.
   bool has_lost_run(const Pass& pass) const;
+  bool is_claimed_by(const Pass& pass, RunTag host) const {
+    return guests_.claims.contains({pass.run, host});
+  }
   bool is_contested(const Pass& pass) const { return guests_.contested.contains(pass.run); }
   // The earliest stamp that a guest's next entry should have.
   Stamp next_stamp(Instant now);

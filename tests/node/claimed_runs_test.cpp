@@ -178,7 +178,18 @@ TEST_F(ClaimedRuns, AGuestAlsoMovesIfTheClaimComesOnlyWithTheNodeThatItMisled) {
   EXPECT_EQ(guest.verdict, Verdict::no_room);
 }
 
-TEST_F(ClaimedRuns, AndIfThatNodeWasToldOfAnotherNodeWithItsRun) {
+TEST_F(ClaimedRuns, ButNotIfTheOnlyNewcomerIsTheLiar) {
+  Guest& guest = add(1, true);
+  run_for(12s);
+  start(kLiar);
+  run_for(2s);
+  claim(Identity{key_below(guest.identity.id())}, guest.pass.run);
+  run_for(2s);
+  EXPECT_EQ(guest.verdict, Verdict::taken_in);
+  expect_unharmed(guest);
+}
+
+TEST_F(ClaimedRuns, AGuestMovesIfANewcomerWasToldOfAnotherNodeWithItsRun) {
   Guest& guest = add(1, true);
   run_for(12s);
   join_misled(3, guest.pass.run);
