@@ -13,3 +13,5 @@ A chair whose order was overtaken by its own dismissal is told that too, and one
 **Cost.** An order's command waits for a round trip and another member's write. Leaving takes no longer when the orders have spread, and up to 50 s when they have not. Receipts may now name orders; no message is new.
 
 **Tried, and failed.** Asking three members about 32 orders each, ten times a second: at a cap of 2 Mbit/s `dismiss` gave up with 620 orders to spread. By arithmetic the questions alone would take most of the log's share of the uplink, so they are now fewer. Dismissals changed at the same time, so that this was the cause is not proved.
+
+**Tried against the fix.** A roll of 600 from a line of 64 kbit/s, and all leaving at once, held. [Two who left together](bug-leaving-together.md) broke it.

@@ -13,3 +13,5 @@ and fetches different sixteenths from different members.
 **Cost.** A range has one more byte. While a node is sending orders to newcomers, its chat gets a smaller share. [The waits](bug-served-before-catching-up.md) were measured.
 
 **Tried, and failed.** At first a newcomer also opened comparisons itself, when an informed member's summary came. The talk then filled its own uplink, and it fetched most orders twice or more.
+
+**Tried against the fix.** A roll of 600 left a line of 64 kbit/s whole: `Leaving.ARollOfSixHundredGoesOutWholeFromTheThinnestLine`.

@@ -34,3 +34,5 @@ The crowd's wait is what 4% of three such uplinks needs for twelve copies of the
 
 **Tried, and failed.** With the door sent first and nothing else changed, a member with an old disk took itself and its peers to be outside until their certificates came, and
 stopped fetching. The certificates of the two who talk now go with the door.
+
+**Tried against the fix.** A long stay in the waiting room did not end the wait. [A silent member](bug-silent-member.md) held a node up for ever.

@@ -15,3 +15,6 @@ A guest's pass may carry any stamp.
 
 **Limits.** A cheat can sign at the limit itself. Others follow it, and a node whose clock is slower than theirs then takes their entries late by the difference, until that much time has passed.
 A fixed limit would be worse: there would be no room above the cheat, for good. Taking later stamps without following them would let a cheat pin its words to the end of the chat, for good. `known.last-stamp` shows it.
+
+**Tried against the fix.** The limit was made to go by the middle one of the members' dates. That mended the case above, but was undone: made-up members can be most of those whom a node hears,
+and could then raise the limit, have honest entries stamped up there, and leave them refused for good, though every clock is right. A limit that rises with the stamps held is no better, as a cheat could walk it to the last number.

@@ -24,7 +24,17 @@ CatchUp::CatchUp(bool founder, Instant now, size_t enough)
 
 void CatchUp::note(Instant now, Peer from, Answer answer) {
   if (done_) return;
-  asked_[from].answer = answer;
+  Asked& asked = asked_[from];
+  asked.answer = answer;
+  // Patience that a lesser claim or mere silence has used up is not charged to a better one.
+  const Claim claim = !asked.is_ahead() ? Claim::none
+                      : answer.chair    ? Claim::a_chairs
+                      : answer.vouched  ? Claim::vouched
+                                        : Claim::anybodys;
+  if (claim > best_claim_) {
+    best_claim_ = claim;
+    disputed_since_ = kNever;
+  }
   review(now);
 }
 
@@ -51,6 +61,8 @@ void CatchUp::resume(Instant now, size_t links) {
   std::erase_if(asked_, [&](const auto& each) { return done_ || !each.second.is_ahead(); });
   search_until_ = now + kSearch;
   disputed_since_ = kNever;
+  best_claim_ = Claim::none;
+  has_witnesses_ = false;
   done_ = false;
 }
 
@@ -65,13 +77,14 @@ void CatchUp::follow_links(Instant now, std::span<const Peer> linked) {
 void CatchUp::review(Instant now) {
   size_t witnesses = 0;
   size_t agreeing = 0;
-  size_t answering = 0;
+  size_t in_reach = 0;
   size_t ahead = 0;
   size_t vouched_ahead = 0;
   for (const auto& [peer, asked] : asked_) {
+    // One that keeps its link and says nothing must not hold this node up for longer than a liar could.
+    in_reach += asked.linked && (asked.answer || !blank_);
     if (!asked.answer) continue;
     const Answer& answer = *asked.answer;
-    answering += asked.linked;
     agreeing += answer.in_step && !answer.is_behind;
     if (answer.in_step && answer.caught_up) witnesses += answer.chair ? kWitnesses : 1;
     ahead += asked.is_ahead();
@@ -80,17 +93,18 @@ void CatchUp::review(Instant now) {
   const bool enough =
       agreeing >= enough_ && std::ranges::none_of(asked_ | std::views::values, &Asked::objects);
   const bool all_agree = agreeing > 0 && (agreeing == asked_.size() || enough) && (!blank_ || witnesses > 0);
-  if (!all_agree && answering > 0) disputed_since_ = std::min(disputed_since_, now);
+  if (!all_agree && in_reach > 0) disputed_since_ = std::min(disputed_since_, now);
 
   const bool searched = now >= search_until_ || agreeing > links_before_ / 2;
   if (witnesses >= kWitnesses) {
+    has_witnesses_ = true;
     done_ = ahead == 0 || has_stalled(now, vouched_ahead > 0 ? kPatience : kPatienceAgainstWitnesses);
   } else if (all_agree) {
     // Everybody may have started at once, or there may be only one other member.
     done_ = searched;
   } else {
     const bool surely_lacks = vouched_ahead >= kWitnesses || (blank_ && ahead > 0);
-    done_ = answering > 0 && !surely_lacks && has_stalled(now, kPatience);
+    done_ = in_reach > 0 && !surely_lacks && has_stalled(now, kPatience);
   }
 }
 

@@ -43,6 +43,8 @@ class CatchUp {
 
   bool done() const { return done_; }
   bool is_behind() const;
+  // It has had all that a chair, or two members, had when they had caught up.
+  bool has_witnesses() const { return has_witnesses_; }
   // Since it started or came back, every door that is up has had time to answer.
   bool has_searched(Instant now) const;
   // It has tried for long enough to believe that nobody else is there, and has heard of nothing that it
@@ -52,6 +54,7 @@ class CatchUp {
   bool is_newcomer(Instant now) const;
 
  private:
+  enum class Claim : uint8_t { none, anybodys, vouched, a_chairs };  // to have more
   struct Asked {
     bool linked = true;
     Instant busy_until = kLongAgo;  // an answer is on its way, or entries are
@@ -71,6 +74,8 @@ class CatchUp {
   bool done_;
   size_t enough_;
   bool blank_ = false;
+  bool has_witnesses_ = false;
+  Claim best_claim_ = Claim::none;
   Instant started_at_;
   Instant search_until_;
   size_t links_before_ = SIZE_MAX;

@@ -42,6 +42,11 @@ void Freshness::describe(Summary& own) const {
     own.hashes[place] = log_.hash(section);
     own.holdings[place] = {log_.by_id(section).size(), is_complete(section), catch_up(section).is_behind()};
   }
+  if (!own.is_answer) return;
+  own.news_from = backlogs_[place_of(Section::chat)].news_from();
+  if (own.news_from != 0)
+    own.history = {log_.hash_before(Section::chat, own.news_from),
+                   log_.hash_before(Section::visits, own.news_from)};
 }
 
 void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) {
@@ -59,9 +64,11 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
     if (is_orders && (hash == log_.hash(section) || known.is_for_good()) && (is_recent || orders_.done()))
       agreed_.insert(from);
 
-    const bool in_step = explained || hash == log_.hash(section) || contains(own_hashes_[place], hash);
-    if (in_step && !(is_recent && (is_orders || orders_.done()))) continue;
     const Summary::Holding& holding = theirs.holdings[place];
+    if (!is_orders && theirs.is_answer) same_history_[{from, section}] = has_same_history(section, theirs);
+    const bool in_step = explained || hash == log_.hash(section) || contains(own_hashes_[place], hash) ||
+                         (!is_orders && same_history_[{from, section}]);
+    if (in_step && !(is_recent && (is_orders || orders_.done()))) continue;
     catch_up(section).note(now, from,
                            {.in_step = in_step,
                             .caught_up = is_orders ? theirs.caught_up : holding.complete,
@@ -70,6 +77,13 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
                             .is_behind = holding.is_behind,
                             .vouched = certificate_of(log_, id, today) != nullptr});
   }
+}
+
+// Where the chat never stops, two logs may never be the same. But it is enough that they differ only in what
+// was written since this node began to be sent the news.
+bool Freshness::has_same_history(Section section, const Summary& theirs) const {
+  return told_news_from_ && theirs.news_from >= *told_news_from_ &&
+         theirs.history[section == Section::visits] == log_.hash_before(section, theirs.news_from);
 }
 
 // In a busy meeting two logs are seldom the same at one instant. Whoever has what this node had a moment ago
@@ -96,8 +110,13 @@ void Freshness::note_declined(Peer from, const Entry& entry) {
   if (known && !log_.by_id(entry.section()).contains(entry.id)) known->note_declined(entry.id);
 }
 
-void Freshness::note_fetched(Instant now, Peer from, Section section) {
+void Freshness::note_fetched(Instant now, Peer from, const Entry& entry) {
+  const Section section = entry.section();
   if (section == Section::signals) return;
+  backlogs_[place_of(section)].note_fetched(now, entry.stamp);
+  // Only chairs can make orders, but anybody can make more of the rest. Once it has what the witnesses have,
+  // it is as complete as they are, and is_fetching() tells of anything more.
+  if (section != Section::orders && catch_up(section).has_witnesses()) return;
   catch_up(section).note_progress(now, mesh_.link(from).up ? std::optional{from} : std::nullopt);
 }
 
@@ -106,6 +125,7 @@ void Freshness::forget(Peer peer) {
   for (const Section section : kAwaited) {
     catch_up(section).forget(peer);
     differences_.erase({peer, section});
+    same_history_.erase({peer, section});
   }
 }
 
@@ -122,10 +142,12 @@ void Freshness::resume(Instant now) {
   if (links_ == 0) return;
   ++absences_;
   agreed_.clear();
+  told_news_from_.reset();
+  same_history_.clear();
   for (const Section section : kAwaited) catch_up(section).resume(now, links_);
 }
 
-void Freshness::tick(Instant now) {
+void Freshness::tick(Instant now, Date today, bool admitted) {
   std::erase_if(agreed_, [&](Peer peer) { return !mesh_.link(peer).up; });
   std::erase_if(differences_, [&](const auto& each) {
     const auto [peer, section] = each.first;
@@ -134,9 +156,12 @@ void Freshness::tick(Instant now) {
   });
   remember_hashes();
   orders_.set_blank(!log_.organiser());
+  const Stamp next = log_.next_stamp(Section::signals, today);
+  if (orders_.done() && admitted && !told_news_from_) told_news_from_ = next;
   for (const Section section : kAwaited) {
-    // Nothing else is fetched until the orders are here.
-    if (section != Section::orders && !orders_.done()) catch_up(section).note_progress(now);
+    backlogs_[place_of(section)].follow_clock(now, next);
+    // Nobody answers a node that is not in, and nothing else is fetched until the orders are here.
+    if (!admitted || (section != Section::orders && !orders_.done())) catch_up(section).note_progress(now);
     catch_up(section).follow_links(now, mesh_.linked());
   }
 }

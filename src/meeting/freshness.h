@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "meeting/backlog.h"
 #include "meeting/catch_up.h"
 #include "meeting/difference.h"
 #include "meeting/log.h"
@@ -20,18 +21,22 @@ class Freshness {
   // A comparison has shown that member to lack this entry, or has brought this one from it.
   void note_it_lacks(Peer peer, const Entry& entry);
   void note_declined(Peer from, const Entry& entry);
-  void note_fetched(Instant now, Peer from, Section section);
+  void note_fetched(Instant now, Peer from, const Entry& entry);
   void forget(Peer peer);
   // Call whenever the node is given a turn. It starts to catch up again if it has been paused or cut off.
   void notice_absence(Instant now);
   // The same, for a sleep that only the wall clock has shown.
   void resume(Instant now);
-  void tick(Instant now);
+  void tick(Instant now, Date today, bool admitted);
   // It has had links, and has none now.
   bool is_cut_off() const { return cut_off_; }
 
   // For chat and visits: it has caught up, and has all of that section too.
   bool is_complete(Section section) const { return orders_.done() && catch_up(section).done(); }
+  // It may have been complete, but more has come within its reach since, and is on its way.
+  bool is_fetching(Section section, Instant now) const {
+    return backlogs_[static_cast<size_t>(section)].is_coming(now);
+  }
   // Whether it is worth asking for another member's summary.
   bool has_questions() const { return !is_complete(Section::chat) || !is_complete(Section::visits); }
   // A linked member to ask about chat and visits, if it is time for one.
@@ -46,6 +51,7 @@ class Freshness {
   const CatchUp& catch_up(Section section) const;
   CatchUp& catch_up(Section section);
   Difference* difference(Peer peer, Section section);
+  bool has_same_history(Section section, const Summary& theirs) const;
   void remember_hashes();
 
   const Log& log_;
@@ -55,6 +61,9 @@ class Freshness {
   CatchUp visits_;
   std::map<std::pair<Peer, Section>, Difference> differences_;
   std::array<std::deque<uint64_t>, kSections> own_hashes_;  // the latest few
+  std::array<Backlog, kSections> backlogs_;
+  std::optional<Stamp> told_news_from_;                    // when it last caught up with the orders
+  std::map<std::pair<Peer, Section>, bool> same_history_;  // by each member's latest answer
   std::set<Peer> agreed_;
 
   uint64_t absences_ = 0;

@@ -147,6 +147,13 @@ const Entry* Log::find(const Subject& subject) const {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
+uint64_t Log::hash_before(Section section, Stamp end) const {
+  const Shelf& of = shelf(section);
+  uint64_t hash = of.hash;
+  for (auto later = of.by_age.lower_bound({end, 0}); later != of.by_age.end(); ++later) hash -= later->second;
+  return hash;
+}
+
 Stamp Log::newest_order() const {
   const auto& ages = shelf(Section::orders).by_age;
   return ages.empty() ? 0 : ages.rbegin()->first;

@@ -49,6 +49,8 @@ class Log {
   const ById& by_id(Section section) const { return shelf(section).by_id; }
   // The same wherever the section holds the same entries.
   uint64_t hash(Section section) const { return shelf(section).hash; }
+  // The same, of those that are stamped before that.
+  uint64_t hash_before(Section section, Stamp end) const;
   // Later than all that it could answer, whatever their authors' clocks said.
   Stamp next_stamp(Section section, Date today) const;
   // For another member's next stamp.

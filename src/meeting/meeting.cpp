@@ -94,9 +94,15 @@ Present Meeting::outside() const {
   return members;
 }
 
+// Of other nodes. A guest keeps nothing, and could bring no news.
 bool Meeting::has_had_company() const {
+  std::set<PeerId> guests;
+  for (const Entry& hosting : log_.all<Hosting>()) {
+    if (hosting.author == mesh_.self().id) guests.insert(hosting.as<Hosting>()->pass.who);
+  }
   return std::ranges::any_of(log_.all<Visit>(), [&](const Entry& visit) {
-    return visit.author != mesh_.self().id && standing(visit.author) != Standing::removed;
+    return visit.author != mesh_.self().id && !guests.contains(visit.author) &&
+           standing(visit.author) != Standing::removed;
   });
 }
 
@@ -145,7 +151,10 @@ void Meeting::handle(Instant now, const MeshEvent& event) {
   replicator_.forget(event.peer);
   if (mesh_.is_outsider(event.peer)) replicator_.turn_away(now, event.peer);
   witness_.look_around(now);
-  if (standing(now) == Standing::admitted) witness_.see_go(now, moment(now).today, mesh_.member(event.peer));
+  // The mesh waits long before it gives somebody up, and longest for a speaker.
+  const Date today = moment(now).today;
+  const Date missed_at = today - std::min(today, static_cast<Date>(event.missed_for / 1ms));
+  if (standing(now) == Standing::admitted) witness_.see_go(now, missed_at, mesh_.member(event.peer));
   record_departures(now);
 }
 
@@ -188,6 +197,7 @@ void Meeting::handle_timeout(Instant now) {
 // Acts on whatever has been added.
 void Meeting::follow_log(Instant now) {
   keep_removals(now);
+  parting().follow_log(now);
   if (catch_up_.done()) author_.note_caught_up(moment(now));
   const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
   const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
@@ -334,12 +344,17 @@ void Meeting::leave(Instant now) {
 Result<EntryId> Meeting::act(Instant now, const Action& action) {
   notice_absence(now);
   const Author::Moment at = moment(now);
+  // Leaving waits only for the orders that there were when it began.
+  if (action.verb > Action::Verb::hand && parting().has_begun())
+    return fail("this node is leaving the meeting; join again to give that order");
   // A roll that was drawn up too soon would shut out those whom this node has yet to hear of.
   const bool needs_roll = action.verb == Action::Verb::new_link ||
                           (action.verb == Action::Verb::door && action.door != DoorMode::open);
   // The door is urgent, and only about today, so it does not wait for long.
-  const bool is_learning = (catch_up_.is_newcomer(now) && !replicator_.has_been_in_step(Section::visits)) ||
-                           (action.verb == Action::Verb::new_link && !is_complete(Section::visits, now));
+  // Nor does the link wait for the visits of a crowd that is pouring in by the old one.
+  const bool is_learning =
+      (catch_up_.is_newcomer(now) && !replicator_.has_been_in_step(Section::visits)) ||
+      (action.verb == Action::Verb::new_link && !replicator_.freshness().is_complete(Section::visits));
   if (needs_roll && log_.is_chair(mesh_.self().id) && !mesh_.linked().empty() && is_learning &&
       !action.at_once) {
     return fail("this node is still learning who has come; try again in a moment{}",
@@ -409,7 +424,8 @@ bool Meeting::is_complete(Section section, Instant now) const {
   if (standing(now) != Standing::admitted) return false;
   // With nobody to ask, its own disk is all that there is, unless it has never been in the meeting.
   if (!catch_up_.done()) return log_.organiser().has_value();
-  return replicator_.freshness().is_complete(section);
+  const Freshness& freshness = replicator_.freshness();
+  return freshness.is_complete(section) && !freshness.is_fetching(section, now);
 }
 
 View Meeting::view(Instant now, const Member* guest) const {

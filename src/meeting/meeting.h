@@ -72,6 +72,7 @@ class Meeting {
   const std::optional<Seed>& ticket() const { return author_.ticket(); }
   bool has_current_link() const;
   OrderCustody& order_custody() { return order_custody_; }
+  Parting& parting() { return replicator_.parting(); }
 
   Standing standing(Instant now) const;
   // Whether this node has all the chat, or all the visits, that it knows how to get.

@@ -27,6 +27,8 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
     code(m.clock, m.caught_up, m.with_visits, m.is_answer, m.date);
     for (auto& holding : m.holdings) code(holding.entries, holding.complete, holding.is_behind);
     code(m.question, m.answers);
+    if (m.is_answer) code(m.news_from);
+    if (m.is_answer && m.news_from != 0) code(Fixed{m.history[0]}, Fixed{m.history[1]});
   }
   if constexpr (Is<M, Branches>) code.require(m.range.digits < Range::kMostDigits);
   if constexpr (Is<M, Listing>) code(m.is_reply);

@@ -32,6 +32,11 @@ struct Summary {
   std::array<Holding, kSections> holdings{};
   uint64_t question = 0;  // unless zero, it is answered with the receiver's summary
   uint64_t answers = 0;   // the question that this one answers
+
+  // Only in an answer, and unless it is zero: the hashes of the chat and the visits that are stamped before
+  // it.
+  Stamp news_from = 0;
+  std::array<uint64_t, 2> history{};
 };
 
 // The entries of a section whose ids start with the same `digits` hex digits.

@@ -29,6 +29,9 @@ class Outbox {
   void push_order(Peer to, const Entry& order, bool own);
   void send_order(Peer to, const Entry& order, Urgency urgency);
   bool has_orders_for(Peer peer) const { return fetched_.has_any_for(peer); }
+  bool has_pushes_for(Peer peer) const {
+    return urgent_.has_any_for(peer) || certificates_.has_any_for(peer);
+  }
   bool is_talking() const { return is_waiting(Lane::talk); }
   bool has_history_for(Peer peer) const;
   void forget(Peer peer);

@@ -46,6 +46,7 @@ Replicator::Replicator(Log& log, Mesh& mesh, Outbox& outbox, CatchUp& catch_up, 
       catch_up_(catch_up),
       counters_(counters),
       freshness_(log, mesh, catch_up, now),
+      parting_(log, mesh, outbox),
       random_(static_cast<uint32_t>(mesh.self().run)),
       compare_at_(now),
       next_branch_(random_.below(Range::kBranches)) {}
@@ -58,6 +59,7 @@ Replicator::Contact& Replicator::contact(Peer peer) {
 void Replicator::forget(Peer peer) {
   contact(peer) = {};
   freshness_.forget(peer);
+  parting_.forget(peer);
   if (fetching_from_ == peer) fetching_from_.reset();
 }
 
@@ -146,7 +148,7 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
     return;
   }
   if (may_pass_on(now, entry, pushed)) push(now, entry, from);
-  if (!pushed) freshness_.note_fetched(now, from, entry.section());
+  if (!pushed) freshness_.note_fetched(now, from, entry);
   if (!pushed && !outsider) {
     fetching_from_ = from;
     fetched_at_ = now;
@@ -171,7 +173,9 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   const bool was_catching_up = !catch_up_.done();
   freshness_.note(now, today, from, theirs);
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
-  if (theirs.question != 0) summarise(from, {.is_answer = true, .answers = theirs.question});
+  parting_.note(now, from, theirs);
+  const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
+  if (theirs.question != 0) summarise(from, {.is_answer = true, .answers = declines ? 0 : theirs.question});
   for (size_t place = 0; place < kSections; ++place) {
     const Range all{static_cast<Section>(place)};
     const bool same = theirs.hashes[place] == log_.hash(all.section);
@@ -299,13 +303,14 @@ void Replicator::compare_on_new_links() {
 void Replicator::tick(Instant now, Date today, bool admitted) {
   today_ = today;
   admitted_ = admitted;
-  freshness_.tick(now);
+  freshness_.tick(now, today, admitted);
   const bool in_full = admitted && catch_up_.done();
   // A question that waited in the queue would be out of date when it left.
   if (admitted && !outbox_.is_talking()) {
     for (const Peer peer : catch_up_.take_due(now, mesh_, kAskedAtOnce)) compare_with(peer, false);
     const std::optional<Peer> peer = fetching_from_ ? std::nullopt : freshness_.take_due_for_history(now);
     if (peer) compare_with(*peer, true);
+    for (const Peer other : parting_.take_due(now)) summarise(other, {.question = Parting::kDoYouStay});
   }
   if (in_full) compare_on_new_links();
   if (in_full) ask_new_partners(now);

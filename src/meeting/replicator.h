@@ -3,6 +3,7 @@
 #include "meeting/freshness.h"
 #include "meeting/log.h"
 #include "meeting/outbox.h"
+#include "meeting/parting.h"
 #include "mesh/allowance.h"
 
 namespace tidemesh::meeting {
@@ -29,6 +30,7 @@ class Replicator {
   bool has_been_in_step(Section section) const { return been_in_step_[static_cast<size_t>(section)]; }
   Freshness& freshness() { return freshness_; }
   const Freshness& freshness() const { return freshness_; }
+  Parting& parting() { return parting_; }
   // The orders that dismissals have made void since the last call.
   std::vector<Entry> take_voided() { return std::exchange(voided_, {}); }
 
@@ -68,6 +70,7 @@ class Replicator {
   CatchUp& catch_up_;
   Counters& counters_;
   Freshness freshness_;
+  Parting parting_;
   Random random_;
   std::vector<Contact> contacts_;  // by peer
   std::map<PeerId, Allowance> authors_;

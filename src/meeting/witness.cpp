@@ -11,8 +11,7 @@ constexpr Duration kLongestLapse = 4s;
 constexpr Duration kDoubtLasts = 2min;
 // And a host the guests who did.
 constexpr Duration kDoubtAboutGuestsLasts = 30s;
-// The first may have crashed too, or slept. Each of the others waits to hear from those before it.
-constexpr size_t kWitnesses = 3;
+// Any number of those before it may have crashed too, or slept. So everybody who saw it stands in, in turn.
 constexpr Duration kStandInAfter = 10s;
 // Witnesses of one departure are this close. An older word is of an earlier absence.
 constexpr Date kSameDeparture = 15'000;
@@ -59,18 +58,21 @@ bool Witness::may_be_ghost(Date today, const Member& gone) {
          std::ranges::any_of(log_.all<Departure>(), [&](const Entry& other) { return ends(other, *visit); });
 }
 
-void Witness::see_go(Instant now, Date today, const Member& gone) {
-  if (may_be_ghost(today, gone)) return;
+void Witness::see_go(Instant now, Date missed_at, const Member& gone) {
+  if (may_be_ghost(missed_at, gone)) return;
   if (now <= out_of_touch_at_ + kDoubtLasts && !heard_since_.contains(gone.run)) return;
+  const size_t turn = rank_for(gone.id) == 0 ? 0 : 1;
+  const Instant due = now + static_cast<int>(turn) * kStandInAfter;
+  note(due, {{gone.id, gone.run, missed_at}, gone.id, turn});
+  for (const GuestMember& guest : mesh_.guests()) {
+    if (guest.host == gone.run) note(due, {{guest.id, guest.run, missed_at}, gone.id, turn});
+  }
+}
+
+size_t Witness::rank_for(const PeerId& gone) const {
   Present nodes;
   for (const Peer peer : mesh_.members()) nodes.push_back(&mesh_.member(peer));
-  const size_t rank = rank_as_witness(mesh_.self().id, gone.id, nodes);
-  if (rank >= kWitnesses) return;
-  const Instant due = now + static_cast<int>(rank) * kStandInAfter;
-  note(due, {{gone.id, gone.run, today}, rank > 0});
-  for (const GuestMember& guest : mesh_.guests()) {
-    if (guest.host == gone.run) note(due, {{guest.id, guest.run, today}, rank > 0});
-  }
+  return rank_as_witness(mesh_.self().id, gone, nodes);
 }
 
 void Witness::see_own_guest_go(Instant now, Date today, const Pass& pass) {
@@ -85,8 +87,14 @@ void Witness::note(Instant due, const Seen& seen) {
 
 std::optional<Departure> Witness::poll(Instant now) {
   while (!due_.empty() && due_.begin()->first <= now && writing_.has(now)) {
-    const Seen seen = due_.extract(due_.begin()).mapped();
+    Seen seen = due_.extract(due_.begin()).mapped();
     if (!is_wanted(seen)) continue;
+    // It moves up as those before it go.
+    if (seen.turn > 0 && rank_for(seen.node) > seen.turn) {
+      ++seen.turn;
+      note(now + kStandInAfter, seen);
+      continue;
+    }
     writing_.spend(now, kSpacing, kBurst * kSpacing);
     return seen.departure;
   }
@@ -97,7 +105,7 @@ bool Witness::is_wanted(const Seen& seen) const {
   const Departure& own = seen.departure;
   const Entry* visit = log_.find({kTopic<Visit>, own.who, static_cast<uint32_t>(own.run)});
   if (!visit || visit->as<Visit>()->left != 0 || mesh_.find(own.run)) return false;
-  if (!seen.stands_in) return true;
+  if (seen.turn == 0) return true;
   return !mesh_.guest(own.run) && std::ranges::none_of(log_.all<Departure>(), [&](const Entry& other) {
     return ends(other, *visit) && other.as<Departure>()->time + kSameDeparture >= own.time;
   });

@@ -14,7 +14,7 @@ class Witness {
   // Call several times a second, and before either of the next two.
   void look_around(Instant now);
   // A node has gone, and its guests with it.
-  void see_go(Instant now, Date today, const Member& gone);
+  void see_go(Instant now, Date missed_at, const Member& gone);
   void see_own_guest_go(Instant now, Date today, const Pass& pass);
   // One that is due to be written.
   std::optional<Departure> poll(Instant now);
@@ -22,7 +22,8 @@ class Witness {
  private:
   struct Seen {
     Departure departure;
-    bool stands_in = false;  // for a witness who may have failed
+    PeerId node{};    // that went: the member, or the guest's host
+    size_t turn = 0;  // how many witnesses have had theirs
   };
 
   struct Listing {
@@ -33,6 +34,7 @@ class Witness {
 
   void note_listings(Instant now);
   bool may_be_ghost(Date today, const Member& gone);
+  size_t rank_for(const PeerId& gone) const;
   void note(Instant due, const Seen& seen);
   bool is_wanted(const Seen& seen) const;
 

@@ -124,8 +124,9 @@ void Directory::remove(Instant now, Peer peer) {
   listed_[index(peer)] = false;
   living_[index(peer)] = {};
   std::erase(members_, peer);
+  const Duration missed_for = now - std::min(now, entry(peer).suspected_at);
   bury(now, entry(peer));
-  changes_.push_back({MeshEvent::Kind::gone, peer});
+  changes_.push_back({MeshEvent::Kind::gone, peer, missed_for});
 }
 
 void Directory::strike_off(Instant now, Peer peer) {

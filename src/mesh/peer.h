@@ -118,6 +118,7 @@ struct MeshEvent {
   };
   Kind kind;
   Peer peer;
+  Duration missed_for{};  // one that is gone had been suspected for that long
 };
 
 // The one-way delay of one datagram, above the least seen in that direction on its link.

@@ -105,6 +105,42 @@ TEST_F(Attendance, SomebodyWhoseWitnessCrashesJustAfterThemIsStillSeenToLeave) {
   EXPECT_THAT(left(*all[0], *all[3]), soon_after(crashed));
 }
 
+TEST_F(Attendance, ThoseWhoCrashTogetherAreAllSeenToLeaveThoughEachIsTheNextOnesWitness) {
+  for (const size_t crashing : {3, 6}) {
+    machines.clear();
+    gather(crashing + 2);
+    const std::vector<Machine*> all = by_key();
+    std::vector<Date> crashed;
+    for (size_t each = 0; each < crashing; ++each, run_for(1s)) crashed.push_back(crash(*all[each]));
+    run_for(55s);
+    for (size_t each = 0; each < crashing; ++each)
+      EXPECT_THAT(left(*all[each], *all.back()), soon_after(crashed[each])) << each << " of " << crashing;
+  }
+}
+
+TEST_F(Attendance, SomebodyWhoseFirstWitnessesAllSleptThroughItIsStillSeenToLeave) {
+  gather(6);
+  const std::vector<Machine*> all = by_key();
+  const Date crashed = crash(*all[0]);
+  for (const bool asleep : {true, false}) {
+    for (const size_t each : {1, 2, 3}) all[each]->asleep = asleep;
+    run_for(asleep ? 6s : 70s);
+  }
+  EXPECT_THAT(left(*all[0], *all[5]), soon_after(crashed));
+}
+
+TEST_F(Attendance, AStandInDoesNotGiveTheTimeOfAnAbsenceThatHasEnded) {
+  gather(3);
+  const std::vector<Machine*> all = by_key();
+  all[0]->asleep = true;
+  while (all[2]->run->mesh.find(all[0]->id())) run_for(100ms);
+  all[0]->asleep = false;
+  run_for(40s);
+  for (Machine& each : machines) crash(each);
+  start(*all[2]);
+  EXPECT_EQ(left(*all[0], *all[2]), 0u);
+}
+
 // The nodes of a gathering have measured no upload, so the log gets the least pace that there is.
 TEST_F(Attendance, AVisitSpreadsFromANodeWhoseLineIsFullOfChat) {
   gather(4);

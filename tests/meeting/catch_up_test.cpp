@@ -42,6 +42,33 @@ TEST(CatchUp, AMemberThatNeverAgreesHoldsItUpOnlyWhileOrdersComeOfIt) {
   EXPECT_TRUE(node.done());
 }
 
+TEST(CatchUp, SoDoesOneThatDiffersWithoutClaimingMore) {
+  CatchUp node{false, kStart};
+  node.note(kStart, Peer{1}, {});
+  node.note_progress(kStart + 20s);
+  node.note(kStart + 49s, Peer{1}, {});
+  EXPECT_FALSE(node.done());
+  node.note(kStart + 51s, Peer{1}, {});
+  EXPECT_TRUE(node.done());
+}
+
+TEST(CatchUp, ALiarDoesNotUseUpThePatienceThatAChairIsOwed) {
+  CatchUp node{false, kStart};
+  node.note(kStart, Peer{1}, kAhead);
+  node.note(kStart + 29s, Peer{2}, {.caught_up = true, .chair = true});
+  node.note(kStart + 58s, Peer{1}, kAhead);
+  EXPECT_FALSE(node.done());
+  node.note(kStart + 60s, Peer{1}, kAhead);
+  EXPECT_TRUE(node.done());
+}
+
+// The same answers come from a liar, and that one must not hold it up for ever.
+TEST(CatchUp, DISABLED_WaitsForOneHonestMemberWhoseOrdersAreLostForHalfAMinute) {
+  CatchUp node{false, kStart};
+  for (Instant now = kStart; now < kStart + 40s; now += 1s) node.note(now, Peer{1}, kAhead);
+  EXPECT_FALSE(node.done());
+}
+
 TEST(CatchUp, TwoWhoAgreeDoNotEndTheWaitWhileAThirdShowsNewOrders) {
   CatchUp node{false, kStart};
   node.note(kStart, Peer{1}, kAhead);

@@ -23,7 +23,8 @@ class Gathering : public testing::Test {
     std::optional<Run> run;  // nothing while it is off
     Bytes disk;
     bool asleep = false;
-    int side = 0;  // of a cut
+    bool mute = false;  // its mesh goes on, but it says nothing of the log
+    int side = 0;       // of a cut
     int64_t clock_ahead = 0;
 
     Address address() const { return Address::v4(0xc6120001u + number, 7400); }
@@ -60,7 +61,9 @@ class Gathering : public testing::Test {
           if (to.address() != datagram.to || !to.run || to.asleep || to.side != from->side) continue;
           to.run->mesh.handle_datagram(now, now, from->address(),
                                        MutableBytes{datagram.bytes}.first(datagram.size));
-          to->handle_letters(now);
+          while (to.mute && to.run->mesh.poll_letter()) {
+          }
+          if (!to.mute) to->handle_letters(now);
         }
       }
       for (Machine& machine : machines) {
@@ -88,7 +91,7 @@ class Gathering : public testing::Test {
     if (now >= mesh.next_wake()) mesh.handle_timeout(now);
     while (const std::optional<MeshEvent> event = mesh.poll_event()) machine->handle(now, *event);
     machine->take_change();
-    if (now >= machine->next_wake()) machine->handle_timeout(now);
+    if (!machine.mute && now >= machine->next_wake()) machine->handle_timeout(now);
     for (Datagram out; mesh.poll_transmit(now, out);) in_flight_.emplace_back(&machine, out);
     if (!machine->has_unsaved()) return;
     const Meeting::Unsaved unsaved = machine->take_unsaved();

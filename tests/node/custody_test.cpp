@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "meeting/admission.h"
 #include "node/gathering.h"
 
 namespace tidemesh::test {
@@ -70,6 +71,76 @@ TEST(Leaving, TheLastHolderOfAnothersOrderWaitsToo) {
   call.run_for(5s);
   EXPECT_TRUE(call[1].has_left());
   EXPECT_TRUE(has_title(call[2]));
+}
+
+TEST(Leaving, TwoWhoLeaveTogetherDoNotEachCountOnTheOther) {
+  Gathering call{3};
+  call.machines[2].deaf = true;
+  retitle(call);
+  call.run_for(400ms);
+  for (const size_t each : {0, 1}) call[each].leave(call.now);
+  call.run_for(1s);
+  call.machines[2].deaf = false;
+  call.run_for(4s);
+  EXPECT_TRUE(has_title(call[2]));
+  for (const size_t each : {0, 1}) EXPECT_TRUE(call[each].has_left() && call[each].check_orders_held());
+}
+
+TEST(Leaving, AllAtOnceJustAfterAnOrderIsQuickAndNoFailure) {
+  for (const Duration after : {0ms, 30ms, 400ms}) {
+    Gathering call{6};
+    retitle(call);
+    call.run_for(after);
+    for (size_t each = 0; each < 6; ++each) call[each].leave(call.now);
+    call.run_for(1500ms);
+    for (size_t each = 0; each < 6; ++each)
+      EXPECT_TRUE(call[each].has_left() && call[each].check_orders_held()) << to_ms(after);
+  }
+}
+
+TEST(Leaving, OneMembersWordIsNotEnoughWhileAnotherLacksTheOrder) {
+  Gathering call{3};
+  call.machines[2].deaf = true;
+  retitle(call);
+  call.run_for(400ms);
+  call[0].leave(call.now);
+  call.run_for(1s);
+  call.machines[1].node.reset();
+  call.machines[2].deaf = false;
+  call.run_for(4s);
+  EXPECT_TRUE(call[0].has_left() && has_title(call[2]));
+}
+
+TEST(Leaving, ANodeTakesNoOrderThatItWouldNotWaitFor) {
+  Gathering call{3};
+  call[0].leave(call.now);
+  EXPECT_FALSE(call[0].meeting().act(call.now, {.verb = Verb::title, .text = "Storm"}));
+}
+
+TEST(Leaving, ARollOfSixHundredGoesOutWholeFromTheThinnestLine) {
+  Gathering call{3};
+  std::vector<meeting::Fingerprint> members;
+  for (int number = 0; number < 600; ++number)
+    members.push_back(meeting::fingerprint_of({derive_key({}, std::to_string(number))}));
+  for (size_t each = 0; each < 3; ++each) members.push_back(meeting::fingerprint_of(call[each].id()));
+  for (const meeting::RollPage& page : meeting::make_roll(members)) {
+    for (size_t each = 0; each < 3; ++each) {
+      auto& log = const_cast<meeting::Log&>(call[each].meeting().log());
+      log.add(
+          meeting::Entry::sign(Identity{Gathering::kOrganiserKey}, log.key(), 1, meeting::NewLink{{}, page}));
+    }
+  }
+  call[0].set_cap(call.now, Rate::from_kbps(64));
+  call.run_for(3s);
+  ASSERT_TRUE(call[0].meeting().act(call.now, {Verb::new_link}));
+  ASSERT_GE(std::ranges::distance(call[0].meeting().log().all<meeting::NewLink>()), 16);
+  call[0].leave(call.now);
+  call.run_for(30s);
+  EXPECT_TRUE(call[0].has_left() && call[0].check_orders_held());
+  for (const size_t each : {1, 2}) {
+    EXPECT_EQ(call[each].meeting().log().hash(meeting::Section::orders),
+              call[0].meeting().log().hash(meeting::Section::orders));
+  }
 }
 
 TEST(Leaving, ADismissalIsNotLeftWithTheDismissedAlone) {

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/time.h"
+#include "meeting/entry.h"
+
+namespace tidemesh::meeting {
+
+// Tells whether comparisons are bringing a section's history, or only news that the pushes have yet to bring.
+class Backlog {
+ public:
+  // Call often, with the stamp that a new entry would get.
+  void follow_clock(Instant now, Stamp next);
+  void note_fetched(Instant now, Stamp stamp);
+
+  // History is coming, as it does when a cut has healed. A trickle, which any member could keep up, is not.
+  bool is_coming(Instant now) const;
+  // What is stamped before this is history. Zero at first.
+  Stamp news_from() const { return news_from_; }
+
+ private:
+  Instant read_at_ = kLongAgo;
+  Stamp last_reading_ = 0;
+  Stamp news_from_ = 0;
+  Instant busy_until_ = kLongAgo;
+};
+
+}  // namespace tidemesh::meeting

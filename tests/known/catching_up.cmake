@@ -1,0 +1,1 @@
+known_cpp_bug(outwaited meeting CatchUp WaitsForOneHonestMemberWhoseOrdersAreLostForHalfAMinute)
