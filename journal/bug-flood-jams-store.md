@@ -18,3 +18,7 @@ in memory and for a newcomer to fetch.
 out of memory. They stay on the disks, and come back with their author.
 
 **Not taken.** Letting entries that are dated ahead give way first: a flood need not be dated ahead. Sparing what each node saw arrive: nodes would never agree again.
+
+**Tried against the fix.** A flood with no chair there and a restart of all, and 40 made-up guests whom a chair saw, each put real messages out of memory. Both are open: `known.flood-with-no-chair`, `known.flood-by-guests`.
+Memory is bounded, and through an open door a made-up person does all that a real one does, so no rule can keep the one and drop the other. Counting plain members' word would only let the flooder list its own keys.
+The messages are on the disks, but no command read those. `tidemesh chat --saved` now does: `Saving.ChatPrintsTheMessagesThatAreOnlyOnTheDiskIfItIsAskedTo`.

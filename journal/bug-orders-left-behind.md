@@ -5,7 +5,7 @@
 **Cause.** Nothing knew whether any other member had an order, and leaving did not wait for the log's outbox.
 
 **Fix.** `OrderCustody` knows for each order a member who is present and holds it. For an order given here that takes a receipt, and one from a dismissed chair counts only if nobody else is there.
-`tidemesh chair` waits for that (the action `spread`), and so does `Node::leave`, for Ctrl-C too, with camera and microphone off. If they give up they say so and exit 1.
+`tidemesh chair` waits for that (the action `spread`), and so does `Node::leave`, for Ctrl-C too, with camera and microphone off. If they give up they say so, and leaving [exits 1](bug-order-looks-refused.md).
 A chair whose order was overtaken by its own dismissal is told that too, and one who is alone is told that nobody else knows yet.
 
 **Tests.** `Leaving.*` in tests/node/custody_test.cpp; `Spreading.*`; `Saving.ChairAndLeaveSayWhenNoOtherMemberHasTheOrder`.

@@ -9,3 +9,5 @@
 **Cost.** A new file, which is never cut: it grows with the chat, and with a flood of chat until the flooder is removed. Putting a log aside now reads both files, off the node's thread.
 
 **Not taken.** Keeping every old log. Tickets and guests' arrivals, which outsiders can cause, would then fill the disk.
+
+**Tried against the fix.** It had faults of its own: see [a flood's log](bug-flood-fills-disk.md).

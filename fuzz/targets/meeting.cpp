@@ -108,13 +108,26 @@ std::vector<Bytes> seeds() {
   for (const uint8_t chairs : {0, 1}) {
     for (const Stamp stamp : {kToday + 5000, kLatestStamp}) {
       Writer out{inputs.emplace_back(Bytes{chairs})};
-      for (const Body& body : std::vector<Body>{
-               Founding{}, Appointment{victim, false}, Dismissal{victim, roll}, Sighting{kToday, roll.listed},
-               Title{"title"}, Certificate{victim, "name", kToday + kDay}, Removal{victim, "name"},
-               Door{DoorMode::locked, roll}, NewLink{victim, roll}, Mute{kEverybody, false}, LowerHand{},
-               Spotlight{victim}, CameraOrder{victim, Place::barred}, Places{1}, Signal{},
-               make_ticket({3}, Identity{kAttacker}.id()), Chat{kToday, "name", "text"},
-               Visit{{}, "name", kToday}, Departure{victim, {}, kToday}, Acquaintance{roll.listed}}) {
+      for (const Body& body : std::vector<Body>{Founding{},
+                                                Appointment{victim, false},
+                                                Dismissal{victim, roll},
+                                                Sighting{kToday, roll.listed},
+                                                Title{"title"},
+                                                Certificate{victim, "name", kToday + kDay},
+                                                Removal{victim, "name"},
+                                                Door{DoorMode::locked, roll},
+                                                NewLink{victim, roll},
+                                                Mute{kEverybody, false},
+                                                LowerHand{},
+                                                Spotlight{victim},
+                                                CameraOrder{victim, Place::barred},
+                                                Places{1},
+                                                Signal{},
+                                                make_ticket({3}, Identity{kAttacker}.id()),
+                                                Chat{kToday, "name", "text"},
+                                                Visit{{}, "name", kToday},
+                                                Departure{victim, {}, kToday},
+                                                Acquaintance{roll.listed}}) {
         const Bytes whole = bytes_of({victim, stamp, body});
         out.u8(signed_entry);
         write_piece(
@@ -125,7 +138,7 @@ std::vector<Bytes> seeds() {
   Writer out{inputs.emplace_back(Bytes{0})};
   for (const Message& message :
        std::vector<Message>{Summary{}, Branches{}, Listing{Range{}.branch(3), {1, 2}}, Listing{},
-                            AskReceipts{{1}}, Receipts{{1}}, TurnedAway{}, Fetched{}}) {
+                            AskReceipts{{1}}, Receipts{{1}}, TurnedAway{}, PassedOn{.ids = {1}}, Fetched{}}) {
     out.u8(letter);
     write_piece(out, encode(message));
   }

@@ -39,7 +39,8 @@ bool Answer::may_be_overtaken_by_state() const {
 
 std::optional<Result<>> Answer::Write::poll(Instant now, const meeting::Meeting& meeting) const {
   std::optional<Result<>> saved = keeper->outcome_of(number);
-  if ((saved && *saved) || (message && meeting.is_on_a_disk(*message))) return Result<>{};
+  if (message ? meeting.is_on_a_disk(*message) : saved && *saved) return Result<>{};
+  if (saved && *saved) saved = fail("the disk is nearly full");  // so that write was of orders alone
   if (!saved && now >= since + kDiskPatience) saved = fail("the disk does not answer");
   if (!saved || (message && now < since + kReceiptPatience)) return std::nullopt;
   return fail("{}: {}; the node keeps trying while it runs", unsaved, saved->error().message);
@@ -50,12 +51,11 @@ std::optional<Answer::Outcome> Answer::poll(Instant now, meeting::Meeting& meeti
   if (const auto* write = std::get_if<Write>(&wait_)) safe = write->poll(now, meeting);
   if (auto* wait = std::get_if<meeting::OrderCustody::Wait>(&wait_)) {
     safe = meeting.order_custody().outcome(now, *wait);
-    if (safe && !*safe) {
+    if (safe && meeting.order_custody().has_lost_chair()) {
+      safe = fail("{}", kDismissedMeanwhile);
+    } else if (safe && !*safe) {
       safe = fail("{}; they are in force here, and the node goes on passing them on, so keep it running",
                   safe->error().message);
-    } else if (safe && meeting.order_custody().has_lost_chair()) {
-      safe =
-          fail("you have been dismissed as a chair meanwhile, so the order may not stand; ask the organiser");
     }
   }
   if (!safe) return std::nullopt;

@@ -11,6 +11,9 @@ class Answer {
   // The JSON of `done`, or a refusal.
   using Outcome = Result<std::string>;
 
+  static constexpr std::string_view kDismissedMeanwhile =
+      "you have been dismissed as a chair meanwhile, so the order may not stand; ask the organiser";
+
   // This gives `done` once all that the node has now is on its disk. `unsaved` says how things stand if not.
   static Answer once_saved(Instant now, MeetingKeeper& keeper, std::string json, const char* unsaved);
   // Other members' disks will do as well for a message, so that a full one does not end the chat.

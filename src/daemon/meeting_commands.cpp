@@ -4,6 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "client/client.h"
+#include "daemon/answer.h"
+#include "daemon/meeting_follower.h"
+#include "daemon/meeting_json.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/state_folder.h"
 #include "platform/output.h"
@@ -16,6 +19,7 @@ using Path = std::filesystem::path;
 
 constexpr Duration kCatchUpPatience = 10s;
 constexpr Duration kSendPatience = 10s;
+constexpr Duration kHistoryPatience = 30s;  // the longest takes 4 s
 
 // Hands each notice of that type to `take` until that returns true. False if patience runs out first.
 template <typename Notice>
@@ -36,6 +40,12 @@ struct Following {
 
 bool is_kept_out(const Json& state) {
   return state["standing"] != "admitted" && state["standing"] != "catching_up";
+}
+
+// A node that has long been cut off believes the same.
+bool is_alone(const Json& state) {
+  return std::ranges::count_if(state["people"], [](const Json& each) { return !each.contains("guest"); }) <=
+         1;
 }
 
 // Gives a node that has only just started the time to catch up, and then to make `complete` true, if given.
@@ -60,6 +70,8 @@ Result<> check_complete(const Json& state, const char* complete, std::string_vie
   } else if (state[complete] != true) {
     return fail(
         "the {} is incomplete: this node has yet to get it all from the others; try again in a moment", what);
+  } else if (is_alone(state)) {
+    fmt::print(stderr, "No other member is here, so this is the {} as far as this node knows it.\n", what);
   }
   return {};
 }
@@ -70,16 +82,16 @@ Result<Json> act(Client& client, const Json& action) {
       .map([](const api::Done& done) { return Json::parse(done.json); });
 }
 
-// An order is done only once it would outlast this node.
+// An order that is saved takes effect, however this ends. To fail would tell a script that it was refused.
 Result<> wait_until_spread(Client& client, bool warn_if_alone) {
-  const Result<api::MeetingState> state = act(client, {{"do", "spread"}}).and_then([&](const Json&) {
-    return client.ask<api::MeetingState>(api::FollowMeeting{});
-  });
-  if (!state) return tl::unexpected{state.error()};
-  const Json people = Json::parse(state->json)["people"];
-  // A node that has long been cut off believes the same.
-  if (warn_if_alone &&
-      std::ranges::count_if(people, [](const Json& each) { return !each.contains("guest"); }) <= 1)
+  const Result<Json> spread = act(client, {{"do", "spread"}});
+  if (!spread && spread.error().message == Answer::kDismissedMeanwhile) return tl::unexpected{spread.error()};
+  if (!spread) {
+    fmt::print(stderr, "Saved here, but not known to have spread: {}.\n", spread.error().message);
+    return {};
+  }
+  const Result<api::MeetingState> state = client.ask<api::MeetingState>(api::FollowMeeting{});
+  if (warn_if_alone && state && is_alone(Json::parse(state->json)))
     fmt::print(stderr, "No other member is here, so only this node knows that until it meets one.\n");
   return {};
 }
@@ -145,33 +157,45 @@ Result<> say(const Path& socket, const std::string& text) {
   return {};
 }
 
+void print_message(const Json& message, bool as_json) {
+  fmt::print("{}", as_json ? message.dump() + "\n" : describe_message(message));
+}
+
 Result<> print_chat(const Path& socket, bool keep_following, bool as_json) {
-  // The history comes in parts, a tenth of a second apart.
-  constexpr Duration kHistoryIsOver = 400ms;
   // Whoever follows is shown the rest as it comes.
-  Result<Following> following = follow_meeting(socket, keep_following ? nullptr : "chat_complete");
-  if (!following) return tl::unexpected{following.error()};
+  const Result<Following> ready = follow_meeting(socket, keep_following ? nullptr : "chat_complete");
+  if (!ready) return tl::unexpected{ready.error()};
+  // On a connection of its own, where nothing comes before the history.
+  Result<Client> client = Client::connect(socket);
+  if (!client) return tl::unexpected{client.error()};
+  client->send(api::FollowMeeting{});
   std::map<std::string, Json> unprinted;  // by order
   std::set<std::string> seen;
-  const auto take = [&](const Json& messages) {
-    const size_t before = seen.size();
+  const auto is_last_part = [&](const Json& messages) {
     for (const Json& message : messages) {
       if (seen.insert(message["id"]).second) unprinted[message["order"]] = message;
     }
-    return seen.size() > before;
+    return messages.size() < MeetingFollower::kMostMessagesAtOnce;
   };
-  following->client.send(api::FollowMeeting{});  // for the history again, which came during the wait
-  follow<api::Chat>(following->client, kCatchUpPatience,
-                    [&](const Json& messages) { return take(messages) || true; });
-  for (const Instant stop_by = host_now() + 5s;;) {
-    const Result<bool> more = follow<api::Chat>(following->client, kHistoryIsOver, take);
-    if (!more) return tl::unexpected{more.error()};
-    if (*more && host_now() < stop_by) continue;
-    for (const auto& [order, message] : std::exchange(unprinted, {}))
-      fmt::print("{}", as_json ? message.dump() + "\n" : describe_message(message));
+  for (;;) {
+    const Result<bool> whole = follow<api::Chat>(*client, kHistoryPatience, is_last_part);
+    if (!whole) return tl::unexpected{whole.error()};
+    for (const auto& [order, message] : std::exchange(unprinted, {})) print_message(message, as_json);
     if (const Result<> written = flush_output(); !written) return written;
-    if (!keep_following) return check_complete(following->state, "chat_complete", "chat");
+    if (keep_following) continue;
+    if (!*whole)
+      return fail("the chat is incomplete: the node did not give all of it; see whether it is paused");
+    return check_complete(ready->state, "chat_complete", "chat");
   }
+}
+
+// A node holds only so many messages, and a flood can be most of them.
+Result<> print_saved_chat(const Path& state, bool as_json) {
+  const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
+  if (known.empty()) return fail("{} holds no meeting", state.string());
+  return StateFolder::read_chat(state, known.front().invitation, [&](const meeting::Entry& message) {
+    print_message(Json::parse(saved_message_to_json(message)), as_json);
+  });
 }
 
 Result<> print_attendance(const Path& socket) {
@@ -289,20 +313,26 @@ void add_chair(const AddCommand& add, const Path& socket) {
   order("forget-key", "Delete this node's copy of the organiser's key");
 }
 
-void add_chat(const AddCommand& add, const Path& socket) {
+void add_chat(const AddCommand& add, NodePaths paths) {
   struct Flags {
     std::vector<std::string> words;
     bool follow = false;
     bool json = false;
+    bool saved = false;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& chat =
-      add(nullptr, "chat", "Send a message and wait until it is safe, or print the chat", [flags, &socket] {
-        return flags->words.empty() ? print_chat(socket, flags->follow, flags->json)
-                                    : say(socket, CLI::detail::join(flags->words, " "));
+      add(nullptr, "chat", "Send a message and wait until it is safe, or print the chat", [flags, paths] {
+        if (flags->saved) return print_saved_chat(paths.state, flags->json);
+        return flags->words.empty() ? print_chat(paths.socket, flags->follow, flags->json)
+                                    : say(paths.socket, CLI::detail::join(flags->words, " "));
       });
   CLI::Option* text = chat.add_option("text", flags->words, "The message");
-  chat.add_flag("--follow", flags->follow, "Go on printing messages as they come")->excludes(text);
+  CLI::Option* follows =
+      chat.add_flag("--follow", flags->follow, "Go on printing messages as they come")->excludes(text);
+  chat.add_flag("--saved", flags->saved, "Print every message on this node's disk, however old")
+      ->excludes(text)
+      ->excludes(follows);
   chat.add_flag("--json", flags->json, "As JSON, a message to a line")->excludes(text);
 }
 
@@ -310,7 +340,7 @@ void add_chat(const AddCommand& add, const Path& socket) {
 
 void add_meeting_commands(const AddCommand& add, NodePaths paths) {
   add_chair(add, paths.socket);
-  add_chat(add, paths.socket);
+  add_chat(add, paths);
   ActionCommand{add, nullptr, paths.socket, "hand", "Raise your hand"}.flag("--down", "on", false,
                                                                             "Lower it");
   add(nullptr, "attendance", "Print who came and when, as CSV",

@@ -6,8 +6,6 @@ namespace tidemesh {
 namespace {
 
 constexpr Duration kSpacing = 100ms;
-// A millisecond of the loop's time. A longer history comes in several notices, the oldest first.
-constexpr size_t kMostMessagesAtOnce = 500;
 
 }  // namespace
 
@@ -27,8 +25,7 @@ std::vector<api::Notice> MeetingFollower::poll(Instant now, const meeting::Meeti
 }
 
 std::optional<api::Chat> MeetingFollower::poll_chat(const meeting::Meeting& meeting, const Member* guest) {
-  const bool first = !messages_;
-  auto& told = first ? messages_.emplace() : *messages_;
+  auto& told = messages_ ? *messages_ : messages_.emplace();
   const meeting::Log::ById& held = meeting.log().by_id(meeting::Section::chat);
   std::vector<const meeting::Entry*> news;
   auto known = told.begin();
@@ -39,12 +36,13 @@ std::optional<api::Chat> MeetingFollower::poll_chat(const meeting::Meeting& meet
     if (was_told) ++known;
   }
   std::ranges::sort(news, {}, &meeting::Entry::order);
-  if (news.size() > kMostMessagesAtOnce) {
+  const bool awaited = std::exchange(more_to_tell_, news.size() >= kMostMessagesAtOnce);
+  if (more_to_tell_) {
     news.resize(kMostMessagesAtOnce);
     version_.reset();
   }
   for (const meeting::Entry* message : news) told[message->id] = meeting.state_of(*message, guest);
-  if (news.empty() && !first) return std::nullopt;
+  if (news.empty() && !awaited) return std::nullopt;
   return api::Chat{chat_to_json(meeting, news, guest)};
 }
 

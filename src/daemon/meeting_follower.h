@@ -8,6 +8,10 @@ namespace tidemesh {
 // Remembers what one client has been told of the meeting, and tells it what has changed since.
 class MeetingFollower {
  public:
+  // A millisecond of the loop's time. A longer history comes in several notices, the oldest first, and the
+  // last of them has fewer.
+  static constexpr size_t kMostMessagesAtOnce = 500;
+
   // The client is this node's user, or else that guest.
   std::vector<api::Notice> poll(Instant now, const meeting::Meeting& meeting, const Member* guest = nullptr);
   // Tells the state again, changed or not.
@@ -20,6 +24,7 @@ class MeetingFollower {
   std::optional<api::Chat> poll_chat(const meeting::Meeting& meeting, const Member* guest);
 
   std::optional<uint64_t> version_;
+  bool more_to_tell_ = true;
   Instant again_at_ = kLongAgo;
   std::optional<meeting::View> view_;
   std::optional<std::map<meeting::EntryId, meeting::ChatState>> messages_;

@@ -195,22 +195,29 @@ std::string view_to_json(const View& view) {
                {"attendance_complete", view.attendance_complete}});
 }
 
+static Json message_to_json(const Entry& entry, const std::string* vouched, meeting::ChatState state) {
+  const Chat& chat = *entry.as<Chat>();
+  return {{"id", message_id(entry.id)},
+          {"order", fmt::format("{:014x}{:016x}", entry.stamp, entry.id)},
+          {"from", entry.author.to_string()},
+          {"name", vouched ? *vouched : chat.name},
+          {"vouched", vouched != nullptr},
+          {"time", chat.time},
+          {"text", chat.text},
+          {"state", word_for(state, kChatStates)}};
+}
+
 std::string chat_to_json(const Meeting& meeting, const std::vector<const Entry*>& messages,
                          const Member* guest) {
   Json json = Json::array();
-  for (const Entry* entry : messages) {
-    const Chat& chat = *entry->as<Chat>();
-    const std::string* vouched = meeting.vouched_name(entry->author);
-    json.push_back({{"id", message_id(entry->id)},
-                    {"order", fmt::format("{:014x}{:016x}", entry->stamp, entry->id)},
-                    {"from", entry->author.to_string()},
-                    {"name", vouched ? *vouched : chat.name},
-                    {"vouched", vouched != nullptr},
-                    {"time", chat.time},
-                    {"text", chat.text},
-                    {"state", word_for(meeting.state_of(*entry, guest), kChatStates)}});
-  }
+  for (const Entry* entry : messages)
+    json.push_back(
+        message_to_json(*entry, meeting.vouched_name(entry->author), meeting.state_of(*entry, guest)));
   return dump(json);
+}
+
+std::string saved_message_to_json(const Entry& message) {
+  return dump(message_to_json(message, nullptr, meeting::ChatState::received));
 }
 
 std::string attendance_to_csv(const std::vector<Attendee>& attendees) {

@@ -27,6 +27,7 @@ std::string message_id(meeting::EntryId id);
 std::string view_to_json(const meeting::View& view);
 std::string chat_to_json(const meeting::Meeting& meeting, const std::vector<const meeting::Entry*>& messages,
                          const Member* guest = nullptr);
+std::string saved_message_to_json(const meeting::Entry& message);
 std::string attendance_to_csv(const std::vector<meeting::Attendee>& attendees);
 
 }  // namespace tidemesh

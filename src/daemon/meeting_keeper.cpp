@@ -1,5 +1,7 @@
 #include "daemon/meeting_keeper.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/algorithms.h"
 #include "meeting/meeting.h"
 
@@ -78,7 +80,8 @@ bool MeetingKeeper::tend(Instant now) {
 
 Result<> MeetingKeeper::finish(Instant now) {
   if (writing_.valid()) take_outcome(now);
-  wanted_ = 0;  // no chore may be left
+  wanted_ = 0;       // no chore may be left
+  cramped_ = false;  // nor any message, as there will be no more
   start_writing(now);
   take_outcome(now);
   return outcome_;
@@ -114,16 +117,24 @@ void MeetingKeeper::start_writing(Instant now) {
   if (!hurried) due.swap(chores_);
 
   // After a failure nothing is known of what reached the disk, so all of it is appended again.
-  const bool afresh = log_bytes_ > StateFolder::kLongestLogBytes;
-  writing_ = std::async(std::launch::async, [this, afresh, stored = stored_, chores = std::move(due),
-                                             unsaved = meeting.take_unsaved(afresh || failed_)] {
-    for (const auto& chore : chores) chore();
-    const Written written{unsaved.version, folder_.save_owed(),
-                          folder_.save_log(stored, unsaved.records, afresh), folder_.owes()};
-    written_ = true;
-    wake_();
-    return written;
-  });
+  const bool orders_only = cramped_ && !failed_;
+  const bool afresh = !orders_only && log_bytes_ > fresh_log_bytes_ + StateFolder::kLongestLogBytes;
+  writing_ = std::async(
+      std::launch::async,
+      [this, afresh, orders_only, stored = stored_, chores = std::move(due),
+       unsaved = orders_only ? meeting.unsaved_orders() : meeting.take_unsaved(afresh || failed_)] {
+        for (const auto& chore : chores) chore();
+        const Written written{unsaved.version,
+                              folder_.save_owed(),
+                              folder_.save_log(stored, unsaved.records, afresh),
+                              folder_.owes(),
+                              afresh,
+                              orders_only,
+                              folder_.is_cramped(stored)};
+        written_ = true;
+        wake_();
+        return written;
+      });
 }
 
 void MeetingKeeper::take_outcome(Instant now) {
@@ -136,7 +147,12 @@ void MeetingKeeper::take_outcome(Instant now) {
   failed_ = !written.log_bytes;
   log_bytes_ = written.log_bytes.value_or(log_bytes_);
   if (failed_) written_at_ = now;
-  if (!failed_) node_.meeting().confirm_saved(written.version);
+  if (!failed_ && written.afresh) fresh_log_bytes_ = log_bytes_;
+  if (!failed_) node_.meeting().confirm_saved(written.version, written.orders_only);
+  if (!std::exchange(cramped_, written.cramped) && cramped_)
+    spdlog::warn(
+        "the disk is nearly full, so only orders are saved from now on; free some space, or move the "
+        "meeting's .log.chat");
 }
 
 }  // namespace tidemesh

@@ -40,6 +40,9 @@ class MeetingKeeper {
     Result<> files;
     Result<size_t> log_bytes;
     bool owing = false;  // some small file is still to be written
+    bool afresh = false;
+    bool orders_only = false;
+    bool cramped = false;
   };
 
   bool has_work(Instant now) const;
@@ -64,7 +67,9 @@ class MeetingKeeper {
   Instant written_at_ = kLongAgo;
   bool failed_ = false;  // the last write of the log
   bool owing_ = false;
+  bool cramped_ = false;
   size_t log_bytes_ = 0;
+  size_t fresh_log_bytes_ = 0;  // after a flood, even a log that has just been begun is a long one
   uint64_t wanted_ = 0;
   uint64_t begun_ = 0;
   uint64_t ended_ = 0;

@@ -55,7 +55,8 @@ bool lock(Folder& folder) {
 Bytes read_records(const std::filesystem::path& path) {
   std::error_code error;
   const uintmax_t size = std::filesystem::file_size(path, error);
-  Bytes log(error ? 0 : std::min<uintmax_t>(size, 2 * StateFolder::kLongestLogBytes));
+  // All that a node can hold, at the start and again after a failed write, and what it may grow by.
+  Bytes log(error ? 0 : std::min<uintmax_t>(size, 8 * StateFolder::kLongestLogBytes));
   std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(log.data()), std::ssize(log));
   return log;
 }
@@ -213,8 +214,49 @@ bool StateFolder::archive_chat(const Invitation& meeting) {
   if (previous.empty()) return true;
   const Bytes chat =
       meeting::chat_only_in(previous, read_records(path_ / name), meeting::Log{meeting.secret}.key());
-  return chat.empty() ||
-         folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()});
+  if (!chat.empty() &&
+      !folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()}))
+    return false;
+  // Its room may be needed for the next log. And if that fails, the next try must not move the same again.
+  std::error_code ignored;
+  std::filesystem::remove(path_ / (name + ".previous"), ignored);
+  return true;
+}
+
+bool StateFolder::is_cramped(const Invitation& meeting) const {
+  // Room to begin the log afresh once more, and then some.
+  constexpr uintmax_t kReserveBytes = 4 * kLongestLogBytes;
+  std::error_code ignored;
+  return std::filesystem::exists(path_ / (stem_of(meeting) + ".log.chat"), ignored) &&
+         std::filesystem::space(path_, ignored).available < kReserveBytes;
+}
+
+Result<> StateFolder::read_chat(const std::filesystem::path& path, const Invitation& meeting,
+                                const std::function<void(const meeting::Entry&)>& take) {
+  const Key key = meeting::Log{meeting.secret}.key();
+  std::set<meeting::EntryId> seen;
+  for (const char* suffix : {".log.chat", ".log.previous", ".log"}) {
+    const std::filesystem::path name = path / (stem_of(meeting) + suffix);
+    std::error_code error;
+    const uintmax_t size = std::filesystem::file_size(name, error);
+    if (error == std::errc::no_such_file_or_directory) continue;
+    std::ifstream file{name, std::ios::binary};
+    // The parts overlap by more than a record.
+    for (uintmax_t start = 0; start < size; start += kLongestLogBytes) {
+      Bytes part(std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
+      file.seekg(static_cast<std::streamoff>(start));
+      if (!file.read(reinterpret_cast<char*>(part.data()), std::ssize(part)))
+        return fail("cannot read {}", name.string());
+      std::vector<meeting::Entry> messages;
+      meeting::for_each_message(part, key, [&](const meeting::Entry& message) {
+        if (!seen.contains(message.id) && message.is_authentic(key) && seen.insert(message.id).second)
+          messages.push_back(message);
+      });
+      std::ranges::sort(messages, {}, &meeting::Entry::order);
+      std::ranges::for_each(messages, take);
+    }
+  }
+  return {};
 }
 
 Result<> StateFolder::save_owed() {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 
 #include "base/bytes.h"
 #include "base/random.h"
 #include "base/result.h"
 #include "daemon/known_lines.h"
+#include "meeting/entry.h"
 #include "platform/folder.h"
 #include "wire/invitation.h"
 
@@ -60,11 +62,16 @@ class StateFolder {
   std::optional<Seed> load_organiser_key(const Invitation& meeting);
   void save_organiser_key(const Invitation& meeting, const std::optional<Seed>& key);
 
-  // A log that has grown past this is put aside, and begun afresh with what the node still holds.
+  // A log that has grown by this much is put aside, and begun afresh with what the node still holds.
   static constexpr size_t kLongestLogBytes = 32 << 20;
   Bytes load_log(const Invitation& meeting) const;
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
+  // Old chat is never cut, so a flood would fill the disk. It has come so near that the rest is for orders.
+  bool is_cramped(const Invitation& meeting) const;
+  // Gives each message that the folder has, once, and roughly in order. Needs no lock.
+  static Result<> read_chat(const std::filesystem::path& path, const Invitation& meeting,
+                            const std::function<void(const meeting::Entry&)>& take);
 
   // Tries the files that are owed again. Fails while the identity, a key or a link is among them.
   Result<> save_owed();

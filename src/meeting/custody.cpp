@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kAskedAtOnce = 2 * Custody::kCopies;
 constexpr Duration kFirstGap = 100ms;
 constexpr Duration kLongestGap = 2s;
+constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
 
 }  // namespace
 
@@ -37,6 +38,33 @@ void Custody::handle(Peer from, const Receipts& receipts) {
     sent_.insert(id);
     newly_sent_.push_back(id);
   }
+}
+
+Mac Custody::proof_of(PassedOn answer, Peer other_end) const {
+  answer.proof = {};
+  return mac_of(mesh_.key_shared_with(other_end, "tidemesh 1 receipt"), encode(answer));
+}
+
+void Custody::handle(Instant now, Peer from, PassedOn message) {
+  const RunTag own = mesh_.self().run;
+  if (message.to != own) {
+    const std::optional<Peer> to = mesh_.find(message.to);
+    if (to && mesh_.link(*to).up && message.from == mesh_.member(from).run)
+      outbox_.send(*to, message, Outbox::Priority::news);
+    return;
+  }
+  const std::optional<Peer> other_end = mesh_.find(message.from);
+  if (!other_end || mesh_.is_outsider(*other_end) || !proving_[from].has(now)) return;
+  proving_[from].spend(now, kProofEvery);
+  if (message.is_answer) {
+    if (message.proof == proof_of(message, *other_end)) handle(*other_end, Receipts{message.ids});
+    return;
+  }
+  PassedOn answer{own, message.from, true, std::move(message.ids)};
+  std::erase_if(answer.ids, [&](EntryId id) { return !log_.is_saved(Section::chat, id); });
+  if (answer.ids.empty()) return;
+  answer.proof = proof_of(answer, *other_end);
+  outbox_.send(from, answer, Outbox::Priority::news);
 }
 
 // Takes on what was loaded or fetched, or was written at another host.
@@ -69,16 +97,35 @@ void Custody::tick(Instant now) {
 
   size_t asked = 0;
   for (const Peer peer : candidates) {
-    AskReceipts ask;
-    for (const auto& [id, holders] : holders_) {
-      if (ask.ids.size() < kMostIds && !holders.contains(mesh_.member(peer).id)) ask.ids.push_back(id);
-    }
+    const AskReceipts ask{unconfirmed_by(peer)};
     if (ask.ids.empty()) continue;
     outbox_.send(peer, ask, Outbox::Priority::news);
     if (++asked == kAskedAtOnce) break;
   }
+  const bool too_few_links =
+      !candidates.empty() && candidates.size() < std::min(kCopies, mesh_.members().size());
+  if (too_few_links) ask_beyond_links(candidates[random_.below(candidates.size())]);
   ask_at_ = now + gap_;
-  if (asked > 0) gap_ = std::min(gap_ * 3 / 2, kLongestGap);
+  if (asked > 0 || too_few_links) gap_ = std::min(gap_ * 3 / 2, kLongestGap);
+}
+
+std::vector<EntryId> Custody::unconfirmed_by(Peer peer) const {
+  std::vector<EntryId> ids;
+  for (const auto& [id, holders] : holders_) {
+    if (ids.size() < kMostIds && !holders.contains(mesh_.member(peer).id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+// Two members who are both behind strict NATs can have no link, and in a small meeting each needs the other.
+void Custody::ask_beyond_links(Peer through) {
+  std::vector<Peer> beyond{mesh_.members().begin(), mesh_.members().end()};
+  std::erase_if(beyond, [&](Peer peer) { return mesh_.link(peer).up; });
+  std::ranges::shuffle(beyond, random_);
+  for (const Peer peer : beyond | std::views::take(kCopies)) {
+    const PassedOn ask{mesh_.self().run, mesh_.member(peer).run, false, unconfirmed_by(peer)};
+    if (!ask.ids.empty()) outbox_.send(through, ask, Outbox::Priority::news);
+  }
 }
 
 ChatState Custody::state_of(EntryId message) const {

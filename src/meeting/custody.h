@@ -2,6 +2,7 @@
 
 #include "meeting/log.h"
 #include "meeting/outbox.h"
+#include "mesh/allowance.h"
 
 namespace tidemesh::meeting {
 
@@ -21,6 +22,7 @@ class Custody {
   void add(Instant now, EntryId message);
   void handle(Peer from, const AskReceipts& ask);
   void handle(Peer from, const Receipts& receipts);
+  void handle(Instant now, Peer from, PassedOn message);
   void tick(Instant now);
 
   // Of a message by this node or one of its guests.
@@ -31,6 +33,9 @@ class Custody {
 
  private:
   void review(Instant now);
+  std::vector<EntryId> unconfirmed_by(Peer peer) const;
+  void ask_beyond_links(Peer through);
+  Mac proof_of(PassedOn answer, Peer other_end) const;
 
   const Log& log_;
   const Mesh& mesh_;
@@ -43,6 +48,7 @@ class Custody {
   std::vector<PeerId> reviewed_authors_;
   Instant ask_at_ = kLongAgo;
   Duration gap_{};
+  std::map<Peer, Allowance> proving_;  // by the member who passes it on
   uint64_t version_ = 0;
 };
 

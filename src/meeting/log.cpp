@@ -174,9 +174,23 @@ std::vector<const Entry*> Log::take_unsaved() {
   return entries;
 }
 
+std::vector<const Entry*> Log::unsaved_orders() const {
+  std::vector<const Entry*> orders;
+  for (auto next = unsaved_.upper_bound(orders_saved_through_); next != unsaved_.end(); ++next) {
+    if (next->second->section() == Section::orders) orders.push_back(next->second);
+  }
+  return orders;
+}
+
+void Log::confirm_saved(uint64_t version, bool orders_only) {
+  orders_saved_through_ = std::max(orders_saved_through_, version);
+  if (!orders_only) saved_through_ = std::max(saved_through_, version);
+}
+
 bool Log::is_saved(Section section, EntryId id) const {
+  const uint64_t through = section == Section::orders ? orders_saved_through_ : saved_through_;
   const auto found = by_id(section).find(id);
-  return found != by_id(section).end() && static_cast<const Held*>(found->second)->version <= saved_through_;
+  return found != by_id(section).end() && static_cast<const Held*>(found->second)->version <= through;
 }
 
 }  // namespace tidemesh::meeting

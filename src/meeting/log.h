@@ -79,7 +79,9 @@ class Log {
   // The entries added since the last call, oldest first. They are on the disk once confirm_saved() has been
   // given the version at that call.
   std::vector<const Entry*> take_unsaved();
-  void confirm_saved(uint64_t version) { saved_through_ = std::max(saved_through_, version); }
+  // The orders among them that are not yet confirmed, which it leaves for take_unsaved() too.
+  std::vector<const Entry*> unsaved_orders() const;
+  void confirm_saved(uint64_t version, bool orders_only = false);
   bool is_saved(Section section, EntryId id) const;
 
  private:
@@ -122,6 +124,7 @@ class Log {
   Stamp followed_ = 0;  // after all that this node has seen outside the orders
   uint64_t version_ = 0;
   uint64_t saved_through_ = 0;
+  uint64_t orders_saved_through_ = 0;
 };
 
 }  // namespace tidemesh::meeting

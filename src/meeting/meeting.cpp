@@ -134,6 +134,8 @@ void Meeting::handle_letters(Instant now) {
         if (!mesh_.is_outsider(from)) custody_.handle(from, *ask);
       } else if (const auto* receipts = std::get_if<Receipts>(&*message)) {
         if (!mesh_.is_outsider(from)) custody_.handle(from, *receipts);
+      } else if (const auto* passed = std::get_if<PassedOn>(&*message)) {
+        if (!mesh_.is_outsider(from)) custody_.handle(now, from, *passed);
       } else {
         replicator_.handle(now, moment(now).today, from, std::move(*message));
       }
@@ -468,6 +470,12 @@ bool Meeting::is_on_a_disk(EntryId message) const {
 }
 
 std::vector<Attendee> Meeting::attendance() const { return meeting::attendance(log_, present(), today_); }
+
+Meeting::Unsaved Meeting::unsaved_orders() const {
+  Unsaved unsaved{.version = log_.version()};
+  for (const Entry* order : log_.unsaved_orders()) append_record(unsaved.records, log_.key(), *order);
+  return unsaved;
+}
 
 Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   Unsaved unsaved{.version = log_.version()};

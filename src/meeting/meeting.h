@@ -102,8 +102,10 @@ class Meeting {
   bool has_unsaved() const { return log_.version() + custody_.version() != taken_at_; }
   // With `everything`, the records can replace all earlier ones.
   Unsaved take_unsaved(bool everything = false);
+  // For a disk that has room for nothing else. They are given again until they are confirmed.
+  Unsaved unsaved_orders() const;
   // They are on the disk. Until then no other member is told that its message is safe here.
-  void confirm_saved(uint64_t version) { log_.confirm_saved(version); }
+  void confirm_saved(uint64_t version, bool orders_only = false) { log_.confirm_saved(version, orders_only); }
 
  private:
   Author::Moment moment(Instant now);

@@ -30,6 +30,7 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
     if (m.is_answer) code(m.news_from);
     if (m.is_answer && m.news_from != 0) code(Fixed{m.history[0]}, Fixed{m.history[1]});
   }
+  if constexpr (Is<M, PassedOn>) code(m.from, m.to, m.is_answer, m.proof);
   if constexpr (Is<M, Branches>) code.require(m.range.digits < Range::kMostDigits);
   if constexpr (Is<M, Listing>) code(m.is_reply);
 }

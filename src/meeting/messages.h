@@ -84,7 +84,17 @@ struct Receipts {
 // receiver's.
 struct TurnedAway {};
 
-using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway>;
+// Either of the two about receipts, between members who have no link. One who is linked to both passes it on.
+struct PassedOn {
+  RunTag from{};
+  RunTag to{};
+  bool is_answer = false;
+  std::vector<EntryId> ids;
+  Mac proof{};  // of an answer, by a key that only its two ends have
+};
+
+using Message =
+    std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway, PassedOn>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

@@ -48,15 +48,6 @@ void load(Log& log, Entry entry, bool after_damage) {
     log.recall_overruled(std::move(entry));
 }
 
-void for_each_message(ByteView file, const Key& meeting, const auto& take) {
-  while (!file.empty()) {
-    const std::optional<Record> record = take_record(file, meeting);
-    if (!record) file = file.subspan(1);
-    if (const Entry* entry = record ? std::get_if<Entry>(&*record) : nullptr; entry && entry->as<Chat>())
-      take(*entry);
-  }
-}
-
 }  // namespace
 
 void append_record(Bytes& file, const Key& meeting, const Record& record) {
@@ -120,6 +111,15 @@ std::set<EntryId> load_records(ByteView file, Log& log) {
   log.take_unsaved();
   log.confirm_saved(log.version());
   return sent;
+}
+
+void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {
+  while (!file.empty()) {
+    const std::optional<Record> record = take_record(file, meeting);
+    if (!record) file = file.subspan(1);
+    if (const Entry* entry = record ? std::get_if<Entry>(&*record) : nullptr; entry && entry->as<Chat>())
+      take(*entry);
+  }
 }
 
 Bytes chat_only_in(ByteView older, ByteView newer, const Key& meeting) {

@@ -17,6 +17,8 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything);
 // Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
 // which were checked before.
 std::set<EntryId> load_records(ByteView file, Log& log);
+// Their signatures are not checked.
+void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);
 // The records of the messages that `older` has and `newer` has not.
 Bytes chat_only_in(ByteView older, ByteView newer, const Key& meeting);
 

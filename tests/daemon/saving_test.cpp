@@ -2,6 +2,7 @@
 
 #include "daemon/namespaces.h"
 #include "daemon/state_folder.h"
+#include "meeting/saved.h"
 
 // What is confirmed is safe, and what could not be saved is reported and tried again.
 namespace tidemesh {
@@ -31,6 +32,18 @@ void expect_complaint(const Outcome& outcome, const char* words) {
   EXPECT_EQ(outcome.exit_code, 1);
   EXPECT_THAT(outcome.err, HasSubstr(words));
   EXPECT_EQ(std::ranges::count(outcome.err, '\n'), 1) << outcome.err;
+}
+
+// Signed with made-up keys, as a flood is.
+Bytes records_of_messages(const Invitation& meeting, size_t count, const std::string& text) {
+  const Key key = meeting::Log{meeting.secret}.key();
+  Bytes records;
+  for (size_t number = 0; number < count; ++number) {
+    const Identity author{derive_key({}, std::to_string(number / 1000))};
+    meeting::append_record(records, key,
+                           meeting::Entry::sign(author, key, number + 1, meeting::Chat{1, "", text}));
+  }
+  return records;
 }
 
 class SmallDisk : public testing::Test {
@@ -121,6 +134,84 @@ TEST_F(SmallDisk, AMemberWithAFullDiskCanStillChat) {
   EXPECT_THAT(tell(member, "chat hello").out, HasSubstr("delivered"));
 }
 
+TEST_F(SmallDisk, OnceOldChatHasNearlyFilledItTheRestIsKeptForOrders) {
+  RunningNode host{kHost + kLocal, state};
+  ASSERT_EQ(tell(host, "chair title Calm").exit_code, 0);
+  ASSERT_EQ(run("touch $(ls /run/disk/node/*.log).chat").exit_code, 0);
+  ASSERT_EQ(tell(host, "chair title Wind").exit_code, 0);
+  expect_complaint(tell(host, "chat hello"), "nearly full");
+  EXPECT_EQ(tell(host, "chair title Storm").exit_code, 0);
+  EXPECT_EQ(run("grep -a Storm /run/disk/node/*.log").exit_code, 0);
+  EXPECT_EQ(run("grep -a hello /run/disk/node/*.log").exit_code, 1);
+  run("rm /run/disk/node/*.log.chat");
+  EXPECT_TRUE(eventually([] { return run("grep -a hello /run/disk/node/*.log").exit_code == 0; }));
+}
+
+TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainMovesItsOldChatOnlyOnce) {
+  StateFolder own = StateFolder::open(state).value();
+  const Invitation link{Seed{1}};
+  ASSERT_TRUE(own.save_log(link, records_of_messages(link, 1, "ancient"), false));
+  ASSERT_TRUE(own.save_log(link, {}, true));
+  for (int tries = 0; tries < 3; ++tries) EXPECT_FALSE(own.save_log(link, Bytes(2 << 20), true));
+  EXPECT_EQ(run("grep -ao ancient /run/disk/node/*.log.chat").out, "ancient\n");
+}
+
+TEST(Saving, AnOrderAtTheEndOfAVeryLongLogIsLoaded) {
+  const ScratchFolder folder;
+  StateFolder own = StateFolder::open(folder / "node").value();
+  const Invitation link{Seed{1}};
+  const Bytes full_log(40 << 20);
+  ASSERT_TRUE(own.save_log(link, full_log, false) && own.save_log(link, full_log, false));
+  EXPECT_EQ(own.load_log(link).size(), 2 * full_log.size());
+}
+
+TEST(Saving, ChatPrintsTheMessagesThatAreOnlyOnTheDiskIfItIsAskedTo) {
+  const ScratchFolder folder;
+  const Invitation link{Seed{1}};
+  {
+    StateFolder own = StateFolder::open(folder / "node").value();
+    own.save_meeting(link);
+    for (const char* text : {"archived", "put aside", "latest"})
+      ASSERT_TRUE(own.save_log(link, records_of_messages(link, 1, text), true));
+    ASSERT_TRUE(own.save_log(link, records_of_messages(link, 1, "put aside"), false));
+  }
+  const Outcome outcome = run("tidemesh chat --saved --state " + folder / "node");
+  EXPECT_EQ(outcome.exit_code, 0) << outcome.err;
+  EXPECT_EQ(std::ranges::count(outcome.out, '\n'), 3);
+  for (const char* text : {"archived", "put aside", "latest"}) EXPECT_THAT(outcome.out, HasSubstr(text));
+}
+
+TEST(Saving, ChatPrintsAllOfALongHistoryThoughTheNodeStalls) {
+  const ScratchFolder folder;
+  RunningNode first{kHost + kLocal, folder / "node"};
+  ASSERT_EQ(stop(first, SIGTERM), 0);
+  {
+    StateFolder own = StateFolder::open(folder / "node").value();
+    const Invitation link = own.load_meeting().value();
+    ASSERT_TRUE(own.save_log(link, records_of_messages(link, 5000, "old"), false));
+  }
+  RunningNode node{kHost + kLocal, folder / "node"};
+  ASSERT_TRUE(eventually([&] { return state_of(node)["chat_complete"] == true; }));
+  Process chat{fmt::format("tidemesh chat --state {} | wc -l", node.state())};
+  // However slow the machine is, these only make the stall miss the history, which takes a second.
+  run("sleep 0.4");
+  node.signal(SIGSTOP);
+  run("sleep 0.7");
+  node.signal(SIGCONT);
+  chat.wait();
+  EXPECT_EQ(chat.out(), "5000\n") << chat.err();
+}
+
+TEST(Saving, ANodeThatIsAloneSaysSoOfItsOrdersAndItsRecord) {
+  const ScratchFolder folder;
+  const RunningNode node{kHost + kLocal, folder / "node"};
+  for (const char* words : {"chair door locked", "chair new-link", "chat", "attendance"}) {
+    const Outcome outcome = tell(node, words);
+    EXPECT_EQ(outcome.exit_code, 0);
+    EXPECT_THAT(outcome.err, HasSubstr("No other member is here")) << words;
+  }
+}
+
 TEST(Saving, AnActionIsOnTheDiskWhenItIsDone) {
   const ScratchFolder folder;
   const RunningNode node{kHost + kLocal, folder / "node"};
@@ -171,7 +262,10 @@ TEST(Saving, ChairAndLeaveSayWhenNoOtherMemberHasTheOrder) {
   Process order{"exec tidemesh chair title Flood --state " + chair.state()};
   ASSERT_TRUE(eventually([&] { return state_of(chair)["title"] == "Flood"; }));
   expect_complaint(tell(chair, "leave"), "no other member has confirmed");
-  expect_complaint({order.wait(), order.out(), order.err()}, "tidemesh: ");
+  // The order is saved and will take effect, so its command must not look as if it had been refused.
+  EXPECT_EQ(order.wait(), 0);
+  EXPECT_THAT(order.err(), HasSubstr("Saved here, but"));
+  EXPECT_EQ(std::ranges::count(order.err(), '\n'), 1) << order.err();
   EXPECT_EQ(chair.wait(), 1);
 }
 

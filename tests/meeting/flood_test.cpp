@@ -50,6 +50,35 @@ TEST_F(Flood, TheChatKeepsWhatWasSaidAndTakesMoreAlsoAfterARestart) {
   }
 }
 
+TEST_F(Flood, DISABLED_LeavesInMemoryWhatWasSaidWhileNoChairWasThere) {
+  Machine &ada = add(), &bo = add();
+  ada.run.reset();
+  Machine& cy = add();
+  const EntryId before = say(cy, "before").value();
+  cy.run.reset();
+  flood(Chat{}, 9000);
+  for (Machine* each : {&ada, &bo}) start(*each);
+  run_for(5s);
+  EXPECT_TRUE(bo->log().by_id(Section::chat).contains(before));
+}
+
+TEST_F(Flood, DISABLED_ByMadeUpGuestsWhomAChairHasSeenLeavesInMemoryWhatWasSaid) {
+  Machine &ada = add(), &mal = add();
+  mal.run->mesh.set_strength(now, Rate::from_kbps(25'000));
+  Log& log = const_cast<Log&>(ada->log());
+  const Entry first = entry_by(ada.id(), 0, Chat{});
+  for (Stamp at = 0; at < 500; ++at) offer(log, entry_by(ada.id(), at, Chat{}));
+  for (uint8_t number = 0; number < 40; ++number) {
+    const Identity guest{Seed{number, 7}};
+    mal->host(now, guest_of(mal, guest, 100 + number, Hosting::Stage::here));
+    for (Stamp at = 0; at < 250; ++at) offer(log, entry_by(guest.id(), 1000 + at, Chat{}));
+  }
+  run_for(7s);
+  flood(Chat{}, 8200);
+  ASSERT_TRUE(act(ada, {Verb::remove, mal.id().to_string()}));
+  EXPECT_TRUE(log.by_id(Section::chat).contains(first.id));
+}
+
 TEST_F(Flood, GuestsTicketsAndSignalsStayAndANewcomerGetsInByTheNewLink) {
   Machine& ada = add();
   ASSERT_TRUE(act(ada, {Verb::new_link}));

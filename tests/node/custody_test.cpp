@@ -191,6 +191,22 @@ TEST(Sent, IsNotSaidOfAGuestsMessageAtItsNextHostUntilThreeHaveIt) {
   }
 }
 
+TEST(Sent, CountsTheDiskOfAMemberToWhomThereIsNoLinkAndOnlyItsDisk) {
+  for (const auto& [members, state] :
+       {std::pair{3u, meeting::ChatState::delivered}, {4u, meeting::ChatState::sent}}) {
+    Gathering call{members};
+    call.machines[1].walled = call.machines[2].walled = true;
+    call.run_for(4s);
+    call.machines[2].disk_works = false;
+    ASSERT_TRUE(call[1].meeting().act(call.now, {.text = "The bridge is down"}));
+    call.run_for(3s);
+    EXPECT_EQ(state_of_only_message(call[1]), meeting::ChatState::sending);
+    call.machines[2].disk_works = true;
+    call.run_for(3s);
+    EXPECT_EQ(state_of_only_message(call[1]), state);
+  }
+}
+
 TEST(Sent, AGuestsReceiptWaitsForADisk) {
   Gathering call{1};
   Gathering::Machine& host = call.machines[0];

@@ -17,6 +17,7 @@ class Gathering {
     Bytes disk;
     bool disk_works = true;
     bool deaf = false;                  // nothing reaches it
+    bool walled = false;                // nothing reaches it from another that is
     std::vector<std::string> receipts;  // to its guests
   };
 
@@ -47,6 +48,7 @@ class Gathering {
       for (; !flying_.empty() && flying_.front().at <= now; flying_.pop_front()) {
         auto& [at, from, datagram] = flying_.front();
         Machine& to = machines.at(datagram.to.v4_ip() - address_of(0).v4_ip());
+        if (to.walled && machines.at(from.v4_ip() - address_of(0).v4_ip()).walled) continue;
         if (to.node && !to.deaf && !to.node->has_left())
           to.node->handle_datagram(now, now, from, {datagram.bytes.data(), datagram.size});
       }

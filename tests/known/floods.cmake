@@ -1,0 +1,2 @@
+known_cpp_bug(flood-with-no-chair meeting Flood LeavesInMemoryWhatWasSaidWhileNoChairWasThere)
+known_cpp_bug(flood-by-guests meeting Flood ByMadeUpGuestsWhomAChairHasSeenLeavesInMemoryWhatWasSaid)
