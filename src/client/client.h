@@ -33,6 +33,9 @@ class Client {
   // Returns the clock reading from which the frame's deadline runs. Its number follows in api::Published.
   Result<Instant> publish(Track track, const FrameInfo& info, ByteView data);
 
+  // The clock of all times in requests and notices.
+  Instant now() const { return clock_(); }
+
   int fd() const { return socket_.get(); }
   bool wants_write() const { return !unsent_.empty(); }
   // Writes what is queued and reads what has come. Fails once the node is gone and all that it sent is read.

@@ -22,7 +22,7 @@ Result<> Publisher::turn_on(Track track, Codec codec, Rate rate) {
 
 void Publisher::publish(Track track, const FeedFrame& frame) {
   Labeller& labeller = labellers_.at(track);
-  const Instant now = host_now();
+  const Instant now = client_.now();
   const std::optional<FrameInfo> info = labeller.label(frame, now);
   if (!info) {
     stuck_since_ = stuck_since_.value_or(now);
