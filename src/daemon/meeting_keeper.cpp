@@ -31,6 +31,7 @@ Invitation with_doors_of(Invitation meeting, const Invitation& earlier) {
       meeting.names.push_back(name);
   }
   if (!meeting.ticket) meeting.ticket = earlier.ticket;
+  meeting.proves_deadline |= earlier.proves_deadline;
   return meeting;
 }
 

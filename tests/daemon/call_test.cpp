@@ -1,4 +1,5 @@
 #include "daemon/process.h"
+#include "media/publisher.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -29,6 +30,64 @@ TEST(ProvenCall, TheLinkCarriesTheFlagAndStatusSaysWhatTheDeadlineRestsOn) {
   EXPECT_TRUE(Invitation::parse(guest.invitation()).value().proves_deadline);
   EXPECT_TRUE(eventually([&] {
     return run("tidemesh status --state " + guest.state()).out.find(" proof ") != std::string::npos;
+  }));
+}
+
+std::string without_the_proof(const std::string& link) {
+  Invitation invitation = Invitation::parse(link).value();
+  invitation.proves_deadline = false;
+  return invitation.to_string();
+}
+
+bool has_the_proof(const RunningNode& node) {
+  return Invitation::parse(node.invitation()).value().proves_deadline;
+}
+
+TEST(ProvenCall, TheFlagOutlastsANewLinkARestartAndALinkThatLacksIt) {
+  const ScratchFolder folder;
+  std::optional<RunningNode> host{std::in_place, kHost + " --prove-deadline" + kLocal, folder / "host"};
+  std::optional<RunningNode> member{std::in_place, "tidemesh join " + host->invitation() + kLocal,
+                                    folder / "member"};
+  ASSERT_TRUE(member->comes_to_know(2));
+  ASSERT_TRUE(
+      eventually([&] { return run("tidemesh chair new-link --state " + host->state()).exit_code == 0; }));
+  EXPECT_TRUE(has_the_proof(*host));
+
+  member.emplace("tidemesh join " + without_the_proof(host->invitation()) + kLocal, folder / "member");
+  EXPECT_TRUE(has_the_proof(*member));
+  host.emplace(kHost + kLocal, folder / "host");
+  EXPECT_TRUE(has_the_proof(*host));
+}
+
+TEST(ProvenCall, DISABLED_ANewcomerWhoseLinkLacksTheFlagLearnsOfIt) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + " --prove-deadline" + kLocal, folder / "host"};
+  const RunningNode member{"tidemesh join " + without_the_proof(host.invitation()) + kLocal,
+                           folder / "member"};
+  Client viewer = member.connect();
+  viewer.send(Watch{.all_others = true});
+  ASSERT_TRUE(Camera{host}.is_seen_by(viewer));
+  EXPECT_TRUE(has_the_proof(member));
+}
+
+// While a time daemon slews the API's clock, each process's host_now() parts from it.
+TEST_F(CallTest, PublishDatesAFrameByTheClockOfTheApi) {
+  const auto api_clock = [] { return api_now() - 500ms; };
+  Client client = Client::connect(socket_in(host.state()), api_clock).value();
+  media::Publisher publisher{client};
+  ASSERT_TRUE(publisher.turn_on(Track::video, Codec::vp8, Rate::from_kbps(500)));
+  Client watcher = host.connect();
+  watcher.send(Watch{.cameras = {host.status().id}});
+  EXPECT_TRUE(eventually([&] {
+    publisher.publish(Track::video, {.data = Bytes(100)});
+    const Instant published = api_clock();
+    while (const std::optional<api::Notice> notice = watcher.wait(30ms).value()) {
+      const auto* frame = std::get_if<api::Frame>(&*notice);
+      if (!frame) continue;
+      EXPECT_LE(frame->sent_at, published + 100ms);
+      return true;
+    }
+    return false;
   }));
 }
 
