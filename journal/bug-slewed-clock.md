@@ -12,7 +12,12 @@ the low end of its causal bounds. A node that sees this on most of its links tel
 
 **Tests.** `run.SlewedClocks` slews real processes by 8%. Also `SlewedClocks.MakeNothingLate`, `ApiClock.*` and `CausalBounds.*`.
 
-**What is left.** Noticing a runaway takes about 4 s of a calm link. With a crystal that is 0.5% out, the upload case still played late frames on 3 of 24 seeds, and one among stalls on 1: `known.runaway-clock`.
+**Tried against it.** With a crystal that is 0.5% out, the upload case still played late frames on 3 of 24 seeds: the links that had seen the runaway were replaced, and the new ones could not
+see it behind the queue. A node now remembers its own until most links have seen it keep time. At 0.3%, 21 of 24 seeds were late, since one period's drift was lost in the jitter. A link now
+also goes by the mean of several. Both cases then played nothing late on those seeds, nor did the one among stalls (`RunawayClocks.*`). And `publish` [used the wrong clock](bug-publish-clock.md).
+`SlewedClocks.MakeNothingLate` slews only wall clocks, since a simulated node has no API clock. It is `run.SlewedClocks` that needs the unslewed one.
+
+**What is left.** Noticing a runaway takes 4 s or more of a calm link, and frames can be late until then: `known.runaway-clock`.
 A slew that begins just after a frame was given to a client stretches the time that it has left by that share.
 
 **Cost.** Each reading of the time is four of the kernel's clocks instead of one. One new mesh message.

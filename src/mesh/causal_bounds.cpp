@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kPeriod = 800ms;  // every link is timed in each
 constexpr int kPeriodsToForget = 12;
+constexpr int kLeastStreak = 3;
 constexpr double kMostMismatch = 0.7;
 constexpr double kMostShareOfOnePeriod = 0.7;
 constexpr double kJitterRange = 3;  // times its mean change
@@ -30,8 +31,10 @@ void CausalBounds::add(Way way, Instant at, Duration apparent, Duration jitter) 
   if (bound.at == kLongAgo || apparent < as_of(bound, at)) bound = {apparent, at};
 }
 
+bool CausalBounds::keeps_time() const { return steady_ >= kPeriodsToForget; }
+
 void CausalBounds::allow_for(double drift) {
-  if (steady_ < kPeriodsToForget) most_drift_ = std::max(most_drift_, drift);
+  if (!keeps_time()) most_drift_ = std::max(most_drift_, drift);
 }
 
 // Over the last few periods. Nothing unless it was gradual and moved both ways alike: a step of a clock or of
@@ -60,12 +63,19 @@ std::optional<double> CausalBounds::drift() const {
 
 void CausalBounds::end_period(Duration jitter) {
   const std::optional<double> seen = drift();
+  const bool too_fast = seen && std::abs(*seen) > OffsetRange::kMostDrift;
+  streak_ = too_fast ? Streak{streak_.periods + 1, streak_.total_drift + *seen} : Streak{};
+  const double mean = std::abs(streak_.total_drift) / std::max(streak_.periods, 1);
   const double noise = to_ms(jitter) * kJitterRange / to_ms(kPeriod * (std::ssize(floors_) - 1));
-  const bool ran = seen && std::abs(*seen) > OffsetRange::kMostDrift + noise;
+  const bool ran = too_fast && std::abs(*seen) > OffsetRange::kMostDrift + noise;
   if (seen) steady_ = std::abs(*seen) < OffsetRange::kMostDrift ? steady_ + 1 : 0;
   if (ran && ran_) allow_for(kDriftMargin * std::abs(*seen));
+  // A clock that is only a little too fast shows in the mean, whose noise is that of a longer span.
+  const double spans = (streak_.periods - 1.0) / static_cast<double>(floors_.size() - 1) + 1;
+  if (streak_.periods >= kLeastStreak && mean > OffsetRange::kMostDrift + noise / spans)
+    allow_for(kDriftMargin * mean);
   ran_ = ran;
-  if (steady_ >= kPeriodsToForget) most_drift_ = OffsetRange::kMostDrift;
+  if (keeps_time()) most_drift_ = OffsetRange::kMostDrift;
   std::shift_left(floors_.begin(), floors_.end(), 1);
   floors_.back() = {};
 }

@@ -24,6 +24,8 @@ class CausalBounds {
 
   // The clocks part faster than any two crystals, as a virtual machine's may. No estimate can follow that.
   bool runs_away() const { return most_drift_ > OffsetRange::kMostDrift; }
+  // They have been seen to drift as crystals do, for long enough to forget any runaway.
+  bool keeps_time() const;
   double most_drift() const { return most_drift_; }
   // The peer says that its clock runs away. A link that opened behind a queue cannot see that for itself.
   void allow_for(double drift);
@@ -32,6 +34,11 @@ class CausalBounds {
   struct Timed {
     Duration apparent{};
     Instant at = kLongAgo;
+  };
+  // Periods in a row that ended with more drift than crystals have.
+  struct Streak {
+    int periods = 0;
+    double total_drift = 0;
   };
   using BothWays = std::array<Timed, 2>;
 
@@ -43,8 +50,9 @@ class CausalBounds {
   double most_drift_ = OffsetRange::kMostDrift;
   Instant period_began_ = kLongAgo;
   std::array<BothWays, 4> floors_;  // of the last few periods, ending with this one
-  bool ran_ = false;                // in the period before
-  int steady_ = 0;                  // periods in a row in which they were seen to drift as crystals do
+  Streak streak_;
+  bool ran_ = false;  // in the period before
+  int steady_ = 0;    // periods in a row in which they were seen to drift as crystals do
 };
 
 }  // namespace tidemesh

@@ -176,19 +176,29 @@ void Links::survey_last_mile(Instant now) {
   survey_at_ = now + (charged ? kSurveyEvery / 8 : kSurveyEvery);
 }
 
-// A clock that runs away from most others is this node's own.
+// A clock that runs away from most others is this node's own. That outlasts the links which saw it, since
+// those that replace them may open behind a queue, and it ends only when most have seen the clock keep time.
 void Links::own_up_to_drift(Instant now) {
   if (now < own_up_at_) return;
   own_up_at_ = now + kOwnUpEvery;
-  size_t count = 0;
-  Runaway runaway;
+  size_t running = 0, steady = 0;
+  double drift = 0;
   for (const Peer peer : up_) {
     const CausalBounds& bounds = find(peer)->meter.clock().bounds();
-    count += bounds.runs_away();
-    runaway.drift = std::max(runaway.drift, bounds.most_drift());
+    running += bounds.runs_away();
+    steady += bounds.keeps_time();
+    drift = std::max(drift, bounds.most_drift());
   }
-  if (2 * count < up_.size() || count < 2) return;
-  for (const Peer peer : up_) send(peer, runaway);
+  if (2 * running >= up_.size() && running >= 2) {
+    own_runaway_ = Runaway{drift};
+  } else if (2 * steady > up_.size()) {
+    own_runaway_.reset();
+  }
+  if (!own_runaway_) return;
+  for (const Peer peer : up_) {
+    handle(peer, *own_runaway_);
+    send(peer, *own_runaway_);
+  }
 }
 
 void Links::handle(Peer from, const Runaway& runaway) {

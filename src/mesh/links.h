@@ -156,6 +156,7 @@ class Links {
   LastMile last_mile_;
   Instant survey_at_ = kLongAgo;
   Instant own_up_at_ = kLongAgo;
+  std::optional<Runaway> own_runaway_;
   Instant heard_at_ = kLongAgo;          // on any link
   Instant unanswered_since_ = kLongAgo;  // the latest question whose answer is overdue
   LinkView no_view_;
