@@ -291,6 +291,7 @@ test("Health names the weakest thing that a deadline rests on, and the deadline 
   const proven = { ...stream, deadlineRestsOn: "proof" } as const;
   assert.match(describeBasis([proven]), /Proven/);
   assert.match(describeBasis([proven, { ...stream, deadlineRestsOn: "timings" }]), /as quick both ways/);
+  assert.match(describeBasis([{ ...stream, deadlineRestsOn: "host" }]), /member who serves you/);
   assert.equal(describeBasis([stream]), "");
   assert.match(explainStream({ ...proven, deadlineNeededMs: 250 }, 150), /longer deadline, of about 250 ms/);
 });

@@ -214,6 +214,7 @@ export class GuestConnection extends Connection {
           ? [this.inbox.statusOf(source, this.inbox.sizeOf(source), now)]
           : [];
       for (const picture of shed.has(source) ? video : []) picture.state = "shed";
+      for (const stream of [...speech, ...video]) stream.deadlineRestsOn = "host";
       return source === id ? [] : [...speech, ...video];
     });
     const line = this.connected ? this.hosts.host : null;

@@ -119,8 +119,8 @@ export interface StreamStatus {
   delayMs: number;
   framesPlayed: number;
   framesMissed: number;
-  /** A guest is told neither of these. */
-  deadlineRestsOn?: "timings" | "wall_clocks" | "proof" | null;
+  /** A guest knows only that it rests on what its host reckons. */
+  deadlineRestsOn?: "timings" | "wall_clocks" | "proof" | "host" | null;
   deadlineNeededMs?: number | null;
 }
 

@@ -25,6 +25,8 @@ export function explainStream(stream: StreamStatus, deadlineMs: number): string 
 /** What it rests on that nothing of one source's is played late: the weakest among its streams. */
 export function describeBasis(streams: StreamStatus[]): string {
   const restsOn = (basis: string) => streams.some(({ deadlineRestsOn }) => deadlineRestsOn === basis);
+  if (restsOn("host"))
+    return "In time by the timings and the clock of the member who serves you. The way from there to you is allowed for in full.";
   if (restsOn("timings"))
     return "In time as long as the path is about as quick both ways: your clock or theirs is too far off to check that.";
   if (restsOn("wall_clocks")) return "In time by the network's timings, and by your clock and theirs.";
