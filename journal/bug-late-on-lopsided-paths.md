@@ -33,10 +33,14 @@ see [the proof](../docs/promises.md#what-the-deadline-rests-on).
 
 Of plain `chaos --lopsided`, 163 seeds with right wall clocks and 190 with wrong ones and the flag had no late frame and no negative margin.
 
-**With no witness,** a route of under a tenth of the deadline takes the whole proof, and so does a source with no peer within 180 ms there and back. Such a source is not seen at 150 ms
-unless the wall clocks are right. These were tried as well, and left out:
+**With no witness,** a route of under a tenth of the deadline takes the whole proof, and so does a source with no peer within 180 ms there and back. Such a source is not seen at 150 ms,
+[whatever the wall clocks say](bug-false-wall-witness.md). These were tried as well, and left out:
 - Every source pays for its own end. Two people 70 ms apart then played 80% of their frames, and `quick/daily-call` missed its bound.
 - Every route of over 105 ms takes the proof. That broke nothing in five scenarios, but it cannot tell such a route from a near viewer with a slow uplink, whom promise 3 covers.
 - Routes of up to a fifth of the deadline take it. That broke nothing in the same five, but would charge `nasty/three-people` for good what it [cannot afford for seconds](bug-inconclusive-probe.md).
 
 **Also left.** Right wall clocks stop being witnesses if most of a node's links lead to wrong ones, or if more than a tenth of them, and at least two, lead to members who lie.
+That is `known.outvoted-clocks`: two people with right clocks, a lopsided path between them, and two others whose clocks are wrong.
+
+**Tried against it.** Wall clocks that bear a lopsided path out [made frames late](bug-false-wall-witness.md). The flag outlasts a new link and a restart. A link without it took it
+from a member who had it, and no longer does (`ProvenCall.TheFlagOutlastsANewLinkARestartAndALinkThatLacksIt`). A newcomer still goes by its link: `known.link-without-proof`.

@@ -25,8 +25,6 @@ class LoadProbe {
 
   // A queue on the uplink can make only a source's own frames late.
   void set_source(bool is_source) { is_source_ = is_source; }
-  // Wall clocks then show what a probe could not, and repeating it would only cost frames.
-  void set_witnessed(bool witnessed) { witnessed_ = witnessed; }
 
   void handle(Instant now, Peer from, const AskLoad& ask);
   void handle(Instant arrived, Peer from, const Load& load);
@@ -118,7 +116,6 @@ class LoadProbe {
   Rate most_asked_ = kMostRate;
   Rate passed_out_;  // the load that its uplink passed
   bool is_source_ = false;
-  bool witnessed_ = false;
   std::array<Trial, 2> trials_;
   std::array<Tally, 2> tallies_;
   Floor padding_lag_;  // behind the small datagrams, in all probes of the uplink since a conclusive one

@@ -86,7 +86,6 @@ void Mesh::handle_timeout(Instant now) {
   parts.vetting.handle_timeout(now);
   parts.gossip.handle_timeout(now);
   parts.wall_witness.handle_timeout(now);
-  parts.load_probe.set_witnessed(parts.wall_witness.all_agree());
   parts.load_probe.handle_timeout(now);
   parts.propagate(now);
 }

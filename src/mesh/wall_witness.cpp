@@ -49,7 +49,6 @@ void WallWitness::count_votes() {
     ++against;
     credibly_against += !heard->refuted;
   }
-  all_agree_ = against == 0;
   refuted_ = against > 1 && 2 * against > votes;
   is_witness_ = !refuted_ && credibly_against <= std::max<size_t>(1, votes / kLinksForEachDissent);
 }

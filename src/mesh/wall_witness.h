@@ -18,8 +18,6 @@ class WallWitness {
   void set_lead(Duration lead) { lead_ = lead; }
   // Nothing while the wall clock is no witness.
   std::optional<Duration> lead() const { return is_witness_ ? lead_ : std::nullopt; }
-  // No link refutes it, so every stream is likely to have its witnesses.
-  bool all_agree() const { return all_agree_; }
 
   void handle(Peer from, const WallReading& reading) { exchange(from).heard = reading; }
   void forget(Peer peer) { exchange(peer) = {}; }
@@ -43,7 +41,6 @@ class WallWitness {
   std::optional<Duration> lead_;
   bool is_witness_ = true;
   bool refuted_ = false;
-  bool all_agree_ = false;
   Instant review_at_ = kLongAgo;
 };
 

@@ -32,9 +32,11 @@ Duration doubt_without_witnesses(const ClockOffset& clock, const DeliveryContext
 
 Caution caution_for(const ClockOffset& clock, const DeliveryContext& context) {
   const std::optional<Duration> older = older_by_wall_clocks(clock, context.mesh);
-  const Duration wanted = context.proves_deadline ? clock.way_back
-                          : older                 ? *older
-                                                  : doubt_without_witnesses(clock, context);
+  // Witnesses lift no doubt: a time daemon that asks through a queue or over a lopsided path sets a clock
+  // to just the reading that would.
+  const Duration wanted = context.proves_deadline
+                              ? clock.way_back
+                              : std::max(doubt_without_witnesses(clock, context), older.value_or(0ms));
   const Duration doubt = std::max(std::min(wanted, clock.way_back), clock.margin());
   return {doubt - clock.margin(), doubt >= clock.way_back ? DeadlineBasis::proof
                                   : older                 ? DeadlineBasis::wall_clocks

@@ -7,8 +7,8 @@ namespace tidemesh {
 // Timings cannot tell a lopsided path from a wrong clock, so a ClockOffset takes both ways to be alike. This
 // is what a viewer takes off a deadline in case they are not. See journal/bug-late-on-lopsided-paths.md.
 //
-// It is never less than nothing, and never more than the full proof takes. So no wall clock, however wrong,
-// can make a deadline longer than the timings do, or shorter than causality does.
+// It is never less than nothing, and never more than the full proof takes. No wall clock, however wrong,
+// can make a deadline longer than it is with none, or shorter than causality does.
 struct Caution {
   Duration extra{};  // on top of the clock's margin
   DeadlineBasis basis = DeadlineBasis::timings;

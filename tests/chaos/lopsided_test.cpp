@@ -121,11 +121,36 @@ TEST(Lopsided, AShortRouteNeedsNoWitnesses) {
   EXPECT_EQ(expect_nothing_late(meeting_of_two(22, 2, kNoWitness)).figures["served_pairs"], 1);
 }
 
+// In these, a time daemon has asked over the lopsided path, so the wall clocks bear the timings out.
+TEST(FalseWitnesses, DoNotClearARemoteSource) {
+  expect_nothing_late(meeting_of_two(210, 10, "wall_error_ms = 100"));
+}
+
+TEST(FalseWitnesses, DoNotClearAShortRoute) {
+  expect_nothing_late(meeting_of_two(22, 2, "wall_error_ms = 10"));
+}
+
 TEST(Lopsided, OthersWrongClocksDoNotSilenceTheRightOnes) {
   expect_nothing_late(with_a_delayed_camera(fmt::format("watch = 0, {}", kNoWitness)));
   expect_nothing_late(with_a_delayed_camera(
       "watch = 0",
       R"(event = [{ at_s = 12, do = "step_clock", by_ms = [500, 900], who = { group = "other" } }])"));
+}
+
+// The camera and its viewers have right clocks, but are outvoted by those whose clocks are wrong.
+TEST(Lopsided, DISABLED_NorDoTheyWhenTheyAreTheMost) {
+  expect_nothing_late(fmt::format(R"(
+duration_s = 24
+warmup_s = 10
+network = {{ regions = ["a"], rtt_ms = [[4]] }}
+group = [
+  {{ name = "home", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 2 }},
+  {{ name = "delayed", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 2, asymmetry_ms = 150 }},
+  {{ name = "other", count = 2, up_kbps = 20000, down_kbps = 100000, access_ms = 2, watch = 0, {} }},
+]
+camera = [{{ who = {{ group = "delayed" }} }}]
+)",
+                                  kNoWitness));
 }
 
 // The stalls spread the frames' ages across the deadline.
@@ -213,9 +238,8 @@ TEST(Lopsided, NothingIsLateInDrawnMeetings) {
 }
 
 // A viewer joins during a download whose queue of 170 ms never moves, and nobody can send much of a load.
-TEST(InconclusiveProbe, OneThatWasTooLightIsNoPass) {
-  for (const std::string_view clocks : {kRight, kNoWitness}) {
-    expect_nothing_late(fmt::format(R"(
+std::string behind_a_still_download(std::string_view clocks) {
+  return fmt::format(R"(
 duration_s = 50
 warmup_s = 10
 network = {{ regions = ["a"], rtt_ms = [[10]], loss = 0.01, jitter_ms = 5 }}
@@ -226,8 +250,16 @@ group = [
 camera = [{{ who = {{ group = "home", count = 1 }} }}]
 event = [{{ at_s = 0, do = "bulk", direction = "down", who = {{ group = "viewer" }} }}]
 )",
-                                    clocks));
-  }
+                     clocks);
+}
+
+TEST(InconclusiveProbe, OneThatWasTooLightIsNoPass) {
+  for (const std::string_view clocks : {kRight, kNoWitness})
+    expect_nothing_late(behind_a_still_download(clocks));
+}
+
+TEST(FalseWitnesses, DoNotStandInForAProbe) {
+  expect_nothing_late(behind_a_still_download("wall_error_ms = -85"));
 }
 
 // It has a still queue under 20 ms of jitter, and wall clocks that are up to an hour out.
@@ -248,19 +280,19 @@ camera = [{{ who = {{ group = "fast" }} }}, {{ who = {{ group = "home", count = 
                      key);
 }
 
-std::string clock_off_behind_an_upload(std::string_view key) {
+std::string clock_off_behind_an_upload(std::string_view key, int ppm = 5000, int upload_at_s = 10) {
   return fmt::format(R"(
 duration_s = 40
 warmup_s = 10
 network = {{ regions = ["a"], rtt_ms = [[4]], loss = 0.02, jitter_ms = 2 }}
 group = [
   {{ name = "home", count = 4, up_kbps = 20000, down_kbps = 100000, access_ms = 2 }},
-  {{ name = "fast", count = 1, up_kbps = 10000, down_kbps = 100000, access_ms = 2, buffer_ms = 200, {} = 5000 }},
+  {{ name = "fast", count = 1, up_kbps = 10000, down_kbps = 100000, access_ms = 2, buffer_ms = 200, {} = {} }},
 ]
 camera = [{{ who = {{ group = "fast" }} }}]
-event = [{{ at_s = 10, do = "bulk", direction = "up", who = {{ group = "fast" }} }}]
+event = [{{ at_s = {}, do = "bulk", direction = "up", who = {{ group = "fast" }} }}]
 )",
-                     key);
+                     key, ppm, upload_at_s);
 }
 
 TEST(SlewedClocks, MakeNothingLate) {
@@ -268,11 +300,28 @@ TEST(SlewedClocks, MakeNothingLate) {
   expect_nothing_late(clock_off_behind_an_upload("slew_ppm"));
 }
 
-// No crystal is this far out, but a virtual machine's clock can be. It takes a link seconds to notice.
+// No crystal is this far out, but a virtual machine's clock can be.
+TEST(RunawayClocks, AreRememberedWhenTheLinksThatSawThemAreReplaced) {
+  for (const int seed : {10, 14, 19}) {
+    const Trial trial =
+        try_scenario(fmt::format("seed = {}\n{}", seed, clock_off_behind_an_upload("clock_drift_ppm")));
+    EXPECT_FALSE(trial.wrong_or_late) << testing::PrintToString(trial.broken_promises);
+  }
+}
+
+TEST(RunawayClocks, AreNoticedThoughTheyAreOnlyALittleTooFast) {
+  for (int seed = 1; seed <= 3; ++seed)
+    expect_nothing_late(
+        fmt::format("seed = {}\n{}", seed, clock_off_behind_an_upload("clock_drift_ppm", 3000)));
+}
+
+// It takes a calm link seconds to notice, and an upload that was there first leaves it none.
 TEST(RunawayClocks, DISABLED_MakeNothingLateEvenBeforeTheyAreNoticed) {
   for (int seed = 1; seed <= 8; ++seed) {
     expect_nothing_late(fmt::format("seed = {}\n{}", seed, clocks_off_among_stalls("clock_drift_ppm")));
     expect_nothing_late(fmt::format("seed = {}\n{}", seed, clock_off_behind_an_upload("clock_drift_ppm")));
+    expect_nothing_late(
+        fmt::format("seed = {}\n{}", seed, clock_off_behind_an_upload("clock_drift_ppm", 5000, 4)));
   }
 }
 
