@@ -78,6 +78,11 @@ void Meeting::set_date(Instant now, Date date) {
   if (date > moment(now).today + kShortestSleep) replicator_.freshness().resume(now);
   date_set_at_ = now;
   today_ = date_set_ = date;
+  review_certificate_date();
+}
+
+void Meeting::review_certificate_date() {
+  certificate_lead_ = author_.common_date().by_a_chair(log_, today_) - today_;
 }
 
 Present Meeting::present() const {
@@ -252,17 +257,19 @@ void Meeting::review_serving(Instant now) {
 }
 
 void Meeting::review_admission(Instant now) {
-  const Standing standing = standing_of(log_, mesh_.self().id, today_);
+  review_certificate_date();
+  const Standing standing = standing_of(log_, mesh_.self().id, certificate_date());
   floor_changed_ |= std::exchange(own_standing_, standing) != standing;
-  mesh_.set_admission(
-      now, [this](const PeerId& id) { return standing_of(log_, id, today_) == Standing::admitted; });
+  mesh_.set_admission(now, [this](const PeerId& id) {
+    return standing_of(log_, id, certificate_date()) == Standing::admitted;
+  });
   review_guests();
   ++changes_;
 }
 
 void Meeting::review_guests() {
   if (log_.all<Hosting>().empty() && guests_.latest.empty()) return;
-  guests_ = list_guests(log_, mesh_, today_, guests_);
+  guests_ = list_guests(log_, mesh_, certificate_date(), guests_);
   const auto runs = guests_.holders | std::views::keys;
   mesh_.reserve_runs({runs.begin(), runs.end()});
   if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
@@ -439,7 +446,7 @@ View Meeting::view(Instant now, const Member* guest) const {
   Present people = inside ? present() : Present{};
   std::erase_if(people, [&](const Member* each) { return each->id == viewer.id; });
   people.insert(people.begin(), &viewer);
-  View view = view_of(log_, people, inside ? outside() : Present{}, today_);
+  View view = view_of(log_, people, inside ? outside() : Present{}, certificate_date());
   view.standing = guest && !unsure ? standing(guest->id) : standing(now);
   view.chat_complete = is_complete(Section::chat, now);
   view.attendance_complete = is_complete(Section::visits, now);
@@ -456,7 +463,7 @@ View Meeting::view(Instant now, const Member* guest) const {
 }
 
 const std::string* Meeting::vouched_name(const PeerId& id) const {
-  const Certificate* certificate = certificate_of(log_, id, today_);
+  const Certificate* certificate = certificate_of(log_, id, certificate_date());
   return certificate ? &certificate->name : nullptr;
 }
 
@@ -469,7 +476,9 @@ bool Meeting::is_on_a_disk(EntryId message) const {
   return log_.is_saved(Section::chat, message) || custody_.state_of(message) != ChatState::sending;
 }
 
-std::vector<Attendee> Meeting::attendance() const { return meeting::attendance(log_, present(), today_); }
+std::vector<Attendee> Meeting::attendance() const {
+  return meeting::attendance(log_, present(), certificate_date());
+}
 
 Meeting::Unsaved Meeting::unsaved_orders() const {
   Unsaved unsaved{.version = log_.version()};

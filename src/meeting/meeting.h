@@ -47,7 +47,7 @@ class Meeting {
   void host(Instant now, const Hosting& guest);
   // Publishes what a guest has signed.
   Result<> submit(Instant now, Entry entry);
-  Standing standing(const PeerId& guest) const { return standing_of(log_, guest, today_); }
+  Standing standing(const PeerId& guest) const { return standing_of(log_, guest, certificate_date()); }
   // It has since gone to another node, or opened another page.
   bool is_outdated(const Pass& pass) const;
   // Somebody else has its run here, or else only claims it, and may have it at other nodes.
@@ -109,6 +109,9 @@ class Meeting {
 
  private:
   Author::Moment moment(Instant now);
+  // By which certificates expire.
+  Date certificate_date() const { return today_ + certificate_lead_; }
+  void review_certificate_date();
   Present present() const;
   Present outside() const;
   bool has_had_company() const;
@@ -139,6 +142,7 @@ class Meeting {
   Instant date_set_at_;
   Date date_set_;
   Date today_;
+  Date certificate_lead_ = 0;  // wraps around if this node's clock is ahead
   Instant tick_at_;
   Periodic expiry_;
   Periodic roll_call_;

@@ -46,6 +46,15 @@ Date CommonDate::from(const Log& log, Date own) const {
   return static_cast<Date>(std::max<int64_t>(static_cast<int64_t>(own) + error, 1));
 }
 
+Date CommonDate::by_a_chair(const Log& log, Date own) const {
+  const Date common = from(log, own);
+  const int64_t error = static_cast<int64_t>(common) - static_cast<int64_t>(own);
+  const bool agrees = std::ranges::any_of(readings_, [&](const Reading& each) {
+    return log.is_chair(each.member) && std::abs(each.ahead_ms - error) < static_cast<int64_t>(kHour);
+  });
+  return agrees ? common : own;
+}
+
 std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
   const Entry draft{{}, 0, order};
   const Subject subject = draft.subject();

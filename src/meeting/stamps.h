@@ -26,6 +26,9 @@ class CommonDate {
   // out since do not count. Members can be made up, so if it has heard any who chair or are vouched for,
   // the rest only choose among their dates and its own.
   Date from(const Log& log, Date own) const;
+  // The same if a chair has that date too, and else this node's own. It decides who is let in, so members
+  // alone must not move it.
+  Date by_a_chair(const Log& log, Date own) const;
 
  private:
   struct Reading {

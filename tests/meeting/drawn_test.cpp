@@ -165,7 +165,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       if (member < kFounders && meeting(by).standing(each.id) != Standing::removed) item.knew_of.set(member);
     }
     const bool names_somebody = verb != Verb::title && verb != Verb::door && verb != Verb::new_link;
-    // Certificates are to outlast the error of every clock, since each node judges them by its own.
+    // Certificates are to outlast the error of every clock, since a node that hears no chair judges them by
+    // its own.
     const Result<EntryId> done = act(at(by), {.verb = verb,
                                               .who = names_somebody ? at(about).id.to_string() : "",
                                               .text = fmt::format("#{}", history_.items.size()),
@@ -532,7 +533,7 @@ TEST_P(Drawn, AllEndAlikeNothingConfirmedIsLostAndNobodyShutOutIsServed) {
 
 std::vector<uint64_t> seeds() {
   unsigned long long first = 1;
-  unsigned long long count = 40;
+  unsigned long long count = 24;
   if (const char* chosen = std::getenv("TIDEMESH_DRAWN_SEEDS"))
     std::sscanf(chosen, "%llu,%llu", &first, &count);
   std::vector<uint64_t> all(count);

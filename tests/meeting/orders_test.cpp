@@ -114,7 +114,7 @@ TEST_F(WrongDate, OfAChairDoesNotLetLastWeeksVisitorPassTheLock) {
   expect_everywhere(mal, Standing::locked_out);
 }
 
-TEST_F(WrongDate, DISABLED_OfItsOwnDoesNotMakeANodeMisjudgeCertificates) {
+TEST_F(WrongDate, OfItsOwnDoesNotMakeANodeTakeACertificateForExpired) {
   gather(ada, bo, cy);
   order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
   di.ahead_ms = 2 * kMonth;
@@ -122,6 +122,56 @@ TEST_F(WrongDate, DISABLED_OfItsOwnDoesNotMakeANodeMisjudgeCertificates) {
   order(ada, Verb::admit, di);
   pass(20s);
   EXPECT_EQ(di.run->meeting.standing(now), Standing::admitted);
+}
+
+class ExpiredCertificate : public Room {
+ protected:
+  // Mal has come in by one, and it has run out.
+  void SetUp() override {
+    gather(ada, bo, cy, di);
+    order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+    gather(mal);
+    order(ada, {.verb = Verb::admit, .who = "Mal", .days = 1});
+    stop_all();
+    now += 48h;
+    di.ahead_ms = -kMonth;
+  }
+};
+
+TEST_F(ExpiredCertificate, IsNotHonouredByANodeWhoseClockIsSlow) {
+  gather(ada, bo, cy, di);
+  pass(10s);
+  expect_everywhere(mal, Standing::waiting);
+}
+
+TEST_F(ExpiredCertificate, DISABLED_NorIfNoChairIsThere) {
+  gather(di, mal);
+  pass(10s);
+  EXPECT_EQ(standing(mal, di), Standing::waiting);
+}
+
+TEST_F(ExpiredCertificate, IsNotRevivedByMembersWhoLieAboutTheDate) {
+  bo.ahead_ms = mal.ahead_ms = -kMonth;
+  gather(cy, bo, di, mal);
+  pass(10s);
+  EXPECT_EQ(standing(mal, cy), Standing::waiting);
+}
+
+TEST_F(WrongDate, OfAChairDoesNotUndoWhatItLaterOrdersAgainInCompany) {
+  gather(ada, bo, cy, di, mal);
+  order(ada, Verb::appoint, bo);
+  bo.ahead_ms = kMonth;
+  for (Laptop* chair : {&bo, &ada}) {
+    stop_all();
+    gather(*chair);
+    order(*chair, chair == &bo ? Verb::remove : Verb::admit, mal);
+  }
+  stop_all();
+  gather(bo, cy, di);
+  order(bo, Verb::remove, mal);
+  gather(ada);
+  pass(10s);
+  expect_everywhere(mal, Standing::removed);
 }
 
 TEST_F(WrongDate, DISABLED_OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
