@@ -10,3 +10,5 @@ Members can make checksums, and could hide a record inside an entry, where the s
 **Tests.** `SavedLog.ADamagedFoundingOrAppointmentCostsNoOtherOrder` flips a bit in every byte, lengths included. `SavedLog.ARecordThatAMemberHidInsideAnotherGivesNoOrderWhenThatIsDamaged`.
 
 **Cost.** None. Other nodes take such orders once they have the lost appointment from somebody else.
+
+**Tried against the fix.** [Drawn meetings](drawn-meetings.md) tear writes at any byte and append after them. Only [a countersignature](bug-countersignature-not-saved.md) was found to suffer, by another test.

@@ -15,3 +15,5 @@ Until its last page has come, a changed node of that chair can still give orders
 
 **Ruled out.** Naming by the 8-byte id: an author can give two entries the same one. Obeying each page as it comes: if the organiser crashes half way, newcomers refuse what the others hold.
 Taking any member's word for a removal: the dismissed chair makes up a member. [What is left of that](bug-false-witness.md) cannot be closed.
+
+**Tried against the fix.** Torn, repeated and compacted writes [lost a removal](bug-countersignature-not-saved.md), a crash left [half a dismissal](bug-half-a-dismissal.md), and some were [not told](bug-dismissal-not-told.md) of one. All are mended. Two copies of the key that dismissed at once lost no removal, and all ended alike.

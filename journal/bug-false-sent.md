@@ -9,3 +9,5 @@
 **Tests.** `Sent.IsNotSaid*` in tests/node/custody_test.cpp.
 
 **Cost.** At a new host, or after a lost disk, old messages show as *Sending* until the receipts have come again.
+
+**Tried against the fix.** In [drawn meetings](drawn-meetings.md), with full, slow and lost disks, no message was *Sent* before three other disks had it.

@@ -9,3 +9,6 @@ Every other node gets the same messages in both. The removal has to stay in the 
 **What bounds it.** Only removals pass, and never of a chair. The witness cannot be the dismissed chair, or a key that came later. Dismissing the chair a second time ends all witnessing, and `admit` then undoes the removal.
 
 **Tests.** `known.false-witness` is expected to fail. `FalseWitness.IsShutOutByASecondDismissalWhichKeepsWhatStood` shows the remedy.
+
+**Tried against the fix.** A member who woke beside the dismissed chair, and heard of the dismissal a second later, countersigned its removal. The first 2 s after a pause or a cut now count as those after a start do (`Dismissing.NorToAMemberWhoWakes...`).
+Considered and not built: to strike off each witness once it has been seen to hold the dismissal. An accomplice need only stay away until then, and the two histories above are the same again.

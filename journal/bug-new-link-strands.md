@@ -9,3 +9,5 @@
 **Tests.** `Rolls.ANewLinkStrandsNobodyWhoFirstCameWhileTheChairWasAway` and the one after it, in `test_meeting`.
 
 **Cost.** A chair who is first in has to wait for another member. `door waiting-room` works meanwhile.
+
+**Tried against the fix.** The wait [never ended](bug-organiser-alone.md) for a chair who stayed alone; `--now` ends it. [A flood](bug-flooded-roll.md) can still strand somebody.

@@ -15,3 +15,4 @@ A chair whose order was overtaken by its own dismissal is told that too, and one
 **Tried, and failed.** Asking three members about 32 orders each, ten times a second: at a cap of 2 Mbit/s `dismiss` gave up with 620 orders to spread. By arithmetic the questions alone would take most of the log's share of the uplink, so they are now fewer. Dismissals changed at the same time, so that this was the cause is not proved.
 
 **Tried against the fix.** A roll of 600 from a line of 64 kbit/s, and all leaving at once, held. [Two who left together](bug-leaving-together.md) broke it.
+In [drawn meetings](drawn-meetings.md), an order was called safe only with another disk, but for a chair who had been [dismissed and appointed again](bug-dismissal-not-told.md) unawares. That is mended.

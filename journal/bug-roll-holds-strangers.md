@@ -11,3 +11,5 @@ or at somebody who is vouched for or present. Removing a member voids its word. 
 
 **Cost.** A new kind of entry among the visits, which older nodes cannot read: 16 bytes for each member, twice, in every three hours of meeting. Somebody who stayed under five seconds may have been seen by nobody who reports, and then waits to be admitted.
 An older log has no sightings, so a chair's node takes its visits on trust, once.
+
+**Tried against the fix.** A key that was planted in time for one link passed every later one, since a roll takes over the last. It is now left out once the word for it no longer counts (`Rolls.NorIfItWasPlantedInTimeForAnEarlierLink`). A member can still bring in a real second key, and be seen with it. See also [floods](bug-flooded-roll.md).

@@ -36,3 +36,4 @@ The crowd's wait is what 4% of three such uplinks needs for twelve copies of the
 stopped fetching. The certificates of the two who talk now go with the door.
 
 **Tried against the fix.** A long stay in the waiting room did not end the wait. [A silent member](bug-silent-member.md) held a node up for ever.
+In [drawn meetings](drawn-meetings.md), with old and empty disks, pauses and cuts, no node served somebody whom it could have known to be shut out.

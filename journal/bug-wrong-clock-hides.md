@@ -18,3 +18,4 @@ A fixed limit would be worse: there would be no room above the cheat, for good. 
 
 **Tried against the fix.** The limit was made to go by the middle one of the members' dates. That mended the case above, but was undone: made-up members can be most of those whom a node hears,
 and could then raise the limit, have honest entries stamped up there, and leave them refused for good, though every clock is right. A limit that rises with the stamps held is no better, as a cheat could walk it to the last number.
+In [drawn meetings](drawn-meetings.md), with clocks that jump by hours and months, all ended with the same chat and attendance.

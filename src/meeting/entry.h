@@ -138,7 +138,9 @@ struct Departure {
   Date time = 0;
 };
 
-// A node's word that it has seen these keys take part. A key that is merely made up never has.
+// A node's word that it has seen these keys take part. A key that is merely made up never has. It spares
+// their entries from a flood and lets nobody in, so it takes any host's word for a guest, as a sighting must
+// not.
 struct Acquaintance {
   static constexpr size_t kMostListed = 60;
   std::vector<Fingerprint> listed;

@@ -1,0 +1,43 @@
+# Meetings drawn from a seed
+
+`tests/meeting/drawn_test.cpp` plays eight members in virtual time. It draws removals, admissions, mutes, titles, doors, links, appointments, dismissals and chat among kills, power cuts of all, leaves, pauses, cuts into up to three sides and lost datagrams.
+Disks are full, slow, torn at any byte, compacted, emptied or put back from a backup. Clocks are from two hours to three months wrong. Some seeds have two copies of the organiser's key, or a dismissal of several pages.
+
+`history.cpp` judges what the users did and were told, with none of the meeting's code:
+
+- All who are admitted end with the same orders, chat and attendance, and the rest know that they are out.
+- *Sent* and an order's confirmation come only when other disks have it. What is on the surviving disk of an admitted member is not lost. No order is in force that a confirmed one overruled, or that a dismissal left out.
+- No node serves somebody whom it has shut out, or whom a member within its reach had shut out for 15 s, even if the node has only just started or woken.
+
+CI plays seeds 1 to 24: 0.4 s each, and 2 s under the sanitizers. `TIDEMESH_DRAWN_SEEDS=FIRST,COUNT build/tests/test_meeting --gtest_filter='Seeds/*'` plays others, and a failure prints its story.
+
+**What it found.** [Removals that were lost or renewed](bug-countersignature-not-saved.md), and [dismissals that were not told](bug-dismissal-not-told.md), each in under 1% of seeds. RESULT
+
+**With one fix taken out,** of seeds 1 to 100:
+
+| taken out | seeds that fail |
+| --- | --- |
+| a receipt waits for the disk | 100 |
+| stamps over a day ahead are not refused | 34 |
+| a dismissal names the orders that stand | 26 |
+| a node catches up before it serves | 15 |
+| a dismissal voids the rest | 14 |
+| witnesses countersign | 12 |
+| an order is stamped after its rivals | 6 |
+| loading goes on after a torn record | 4 |
+| a node catches up after a pause or a cut | 1 |
+| loading recalls overruled orders | 0; `OnlyWitness.*` fails |
+
+**What it does not cover.** Nobody cheats or floods, and there are no guests. The disk and the daemon are models, and media counts as served when a serving node has a link. Certificates last a year, so that no wrong clock sees one expire.
+Where a wrong clock may have dated one of two orders that were given in ignorance of each other, either may win.
+
+## Older state folders
+
+Six real nodes of the program from before these changes held a meeting with chat, a removal, a certificate, a mute, two dismissals, a second appointment, a new link and a waiting room. Two were killed and the rest stopped.
+Opened with the present program, the four that were compared had the same identities, orders and chat. The organiser had its key and every row of the attendance. After another `new-link`, the member who had been away still came in. That was one run.
+
+## Sightings and acquaintances stay apart
+
+Both list who was seen, but one kind would be unsafe for one of the two uses. An acquaintance only spares entries from a flood. So a chair gives it for any guest that any host claims, keeps it for as long as it can, and rations it.
+A sighting lets a key past a lock. So it comes only from whoever saw that key, falls with its author's removal, has a date and is never rationed. Rolls by acquaintances would let a removed host's made-up guests in.
+Sparing by sightings would let made-up guests push a chair's real ones out within the hour.
