@@ -11,7 +11,7 @@ Disks are full, slow, torn at any byte, compacted, emptied or put back from a ba
 
 CI plays seeds 1 to 24: 0.4 s each, and 2 s under the sanitizers. `TIDEMESH_DRAWN_SEEDS=FIRST,COUNT build/tests/test_meeting --gtest_filter='Seeds/*'` plays others, and a failure prints its story.
 
-**What it found.** [Removals that were lost or renewed](bug-countersignature-not-saved.md), and [dismissals that were not told](bug-dismissal-not-told.md), each in under 1% of seeds. RESULT
+**What it found.** [Removals that were lost or renewed](bug-countersignature-not-saved.md), and [dismissals that were not told](bug-dismissal-not-told.md), each in under 1% of seeds. With those mended, seeds 1 to 1,000 passed, and so did 1,000 fresh ones from 7,000,001. So did 1,000 more from 8,000,001, after the later changes to leaving and catching up.
 
 **With one fix taken out,** of seeds 1 to 100:
 
@@ -29,7 +29,7 @@ CI plays seeds 1 to 24: 0.4 s each, and 2 s under the sanitizers. `TIDEMESH_DRAW
 | loading recalls overruled orders | 0; `OnlyWitness.*` fails |
 
 **What it does not cover.** Nobody cheats or floods, and there are no guests. The disk and the daemon are models, and media counts as served when a serving node has a link. Certificates last a year, so that no wrong clock sees one expire.
-Where a wrong clock may have dated one of two orders that were given in ignorance of each other, either may win.
+What a node sends in the 0.2 s in which it hears of a removal is not held against it. Where a wrong clock may have dated one of two orders that were given in ignorance of each other, either may win.
 
 ## Older state folders
 
