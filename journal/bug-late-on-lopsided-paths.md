@@ -44,3 +44,5 @@ That is `known.outvoted-clocks`: two people with right clocks, a lopsided path b
 
 **Tried against it.** Wall clocks that bear a lopsided path out [made frames late](bug-false-wall-witness.md). The flag outlasts a new link and a restart. A link without it took it
 from a member who had it, and no longer does (`ProvenCall.TheFlagOutlastsANewLinkARestartAndALinkThatLacksIt`). A newcomer still goes by its link: `known.link-without-proof`.
+With a camera 150 ms lopsided, pauses of either end and a restart made nothing late on three seeds each, nor did a step of its wall clock under the flag. Without the flag, a step of 3 s
+makes it no witness, and frames are late until it is undone, as with any wrong clock. Keeping the reading from before a step would bridge a minute or two, and was not tried.
