@@ -17,6 +17,7 @@ constexpr Duration kRefutedWithin = 3s;
 // Versions alone cannot tell which of an identity's runs is the later. They begin again once everybody has
 // forgotten it, and its old announcements are as well signed as ever.
 bool supersedes(Instant now, const Announcement& other, const Directory::Entry& listed) {
+  if (listed.stale) return true;
   if (listed.suspected_at != kNever && now >= listed.suspected_at + kRefutedWithin) return true;
   const Announcement& held = listed.announcement;
   return contains(other.earlier_runs, held.member.run) &&
@@ -142,6 +143,10 @@ void Directory::bury(Instant now, Entry entry) {
   entry.suspected_at = now;
   const RunTag run = entry.announcement.member.run;
   departed_[run] = std::move(entry);
+}
+
+void Directory::doubt_all() {
+  for (const Peer peer : members_) entries_[index(peer)].stale = true;
 }
 
 void Directory::forget_old_departures(Instant now) {

@@ -28,6 +28,7 @@ class Directory {
     Announcement announcement;
     Instant suspected_at = kNever;
     bool struck_off = false;  // it was taken for made up
+    bool stale = false;       // this node has slept for long since it heard this
     bool is_living() const {
       return announcement.stage == Announcement::Stage::present && suspected_at == kNever;
     }
@@ -48,6 +49,8 @@ class Directory {
   void strike_off(Instant now, Peer peer);
   // Records a run that is not listed as having gone.
   void bury(Instant now, Entry entry);
+  // All that is listed may be of an earlier call, so it gives way to any other run of its identity.
+  void doubt_all();
   void forget_old_departures(Instant now);
 
   bool is_listed(Peer peer) const { return index(peer) < listed_.size() && listed_[index(peer)]; }

@@ -14,6 +14,8 @@ constexpr Duration kMostPatience = 320s;
 // Nobody watches the successor of a silent member, so this node takes that over.
 constexpr Duration kTakeOverAfter = 1500ms;
 constexpr size_t kMaxSuccessors = 12;
+// Long enough for a call to have ended and the next to have begun.
+constexpr Duration kLongSleep = 30s;
 constexpr Duration kSuspectsKept = 15s;
 // Those who watch a source keep knocking for as long as it is listed, and so find it at once when a cut
 // heals.
@@ -23,6 +25,7 @@ constexpr Duration kSuspectedSourcesKept = 75s;
 
 void Vigil::handle_timeout(Instant now) {
   if (now < next_wake_) return;
+  if (now > next_wake_ + kLongSleep) directory_.doubt_all();
   next_wake_ = now + kWatchEvery;
   watch_successors(now);
   if (now < sweep_at_) return;

@@ -292,6 +292,16 @@ TEST_F(OldAnnouncements, InALaptopThatWakesDisplaceNobodyAndItSoonKnowsTheLiving
   EXPECT_TRUE(network.everyone_knows_everyone());
 }
 
+// It need not wait until their owners have heard of the old runs, and named them.
+TEST_F(OldAnnouncements, InALaptopThatWakesGiveWayToRunsThatDoNotNameThem) {
+  network.resume(kLiar);
+  liar().vigil.handle_timeout(network.clock(kLiar));
+  const Announcement& living = network[7].mesh->parts_->self.announced();
+  ASSERT_TRUE(living.earlier_runs.empty());
+  liar().directory.learn(network.clock(kLiar), living);
+  EXPECT_TRUE(liar().directory.find(living.member.run));
+}
+
 TEST_F(OldAnnouncements, ThatAreReplayedWithFalseSuspicionsDisplaceNobody) {
   network[kLiar].paused = false;
   network.start(kLiar);
