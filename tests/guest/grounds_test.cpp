@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/algorithms.h"
 #include "guest/messages.h"
+#include "guest/testimony.h"
 #include "meeting/admission.h"
 
 namespace tidemesh::guest {
@@ -48,8 +50,65 @@ TEST(Grounds, AreTheBytesThatThePageIsTestedWith) {
     if (standing_of(log, id(member), 2000) != Standing::admitted) shut_out.push_back(member);
   }
   EXPECT_EQ(shut_out, (std::vector{10, 11, 15, 16}));
-  EXPECT_EQ(fmt::format("{:02x}", fmt::join(mac_of(secret_of(Seed{1}), all), "")), "20ec24ed2ff87e81d267a9d6ecafb316")
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(mac_of(secret_of(Seed{1}), all), "")),
+            "20ec24ed2ff87e81d267a9d6ecafb316")
       << fmt::format("{:02x} {:02x}", fmt::join(secret_of(Seed{1}), ""), fmt::join(all, ""));
+}
+
+class Evidence : public testing::Test {
+ protected:
+  Evidence() {
+    log.add(sign(organiser, founding_of(Seed{1})));
+    log.add(sign(organiser, Appointment{chair.id()}));
+  }
+  Entry sign(const Identity& author, Body body) {
+    return Entry::sign(author, log.key(), ++stamp, std::move(body));
+  }
+  template <typename Kind>
+  std::vector<Entry> shown_about(const PeerId& id) {
+    std::vector<Entry> shown;
+    for (const Entry* entry : new_evidence_about(log, id, sent)) {
+      if (entry->as<Kind>()) shown.push_back(*entry);
+    }
+    return shown;
+  }
+
+  const Identity organiser{Seed{1}}, chair{Seed{2}}, member{Seed{3}}, outsider{Seed{4}};
+  Log log{secret_of(Seed{1})};
+  Stamp stamp = 1000;
+  std::set<EntryId> sent;
+};
+
+TEST_F(Evidence, ARemovalIsShownAgainOnceItIsCountersigned) {
+  Entry removal = sign(chair, Removal{outsider.id(), "Out"});
+  log.add(removal);
+  EXPECT_EQ(shown_about<Removal>(outsider.id()).size(), 1);
+  log.add(sign(organiser, Dismissal{chair.id(), {1, 0, {fingerprint_of(member.id())}}}));
+  removal.countersign(member, log.key());
+  ASSERT_EQ(log.weigh(removal, 2000), Log::Verdict::wanted);
+  log.add(removal);
+  const std::vector<Entry> shown = shown_about<Removal>(outsider.id());
+  ASSERT_EQ(shown.size(), 1);
+  EXPECT_TRUE(shown[0].witness);
+  EXPECT_TRUE(shown_about<Removal>(outsider.id()).empty());
+}
+
+TEST_F(Evidence, NamesNoChairButThoseWhoseOrdersAreShownOrVoid) {
+  log.add(sign(organiser, Removal{outsider.id(), "Out"}));
+  EXPECT_TRUE(shown_about<Appointment>(outsider.id()).empty());
+  log.add(sign(chair, Removal{outsider.id(), "Out"}));
+  EXPECT_EQ(shown_about<Appointment>(outsider.id()).size(), 1);
+  for (const Appointment terms : {Appointment{member.id(), false}, Appointment{member.id(), true, stamp}}) {
+    log.add(sign(organiser, terms));
+    EXPECT_EQ(shown_about<Appointment>(outsider.id()).size(), 1);
+  }
+}
+
+// A page of the roll is the proof that somebody is not on it. Nodes that are shut out are sent the same.
+TEST_F(Evidence, DISABLED_ShowsNobodyWhoIsLockedOutTheIdsOfThoseInside) {
+  log.add(sign(chair, meeting::Door{DoorMode::locked, {1, 0, {fingerprint_of(member.id())}}}));
+  for (const Entry& page : shown_about<meeting::Door>(outsider.id()))
+    EXPECT_FALSE(contains(page.as<meeting::Door>()->roll.listed, fingerprint_of(member.id())));
 }
 
 }  // namespace

@@ -48,6 +48,17 @@ test("a node that has missed a host's admission neither keeps a guest from it no
   }
 });
 
+test("an old order that is shown just as a guest takes its host does not draw it away", () => {
+  const door = order({ kind: "door", open: false, roll: roll(keyOf(0)) });
+  const nodes = [node(30), node(5, { orders: [FOUNDING, door, admit(keyOf(1))] })];
+  const { world, hostAfter } = search(nodes, 2);
+  while (hostAfter(100) === null && world.now < 10_000);
+  Object.assign(nodes[0]!, { accuses: [1], orders: [FOUNDING, door] });
+  world.lines.find((line) => line.key === keyOf(0))!.inquire(keyOf(1)); // it need not wait to be asked
+  hostAfter(10_000);
+  assert.deepEqual([...world.hosts], [1]);
+});
+
 test("a guest waits a little for a door that is catching up, and hears at once what that then learns", () => {
   for (const [afterMs, taken] of [
     [1800, false],
@@ -88,6 +99,44 @@ test("a dismissed chair can neither let itself in nor put another out, but what 
   );
   assert(!isOut(ADA, ...all, { ...late, witness: MAL }));
   assert(isOut(ADA, ...all, { ...late, witness: keyOf(9) }));
+});
+
+test("no witness bears out a dismissed chair's removal that is dated beyond any clock", () => {
+  const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
+  const dismissal = order({ kind: "dismissal", who: MAL, roll: roll(EVE) });
+  const removal = { ...order({ kind: "removal", who: ADA }, MAL), witness: EVE };
+  const line = 2 ** 51 + dismissal.stamp;
+  assert(isOut(ADA, appointment, dismissal, { ...removal, stamp: line }));
+  assert(!isOut(ADA, appointment, dismissal, { ...removal, stamp: line + 1 }, admit(ADA)));
+});
+
+test("a dismissal voids nothing until all its pages are shown", () => {
+  const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
+  const removal = order({ kind: "removal", who: EVE }, MAL);
+  const { stamp } = order({ kind: "founding" });
+  const [first, second] = [0, 1].map((page) => ({
+    ...order({ kind: "dismissal", who: MAL, roll: { pages: 2, page, listed: [] } }),
+    stamp,
+  })) as [Order, Order];
+  assert(isOut(EVE, appointment, removal, first, first));
+  assert(!isOut(EVE, appointment, removal, first, second));
+});
+
+// Counted, since a busy machine stretches time. The page judges ten times a second.
+test("a node that shows thousands of orders makes the page look at each only a few times", () => {
+  let looks = 0;
+  const watched = (each: Order) =>
+    new Proxy(each, { get: (target, field) => (looks++, Reflect.get(target, field)) });
+  const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
+  const dismissal = order({ kind: "dismissal", who: MAL, roll: roll() });
+  const shown = Array.from({ length: 1000 }, () => [
+    appointment,
+    dismissal,
+    order({ kind: "removal", who: ADA }, MAL),
+    order({ kind: "door", open: false, roll: roll() }, MAL),
+  ]).flat();
+  assert(!isOut(ADA, ...shown.map(watched)));
+  assert(looks < 50 * shown.length, `${looks} looks`);
 });
 
 test("the latest door and link count, but for those on their rolls or with the link's ticket", () => {

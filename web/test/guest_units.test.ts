@@ -214,3 +214,12 @@ test("a node that accuses all the others keeps no guest out", () => {
     assert(!removed || !world.hosts.has(0));
   }
 });
+
+test("nor does it draw one from nearer nodes, though it is admitted itself", () => {
+  const nodes = row(60, 30, 30, 20);
+  nodes[0]!.accuses = [1, 2, 3];
+  const { world, hostAfter } = search(nodes, 3);
+  assert.notEqual(hostAfter(10_000) ?? 0, 0);
+  hostAfter(120_000);
+  assert(!world.hosts.has(0));
+});

@@ -105,8 +105,9 @@ export class Hosts<Line extends Candidate> {
     );
     this.compareCompany();
     const [best] = this.candidates.filter((line) => line.cost < Infinity);
-    if (this.host) this.watch(this.host, best, now);
-    else this.choose(best, now);
+    const isReady = !!best && this.witnesses.summon(best);
+    if (this.host) this.watch(this.host, best, isReady, now);
+    else this.choose(best, isReady, now);
     this.prune();
     this.dialMore(now);
     this.visitLinksDoors(now);
@@ -193,7 +194,7 @@ export class Hosts<Line extends Candidate> {
     this.lines = this.lines.filter((line) => !line.closed).sort((a, b) => a.cost - b.cost || 0);
   }
 
-  private choose(best: Line | undefined, now: number): void {
+  private choose(best: Line | undefined, isReady: boolean, now: number): void {
     if (this.others.length === 0) return void (this.waitUntil = Infinity);
     this.compareUntil = Math.min(this.compareUntil, now + COMPARE_MS);
     this.waitUntil = Math.min(this.waitUntil, now + WAIT_FOR_LINKS_DOORS_MS);
@@ -214,12 +215,12 @@ export class Hosts<Line extends Candidate> {
       this.others.every((line) => this.witnesses.trusts(line) || this.witnesses.distrusts(line)) &&
       this.lines.every((line) => line.answers || now - line.dialledAt > COMPARE_MS) &&
       [...this.doors.values()].every((known) => known.dialledAt > -Infinity || this.isInUse(known.door));
-    if (best && (done || now >= this.compareUntil)) return this.moveTo(best);
+    if (best && isReady && (done || now >= this.compareUntil)) return this.moveTo(best);
     this.refused ||= !best && (done || this.refusals.size >= ENOUGH_REFUSALS);
     if (this.refused) this.full.raise(witness);
   }
 
-  private watch(host: Line, standby: Line | undefined, now: number): void {
+  private watch(host: Line, standby: Line | undefined, isReady: boolean, now: number): void {
     const silent = host.unanswered >= SILENT_PINGS && now - host.heardAt > SILENCE_MS;
     const replaced = standby && silent && standby.heardAt - host.heardAt > SILENCE_MS / 2;
     const overbooked = standby && host.cost === Infinity && Math.random() < TICK_MS / OVERBOOKED_MS;
@@ -231,7 +232,7 @@ export class Hosts<Line extends Candidate> {
       standby.rttMs + WORTH_MOVING_MS < host.rttMs;
     const lost = host.closed || this.witnesses.distrusts(host) || replaced || overbooked || stranded;
     if (lost) this.dialled = 0;
-    if (lost || nearer) this.moveTo(standby ?? null);
+    if (lost || (nearer && isReady)) this.moveTo(standby ?? null);
   }
 
   private moveTo(line: Line | null): void {

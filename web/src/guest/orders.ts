@@ -7,6 +7,8 @@ import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
 
 const SIGNATURE_BYTES = 64;
 const FINGERPRINT_BYTES = 16;
+// No clock is this far ahead: see src/meeting/stamps.h.
+const WILD_STAMP = 2 ** 51;
 
 /** One page of a list of fingerprints. It speaks for all that fall on it. */
 export interface Roll {
@@ -88,8 +90,9 @@ export async function readOrder(ground: Bytes, secret: Uint8Array): Promise<Orde
 
 const fingerprintOf = (id: PeerId) => id.slice(0, 2 * FINGERPRINT_BYTES);
 const numberOf = (fingerprint: string) => new DataView(fromHex(fingerprint).buffer).getBigUint64(0, true);
-const covers = ({ pages, page }: Roll, fingerprint: string) =>
-  Number(BigInt.asUintN(32, numberOf(fingerprint))) % pages === page;
+// Pages are a power of two, and few, so the lowest two bytes decide.
+const pageOf = (fingerprint: string, pages: number) =>
+  parseInt(fingerprint.slice(2, 4) + fingerprint.slice(0, 2), 16) % pages;
 const isLater = (a: Order, b: Order) =>
   a.stamp === b.stamp ? numberOf(a.fingerprint) > numberOf(b.fingerprint) : a.stamp > b.stamp;
 
@@ -99,16 +102,49 @@ function latest<Some extends Order>(orders: Some[]): Some | undefined {
   return orders.reduce<Some | undefined>((a, b) => (a && isLater(a, b) ? a : b), undefined);
 }
 
-/** Orders from several nodes together. Leaving one out gains a node nothing if another has shown it. */
+/** All that counts of the organiser's word on one key. */
+interface Terms {
+  appointment?: Of<"appointment">;
+  /** Of any page. */
+  dismissedAt: number;
+  /** The latest of which every page has been shown. */
+  dismissal?: Dismissal;
+}
+
+interface Dismissal {
+  stamp: number;
+  /** What each page lists, by its number. */
+  pages: Map<number, string[]>;
+}
+
+/**
+ * Orders from several nodes together. Leaving one out gains a node nothing if another has shown it.
+ * A node can show thousands, so no order is compared with all the others.
+ */
 export class Orders {
   private readonly organiser: PeerId | undefined;
-  private readonly appointments: Of<"appointment">[];
-  private readonly dismissals: Of<"dismissal">[];
+  private readonly terms = new Map<PeerId, Terms>();
 
   constructor(private readonly all: Order[]) {
     this.organiser = this.of("founding")[0]?.author;
-    this.appointments = this.of("appointment").filter(({ author }) => author === this.organiser);
-    this.dismissals = this.of("dismissal").filter(({ author }) => author === this.organiser);
+    const dismissals = new Map<string, Dismissal>();
+    for (const order of this.of("appointment", "dismissal")) {
+      if (order.author !== this.organiser) continue;
+      const terms = this.terms.get(order.who) ?? { dismissedAt: -1 };
+      this.terms.set(order.who, terms);
+      if (order.kind === "appointment") {
+        if (!terms.appointment || isLater(order, terms.appointment)) terms.appointment = order;
+        continue;
+      }
+      const { who, stamp, roll } = order;
+      const name = `${who} ${stamp} ${roll.pages}`;
+      const dismissal = dismissals.get(name) ?? { stamp, pages: new Map() };
+      dismissals.set(name, dismissal);
+      dismissal.pages.set(roll.page, roll.listed);
+      terms.dismissedAt = Math.max(terms.dismissedAt, stamp);
+      if (dismissal.pages.size === roll.pages && stamp >= (terms.dismissal?.stamp ?? 0))
+        terms.dismissal = dismissal;
+    }
   }
 
   shutOut(id: PeerId, today: number): boolean {
@@ -132,38 +168,26 @@ export class Orders {
   /** The order that it has to meet, unless it is on its roll. */
   private hurdle<Kind extends "door" | "link">(kind: Kind, id: PeerId): Of<Kind> | undefined {
     const member = fingerprintOf(id);
-    const pages = this.of<"door" | "link">(kind).filter(({ roll }) => covers(roll, member));
+    const pages = this.of<"door" | "link">(kind).filter(
+      ({ roll }) => pageOf(member, roll.pages) === roll.page,
+    );
     const page = this.inForce(pages);
     return page?.roll.listed.includes(member) ? undefined : (page as Of<Kind> | undefined);
   }
 
-  private appointmentOf(id: PeerId): Of<"appointment"> | undefined {
-    const appointment = latest(this.appointments.filter(({ who }) => who === id));
-    return appointment?.chair ? appointment : undefined;
-  }
-
   private isChair(id: PeerId): boolean {
-    const appointment = this.appointmentOf(id);
-    return (
-      !!appointment && this.dismissals.every(({ who, stamp }) => who !== id || stamp < appointment.stamp)
-    );
+    const terms = this.terms.get(id);
+    return !!terms?.appointment?.chair && terms.dismissedAt < terms.appointment.stamp;
   }
 
   /** Whether its author chaired when it gave it, by the organiser's word. */
-  private isChairs(order: Order): boolean {
-    const appointment = this.appointmentOf(order.author);
-    if (!appointment || order.stamp <= appointment.since) return false;
-    const stands = (fingerprint: string) => {
-      const pages = this.dismissals.filter(
-        ({ who, roll }) => who === order.author && covers(roll, fingerprint),
-      );
-      const page = latest(pages);
-      return (
-        !page ||
-        Math.min(appointment.stamp, order.stamp) > page.stamp ||
-        page.roll.listed.includes(fingerprint)
-      );
-    };
-    return stands(order.fingerprint) || (order.witness !== undefined && stands(fingerprintOf(order.witness)));
+  private isChairs({ author, stamp, fingerprint, witness }: Order): boolean {
+    const { appointment, dismissal } = this.terms.get(author) ?? {};
+    if (!appointment?.chair || stamp <= appointment.since) return false;
+    if (!dismissal || Math.min(appointment.stamp, stamp) > dismissal.stamp) return true;
+    const isNamed = (name: string) =>
+      !!dismissal.pages.get(pageOf(name, dismissal.pages.size))?.includes(name);
+    const isWild = stamp > WILD_STAMP + dismissal.stamp;
+    return isNamed(fingerprint) || (witness !== undefined && !isWild && isNamed(fingerprintOf(witness)));
   }
 }

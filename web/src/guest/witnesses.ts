@@ -42,6 +42,8 @@ export class Witnesses<Line extends Witness> {
   private readonly files = new Map<PeerId, { seenAt: number; said: Map<PeerId, Said> }>();
   private readonly times = new WeakMap<Line, { metAt: number; askedAt: number }>();
   private readonly checked = new WeakSet<Line>();
+  /** Since when it has been asked why it is admitted, as a likely host. */
+  private readonly summonedAt = new WeakMap<Line, number>();
   /** Some node has spoken against them. */
   private charged: PeerId[] = [];
   /** The orders bear that out. */
@@ -71,6 +73,15 @@ export class Witnesses<Line extends Witness> {
   /** All the others have had their say, and nothing stands against it. */
   trusts(line: Line): boolean {
     return this.checked.has(line) && !this.distrusts(line);
+  }
+
+  /** Asks it for its defence, and says whether that is in. Without one, an old order could drive its guest away. */
+  summon(line: Line): boolean {
+    if (!this.summonedAt.has(line)) {
+      this.summonedAt.set(line, this.now);
+      line.inquire(line.key);
+    }
+    return !!this.wordOf(line, line.key) || this.now - this.summonedAt.get(line)! > WAIT_FOR_WORD_MS;
   }
 
   distrusts({ key }: Line): boolean {
@@ -129,6 +140,7 @@ export class Witnesses<Line extends Witness> {
     const present = this.lines.filter((other) => due || !this.hasSpoken(line, other)).map(({ key }) => key);
     const absent = due ? this.shutOut.slice(-MOST_ABSENT) : [];
     for (const key of new Set([...present, ...absent]))
-      if (key !== line.key || isHost || this.charged.includes(key)) line.inquire(key);
+      if (key !== line.key || isHost || this.summonedAt.has(line) || this.charged.includes(key))
+        line.inquire(key);
   }
 }

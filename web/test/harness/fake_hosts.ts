@@ -39,7 +39,15 @@ export const knowsRemoved = (removed: number[]) => ({
 /** The link leads to the first few nodes. */
 export function search(nodes: FakeNode[], linksDoors = 1) {
   const doors: Door[] = nodes.map((_, run) => ({ run, addresses: [["node", run]] }));
-  const world = { now: 0, offline: false, toldFull: false, open: 0, dialled: 0, hosts: new Set<number>() };
+  const world = {
+    now: 0,
+    offline: false,
+    toldFull: false,
+    open: 0,
+    dialled: 0,
+    hosts: new Set<number>(),
+    lines: [] as Candidate[],
+  };
   class FakeLine implements Candidate {
     readonly node: FakeNode;
     readonly dialledAt = world.now;
@@ -50,6 +58,7 @@ export function search(nodes: FakeNode[], linksDoors = 1) {
     closed = false;
     constructor(readonly door: Door) {
       this.node = nodes[door.addresses[0]![1]]!;
+      world.lines.push(this);
       world.open++;
       world.dialled++;
     }
