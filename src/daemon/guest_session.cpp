@@ -40,8 +40,8 @@ Bytes GuestSession::poll(Instant now) {
     status_at_ = now + kStatusSpacing;
     notices.push_back(api::Members{node_.members(&*guest)});
     Status status;
-    for (const PeerId& source : node_.guests().shed_for(id_))
-      status.streams.push_back({source, Track::video, StreamState::shed});
+    for (const auto& [source, track] : node_.guests().shed_for(id_))
+      status.streams.push_back({source, track, StreamState::shed});
     notices.push_back(std::move(status));
   }
   size_t written = 0;

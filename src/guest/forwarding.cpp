@@ -33,13 +33,18 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
   if (Guest* guest = find_here(id)) guest->downlink.add(now, report, context_.deadline);
 }
 
-std::vector<PeerId> Guests::shed_for(GuestId id) const {
-  std::vector<PeerId> sources;
+std::vector<std::pair<PeerId, Track>> Guests::shed_for(GuestId id) const {
+  std::vector<std::pair<PeerId, Track>> sources;
   const auto found = guests_.find(id);
   if (found == guests_.end()) return sources;
   for (const StreamId stream : found->second.left_out) {
     const Member* source = context_.mesh.participant(run_of(stream));
-    if (source && !contains(found->second.fitting, other_size(stream))) sources.push_back(source->id);
+    if (!source) continue;
+    if (!is_picture(stream)) {
+      sources.emplace_back(source->id, Track::speech);
+    } else if (!contains(found->second.fitting, other_size(stream))) {
+      sources.emplace_back(source->id, Track::video);
+    }
   }
   return sources;
 }
@@ -79,7 +84,7 @@ std::vector<StreamId> Guests::wishes_of(const Guest& guest) const {
   std::ranges::for_each(mesh.guests(), add);
   std::ranges::sort(ranked);
   std::vector<StreamId> streams;
-  for (const auto& [rank, stream] : ranked | std::views::take(kMostStreams)) streams.push_back(stream);
+  for (const auto& [rank, stream] : ranked) streams.push_back(stream);
   return streams;
 }
 
@@ -100,7 +105,7 @@ std::vector<StreamId> Guests::fit(Guest& guest, Rate allowed) const {
     return fits;
   };
   std::vector<StreamId> fitting;
-  for (const StreamId wish : wishes) {
+  for (const StreamId wish : wishes | std::views::take(kMostStreams)) {
     const bool has_smaller = track_of(wish) == Track::video && guest.watch->takes_thumbnails &&
                              context_.mesh.participant(run_of(wish))->thumbnail;
     const StreamId least = has_smaller ? other_size(wish) : wish;

@@ -54,8 +54,8 @@ class Guests {
   void request_key_frame(Instant now, GuestId id, const PeerId& source);
   // Nothing until it has been taken in.
   std::optional<Member> member(GuestId id) const;
-  // The cameras that it wants and is not sent.
-  std::vector<PeerId> shed_for(GuestId id) const;
+  // The cameras and microphones that it wants and is not sent.
+  std::vector<std::pair<PeerId, Track>> shed_for(GuestId id) const;
 
   // For the node.
 
@@ -103,7 +103,7 @@ class Guests {
     std::map<StreamId, Taken> taken;
     KeyFrameAllowance key_frames;
     std::vector<StreamId> fitting;   // those of `taken` that are not the old size of a picture
-    std::vector<StreamId> left_out;  // cameras in the size that it wants, if it gets none or a smaller
+    std::vector<StreamId> left_out;  // in the size that it wants, if it gets none or a smaller
     SizeChanges size_changes;
 
     bool is_here() const { return hosting && hosting->stage == meeting::Hosting::Stage::here; }

@@ -224,5 +224,28 @@ TEST_F(Guests, AreToldWhereTheMembersAreOnlyIfTheyMayComeIn) {
   EXPECT_FALSE(waits.doors.empty());
 }
 
+TEST_F(Guests, AreToldOfTheStreamsThatAreBeyondTheirLimit) {
+  Guest& guest = add(1);
+  for (uint8_t host = 0; host < nodes.size(); ++host) {
+    Node& node = *nodes[host];
+    node.set_microphone(now, true);
+    const RunTag run = run_of(node.own_stream(Track::speech));
+    const PeerId id = Identity{Seed{host, 1}}.id();
+    for (uint8_t number = host == 1; number < meeting::kMostGuestsOfOneHost; ++number) {
+      const Identity speaker{Seed{host, number, 99}};
+      meeting::Pass pass{speaker.id(), RunTag{1000u + 100u * host + number}, run, 1, "Speaker"};
+      pass.signature = speaker.sign(pass.signed_part(node.meeting().log().key(), id));
+      node.meeting().host(now, {.pass = pass, .stage = meeting::Hosting::Stage::here, .microphone = true});
+    }
+  }
+  const auto shed = [&](Track track) {
+    return std::ranges::count(guest.host->guests().shed_for(guest.id), track,
+                              &std::pair<PeerId, Track>::second);
+  };
+  for (int waited = 0; waited < 20 && shed(Track::speech) < 3; ++waited) run_for(500ms);
+  EXPECT_EQ(shed(Track::speech), 3);  // of 255 guests and four nodes
+  EXPECT_EQ(shed(Track::video), 1);
+}
+
 }  // namespace
 }  // namespace tidemesh::test

@@ -206,14 +206,15 @@ export class GuestConnection extends Connection {
   private report(): void {
     const { id } = this.identity;
     const now = performance.now();
-    const shed = new Set(this.hostsStatus?.streams.map(({ source }) => source));
+    const shed = new Set(this.hostsStatus?.streams.map(({ source, track }) => `${source} ${track}`));
     const streams = this.everybody.flatMap(({ id: source, camera, microphone }) => {
       const speech = microphone ? [this.inbox.statusOf(source, "speech", now)] : [];
       const video =
         camera && this.watched.some((each) => each.source === source)
           ? [this.inbox.statusOf(source, this.inbox.sizeOf(source), now)]
           : [];
-      for (const picture of shed.has(source) ? video : []) picture.state = "shed";
+      for (const voice of shed.has(`${source} speech`) ? speech : []) voice.state = "shed";
+      for (const picture of shed.has(`${source} video`) ? video : []) picture.state = "shed";
       for (const stream of [...speech, ...video]) stream.deadlineRestsOn = "host";
       return source === id ? [] : [...speech, ...video];
     });
