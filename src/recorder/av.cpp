@@ -48,11 +48,13 @@ Decoder::Decoder(AVCodecID codec, int64_t max_pixels)
 }
 
 Av<AVFrame> Decoder::decode(ByteView packet) {
+  refused_ = true;
   if (context_->codec_id == AV_CODEC_ID_H264 && count_h264_units(packet) > kMaxUnits) return nullptr;
   const Av<AVPacket> padded{av_packet_alloc()};
   if (packet.empty() || av_new_packet(padded.get(), static_cast<int>(packet.size())) < 0) return nullptr;
   std::ranges::copy(packet, padded->data);
   if (avcodec_send_packet(context_.get(), padded.get()) < 0) return nullptr;
+  refused_ = false;
   Av<AVFrame> last;
   for (Av<AVFrame> next{av_frame_alloc()}; avcodec_receive_frame(context_.get(), next.get()) == 0;
        next.reset(av_frame_alloc())) {

@@ -40,10 +40,13 @@ class Decoder {
 
   // Null if the packet is damaged, or there is no memory for its pictures.
   Av<AVFrame> decode(ByteView packet);
+  // Whether the last packet was refused. One that is taken may still give nothing yet.
+  bool has_refused() const { return refused_; }
 
  private:
   std::unique_ptr<PictureMemory> memory_ = std::make_unique<PictureMemory>();
   Av<AVCodecContext> context_;
+  bool refused_ = false;
 };
 
 }  // namespace tidemesh::recorder

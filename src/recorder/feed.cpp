@@ -20,6 +20,7 @@ bool Feed::advance(Instant to) {
       painter_->break_off();
       take_frames(to);
       key_frame_wanted_ = true;
+      loss_ = Loss::too_slow;
     }
     return false;
   }
@@ -40,6 +41,7 @@ bool Feed::advance(Instant to) {
   } catch (const std::system_error&) {
     painter_->break_off();
     key_frame_wanted_ = true;
+    loss_ = Loss::too_slow;
   }
   return painting_.valid();
 }
@@ -50,6 +52,7 @@ bool Feed::wait_until(std::chrono::steady_clock::time_point time) {
   Painter::Painted painted = painting_.get();
   painted_ = std::move(painted.views);
   key_frame_wanted_ |= painted.key_frame_wanted;
+  if (painted.undecodable) loss_ = Loss::undecodable;
   return true;
 }
 

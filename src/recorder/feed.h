@@ -10,6 +10,9 @@ namespace tidemesh::recorder {
 
 inline Instant captured_at(const PlayFrame& frame) { return frame.sent_at - frame.info.capture_lead; }
 
+// Why some of what a member sent is not in the recording.
+enum class Loss { too_slow, undecodable, stalled_disk };
+
 // One member's video stream, decoded on a thread of its own. A few bytes can take seconds to decode, so
 // nothing here ever has to wait for that. A stream that falls behind keeps its last picture.
 class Feed {
@@ -31,6 +34,8 @@ class Feed {
   const Picture* picture(bool screen) const;
   // Whether something was missed that only the source can make up for, since this was last asked.
   bool poll_key_frame_wanted() { return std::exchange(key_frame_wanted_, false); }
+  // Why video was dropped, if any was since this was last asked.
+  std::optional<Loss> poll_loss() { return std::exchange(loss_, std::nullopt); }
 
  private:
   std::vector<PlayFrame> take_frames(Instant to);
@@ -43,6 +48,7 @@ class Feed {
   Painter::Views wanted_;
   Painter::Views painted_;
   bool key_frame_wanted_ = false;
+  std::optional<Loss> loss_;
 };
 
 }  // namespace tidemesh::recorder

@@ -19,7 +19,10 @@ bool Handover::put(PlayFrame frame) {
   Room& room = track_of(frame.stream) == Track::speech ? speech_ : video_;
   size_t& held = room.by_source[frame.source];
   const size_t bytes = sizeof frame + frame.data.size();
-  if (held + room.bytes + bytes > kRoomBytes) return false;
+  if (held + room.bytes + bytes > kRoomBytes) {
+    dropped_.insert(frame.source);
+    return false;
+  }
   held += bytes;
   room.bytes += bytes;
   frames_.push_back(std::move(frame));
@@ -36,9 +39,11 @@ void Handover::exchange_with(Recording& recording) {
   for (const PeerId& source : recording.take_key_frames_wanted()) key_frames_wanted_.insert(source);
   std::optional<Scene> scene = std::exchange(scene_, std::nullopt);
   std::vector<PlayFrame> frames = std::exchange(frames_, {});
+  const std::set<PeerId> dropped = std::exchange(dropped_, {});
   video_ = speech_ = {};
   lock.unlock();
   if (scene) recording.set_scene(std::move(*scene));
+  for (const PeerId& source : dropped) recording.note_loss(source, Loss::stalled_disk);
   for (PlayFrame& frame : frames) recording.add(std::move(frame));
 }
 

@@ -28,6 +28,7 @@ class Handover {
   std::vector<PlayFrame> frames_;
   Room video_, speech_;
   std::set<PeerId> key_frames_wanted_;
+  std::set<PeerId> dropped_;
 };
 
 }  // namespace tidemesh::recorder

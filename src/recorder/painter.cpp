@@ -12,7 +12,7 @@ Painter::Painted Painter::paint(const std::vector<PlayFrame>& frames, const View
     whole &= media::is_screen(frame) ? decode_screen(frame) : decode_camera(frame);
   }
   for (const bool screen : {false, true}) fit(screen, wanted[screen].box);
-  return {views_, !whole};
+  return {views_, !whole, std::exchange(undecodable_, false)};
 }
 
 void Painter::resume() {
@@ -31,6 +31,7 @@ bool Painter::decode_camera(const PlayFrame& frame) {
     camera_ = std::move(picture);
     views_[false].picture.reset();
   }
+  undecodable_ |= frame.info.key && decoder_->has_refused();
   return true;
 }
 

@@ -19,6 +19,7 @@ class Painter {
   struct Painted {
     Views views;
     bool key_frame_wanted = false;  // something was missed that only the source can make up for
+    bool undecodable = false;       // the decoder refused a key frame
   };
 
   // Decodes the frames, and returns a picture for each box. It may take seconds.
@@ -36,6 +37,7 @@ class Painter {
 
   std::atomic<bool> broken_off_ = false;
   media::DecodeGate gate_;
+  bool undecodable_ = false;
   Codec codec_ = Codec::opaque;
   std::optional<Decoder> decoder_;
   Av<AVFrame> camera_;

@@ -19,8 +19,10 @@ Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Hando
     const bool last = ended;
     const Instant now = api_now();
     handover.exchange_with(recording);
-    if (last) return recording.finish(now);
-    if (const Result<> written = recording.advance(now); !written) return written;
+    const Result<> written = last ? recording.finish(now) : recording.advance(now);
+    for (const std::string& warning : recording.take_warnings())
+      std::fprintf(stderr, "tidemesh: %s\n", warning.c_str());
+    if (last || !written) return written;
   }
 }
 

@@ -12,8 +12,16 @@ constexpr uint8_t kEmptyTile = 40;
 constexpr size_t kMaxLabels = 256;
 // Those that are shown, and those that were and are still busy. Each has a thread.
 constexpr size_t kMaxFeeds = 128;
+// Members can be made up without end.
+constexpr size_t kMaxWarnings = 4096;
 
 int64_t samples_in(Duration time) { return time.count() * kSampleRate / 1'000'000; }
+
+const char* words_for(Loss loss) {
+  if (loss == Loss::too_slow) return "this machine cannot decode their video in time";
+  if (loss == Loss::undecodable) return "their camera's pictures are damaged, or need too much memory";
+  return "the disk or the encoder has stalled";
+}
 
 }  // namespace
 
@@ -25,7 +33,11 @@ void Recording::set_scene(Scene scene) {
   }
   for (size_t at = 0; at < tiles_.size(); ++at) {
     const auto& [id, screen] = scene_.subjects[at];
-    if (feeds_.contains(id) || feeds_.size() < kMaxFeeds) feeds_[id].show(screen, tiles_[at]);
+    if (feeds_.contains(id) || feeds_.size() < kMaxFeeds) {
+      feeds_[id].show(screen, tiles_[at]);
+    } else {
+      note_loss(id, Loss::too_slow);
+    }
   }
   // One that is busy stays, or a member would get a new thread whenever it turned its camera on.
   for (auto at = feeds_.begin(); at != feeds_.end();)
@@ -64,6 +76,16 @@ void Recording::decode(Instant to) {
   }
   const auto until = std::chrono::steady_clock::now() + patience_;
   for (Feed* feed : begun) feed->wait_until(until);
+  for (auto& [id, feed] : feeds_) {
+    if (const std::optional<Loss> loss = feed.poll_loss()) note_loss(id, *loss);
+  }
+}
+
+void Recording::note_loss(const PeerId& source, Loss loss) {
+  if (losses_.size() >= kMaxWarnings || !losses_.emplace(source, loss).second) return;
+  const std::string& name = scene_.names[source];
+  warnings_.push_back(fmt::format("some of what {} sends is not being recorded: {}",
+                                  name.empty() ? source.to_string().substr(0, 8) : name, words_for(loss)));
 }
 
 Result<> Recording::finish(Instant now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "recorder/feed.h"
 #include "recorder/movie_file.h"
 #include "recorder/scene.h"
@@ -26,6 +28,9 @@ class Recording {
   Result<> finish(Instant now);
 
   std::vector<PeerId> take_key_frames_wanted();
+  void note_loss(const PeerId& source, Loss loss);
+  // For the user: one line for each member and kind of loss, when it first happens.
+  std::vector<std::string> take_warnings() { return std::exchange(warnings_, {}); }
 
  private:
   void decode(Instant to);
@@ -41,6 +46,8 @@ class Recording {
   SoundMix sound_;
   std::map<PeerId, Feed> feeds_;
   std::map<std::pair<std::string, int>, Picture> labels_;  // by their text and their tile's width
+  std::set<std::pair<PeerId, Loss>> losses_;
+  std::vector<std::string> warnings_;
   Duration next_picture_{};
   Duration saved_{};
 };

@@ -295,9 +295,27 @@ TEST_F(RecordingTest, ACameraThatIsTooMuchToDecodeHoldsUpNobodyElseAndIsAskedToB
     ASSERT_LT(std::chrono::steady_clock::now() - began, 60s);
   }
   EXPECT_THAT(hasty.take_key_frames_wanted(), testing::Contains(kAda));
+  EXPECT_THAT(hasty.take_warnings(), testing::Contains(HasSubstr("cannot decode their video in time")));
   const Movie movie = play(path);
   EXPECT_GT(movie.length(), 2800ms);
   EXPECT_NEAR(movie.level_at(2500ms, 500), 0.3, 0.05);
+}
+
+TEST_F(RecordingTest, SaysOnceWhoseVideoItDropsAndWhy) {
+  recording.set_scene({.names = {{kAda, "Ada"}, {kBo, "Bo"}}, .subjects = {{kAda}, {kBo}}});
+  const Bytes too_large = grey("libvpx", 100, 4112, 2304);
+  for (int second = 0; second < 2; ++second) {
+    send(kAda, Track::video, {.key = true, .codec = Codec::vp8}, too_large);
+    show(kBo, 200);
+    run_for(1s);
+  }
+  EXPECT_THAT(recording.take_warnings(),
+              testing::ElementsAre(testing::ContainsRegex("Ada.*too much memory")));
+
+  Handover handover;
+  while (handover.put({kBo, stream_of(RunTag{2}, Track::video), 0, {}, now, now, Bytes(1 << 20)})) continue;
+  handover.exchange_with(recording);
+  EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(testing::ContainsRegex("Bo.*stalled")));
 }
 
 TEST(Decoder, ManyThatKeepHugePicturesShareOneStockOfMemoryAndLeaveUsualCamerasAlone) {
