@@ -56,3 +56,19 @@ test("only a few cameras at once may be larger than 1080 lines, and any number m
   room.release(decoders[0]!);
   assert.ok(room.admits(decoders[39]!, { codec: "h264", data: large }));
 });
+
+test("the pictures that H.264 keeps to refer to count as well, and so does their depth", async () => {
+  const count = (data: Uint8Array) => {
+    const room = new PictureRoom();
+    const decoders = Array.from({ length: 40 }, () => ({}));
+    const admitted = decoders.filter((each) => room.admits(each, { codec: "h264", data }));
+    room.release(decoders[0]!);
+    assert.equal(room.admits({}, { codec: "h264", data }), admitted.length > 0);
+    return admitted.length;
+  };
+  assert.equal(count(await h264("1920x1080", "-refs 4 ")), 40);
+  assert.equal(count(await h264("1280x720", "-refs 16 ")), 40);
+  assert.equal(count(await h264("1920x1080", "-refs 16 ")), 18);
+  assert.equal(count(await h264(LARGEST, "-refs 16 ")), 2);
+  assert.equal(count(await h264(LARGEST, "-refs 16 -pix_fmt yuv444p10le ")), 0);
+});

@@ -7,18 +7,38 @@ const MAX_PIXELS = 4096 * 2304;
 // Only so many cameras at once may be larger than this.
 const USUAL_PIXELS = 1920 * 1088;
 const MOST_LARGE = 3;
+// Each decoder has memory for ten usual pictures, and beyond that all share a stock.
+const OWN_BYTES = 32 << 20;
+const STOCK_BYTES = 512 << 20;
+// Beside those that it refers to: the one that it is making, and those that are in use.
+const SPARE_PICTURES = 4;
+const VP8_REFERENCES = 3;
 const [H264_SPS, H264_SUBSET_SPS] = [7, 15];
 const PLAIN_PROFILES = [66, 77, 88];
 const HIGH_PROFILES = [44, 100, 110, 122, 244];
 
-/** The largest size that the frame names, or zero. Any frame may name one, whatever it is marked as. */
-function pixelsOf({ codec, data }: Pick<Frame, "codec" | "data">): number {
-  if (codec === "vp8") return vp8Pixels(data);
-  let most = 0;
+/** What a frame asks of its decoder: the size of one picture, and the memory for all that it keeps. */
+interface Claim {
+  pixels: number;
+  bytes: number;
+}
+
+const UNSOUND: Claim = { pixels: Infinity, bytes: Infinity };
+
+function claimFor(pixels: number, references: number, bytesPerPixel = 1.5): Claim {
+  return { pixels, bytes: pixels * bytesPerPixel * (references + SPARE_PICTURES) };
+}
+
+/** The most that the frame names, or zero. Any frame may name a size, whatever it is marked as. */
+function claimOf({ codec, data }: Pick<Frame, "codec" | "data">): Claim {
+  if (codec === "vp8") return claimFor(vp8Pixels(data), VP8_REFERENCES);
+  let most = claimFor(0, 0);
   for (const unit of codec === "h264" ? h264Units(data) : []) {
     const type = unit[0]! & 0x1f;
-    if (type === H264_SUBSET_SPS) return Infinity;
-    if (type === H264_SPS) most = Math.max(most, h264Pixels(unit));
+    if (type === H264_SUBSET_SPS) return UNSOUND;
+    if (type !== H264_SPS) continue;
+    const { pixels, bytes } = h264Claim(unit);
+    most = { pixels: Math.max(most.pixels, pixels), bytes: Math.max(most.bytes, bytes) };
   }
   return most;
 }
@@ -26,18 +46,31 @@ function pixelsOf({ codec, data }: Pick<Frame, "codec" | "data">): number {
 /** Keeps the page's decoders within its memory. One member can make up many cameras. */
 export class PictureRoom {
   private readonly large = new Set<object>();
+  /** A share never shrinks, since a decoder keeps its buffers and its old parameter sets. */
+  private readonly fromStock = new Map<object, number>();
 
   /** Whether that decoder may be given the frame. */
   admits(decoder: object, frame: Pick<Frame, "codec" | "data">): boolean {
-    const pixels = pixelsOf(frame);
-    if (pixels <= USUAL_PIXELS) return true;
+    const { pixels, bytes } = claimOf(frame);
+    const isLarge = pixels > USUAL_PIXELS;
     if (pixels > MAX_PIXELS) return false;
-    if (this.large.size < MOST_LARGE) this.large.add(decoder);
-    return this.large.has(decoder);
+    if (isLarge && !this.large.has(decoder) && this.large.size >= MOST_LARGE) return false;
+    if (!this.draw(decoder, bytes - OWN_BYTES)) return false;
+    if (isLarge) this.large.add(decoder);
+    return true;
   }
 
   release(decoder: object): void {
     this.large.delete(decoder);
+    this.fromStock.delete(decoder);
+  }
+
+  private draw(decoder: object, share: number): boolean {
+    const more = share - (this.fromStock.get(decoder) ?? 0);
+    if (more <= 0) return true;
+    if ([...this.fromStock.values()].reduce((sum, each) => sum + each, more) > STOCK_BYTES) return false;
+    this.fromStock.set(decoder, share);
+    return true;
   }
 }
 
@@ -86,34 +119,37 @@ class Bits {
   }
 }
 
-/** From a sequence parameter set: H.264, 7.3.2.1.1. Infinite if it is unsound. */
-function h264Pixels(unit: Uint8Array): number {
+/** From a sequence parameter set: H.264, 7.3.2.1.1. */
+function h264Claim(unit: Uint8Array): Claim {
   const from = new Bits(unit);
   const profile = from.bits(8);
   from.bits(16); // constraints and level, which no decoder holds a stream to
   from.number(31); // its id
-  if (HIGH_PROFILES.includes(profile)) skipHighProfile(from);
-  else if (!PLAIN_PROFILES.includes(profile)) return Infinity;
+  const isHigh = HIGH_PROFILES.includes(profile);
+  if (!isHigh && !PLAIN_PROFILES.includes(profile)) return UNSOUND;
+  const bytesPerPixel = isHigh ? readHighProfile(from) : undefined;
   from.number(12); // the bits of a frame's number
   skipPictureOrder(from);
-  from.number(16); // reference frames
+  const references = from.number(16);
   from.bits(1); // whether numbers may have gaps
   const [columns, rows] = [from.number() + 1, from.number() + 1];
   const fields = from.bits(1) ? 1 : 2;
-  return from.sound ? columns * rows * fields * 16 ** 2 : Infinity;
+  return from.sound ? claimFor(columns * rows * fields * 16 ** 2, references, bytesPerPixel) : UNSOUND;
 }
 
-function skipHighProfile(from: Bits): void {
-  const fullColour = from.number(3) === 3;
+/** Returns the bytes of a pixel. */
+function readHighProfile(from: Bits): number {
+  const colour = from.number(3);
+  const fullColour = colour === 3;
   if (fullColour) from.bits(1);
-  from.number(6); // the depths of luma and chroma
-  from.number(6);
+  const isDeep = from.number(6) + from.number(6) > 0; // the bits beyond eight, of luma and chroma
   from.bits(1);
   const lists = from.bits(1) ? (fullColour ? 12 : 8) : 0;
   for (let list = 0; list < lists; list++) {
     let left = from.bits(1) ? (list < 6 ? 16 : 64) : 0;
     for (let scale = 8; left > 0 && scale !== 0; left--) scale = (scale + from.signed(256)) & 0xff;
   }
+  return Math.max(colour, 1.5) * (isDeep ? 2 : 1);
 }
 
 function skipPictureOrder(from: Bits): void {
