@@ -14,3 +14,4 @@
 To end it, a speaker's node would have to announce whether it is speaking, and not only that its microphone is on.
 
 **Attacked.** By reading. The crowd test has the same crowd and limit as before, and the new test holds the node to 256. Nothing was done for the microphones beyond that.
+A guest was not told of the streams beyond its 256. Now they are listed as shed, speech too: `Guests.AreToldOfTheStreamsThatAreBeyondTheirLimit`.

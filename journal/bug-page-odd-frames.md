@@ -13,4 +13,6 @@ One that decoders could read in two ways is refused. The page now shows 30 of 30
 **Cost.** Cameras of more than 4096 by 2304 pixels are not shown, nor is scalable or multiview H.264.
 
 **Attacked.** Forty cameras could each be at the limit. Now only three at once may be larger than 1920 by 1088, and a fourth is not shown. The chat's list grew for as long as a flood lasted, and now keeps
-20,000 messages (`page.units`). Reading the H.264 parser found no way past it. It does not count a stream's reference pictures.
+20,000 messages (`page.units`). Reading the H.264 parser found no way past it.
+But forty streams of 1920 by 1088 could each keep sixteen pictures, in deep and full colour. Now a decoder has 32 MB for the reference pictures that its stream names, and all share 512 MB more (`page.picture_size`).
+So only 18 such cameras of plain colour are shown at once. Pictures that a decoder holds only to put them in order are not counted; H.264 allows sixteen.

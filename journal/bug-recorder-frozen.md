@@ -21,3 +21,5 @@ The same attack now leaves 54.0 s of 54.0 s.
 - Each of 49 H.264 streams could keep sixteen pictures of 4096 by 2304. Now a decoder has 32 MB of its own, and all share 1 GB more. Once that is gone, a camera that needs more is not recorded.
   `Decoder.ManyThatKeepHugePicturesShareOneStockOfMemoryAndLeaveUsualCamerasAlone`
 - Behind a stalled disk, one source could fill the queue, and everybody's speech was then dropped. Now none may hold more than is left. `Handover.ThoseWhoSendTooMuchWhileTheDiskStallsLeaveRoomForTheOthers`
+
+A second attack found that all of these dropped video without a word. Now `tidemesh record` says whose and why, once for each member and reason: `RecordingTest.SaysOnceWhoseVideoItDropsAndWhy`.

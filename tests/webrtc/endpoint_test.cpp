@@ -199,6 +199,19 @@ TEST_F(AnEndpoint, KeepsOpeningsForGuestsThoughAStrangerHasThousandsOfChecks) {
   }
 }
 
+// Its checks are new, and each seems to come from another network, as a guest's does.
+TEST_F(AnEndpoint, DISABLED_KeepsOpeningsForGuestsThoughSomebodyWithTheSecretForgesAddresses) {
+  size_t kept_out = 0;
+  for (uint32_t turn = 0; turn < 3000; ++turn, now += 1ms, sent()) {
+    check({Address::v4((100 + turn) << 8, 1)}, std::to_string(turn));
+    if (turn % 100 != 0) continue;
+    const Path guest{Address::v4((1'000'000 + turn) << 8, 1)};
+    check(guest, guest.address.to_string());
+    kept_out += !endpoint.knows(guest);
+  }
+  EXPECT_EQ(kept_out, 0);
+}
+
 TEST_F(AnEndpoint, TakesFourHundredGuestsOfOneOfficeWithinTwoSeconds) {
   const auto path_of = [](uint16_t guest) { return Path{Address::v4(3, guest)}; };
   for (int repeats = 0; repeats < 20; ++repeats, now += 100ms) {
