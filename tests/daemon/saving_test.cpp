@@ -156,6 +156,16 @@ TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainMovesItsOldChatOnlyOnce) {
   EXPECT_EQ(run("grep -ao ancient /run/disk/node/*.log.chat").out, "ancient\n");
 }
 
+TEST_F(SmallDisk, ALogThatCannotBePutAsideIsNotReplaced) {
+  StateFolder own = StateFolder::open(state).value();
+  const Invitation link{Seed{1}};
+  ASSERT_TRUE(own.save_log(link, records_of_messages(link, 1, "ancient"), false));
+  // That leaves one name, which the next log's draft takes.
+  run("touch /run/disk/filler{1..64}; rm /run/disk/filler1");
+  std::ignore = own.save_log(link, {}, true);
+  EXPECT_EQ(run("grep -ra ancient /run/disk/node").exit_code, 0);
+}
+
 TEST(Saving, AnOrderAtTheEndOfAVeryLongLogIsLoaded) {
   const ScratchFolder folder;
   StateFolder own = StateFolder::open(folder / "node").value();

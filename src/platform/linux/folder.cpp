@@ -21,6 +21,17 @@ bool write_all(const Fd& file, std::string_view text) {
   return true;
 }
 
+bool copy(int folder, const std::string& from, const std::string& to) {
+  const Fd source{openat(folder, from.c_str(), O_RDONLY | O_CLOEXEC)};
+  const Fd target{openat(folder, to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
+  std::string part(1 << 20, '\0');
+  for (ssize_t count; source && target && (count = ::read(source.get(), part.data(), part.size())) >= 0;) {
+    if (count == 0) return fsync(target.get()) == 0;
+    if (!write_all(target, {part.data(), static_cast<size_t>(count)})) break;
+  }
+  return false;
+}
+
 // Some file systems, such as a virtual machine's shared folders, have no way to sync one.
 bool sync_folder(int folder) { return fsync(folder) == 0 || errno == EINVAL; }
 
@@ -97,10 +108,12 @@ bool Folder::replace(const std::string& name, std::string_view contents, const s
   const std::string draft = name + ".new";
   unlinkat(folder, draft.c_str(), 0);  // left by a kill in mid-write
   const Fd file{openat(folder, draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
-  const bool drafted = file && write_all(file, contents) && fsync(file.get()) == 0;
+  bool drafted = file && write_all(file, contents) && fsync(file.get()) == 0;
   if (drafted && !keep_as.empty()) {
     unlinkat(folder, keep_as.c_str(), 0);
-    std::ignore = linkat(folder, name.c_str(), folder, keep_as.c_str(), 0);
+    // A memory stick's file system has no links.
+    drafted = linkat(folder, name.c_str(), folder, keep_as.c_str(), 0) == 0 || errno == ENOENT ||
+              copy(folder, name, keep_as);
   }
   if (note(drafted && renameat(folder, draft.c_str(), folder, name.c_str()) == 0 && sync_folder(folder)))
     return true;
