@@ -6,12 +6,13 @@ Twelve nodes that started together, with 20 messages a second, did not call it c
 **Cause.** Completeness was decided once after each start, pause or cut. It needed two equal hashes, which a busy chat never has, or else 30 s in which no entry came.
 
 **Fix.** An answer now carries the hashes of what was stamped before a few seconds ago, and it is enough that those agree. Once witnesses have agreed, entries no longer prolong the wait.
-Instead every node, at any time, calls a section incomplete while comparisons bring old entries at more than a trickle (`Backlog`). `new-link` does not wait for that, since strangers who pour in cause it.
+Instead every node, at any time, calls a section incomplete while comparisons bring real members' old entries at more than a trickle (`Backlog`). `new-link` does not wait for that, since strangers who pour in cause it.
 
 **Tests.** `Completeness.IsNotClaimedWhile...`, `.ComesAndStaysThoughTheChatNeverStops`, `.AMemberWhoMakesUpAMessageEverySecond...`.
 
-**Cost.** A summary that is an answer has up to 24 more bytes. After a partition `chat` and `attendance` wait for the fetch, and 3 s more. A flood of backdated chat keeps its neighbours' chat incomplete until the flooder is removed.
+**Cost.** A summary that is an answer has up to 24 more bytes. After a partition `chat` and `attendance` wait for the fetch, and 3 s more. A member who floods backdated chat under its own key keeps its neighbours' chat incomplete until the flooder is removed.
 
 **Limits.** A node learns that there is more from the first eight entries, so a smaller remainder is not announced. With no witnesses at all, a trickle still prolongs the wait: a thin honest door looks the same.
 
 **Tried, and failed.** Taking a run of fetched entries that were all new as agreement. Where pushes work, comparisons fetch too little to tell.
+Counting anybody's old entries made `chat` exit 1 during a flood by made-up keys: `Completeness.ButAFloodByMadeUpKeysDoesNotTakeItAway`.

@@ -11,3 +11,5 @@
 **Cost.** At a new host, or after a lost disk, old messages show as *Sending* until the receipts have come again.
 
 **Tried against the fix.** In [drawn meetings](drawn-meetings.md), with full, slow and lost disks, no message was *Sent* before three other disks had it.
+
+**Tried against the fix.** No false *Sent* was found. [A true one could fail to come](bug-receipts-need-a-link.md).

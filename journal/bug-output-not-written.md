@@ -11,3 +11,5 @@ A standard stream that is closed at the start is no longer taken over by the nex
 **Tests.** `Output.*` in tests/daemon/output_test.cpp.
 
 **Cost.** `tidemesh chat | head -1` prints a line of complaint. `export_key` has a new, optional key, `kept`.
+
+**Tried against the fix.** The commands were run again into a full disk and a closed pipe. Nothing broke.

@@ -113,7 +113,9 @@ void Freshness::note_declined(Peer from, const Entry& entry) {
 void Freshness::note_fetched(Instant now, Peer from, const Entry& entry) {
   const Section section = entry.section();
   if (section == Section::signals) return;
-  backlogs_[place_of(section)].note_fetched(now, entry.stamp);
+  // A flood by made-up keys is not worth waiting for.
+  if (mesh_.participant(entry.author) || log_.is_regular(entry.author))
+    backlogs_[place_of(section)].note_fetched(now, entry.stamp);
   // Only chairs can make orders, but anybody can make more of the rest. Once it has what the witnesses have,
   // it is as complete as they are, and is_fetching() tells of anything more.
   if (section != Section::orders && catch_up(section).has_witnesses()) return;

@@ -54,7 +54,9 @@ TEST_F(Completeness, IsNotClaimedWhileWhatWasSaidBeyondACutIsBeingFetched) {
   machines[2].side = machines[3].side = 1;
   run_for(10s);
   for (uint64_t number = 0; number < 600; ++number) {
-    for (const size_t holder : {2, 3}) give(machines[holder], made_up_message(number));
+    const Entry message = Entry::sign(Identity{Seed{2, 1}}, machines[0]->log().key(), number + 1,
+                                      Chat{0, "", std::string(100, 'x')});
+    for (const size_t holder : {2, 3}) give(machines[holder], message);
   }
   run_for(1s);
   machines[2].side = machines[3].side = 0;
@@ -66,6 +68,15 @@ TEST_F(Completeness, IsNotClaimedWhileWhatWasSaidBeyondACutIsBeingFetched) {
   }
   EXPECT_EQ(messages(machines[0]), 600u);
   EXPECT_TRUE(machines[0]->is_complete(Section::chat, now));
+}
+
+TEST_F(Completeness, ButAFloodByMadeUpKeysDoesNotTakeItAway) {
+  Machine &ada = add_strong(), &mal = add_strong();
+  run_for(10s);
+  for (uint64_t number = 0; number < 600; ++number) give(mal, made_up_message(number));
+  for (const Instant end = now + 20s; now < end; run_for(50ms))
+    ASSERT_TRUE(ada->is_complete(Section::chat, now));
+  EXPECT_EQ(messages(ada), 600u);
 }
 
 TEST_F(Completeness, AMemberWhoMakesUpAMessageEverySecondDoesNotPutItOffForEver) {
