@@ -31,6 +31,8 @@ constexpr int kHope = 25;
 constexpr Duration kShortestPause = 1s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kProbation = 5s;
+// Control traffic alone fills a slower line, so it never has room for a probe, and it has no camera to lose.
+constexpr Rate kStarved = Rate::from_kbps(150);
 
 // Padding to use up the burst allowance, and then enough datagrams to draw a line through.
 std::vector<size_t> sizes_of(double burst_bytes, double bytes) {
@@ -57,9 +59,11 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
   const double sent = line.passed().between(now - 1s, now) + burst_bytes;
   const bool fits_cap = !cap || sent + round_->bytes < cap->bytes_in(990ms);
   const bool fits_line = burst_bytes < line.rate().bytes_in(kLongestSpread) || !line.is_measured() ||
-                         line.is_in_doubt(now) || sent < line.rate().bytes_in(850ms);
+                         line.is_in_doubt(now) || sent < std::max(line.rate(), round_->shown).bytes_in(850ms);
   const bool overdue = now > round_->next_at + kShrinkCheckEvery;
-  if (!fits_cap || !(fits_line || (overdue && line.rate() * kOff * kOff < best_))) {
+  const bool worth_overfilling =
+      line.rate() < kStarved ? overdue || round_->probes > 0 : overdue && line.rate() * kOff * kOff < best_;
+  if (!fits_cap || !(fits_line || worth_overfilling)) {
     if (overdue) end_round(now, line, cap);
     return {};
   }
@@ -130,6 +134,7 @@ bool Prober::measure(Instant now, const Dispersion& seen, LineEstimator& line, s
     spread_ = jitter || good ? std::clamp(spread, kUsualSpread, kLongestSpread) : kUsualSpread;
     if (error <= kWantedError / 2) spread_ = kUsualSpread;
     round_->bytes = std::min(seen.rate().bytes_in(spread_), longest);
+    if (good) round_->shown = seen.rate();
     return !good || report(now, {seen.rate(), error}, line, cap);
   }
   if (may_lengthen) {

@@ -36,6 +36,7 @@ class Prober {
     Instant next_at;
     int probes = 0;
     bool under_way = false;
+    Rate shown{};  // by its latest good probe, which the estimate may still want borne out
   };
 
   std::optional<Round> begin_round(Instant now, const LineEstimator& line, std::optional<Rate> cap);
