@@ -29,7 +29,7 @@ void OpenCheck::start(Instant now) {
 
 void OpenCheck::stop() {
   rest({}, {});
-  failures_ = 0;
+  refuters_.clear();
   next_at_ = kNever;
 }
 
@@ -55,7 +55,7 @@ void OpenCheck::choose_witnesses(Instant now) {
     const Member& member = directory_.member(peer);
     // Sending to a symmetric NAT would not let its answer in.
     if (member.reach != Reach::symmetric && !links_.is_outsider(peer) && is_shut_out(now, peer) &&
-        !contains(witnesses_, member.run))
+        !contains(witnesses_, member.run) && !contains(refuters_, member.run))
       witnesses_.push_back(member.run);
   }
 }
@@ -64,10 +64,10 @@ void OpenCheck::handle(Instant now, const Answer& answer) {
   const std::optional<Peer> witness = directory_.find(answer.from);
   if (!witness || !contains(witnesses_, answer.from)) return;
   if (answer.knocked_at >= let_in_at_) {
-    ++failures_;
+    refuters_.push_back(answer.from);
     rest(now, kRoundEvery);
   } else if (let_in_at_ != kNever || is_shut_out(now, *witness)) {
-    failures_ = 0;
+    refuters_.clear();
     rest(now, kCheckEvery);
   } else {
     std::erase(witnesses_, answer.from);  // it has been sent to meanwhile, for some other reason

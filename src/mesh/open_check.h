@@ -22,7 +22,7 @@ class OpenCheck {
   // Of a knock that was passed on.
   void handle(Instant now, const Answer& answer);
   // How many checks in a row have shown that the node is not open.
-  int failures() const { return failures_; }
+  int failures() const { return static_cast<int>(refuters_.size()); }
 
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_at_; }
@@ -43,7 +43,8 @@ class OpenCheck {
   std::vector<RunTag> witnesses_;
   int rounds_ = 0;
   Instant let_in_at_ = kNever;  // when the witnesses were first sent to
-  int failures_ = 0;
+  // Whose answers made the checks fail. Each counts once, since a cheat can feign being shut out.
+  std::vector<RunTag> refuters_;
   Instant next_at_ = kNever;
 };
 

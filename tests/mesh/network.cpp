@@ -7,7 +7,6 @@ namespace tidemesh::test {
 namespace {
 
 constexpr uint16_t kPort = 7400;
-constexpr Duration kNatMemory = 30s;
 constexpr Duration kTick = 20ms;
 
 Seed draw_seed(Random& random) {
@@ -16,11 +15,11 @@ Seed draw_seed(Random& random) {
   return seed;
 }
 
-bool passes_nat(Host& receiver, const Network::Packet& packet, Instant now) {
+bool passes_nat(Host& receiver, const Network::Packet& packet, Instant now, Duration memory) {
   if (packet.to != receiver.address && packet.to == receiver.local) return true;
   if (receiver.spec.nat == Reach::open) return packet.to == receiver.address;
   const auto hole = receiver.holes.find(packet.from);
-  return hole != receiver.holes.end() && now <= hole->second + kNatMemory &&
+  return hole != receiver.holes.end() && now <= hole->second + memory &&
          packet.to.port ==
              (receiver.spec.nat == Reach::symmetric ? receiver.ports[packet.from] : receiver.address.port);
 }
@@ -153,7 +152,7 @@ void Network::send(size_t host, const Datagram& datagram) {
   }
   if (tap) tap(packet);
   const std::optional<size_t> found = host_at(packet.to);
-  if (!found || random_.chance(loss)) return;
+  if (!found || (drops && drops(packet)) || random_.chance(loss)) return;
   const Host& receiver = hosts_[*found];
   const bool same_lan = *found != host && receiver.address.ip == sender.address.ip;
   if (same_lan != (packet.to != receiver.address && packet.to == receiver.local)) return;
@@ -173,7 +172,7 @@ void Network::inject(Packet packet, Duration after) {
 
 void Network::arrive(size_t host, Packet packet) {
   Host& receiver = hosts_[host];
-  if (!receiver.mesh || !passes_nat(receiver, packet, now_)) return;
+  if (!receiver.mesh || !passes_nat(receiver, packet, now_, nat_memory)) return;
   if (receiver.paused) {
     if (sockets_[host].size() < 200) sockets_[host].emplace_back(clock(host), std::move(packet));
     return;

@@ -77,10 +77,12 @@ class Network {
   bool everyone_knows_everyone() const;
 
   double loss = 0.02;
+  Duration nat_memory = 30s;
   Duration jitter = 2ms;
   Duration lan_delay = 300us;
   Invitation invitation{.secret = {42}};
   std::function<void(const Packet&)> tap;
+  std::function<bool(const Packet&)> drops;
 
  private:
   struct Happening {

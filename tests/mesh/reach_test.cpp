@@ -3,6 +3,7 @@
 
 #include "mesh/network.h"
 #include "mesh/own_address.h"
+#include "wire/greeting.h"
 
 namespace tidemesh::test {
 namespace {
@@ -86,6 +87,75 @@ TEST_F(Reaches, OutlastCutsAndHeavyLoss) {
       ASSERT_EQ(network[host].mesh->self().reach, Reach::open);
     }
   }
+}
+
+TEST_F(Reaches, DISABLED_ComeRightBehindNatsWithALongMemory) {
+  network.nat_memory = 5min;
+  restart_everybody(false);
+  network.run_for(6min);
+  EXPECT_LT(mistaken(), 10);
+}
+
+TEST(ForwardedPort, DISABLED_IsFoundOpenOnceTheOldHolesHaveClosed) {
+  Network network;
+  const size_t door = network.add({});
+  network[door].earlier_nat = network[door].address;
+  network.start(door);
+  for (int member = 0; member < 5; ++member) network.add({.nat = Reach::cone});
+  network.run_for(7min);
+  EXPECT_EQ(network[door].mesh->self().reach, Reach::open);
+}
+
+TEST(ForwardedPort, LetsEverybodyInAndIsFoundOpenByALaterNewcomer) {
+  Network network;
+  const size_t door = network.add({});
+  network[door].earlier_nat = network[door].address;
+  network.start(door);
+  for (int member = 0; member < 5; ++member) network.add({.nat = Reach::cone});
+  network.run_for(5s);
+  EXPECT_TRUE(network.everyone_knows_everyone());
+  EXPECT_THAT(network[door].mesh->invitation(3).doors, testing::Contains(network[door].address));
+  network.run_for(5min);
+  network.add({.nat = Reach::cone});
+  network.run_for(5s);
+  EXPECT_EQ(network[door].mesh->self().reach, Reach::open);
+}
+
+// The cheats link to others, and answer a door only after being sent to, as if a NAT were in the way.
+Reach reach_of_a_door_among_cheats(Network& network, int cheats) {
+  Host& door = network[0];
+  for (size_t host = 1; host < network.size(); ++host) door.wants.insert(host);
+  std::map<Address, Instant> sent_to;
+  for (int cheat = 0; cheat < cheats; ++cheat)
+    sent_to[network[network.add({.region = 6, .nat = Reach::cone})].address] = kLongAgo;
+  const GreetingSeal seal{network.invitation.secret};
+  network.drops = [&](const Network::Packet& packet) {
+    const Instant now = network.clock(0);
+    if (packet.from == door.address && sent_to.contains(packet.to)) sent_to[packet.to] = now;
+    if (!sent_to.contains(packet.from)) return false;
+    const auto opened = seal.open(packet.bytes);
+    const Knock* knock = opened ? std::get_if<Knock>(&opened->greeting) : nullptr;
+    if (knock && knock->to == door.mesh->self().run) return true;
+    const bool answers = opened && std::holds_alternative<Answer>(opened->greeting);
+    return packet.to == door.address && (!answers || now > sent_to[packet.from] + 150ms);
+  };
+  network.run_until([&] { return door.mesh->self().reach != Reach::open; }, 3min);
+  network.drops = nullptr;
+  return door.mesh->self().reach;
+}
+
+TEST(Witnesses, OneThatFeignsANatDoesNotCloseADoor) {
+  Network network;
+  gather(network, 60, 3, 1s);
+  network.run_for(5s);
+  EXPECT_EQ(reach_of_a_door_among_cheats(network, 1), Reach::open);
+}
+
+TEST(Witnesses, DISABLED_NorDoSeveral) {
+  Network network;
+  gather(network, 60, 3, 1s);
+  network.run_for(5s);
+  EXPECT_EQ(reach_of_a_door_among_cheats(network, 5), Reach::open);
 }
 
 TEST(OwnAddress, AColleagueIsNotOutsideWhateverNumbersTheLanHas) {

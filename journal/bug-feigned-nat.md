@@ -1,0 +1,13 @@
+# A cheat could make an open member call itself a cone
+
+**How it showed.** A door that is linked to every honest member has only the unlinked for witnesses. One that answered only after being sent to turned the door into a cone. Guests are not sent to a cone.
+
+**Cause.** `OpenCheck` counted the same witness again and again.
+
+**Fix.** Each witness counts once.
+
+**Test.** `Witnesses.OneThatFeignsANatDoesNotCloseADoor`.
+
+**Cost.** A false verdict of open needs two witnesses to end it, or four if the walled are linked.
+
+**Still open.** Several cheats can do it together (`known.feigned-nat`), and so, presumably, can one with made-up members. Nothing tells their silence from a NAT's.
