@@ -12,3 +12,5 @@ and probed those again. The door also left part of its cap unused: the pacer too
 **Cost.** Behind such a backlog, pressing letters wait up to twice as long.
 
 **Tried, and dropped.** Sending every echo as gossip, backlog or not, left the newcomer of `mesh.Meeting.ANewcomerKnowsTheSourcesAndItsNeighboursWithinASecond` a neighbour short.
+
+**Tried against the fix.** The outbox test fails without it. The outbox was read, and nothing was found. No new scenario was played against it.

@@ -14,8 +14,11 @@ And a colleague's greeting counted as one from outside unless the LAN had RFC 19
 
 **Tests.** `Reaches.*`, `OwnAddress.*`, and `restart-together`, `office-doors` and `offices` in `scenarios/outages`.
 
-**Cost.** One more file in the state folder. An open node sends three knocks every 20 s. Somebody who forwards a port and restarts at the same address is taken for a cone for up to five minutes.
+**Cost.** One more file in the state folder. An open node sends three knocks every 20 s. Somebody who forwards a port and restarts at the same address is taken for a cone for five minutes, [and then until a newcomer comes](bug-forwarded-port.md).
 The protocol is the same.
 
 **Still open.** With no `nat` file the wrong verdict lasts about 40 s. One that is linked to nearly everybody has no witnesses, and keeps it (`known.open-without-witnesses`). Members behind symmetric NATs
 could be its witnesses, but their silence cannot be checked, so a single cheat could make every open member of a small meeting call itself a cone.
+
+**Tried against the fix.** Its tests fail without it. With the `nat` file, all 60 verdicts were right behind NATs that remember for 2 and for 5 minutes. Three things broke:
+[a witness can feign a NAT](bug-feigned-nat.md), [a forwarded port stays a cone](bug-forwarded-port.md), and without the file [a long memory defeats the check](bug-open-behind-long-memory.md).

@@ -10,3 +10,5 @@ for a while (`Node::way_back`).
 **Tests.** `lines/cold` and `outages/cone-restart`.
 
 **Cost.** Four of the 24 stored doors. They are of no use once those NATs have forgotten the node, which can take as little as 30 s.
+
+**Tried against the fix.** A sole door that took itself for a cone still named itself, and let in 4, 12 and 40 members behind cones.

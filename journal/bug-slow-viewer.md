@@ -15,3 +15,6 @@ Going by the downlink's usual strain, for spares, second opinions or the time to
 
 **Still open.** Two seeds of eleven have a viewer that plays 94 and 97% of a camera (`known.slow-viewer`). On seed 1 of `slow-tail` no pair starves, and every expectation is met,
 but one phone plays 97.96% in the 2 s after a grace, which breaks promise 3. On seed 2 one slow viewer plays 75% of one camera and 97.7% of another. None of these was traced.
+
+**Tried against the fix.** Six viewers on Wi-Fi that stalls for up to 70 ms twice a second, with 3% loss, on four seeds: 99.992 to 99.997% was played with the rule,
+and 99.992 to 99.998% without.

@@ -12,3 +12,5 @@
 missed between 7% fewer and 0.2% more frames in all than before. A line with no bucket is not misled, and pays nothing.
 
 **Tried.** A wait that doubled from 3 to 24 s. After a dip of a minute it left freezes of 19 to 24 s, on five seeds of six.
+
+**Tried against the fix.** On a bucket that stays short, the camera that is kept [misses over three times as many frames](bug-flashing-cameras.md).

@@ -9,3 +9,5 @@
 **Test.** `outages/thin-camera`.
 
 **Cost.** Such a camera's frames make one more hop.
+
+**Tried against the fix.** It was read, and nothing was found. No new scenario was played against it.

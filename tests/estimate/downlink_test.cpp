@@ -18,7 +18,8 @@ class Receiver {
   Duration longer{};  // both ways
   double loss = 0.02;
   size_t wanted = 40;
-  Rate colleagues;  // what they take of the line
+  double burst_bytes = 0;  // the depth of the link's token bucket
+  Rate colleagues;         // what they take of the line
 
   struct Outcome {
     size_t fewest = SIZE_MAX;
@@ -66,8 +67,8 @@ class Receiver {
 
   void receive() {
     if (free_at_ - now_ > buffer || random_.chance(loss)) return void(++lost_);
-    free_at_ = std::max(free_at_, now_) + (link - colleagues).time_for(kBytes);
-    const Instant at = free_at_ + longer + from_ms(random_.between(0, 2));
+    free_at_ = std::max(free_at_, now_ - link.time_for(burst_bytes)) + (link - colleagues).time_for(kBytes);
+    const Instant at = std::max(free_at_, now_) + longer + from_ms(random_.between(0, 2));
     const Peer peer{static_cast<uint16_t>(random_.below(8))};
     arriving_.insert({at, {DelaySample::Direction::in, peer, at, at - now_, 1, std::exchange(lost_, 0)}});
   }
@@ -121,6 +122,15 @@ TEST(Downlink, AShortLinkKeepsWhatFitsAndTakesTheRestBackWhenItRecovers) {
     receiver.link = kbps(50'000);
     EXPECT_EQ(receiver.run(3s).last, 40u);
   }
+}
+
+TEST(Downlink, DISABLED_ABucketThatStaysShortIsSeldomOverfilled) {
+  Receiver receiver;
+  receiver.wanted = 6;
+  receiver.link = kbps(1500);
+  receiver.burst_bytes = 64'000;
+  receiver.run(20s);
+  EXPECT_LE(receiver.run(60s).sheddings, 3);
 }
 
 TEST(Downlink, CamerasReturnEvenAfterAllWereShed) {

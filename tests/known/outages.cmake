@@ -2,3 +2,9 @@ known_cpp_bug(open-without-witnesses mesh Reaches ComeRightEvenForThoseWhoAreLin
 known_bug(outages/bucket-relapse sometimes "MISSED rate_kbps" $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/bucket-relapse.toml --threads 1)
 known_bug(slow-viewer sometimes "BROKEN promise 3, starved pair[^\n]* slow-"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/slow-viewer.toml --seed 11 --threads 1)
+known_cpp_bug(open-behind-long-memory mesh Reaches ComeRightBehindNatsWithALongMemory)
+known_cpp_bug(forwarded-port mesh ForwardedPort IsFoundOpenOnceTheOldHolesHaveClosed)
+known_cpp_bug(feigned-nat mesh Witnesses NorDoSeveral)
+known_cpp_bug(flashing-cameras estimate Downlink ABucketThatStaysShortIsSeldomOverfilled)
+known_bug(outages/starved-bucket sometimes "BROKEN promise 4, over cap"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/starved-bucket.toml --threads 1)
