@@ -99,7 +99,9 @@ void Prober::on_result(Instant now, std::span<const ProbeDatagram> probe, LineEs
   if (borne_out && round_->aim == Aim::check_growth && !seen->overflowed)
     line.on_probe(now, {seen->rate(), seen->error_ms / seen->spread_ms});
   const bool goes_on = seen && !borne_out && measure(now, *seen, line, cap);
-  if (!goes_on || round_->probes == kMostProbes) return end_round(now, line, cap);
+  // A starved line's round begins with a few hundred bytes, and needs more doublings to get through a bucket.
+  const int most_probes = line.rate() < kStarved ? 2 * kMostProbes : kMostProbes;
+  if (!goes_on || round_->probes >= most_probes) return end_round(now, line, cap);
   // A token bucket must fill again first, or what was meant to empty it would stand in the queue.
   const bool spread_out = seen->spread_ms >= to_ms(kShortestSpread);
   round_->next_at =
