@@ -1,11 +1,12 @@
-# On a token bucket that stays short, shed cameras keep coming on for a moment
+# On a token bucket that stayed short, shed cameras kept coming on, and speech was lost
 
-**How it shows.** `outages/long-dip`, with a dip that never ends, on seed 11: the viewer took its line for ample 10 times in 54 s. The camera that it kept missed 149 frames of 1,916.
-With the wait from before [the mend of cameras that stayed shed](bug-stays-shed.md), it was once, and 41 of 1,918.
+**How it showed.** With real nodes, a viewer behind a shaper of 700 kbit/s played 62 to 89% of speech for as long as it was watched (`promises/probes.py thin-downlink`).
+In the simulator a viewer took its line for ample 10 times in 54 s, and the camera that it kept missed 149 frames of 1,916, where it had missed 41.
 
-**Cause.** A bucket's burst passes for a line that has grown, and the node looks again 2.5 s after each mistake.
+**Cause.** The first [mend of cameras that stayed shed](bug-stays-shed.md) looked for room again 2.5 s after each mistake. A bucket's burst always passes for room, and each mistake floods the line.
 
-**Test.** `known.flashing-cameras`.
+**Fix.** Only the first three mistakes in a row get so quick a second look. That viewer now plays all speech from 16 s after its line shrinks, but for one second in which it looks again after half a minute.
 
-**Why that mend stays.** Without it, a viewer whose line is ample again sees nothing for half a minute or more, which breaks promise 3. This costs a viewer whose line is too short anyway, and the judge
-found no promise broken on three seeds. Telling the two apart needs a probe that first empties the bucket, as the uplink's does. That was not built.
+**Test.** `estimate.Downlink.ABucketThatStaysShortIsSeldomOverfilled`.
+
+**Cost.** After a dip of more than about 10 s, cameras again stay shed for half a minute or more.

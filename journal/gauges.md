@@ -65,7 +65,7 @@ In 61 of the worst meetings, the lowest rate went from 249 to 258 kbit/s. Some f
 The first version raised its allowance by 20% a second after signs of room. That never flapped, but cameras took 12 s to
 come back in `short-downlinks.toml`, and promise 3 allows 5. Now the receiver asks for padding, and two bursts that arrive
 faster than the old capacity lift the limit altogether: all were back within 2 s. If the link is still short, the queue
-shows it in under a second, and bursts are then distrusted [for 2.5 s](bug-stays-shed.md).
+shows it in under a second, and bursts are then distrusted: [for 2.5 s the first three times](bug-stays-shed.md), and then for half a minute or more.
 
 **Loss with no queue is mostly somebody else's.** When the three open peers of a chaos meeting shrank untold, six viewers behind
 symmetric NATs lost 27 to 43% of what was sent to them, took that for their own downlinks, and two shed video for 16 s. A full

@@ -26,6 +26,8 @@ constexpr Duration kProbeEvery = 900ms;
 constexpr Duration kProbation = 3s;
 // After a surge has misled it. A line that comes back meanwhile goes unseen, and promise 3 allows 5 s in all.
 constexpr Duration kBlindFor = 2500ms;
+// Each mistake floods the line, and costs a second of speech. So only a short dip is watched that closely.
+constexpr int kQuickLooks = 3;
 // Room that comes by degrees makes no surge, so an old estimate is tried again.
 constexpr int kEstimateLastsDistrusts = 4;
 
@@ -72,8 +74,14 @@ void DownlinkCapacity::on_cut(Instant now, bool was_short) {
   if (was_short) return;
   // Back where it was, so soon: a shaper's burst allowance passes for a surge.
   const bool fooled = now - lifted_at_ < kProbation && line_.rate() < lifted_from_ * kSurge;
-  fooled ? distrust_.lengthen() : distrust_.reset();
-  trusted_from_ = fooled ? now + kBlindFor : now;
+  times_fooled_ = fooled ? times_fooled_ + 1 : 0;
+  if (times_fooled_ > kQuickLooks) {
+    distrust_.lengthen();
+    trusted_from_ = now + distrust_.wait();
+  } else {
+    distrust_.reset();
+    trusted_from_ = fooled ? now + kBlindFor : now;
+  }
 }
 
 size_t DownlinkCapacity::poll_probe(Instant now) {

@@ -48,6 +48,7 @@ class DownlinkCapacity {
   Rate lifted_from_;
   Rate others_;
   Rate others_at_cut_;
+  int times_fooled_ = 0;         // in a row
   Backoff distrust_{15s, 240s};  // while the line keeps proving as short as it was
 };
 

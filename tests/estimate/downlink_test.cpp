@@ -124,7 +124,7 @@ TEST(Downlink, AShortLinkKeepsWhatFitsAndTakesTheRestBackWhenItRecovers) {
   }
 }
 
-TEST(Downlink, DISABLED_ABucketThatStaysShortIsSeldomOverfilled) {
+TEST(Downlink, ABucketThatStaysShortIsSeldomOverfilled) {
   Receiver receiver;
   receiver.wanted = 6;
   receiver.link = kbps(1500);

@@ -5,6 +5,7 @@ known_bug(slow-viewer sometimes "BROKEN promise 3, starved pair[^\n]* slow-"
 known_cpp_bug(open-behind-long-memory mesh Reaches ComeRightBehindNatsWithALongMemory)
 known_cpp_bug(forwarded-port mesh ForwardedPort IsFoundOpenOnceTheOldHolesHaveClosed)
 known_cpp_bug(feigned-nat mesh Witnesses NorDoSeveral)
-known_cpp_bug(flashing-cameras estimate Downlink ABucketThatStaysShortIsSeldomOverfilled)
+known_bug(outages/middling-dip sometimes "(?s)^(?!.*BROKEN promise [124]).*starved pair[^\n]* viewer-0 began"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/middling-dip.toml --threads 1)
 known_bug(outages/starved-bucket sometimes "BROKEN promise 4, over cap"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/starved-bucket.toml --threads 1)
