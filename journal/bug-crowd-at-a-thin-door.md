@@ -7,7 +7,10 @@ and probed those again. The door also left part of its cap unused: the pacer too
 
 **Fix.** Behind a backlog of pressing letters gossip gets every other datagram's worth, and echoes share datagrams as gossip. The pacer rests only when the mesh has nothing either.
 
-**Tests.** `call.nasty/rush`, `call.nasty/rush-200` and `mesh.Outbox.GossipWaitsForABurstOfPressingLettersButNotForAStandingQueue`.
+**Still open.** In one run of `nasty/rush` in seven, the last of the hundred has the list of members 4 s after it starts, and its first frame after 6 s, where promise 3 allows 3.
+With real nodes, a few of 29 who join through a host of 1.5 Mbit/s begin up to a second late.
+
+**Tests.** `known.nasty/rush`, which is red if a pair plays under 90%, `call.nasty/rush-200` and `mesh.Outbox.GossipWaitsForABurstOfPressingLettersButNotForAStandingQueue`.
 
 **Cost.** Behind such a backlog, pressing letters wait up to twice as long.
 

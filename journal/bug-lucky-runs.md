@@ -1,0 +1,31 @@
+# Some simulated calls pass only by the luck of their run
+
+**This is open.**
+
+**How it shows.** The simulator is deterministic, but any change to what nodes send gives every call another run. `./dev shake` stands for such a change: it makes nodes wake some microseconds sooner or later.
+These tests then fail, on their own seeds. *Before* is b8965d0, and *after* is with the mends of the record, of security and of the deadlines.
+
+| test | before | after | how it misses |
+| --- | --- | --- | --- |
+| `lines/upload` | 3 of 5 | 4 of 7 | 99.1 to 99.8% on time, for 99.8% |
+| `Cheats.ThoseWhoAnswerEverything…` | 5 of 15 | 7 of 15 | 94 to 97% of pairs served, for 98% |
+| `Rates.AnEncoderThatIsLate…` | 5 of 15 | 7 of 15 | a broken promise, or rates too far apart |
+| `lines/upload-first` | 2 of 5 | 2 of 7 | a slow recovery when the upload ends, or an unsteady rate |
+| `quick/many-bottlenecks` | 4 of 15 | 3 of 15 | a pair at 97.4 to 98% |
+| `Rates.AnApplicationThatIgnores…` | 1 of 15 | 3 of 15 | the others keep 82 to 84% of their rate, for 85% |
+| `quick/long-loop` | 1 of 5 | 1 of 7 | a phone recovers slowly |
+| `narrow-crossing` | 1 of 5 | 0 of 5 | a rate rises late |
+| `SimulatedGuests.SeeAndAreSeen…` | 1 of 5 | 0 of 5 | a slow switch of size |
+| `nasty/mostly-walled` | 1 of 15 | 0 of 15 | an unsteady rate |
+| `nasty/worldwide`, under its floor of 380 kbit/s | 3 of 5 | 0 of 7, and 3 of 5 a few commits earlier | |
+| `outages/slow-viewer` | new | 2 of 7 | [a pair at 97.7%](bug-slow-viewer.md) |
+| `nasty/rush` | new | 1 of 7 | [the last to get in is late](bug-crowd-at-a-thin-door.md) |
+
+The samples are too small to say that any one got better or worse.
+
+**Cause.** Not traced one by one. These calls have no slack: they are at the limits of promises 3 and 4.
+
+**Tests.** tests/known/luck.cmake. A call that misses as it stands is marked, with its limits and seed untouched, and is still red if it misses by much. One that passes stays an ordinary test, and
+most of those are also played with a shake that makes them miss.
+
+**Tried.** No mend yet.
