@@ -35,7 +35,9 @@ that the agreed scenarios never showed. Those three entries also say what still 
 **Gains in one place kept costing a promise in another.** Full rate on [thin relays](thin-relays.md) and a [kinder clock](time.md) were both built, measured and taken back. What lasted came from
 [tracing pairs that starved with nothing wrong](starved-pairs.md).
 
-All the entries follow, by subject.
+**Then we looked only for bugs,** and found lost orders, open doors and late frames. [Each has an entry, in an index of their own](bugs.md).
+
+All the other entries follow, by subject.
 
 ## The job, and other ways to do it
 
@@ -126,3 +128,4 @@ All the entries follow, by subject.
 - [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
+- [drawn-meetings](drawn-meetings.md): orders, chat and visits among faults, drawn from a seed.

@@ -1,0 +1,117 @@
+# The bugs
+
+One entry for each: how it showed, its cause, the fix, its test, and what the fix cost. Many leave a part open, and [the README](../README.md#known-issues) lists all that is.
+
+## The meeting's record
+
+- [write-not-retried](bug-write-not-retried.md): One failed write lost the organiser's key, the identity or the link for good.
+- [output-not-written](bug-output-not-written.md): A command whose output could not be written exited 0, or aborted.
+- [done-before-disk](bug-done-before-disk.md): An order or a key that was reported as done was lost to kill -9.
+- [orders-left-behind](bug-orders-left-behind.md): A chair who left soon after an order took it along.
+- [leaving-together](bug-leaving-together.md): Two members who left together each counted on the other to keep an order.
+- [order-looks-refused](bug-order-looks-refused.md): An order whose command had exited 1 took effect.
+- [orders-spread-slowly](bug-orders-spread-slowly.md): Orders were dropped from the queue, and removals waited among certificates.
+- [dismissal-loses-orders](bug-dismissal-loses-orders.md): Dismissing a chair lost its removals, let its orders lapse, and flipped others.
+- [countersignature-not-saved](bug-countersignature-not-saved.md): A removal that outlasted its chair's dismissal could still be lost, or be renewed.
+- [half-a-dismissal](bug-half-a-dismissal.md): A dismissal that had lost its last pages stayed without effect for good.
+- [dismissal-not-told](bug-dismissal-not-told.md): A dismissal could be hidden from those whom it concerned.
+- [damaged-record-drops-orders](bug-damaged-record-drops-orders.md): One damaged record in the log dropped every order.
+- [recorder-frozen](bug-recorder-frozen.md): One member's video could freeze everybody's recording.
+- [false-sent](bug-false-sent.md): A message with one copy was shown as Sent.
+- [receipts-need-a-link](bug-receipts-need-a-link.md): A message stayed at *Sending* for good, if one of its three holders could not be linked to.
+- [guest-words-lost](bug-guest-words-lost.md): A guest's message left the box, and was nowhere.
+- [second-compaction-loses-chat](bug-second-compaction-loses-chat.md): A flood could push chat off the disks, by making the log start again twice.
+- [flood-fills-disk](bug-flood-fills-disk.md): A long flood could fill the disk, and then cost orders.
+- [served-before-catching-up](bug-served-before-catching-up.md): A node served others before it had heard who was removed.
+- [silent-member](bug-silent-member.md): A member who kept its link and said nothing held a node in `catching_up` for ever.
+- [new-link-strands](bug-new-link-strands.md): A chair who was first in, and replaced the link, sent members to the waiting room.
+- [organiser-alone](bug-organiser-alone.md): An organiser who stayed alone could neither replace a leaked link nor dismiss a deputy.
+- [guests-only-link](bug-guests-only-link.md): A host whose only company had been guests could never replace the link again.
+- [partial-answers](bug-partial-answers.md): `attendance` and `chat` gave a part as if it were the whole.
+- [completeness](bug-completeness.md): The chat was called complete while it was being fetched, and never while it was busy.
+- [chat-cut-short](bug-chat-cut-short.md): `tidemesh chat` printed a part of the history and exited 0, if the node stalled.
+- [wrong-date-beats-later-order](bug-wrong-date-beats-later-order.md): One wrong date made later orders lose to earlier ones.
+- [certificates-by-wrong-date](bug-certificates-by-wrong-date.md): A wrong date made certificates expire at once, or never (partly open).
+- [wrong-clock-hides](bug-wrong-clock-hides.md): A wrong clock misordered replies, hid hands and the recording sign, and cut its owner off from the chat.
+- [flood-jams-store](bug-flood-jams-store.md): A flood of entries by made-up keys stopped the chat, and put out guests, tickets and hands, for a day.
+- [flooded-roll](bug-flooded-roll.md): A flood of visits keeps some members off a new link's roll (open), and a chain of sightings had no bound.
+- [guest-churn-puts-out-guests](bug-guest-churn-puts-out-guests.md): Somebody who was locked out could put out a host's guests by coming 1,100 times.
+- [attendance-rewritten](bug-attendance-rewritten.md): The attendance gave times of leaving that nobody had seen, and lacked some that were seen.
+- [ghosts](bug-ghosts.md): Somebody who left yesterday was recorded as leaving today.
+- [visit-never-spreads](bug-visit-never-spreads.md): A visit could be in nobody's attendance, if its member had a thin line and the chat was busy.
+
+## Security
+
+- [eavesdrop](bug-eavesdrop.md): Somebody who was locked out saw and heard the meeting as a guest.
+- [mimic](bug-mimic.md): A member's frames were played in another's name.
+- [impostor](bug-impostor.md): `watch ID` gave whoever had taken that id for a name.
+- [on-air-unasked](bug-on-air-unasked.md): A tab put its camera, microphone and screen on the air unasked.
+- [hidden-namesake](bug-hidden-namesake.md): `appoint NAME` could make an unseen stranger a chair.
+- [roll-holds-strangers](bug-roll-holds-strangers.md): A key that had never been in passed a new link and the lock.
+- [false-witness](bug-false-witness.md): A member can help a dismissed chair to remove somebody (open).
+- [false-host](bug-false-host.md): A removed member could pose as a host, and see and hear guests.
+- [guest-slander](bug-guest-slander.md): One node's word could keep a guest out, or draw it away from its host.
+- [advert](bug-advert.md): A long advert aborted the node.
+- [routes-filled](bug-routes-filled.md): One member's subscriptions could take all of a node's routes.
+- [guest-port-stall](bug-guest-port-stall.md): A stranger with a copy of one guest's packet could freeze a node.
+- [guest-cut-by-datagram](bug-guest-cut-by-datagram.md): One forged datagram ended a guest's connection.
+- [guests-crowded-out](bug-guests-crowded-out.md): Copies of 512 checks kept every guest out.
+- [client-stops-node](bug-client-stops-node.md): A local client that wrote without a pause stopped the node.
+- [mix-flood](bug-mix-flood.md): A guardian could make its ward solve a hundred systems for one datagram.
+- [false-colleague](bug-false-colleague.md): A distant member posed as a colleague, and blacked a member out or overran its cap.
+- [page-odd-frames](bug-page-odd-frames.md): One member's frames made pages lose notices, or take gigabytes.
+- [backdated](bug-backdated.md): A source that backdated its frames got honest gateways shunned.
+- [two-keys-for-one-run](bug-two-keys-for-one-run.md): Honest gateways were shunned for holding a run under another key.
+- [two-frames-for-one-number](bug-two-frames-for-one-number.md): Honest carriers were shunned for what a source had signed twice.
+- [passed-knocks-counted-as-bad](bug-passed-knocks-counted-as-bad.md): Honest members were counted as bad for the knocks that they passed on.
+- [evict](bug-evict.md): A member could put out any guest by claiming its run.
+- [run-claimed-first](bug-run-claimed-first.md): A member that claims a newcomer's run first hides the newcomer.
+- [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.
+- [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.
+- [roll-shown](bug-roll-shown.md): Somebody who is shut out can read the ids of those who were in.
+
+## Late or wrong frames
+
+- [late-on-lopsided-paths](bug-late-on-lopsided-paths.md): Frames were played late on a path that is slower one way.
+- [inconclusive-probe](bug-inconclusive-probe.md): A load probe that was too light or too noisy to tell counted as a pass.
+- [false-wall-witness](bug-false-wall-witness.md): A wrong wall clock could lengthen a deadline, and so make frames late.
+- [slewed-clock](bug-slewed-clock.md): Frames were played late while a time daemon slewed a clock.
+- [publish-clock](bug-publish-clock.md): `tidemesh publish` dated frames by a clock of its own.
+- [old-sps](bug-old-sps.md): `publish --h264` gave a new sender the last one's parameters.
+- [old-screen](bug-old-screen.md): A new screen share began with the last picture of the one before.
+- [script-not-fetched](bug-script-not-fetched.md): A microphone or a screen that was turned on while the node was down showed as on, and sent nothing.
+- [own-gap](bug-own-gap.md): A client that watched its own node was not told of skipped frames.
+- [stale-mix](bug-stale-mix.md): After a gap, frames from mixes got the wrong number and were counted as corrupt.
+
+## Blackouts
+
+- [crowd-at-a-thin-door](bug-crowd-at-a-thin-door.md): A crowd that joined through thin doors saw nothing for 20 s.
+- [false-open](bug-false-open.md): Members behind NATs passed for open, and never tested that again.
+- [open-behind-long-memory](bug-open-behind-long-memory.md): Behind NATs with a long memory, a false verdict of open lasts.
+- [forwarded-port](bug-forwarded-port.md): A port that is forwarded between two runs is taken for a cone until a newcomer comes.
+- [feigned-nat](bug-feigned-nat.md): A cheat could make an open member call itself a cone.
+- [contacts](bug-contacts.md): A node that had sent to 16,384 addresses could never prove that it was open.
+- [no-door](bug-no-door.md): A founder's invitation, or a member's disk, named no door that worked.
+- [sleeper](bug-sleeper.md): Old announcements displaced living members.
+- [guest-cut-off](bug-guest-cut-off.md): A guest stayed with a host that was cut off, under a green "Connected".
+- [stuck-at-the-floor](bug-stuck-at-the-floor.md): An uplink that was once taken for 83 kbit/s stayed so for good.
+- [stays-shed](bug-stays-shed.md): Cameras stay shed for half a minute after a downlink is back.
+- [flashing-cameras](bug-flashing-cameras.md): On a token bucket that stayed short, shed cameras kept coming on, and speech was lost.
+- [stays-off](bug-stays-off.md): A camera stayed off for 30 s after its uplink was back.
+- [slow-viewer](bug-slow-viewer.md): Repair flooded a slow viewer's downlink.
+- [thin-camera](bug-thin-camera.md): A slow camera on a phone took no deputy, and drowned.
+- [microphones](bug-microphones.md): Only 128 microphones were heard, and nobody was told.
+
+## Caps, steady rates and the 98%
+
+- [overrun-lines](bug-overrun-lines.md): A line that shrinks untold, or is a token bucket, is overrun.
+- [restless-target](bug-restless-target.md): A camera's rate does not come to rest.
+- [starved-eligible-pairs](bug-starved-eligible-pairs.md): Pairs that have the capacity play under 98%.
+- [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.
+
+## The tests
+
+- [door-flip](bug-door-flip.md): The door that a chair had chosen jumped back for a moment.
+- [gallery-starved](bug-gallery-starved.md): The test of a guest's forty cameras blamed the page for a starved machine.
+- [starved-run](bug-starved-run.md): A real run whose nodes starved for a core counted as valid.
+- [absent-figure-passes](bug-absent-figure-passes.md): A limit on `switch_s` was met by a run in which nobody switched.
