@@ -6,6 +6,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 
 - [write-not-retried](bug-write-not-retried.md): One failed write lost the organiser's key, the identity or the link for good.
 - [output-not-written](bug-output-not-written.md): A command whose output could not be written exited 0, or aborted.
+- [ctrl-c-exits-one](bug-ctrl-c-exits-one.md): Ctrl-C exited 1 on a full disk.
 - [done-before-disk](bug-done-before-disk.md): An order or a key that was reported as done was lost to kill -9.
 - [orders-left-behind](bug-orders-left-behind.md): A chair who left soon after an order took it along.
 - [leaving-together](bug-leaving-together.md): Two members who left together each counted on the other to keep an order.
@@ -81,6 +82,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [old-screen](bug-old-screen.md): A new screen share began with the last picture of the one before.
 - [script-not-fetched](bug-script-not-fetched.md): A microphone or a screen that was turned on while the node was down showed as on, and sent nothing.
 - [own-gap](bug-own-gap.md): A client that watched its own node was not told of skipped frames.
+- [numbers-used-up](bug-numbers-used-up.md): Catching up used up frame numbers, so a stream did not count from 0.
 - [stale-mix](bug-stale-mix.md): After a gap, frames from mixes got the wrong number and were counted as corrupt.
 
 ## Blackouts

@@ -77,7 +77,28 @@ Result<> ApiSession::handle(const api::SetMicrophone& request) {
 }
 
 Result<> ApiSession::handle(const api::Publish& request) {
+  if (held_.empty() && (!hub_.has_published(request.track) || hub_.check_caught_up()))
+    return publish(request);
+  held_.add(hub_.host().now(), request);
+  release_frames();
+  return {};
+}
+
+void ApiSession::release_frames() {
+  while (!held_.empty() && !ended_ && (hub_.check_caught_up() || held_.is_full(hub_.host().now()))) {
+    held_.release_oldest([this](const api::Publish& request) {
+      if (const Result<> done = publish(request); !done)
+        reply(api::Refused{api::type_of(request), done.error().message});
+    });
+    hub_.host().on_request();
+  }
+}
+
+Result<> ApiSession::publish(const api::Publish& request) {
   if (!hub_.publishes(*this, request.track)) return fail("turn the track on before publishing to it");
+  // The node would give it a number, and a stream counts from 0.
+  if (const Result<> caught_up = hub_.check_caught_up(); !caught_up && !hub_.has_published(request.track))
+    return caught_up;
   const Instant claimed = hub_.api_clock().to_host(request.handed_at);
   const Instant now = hub_.host().now();
   if (claimed > now + kMaxClockLead) return fail("handed_at is in the future; use the node's clock");
@@ -213,6 +234,7 @@ bool ApiSession::wants(const PeerId& source, StreamId stream) const {
 bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
 void ApiSession::flush() {
+  release_frames();
   give_answers();
   if (follower_ && !ended_ && !stalled()) {
     for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);

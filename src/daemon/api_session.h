@@ -6,6 +6,7 @@
 
 #include "client/codec.h"
 #include "daemon/answer.h"
+#include "daemon/held_frames.h"
 #include "daemon/meeting_follower.h"
 
 namespace tidemesh {
@@ -39,6 +40,7 @@ class ApiSession {
   void deliver(const Event& event);
   void flush();
   void report_leaving(const Result<>& outcome);
+  bool asked_to_leave() const { return asked_to_leave_; }
   const std::optional<Watch>& watch() const { return watch_; }
   // The rate of the thumbnail that goes with this client's camera.
   Rate thumbnail() const { return thumbnail_; }
@@ -64,6 +66,8 @@ class ApiSession {
   Result<> handle(api::FollowMeeting);
   Result<> handle(api::GetAttendance);
 
+  Result<> publish(const api::Publish& request);
+  void release_frames();
   void give_answers();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
@@ -83,6 +87,7 @@ class ApiSession {
   Rate thumbnail_;
   std::optional<MeetingFollower> follower_;
   std::deque<Answer> answers_;  // to its actions, in order
+  HeldFrames held_;
   bool asked_to_leave_ = false;
 
   // What a stalled client is told once it reads again, in place of all that it was not sent.

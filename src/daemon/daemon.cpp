@@ -70,7 +70,10 @@ class Daemon {
     const Result<> left = finish();
     loop_.hub().report_leaving(left);
     if (left) spdlog::info("left the meeting");
-    return left;
+    if (left || loop_.hub().was_asked_to_leave()) return left;
+    // Ctrl-C asks only that the node stops, and it has.
+    spdlog::error("{}", left.error().message);
+    return {};
   }
 
  private:

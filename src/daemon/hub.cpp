@@ -39,6 +39,14 @@ void Hub::report_leaving(const Result<>& outcome) {
   flush();
 }
 
+bool Hub::was_asked_to_leave() const { return std::ranges::any_of(sessions_, &ApiSession::asked_to_leave); }
+
+Result<> Hub::check_caught_up() {
+  const Instant now = host_.now();
+  node_.meeting().notice_absence(now);
+  return node_.meeting().check_caught_up(now);
+}
+
 void Hub::remove(ApiSession& session) {
   if (publishes(session, Track::video)) set_camera(session, std::nullopt);
   if (publishes(session, Track::speech)) set_microphone(session, false);

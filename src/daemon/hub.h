@@ -34,6 +34,7 @@ class Hub {
   void save_with(MeetingKeeper& keeper) { keeper_ = &keeper; }
   // Tells the clients that asked it to leave how that went.
   void report_leaving(const Result<>& outcome);
+  bool was_asked_to_leave() const;
 
   // For sessions.
   void add(ApiSession& session) { sessions_.push_back(&session); }
@@ -41,6 +42,8 @@ class Hub {
   Result<> set_camera(ApiSession& session, std::optional<RateRange> range);
   Result<> set_microphone(ApiSession& session, bool on);
   bool publishes(const ApiSession& session, Track track) const;
+  bool has_published(Track track) const { return next_echo_[static_cast<size_t>(track)] > 0; }
+  Result<> check_caught_up();
   void merge_watches();
   Answer act(ApiSession& session, const meeting::Action& action);
   Answer act(ApiSession& session, const FlagRequest& request);

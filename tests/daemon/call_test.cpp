@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "daemon/process.h"
 #include "media/publisher.h"
 #include "wire/invitation.h"
@@ -17,6 +19,40 @@ class CallTest : public testing::Test {
 
 TEST_F(CallTest, FramesCrossBetweenRealProcessesUnchangedAndInOrder) {
   EXPECT_TRUE(Camera{host}.is_seen_by(viewer));
+}
+
+// The number of the next frame that the node answers for, or nothing if it refuses that frame.
+std::optional<FrameNumber> next_answer(Client& client) {
+  while (const std::optional<api::Notice> notice = client.wait(30s).value()) {
+    if (const auto* published = std::get_if<api::Published>(&*notice)) return published->number;
+    if (std::holds_alternative<api::Refused>(*notice)) return std::nullopt;
+  }
+  ADD_FAILURE() << "a frame had no answer";
+  return std::nullopt;
+}
+
+TEST(CatchingUp, UsesUpNoFrameNumbersAtTheStartOrAfterAPause) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const std::string invitation = host.invitation();
+  host.signal(SIGSTOP);
+  const RunningNode member{"tidemesh join " + invitation + kLocal, folder / "member"};
+  Client speaker = member.connect();
+  speaker.send(api::SetMicrophone{true});
+  const auto speak = [&] { speaker.publish(Track::speech, {}, Bytes(40)).value(); };
+  speak();
+  EXPECT_EQ(next_answer(speaker), std::nullopt);
+
+  host.signal(SIGCONT);
+  std::optional<FrameNumber> first;
+  ASSERT_TRUE(eventually([&] { return speak(), (first = next_answer(speaker)).has_value(); }));
+  EXPECT_EQ(first, 0u);
+
+  member.signal(SIGSTOP);
+  std::this_thread::sleep_for(2s);  // it catches up again after 1.5 s
+  for (int frame = 0; frame < 3; ++frame) speak();
+  member.signal(SIGCONT);
+  for (const FrameNumber number : {1, 2, 3}) EXPECT_EQ(next_answer(speaker), number);
 }
 
 TEST(ProvenCall, TheLinkCarriesTheFlagAndStatusSaysWhatTheDeadlineRestsOn) {

@@ -105,6 +105,15 @@ TEST_F(SmallDisk, LeavingWithSomethingUnsavedFails) {
   EXPECT_EQ(host.wait(), 1);
 }
 
+TEST_F(SmallDisk, CtrlCSaysWhatIsLostAndExitsZero) {
+  run("cat /dev/zero >/run/disk/filler");
+  RunningNode host{kHost + kLocal, state};
+  expect_complaint(tell(host, "chair title Storm"), "not saved");
+  host.signal(SIGINT);
+  EXPECT_EQ(host.wait(), 0);
+  EXPECT_THAT(host.err(), HasSubstr("what is new on this node is lost"));
+}
+
 TEST_F(SmallDisk, AKeyThatCouldNotBeSavedOrForgottenIsReportedAndTriedAgain) {
   const RunningNode old{kHost + kLocal, folder / "old"};
   write_file(folder / "key", tell(old, "chair export-key").out);

@@ -1,0 +1,11 @@
+# Ctrl-C exited 1 on a full disk
+
+**How it showed.** The audit's `leave` failed once in five: usage.md promises exit 0 after Ctrl-C.
+
+**Cause.** [The mend of failed writes](bug-write-not-retried.md) made every way of leaving fail if something was unsaved.
+
+**Fix.** After a signal the node says what is lost, and exits 0. `tidemesh leave` still exits 1, since a script may take its exit 0 to mean that all is safe.
+
+**Test.** `daemon.SmallDisk.CtrlCSaysWhatIsLostAndExitsZero`.
+
+**Cost.** A service manager cannot tell from the exit code that something was unsaved. The log says so.
