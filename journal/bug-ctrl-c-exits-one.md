@@ -9,3 +9,5 @@
 **Test.** `daemon.SmallDisk.CtrlCSaysWhatIsLostAndExitsZero`.
 
 **Cost.** A service manager cannot tell from the exit code that something was unsaved. The log says so.
+
+**Tried against the fix.** The audit's `leave` held 5 times of 5. The test passed 20 times of 20 on a busy machine, half of them under the sanitizers.

@@ -11,3 +11,9 @@
 **Cost.** An answer can take up to 2.5 s, and other answers can overtake it. If catching up takes longer, frames are refused and keep their numbers, as those under a mute do. A simulated node has no local API, and still refuses them at once.
 
 **Not chosen.** Refusing later frames without a number would make the next ones name the wrong reference.
+
+**Tried against the fix.** Both audits ran again, and `publish-answered` held in all 136,435 checks, on a host that was too busy for timing to count. Two things broke, and are mended.
+A frame that came while its track was off went out if the track was on again when the wait ended. Now turning a track on or off ends the wait, and the frames are refused.
+A frame from a clock that is ahead got its deadline from the end of the wait. Now it gets it from its arrival. The tests are `daemon.PausedSpeaker.*`.
+By reading: a mute or a removal is applied to frames that wait, and the project's clients match answers by their type, so overtaking does no harm.
+`tidemesh publish` waits for each answer, so its feed backs up during the wait and is handed in afterwards. A client that disconnects loses the frames that wait.

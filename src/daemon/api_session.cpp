@@ -70,40 +70,53 @@ Result<> ApiSession::handle(const api::Hello& request) {
                             node.own_stream(Track::speech)});
 }
 
-Result<> ApiSession::handle(const api::SetCamera& request) { return hub_.set_camera(*this, request.range); }
+Result<> ApiSession::handle(const api::SetCamera& request) {
+  if (request.range.has_value() != hub_.publishes(*this, Track::video)) release_all_frames();
+  return hub_.set_camera(*this, request.range);
+}
 
 Result<> ApiSession::handle(const api::SetMicrophone& request) {
+  if (request.on != hub_.publishes(*this, Track::speech)) release_all_frames();
   return hub_.set_microphone(*this, request.on);
 }
 
 Result<> ApiSession::handle(const api::Publish& request) {
   if (held_.empty() && (!hub_.has_published(request.track) || hub_.check_caught_up()))
-    return publish(request);
+    return publish(request, hub_.host().now());
   held_.add(hub_.host().now(), request);
   release_frames();
   return {};
 }
 
 void ApiSession::release_frames() {
-  while (!held_.empty() && !ended_ && (hub_.check_caught_up() || held_.is_full(hub_.host().now()))) {
-    held_.release_oldest([this](const api::Publish& request) {
-      if (const Result<> done = publish(request); !done)
-        reply(api::Refused{api::type_of(request), done.error().message});
-    });
-    hub_.host().on_request();
-  }
+  while (!held_.empty() && !ended_ && (hub_.check_caught_up() || held_.is_full(hub_.host().now())))
+    release_oldest_frame();
 }
 
-Result<> ApiSession::publish(const api::Publish& request) {
+// Before a track is turned on or off. Otherwise a frame that came while it was off could go out, and one that
+// came while it was on could lose its number.
+void ApiSession::release_all_frames() {
+  while (!held_.empty()) release_oldest_frame();
+}
+
+void ApiSession::release_oldest_frame() {
+  held_.release_oldest([this](const api::Publish& request, Instant arrived) {
+    if (const Result<> done = publish(request, arrived); !done)
+      reply(api::Refused{api::type_of(request), done.error().message});
+  });
+  hub_.host().on_request();
+}
+
+Result<> ApiSession::publish(const api::Publish& request, Instant arrived) {
   if (!hub_.publishes(*this, request.track)) return fail("turn the track on before publishing to it");
   // The node would give it a number, and a stream counts from 0.
   if (const Result<> caught_up = hub_.check_caught_up(); !caught_up && !hub_.has_published(request.track))
     return caught_up;
   const Instant claimed = hub_.api_clock().to_host(request.handed_at);
   const Instant now = hub_.host().now();
-  if (claimed > now + kMaxClockLead) return fail("handed_at is in the future; use the node's clock");
+  if (claimed > arrived + kMaxClockLead) return fail("handed_at is in the future; use the node's clock");
   // A browser only estimates this clock. A frame from the future would be given more than its deadline.
-  const Instant handed_at = std::clamp(claimed, now - 1h, now);
+  const Instant handed_at = std::clamp(claimed, arrived - 1h, arrived);
   return hub_.node()
       .publish(now, handed_at, request.track, request.info, request.data)
       .and_then([&](FrameNumber number) {
@@ -121,6 +134,7 @@ Result<> ApiSession::handle(const Watch& request) {
 Result<> ApiSession::handle(const api::WatchTiles& request) { return handle(api::watch_of(request)); }
 
 Result<> ApiSession::handle(const api::SetThumbnail& request) {
+  if ((request.rate > Rate{}) != (thumbnail_ > Rate{})) release_all_frames();
   thumbnail_ = request.rate;
   if (hub_.publishes(*this, Track::video)) hub_.node().set_thumbnail(hub_.host().now(), thumbnail_);
   return {};

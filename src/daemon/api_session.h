@@ -66,8 +66,10 @@ class ApiSession {
   Result<> handle(api::FollowMeeting);
   Result<> handle(api::GetAttendance);
 
-  Result<> publish(const api::Publish& request);
+  Result<> publish(const api::Publish& request, Instant arrived);
   void release_frames();
+  void release_all_frames();
+  void release_oldest_frame();
   void give_answers();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);

@@ -27,7 +27,7 @@ class HeldFrames {
     frames_.pop_front();
     bytes_ -= frame.data.size();
     frame.request.data = frame.data;
-    take(frame.request);
+    take(frame.request, frame.since);
   }
 
  private:

@@ -55,6 +55,57 @@ TEST(CatchingUp, UsesUpNoFrameNumbersAtTheStartOrAfterAPause) {
   for (const FrameNumber number : {1, 2, 3}) EXPECT_EQ(next_answer(speaker), number);
 }
 
+// A member who has spoken one frame, and has been paused for so long that it must catch up when it goes on.
+class PausedSpeaker : public testing::Test {
+ protected:
+  void SetUp() override {
+    speaker.send(api::SetMicrophone{true});
+    ASSERT_TRUE(eventually([&] { return speak(), next_answer(speaker).has_value(); }));
+    recorder.send(Watch{{std::get<api::Welcome>(recorder.wait(30s).value().value()).id}});
+    ASSERT_TRUE(recorder.ask<Status>(api::GetStatus{}));
+    member.signal(SIGSTOP);
+    std::this_thread::sleep_for(2s);
+  }
+  void speak() { speaker.publish(Track::speech, {}, Bytes(40)).value(); }
+
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const RunningNode member{"tidemesh join " + host.invitation() + kLocal, folder / "member"};
+  Client speaker = member.connect();
+  Client recorder = member.connect();
+};
+
+TEST_F(PausedSpeaker, AFrameIsJudgedByWhetherItsTrackWasOnWhenItCame) {
+  host.signal(SIGSTOP);
+  speak();
+  speaker.send(api::SetMicrophone{false});
+  speak();
+  speaker.send(api::SetMicrophone{true});
+  member.signal(SIGCONT);
+  ASSERT_TRUE(speaker.ask<api::ClockReading>(api::GetClock{}, 30s));
+  host.signal(SIGCONT);
+  next_answer(speaker);
+  EXPECT_EQ(next_answer(speaker), std::nullopt);
+}
+
+TEST_F(PausedSpeaker, WaitingDoesNotRenewTheDeadlineOfAFrameFromAClockThatIsAhead) {
+  host.signal(SIGSTOP);
+  const Bytes data(40);
+  speaker.send(api::Publish{Track::speech, {}, speaker.now() + 9s, data});
+  member.signal(SIGCONT);
+  ASSERT_TRUE(speaker.ask<api::ClockReading>(api::GetClock{}, 30s));
+  const Instant has_arrived = speaker.now();
+  std::this_thread::sleep_for(300ms);
+  host.signal(SIGCONT);
+  next_answer(speaker);
+  ASSERT_TRUE(recorder.ask<Status>(api::GetStatus{}, 30s));
+  while (const std::optional<api::Notice> notice = recorder.next()) {
+    if (const auto* frame = std::get_if<api::Frame>(&*notice)) {
+      EXPECT_LT(frame->sent_at, has_arrived + 150ms);
+    }
+  }
+}
+
 TEST(ProvenCall, TheLinkCarriesTheFlagAndStatusSaysWhatTheDeadlineRestsOn) {
   const ScratchFolder folder;
   const RunningNode host{kHost + " --prove-deadline" + kLocal, folder / "host"};
