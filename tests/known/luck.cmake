@@ -14,9 +14,9 @@ known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*BROKEN pr
   env TIDEMESH_SHAKE_US=-20 ${sim} scenarios/quick/long-loop.toml)
 known_bug(shaken/upload-first sometimes "(?s)^(?!.*BROKEN promise [12]).*(slow recovery|unsteady rate)"
   env TIDEMESH_SHAKE_US=30 ${sim} scenarios/lines/upload-first.toml)
-known_bug(shaken/swallowers sometimes "served_pairs from 11 to 30 s was 0.9"
+known_bug(shaken/swallowers sometimes "(?s)^(?!.*wrong_or_late).*served_pairs from 11 to 30 s was 0.9"
   env TIDEMESH_SHAKE_US=20 $<TARGET_FILE:test_sim> --gtest_filter=Cheats.ThoseWhoAnswerEverything*)
-known_bug(shaken/deaf-encoder sometimes "abused.targets"
+known_bug(shaken/deaf-encoder sometimes "(?s)^(?!.*played_of_obedient).*abused.targets"
   env TIDEMESH_SHAKE_US=10 $<TARGET_FILE:test_sim> --gtest_filter=Rates.AnApplicationThatIgnoresItsTargetInAShortage*)
-known_bug(shaken/late-encoder sometimes "promise [34]|spread"
+known_bug(shaken/late-encoder sometimes "(?s)^(?!.*promise [12]).*(promise [34]|spread)"
   env TIDEMESH_SHAKE_US=-20 $<TARGET_FILE:test_sim> --gtest_filter=Rates.AnEncoderThatIsLate*)
