@@ -11,4 +11,4 @@ In the simulator a viewer took its line for ample 10 times in 54 s, and the came
 
 **Cost.** After a dip of more than about 10 s, cameras again stay shed for half a minute or more.
 
-**Tried against the fix.** Nothing yet but its own test and the run above. Nobody else has tried to break it.
+**Tried against the fix.** It was read by somebody who did not write it, who found no fault and ran nothing new.

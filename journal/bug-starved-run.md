@@ -13,4 +13,4 @@ With the nodes held back on purpose, a run that played 42% of its frames was val
 **Cost.** One small file is read for each node ten times a second. A mean is never more than the worst wait, so no healthy run becomes invalid, but a few long
 waits among many short ones still pass unseen. A kernel without `/proc/PID/schedstat` gives no figure.
 
-**Tried against the fix.** Nothing yet but its own test and the run above. Nobody else has tried to break it.
+**Tried against the fix.** It was read by somebody who did not write it, who found no fault and ran nothing new.
