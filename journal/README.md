@@ -129,3 +129,4 @@ All the other entries follow, by subject.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
 - [drawn-meetings](drawn-meetings.md): orders, chat and visits among faults, drawn from a seed.
+- [promises-check](promises-check.md): the last check of every promise with real processes, row by row.

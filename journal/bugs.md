@@ -109,6 +109,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [overrun-lines](bug-overrun-lines.md): A line that shrinks untold, or is a token bucket, is overrun.
 - [restless-target](bug-restless-target.md): A camera's rate does not come to rest.
 - [starved-eligible-pairs](bug-starved-eligible-pairs.md): Pairs that have the capacity play under 98%.
+- [full-size-misses](bug-full-size-misses.md): Three agreed scenarios fall short, and real runs miss on timing.
 - [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.
 
 ## The tests

@@ -18,3 +18,13 @@ known_breach(limits/untold-shrink "4, unsteady" --threads 1)
 foreach(scenario full-source rationed charge starved)
   known_breach(limits/${scenario} "3, starved" --threads 1)
 endforeach()
+
+# At full size, and so only where there are the cores for it.
+execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
+if(cores GREATER_EQUAL 16)
+  set(full_size $<TARGET_FILE:tidemesh-lab> sim --threads 12)
+  known_bug(slow-tail sometimes "MISSED worst_receiver_p99_ms[^\n]*\nEvery promise held" ${full_size} scenarios/slow-tail.toml)
+  known_bug(daily-call-waste sometimes "MISSED useless_share[^\n]*\nEvery promise held"
+    ${full_size} scenarios/daily-call.toml --seed 9103)
+  set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 12)
+endif()
