@@ -43,6 +43,6 @@ Of plain `chaos --lopsided`, 163 seeds with right wall clocks and 190 with wrong
 That is `known.outvoted-clocks`: two people with right clocks, a lopsided path between them, and two others whose clocks are wrong.
 
 **Tried against it.** Wall clocks that bear a lopsided path out [made frames late](bug-false-wall-witness.md). The flag outlasts a new link and a restart. A link without it took it
-from a member who had it, and no longer does (`ProvenCall.TheFlagOutlastsANewLinkARestartAndALinkThatLacksIt`). A newcomer still goes by its link: `known.link-without-proof`.
+from a member who had it, and no longer does (`ProvenCall.TheFlagOutlastsANewLinkARestartAndALinkThatLacksIt`). Nor can it be [left out of a newcomer's link](bug-link-without-proof.md).
 With a camera 150 ms lopsided, pauses of either end and a restart made nothing late on three seeds each, nor did a step of its wall clock under the flag. Without the flag, a step of 3 s
 makes it no witness, and frames are late until it is undone, as with any wrong clock. Keeping the reading from before a step would bridge a minute or two, and was not tried.

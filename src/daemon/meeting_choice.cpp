@@ -53,7 +53,8 @@ ChosenMeeting recall(Invitation invitation, StateFolder& folder) {
 
 ChosenMeeting found(const NodeOptions& options) {
   const Seed key = fresh_seed();
-  return {{.secret = meeting::secret_of(key),
+  const Seed secret = meeting::secret_of(key);
+  return {{.secret = options.proves_deadline ? marked_as_proving(secret) : secret,
            .deadline = options.deadline.value_or(Invitation{}.deadline),
            .proves_deadline = options.proves_deadline},
           {.date = wall_clock(), .organiser_key = key},

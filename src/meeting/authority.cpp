@@ -38,7 +38,7 @@ bool Log::is_chair(const PeerId& id) const {
 }
 
 bool Log::may_say(const Entry& entry) const {
-  if (const auto* founding = entry.as<Founding>()) return secret_of(entry.author, *founding) == secret_;
+  if (const auto* founding = entry.as<Founding>()) return is_behind(secret_, entry.author, *founding);
   if (const auto* dismissal = entry.as<Dismissal>()) {
     const auto whole = dismissed_.find(dismissal->who);
     if (whole != dismissed_.end() && entry.subject() < whole->second) return false;

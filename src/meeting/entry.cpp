@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "base/text.h"
 #include "meeting/fields.h"
+#include "wire/invitation.h"
 
 namespace tidemesh::meeting {
 
@@ -216,12 +217,21 @@ Subject subject_of_page(const PeerId& dismissed, Stamp stamp, uint64_t pages, ui
 
 Founding founding_of(const Seed& organiser_key) { return {derive_key(organiser_key, "tidemesh 1 founding")}; }
 
-Seed secret_of(const PeerId& organiser, const Founding& founding) {
+static Seed secret_of(const PeerId& organiser, const Founding& founding) {
   return derive_key(founding.salt, "tidemesh 1 meeting of " + organiser.to_string());
 }
 
 Seed secret_of(const Seed& organiser_key) {
   return secret_of(Identity{organiser_key}.id(), founding_of(organiser_key));
+}
+
+bool is_behind(const Seed& secret, const PeerId& organiser, const Founding& founding) {
+  const Seed plain = secret_of(organiser, founding);
+  return secret == plain || secret == marked_as_proving(plain);
+}
+
+bool is_behind(const Seed& secret, const Seed& organiser_key) {
+  return is_behind(secret, Identity{organiser_key}.id(), founding_of(organiser_key));
 }
 
 Ticket make_ticket(const Seed& ticket_key, const PeerId& holder) {

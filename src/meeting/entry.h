@@ -239,8 +239,10 @@ Subject subject_of_page(const PeerId& dismissed, Stamp stamp, uint64_t pages, ui
 
 // The organiser's key decides the meeting's secret, so a link need not carry it.
 Founding founding_of(const Seed& organiser_key);
-Seed secret_of(const PeerId& organiser, const Founding& founding);
 Seed secret_of(const Seed& organiser_key);
+// The secret may also bear the mark of a meeting that proves its deadline.
+bool is_behind(const Seed& secret, const PeerId& organiser, const Founding& founding);
+bool is_behind(const Seed& secret, const Seed& organiser_key);
 
 Ticket make_ticket(const Seed& ticket_key, const PeerId& holder);
 

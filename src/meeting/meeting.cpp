@@ -58,7 +58,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
   custody_.restore(load_records(config.saved, log_));
   taken_at_ = log_.version();
   note_accepted_removals();
-  if (config.organiser_key && secret_of(*config.organiser_key) == secret_)
+  if (config.organiser_key && is_behind(secret_, *config.organiser_key))
     author_.take_organiser_key(moment(now), *config.organiser_key, false);
   author_.note_loaded();
   const Title* title = log_.find<Title>();
@@ -405,7 +405,7 @@ void Meeting::set_signal(Instant now, Signal::Kind kind, bool on) {
 }
 
 Result<> Meeting::import_organiser_key(Instant now, const Seed& key) {
-  if (secret_of(key) != secret_) return fail("that is the key of another meeting; join that meeting first");
+  if (!is_behind(secret_, key)) return fail("that is the key of another meeting; join that meeting first");
   author_.take_organiser_key(moment(now), key, true);
   order_custody_.note_own(now);
   ++changes_;

@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kPrefix = "tidemesh1_";
 constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 constexpr size_t kChecksumBytes = 4;
+constexpr size_t kMarkBytes = 8;
 constexpr uint64_t kLongestDeadlineUs = 60'000'000;
 // In place of an address's length.
 constexpr uint8_t kTicketTag = 1;
@@ -67,6 +68,13 @@ std::optional<Bytes> checked_body(std::string_view text) {
 }
 
 }  // namespace
+
+Seed marked_as_proving(Seed secret) {
+  const auto mark = std::span{secret}.last<kMarkBytes>();
+  std::ranges::fill(mark, 0);
+  std::ranges::copy_n(derive_key(secret, "tidemesh 1 proves its deadline").begin(), kMarkBytes, mark.begin());
+  return secret;
+}
 
 std::optional<DoorName> DoorName::parse(std::string_view text) {
   const size_t colon = text.rfind(':');
@@ -123,6 +131,7 @@ Result<Invitation> Invitation::parse(std::string_view text) {
     return fail("the invitation makes no sense: ask a member for a fresh one");
   }
   invitation.deadline = Duration{static_cast<int64_t>(deadline_us)};
+  invitation.proves_deadline |= invitation.secret == marked_as_proving(invitation.secret);
   return invitation;
 }
 

@@ -24,6 +24,9 @@ struct DoorName {
   static std::optional<DoorName> parse(std::string_view text);
 };
 
+// The secret of a meeting that proves its deadline ends in a mark, so no link to it can leave that out.
+Seed marked_as_proving(Seed secret);
+
 // All that a newcomer needs: the meeting's secret and settings, and some members to knock at.
 struct Invitation {
   Seed secret{};

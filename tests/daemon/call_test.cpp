@@ -146,7 +146,14 @@ TEST(ProvenCall, TheFlagOutlastsANewLinkARestartAndALinkThatLacksIt) {
   EXPECT_TRUE(has_the_proof(*host));
 }
 
-TEST(ProvenCall, DISABLED_ANewcomerWhoseLinkLacksTheFlagLearnsOfIt) {
+TEST(ProvenCall, AnOlderLinkSaysSoByItsFlagAlone) {
+  for (const bool proves : {false, true}) {
+    const Invitation older{.secret = Seed{1}, .proves_deadline = proves};
+    EXPECT_EQ(Invitation::parse(older.to_string()).value().proves_deadline, proves);
+  }
+}
+
+TEST(ProvenCall, ANewcomerWhoseLinkLacksTheFlagLearnsOfIt) {
   const ScratchFolder folder;
   const RunningNode host{kHost + " --prove-deadline" + kLocal, folder / "host"};
   const RunningNode member{"tidemesh join " + without_the_proof(host.invitation()) + kLocal,

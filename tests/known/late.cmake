@@ -3,4 +3,3 @@ known_cpp_bug(runaway-clock chaos RunawayClocks MakeNothingLateEvenBeforeTheyAre
 known_bug(nasty/three-people sometimes "(?s)^(?!.*promise [124]).*starved pair: at 3[0-9][.0-9]* s, [^\n]* played only 9[5-7]"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/nasty/three-people.toml --threads 1)
 known_cpp_bug(outvoted-clocks chaos Lopsided NorDoTheyWhenTheyAreTheMost)
-known_cpp_bug(link-without-proof daemon ProvenCall ANewcomerWhoseLinkLacksTheFlagLearnsOfIt)

@@ -41,7 +41,9 @@ async function readBody(from: Reader, author: PeerId, secret: Uint8Array): Promi
   switch (from.u8()) {
     case 0: {
       const founded = deriveKey(from.bytes(32), `tidemesh 1 meeting of ${author}`);
-      return toHex(founded) === toHex(secret) ? { kind: "founding" } : null;
+      // The last eight bytes of the secret may be the mark of a meeting that proves its deadline.
+      const [ours, theirs] = [secret, founded].map((key) => toHex(key.subarray(0, -8)));
+      return ours === theirs ? { kind: "founding" } : null;
     }
     case 1:
       return { kind: "appointment", who: from.id(), chair: from.u8() !== 0, since: from.varint() };
