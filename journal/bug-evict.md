@@ -18,3 +18,6 @@ its host sends it on, and it comes back under a new run, which the newcomer hear
 A guest did not move if the claim came with the newcomer that it misled, or if the claim was a made-up node's: now it does. A node that had listed such a made-up node never matched a partner's directory, and so never protected any guest:
 it now begins after eight comparisons at the latest. Moving for every newcomer made the reproducer fail again, as the liar is one, so whoever makes the claim does not count.
 A claim that is heard first is [still believed](bug-run-claimed-first.md).
+
+Two of those tests passed only by the order of their nodes' runs. A host heard of a made-up node only if it was a partner of the newcomer that had listed it: now whoever refuses such a claim passes it on, once.
+And when the last member to have come before a guest had left, all the others counted as newcomers: now the host remembers who was there.

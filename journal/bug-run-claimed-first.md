@@ -1,11 +1,20 @@
-# A member that claims a newcomer's run first hides the newcomer
+# A member that claimed a newcomer's run first hid the newcomer
 
-This is open: `known.run-claimed-first`.
+**How it showed.** A member learnt a newcomer's run from its first greeting, and announced a made-up node with that run. A node that heard this first refused the newcomer, a minute later too.
 
-**How it shows.** A member learns a newcomer's run from its first greeting, and announces a made-up node with that run. A node that hears this first refuses the newcomer, a minute later too.
-By the code, the same goes for a guest whose host's word is outrun.
+**Cause.** A run was 31 bits that anybody could claim, and each node left it with the first claim that it heard.
 
-**Cause.** A run is 31 bits that anybody can claim, and each node leaves it with the first claim that it hears.
+**Fix.** The program earns its run (`src/mesh/earned_run.h`): it searches for a number whose hash, with its key and the meeting, has 16 zeros, and the next 31 bits are the run.
+The announcement carries that number. An earned run counts as newer than any version of one that is only claimed, so rumours and digests bring it everywhere, and it replaces the claim, a guest's too.
+To earn one given run takes 2^47 hashes, which is a year of one of our cores. The work is good for one meeting.
 
-**Considered.** Letting a handshake win would let the cheat take anybody's run at any time. Drawing a new run only repeats the race. Deriving the run from the key leaves 31 bits,
-for which a cheat can make a table beforehand. It would take a longer tag in every record.
+**Tests.** `ClaimedRuns.ANewcomerIsListedThoughAClaimToItsRunCameFirst`, `.ANewcomerIsSeenAndHeardWhateverWasClaimedOfItsRunBeforehand`.
+
+**Cost.** A start takes 16 ms longer on average, and at most 84 ms in 100 tries. An announcement is 8 bytes longer, and earlier programs refuse it. Media records and rumours are as long as they were.
+Simulated nodes still draw their runs, to spare that work, so the lab does not count those 8 bytes.
+
+**What remains.** Graphics cards could make a table of a meeting's runs, and between two earned claims the first still wins. Only a longer tag in every record would end that.
+A guest's run is drawn by its host for each connection, before the guest's key is known, and is not earned. A claim that outruns the news of a guest still hides it: `known.guests-run-claimed-first`.
+A host opens hundreds of connections a second, so it cannot do the work for each, and runs that shared one proof would be as much cheaper to forge.
+
+**Considered.** Letting a handshake win would let the cheat take anybody's run at any time. Drawing a new run only repeats the race. A hash of the key with no work in it leaves 31 bits, which take minutes.

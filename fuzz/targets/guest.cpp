@@ -89,9 +89,9 @@ std::vector<Bytes> seeds() {
     meeting::Entry{.body = body}.write(writer);
     add(signed_entry, bytes);
   }
-  for (const guest::Request& request :
-       std::initializer_list<guest::Request>{guest::Hello{}, guest::Ping{}, guest::Arrive{}, guest::Submit{},
-                                             guest::Publish{}, guest::Depart{}})
+  for (const guest::Request& request : std::initializer_list<guest::Request>{
+           guest::Hello{}, guest::Ping{}, guest::Arrive{}, guest::Submit{}, guest::Publish{},
+           guest::Challenge{}, guest::Inquire{}, guest::Depart{}})
     add(message, guest::encode(request));
   add(arrive_again, {});
   return {script};

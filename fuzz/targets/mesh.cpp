@@ -14,6 +14,17 @@ namespace {
 constexpr Seed kSecret{1};
 constexpr size_t kVictims = 2;
 
+// One of the attacker's keys has done the work for a run. The others can only claim it.
+struct Earned {
+  Identity identity{Seed{8}};
+  RunProof proof = earn_run(kSecret, identity.id(), 0);
+  RunTag run = run_earned_by(announcement_key_of(kSecret), identity.id(), proof).value();
+};
+const Earned& earned() {
+  static const Earned once;
+  return once;
+}
+
 Address address_of(size_t host) { return Address::v4(1 + static_cast<uint32_t>(host), 7400); }
 
 // The least of a mesh that can open links and say anything on them.
@@ -90,6 +101,7 @@ class Meeting {
  private:
   RunTag any_run(Reader& in) const {
     const uint8_t choice = in.u8() % 16;
+    if (choice >= 13) return earned().run;
     return choice < kVictims ? victims_[choice]->self().run : RunTag{choice};
   }
 
@@ -101,6 +113,11 @@ class Meeting {
                         .stage = static_cast<Announcement::Stage>(in.u8() % 3)};
     for (int count = in.u8() % 4; count > 0; --count) result.member.anchors.push_back(any_run(in));
     for (int count = in.u8() % 3; count > 0; --count) result.addresses.push_back(address_of(in.u8() % 4));
+    for (int count = in.u8() % 4; count > 0; --count) result.earlier_runs.push_back(any_run(in));
+    if (in.u8() % 4 == 0) {
+      result.version |= kEarned;
+      result.proof = earned().proof;
+    }
     result.sign(identity, attacker_.self.meeting());
     return result;
   }

@@ -44,6 +44,9 @@ std::vector<Bytes> seeds() {
   std::vector<Bytes> inputs = noise(256, 100);
   for (size_t first = 0; first < inputs.size(); ++first) inputs[first][0] = static_cast<uint8_t>(first);
   inputs.push_back(encode(Announcement{.member = {.run = RunTag{1}, .name = "a"}, .addresses = {Address{}}}));
+  inputs.push_back(encode(Announcement{
+      .member = {.run = RunTag{1}}, .version = kEarned, .earlier_runs = {RunTag{2}}, .proof = 1}));
+  inputs.push_back(written(SubscribeByKey{}));
   inputs.push_back(written(Feed{.live = true, .path = {RunTag{1}}}));
   return inputs;
 }

@@ -46,7 +46,9 @@ class Daemon {
                .meeting = std::move(meeting.config),
                .most_guests = options.most_guests,
                .hosts = options.hosts,
-               .earlier_nat = folder_.load_nat()},
+               .earlier_nat = folder_.load_nat(),
+               .run_proof = earn_run(invitation_.secret, Identity{folder_.identity()}.id(),
+                                     SecretSource{fresh_seed()}.next_u64())},
               options.batch) {}
 
   Result<> run() {

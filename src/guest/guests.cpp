@@ -30,8 +30,11 @@ bool afford(Instant now, Allowance& work) {
   return true;
 }
 
-RunTag newest_member(const Mesh& mesh) {
-  return mesh.members().empty() ? RunTag{} : mesh.member(mesh.members().back()).run;
+std::vector<RunTag> sorted_runs(const Mesh& mesh) {
+  std::vector<RunTag> runs;
+  for (const Peer peer : mesh.members()) runs.push_back(mesh.member(peer).run);
+  std::ranges::sort(runs);
+  return runs;
 }
 
 }  // namespace
@@ -148,7 +151,7 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   const bool fits = guest.is_here() || price_for(guest);
   if (!guest.is_here()) {
     guest.arrived_at = now;
-    guest.newest_at_arrival = newest_member(context_.mesh);
+    guest.present_at_arrival = sorted_runs(context_.mesh);
   }
   Hosting hosting = guest.hosting.value_or(Hosting{});
   hosting.pass = pass;
@@ -166,9 +169,9 @@ bool Guests::needs_another_run(Instant now, const Guest& guest) const {
   const bool contested =
       meeting_.is_contested(guest.hosting->pass) || context_.mesh.is_claimed_by_a_node(guest.run);
   if (!contested || now < guest.arrived_at + kShortestContestedStay) return false;
-  for (const Peer peer : context_.mesh.members() | std::views::reverse) {
+  for (const Peer peer : context_.mesh.members()) {
     const RunTag run = context_.mesh.member(peer).run;
-    if (run == guest.newest_at_arrival) break;
+    if (std::ranges::binary_search(guest.present_at_arrival, run)) continue;
     // Whoever makes the claim has not been misled by it.
     if (!meeting_.is_claimed_by(guest.hosting->pass, run)) return true;
   }

@@ -95,7 +95,7 @@ class Guests {
     Intake intake;
     bool is_owed_doors = false;  // they were left out of its last greeting
     Instant arrived_at = kLongAgo;
-    RunTag newest_at_arrival{};  // the last member to have come before it
+    std::vector<RunTag> present_at_arrival{};  // of the members, in order
     OwedReceipts receipts;
 
     std::optional<Watch> watch;

@@ -31,8 +31,9 @@ size_t read_up_to(Reader& in, size_t most) {
 void write_signed_part(Writer& out, const Announcement& announcement) {
   const Member& member = announcement.member;
   out.bytes(member.id.key);
-  out.u32(static_cast<uint32_t>(member.run));
-  out.varint(announcement.version);
+  out.u32(marked_run(member.run, announcement.version));
+  out.varint(count_of(announcement.version));
+  if (announcement.is_earned()) out.u64(announcement.proof);
   const auto stall_step = std::ranges::upper_bound(kStallSteps, member.stalls) - kStallSteps.begin() - 1;
   out.u8(static_cast<uint8_t>(stall_step << 6 | static_cast<int>(announcement.stage) << 4 |
                               static_cast<int>(member.reach) << 2 | member.camera << 1 | member.microphone));
@@ -72,9 +73,10 @@ Announcement Announcement::read(Reader& in) {
   in.fill(member.id.key);
   const uint32_t run = in.u32();
   const uint64_t version = in.varint();
-  if (run == 0 || run >> 31 || version > kMaxVersion) in.reject();
-  member.run = RunTag{run};
-  result.version = static_cast<Version>(version);
+  member.run = RunTag{run & ~kEarned};
+  if (member.run == RunTag{} || version > kMaxVersion) in.reject();
+  result.version = static_cast<Version>(version) | (run & kEarned);
+  if (result.is_earned()) result.proof = in.u64();
 
   const uint8_t flags = in.u8();
   member.stalls = kStallSteps[flags >> 6];
@@ -109,6 +111,7 @@ void Announcement::sign(const Identity& identity, const Key& meeting) {
 }
 
 bool Announcement::is_authentic(const Key& meeting) const {
+  if (is_earned() && run_earned_by(meeting, member.id, proof) != member.run) return false;
   return is_signed_by(member.id, signed_message(*this, meeting), signature);
 }
 

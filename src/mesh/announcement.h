@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/earned_run.h"
 #include "mesh/peer.h"
 #include "wire/keys.h"
 
@@ -13,6 +14,15 @@ inline constexpr size_t kMaxEarlierRuns = 3;
 // Orders one identity's announcements, across its runs too.
 using Version = uint32_t;
 inline constexpr Version kMaxVersion = (1u << 31) - 1;
+// Added to every version of a run that was earned. So its owner's word is newer than any claim to that run,
+// and rumours and digests bring it to whoever has heard only the claim.
+inline constexpr Version kEarned = 1u << 31;
+constexpr Version count_of(Version version) { return version & kMaxVersion; }
+
+// On the wire, that mark is the spare bit of the run.
+constexpr uint32_t marked_run(RunTag run, Version version) {
+  return static_cast<uint32_t>(run) | (version & kEarned);
+}
 
 // All that a member tells the meeting about itself.
 struct Announcement {
@@ -29,6 +39,13 @@ struct Announcement {
   Signature signature{};
   // Of the same identity. Runs are random, so only one that came after them could have named them.
   std::vector<RunTag> earlier_runs;
+  RunProof proof = 0;  // if it is earned
+
+  bool is_earned() const { return version & kEarned; }
+  // Whether the other is somebody else's mere claim to this run.
+  bool exposes(const Announcement& other) const {
+    return is_earned() && !other.is_earned() && member.id != other.member.id;
+  }
 
   void write(Writer& out) const;
   static Announcement read(Reader& in);

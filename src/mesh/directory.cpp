@@ -21,7 +21,8 @@ bool supersedes(Instant now, const Announcement& other, const Directory::Entry& 
   if (listed.suspected_at != kNever && now >= listed.suspected_at + kRefutedWithin) return true;
   const Announcement& held = listed.announcement;
   return contains(other.earlier_runs, held.member.run) &&
-         std::pair{other.version, other.member.run} > std::pair{held.version, held.member.run};
+         std::pair{count_of(other.version), other.member.run} >
+             std::pair{count_of(held.version), held.member.run};
 }
 
 std::optional<Peer> look_up(const auto& map, const auto& key) {
@@ -36,7 +37,16 @@ bool reaches_allow_link(Reach a, Reach b) {
   return !(behind_nat(a) && behind_nat(b) && (a == Reach::symmetric || b == Reach::symmetric));
 }
 
+void Directory::drop_false_claim(Instant now, const Announcement& owners) {
+  const RunTag run = owners.member.run;
+  const Entry* known = recall(run);
+  if (!known || !owners.exposes(known->announcement)) return;
+  if (const std::optional<Peer> peer = find(run)) remove(now, *peer);
+  departed_.erase(run);
+}
+
 bool Directory::learn(Instant now, Announcement announcement) {
+  drop_false_claim(now, announcement);
   const RunTag run = announcement.member.run;
   if (const Entry* known = recall(run)) {
     const Announcement& held = known->announcement;
@@ -58,6 +68,7 @@ bool Directory::learn(Instant now, Announcement announcement) {
 }
 
 std::optional<Peer> Directory::admit(Instant now, Announcement announcement) {
+  drop_false_claim(now, announcement);
   const RunTag run = announcement.member.run;
   const Entry* known = recall(run);
   if (known && known->announcement.member.id != announcement.member.id) return std::nullopt;

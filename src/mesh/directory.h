@@ -74,6 +74,7 @@ class Directory {
 
  private:
   std::optional<Peer> list(Instant now, Entry entry);
+  void drop_false_claim(Instant now, const Announcement& owners);
   void store(Peer peer, Entry entry);
 
   std::deque<Entry> entries_;   // by handle; a deque, so that references outlive its growth

@@ -107,19 +107,34 @@ void Gossip::make_room(Instant now) {
 
 void Gossip::reserve(std::vector<RunTag> runs) {
   reserved_ = std::move(runs);
-  std::erase_if(claimed_, [&](RunTag run) { return !contains(reserved_, run); });
+  std::erase_if(claimed_, [&](const auto& each) { return !contains(reserved_, each.first); });
 }
 
-bool Gossip::refuses_claim(RunTag run) {
-  if (!knows_everybody_ || directory_.recall(run) || !contains(reserved_, run)) return false;
-  claimed_.insert(run);
+bool Gossip::refuses_claim(const Announcement& announcement) {
+  const RunTag run = announcement.member.run;
+  if (!knows_everybody_ || announcement.is_earned() || directory_.recall(run) || !contains(reserved_, run))
+    return false;
+  claimed_.try_emplace(run);
   return true;
+}
+
+// Once for each run. Only the guest's host can move it, and that is seldom a partner of whoever was misled.
+void Gossip::pass_on_claim(Instant now, Peer from, const Announcement& claim) {
+  bool& passed_on = claimed_.at(claim.member.run);
+  if (passed_on || claim.stage == Stage::arriving || !claim.is_authentic(self_.meeting())) return;
+  passed_on = true;
+  const Bytes message = encode(claim);
+  for (const Peer partner : partners(now)) {
+    if (partner != from) links_.gossip(partner, message);
+  }
 }
 
 void Gossip::learn(Instant now, Peer from, Announcement announcement) {
   const RunTag run = announcement.member.run;
-  if (refuses_claim(run)) return;
+  if (refuses_claim(announcement)) return pass_on_claim(now, from, announcement);
   const Directory::Entry* before = directory_.recall(run);
+  // Or the claimant could use up the run's allowance for changes, and so keep its owner out.
+  if (before && announcement.exposes(before->announcement)) before = nullptr;
   if (before && before->announcement.version >= announcement.version) return;
   // Every change costs every member a signature check, whichever link it comes by.
   Allowance& changes = changes_[scramble(static_cast<uint32_t>(run) + salt_) % changes_.size()];
@@ -204,7 +219,7 @@ void Gossip::handle(Peer from, const Digest& digest) {
 }
 
 std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
-  if (refuses_claim(announcement.member.run)) return std::nullopt;
+  if (refuses_claim(announcement)) return std::nullopt;
   const Directory::Entry* before = directory_.recall(announcement.member.run);
   const bool is_news = announcement.stage == Stage::present &&
                        (!before || before->announcement.version < announcement.version);

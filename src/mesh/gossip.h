@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "mesh/own_announcement.h"
 #include "mesh/vetting.h"
@@ -29,7 +29,8 @@ class Gossip {
   // For a peer that has shown itself in a handshake. Returns its handle, unless it is refused.
   std::optional<Peer> admit(Instant now, Announcement announcement);
   // Runs that guests have. No node is listed under one of them, once this node knows who is there: until then
-  // it cannot tell which of the two came first, and takes it that the node did.
+  // it cannot tell which of the two came first, and takes it that the node did. One that has earned its run
+  // is always listed.
   void reserve(std::vector<RunTag> runs);
   // A node was refused under that one. Others, who joined later, may have listed it.
   bool is_claimed(RunTag reserved) const { return claimed_.contains(reserved); }
@@ -55,7 +56,8 @@ class Gossip {
 
   void learn(Instant now, Peer from, Announcement announcement);
   void make_room(Instant now);
-  bool refuses_claim(RunTag run);
+  bool refuses_claim(const Announcement& announcement);
+  void pass_on_claim(Instant now, Peer from, const Announcement& claim);
   void spread(Instant now, const Announcement& announcement, bool pressing, std::optional<Peer> from);
   void spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer> from);
   // Returns what this node knows better, if anything.
@@ -76,7 +78,7 @@ class Gossip {
   std::array<Allowance, 512> changes_;  // by a hash of the run
   std::vector<News> news_;
   std::vector<RunTag> reserved_;
-  std::set<RunTag> claimed_;  // of those
+  std::map<RunTag, bool> claimed_;  // of those, and whether the claim has been passed on
   uint64_t comparisons_ = 0;
   bool knows_everybody_ = false;  // it has had the same directory as a partner, or it began the meeting
   Instant flush_at_ = kNever;

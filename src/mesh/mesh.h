@@ -6,6 +6,7 @@
 
 #include "base/datagram.h"
 #include "mesh/budgets.h"
+#include "mesh/earned_run.h"
 #include "mesh/hidden_queue.h"
 #include "wire/invitation.h"
 #include "wire/keys.h"
@@ -26,6 +27,9 @@ struct MeshConfig {
   std::string name;
   std::vector<Address> local_addresses;
   std::optional<Address> earlier_nat;  // Mesh::nat() of the run before
+  // From earn_run(), and fresh at every start. Without it the run is drawn, which spares a simulation that
+  // work for each of its nodes, and belongs to whoever is first heard to have it.
+  std::optional<RunProof> run_proof;
 };
 
 // Sees the payloads of the layers above while they are not sealed. For tests and the lab.

@@ -40,17 +40,17 @@ void read(Reader& in, Announcement& announcement) { announcement = Announcement:
 void write(Writer& out, const Have& have) {
   out.u8(static_cast<uint8_t>(have.rumours.size()));
   for (const Rumour& rumour : have.rumours) {
-    out.u32(static_cast<uint32_t>(rumour.run));
-    out.varint(uint64_t{rumour.version} << 1 | rumour.suspected);
+    out.u32(marked_run(rumour.run, rumour.version));
+    out.varint(uint64_t{count_of(rumour.version)} << 1 | rumour.suspected);
   }
 }
 void read(Reader& in, Have& have) {
   read_size(in, have.rumours);
   for (Rumour& rumour : have.rumours) {
-    const RunTag run{in.u32()};
+    const uint32_t run = in.u32();
     const uint64_t state = in.varint();
     if (state >> 1 > kMaxVersion) in.reject();
-    rumour = {run, static_cast<Version>(state >> 1), (state & 1) != 0};
+    rumour = {RunTag{run & ~kEarned}, static_cast<Version>(state >> 1) | (run & kEarned), (state & 1) != 0};
   }
 }
 

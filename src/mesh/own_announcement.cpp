@@ -27,9 +27,14 @@ std::string presentable(std::string_view given) {
 }  // namespace
 
 OwnAnnouncement::OwnAnnouncement(const Seed& identity, RunTag run, const Seed& meeting_secret,
-                                 std::string name)
-    : identity_(identity), meeting_(derive_key(meeting_secret, "tidemesh 1 announcement")) {
+                                 std::string name, std::optional<RunProof> proof)
+    : identity_(identity), meeting_(announcement_key_of(meeting_secret)) {
   draft_.member = {.id = identity_.id(), .run = run, .name = presentable(name)};
+  if (proof) {
+    draft_.member.run = run_earned_by(meeting_, identity_.id(), *proof).value();
+    draft_.version = kEarned;
+    draft_.proof = *proof;
+  }
   announced_ = draft_;
   announced_.sign(identity_, meeting_);
 }
@@ -84,16 +89,17 @@ void OwnAnnouncement::refute(Version suspected) {
 }
 
 // The latest runs have the highest versions, and are the likeliest to be listed still.
-void OwnAnnouncement::succeed(const Rumour& earlier) {
+void OwnAnnouncement::succeed(Rumour earlier) {
+  earlier.version = count_of(earlier.version);
   const bool named = std::erase_if(earlier_, [&](const Rumour& each) { return each.run == earlier.run; }) > 0;
   if (earlier_.size() == kMaxEarlierRuns)
     earlier_.erase(std::ranges::min_element(earlier_, {}, &Rumour::version));
   earlier_.push_back(earlier);
   draft_.earlier_runs.clear();
   for (const Rumour& each : earlier_) draft_.earlier_runs.push_back(each.run);
-  const bool outbid = earlier.version < announced_.version;
-  if (!outbid)
-    draft_.version = std::max(draft_.version, std::min(earlier.version + kLeadOverEarlierRun, kMaxVersion));
+  const bool outbid = earlier.version < count_of(announced_.version);
+  const Version ahead = std::min(earlier.version + kLeadOverEarlierRun, kMaxVersion);
+  if (!outbid) draft_.version = std::max(draft_.version, ahead | (draft_.version & kEarned));
   if (!named || !outbid) haste_ = std::max(haste_, Haste::prompt);
 }
 
@@ -104,7 +110,7 @@ Instant OwnAnnouncement::next_wake() const {
 }
 
 void OwnAnnouncement::publish(Instant now) {
-  draft_.version += draft_.version < kMaxVersion;
+  draft_.version += count_of(draft_.version) < kMaxVersion;
   announced_ = draft_;
   announced_.sign(identity_, meeting_);
   haste_ = Haste::none;

@@ -10,7 +10,9 @@ class OwnAnnouncement {
   // No honest member announces itself more often.
   static constexpr Duration kAtOnceSpacing = 50ms;
 
-  OwnAnnouncement(const Seed& identity, RunTag run, const Seed& meeting_secret, std::string name);
+  // With a proof, the run is the one that it earns.
+  OwnAnnouncement(const Seed& identity, RunTag run, const Seed& meeting_secret, std::string name,
+                  std::optional<RunProof> proof = {});
 
   const Identity& identity() const { return identity_; }
   const Key& meeting() const { return meeting_; }
@@ -33,7 +35,7 @@ class OwnAnnouncement {
   // Somebody suspects this run at that version.
   void refute(Version suspected);
   // Somebody holds an announcement of another run of this identity, and will until this one has named it.
-  void succeed(const Rumour& earlier);
+  void succeed(Rumour earlier);
 
   // When publish() is next due.
   Instant next_wake() const;

@@ -44,7 +44,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
     : counters(all_counters),
       invitation(std::move(config.invitation)),
       secrets(derive_key(config.entropy.seed(), "tidemesh 1 mesh")),
-      self(config.identity, draw_run(secrets), invitation.secret, std::move(config.name)),
+      self(config.identity, draw_run(secrets), invitation.secret, std::move(config.name), config.run_proof),
       random(secrets.next_u64()),
       budgets(secrets.next_u64()),
       links(counters, secrets.next_u64()),

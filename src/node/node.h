@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "base/tuning.h"
 #include "meeting/config.h"
+#include "mesh/earned_run.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -40,6 +41,7 @@ struct NodeConfig {
   size_t most_guests = SIZE_MAX;  // as far as its upload goes
   bool hosts = false;  // it is in the meeting even if nobody else is, and others come in at its address
   std::optional<Address> earlier_nat;  // Node::nat() of the run before
+  std::optional<RunProof> run_proof;   // as in MeshConfig
 };
 
 // One participant, as a value with no clock, socket or thread. After feeding it anything, the host

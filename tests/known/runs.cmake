@@ -1,2 +1,2 @@
-known_cpp_bug(run-claimed-first node ClaimedRuns ANewcomerIsListedThoughAClaimToItsRunCameFirst)
+known_cpp_bug(guests-run-claimed-first node ClaimedRuns AGuestIsListedThoughAClaimToItsRunCameFirst)
 known_cpp_bug(ghost-on-roll meeting AGhost OfSomebodyWhoOnlyEverWaitedIsOnNoRoll)

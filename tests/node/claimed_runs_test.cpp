@@ -11,6 +11,8 @@ namespace {
 constexpr uint8_t kLiar = 2;
 
 struct ClaimedRuns : Guests {
+  ClaimedRuns() : Guests(true) {}  // as the program does
+
   Node& liar() { return *nodes[kLiar]; }
   Mesh& liars_mesh() { return liar().insides().mesh; }
 
@@ -120,6 +122,25 @@ TEST_F(ClaimedRuns, TheLastHolderOfARunCannotSpeakForTheNextOrSilenceIt) {
   EXPECT_GE(played_bytes[victim.id()], 45 * 10u);
 }
 
+TEST_F(ClaimedRuns, OfTwoFramesThatASourceGivesOneNumberAViewerPlaysOneAndThatWhole) {
+  const RunTag run{12345};
+  claim(made_up, run, true);
+  run_for(1s);
+  const StreamId stream = stream_of(run, Track::speech);
+  speak(made_up, run, 0);
+  run_for(10ms);
+  played_bytes.clear();
+  FrameSeal seal{kSecret, made_up.id(), stream};
+  for (const uint8_t filling : {1, 2}) {
+    const PlainFrame frame{{.key = true}, now, 20ms, Bytes(10 * filling, filling)};
+    const Bytes sealed = seal.seal(made_up, 50, frame);
+    tell_chair(*Assembly{header_of(stream, 50, frame, sealed.size()), sealed}.plain_symbol(0, 0));
+  }
+  run_for(1s);
+  EXPECT_TRUE(played_bytes[made_up.id()] == 10 || played_bytes[made_up.id()] == 20)
+      << played_bytes[made_up.id()];
+}
+
 TEST_F(ClaimedRuns, AGuestCannotHoldTheRunOfANodeThatWaits) {
   run_for(2s);
   ASSERT_TRUE(chair().meeting().act(now, {Verb::remove, nodes[3]->id().to_string()}));
@@ -217,12 +238,61 @@ TEST_F(ClaimedRuns, ANodeThatIsKeptFromAgreeingWithAnybodyStillComesToProtectGue
 
 // The liar gets the newcomer's run from a greeting, and its own claim to a node that has not been greeted
 // yet.
-TEST_F(ClaimedRuns, DISABLED_ANewcomerIsListedThoughAClaimToItsRunCameFirst) {
+TEST_F(ClaimedRuns, ANewcomerIsListedThoughAClaimToItsRunCameFirst) {
   const Peer told = liars_mesh().find(nodes[1]->id()).value();
   start(3);
   liars_mesh().parts_->links.gossip(told, encode(twin_node(nodes[3]->insides().mesh.self().run, made_up)));
   run_for(60s);
   EXPECT_TRUE(lists(1, nodes[3]->id()));
+}
+
+// Everybody has had the claim for seconds, in each form that could keep the owner's word from being fetched.
+TEST_F(ClaimedRuns, ANewcomerIsSeenAndHeardWhateverWasClaimedOfItsRunBeforehand) {
+  enum Form { plain, last_version, left, forged_proof, restless, guest, kForms };
+  for (int form = plain; form < kForms; ++form) {
+    const PeerId id = nodes[3]->id();
+    const RunProof proof = proof_of_next_run(3);
+    const Key& meeting = liars_mesh().parts_->self.meeting();
+    const RunTag run = run_earned_by(meeting, id, proof).value();
+    const Identity twins_key{Seed{static_cast<uint8_t>(form), 97}};
+    Announcement twin = twin_node(run, twins_key);
+    twin.member.camera = twin.member.microphone = true;
+    if (form == last_version) twin.version = kMaxVersion;
+    if (form == left) twin.stage = Announcement::Stage::left;
+    if (form == forged_proof) twin.version = kEarned | kMaxVersion, twin.proof = proof;
+    const auto lie_for = [&](Duration time) {
+      for (const Instant end = now + time; now < end; run_for(form == restless ? 10ms : 500ms)) {
+        twin.version += form == restless;
+        twin.sign(twins_key, meeting);
+        if (form == guest) claim(twins_key, run, true);
+        for (size_t node = 0; node < 2 && form != guest; ++node) say(node, twin);
+      }
+    };
+    lie_for(2s);
+    start(3);
+    nodes[3]->set_microphone(now, true);
+    lie_for(2s);
+    for (const size_t node : {0, 1}) {
+      const Member* listed = nodes[node]->insides().mesh.participant(run);
+      ASSERT_TRUE(listed && listed->id == id) << form << " at " << node;
+      EXPECT_FALSE(lists(node, twins_key.id())) << form << " at " << node;
+    }
+    played_bytes.clear();
+    for (int frame = 0; frame < 50; ++frame, run_for(20ms))
+      ASSERT_TRUE(nodes[3]->publish(now, now, Track::speech, {.key = true}, Bytes(10, 1)));
+    EXPECT_GE(played_bytes[id], 45 * 10u) << form;
+  }
+}
+
+// The liar hears of the guest from its host, and its own word gets to another node first.
+TEST_F(ClaimedRuns, DISABLED_AGuestIsListedThoughAClaimToItsRunCameFirst) {
+  Guest& guest = guests.emplace_back(kSecret, 0);
+  const guest::Arrive arrival = guest.greet(now, *nodes[1]);
+  say(0, twin_node(guest.pass.run, made_up));
+  run_for(20ms);
+  guest.send(now, arrival);
+  run_for(30s);
+  EXPECT_TRUE(lists(0, guest.identity.id()) || guest.verdict == Verdict::no_room);
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ class Guests : public testing::Test {
     Rate target;
   };
 
-  Guests() {
+  explicit Guests(bool earn_runs = false) : earn_runs(earn_runs) {
     for (uint8_t i = 0; i < nodes.size(); ++i) start(i);
     chair().watch(now, {.all_others = true});
     chair().set_camera(now, kCamera);
@@ -37,14 +37,19 @@ class Guests : public testing::Test {
     run_for(4s);
   }
 
+  RunProof proof_of_next_run(uint8_t i) const {
+    return earn_run(kSecret, Identity{{i, 1}}.id(), uint64_t{restarts[i]} << 32);
+  }
   void start(uint8_t i) {
+    const auto proof = earn_runs ? std::optional{proof_of_next_run(i)} : std::nullopt;
     nodes[i].emplace(
         NodeConfig{.identity = {i, 1},
                    .entropy = Seed{i, 2, restarts[i]++},
                    .invitation = {kSecret, 150ms, {address_of(0)}},
                    .cap = Rate::from_kbps(20'000),
                    .meeting = {.organiser_key = i == 0 ? std::optional{kOrganiserKey} : std::nullopt},
-                   .most_guests = i == 0 ? 0 : SIZE_MAX},
+                   .most_guests = i == 0 ? 0 : SIZE_MAX,
+                   .run_proof = proof},
         now);
   }
 
@@ -156,6 +161,7 @@ class Guests : public testing::Test {
     Address from;
     Datagram datagram;
   };
+  const bool earn_runs;
   Instant now{1000s};
   std::array<std::optional<Node>, 4> nodes;
   std::array<uint8_t, 4> restarts{};

@@ -104,7 +104,7 @@ TEST(LargestRecords, OfTheMeshFit) {
       .member = {.run = kRun,
                  .name = std::string(kMaxNameBytes, 'x'),
                  .anchors = std::vector(kMaxAnchors, kRun)},
-      .version = kMaxVersion,
+      .version = kEarned | kMaxVersion,
       .addresses = std::vector(kMaxAddresses, Address::parse("[2001:db8::1]:1").value()),
       .earlier_runs = std::vector(kMaxEarlierRuns, kRun)};
   for (const MeshMessage& message : {MeshMessage{announcement},
