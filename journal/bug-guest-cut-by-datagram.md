@@ -11,8 +11,4 @@ and reads the body as further records. The short one hid in there.
 
 **Cost.** None.
 
-**Still open.** A handshake that is under way can be spoilt by a forgery: `known.forged-handshake`. It has no keys yet, and a browser signs nothing in it before its last flight,
-so a node cannot tell the guest's records from those of somebody who sees them and forges its address.
-
-**Attacked.** A fix for the handshake was looked for, and none was found. Dropping alerts and messages out of turn would pass the test and mend nothing, since a well-formed hello or key exchange spoils it as well.
-Following several handshakes at once would not do either: the same forger can write to the browser in the node's name, and no page can change how a browser takes that.
+A handshake that is under way is [another matter](bug-forged-handshake.md).

@@ -14,5 +14,4 @@ A place for TCP is kept only by the path that a proven connection is using.
 **Attacked.** With 1,500 copied checks, or new ones from one address, a stranger took all 256 openings of each second. Now the last 48 are kept for checks that are new to the node, from networks that have had few
 (`src/webrtc/openings.cpp`): `AnEndpoint.KeepsOpeningsForGuestsThoughAStrangerHasThousandsOfChecks`. One office's guests come in at 208 a second, 400 within 2 s.
 
-**Still open.** Somebody who has the secret and can also forge addresses can still take them: with 1,000 checks a second, 21 guests of 30 were refused at their first check. `known.forged-openings`.
-No rationing can tell such a check from a guest's. The node would have to keep nothing until an address had returned a DTLS cookie. That has not been tried.
+Somebody who had the secret and could also forge addresses [could still take them](bug-forged-openings.md).

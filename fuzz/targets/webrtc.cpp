@@ -3,6 +3,7 @@
 
 #include "target.h"
 #include "webrtc/endpoint.h"
+#include "webrtc/records.h"
 #include "webrtc/stun.h"
 
 namespace tidemesh::fuzz {
@@ -25,6 +26,33 @@ void at_the_port(ByteView input) {
     TM_CHECK(packet->bytes.size() <= kMaxDatagramBytes);
   endpoint.handle_timeout(now += 1min);
   TM_CHECK(endpoint.is_idle() && !endpoint.poll_event());
+}
+
+// Forged checks have taken every opening, and time stands still.
+void in_the_lobby(ByteView input) {
+  static Endpoint endpoint{kSecret, 1};
+  static uint32_t visitors = 0;
+  const Instant now{1000s};
+  const auto drain = [&] {
+    while (endpoint.poll_packet(now, [](const Path&) { return true; })) continue;
+  };
+  Path path;
+  do {
+    path = {Address::v4(++visitors << 8, 1)};
+    endpoint.handle_packet(now, path,
+                           write_check({std::to_string(visitors)}, Endpoint::password_of(kSecret)));
+    drain();
+  } while (endpoint.has_connection(path));
+  endpoint.handle_packet(now, path, input);
+  drain();
+}
+
+// As if its cookie had been right.
+void in_a_handshake(ByteView input) {
+  static const Certificate certificate{kSecret};
+  Dtls dtls{certificate, Dtls::Role::server};
+  dtls.open(input);
+  for (Reader in{input}; !in.empty();) dtls.open(read_piece(in));
 }
 
 // Returns the last packet that the host sent.
@@ -53,6 +81,8 @@ void on_an_association(ByteView input) {
 
 void run(ByteView input) {
   at_the_port(input);
+  in_the_lobby(input);
+  in_a_handshake(input);
   on_an_association(input);
 }
 
@@ -77,7 +107,10 @@ std::vector<Bytes> seeds() {
   Bytes hello;
   Writer writer{hello};
   write_piece(writer, Dtls{certificate, Dtls::Role::client}.poll_handshake());
-  return {conversation, good_check(), hello};
+  Dtls asked{certificate, Dtls::Role::client};
+  const Bytes first = asked.poll_handshake();
+  asked.open(write_hello_verify_request(read_client_hello(first).value(), Mac{}));
+  return {conversation, good_check(), hello, first, asked.poll_handshake()};
 }
 
 }  // namespace tidemesh::fuzz

@@ -27,7 +27,7 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
             .on_room = on_work,
             .is_known =
                 [this](const Address& from) {
-                  return endpoint_.knows({from, true});
+                  return endpoint_.has_connection({from, true});
                 },
             .is_proven =
                 [this](const Address& from) {

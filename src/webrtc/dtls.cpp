@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/datagram.h"
 #include "webrtc/big_endian.h"
+#include "webrtc/records.h"
 
 namespace tidemesh::webrtc {
 namespace {
@@ -83,6 +84,8 @@ Certificate::Certificate(const Seed& meeting_secret) : context_(SSL_CTX_new(DTLS
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(
       context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+  // Cookies are made and checked before there is a connection.
+  SSL_CTX_set_cookie_verify_cb(context, [](SSL*, const uint8_t*, unsigned) { return 1; });
   fingerprint_ = fingerprint_of(SSL_CTX_get0_certificate(context));
 }
 
@@ -99,12 +102,24 @@ Dtls::Dtls(const Certificate& certificate, Role role) : ssl_(SSL_new(certificate
   }
 }
 
+bool Dtls::may_read(ByteView datagram) const {
+  if (failed_ || datagram.empty() || may_have_short_record(datagram, is_established())) return false;
+  if (is_established() || !SSL_is_server(ssl_.get())) return true;
+  return (had_hello_ || read_client_hello(datagram)) && fits_clients_handshake(datagram, had_hello_);
+}
+
 std::vector<Bytes> Dtls::open(ByteView datagram) {
   std::vector<Bytes> texts;
-  if (failed_ || datagram.empty() || may_have_short_record(datagram, is_established())) return texts;
+  if (!may_read(datagram)) return texts;
   BIO_write(SSL_get_rbio(ssl_.get()), datagram.data(), static_cast<int>(datagram.size()));
   std::array<uint8_t, 2048> text;
   ERR_clear_error();
+  if (SSL_is_server(ssl_.get()) && !had_hello_) {
+    // One with a cookie is the second of its handshake, and only this makes OpenSSL number its own to match.
+    const std::unique_ptr<BIO_ADDR, decltype(&BIO_ADDR_free)> unused{BIO_ADDR_new(), BIO_ADDR_free};
+    had_hello_ = read_client_hello(datagram)->cookie.empty() || DTLSv1_listen(ssl_.get(), unused.get()) == 1;
+    if (!had_hello_) return texts;
+  }
   int size = 0;
   while ((size = SSL_read(ssl_.get(), text.data(), text.size())) > 0)
     texts.emplace_back(text.begin(), text.begin() + size);

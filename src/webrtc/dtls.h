@@ -44,9 +44,11 @@ class Dtls {
 
  private:
   Bytes take_output();
+  bool may_read(ByteView datagram) const;
 
   std::shared_ptr<ssl_st> ssl_;
   bool failed_ = false;
+  bool had_hello_ = false;
 };
 
 }  // namespace tidemesh::webrtc

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "webrtc/stun.h"
+#include "base/algorithms.h"
+#include "webrtc/records.h"
 
 namespace tidemesh::webrtc {
 namespace {
@@ -13,6 +14,9 @@ namespace {
 constexpr size_t kMostConnections = 512;
 constexpr size_t kMostPaths = 16;
 constexpr size_t kMostAnswers = 64;
+// A browser sends twenty a second at first.
+constexpr size_t kMostEarlyChecks = 128;
+constexpr Duration kSlowHandshake = 1s;
 // A page in a hidden tab is still heard once a second.
 constexpr Duration kSilence = 5s;
 // The handshake of SCTP and a hello take under 500, and the rest is for repeats.
@@ -46,8 +50,9 @@ bool Endpoint::handle_packet(Instant now, const Path& from, ByteView packet) {
     handle_check(now, from, packet);
     return true;
   }
-  const auto known = looks_like_dtls(packet) ? paths_.find(from) : paths_.end();
-  if (known == paths_.end()) return false;
+  if (!looks_like_dtls(packet)) return false;
+  const auto known = paths_.find(from);
+  if (known == paths_.end()) return !from.tcp && handle_in_lobby(now, from.address, packet);
   handle_records(now, known->second, from, packet);
   return true;
 }
@@ -56,36 +61,79 @@ void Endpoint::handle_check(Instant now, const Path& from, ByteView packet) {
   const std::optional<Check> check =
       answers_.size() < kMostAnswers ? read_check(packet, password_) : std::nullopt;
   if (!check) return;
-  auto found = std::ranges::find_if(
-      connections_, [&](const auto& each) { return each.second.username == check->username; });
+  const size_t name = std::hash<std::string>{}(check->username);
+  std::optional<Id> id = find(name);
   // A path stays with its connection, so a copy of somebody else's check cannot take it away.
-  const auto taken = paths_.find(from);
-  if (taken != paths_.end() && (found == connections_.end() || taken->second != found->first)) return;
-  if (found == connections_.end()) {
-    if (!openings_.take(now, from.address, check->username) || !make_room()) return;
-    Connection fresh{check->username,
-                     {certificate_, Dtls::Role::server},
-                     Sctp{static_cast<uint32_t>(random_())},
-                     from,
-                     {},
-                     now};
-    found = connections_.emplace(next_id_++, std::move(fresh)).first;
-  }
-  auto& [id, connection] = *found;
-  if (paths_.emplace(from, id).second) connection.paths.push_back(from);
-  if (connection.paths.size() > kMostPaths) {
-    const auto oldest = connection.paths.begin() + (connection.paths.front() == connection.path);
-    paths_.erase(*oldest);
-    connection.paths.erase(oldest);
-  }
+  if (const auto taken = paths_.find(from); taken != paths_.end() && taken->second != id) return;
+  // A browser that has been asked for a cookie cannot go on without one.
+  const Lobby::Visitor* visitor = from.tcp ? nullptr : lobby_.find(now, from.address);
+  if (!id && !(visitor && visitor->challenged && visitor->name == name))
+    id = open(now, from, name, from.tcp ? Openings::Sender::reached : Openings::Sender::unknown);
+  if (id ? !join(*id, from, check->transaction) : from.tcp) return;
+  if (!id) lobby_.enter(now, from.address, name);
   answers_.push_back({from, write_answer(*check, from.address, password_)});
 }
 
-// The oldest that has not proved itself gives way.
-bool Endpoint::make_room() {
+bool Endpoint::handle_in_lobby(Instant now, const Address& from, ByteView packet) {
+  Lobby::Visitor* visitor = lobby_.find(now, from);
+  const std::optional<ClientHello> hello = visitor ? read_client_hello(packet) : std::nullopt;
+  if (!hello) return false;
+  if (const Mac cookie = lobby_.cookie_for(from); !same_secret(hello->cookie, cookie)) {
+    if (answers_.size() >= kMostAnswers) return true;
+    visitor->challenged = true;
+    answers_.push_back({{from}, write_hello_verify_request(*hello, cookie)});
+  } else if (const auto id = open(now, {from}, visitor->name, Openings::Sender::reached)) {
+    add_path(*id, {from});
+    handle_records(now, *id, {from}, packet);
+  }
+  return true;
+}
+
+std::optional<Endpoint::Id> Endpoint::find(size_t name) const {
+  const auto found = std::ranges::find(connections_, name, [](const auto& each) { return each.second.name; });
+  return found == connections_.end() ? std::nullopt : std::optional{found->first};
+}
+
+std::optional<Endpoint::Id> Endpoint::open(Instant now, const Path& from, size_t name,
+                                           Openings::Sender sender) {
+  if (find(name) || !openings_.take(now, from.address, name, sender) || !make_room(now)) return std::nullopt;
+  Connection fresh{name, {certificate_, Dtls::Role::server}, Sctp{static_cast<uint32_t>(random_())}, from, {},
+                   now};
+  return connections_.emplace(next_id_++, std::move(fresh)).first->first;
+}
+
+// Until there are keys, any path of a connection can spoil its handshake. So a copy of a check adds none.
+bool Endpoint::join(Id id, const Path& from, const Transaction& check) {
+  Connection& connection = connections_.at(id);
+  if (!connection.dtls.is_established()) {
+    const bool is_new = !contains(connection.checks, check) && connection.checks.size() < kMostEarlyChecks;
+    if (is_new) connection.checks.push_back(check);
+    if (!is_new && !paths_.contains(from)) return false;
+  }
+  add_path(id, from);
+  return true;
+}
+
+void Endpoint::add_path(Id id, const Path& path) {
+  if (!paths_.emplace(path, id).second) return;
+  if (!path.tcp) lobby_.leave(path.address);
+  Connection& connection = connections_.at(id);
+  connection.paths.push_back(path);
+  if (connection.paths.size() <= kMostPaths) return;
+  const auto oldest = connection.paths.begin() + (connection.paths.front() == connection.path);
+  paths_.erase(*oldest);
+  connection.paths.erase(oldest);
+}
+
+// The oldest that has not proved itself gives way. But first any that is slow to shake hands, as those of
+// forged checks never do.
+bool Endpoint::make_room(Instant now) {
   if (connections_.size() < kMostConnections) return true;
-  const auto oldest =
-      std::ranges::find_if(connections_, [](const auto& each) { return !each.second.proven; });
+  auto oldest = std::ranges::find_if(connections_, [&](const auto& each) {
+    return !each.second.dtls.is_established() && now - each.second.heard_at > kSlowHandshake;
+  });
+  if (oldest == connections_.end())
+    oldest = std::ranges::find_if(connections_, [](const auto& each) { return !each.second.proven; });
   if (oldest == connections_.end()) return false;
   close(oldest->first);
   return true;

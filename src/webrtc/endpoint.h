@@ -6,8 +6,10 @@
 #include "base/random.h"
 #include "mesh/allowance.h"
 #include "webrtc/dtls.h"
+#include "webrtc/lobby.h"
 #include "webrtc/openings.h"
 #include "webrtc/sctp.h"
+#include "webrtc/stun.h"
 
 namespace tidemesh::webrtc {
 
@@ -41,7 +43,11 @@ class Endpoint {
   void handle_timeout(Instant now);
   std::optional<Event> poll_event();
   bool is_idle() const { return connections_.empty() && answers_.empty(); }
-  bool knows(const Path& path) const { return paths_.contains(path); }
+  bool has_connection(const Path& path) const { return paths_.contains(path); }
+  // Its check was taken: it has a connection, or may ask for one with a cookie.
+  bool knows(const Path& path) const {
+    return has_connection(path) || (!path.tcp && lobby_.has(path.address));
+  }
   // The connection has shown that it has the meeting's secret.
   void note_proof(Id id);
   // Its guest has one of the host's few places. Anybody with the secret can open all the other connections.
@@ -64,7 +70,7 @@ class Endpoint {
 
  private:
   struct Connection {
-    std::string username;
+    size_t name;  // a hash of its user name
     Dtls dtls;
     Sctp sctp;
     Path path;               // where its last authentic packet came from
@@ -76,12 +82,18 @@ class Endpoint {
     bool seated = false;
     size_t unproven_bytes = 0;
     Allowance work;
+    std::vector<Transaction> checks;  // those that came while it was shaking hands
   };
 
   void handle_check(Instant now, const Path& from, ByteView packet);
+  bool handle_in_lobby(Instant now, const Address& from, ByteView packet);
+  std::optional<Id> find(size_t name) const;
+  std::optional<Id> open(Instant now, const Path& from, size_t name, Openings::Sender sender);
+  bool join(Id id, const Path& from, const Transaction& check);
+  void add_path(Id id, const Path& path);
   void handle_records(Instant now, Id id, const Path& from, ByteView packet);
   void handle_text(Instant now, Connection& connection, Id id, ByteView text);
-  bool make_room();
+  bool make_room(Instant now);
 
   Certificate certificate_;
   std::string password_;
@@ -89,6 +101,7 @@ class Endpoint {
   std::map<Id, Connection> connections_;
   std::map<Path, Id> paths_;
   Openings openings_;
+  Lobby lobby_;
   Allowance common_work_;
   std::deque<Packet> answers_;
   std::deque<Event> events_;

@@ -17,20 +17,23 @@ constexpr size_t kNamesKept = 65'536;
 
 }  // namespace
 
-bool Openings::take(Instant now, const Address& from, const std::string& username) {
+bool Openings::take(Instant now, const Address& from, size_t name, Sender sender) {
   while (!latest_.empty() && now - latest_.back().at >= kCopiesWait) latest_.pop_back();
   size_t in_second = 0, from_network = 0;
-  for (; in_second < latest_.size() && now - latest_[in_second].at < 1s; ++in_second)
-    from_network += latest_[in_second].from.has_network_of(from);
+  for (const Opening& each : latest_) {
+    if (now - each.at >= 1s) break;
+    if (each.sender != sender) continue;
+    ++in_second;
+    from_network += each.from.has_network_of(from);
+  }
 
   // A page draws a new name for each connection.
-  const size_t name = std::hash<std::string>{}(username);
   const bool copy = used_names_.contains(name);
   if (in_second >= (copy || from_network >= kFewFromOneNetwork ? kMostForAnybody : kMostInASecond))
     return false;
   if (copy && contains(latest_, name, &Opening::name)) return false;
 
-  latest_.push_front({now, from, name});
+  latest_.push_front({now, from, name, sender});
   if (used_names_.insert(name).second) used_in_order_.push_back(name);
   if (used_in_order_.size() > kNamesKept) {
     used_names_.erase(used_in_order_.front());

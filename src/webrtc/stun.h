@@ -9,9 +9,11 @@
 // All the STUN that an ICE-lite agent needs (RFC 8445, 8489): it answers checks, and makes none.
 namespace tidemesh::webrtc {
 
+using Transaction = std::array<uint8_t, 12>;
+
 struct Check {
   std::string username;  // the same on every path of one connection
-  std::array<uint8_t, 12> transaction{};
+  Transaction transaction{};
 };
 
 bool looks_like_check(ByteView packet);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "webrtc/records.h"
 #include "webrtc/stun.h"
 
 namespace tidemesh::webrtc {
@@ -10,6 +11,10 @@ namespace {
 const Seed kSecret{1};
 const Path kHome{Address::v4(1, 1)};
 const Path kElsewhere{Address::v4(2, 2)};
+
+Bytes empty_second_message(uint8_t type) {
+  return {22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 11, 0, 12, type, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0};
+}
 
 class AnEndpoint : public testing::Test {
  protected:
@@ -23,14 +28,15 @@ class AnEndpoint : public testing::Test {
     endpoint.handle_packet(now, from, write_check({username}, Endpoint::password_of(secret)));
   }
   void converse(const Path& from) {
-    for (int round = 0; round < 8; ++round) {
-      if (dtls.is_established() && !sctp.is_open() && sctp.next_wake() > now) sctp.connect();
-      const Bytes text = sctp.poll_packet(now);
-      endpoint.handle_packet(now, from, text.empty() ? dtls.poll_handshake() : dtls.seal(text));
-      for (const Endpoint::Packet& packet : sent()) {
-        if (packet.bytes[0] < 20) continue;
-        for (const Bytes& opened : dtls.open(packet.bytes)) sctp.handle_packet(now, opened);
-      }
+    for (int round = 0; round < 8; ++round) exchange(from);
+  }
+  void exchange(const Path& from) {
+    if (dtls.is_established() && !sctp.is_open() && sctp.next_wake() > now) sctp.connect();
+    const Bytes text = sctp.poll_packet(now);
+    endpoint.handle_packet(now, from, text.empty() ? dtls.poll_handshake() : dtls.seal(text));
+    for (const Endpoint::Packet& packet : sent()) {
+      if (packet.bytes[0] < 20 || packet.to != from) continue;
+      for (const Bytes& opened : dtls.open(packet.bytes)) sctp.handle_packet(now, opened);
     }
   }
   Endpoint::Id connect(const Path& from = kHome, const std::string& username = "ours") {
@@ -123,12 +129,50 @@ TEST_F(AnEndpoint, OutlastsAForgedRecordThatIsHiddenInOneOfAnotherVersion) {
 }
 
 // One is an alert, and the other a message of the handshake that is out of turn.
-TEST_F(AnEndpoint, DISABLED_FinishesAHandshakeInSpiteOfForgedRecords) {
+TEST_F(AnEndpoint, FinishesAHandshakeInSpiteOfForgedRecords) {
   check(kHome, "ours");
   endpoint.handle_packet(now, kHome, Bytes{21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 2, 40});
   Bytes message{22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 10, 0, 12, 14};
   message.resize(13 + 12);
   endpoint.handle_packet(now, kHome, message);
+  converse(kHome);
+  EXPECT_TRUE(sctp.is_open());
+}
+
+TEST_F(AnEndpoint, NorDoTheySpoilOneThatHasBegun) {
+  check(kHome, "ours");
+  exchange(kHome);
+  endpoint.handle_packet(now, kHome, Bytes{21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 2, 40});
+  endpoint.handle_packet(now, kHome, Bytes{23, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 10, 0, 1, 0});
+  endpoint.handle_packet(now, kHome, empty_second_message(14));
+  converse(kHome);
+  EXPECT_TRUE(sctp.is_open());
+}
+
+// The stranger needs no forged address for this, and would have the connection for itself.
+TEST_F(AnEndpoint, ACopyOfAGuestsCheckGivesNoSayInItsHandshake) {
+  check(kHome, "ours");
+  check(kElsewhere, "ours");
+  endpoint.handle_packet(now, kElsewhere, Dtls{own, Dtls::Role::client}.poll_handshake());
+  exchange(kHome);
+  endpoint.handle_packet(now, kElsewhere, empty_second_message(11));
+  converse(kHome);
+  EXPECT_TRUE(sctp.is_open());
+}
+
+TEST_F(AnEndpoint, FollowsABrowserThatChangesPathsWhileItShakesHands) {
+  check(kHome, "ours");
+  exchange(kHome);
+  endpoint.handle_packet(now, kElsewhere, write_check({"ours", {1}}, Endpoint::password_of(kSecret)));
+  converse(kElsewhere);
+  EXPECT_TRUE(sctp.is_open());
+}
+
+// A certificate is what the guest sends next.
+TEST_F(AnEndpoint, DISABLED_FinishesAHandshakeThoughItsNextMessageIsForged) {
+  check(kHome, "ours");
+  exchange(kHome);
+  endpoint.handle_packet(now, kHome, empty_second_message(11));
   converse(kHome);
   EXPECT_TRUE(sctp.is_open());
 }
@@ -179,7 +223,7 @@ TEST_F(AnEndpoint, ConnectionsThatHaveProvedNothingGiveWayHoweverFarTheyHaveCome
   // Nor does the next of the crowd take the place of a guest who is still shaking hands.
   check(kElsewhere, "a guest");
   check({Address::v4(4, 1)}, "one more");
-  EXPECT_TRUE(endpoint.knows(kElsewhere));
+  EXPECT_TRUE(endpoint.has_connection(kElsewhere));
   EXPECT_TRUE(endpoint.association(first));
 }
 
@@ -193,14 +237,14 @@ TEST_F(AnEndpoint, KeepsOpeningsForGuestsThoughAStrangerHasThousandsOfChecks) {
       if (turn < 12'000 || turn % 100 != 0) continue;
       const Path guest{Address::v4(1'000'000 + turn, forges_addresses)};
       check(guest, guest.address.to_string());
-      kept_out += !endpoint.knows(guest);
+      kept_out += !endpoint.has_connection(guest);
     }
     EXPECT_EQ(kept_out, 0) << forges_addresses;
   }
 }
 
 // Its checks are new, and each seems to come from another network, as a guest's does.
-TEST_F(AnEndpoint, DISABLED_KeepsOpeningsForGuestsThoughSomebodyWithTheSecretForgesAddresses) {
+TEST_F(AnEndpoint, KeepsOpeningsForGuestsThoughSomebodyWithTheSecretForgesAddresses) {
   size_t kept_out = 0;
   for (uint32_t turn = 0; turn < 3000; ++turn, now += 1ms, sent()) {
     check({Address::v4((100 + turn) << 8, 1)}, std::to_string(turn));
@@ -212,12 +256,63 @@ TEST_F(AnEndpoint, DISABLED_KeepsOpeningsForGuestsThoughSomebodyWithTheSecretFor
   EXPECT_EQ(kept_out, 0);
 }
 
+// It sends hellos too, with cookies that it guesses. Each guest takes 300 ms for a round trip.
+TEST_F(AnEndpoint, OpensEveryGuestsConnectionThroughAFloodOfForgedChecksAndHellos) {
+  const Bytes hello = Dtls{own, Dtls::Role::client}.poll_handshake();
+  Dtls guesser{own, Dtls::Role::client};
+  guesser.open(write_hello_verify_request(read_client_hello(guesser.poll_handshake()).value(), Mac{}));
+  const Bytes guess = guesser.poll_handshake();
+  uint32_t forged = 0;
+  const auto flood = [&] {
+    for (int turn = 0; turn < 150; ++turn, now += 2ms, sent()) {
+      const Path from{Address::v4((100 + ++forged) << 8, 1)};
+      check(from, std::to_string(forged));
+      if (forged % 8 == 0) endpoint.handle_packet(now, from, forged % 16 ? hello : guess);
+    }
+  };
+  for (int turn = 0; turn < 8; ++turn) flood();
+  for (uint32_t guest = 0; guest < 4; ++guest) {
+    const Path from{Address::v4((1'000'000 + guest) << 8, 1)};
+    const std::string name = from.address.to_string();
+    dtls = Dtls{own, Dtls::Role::client};
+    sctp = Sctp{3};
+    // The openings of this instant are gone.
+    for (int turn = 0; turn < 256; ++turn, sent())
+      check({Address::v4((100 + ++forged) << 8, 1)}, std::to_string(forged));
+    check(from, name);
+    ASSERT_EQ(sent().size(), 1u);
+    ASSERT_FALSE(endpoint.has_connection(from));
+    for (int round = 0; round < 8 && !sctp.is_open(); ++round, flood()) {
+      exchange(from);
+      check(from, name);
+    }
+    EXPECT_TRUE(sctp.is_open()) << guest;
+  }
+}
+
+TEST_F(AnEndpoint, OpensNothingForACookieThatWasSentToAnotherAddress) {
+  for (uint32_t i = 0; i < 256; ++i, sent()) check({Address::v4((100 + i) << 8, 1)}, std::to_string(i));
+  check(kHome, "ours");
+  check(kElsewhere, "theirs");
+  sent();
+  const Bytes hello = dtls.poll_handshake();
+  endpoint.handle_packet(now, kHome, hello);
+  const Bytes request = sent().at(0).bytes;
+  EXPECT_LT(request.size(), hello.size());
+  dtls.open(request);
+  const Bytes again = dtls.poll_handshake();
+  endpoint.handle_packet(now, kElsewhere, again);
+  EXPECT_FALSE(endpoint.has_connection(kElsewhere));
+  endpoint.handle_packet(now, kHome, again);
+  EXPECT_TRUE(endpoint.has_connection(kHome));
+}
+
 TEST_F(AnEndpoint, TakesFourHundredGuestsOfOneOfficeWithinTwoSeconds) {
   const auto path_of = [](uint16_t guest) { return Path{Address::v4(3, guest)}; };
   for (int repeats = 0; repeats < 20; ++repeats, now += 100ms) {
     for (uint16_t guest = 0; guest < 400; ++guest, sent()) check(path_of(guest), std::to_string(guest));
   }
-  for (uint16_t guest = 0; guest < 400; ++guest) ASSERT_TRUE(endpoint.knows(path_of(guest)));
+  for (uint16_t guest = 0; guest < 400; ++guest) ASSERT_TRUE(endpoint.has_connection(path_of(guest)));
 }
 
 TEST_F(AnEndpoint, CountsTheWorkOfManyChunksThoughFewFragmentsAreHeld) {
@@ -254,17 +349,17 @@ TEST_F(AnEndpoint, GivesAFullShareOfWorkOnlyToGuestsWithASeat) {
 TEST_F(AnEndpoint, OpensOnlySoManyConnectionsInASecondAndOneForCopiesOfACheck) {
   endpoint.close(connect());
   check(kHome, "ours");
-  EXPECT_FALSE(endpoint.knows(kHome));
+  EXPECT_FALSE(endpoint.has_connection(kHome));
 
   size_t opened = 0;
   for (uint16_t port = 0; port < 1000; ++port, sent()) {
     check({Address::v4(3, port)}, std::to_string(port));
-    opened += endpoint.knows({Address::v4(3, port)});
+    opened += endpoint.has_connection({Address::v4(3, port)});
   }
   EXPECT_LE(opened, 256);
   now += 6s;
   check(kHome, "ours");
-  EXPECT_TRUE(endpoint.knows(kHome));
+  EXPECT_TRUE(endpoint.has_connection(kHome));
 }
 
 TEST_F(AnEndpoint, ACopyOfAGuestsCheckProvesNothingOfThePathThatItCameBy) {

@@ -1,0 +1,103 @@
+#include "webrtc/records.h"
+
+#include "webrtc/big_endian.h"
+
+namespace tidemesh::webrtc {
+namespace {
+
+enum Content : uint8_t { change_cipher_spec = 20, handshake = 22 };
+enum Step : uint8_t {
+  client_hello = 1,
+  hello_verify_request = 3,
+  certificate = 11,
+  certificate_verify = 15,
+  client_key_exchange = 16,
+};
+constexpr uint16_t kDtls10 = 0xfeff;  // which a request for a cookie bears, whatever is spoken after it
+
+struct Record {
+  uint8_t content;
+  ByteView numbering;
+  ByteView body;
+
+  bool is_encrypted() const { return Reader{numbering}.u16() != 0; }
+};
+
+Record read_record(Reader& in) {
+  const uint8_t content = in.u8();
+  read16(in);
+  const ByteView numbering = in.bytes(8);
+  return {content, numbering, in.bytes(read16(in))};
+}
+
+struct Fragment {
+  uint8_t step;
+  size_t offset;
+  ByteView bytes;
+};
+
+size_t read24(Reader& in) {
+  const size_t high = in.u8();
+  return high << 16 | read16(in);
+}
+
+Fragment read_fragment(Reader& in) {
+  const uint8_t step = in.u8();
+  in.bytes(5);  // the whole length, and the message's number
+  const size_t offset = read24(in);
+  return {step, offset, in.bytes(read24(in))};
+}
+
+bool fits(const Record& record, bool after_hello) {
+  if (record.is_encrypted() || record.content == change_cipher_spec) return after_hello;
+  if (record.content != handshake) return false;
+  Reader in{record.body};
+  while (!in.empty()) {
+    const uint8_t step = read_fragment(in).step;
+    const bool is_later = step == certificate || step == client_key_exchange || step == certificate_verify;
+    if (step != client_hello && !(after_hello && is_later)) return false;
+  }
+  return in.ok();
+}
+
+}  // namespace
+
+std::optional<ClientHello> read_client_hello(ByteView datagram) {
+  Reader records{datagram};
+  const Record record = read_record(records);
+  Reader fragments{record.body};
+  const Fragment fragment = read_fragment(fragments);
+  Reader in{fragment.bytes};
+  in.bytes(34);       // the version and the random
+  in.bytes(in.u8());  // the session
+  const ByteView cookie = in.bytes(in.u8());
+  if (!in.ok() || record.content != handshake || record.is_encrypted() || fragment.step != client_hello ||
+      fragment.offset != 0)
+    return std::nullopt;
+  return ClientHello{record.numbering, cookie};
+}
+
+Bytes write_hello_verify_request(const ClientHello& hello, ByteView cookie) {
+  const auto length = static_cast<uint8_t>(3 + cookie.size());
+  const Bytes header{hello_verify_request, 0, 0, length, 0, 0, 0, 0, 0, 0, 0, length};
+  Bytes record{handshake};
+  Writer out{record};
+  write16(record, kDtls10);
+  out.bytes(hello.numbering);
+  write16(record, header.size() + length);
+  out.bytes(header);
+  write16(record, kDtls10);
+  out.u8(static_cast<uint8_t>(cookie.size()));
+  out.bytes(cookie);
+  return record;
+}
+
+bool fits_clients_handshake(ByteView datagram, bool after_hello) {
+  Reader in{datagram};
+  while (!in.empty()) {
+    if (!fits(read_record(in), after_hello)) return false;
+  }
+  return in.ok();
+}
+
+}  // namespace tidemesh::webrtc

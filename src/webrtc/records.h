@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+
+// What can be read of DTLS without keys, to decide what OpenSSL is shown.
+namespace tidemesh::webrtc {
+
+// The start of a ClientHello, which may go on in other datagrams.
+struct ClientHello {
+  ByteView numbering;  // its record's epoch and sequence number
+  ByteView cookie;
+};
+// Nothing unless the datagram begins with one.
+std::optional<ClientHello> read_client_hello(ByteView datagram);
+// Asks for the same again with this cookie (RFC 6347, 4.2.1). It is shorter than any hello.
+Bytes write_hello_verify_request(const ClientHello& hello, ByteView cookie);
+
+// Whether each record in the clear is one that a browser sends to get on with its handshake. OpenSSL gives up
+// on any other, and anybody could have written it.
+bool fits_clients_handshake(ByteView datagram, bool after_hello);
+
+}  // namespace tidemesh::webrtc
