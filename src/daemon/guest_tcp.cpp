@@ -31,6 +31,13 @@ Address address_of(const Tcp::endpoint& endpoint) {
   return {endpoint.address().to_v6().to_bytes(), endpoint.port()};
 }
 
+// Whoever has one address of IPv6 has all that begin like it.
+Address network_of(Address address) {
+  address.port = 0;
+  if (!address.is_v4()) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
+  return address;
+}
+
 }  // namespace
 
 struct GuestTcp::Stream {
@@ -72,9 +79,13 @@ void GuestTcp::take(Tcp::socket socket) {
   const Address from = address_of(socket.remote_endpoint(error));
   if (error) return;
   if (streams_.size() >= kMostStreams) {
-    // The stranger who has had the longest to say something gives way.
+    // The network with the most strangers loses the one that has had the longest to say something.
+    std::map<Address, int> strangers;
+    for (const auto& [address, stream] : streams_)
+      strangers[network_of(address)] += !owner_.is_proven(address);
     const auto rank = [&](const auto& each) {
-      return std::tuple{owner_.is_proven(each.first), owner_.is_known(each.first), each.second->opened_at};
+      return std::tuple{owner_.is_proven(each.first), -strangers[network_of(each.first)],
+                        owner_.is_known(each.first), each.second->opened_at};
     };
     const auto oldest = std::ranges::min_element(streams_, {}, rank);
     if (owner_.is_proven(oldest->first)) return;
