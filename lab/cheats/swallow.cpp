@@ -16,6 +16,22 @@ class Swallow : public Cheat {
   }
 };
 
+// Swallows, and says of each stream that its source has paused.
+class Hush : public Swallow {
+ public:
+  using Swallow::Swallow;
+
+ private:
+  using Swallow::pass;
+  bool pass(Instant, Peer, Message& message) override {
+    if (auto* feed = std::get_if<Feed>(&message))
+      feed->next_frame = paused_at_.try_emplace(feed->stream, feed->next_frame).first->second;
+    return true;
+  }
+
+  std::map<StreamId, FrameNumber> paused_at_;
+};
+
 // Claims a hundred times its upload and no load, wherever a member says anything of either, and then
 // swallows.
 class Boast : public Swallow {
@@ -52,6 +68,10 @@ class Boast : public Swallow {
 
 std::unique_ptr<Cheat> make_boast(Node::Insides node, Instant now) {
   return std::make_unique<Boast>(node, now);
+}
+
+std::unique_ptr<Cheat> make_hush(Node::Insides node, Instant now) {
+  return std::make_unique<Hush>(node, now);
 }
 
 std::unique_ptr<Cheat> make_swallow(Node::Insides node, Instant now) {

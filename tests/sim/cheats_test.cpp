@@ -95,6 +95,13 @@ TEST(Cheats, ThoseWhoAnswerEverythingAndDeliverNothingAreSoonLeft) {
   }
 }
 
+TEST(Cheats, DISABLED_AGatewayThatSaysItsSourcesHavePausedIsSoonLeft) {
+  const Scenario scenario = parse_scenario(fmt::format("{}how = 'hush'", kRelayedCall)).value();
+  Record record{scenario, draw_cast(scenario).value()};
+  simulate(record, {});
+  EXPECT_EQ(judge(record, 1).missed_expectations, std::vector<std::string>{});
+}
+
 TEST(Cheats, OneWhoAsksForEverybodysStreamsStopsNobody) {
   const Scenario scenario = parse_scenario(R"(
 duration_s = 16
