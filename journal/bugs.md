@@ -57,6 +57,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [guest-port-stall](bug-guest-port-stall.md): A stranger with a copy of one guest's packet could freeze a node.
 - [guest-cut-by-datagram](bug-guest-cut-by-datagram.md): One forged datagram ended a guest's connection.
 - [guests-crowded-out](bug-guests-crowded-out.md): Copies of 512 checks kept every guest out.
+- [forged-openings](bug-forged-openings.md): Checks from forged addresses kept new guests out.
+- [forged-handshake](bug-forged-handshake.md): A stranger can spoil a guest's handshake.
+- [tcp-guests-crowded-out](bug-tcp-guests-crowded-out.md): A stranger's TCP connections kept guests from coming by TCP.
 - [client-stops-node](bug-client-stops-node.md): A local client that wrote without a pause stopped the node.
 - [mix-flood](bug-mix-flood.md): A guardian could make its ward solve a hundred systems for one datagram.
 - [false-colleague](bug-false-colleague.md): A distant member posed as a colleague, and blacked a member out or overran its cap.
@@ -66,7 +69,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [two-frames-for-one-number](bug-two-frames-for-one-number.md): Honest carriers were shunned for what a source had signed twice.
 - [passed-knocks-counted-as-bad](bug-passed-knocks-counted-as-bad.md): Honest members were counted as bad for the knocks that they passed on.
 - [evict](bug-evict.md): A member could put out any guest by claiming its run.
-- [run-claimed-first](bug-run-claimed-first.md): A member that claims a newcomer's run first hides the newcomer.
+- [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. It still can a guest.
+- [false-pause](bug-false-pause.md): A gateway can withhold a stream by saying that its source has paused.
+- [link-without-proof](bug-link-without-proof.md): A link could be stripped of `--prove-deadline`.
 - [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.
 - [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.
 - [roll-shown](bug-roll-shown.md): Somebody who is shut out can read the ids of those who were in.
