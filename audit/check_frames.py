@@ -19,16 +19,18 @@ class Viewer:
 
     def on_welcome(self, at, _, deadline):
         self.watches, self.last, self.missed = [], {}, collections.defaultdict(list)
+        self.unanswered = collections.deque()
         self.expect("clock", deadline == cast.DEADLINE, at, lambda: f"told a deadline of {deadline} us")
 
     def on_watch(self, at, everything, sources):
         self.watches.append((everything, sources))
-        self.asked_at = at
+        self.unanswered.append(at)
 
     def on_clock(self, at, reading):
-        """The newest watch is now in force, which breaks the watch of every camera that it leaves out."""
-        self.expect("clock", self.asked_at <= reading <= at, at, lambda: f"the clock read {reading}")
-        del self.watches[:-1]
+        """Answers come in order. The watch that this one follows is now in force, which breaks the watch of every camera that it leaves out."""
+        asked = self.unanswered and self.unanswered.popleft() <= reading <= at
+        self.expect("clock", asked, at, lambda: f"the clock read {reading}")
+        del self.watches[:-1 - len(self.unanswered)]
         self.last = {key: number for key, number in self.last.items() if self.wanted(*key)}
 
     def on_resize(self, _, source):

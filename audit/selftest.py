@@ -97,6 +97,10 @@ class Specimen:
         self.camera += [["said", second(1), "hello"], ["chat", second(2), "a", "hello", "1", "sent"]]
         self.frames += [["chat", second(2), *message, "received"] for message in shown]
 
+    def ask_twice(self, *readings):
+        """A second watch is sent before the first is answered."""
+        self.frames[:0] = [["watch", BEGIN + 100, True, []], *(["clock", BEGIN + 200, BEGIN + reading] for reading in readings)]
+
     def miss(self, first, last):
         self.frames[first:last + 1] = [["missed", BEGIN, "a", self.frames[first][3], first, last]]
 
@@ -105,6 +109,10 @@ FORGERIES = (
     (set(), lambda s: None),
     (set(), lambda s: s.miss(2000, 2399)),
     (set(), lambda s: s.delay(1, 1)),
+    (set(), lambda s: s.ask_twice(50, 150)),
+    ({"clock"}, lambda s: s.ask_twice(50, 50)),
+    ({"clock"}, lambda s: s.ask_twice(50, 250)),
+    ({"clock"}, lambda s: s.ask_twice(50, 150, 150)),
     ({"exact", "skips-reported"}, lambda s: s.alter(5, "other bytes")),
     ({"exact", "skips-reported"}, lambda s: s.alter(2, "another source")),
     ({"order"}, lambda s: s.frames.insert(100, s.frames[100])),
