@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cstring>
 #include <numeric>
 
@@ -360,7 +361,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       whole = records.size() - in.rest().size();
     for (size_t number = 0; number < traces_.size() && whole > 0; ++number) {
       const Signature& signature = traces_[number].last_signature;
-      if (!memmem(records.data(), whole, signature.data(), signature.size())) continue;
+      if (std::ranges::search(records.first(whole), signature).empty()) continue;
       history_.items[number].on.set(member);
       history_.items[number].ever_on.set(member);
     }
