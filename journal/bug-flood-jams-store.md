@@ -14,11 +14,6 @@ authors, so a few real keys cannot take it either. What stays is a function of t
 **Cost.** A new kind of entry, which older programs reject. A chair's node writes one, of up to 60 keys, within 3 s of a newcomer's first message or ticket, and for the other newcomers every two minutes. A section can now hold twice as many entries,
 in memory and for a newcomer to fetch.
 
-**Limits.** While the door is open, a made-up key cannot be told from a newcomer who has left again. So the messages of somebody whom no chair has ever seen, and who is away, can still be pushed
-out of memory. They stay on the disks, and come back with their author.
-
 **Not taken.** Letting entries that are dated ahead give way first: a flood need not be dated ahead. Sparing what each node saw arrive: nodes would never agree again.
 
-**Tried against the fix.** A flood with no chair there and a restart of all, and 40 made-up guests whom a chair saw, each put real messages out of memory. Both are open: `known.flood-with-no-chair`, `known.flood-by-guests`.
-Memory is bounded, and through an open door a made-up person does all that a real one does, so no rule can keep the one and drop the other. Counting plain members' word would only let the flooder list its own keys.
-The messages are on the disks, but no command read those. `tidemesh chat --saved` now does: `Saving.ChatPrintsTheMessagesThatAreOnlyOnTheDiskIfItIsAskedTo`.
+**Tried against the fix.** A flood with no chair there and a restart of all, and 40 made-up guests whom a chair saw, each put real messages out of memory. Even shares have since given way to [shares by credit](bug-flood-hides-chat.md).

@@ -1,10 +1,12 @@
-# A flood of visits keeps some members off a new link's roll (open), and a chain of sightings had no bound
+# A flood of visits kept some members off a new link's roll, and a chain of sightings had no bound
 
-**How it shows.** Somebody came on a day with no chair. Then 8,200 made-up visits pushed theirs out, and `new-link` sent them to the waiting room. `known.flooded-roll` is expected to fail.
-Those whom a chair has vouched for, or has seen for two minutes, are [spared](bug-flood-jams-store.md).
+**How it showed.** Somebody came on a day with no chair. Then 8,200 made-up visits pushed theirs out, and `new-link` sent them to the waiting room.
+Two more ways were found by reading. 60 made-up keys that fall on a member's page of the roll crowd it off. And made-up sightings could use up all the names that a node follows.
 
-**Why it is open.** No fix was built. Both that were thought of go by a plain member's word, which the flooder has too. To spare those whom it has seen would let it fill the room that is kept for real members.
-To list them without a visit would let it plant keys that no chair can see in the attendance.
+**Cause.** The visit and the sighting of somebody whom only a plain member had seen were not spared. A full page kept whoever claimed to have come first. Sightings were followed in the order of their distance from the chairs alone.
 
-**Mended.** Made-up keys that had seen each other could list half a million names, which every node followed on its own thread. Of those who never chaired, only the 65,536 names nearest to the chairs are now followed.
-The test is `Sightings.AChainOfMadeUpOnes...`.
+**Fix.** All three now go by [credit](bug-flood-hides-chat.md), which a flooder's keys only divide. Of those who never chaired, 65,536 names are followed: half a million would stall the node. If there are more, each author gets a part by its credit.
+
+**Tests.** `Rolls.AFloodOfVisitsStrandsNobodyWhomNoChairSaw`, `.NorDoMadeUpVisitorsWhoAllFallOnOneMembersPage`, `Flood.OfSightingsHidesNoWord...`, `Sightings.AChainOfMadeUpOnes...`.
+
+**Limits.** Somebody whom only the flooder has reported has no more credit than the keys that it makes up. That can be so while the other reporter has crashed and is still listed.

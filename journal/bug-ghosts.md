@@ -10,5 +10,4 @@
 
 **Cost.** A member of long standing who crashes gets no time of leaving if all three of its witnesses have known it for under two minutes, and none had a link to it.
 
-**Still open.** A roll takes all who are listed and admitted when it is made, ghosts too: `known.ghost-on-roll`. The door was open to them at that moment, and the chair sees their names.
-Asking each for a link or a visit would shut out an honest newcomer, who looks just the same for its first seconds.
+Ghosts also [got on rolls](bug-ghost-on-roll.md).

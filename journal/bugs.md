@@ -35,7 +35,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [certificates-by-wrong-date](bug-certificates-by-wrong-date.md): A wrong date made certificates expire at once, or never (partly open).
 - [wrong-clock-hides](bug-wrong-clock-hides.md): A wrong clock misordered replies, hid hands and the recording sign, and cut its owner off from the chat.
 - [flood-jams-store](bug-flood-jams-store.md): A flood of entries by made-up keys stopped the chat, and put out guests, tickets and hands, for a day.
-- [flooded-roll](bug-flooded-roll.md): A flood of visits keeps some members off a new link's roll (open), and a chain of sightings had no bound.
+- [flood-hides-chat](bug-flood-hides-chat.md): A flood pushed chat that was on the disks out of what `chat`, the page and latecomers get (open for a crowd of real keys).
+- [ghost-on-roll](bug-ghost-on-roll.md): Somebody who was absent, or had only ever waited, got on a roll.
+- [flooded-roll](bug-flooded-roll.md): A flood of visits kept some members off a new link's roll, and a chain of sightings had no bound.
 - [guest-churn-puts-out-guests](bug-guest-churn-puts-out-guests.md): Somebody who was locked out could put out a host's guests by coming 1,100 times.
 - [attendance-rewritten](bug-attendance-rewritten.md): The attendance gave times of leaving that nobody had seen, and lacked some that were seen.
 - [ghosts](bug-ghosts.md): Somebody who left yesterday was recorded as leaving today.
@@ -74,7 +76,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [link-without-proof](bug-link-without-proof.md): A link could be stripped of `--prove-deadline`.
 - [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.
 - [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.
-- [roll-shown](bug-roll-shown.md): Somebody who is shut out can read the ids of those who were in.
+- [roll-shown](bug-roll-shown.md): Somebody who was shut out could read the ids of those who were in.
 
 ## Late or wrong frames
 

@@ -65,6 +65,10 @@ Result<Following> follow_meeting(const Path& socket, const char* complete = null
 
 // For after what there is has been printed.
 Result<> check_complete(const Json& state, const char* complete, std::string_view what) {
+  if (state.value(fmt::format("{}_trimmed", what), false)) {
+    fmt::print(stderr, "The {} is longer than a node holds, so this is only a part of it.{}\n", what,
+               what == "chat" ? " `tidemesh chat --saved` prints all that is on this node's disk." : "");
+  }
   if (is_kept_out(state)) {
     fmt::print(stderr, "This node is not in the meeting, so this is only the {} that it had before.\n", what);
   } else if (state[complete] != true) {

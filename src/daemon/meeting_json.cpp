@@ -192,7 +192,9 @@ std::string view_to_json(const View& view) {
                {"line", ids_to_json(view.line)},
                {"recording", ids_to_json(view.recording)},
                {"chat_complete", view.chat_complete},
-               {"attendance_complete", view.attendance_complete}});
+               {"attendance_complete", view.attendance_complete},
+               {"chat_trimmed", view.chat_trimmed},
+               {"attendance_trimmed", view.attendance_trimmed}});
 }
 
 static Json message_to_json(const Entry& entry, const std::string* vouched, meeting::ChatState state) {

@@ -40,6 +40,7 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
       node_(node),
       wake_(std::move(wake)),
       stored_(std::move(meeting)),
+      recaller_(folder.path(), stored_),
       organiser_key_(node.meeting().organiser_key()),
       name_(folder.load_name().value_or("")),
       lines_(folder.load_lines()),
@@ -73,6 +74,7 @@ void MeetingKeeper::look_around(Instant now, const Status& status, const std::ve
 }
 
 bool MeetingKeeper::tend(Instant now) {
+  recaller_.tend(now, node_.meeting());
   const bool ended = written_;
   if (ended) take_outcome(now);
   if (!writing_.valid() && has_work(now)) start_writing(now);

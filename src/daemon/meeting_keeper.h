@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 
+#include "daemon/chat_recaller.h"
 #include "daemon/state_folder.h"
 #include "node/node.h"
 
@@ -54,6 +55,7 @@ class MeetingKeeper {
   std::function<void()> wake_;
 
   Invitation stored_;
+  ChatRecaller recaller_;
   std::optional<Seed> organiser_key_;
   std::string title_;
   std::string name_;

@@ -235,6 +235,31 @@ Result<> StateFolder::read_chat(const std::filesystem::path& path, const Invitat
                                 const std::function<void(const meeting::Entry&)>& take) {
   const Key key = meeting::Log{meeting.secret}.key();
   std::set<meeting::EntryId> seen;
+  return read_logs(path, meeting, [&](ByteView part) {
+    std::vector<meeting::Entry> messages;
+    meeting::for_each_message(part, key, [&](const meeting::Entry& message) {
+      if (!seen.contains(message.id) && message.is_authentic(key) && seen.insert(message.id).second)
+        messages.push_back(message);
+    });
+    std::ranges::sort(messages, {}, &meeting::Entry::order);
+    std::ranges::for_each(messages, take);
+    return true;
+  });
+}
+
+Result<> StateFolder::recall_chat(const std::filesystem::path& path, const Invitation& meeting,
+                                  meeting::Recall& recall, const std::atomic<bool>& stop) {
+  const Key key = meeting::Log{meeting.secret}.key();
+  return read_logs(path, meeting, [&](ByteView part) {
+    meeting::for_each_message(part, key, [&](const meeting::Entry& message) {
+      if (!stop && recall.wants(message) && message.is_authentic(key)) recall.add(message);
+    });
+    return !stop;
+  });
+}
+
+Result<> StateFolder::read_logs(const std::filesystem::path& path, const Invitation& meeting,
+                                const std::function<bool(ByteView)>& take) {
   for (const char* suffix : {".log.chat", ".log.previous", ".log"}) {
     const std::filesystem::path name = path / (stem_of(meeting) + suffix);
     std::error_code error;
@@ -247,13 +272,7 @@ Result<> StateFolder::read_chat(const std::filesystem::path& path, const Invitat
       file.seekg(static_cast<std::streamoff>(start));
       if (!file.read(reinterpret_cast<char*>(part.data()), std::ssize(part)))
         return fail("cannot read {}", name.string());
-      std::vector<meeting::Entry> messages;
-      meeting::for_each_message(part, key, [&](const meeting::Entry& message) {
-        if (!seen.contains(message.id) && message.is_authentic(key) && seen.insert(message.id).second)
-          messages.push_back(message);
-      });
-      std::ranges::sort(messages, {}, &meeting::Entry::order);
-      std::ranges::for_each(messages, take);
+      if (!take(part)) return {};
     }
   }
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -8,7 +9,7 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "daemon/known_lines.h"
-#include "meeting/entry.h"
+#include "meeting/recall.h"
 #include "platform/folder.h"
 #include "wire/invitation.h"
 
@@ -72,6 +73,10 @@ class StateFolder {
   // Gives each message that the folder has, once, and roughly in order. Needs no lock.
   static Result<> read_chat(const std::filesystem::path& path, const Invitation& meeting,
                             const std::function<void(const meeting::Entry&)>& take);
+  // Offers them all to `recall`, unless `stop` is set meanwhile. Needs no lock.
+  static Result<> recall_chat(const std::filesystem::path& path, const Invitation& meeting,
+                              meeting::Recall& recall, const std::atomic<bool>& stop);
+  const std::filesystem::path& path() const { return path_; }
 
   // Tries the files that are owed again. Fails while the identity, a key or a link is among them.
   Result<> save_owed();
@@ -87,6 +92,9 @@ class StateFolder {
   StateFolder(std::filesystem::path path, Folder folder)
       : path_(std::move(path)), folder_(std::move(folder)) {}
 
+  // Gives the files that may hold chat, a part at a time, for as long as `take` returns true.
+  static Result<> read_logs(const std::filesystem::path& path, const Invitation& meeting,
+                            const std::function<bool(ByteView)>& take);
   Seed secret(const std::string& name, Need need);
   std::optional<Seed> load_secret(const std::string& name, const char* consequence);
   std::optional<std::string> read(const std::string& name) const;

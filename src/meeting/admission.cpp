@@ -24,7 +24,7 @@ const Entry* page_for(const Log& log, const PeerId& id) {
 template <typename Order>
 const Order* hurdle_for(const Log& log, const PeerId& id) {
   const Entry* page = page_for<Order>(log, id);
-  return page && !contains(page->as<Order>()->roll.listed, fingerprint_of(id)) ? page->as<Order>() : nullptr;
+  return page && !page->as<Order>()->roll.lists(log.key(), fingerprint_of(id)) ? page->as<Order>() : nullptr;
 }
 
 template <typename Order>
@@ -79,21 +79,6 @@ DoorMode door_mode(const Log& log) {
 std::optional<PeerId> current_ticket(const Log& log) {
   const NewLink* link = latest<NewLink>(log);
   return link ? std::optional{link->ticket} : std::nullopt;
-}
-
-std::vector<RollPage> make_roll(const std::vector<Fingerprint>& members) {
-  for (uint64_t pages = 1;; pages *= 2) {
-    std::vector<RollPage> roll;
-    for (uint64_t page = 0; page < pages; ++page) roll.push_back({pages, page});
-    bool fits = true;
-    for (const Fingerprint& member : members) {
-      std::vector<Fingerprint>& listed = roll[RollPage::page_of(member, pages)].listed;
-      if (contains(listed, member)) continue;
-      fits = fits && listed.size() < RollPage::kMostListed;
-      if (listed.size() < RollPage::kMostListed) listed.push_back(member);
-    }
-    if (fits || pages == RollPage::kMostPages) return roll;
-  }
 }
 
 }  // namespace tidemesh::meeting

@@ -19,7 +19,4 @@ DoorMode door_mode(const Log& log);
 // The public half of the key in the newest link, if the first has been replaced.
 std::optional<PeerId> current_ticket(const Log& log);
 
-// As few pages as will hold them. Should one page overflow even so, the first are kept.
-std::vector<RollPage> make_roll(const std::vector<Fingerprint>& members);
-
 }  // namespace tidemesh::meeting

@@ -79,8 +79,14 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   const Date today = std::clamp(common_date_.from(log_, at.today), at.today, at.today + kSlowestClock);
   Seen seen = seen_in(log_, present, today);
   lookout_.add_to(seen, today);
-  Result<std::vector<Body>> orders = draft_orders(
-      {log_, std::move(present), std::move(outside), today, Identity{ticket}.id(), std::move(seen)}, action);
+  Situation situation{log_,  std::move(present),    std::move(outside),
+                      today, Identity{ticket}.id(), std::move(seen)};
+  const std::vector<Ghosts::Doubt> doubts =
+      ghosts_.doubts(situation, action, replicator_.visits_in_step_at());
+  for (const Ghosts::Doubt& doubt : doubts) {
+    if (!doubt.on_roll) situation.ghosts.insert(doubt.id);
+  }
+  Result<std::vector<Body>> orders = draft_orders(situation, action);
   if (!orders) return tl::unexpected{orders.error()};
   const Identity signer{for_organiser ? *organiser_key_ : seed_};
   Result<Stamp> stamp = stamp_for(log_, signer.id(), *orders, common_date_.from(log_, at.today));
@@ -93,6 +99,7 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   for (Body& order : *orders) {
     const Entry entry = Entry::sign(signer, log_.key(), *stamp, std::move(order));
     replicator_.publish(at.now, at.today, entry);
+    ghosts_.watch(at.now, entry, doubts);
     if (given_alone_) given_alone_->push_back(entry);
   }
   if (log_.version() == before)
@@ -139,6 +146,12 @@ void Author::finish_dismissals(Moment at, const Present& present) {
   for (const auto& [who, since] : half_dismissed_since_) {
     if (at.now >= since + kPagesComeWithin)
       std::ignore = give_orders(at, present, {}, {Verb::dismiss, who.to_string()});
+  }
+}
+
+void Author::correct_rolls(Moment at) {
+  for (Entry& page : ghosts_.take_corrections(at.now)) {
+    if (log_.is_chair(identity_.id())) write_as(identity_, at, page.stamp, std::move(page.body));
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meeting/orders.h"
+#include "meeting/ghosts.h"
 #include "meeting/replicator.h"
 #include "meeting/stamps.h"
 
@@ -10,13 +10,14 @@ namespace tidemesh::meeting {
 class Author {
  public:
   Author(const Seed& identity, std::optional<Seed> ticket, const Log& log, const Mesh& mesh,
-         Replicator& replicator)
+         Replicator& replicator, const Witness& witness)
       : seed_(identity),
         identity_(identity),
         ticket_(ticket),
         log_(log),
         mesh_(mesh),
-        replicator_(replicator) {}
+        replicator_(replicator),
+        ghosts_(log, mesh, witness) {}
 
   // What every entry is written at.
   struct Moment {
@@ -37,6 +38,9 @@ class Author {
   // A crash can leave a dismissal without its last pages, and so without effect on a chair who cheats. Call
   // every few seconds, while this node has caught up.
   void finish_dismissals(Moment at, const Present& present);
+
+  // For those on or off its latest rolls by a guess that has proved wrong. Call as often as keep_lookout().
+  void correct_rolls(Moment at);
 
   // Takes effect at the next restate().
   void set_signal(Signal::Kind kind, bool on) { signals_[static_cast<size_t>(kind)] = on; }
@@ -82,6 +86,7 @@ class Author {
   const Log& log_;
   const Mesh& mesh_;
   Replicator& replicator_;
+  Ghosts ghosts_;
 
   std::array<bool, Signal::kKinds> signals_{};
   std::optional<std::vector<Entry>> given_alone_{std::in_place};  // nothing once it has caught up

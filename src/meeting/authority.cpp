@@ -1,7 +1,8 @@
 // The part of the log that knows whose orders count: the organiser's, the chairs', and those of a dismissed
 // chair that stand. docs/protocol.md has the rules.
 
-#include "base/algorithms.h"
+#include <algorithm>
+
 #include "meeting/log.h"
 #include "meeting/stamps.h"
 
@@ -60,7 +61,7 @@ bool Log::is_void(const Entry& order, const Entry& appointment) const {
     const uint64_t pages = first.as<Dismissal>()->roll.pages;
     const Entry* page =
         find(subject_of_page(order.author, first.stamp, pages, RollPage::page_of(name, pages)));
-    return contains(page->as<Dismissal>()->roll.listed, name);
+    return page->as<Dismissal>()->roll.lists(key_, name);
   };
   if (is_named(order.fingerprint())) return false;
   return !order.witness || is_wild(order.stamp, first.stamp) || !is_named(fingerprint_of(order.witness->by));

@@ -12,8 +12,7 @@ namespace tidemesh::meeting {
 template <typename Coder, typename M>
 void fields(Coder& code, M& m) {
   // clang-format off
-  if constexpr (Is<M, RollPage>)          code(m.pages, m.page, m.listed);
-  else if constexpr (Is<M, Founding>)     code(m.salt);
+  if constexpr (Is<M, Founding>)          code(m.salt);
   else if constexpr (Is<M, Appointment>)  code(m.who, m.chair, m.since);
   else if constexpr (Is<M, Dismissal>)    code(m.who, m.roll);
   else if constexpr (Is<M, Title>)        code(m.text);
@@ -96,13 +95,16 @@ EntryId id_of(const Entry& entry) {
 
 }  // namespace
 
-Fingerprint fingerprint_of(const PeerId& id) {
-  Fingerprint fingerprint;
-  Reader{id.key}.fill(fingerprint);
-  return fingerprint;
+RollPage* roll_of(Body& body) {
+  return std::visit(
+      [](auto& m) -> RollPage* {
+        if constexpr (requires { m.roll; }) return &m.roll;
+        return nullptr;
+      },
+      body);
 }
 
-uint64_t RollPage::page_of(const Fingerprint& member, uint64_t pages) { return Reader{member}.u64() % pages; }
+const RollPage* roll_of(const Body& body) { return roll_of(const_cast<Body&>(body)); }
 
 Bytes Pass::signed_part(const Key& meeting, const PeerId& host_id) const {
   Bytes bytes;
@@ -120,6 +122,7 @@ Pass Pass::read(Reader& in) {
 }
 
 Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body body) {
+  if (RollPage* roll = roll_of(body)) roll->veil(meeting);
   Entry entry{author.id(), std::min(stamp, kLatestStamp), std::move(body)};
   entry.signature = author.sign(signed_part(entry, meeting));
   entry.id = id_of(entry);

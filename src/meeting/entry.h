@@ -3,7 +3,7 @@
 #include <string>
 #include <variant>
 
-#include "wire/keys.h"
+#include "meeting/roll.h"
 
 // What a meeting remembers is a set of signed entries. docs/protocol.md gives their bytes.
 namespace tidemesh::meeting {
@@ -25,22 +25,6 @@ inline constexpr size_t kMaxLabelBytes = 64;  // names and titles
 inline constexpr uint64_t kMaxPlaces = 256;
 // Stands for all in an order to mute or lower hands, and for nobody in the spotlight.
 inline constexpr PeerId kEverybody{};
-
-// The first half of a member's key, or a hash of an entry.
-using Fingerprint = std::array<uint8_t, 16>;
-Fingerprint fingerprint_of(const PeerId& id);
-
-// Part of a list of members that is too long for a datagram. A page speaks for every key that falls on it,
-// listed or not, so it can be obeyed before the others have come.
-struct RollPage {
-  static constexpr size_t kMostListed = 60;
-  static constexpr uint64_t kMostPages = 512;
-  static uint64_t page_of(const Fingerprint& member, uint64_t pages);
-
-  uint64_t pages = 1;  // a power of two
-  uint64_t page = 0;
-  std::vector<Fingerprint> listed;
-};
 
 enum class DoorMode : uint8_t { open, waiting_room, locked };
 enum class Place : uint8_t { line, presenter, barred };
@@ -180,6 +164,10 @@ using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Do
                           Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting,
                           Dismissal, Acquaintance, Sighting>;
 
+// Null if it has none.
+RollPage* roll_of(Body& body);
+const RollPage* roll_of(const Body& body);
+
 // Each is bounded and compared with other nodes' by itself, so that chat cannot hold up or push out an order.
 enum class Section : uint8_t { orders, signals, chat, visits };
 inline constexpr size_t kSections = 4;
@@ -211,7 +199,7 @@ struct Entry {
   // Only on a removal. It is no part of the id, so one member's is as good as another's.
   std::optional<Countersignature> witness{};
 
-  // `meeting` keeps an entry from being carried to another meeting.
+  // `meeting` keeps an entry from being carried to another meeting. A roll is veiled.
   static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body);
   void countersign(const Identity& member, const Key& meeting);
   // Twice as long as the id, which is short enough for an author to give two of its entries the same.

@@ -7,8 +7,9 @@ namespace tidemesh::meeting {
 namespace {
 
 // By section. The visits are two weeks of a daily call of 600. A full log takes about 50 MB of memory.
-constexpr std::array<size_t, kSections> kCapacity{32'768, 16'384, 8192, 8192};
+constexpr std::array<size_t, kSections> kCapacity{32'768, 16'384, kChatCapacity, 8192};
 constexpr size_t kMostAcquaintances = 2048;
+constexpr size_t kMostSightings = 4096;
 // Of one kind from one member, so that it cannot push out everybody else's.
 constexpr size_t kMostOfOneAuthor = 1024;
 
@@ -17,8 +18,10 @@ constexpr size_t kMostOfOneAuthor = 1024;
 // meets it. And it rises, so there is room above a cheat who does.
 Stamp ceiling(Date today) { return kLatestDate + today; }
 
-// One for each section but the orders, and the last for acquaintances, on which the others depend.
+// One for each section but the orders, and the last two for acquaintances and sightings, on which the others
+// depend.
 size_t retention_of(const Entry& entry) {
+  if (entry.as<Sighting>()) return kSections;
   return (entry.as<Acquaintance>() ? kSections : static_cast<size_t>(entry.section())) - 1;
 }
 
@@ -30,6 +33,7 @@ Log::Log(const Seed& meeting_secret, IsThere is_there)
       is_there_(std::move(is_there)) {
   for (const size_t capacity : kCapacity | std::views::drop(1)) retentions_.emplace_back(capacity);
   retentions_.emplace_back(kMostAcquaintances);
+  retentions_.emplace_back(kMostSightings);
 }
 
 Log::Verdict Log::weigh(const Entry& entry, Date today) const {
@@ -52,7 +56,39 @@ Log::Verdict Log::weigh_bounded(const Entry& entry, Date today) const {
 }
 
 Retention::Spares Log::spares() const {
-  return [this](const Entry& entry) { return is_regular(entry.author) || is_there_(entry); };
+  return [this](const Entry& entry) { return credit_of(entry); };
+}
+
+const Credits& Log::credits_by_sightings() const {
+  if (credits_) return *credits_;
+  Credits known;
+  for (const Entry& order : all<Appointment>()) known[fingerprint_of(order.subject().who)] = kFullCredit;
+  for (const Entry& order : all<Certificate>()) {
+    if (order.as<Certificate>()) known[fingerprint_of(order.subject().who)] = kFullCredit;
+  }
+  return credits_.emplace(follow_sightings(*this, std::move(known)));
+}
+
+Credits Log::credits() const {
+  Credits credits = credits_by_sightings();
+  for (const auto& [author, member] : acquaintances_) {
+    if (find<Appointment>(author) && !is_removed(author))
+      credits[member] = std::max(credits[member], kCreditOfListed);
+  }
+  for (const Entry& order : all<Certificate>()) {
+    if (is_removed(order.subject().who)) credits.erase(fingerprint_of(order.subject().who));
+  }
+  return credits;
+}
+
+Credit Log::credit_of(const Entry& entry) const {
+  if (is_removed(entry.author)) return is_there_(entry) ? kCreditOfListed : 0;
+  if (find<Appointment>(entry.author) || find<Certificate>(entry.author)) return kFullCredit;
+  const Credits& credits = credits_by_sightings();
+  const auto found = credits.find(fingerprint_of(entry.author));
+  const Credit credit = found == credits.end() ? 0 : found->second;
+  return credit < kCreditOfListed && (is_regular(entry.author) || is_there_(entry)) ? kCreditOfListed
+                                                                                    : credit;
 }
 
 // Returns the entry that has to go in its place, or null.
@@ -63,7 +99,13 @@ const Entry* Log::retain(const Entry& entry) {
   if (const Acquaintance* seen = entry.as<Acquaintance>()) {
     for (const Fingerprint& member : seen->listed) acquaintances_.emplace(entry.author, member);
   }
-  return retentions_[retention_of(entry)].add(entry, spares());
+  if (entry.as<Sighting>()) sightings_hash_ += entry.id;
+  Retention& retention = retentions_[retention_of(entry)];
+  const Entry* going = retention.add(entry, spares());
+  bool& trimmed = shelves_[static_cast<size_t>(entry.section())].trimmed;
+  const bool is_shown = entry.as<Chat>() || entry.as<Visit>() || entry.as<Departure>();
+  trimmed = trimmed || (is_shown && (retention.is_full() || first_to_go(entry)));
+  return going;
 }
 
 void Log::release(const Entry& entry) {
@@ -72,23 +114,30 @@ void Log::release(const Entry& entry) {
     for (const Fingerprint& member : seen->listed)
       acquaintances_.erase(acquaintances_.find({entry.author, member}));
   }
+  if (entry.as<Sighting>()) sightings_hash_ -= entry.id;
   retentions_[retention_of(entry)].remove(entry);
 }
 
 void Log::tidy() {
-  for (const Retention& retention : retentions_) {
-    for (const Entry* entry : retention.no_longer_spared(spares())) {
+  if (std::exchange(credits_from_, hash(Section::orders) + sightings_hash_) != credits_from_) {
+    credits_.reset();
+    removals_hash_ = 0;
+    for (const Entry& order : all<Certificate>()) removals_hash_ += order.as<Removal>() ? order.id : 0;
+  }
+  for (Retention& retention : retentions_) {
+    for (const Entry* entry : retention.review(spares())) {
       erase(*entry);
       ++version_;
     }
   }
 }
 
+bool Log::is_removed(const PeerId& id) const {
+  const Entry* membership = find({kTopic<Certificate>, id});
+  return membership && membership->as<Removal>() && !is_chair(id);
+}
+
 bool Log::is_regular(const PeerId& id) const {
-  const auto is_removed = [&](const PeerId& who) {
-    const Entry* membership = find({kTopic<Certificate>, who});
-    return membership && membership->as<Removal>() && !is_chair(who);
-  };
   if (is_removed(id)) return false;
   if (find<Appointment>(id) || find<Certificate>(id)) return true;
   // What a chair saw before its dismissal still counts: it gives no rights.

@@ -8,6 +8,8 @@
 
 namespace tidemesh::meeting {
 
+inline constexpr size_t kChatCapacity = 8192;
+
 // The entries that this node holds. What it ends up with depends on which entries it has been offered and on
 // who is there, and not on their order or on repeats, so nodes that exchange theirs end with the same.
 class Log {
@@ -27,8 +29,15 @@ class Log {
   // The entry must be wanted. If it completes a dismissal, returns the orders which that has made void, and
   // the void ones that those had overruled, but for any that came after its first page.
   std::vector<Entry> add(Entry entry);
-  // Lets go of old entries that were spared for authors who have since left or been removed.
+  // Reckons everybody's credit afresh, and lets go of old entries that were spared for authors who have since
+  // left or been removed.
   void tidy();
+  // That section has reached a bound, so there may be older entries that this node does not hold.
+  bool is_trimmed(Section section) const { return shelf(section).trimmed; }
+  // Changes with the first tidying after somebody has been removed, which may have made room.
+  uint64_t removals_hash() const { return removals_hash_; }
+  // Of all whose entries are spared though they are away.
+  Credits credits() const;
 
   const Entry* find(const Subject& subject) const;
   template <typename T>
@@ -73,6 +82,7 @@ class Log {
   std::vector<const Entry*> overruled() const;
   // For a stale order from this node's own disk.
   void recall_overruled(Entry order);
+  bool is_removed(const PeerId& id) const;
   // A chair has vouched for it or seen it take part, and it has not been removed.
   bool is_regular(const PeerId& id) const;
 
@@ -92,6 +102,7 @@ class Log {
     ById by_id;
     std::set<std::pair<Stamp, EntryId>> by_age;
     uint64_t hash = 0;
+    bool trimmed = false;
   };
 
   const Shelf& shelf(Section section) const { return shelves_[static_cast<size_t>(section)]; }
@@ -106,6 +117,8 @@ class Log {
   Verdict weigh_bounded(const Entry& entry, Date today) const;
   const Entry* first_to_go(const Entry& newcomer) const;
   Retention::Spares spares() const;
+  const Credits& credits_by_sightings() const;
+  Credit credit_of(const Entry& entry) const;
   const Entry* retain(const Entry& entry);
   void release(const Entry& entry);
   void erase(const Entry& entry);
@@ -121,7 +134,12 @@ class Log {
   IsThere is_there_;
   std::vector<Retention> retentions_;
   std::multiset<std::pair<PeerId, Fingerprint>> acquaintances_;  // who has seen whom
-  Stamp followed_ = 0;  // after all that this node has seen outside the orders
+  // Worked out only once a section is full, and then at most once between one tidying and the next.
+  mutable std::optional<Credits> credits_;
+  uint64_t sightings_hash_ = 0;
+  uint64_t removals_hash_ = 0;
+  uint64_t credits_from_ = 0;  // the hash of the orders and the sightings at the last tidying
+  Stamp followed_ = 0;         // after all that this node has seen outside the orders
   uint64_t version_ = 0;
   uint64_t saved_through_ = 0;
   uint64_t orders_saved_through_ = 0;

@@ -47,8 +47,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       replicator_(log_, mesh, outbox_, catch_up_, counters, now),
       custody_(log_, mesh, outbox_),
       order_custody_(log_, mesh, outbox_),
-      author_(identity, invitation.ticket, log_, mesh, replicator_),
       witness_(log_, mesh, now),
+      author_(identity, invitation.ticket, log_, mesh, replicator_, witness_),
       date_set_at_(now),
       date_set_(config.date),
       today_(config.date),
@@ -183,6 +183,7 @@ void Meeting::handle_timeout(Instant now) {
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
     if (standing(now) == Standing::admitted) author_.keep_lookout(at);
+    if (serves_members()) author_.correct_rolls(at);
     if (can_witness(now)) note_accepted_removals();
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
     witness_.look_around(now);
@@ -450,6 +451,8 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.standing = guest && !unsure ? standing(guest->id) : standing(now);
   view.chat_complete = is_complete(Section::chat, now);
   view.attendance_complete = is_complete(Section::visits, now);
+  view.chat_trimmed = log_.is_trimmed(Section::chat);
+  view.attendance_trimmed = log_.is_trimmed(Section::visits);
   if (guest && !inside) view.removed.clear();
   view.organiser = !guest && organiser_key().has_value();
   for (Person& person : view.people) {
@@ -478,6 +481,10 @@ bool Meeting::is_on_a_disk(EntryId message) const {
 
 std::vector<Attendee> Meeting::attendance() const {
   return meeting::attendance(log_, present(), certificate_date());
+}
+
+void Meeting::recall(Instant now, Entry message) {
+  if (log_.weigh(message, moment(now).today) == Log::Verdict::wanted) log_.add(std::move(message));
 }
 
 Meeting::Unsaved Meeting::unsaved_orders() const {

@@ -104,6 +104,8 @@ class Meeting {
   Unsaved take_unsaved(bool everything = false);
   // For a disk that has room for nothing else. They are given again until they are confirmed.
   Unsaved unsaved_orders() const;
+  // A message from this node's own disk, which the log may have room for again.
+  void recall(Instant now, Entry message);
   // They are on the disk. Until then no other member is told that its message is safe here.
   void confirm_saved(uint64_t version, bool orders_only = false) { log_.confirm_saved(version, orders_only); }
 
@@ -136,8 +138,8 @@ class Meeting {
   Replicator replicator_;
   Custody custody_;
   OrderCustody order_custody_;
-  Author author_;
   Witness witness_;
+  Author author_;
 
   Instant date_set_at_;
   Date date_set_;

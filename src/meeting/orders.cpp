@@ -13,8 +13,6 @@ using Verb = Action::Verb;
 using Orders = Result<std::vector<Body>>;
 
 constexpr int64_t kMostDays = 366;
-// Somebody who dropped out of today's meeting without a goodbye is still in it.
-constexpr Date kLongestMeeting = 12 * kHour;
 
 Result<Named> person_or_all(const Situation& at, const Action& action) {
   if (action.all && !action.who.empty()) return fail("name one person or all, not both");
@@ -33,20 +31,40 @@ Result<> check_label(const std::string& text, const char* what) {
 // meant to stay. Each of those is in the attendance, where a chair can look them over.
 std::vector<Fingerprint> members_of(const Situation& at, std::optional<Date> since) {
   std::vector<Fingerprint> members;
-  for (const Member* member : at.present) members.push_back(fingerprint_of(member->id));
+  for (const Member* member : at.present) {
+    if (!at.ghosts.contains(member->id)) members.push_back(fingerprint_of(member->id));
+  }
   for (const Attendee& each : attendance(at.log, at.present, at.today)) {
     const auto seen = at.seen.find(fingerprint_of(each.id));
     if (seen == at.seen.end() || standing_of(at.log, each.id, at.today) == Standing::removed) continue;
-    if (!since || (std::min(each.arrived, seen->second + kSightingLasts) >= *since && !each.said_goodbye))
+    if (!since ||
+        (std::min(each.arrived, seen->second.time + kSightingLasts) >= *since && !each.said_goodbye))
       members.push_back(seen->first);
   }
   return members;
 }
 
+// The names must be veiled. A flooder can make up keys that all fall on one page, so those with the most
+// credit come first. One whom nobody has seen is on an earlier roll, or has only just come.
+std::vector<RollPage> roll_by_credit(const Situation& at, std::vector<Fingerprint> names) {
+  Credits credits;
+  for (const auto& [member, sight] : at.seen) credits[veil_of(at.log.key(), member)] = sight.credit;
+  for (const Fingerprint& name : names) credits.try_emplace(name, kFullCredit / 2);
+  std::ranges::stable_sort(names, std::greater{}, [&](const Fingerprint& name) { return credits[name]; });
+  return make_roll(names, true);
+}
+
+std::vector<Fingerprint> veiled(const Situation& at, const auto& members) {
+  std::vector<Fingerprint> names;
+  for (const Fingerprint& member : members) names.push_back(veil_of(at.log.key(), member));
+  return names;
+}
+
 Orders set_door(const Situation& at, DoorMode mode) {
   if (mode == DoorMode::open) return one(Door{mode});
   std::vector<Body> pages;
-  for (RollPage& page : make_roll(members_of(at, at.today - std::min(at.today, kLongestMeeting))))
+  const Date since = at.today - std::min(at.today, kLongestMeeting);
+  for (RollPage& page : roll_by_credit(at, veiled(at, members_of(at, since))))
     pages.push_back(Door{mode, std::move(page)});
   return pages;
 }
@@ -54,20 +72,24 @@ Orders set_door(const Situation& at, DoorMode mode) {
 // Visits are forgotten in time, but whoever is on an earlier roll, or was seen with a ticket, has been in
 // too.
 Orders replace_link(const Situation& at) {
-  std::vector<Fingerprint> earlier = members_of(at, std::nullopt);
-  const std::set<Fingerprint> planted = discredited(at.log, at.seen);
+  std::vector<Fingerprint> earlier = veiled(at, members_of(at, std::nullopt));
+  std::vector<Fingerprint> planted = veiled(at, discredited(at.log, at.seen));
+  std::ranges::sort(planted);
   for (const Entry& entry : at.log.all<NewLink>()) {
-    std::ranges::copy_if(entry.as<NewLink>()->roll.listed, std::back_inserter(earlier),
-                         [&](const Fingerprint& member) { return !planted.contains(member); });
+    RollPage page = entry.as<NewLink>()->roll;
+    page.veil(at.log.key());
+    std::ranges::copy_if(page.listed, std::back_inserter(earlier),
+                         [&](const Fingerprint& name) { return !std::ranges::binary_search(planted, name); });
   }
   const std::optional<PeerId> ticket = current_ticket(at.log);
   for (const Entry& entry : at.log.all<Ticket>()) {
     // Those who only wait at the door have tickets too.
     if (entry.as<Ticket>()->key == ticket && at.seen.contains(fingerprint_of(entry.author)))
-      earlier.push_back(fingerprint_of(entry.author));
+      earlier.push_back(veil_of(at.log.key(), fingerprint_of(entry.author)));
   }
   std::vector<Body> pages;
-  for (RollPage& page : make_roll(earlier)) pages.push_back(NewLink{at.next_ticket, std::move(page)});
+  for (RollPage& page : roll_by_credit(at, earlier))
+    pages.push_back(NewLink{at.next_ticket, std::move(page)});
   return pages;
 }
 
@@ -100,7 +122,7 @@ bool leaves_out(const Log& log, const Entry& any_page, const Fingerprint& name) 
   const auto& [who, roll] = *any_page.as<Dismissal>();
   const Entry* page =
       log.find(subject_of_page(who, any_page.stamp, roll.pages, RollPage::page_of(name, roll.pages)));
-  return page && !contains(page->as<Dismissal>()->roll.listed, name);
+  return page && !page->as<Dismissal>()->roll.lists(log.key(), name);
 }
 
 // It names what stands, since a dismissed chair could go on signing new orders with old stamps. Dismissing
@@ -124,11 +146,23 @@ Orders dismiss(const Situation& at, const Named& person) {
       standing.push_back(order);
   }
   // Should a flood of orders overflow the roll, it is certificates that are left out.
-  std::ranges::stable_partition(standing, [](const Entry* order) { return !order->as<Certificate>(); });
+  const auto certificates =
+      std::ranges::stable_partition(standing, [](const Entry* order) { return !order->as<Certificate>(); });
   std::vector<Fingerprint> names =
       chairs || finishes ? members_of(at, std::nullopt) : std::vector<Fingerprint>{};
   std::erase(names, fingerprint_of(person.id));
-  for (const Entry* order : standing) names.push_back(order->fingerprint());
+  // Nor may made-up members take the place of a real witness, or of a removal.
+  std::ranges::stable_sort(names, std::greater{}, [&](const Fingerprint& name) {
+    return at.seen.contains(name) ? at.seen.at(name).credit : kCreditOfListed;
+  });
+  const auto lesser = std::ranges::find_if(names, [&](const Fingerprint& name) {
+    return !at.seen.contains(name) || at.seen.at(name).credit < kFullCredit;
+  });
+  std::vector<Fingerprint> orders;
+  for (const Entry* order : standing) orders.push_back(order->fingerprint());
+  const auto first_certificate = orders.end() - std::ssize(certificates);
+  names.insert(lesser, orders.begin(), first_certificate);
+  names.insert(names.end(), first_certificate, orders.end());
   if (finishes) {
     const Entry& half = *at.log.dismissal_of(person.id);
     std::erase_if(names, [&](const Fingerprint& name) { return leaves_out(at.log, half, name); });
@@ -168,6 +202,11 @@ Orders about(const Situation& at, const Action& action, const Named& person) {
 }
 
 }  // namespace
+
+bool has_roll(const Action& action) {
+  return action.verb == Verb::new_link || action.verb == Verb::dismiss ||
+         (action.verb == Verb::door && action.door != DoorMode::open);
+}
 
 Appointment appointment_of(const Log& log, const PeerId& id) {
   const Entry* earlier = log.find({kTopic<Appointment>, id});

@@ -14,7 +14,13 @@ struct Situation {
   Date today;
   PeerId next_ticket;  // for a new link
   Seen seen;
+  std::set<PeerId> ghosts{};  // of those present, who are taken to be absent
 };
+
+// Somebody who dropped out of today's meeting without a goodbye is still in it.
+inline constexpr Date kLongestMeeting = 12 * kHour;
+
+bool has_roll(const Action& action);
 
 // One that leaves void what is void.
 Appointment appointment_of(const Log& log, const PeerId& id);

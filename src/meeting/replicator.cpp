@@ -180,6 +180,7 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
     const Range all{static_cast<Section>(place)};
     const bool same = theirs.hashes[place] == log_.hash(all.section);
     been_in_step_[place] |= same && theirs.caught_up;
+    if (same && theirs.caught_up && all.section == Section::visits) visits_in_step_at_ = now;
     if (same || theirs.is_answer || !may_compare(from, all.section)) continue;
     if (all.section != Section::orders) {
       const bool due = theirs.caught_up && (all.section != Section::visits || theirs.with_visits);

@@ -28,6 +28,8 @@ class Replicator {
 
   // Whether this node has had all that a member who had caught up had, at some time since it started.
   bool has_been_in_step(Section section) const { return been_in_step_[static_cast<size_t>(section)]; }
+  // When it last had the same visits as a member who had caught up.
+  Instant visits_in_step_at() const { return visits_in_step_at_; }
   Freshness& freshness() { return freshness_; }
   const Freshness& freshness() const { return freshness_; }
   Parting& parting() { return parting_; }
@@ -75,6 +77,7 @@ class Replicator {
   std::vector<Contact> contacts_;  // by peer
   std::map<PeerId, Allowance> authors_;
   std::array<bool, kSections> been_in_step_{};
+  Instant visits_in_step_at_ = kLongAgo;
   std::vector<Entry> voided_;
 
   Date today_ = 0;  // at the last tick

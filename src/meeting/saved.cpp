@@ -48,6 +48,22 @@ void load(Log& log, Entry entry, bool after_damage) {
     log.recall_overruled(std::move(entry));
 }
 
+// Which entries stay depends on who has seen whom, and so do the sightings themselves. Each round of those
+// brings back the word of the members who are one step further from the chairs.
+void load_bounded(Log& log, std::vector<Entry> entries) {
+  constexpr int kMostRounds = 16;
+  const auto rest = std::ranges::stable_partition(
+      entries, [](const Entry& entry) { return entry.as<Acquaintance>() || entry.as<Sighting>(); });
+  const std::ranges::subrange words{entries.begin(), rest.begin()};
+  for (int round = 0; round < kMostRounds; ++round) {
+    const uint64_t before = log.hash(Section::visits);
+    for (const Entry& entry : words) load(log, entry, false);
+    log.tidy();
+    if (log.hash(Section::visits) == before) break;
+  }
+  for (Entry& entry : rest) load(log, std::move(entry), false);
+}
+
 }  // namespace
 
 void append_record(Bytes& file, const Key& meeting, const Record& record) {
@@ -104,10 +120,7 @@ std::set<EntryId> load_records(ByteView file, Log& log) {
     }
     if (!file.empty()) file = file.subspan(1);
   }
-  // Which of these stay depends on who the regulars are.
-  std::ranges::stable_partition(bounded,
-                                [](const Entry& entry) { return entry.as<Acquaintance>() != nullptr; });
-  for (Entry& entry : bounded) load(log, std::move(entry), false);
+  load_bounded(log, std::move(bounded));
   log.take_unsaved();
   log.confirm_saved(log.version());
   return sent;

@@ -8,48 +8,31 @@ namespace {
 // Nobody is forgotten because the one member who saw them is removed later.
 constexpr size_t kReporters = 2;
 constexpr size_t kMostNoted = 16'384;
-// Names in the sightings of those who have never chaired. Two reporters of a daily call of 600 list a quarter
-// as many in two weeks. Made-up keys that have seen each other could list half a million, and stall the node.
-constexpr size_t kMostFollowed = 65'536;
-
-auto sightings_by(const Log& log, const PeerId& id) {
-  return log.between({kTopic<Sighting>, id}, {kTopic<Sighting>, id, UINT64_MAX});
-}
 
 bool is_known_to_chairs(const Log& log, const PeerId& id, Date today) {
   return log.find<Appointment>(id) || certificate_of(log, id, today);
 }
 
-// Calls `visit` for each sighting whose author's word counts, one author after another.
-void follow_sightings(const Log& log, const Present& present, Date today, const auto& visit) {
-  std::map<Fingerprint, PeerId> unproven;
-  for (const Entry& entry : log.all<Sighting>()) unproven.emplace(fingerprint_of(entry.author), entry.author);
-  std::vector<PeerId> proven;
-  const auto prove = [&](const Fingerprint& member) {
-    if (const auto found = unproven.extract(member)) proven.push_back(found.mapped());
-  };
-  for (const auto& [member, id] : std::map{unproven}) {
-    if (is_known_to_chairs(log, id, today)) prove(member);
+// Those whose word counts though nobody has seen them.
+Credits first_credits(const Log& log, const Present& present, Date today) {
+  Credits credits;
+  for (const Member* member : present) credits[fingerprint_of(member->id)] = kCreditOfListed;
+  for (const Entry& entry : log.all<Sighting>()) {
+    if (is_known_to_chairs(log, entry.author, today)) credits[fingerprint_of(entry.author)] = kFullCredit;
   }
-  for (const Member* member : present) prove(fingerprint_of(member->id));
-  size_t followed = 0;
-  for (size_t next = 0; next < proven.size(); ++next) {
-    if (standing_of(log, proven[next], today) == Standing::removed) continue;
-    const bool has_chaired = log.find<Appointment>(proven[next]) != nullptr;
-    for (const Entry& entry : sightings_by(log, proven[next])) {
-      if (!has_chaired && (followed += entry.as<Sighting>()->listed.size()) > kMostFollowed) break;
-      visit(entry.author, *entry.as<Sighting>());
-      for (const Fingerprint& member : entry.as<Sighting>()->listed) prove(member);
-    }
-  }
+  return credits;
 }
 
-// The chairs, and as many more as it takes: first those whose word counts, by key.
-bool is_reporter(const Log& log, const Mesh& mesh, const std::set<Fingerprint>& unseen, Date today) {
-  const auto rank = [&](const PeerId& id) {
-    return std::tuple{!log.is_chair(id),
-                      !is_known_to_chairs(log, id, today) && unseen.contains(fingerprint_of(id)), id};
-  };
+// Whose word is worth most comes first: the chairs, and then by credit, which those whom they see divide.
+std::pair<bool, Credit> rank_of(const Log& log, const Credits& credits, const PeerId& id, Date today) {
+  const auto found = credits.find(fingerprint_of(id));
+  const Credit credit = found == credits.end() ? 0 : found->second;
+  return {!log.is_chair(id), is_known_to_chairs(log, id, today) ? 0 : kFullCredit - credit};
+}
+
+// The chairs, and as many more as it takes.
+bool is_reporter(const Log& log, const Mesh& mesh, const Credits& credits, Date today) {
+  const auto rank = [&](const PeerId& id) { return std::pair{rank_of(log, credits, id, today), id}; };
   const auto own = rank(mesh.self().id);
   const auto ahead =
       std::ranges::count_if(mesh.members(), [&](Peer peer) { return rank(mesh.member(peer).id) < own; });
@@ -60,9 +43,12 @@ bool is_reporter(const Log& log, const Mesh& mesh, const std::set<Fingerprint>& 
 
 Seen seen_in(const Log& log, const Present& present, Date today) {
   Seen seen;
-  follow_sightings(log, present, today, [&](const PeerId&, const Sighting& sighting) {
-    for (const Fingerprint& member : sighting.listed) seen[member] = std::max(seen[member], sighting.time);
-  });
+  const Credits credits =
+      follow_sightings(log, first_credits(log, present, today), [&](const PeerId&, const Sighting& sighting) {
+        for (const Fingerprint& member : sighting.listed)
+          seen[member].time = std::max(seen[member].time, sighting.time);
+      });
+  for (auto& [member, sight] : seen) sight.credit = credits.at(member);
   return seen;
 }
 
@@ -105,32 +91,40 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
     reported_.clear();
     reported_since_ = today;
   }
-  // A member that is only made up does not last from one report to the next.
+  // A member that is only made up does not last from one report to the next. An old announcement of one who
+  // only ever waited may, but it has no visit.
   std::set<PeerId> members;
-  for (const Peer peer : mesh.members()) members.insert(mesh.member(peer).id);
-  for (const PeerId& id : members) {
-    if (last_members_.contains(id)) note(id, false);
+  for (const Peer peer : mesh.members()) {
+    const Member& member = mesh.member(peer);
+    members.insert(member.id);
+    if (last_members_.contains(member.id) && log.find<Visit>(member.id, static_cast<uint32_t>(member.run)))
+      note(member.id, false);
   }
   last_members_ = std::move(members);
   note(mesh.self().id, false);
   if (unreported_.empty() || !log.organiser()) return {};
 
-  std::set<Fingerprint> unseen{fingerprint_of(mesh.self().id)};
-  for (const PeerId& id : last_members_) unseen.insert(fingerprint_of(id));
   std::map<Fingerprint, std::set<PeerId>> lately_by;
-  follow_sightings(log, {}, today, [&](const PeerId& author, const Sighting& sighting) {
-    for (const Fingerprint& member : sighting.listed) unseen.erase(member);
+  const auto note_reporter = [&](const PeerId& author, const Sighting& sighting) {
     if (sighting.time > today + kHour || sighting.time + kSightingLasts / 2 < today) return;
     for (const Fingerprint& member : sighting.listed) {
       if (unreported_.contains(member)) lately_by[member].insert(author);
     }
-  });
-  const bool reports_all = is_reporter(log, mesh, unseen, today);
+  };
+  const Credits credits = follow_sightings(log, first_credits(log, {}, today), note_reporter);
+  const bool reports_all = is_reporter(log, mesh, credits, today);
+  const auto own_rank = rank_of(log, credits, mesh.self().id, today);
+  // A reporter takes no absentee's word for its own, or one member could speak for both with a made-up key.
+  const auto stands_in = [&](const PeerId& author) {
+    return rank_of(log, credits, author, today) <= own_rank &&
+           (!reports_all || mesh.participant(author) || is_known_to_chairs(log, author, today));
+  };
   std::vector<Sighting> sightings;
   std::erase_if(unreported_, [&](const auto& each) {
     const auto& [member, own_guest] = each;
     const std::set<PeerId>& by = lately_by[member];
-    if (by.size() < kReporters && !by.contains(mesh.self().id)) {
+    if (static_cast<size_t>(std::ranges::count_if(by, stands_in)) < kReporters &&
+        !by.contains(mesh.self().id)) {
       if (!reports_all && !own_guest) return false;
       if (sightings.empty() || sightings.back().listed.size() == RollPage::kMostListed)
         sightings.push_back({today});
@@ -143,7 +137,7 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
 }
 
 void Lookout::add_to(Seen& seen, Date today) const {
-  for (const auto& [member, own_guest] : unreported_) seen[member] = today;
+  for (const auto& [member, own_guest] : unreported_) seen[member] = {today, kFullCredit};
 }
 
 }  // namespace tidemesh::meeting

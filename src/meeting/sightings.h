@@ -9,7 +9,11 @@ namespace tidemesh::meeting {
 
 // When each was last seen, by the word of a chair, of somebody who is vouched for or present, or of somebody
 // whom one of those saw, and so on. The word of somebody who has been removed counts for nothing.
-using Seen = std::map<Fingerprint, Date>;
+struct Sight {
+  Date time = 0;
+  Credit credit = 0;
+};
+using Seen = std::map<Fingerprint, Sight>;
 Seen seen_in(const Log& log, const Present& present, Date today);
 // Visitors whom no chair knows, and for whom there is only word that does not count, or no longer does.
 std::set<Fingerprint> discredited(const Log& log, const Seen& seen);

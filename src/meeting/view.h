@@ -40,6 +40,8 @@ struct View {
   std::vector<PeerId> recording;
   bool chat_complete = false;
   bool attendance_complete = false;
+  bool chat_trimmed = false;
+  bool attendance_trimmed = false;
 
   bool operator==(const View&) const = default;
 };

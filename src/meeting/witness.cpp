@@ -47,6 +47,14 @@ void Witness::note_listings(Instant now) {
   }
 }
 
+std::optional<Instant> Witness::merely_listed_since(RunTag node) const {
+  const std::optional<Peer> peer = mesh_.find(node);
+  if (!peer || mesh_.link(*peer).up) return std::nullopt;
+  if (index(*peer) >= listings_.size() || listings_[index(*peer)].run != node) return awake_at_;
+  const Listing& listing = listings_[index(*peer)];
+  return listing.is_real ? std::nullopt : std::optional{listing.since};
+}
+
 // An old announcement, from a laptop that wakes or from a cheat, lists a run that ended long ago until the
 // mesh gives it up again. That is not when it left.
 bool Witness::may_be_ghost(Date today, const Member& gone) {

@@ -18,6 +18,8 @@ class Witness {
   void see_own_guest_go(Instant now, Date today, const Pass& pass);
   // One that is due to be written.
   std::optional<Departure> poll(Instant now);
+  // Nothing for this node's own run, and for one that has had a link here or has outlasted any ghost.
+  std::optional<Instant> merely_listed_since(RunTag node) const;
 
  private:
   struct Seen {

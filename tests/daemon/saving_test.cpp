@@ -200,6 +200,49 @@ TEST(Saving, ChatPrintsTheMessagesThatAreOnlyOnTheDiskIfItIsAskedTo) {
   for (const char* text : {"archived", "put aside", "latest"}) EXPECT_THAT(outcome.out, HasSubstr(text));
 }
 
+TEST(Saving, WhatAFloodPushedOutComesBackFromTheDiskOnceTheFlooderIsRemoved) {
+  const ScratchFolder folder;
+  RunningNode first{kHost + kLocal, folder / "node"};
+  ASSERT_EQ(stop(first, SIGTERM), 0);
+  const Identity honest{Seed{1}}, flooder{Seed{2}};
+  {
+    StateFolder own = StateFolder::open(folder / "node").value();
+    const Invitation link = own.load_meeting().value();
+    const Key key = meeting::Log{link.secret}.key();
+    Bytes records;
+    uint64_t stamp = 0;
+    const auto write = [&](const Identity& author, meeting::Body body) {
+      meeting::append_record(records, key, meeting::Entry::sign(author, key, ++stamp, std::move(body)));
+    };
+    // The honest one is one of a crowd that only a member saw, so its share is the least.
+    const Identity chair{own.identity()}, member{Seed{3}};
+    write(chair, meeting::Sighting{
+                     1, {meeting::fingerprint_of(flooder.id()), meeting::fingerprint_of(member.id())}});
+    meeting::Sighting crowd{1, {meeting::fingerprint_of(honest.id())}};
+    for (uint8_t number = 1; number < 60; ++number) crowd.listed.push_back({number});
+    write(member, crowd);
+    for (int count = 0; count < 500; ++count) write(honest, meeting::Chat{1, "", "honest"});
+    for (uint8_t number = 0; number < 17; ++number) {
+      const Identity made_up{Seed{number, 9}};
+      write(flooder, meeting::Sighting{1, {meeting::fingerprint_of(made_up.id())}});
+      for (int count = 0; count < 1000; ++count) write(made_up, meeting::Chat{1, "", "flood"});
+    }
+    ASSERT_TRUE(own.save_log(link, records, false));
+  }
+  RunningNode node{kHost + kLocal, folder / "node"};
+  ASSERT_TRUE(eventually([&] { return state_of(node)["chat_complete"] == true; }));
+  const auto chat = [&] {
+    return run(fmt::format("tidemesh chat --state {} | grep -c honest", node.state()));
+  };
+  const Outcome flooded = chat();
+  ASSERT_NE(flooded.out, "500\n");
+  EXPECT_THAT(flooded.err, HasSubstr("only a part"));
+  ASSERT_EQ(tell(node, "chair remove " + flooder.id().to_string()).exit_code, 0);
+  bool is_back = false;
+  for (int tries = 0; tries < 20 && !is_back; ++tries) is_back = chat().out == "500\n";
+  EXPECT_TRUE(is_back);
+}
+
 TEST(Saving, ChatPrintsAllOfALongHistoryThoughTheNodeStalls) {
   const ScratchFolder folder;
   RunningNode first{kHost + kLocal, folder / "node"};

@@ -51,7 +51,7 @@ TEST(Grounds, AreTheBytesThatThePageIsTestedWith) {
   }
   EXPECT_EQ(shut_out, (std::vector{10, 11, 15, 16}));
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(mac_of(secret_of(Seed{1}), all), "")),
-            "20ec24ed2ff87e81d267a9d6ecafb316")
+            "a17f868f9e4bd9767a6a4a3078a5973a")
       << fmt::format("{:02x} {:02x}", fmt::join(secret_of(Seed{1}), ""), fmt::join(all, ""));
 }
 
@@ -105,7 +105,7 @@ TEST_F(Evidence, NamesNoChairButThoseWhoseOrdersAreShownOrVoid) {
 }
 
 // A page of the roll is the proof that somebody is not on it. Nodes that are shut out are sent the same.
-TEST_F(Evidence, DISABLED_ShowsNobodyWhoIsLockedOutTheIdsOfThoseInside) {
+TEST_F(Evidence, ShowsNobodyWhoIsLockedOutTheIdsOfThoseInside) {
   log.add(sign(chair, meeting::Door{DoorMode::locked, {1, 0, {fingerprint_of(member.id())}}}));
   for (const Entry& page : shown_about<meeting::Door>(outsider.id()))
     EXPECT_FALSE(contains(page.as<meeting::Door>()->roll.listed, fingerprint_of(member.id())));

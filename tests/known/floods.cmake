@@ -1,2 +1,1 @@
-known_cpp_bug(flood-with-no-chair meeting Flood LeavesInMemoryWhatWasSaidWhileNoChairWasThere)
-known_cpp_bug(flood-by-guests meeting Flood ByMadeUpGuestsWhomAChairHasSeenLeavesInMemoryWhatWasSaid)
+known_cpp_bug(flood-by-a-crowd meeting Flood ByManyKeysThatAChairHasSeenForItselfLeavesInMemoryWhatWasSaid)

@@ -1,3 +1,2 @@
-known_cpp_bug(roll-shown guest Evidence ShowsNobodyWhoIsLockedOutTheIdsOfThoseInside)
 known_bug(guests-date always "the guest goes by its own date" web/run test/guest_date.test.ts)
 set_tests_properties(known.guests-date PROPERTIES FIXTURES_REQUIRED npm)

@@ -178,7 +178,7 @@ TEST_F(AGhost, DoesNotLeaveASecondTime) {
   EXPECT_THAT(left(gone, *by_key()[1]), soon_after(crashed));
 }
 
-TEST_F(AGhost, DISABLED_OfSomebodyWhoOnlyEverWaitedIsOnNoRoll) {
+TEST_F(AGhost, OfSomebodyWhoOnlyEverWaitedIsOnNoRoll) {
   gather(3);
   Machine &chair = machines[0], &other = machines[1], &laptop = machines[2];
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));
@@ -193,6 +193,46 @@ TEST_F(AGhost, DISABLED_OfSomebodyWhoOnlyEverWaitedIsOnNoRoll) {
   run_for(8s);
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
   EXPECT_NE(chair->standing(eve.id()), Standing::admitted);
+}
+
+// The chair cannot tell it from a newcomer yet.
+TEST_F(AGhost, ThatHasOnlyJustBeenListedIsStruckOffOnceItHasGone) {
+  gather(3);
+  Machine &chair = machines[0], &other = machines[1], &laptop = machines[2];
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));
+  Machine& eve = add();
+  laptop.asleep = true;
+  for (Machine* each : {&eve, &chair, &other}) crash(*each);
+  now += 1h;
+  for (Machine* each : {&chair, &other}) start(*each);
+  run_for(10s);
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::open}));
+  laptop.asleep = false;
+  for (int step = 0; step < 100 && !chair.run->mesh.find(eve.id()); ++step) run_for(100ms);
+  ASSERT_TRUE(chair.run->mesh.find(eve.id()));
+  ASSERT_TRUE(chair->act(now, {.verb = Action::Verb::new_link, .at_once = true}));
+  ASSERT_TRUE(chair->act(now, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  run_for(120s);
+  EXPECT_EQ(other->standing(eve.id()), Standing::locked_out);
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::open}));
+  EXPECT_EQ(other->standing(eve.id()), Standing::waiting);
+  EXPECT_EQ(other->standing(laptop.id()), Standing::admitted);
+}
+
+// The newcomer has no link to the chair, and its visit is held up.
+TEST_F(AGhost, IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome) {
+  gather(2);
+  Machine &chair = machines[0], &other = machines[1], &newcomer = machines.emplace_back(2);
+  newcomer.mute = true;
+  newcomer.out_of_reach = &chair;
+  start(newcomer);
+  run_for(6s);
+  ASSERT_TRUE(chair.run->mesh.find(newcomer.id()));
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  const Visit visit{newcomer.run->mesh.self().run, "", today()};
+  offer(const_cast<Log&>(chair->log()), entry_by(newcomer.id(), 0, visit));
+  run_for(1s);
+  EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
 }
 
 TEST_F(AGhost, WhomNobodySawGoIsNotGivenTheTimeOfItsHaunting) {

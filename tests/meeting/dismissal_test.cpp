@@ -387,6 +387,23 @@ TEST_F(FalseWitness, DISABLED_CannotHelpADismissedChairToRemoveSomebody) {
   expect_everywhere(cy, Standing::admitted);
 }
 
+// Why that cannot be mended: see journal/bug-false-witness.md.
+TEST_F(FalseWitness, WhoStaysAwayCanSendTheVeryBytesThatATrueOneMustBeBelievedFor) {
+  bo.side = mal.side = 1;
+  order(bo, Verb::remove, cy);
+  order(ada, Verb::dismiss, bo);
+  pass(5s);
+  stop(bo);
+  mal.side = 0;
+  pass(15s);
+  expect_everywhere(cy, Standing::removed);
+
+  const Entry& kept = *ada.log().find({kTopic<Certificate>, cy.id});
+  Entry made_afterwards = signed_by(bo, kept.stamp, Removal{cy.id, cy.name});
+  made_afterwards.countersign(Identity{mal.seed}, key);
+  EXPECT_EQ(encode(Pushed{made_afterwards}), encode(Pushed{kept}));
+}
+
 TEST_F(FalseWitness, IsShutOutByASecondDismissalWhichKeepsWhatStood) {
   order(bo, Verb::mute, di);
   order(ada, Verb::dismiss, bo);

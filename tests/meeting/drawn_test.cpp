@@ -30,7 +30,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     while (seats_.size() < kMembers) seats_.push_back({&laptop(fmt::format("Member {}", seats_.size()))});
   }
 
-  void play() {
+  void play(std::optional<int> flood_at = std::nullopt) {
     bo.organises = random_.chance(0.3);
     loss_ = random_.chance(0.5) ? 0.02 : 0;
     has_wrong_clocks_ = random_.chance(0.5);
@@ -40,6 +40,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     wait(3s);
     if (random_.chance(0.3)) give_a_long_past(kFirstDeputy);
     for (int draw = 0; draw < kDraws; ++draw) {
+      if (draw == flood_at) flood();
       if (random_.chance(0.04)) draw_race();
       random_.chance(0.55) ? draw_action() : draw_fault();
       wait(random_.chance(0.06)  ? between(10s, 40s)
@@ -52,8 +53,12 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     history_.with_all_in = answers();
   }
 
-  history::History history_;
-  std::string story_;
+  void expect_promises_kept() const {
+    const std::vector<std::string> broken = history::broken_promises(history_);
+    EXPECT_TRUE(broken.empty()) << story_
+                                << fmt::format("seed {}: {}", GetParam(),
+                                               fmt::join(broken, fmt::format("\nseed {}: ", GetParam())));
+  }
 
  private:
   struct Disk {
@@ -262,6 +267,28 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     }
   }
 
+  // More than a section holds, and later than all of it. It would take minutes to spread, so every node is
+  // handed it: now, or when it next starts.
+  void flood() {
+    const bool of_chat = random_.chance(0.5);
+    Stamp after = 0;
+    for (size_t member = 0; member < kMembers; ++member) {
+      if (at(member).run)
+        after = std::max(after, at(member).log().next_stamp(Section::chat, today()) - kToday);
+    }
+    for (uint64_t number = 1000; number < 9300; ++number)
+      flood_.push_back(entry_by(stranger(number), after + number, of_chat ? Body{Chat{}} : Visit{RunTag{1}}));
+    history_.flooded = true;
+    story_ += fmt::format("{:7} ms  a flood of {}\n", time_ms(), of_chat ? "chat" : "visits");
+    for (size_t member = 0; member < kMembers; ++member) {
+      if (at(member).run) hand_flood_to(member);
+    }
+  }
+
+  void hand_flood_to(size_t member) {
+    for (const Entry& entry : flood_) offer(const_cast<Log&>(at(member).log()), entry);
+  }
+
   void cut(uint64_t sides) {
     std::vector<int> drawn;
     for (Seat& seat : seats_) drawn.push_back(seat.laptop->side = static_cast<int>(random_.below(sides)));
@@ -301,6 +328,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
             .disk_full_until = seat.disk_full_until,
             .clock_was_wrong = seat.clock_was_wrong};
     start(at(member), member != 0 || seat.runs > 1);
+    hand_flood_to(member);
   }
 
   void wake(size_t member) {
@@ -517,24 +545,30 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     return all;
   }
 
+  history::History history_;
+  std::string story_;
   Random random_{GetParam()};
   std::vector<Seat> seats_;
   std::vector<Trace> traces_;  // one for each item
+  std::vector<Entry> flood_;
   double loss_ = 0;
   bool has_wrong_clocks_ = false;
 };
 
 TEST_P(Drawn, AllEndAlikeNothingConfirmedIsLostAndNobodyShutOutIsServed) {
   play();
-  const std::vector<std::string> broken = history::broken_promises(history_);
-  EXPECT_TRUE(broken.empty()) << story_
-                              << fmt::format("seed {}: {}", GetParam(),
-                                             fmt::join(broken, fmt::format("\nseed {}: ", GetParam())));
+  expect_promises_kept();
 }
 
-std::vector<uint64_t> seeds() {
+using DrawnWithAFlood = Drawn;
+
+TEST_P(DrawnWithAFlood, AllEndAlikeNothingConfirmedIsLostAndNobodyShutOutIsServed) {
+  play(static_cast<int>(Random{~GetParam()}.below(kDraws)));
+  expect_promises_kept();
+}
+
+std::vector<uint64_t> seeds(unsigned long long count) {
   unsigned long long first = 1;
-  unsigned long long count = 24;
   if (const char* chosen = std::getenv("TIDEMESH_DRAWN_SEEDS"))
     std::sscanf(chosen, "%llu,%llu", &first, &count);
   std::vector<uint64_t> all(count);
@@ -542,7 +576,9 @@ std::vector<uint64_t> seeds() {
   return all;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Drawn, testing::ValuesIn(seeds()), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, Drawn, testing::ValuesIn(seeds(24)), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tidemesh::meeting

@@ -25,6 +25,23 @@ class Flood : public Gathering {
     return {pass, stage};
   }
 
+  // A member says that it has seen made-up keys, each of which then says `each` times that.
+  void flood_by_keys_of(Machine& flooder, uint64_t keys, uint64_t each, const Body& body) {
+    std::vector<Entry> entries;
+    for (uint64_t key = 0; key < keys; ++key) {
+      if (key % RollPage::kMostListed == 0) entries.push_back(entry_by(flooder.id(), key, Sighting{today()}));
+      std::get<Sighting>(entries.back().body).listed.push_back(fingerprint_of(stranger(key)));
+    }
+    for (Entry& sighting : entries) sighting = entry_by(sighting.author, kHour, sighting.body);
+    for (uint64_t count = 0; count < keys * each; ++count)
+      entries.push_back(entry_by(stranger(count % keys), 23 * kHour + count, body));
+    for (Machine& machine : machines) {
+      if (!machine.run) continue;
+      for (const Entry& entry : entries) offer(const_cast<Log&>(machine->log()), entry);
+    }
+    run_for(4s);
+  }
+
   void expect_all_alike() {
     for (Machine& each : machines) EXPECT_EQ(hashes_of(each->log()), hashes_of(machines[0]->log()));
   }
@@ -50,7 +67,7 @@ TEST_F(Flood, TheChatKeepsWhatWasSaidAndTakesMoreAlsoAfterARestart) {
   }
 }
 
-TEST_F(Flood, DISABLED_LeavesInMemoryWhatWasSaidWhileNoChairWasThere) {
+TEST_F(Flood, LeavesInMemoryWhatWasSaidWhileNoChairWasThere) {
   Machine &ada = add(), &bo = add();
   ada.run.reset();
   Machine& cy = add();
@@ -62,7 +79,7 @@ TEST_F(Flood, DISABLED_LeavesInMemoryWhatWasSaidWhileNoChairWasThere) {
   EXPECT_TRUE(bo->log().by_id(Section::chat).contains(before));
 }
 
-TEST_F(Flood, DISABLED_ByMadeUpGuestsWhomAChairHasSeenLeavesInMemoryWhatWasSaid) {
+TEST_F(Flood, ByMadeUpGuestsWhomAChairHasSeenLeavesInMemoryWhatWasSaid) {
   Machine &ada = add(), &mal = add();
   mal.run->mesh.set_strength(now, Rate::from_kbps(25'000));
   Log& log = const_cast<Log&>(ada->log());
@@ -77,6 +94,66 @@ TEST_F(Flood, DISABLED_ByMadeUpGuestsWhomAChairHasSeenLeavesInMemoryWhatWasSaid)
   flood(Chat{}, 8200);
   ASSERT_TRUE(act(ada, {Verb::remove, mal.id().to_string()}));
   EXPECT_TRUE(log.by_id(Section::chat).contains(first.id));
+}
+
+TEST_F(Flood, ByKeysThatAMemberClaimsToHaveSeenTakesOnlyThatMembersShareAlsoAfterARestart) {
+  Machine &ada = add(), &bo = add(), &mal = add();
+  ada.run.reset();
+  Machine& cy = add();
+  std::vector<EntryId> said;
+  for (int count = 0; count < 10; ++count) said.push_back(say(cy, "before").value());
+  cy.run.reset();
+  flood_by_keys_of(mal, 9000, 2, Chat{});
+  flood(Sighting{today(), {fingerprint_of(cy.id())}}, 9000);
+  mal.run.reset();
+  for (const bool restarted : {false, true}) {
+    if (restarted) {
+      bo.disk = bo->take_unsaved(true).records;
+      start(bo);
+    }
+    EXPECT_LE(bo->log().by_id(Section::chat).size(), 2 * kChatCapacity);
+    for (const EntryId id : said) EXPECT_TRUE(bo->log().by_id(Section::chat).contains(id)) << restarted;
+  }
+}
+
+TEST_F(Flood, OfSightingsHidesNoWordOfAMemberWhoIsFurtherFromTheChairs) {
+  Machine &ada = add(), &bo = add(), &mal = add();
+  ada.run.reset();
+  Machine& cy = add();
+  run_for(3s);
+  for (Machine* each : {&bo, &mal}) each->run.reset();
+  run_for(40s);
+  Machine& di = add();
+  run_for(3s);
+  di.run.reset();
+  Log& log = const_cast<Log&>(cy->log());
+  offer(log, entry_by(mal.id(), 0, Sighting{today(), {fingerprint_of(stranger(0))}}));
+  for (uint64_t number = 0; number < 2000; ++number) {
+    Sighting sighting{today()};
+    for (uint64_t name = 0; name < RollPage::kMostListed; ++name)
+      sighting.listed.push_back(fingerprint_of(stranger(number * RollPage::kMostListed + name + 1)));
+    offer(log, entry_by(number % 2 ? mal.id() : stranger(0), kHour, sighting));
+  }
+  EXPECT_TRUE(seen_in(log, {}, today()).contains(fingerprint_of(di.id())));
+}
+
+// Each of these has really come, through an open door, and none has been removed.
+TEST_F(Flood, DISABLED_ByManyKeysThatAChairHasSeenForItselfLeavesInMemoryWhatWasSaid) {
+  Machine& ada = add();
+  Log& log = const_cast<Log&>(ada->log());
+  for (Stamp at = 0; at < 500; ++at) offer(log, entry_by(ada.id(), at, Chat{}));
+  flood_by_keys_of(ada, 40, 500, Chat{});
+  EXPECT_EQ(std::ranges::count(log.all<Chat>(), ada.id(), &Entry::author), 500);
+}
+
+TEST_F(Flood, ANodeSaysWhenItHoldsOnlyAPart) {
+  Machine& ada = add();
+  EXPECT_FALSE(ada->view(now).chat_trimmed);
+  for (Stamp at = 0; at < 1100; ++at) offer(const_cast<Log&>(ada->log()), entry_by(kBo.id(), at, Chat{}));
+  EXPECT_TRUE(ada->view(now).chat_trimmed);
+  EXPECT_FALSE(ada->view(now).attendance_trimmed);
+  flood(Visit{}, 8200);
+  EXPECT_TRUE(ada->view(now).attendance_trimmed);
 }
 
 TEST_F(Flood, GuestsTicketsAndSignalsStayAndANewcomerGetsInByTheNewLink) {

@@ -26,6 +26,7 @@ class Gathering : public testing::Test {
     bool mute = false;  // its mesh goes on, but it says nothing of the log
     int side = 0;       // of a cut
     int64_t clock_ahead = 0;
+    const Machine* out_of_reach = nullptr;
 
     Address address() const { return Address::v4(0xc6120001u + number, 7400); }
     PeerId id() const { return Identity{Seed{number, 1}}.id(); }
@@ -59,6 +60,7 @@ class Gathering : public testing::Test {
       for (auto& [from, datagram] : std::exchange(in_flight_, {})) {
         for (Machine& to : machines) {
           if (to.address() != datagram.to || !to.run || to.asleep || to.side != from->side) continue;
+          if (to.out_of_reach == from || from->out_of_reach == &to) continue;
           to.run->mesh.handle_datagram(now, now, from->address(),
                                        MutableBytes{datagram.bytes}.first(datagram.size));
           while (to.mute && to.run->mesh.poll_letter()) {

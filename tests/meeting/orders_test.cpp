@@ -313,7 +313,7 @@ TEST_F(Rolls, AFloodOfVisitsThatIsStillComingNeedNotHoldUpANewLink) {
   expect_everywhere(bo, Standing::admitted);
 }
 
-TEST_F(Rolls, DISABLED_AFloodOfVisitsStrandsNobodyWhomNoChairSaw) {
+TEST_F(Rolls, AFloodOfVisitsStrandsNobodyWhomNoChairSaw) {
   gather(ada, bo);
   stop(ada);
   gather(cy);
@@ -324,6 +324,54 @@ TEST_F(Rolls, DISABLED_AFloodOfVisitsStrandsNobodyWhomNoChairSaw) {
   gather(ada, bo);
   order(ada, {Verb::new_link});
   expect_everywhere(cy, Standing::admitted);
+}
+
+TEST_F(Rolls, NorDoMadeUpVisitorsWhoAllFallOnOneMembersPage) {
+  gather(ada, bo, mal);
+  stop(ada);
+  pass(40s);
+  gather(cy);
+  stop_all();
+  for (uint8_t number = 0; number < 100; ++number) {
+    PeerId made_up = cy.id;
+    made_up.key[8] ^= static_cast<uint8_t>(number + 1);
+    append_record(bo.disk, key, entry_by(made_up, 0, Visit{RunTag{1}, "", kToday}));
+    append_record(bo.disk, key, signed_by(mal, today(), Sighting{today(), {fingerprint_of(made_up)}}));
+  }
+  ada.disk = bo.disk;
+  gather(ada, bo);
+  order(ada, {Verb::new_link});
+  EXPECT_EQ(standing(cy, ada), Standing::admitted);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  EXPECT_EQ(standing(cy, ada), Standing::admitted);
+}
+
+TEST_F(Rolls, NoneShowsAnId) {
+  gather(ada, bo, cy);
+  order(ada, Verb::appoint, bo);
+  order(ada, Verb::dismiss, bo);
+  order(ada, {Verb::new_link});
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  size_t pages = 0;
+  for (const auto& [id, order] : cy.log().by_id(Section::orders)) {
+    pages += roll_of(order->body) != nullptr;
+    const Bytes bytes = encode(Pushed{*order});
+    EXPECT_TRUE(std::ranges::search(bytes, std::span{cy.id.key}.subspan(2, 8)).empty());
+  }
+  EXPECT_EQ(pages, 3u);
+  expect_everywhere(cy, Standing::admitted);
+}
+
+TEST_F(Rolls, ThoseOfAnOlderLogStillCountAndPassIntoTheNext) {
+  gather(ada);
+  stop(ada);
+  const RollPage plain{.listed = {fingerprint_of(cy.id)}};
+  append_record(ada.disk, key, entry_by(ada.id, 1, NewLink{kBo.id(), plain}));
+  gather(ada);
+  for (int link = 0; link < 3; ++link, order(ada, {Verb::new_link})) {
+    EXPECT_EQ(standing(cy, ada), Standing::admitted);
+    EXPECT_EQ(standing(di, ada), Standing::waiting);
+  }
 }
 
 TEST(Sightings, AChainOfMadeUpOnesIsFollowedOnlySoFarAndHidesNoneOfAChairs) {
@@ -404,7 +452,7 @@ TEST(SavedLog, ARecordThatAMemberHidInsideAnotherGivesNoOrderWhenThatIsDamaged) 
   append_record(hidden, key, forged);
   append_record(hidden, key, Entry::sign(kCy, key, 2, Removal{kBo.id()}));
   hidden.resize(hidden.size() + sizeof(Fingerprint));
-  RollPage roll;
+  RollPage roll{.veiled = true};  // so that it is signed as it is
   for (Reader in{hidden}; in.rest().size() >= sizeof(Fingerprint);) in.fill(roll.listed.emplace_back());
 
   Bytes file;

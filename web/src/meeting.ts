@@ -24,6 +24,8 @@ const UNKNOWN: MeetingState = {
   recording: [],
   chatComplete: false,
   attendanceComplete: false,
+  chatTrimmed: false,
+  attendanceTrimmed: false,
 };
 
 const byName = new Intl.Collator(undefined, { numeric: true }).compare;

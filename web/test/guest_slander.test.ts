@@ -150,11 +150,10 @@ test("the latest door and link count, but for those on their rolls or with the l
   assert(isOut(EVE, link, order({ kind: "ticket", ticket: keyOf(6) }, EVE)));
 });
 
-// tests/guest/grounds_test.cpp makes these, prints them if they change, and finds the same members shut out.
-test("the page reads what a node sends, judges it as the node does, and takes nothing that was changed", async () => {
+async function judgeGrounds(file: string, mac: string): Promise<void> {
   const secret = fromHex("04fd099e2b3f8bf51a1c6005ee2d3ca22a9221a15fb3d3ab11532a2e0e02d760");
-  const all = fromHex(readFileSync("test/grounds.hex", "utf8").replace(/\s/g, ""));
-  assert.equal(toHex(macOf(secret, all)), "20ec24ed2ff87e81d267a9d6ecafb316");
+  const all = fromHex(readFileSync(file, "utf8").replace(/\s/g, ""));
+  assert.equal(toHex(macOf(secret, all)), mac);
   const orders: Order[] = [];
   for (const from = new Reader(all); !from.empty; ) {
     const ground = from.bytes(from.varint()).subarray(1) as Bytes;
@@ -171,4 +170,11 @@ test("the page reads what a node sends, judges it as the node does, and takes no
     if (new Orders(orders).shutOut(id, 2000)) shutOut.push(member);
   }
   assert.deepEqual(shutOut, [10, 11, 15, 16]);
-});
+}
+
+// tests/guest/grounds_test.cpp makes these, prints them if they change, and finds the same members shut out.
+test("the page reads what a node sends, judges it as the node does, and takes nothing that was changed", () =>
+  judgeGrounds("test/grounds.hex", "a17f868f9e4bd9767a6a4a3078a5973a"));
+
+test("so it does with the rolls of an older log, which are not veiled", () =>
+  judgeGrounds("test/grounds_unveiled.hex", "20ec24ed2ff87e81d267a9d6ecafb316"));

@@ -7,6 +7,8 @@ import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
 
 const SIGNATURE_BYTES = 64;
 const FINGERPRINT_BYTES = 16;
+// Added to the number of pages: see src/meeting/roll.cpp.
+const VEILED = 1024;
 // No clock is this far ahead: see src/meeting/stamps.h.
 const WILD_STAMP = 2 ** 51;
 
@@ -15,6 +17,8 @@ export interface Roll {
   pages: number;
   page: number;
   listed: string[];
+  /** The meeting's key, if the names are veiled with it. Those of older logs are not. */
+  veil?: Uint8Array;
 }
 
 export type Body =
@@ -30,8 +34,21 @@ export type Body =
 /** Its signatures have been checked, but not whether its author may say it. */
 export type Order = Body & { author: PeerId; stamp: number; fingerprint: string; witness?: PeerId };
 
-function readRoll(from: Reader): Roll {
-  const roll: Roll = { pages: from.varint(), page: from.varint(), listed: [] };
+const entryKey = (secret: Uint8Array) => deriveKey(secret, "tidemesh 1 entry");
+
+function lists({ listed, veil }: Roll, fingerprint: string): boolean {
+  if (!veil) return listed.includes(fingerprint);
+  const name = fromHex(fingerprint);
+  const veiled = macOf(veil, name);
+  // The nine bits that choose the page stay as they are.
+  veiled.set([name[0]!, (veiled[1]! & 0xfe) | (name[1]! & 1)]);
+  return listed.includes(toHex(veiled));
+}
+
+function readRoll(from: Reader, secret: Uint8Array): Roll {
+  const pages = from.varint();
+  const roll: Roll = { pages: pages % VEILED, page: from.varint(), listed: [] };
+  if (pages >= VEILED) roll.veil = entryKey(secret);
   for (let left = from.varint(); left > 0 && !from.empty; left--)
     roll.listed.push(toHex(from.bytes(FINGERPRINT_BYTES)));
   return roll;
@@ -55,16 +72,16 @@ async function readBody(from: Reader, author: PeerId, secret: Uint8Array): Promi
     case 4:
       return { kind: "removal", who: from.id() };
     case 5:
-      return { kind: "door", open: from.u8() === 0, roll: readRoll(from) };
+      return { kind: "door", open: from.u8() === 0, roll: readRoll(from, secret) };
     case 6:
-      return { kind: "link", ticket: from.id(), roll: readRoll(from) };
+      return { kind: "link", ticket: from.id(), roll: readRoll(from, secret) };
     case 13: {
       const ticket = from.id();
       const proven = await isSignedBy(ticket, from.bytes() as Bytes, fromHex(author));
       return proven ? { kind: "ticket", ticket } : null;
     }
     case 18:
-      return { kind: "dismissal", who: from.id(), roll: readRoll(from) };
+      return { kind: "dismissal", who: from.id(), roll: readRoll(from, secret) };
     default:
       return null;
   }
@@ -78,7 +95,7 @@ export async function readOrder(ground: Bytes, secret: Uint8Array): Promise<Orde
   const [signed, signature] = [entry.subarray(0, -SIGNATURE_BYTES), entry.subarray(-SIGNATURE_BYTES)];
   const from = new Reader(signed);
   const [author, stamp] = [from.id(), from.varint()];
-  const key = deriveKey(secret, "tidemesh 1 entry");
+  const key = entryKey(secret);
   const authentic =
     (await isSignedBy(author, signature, key, signed)) &&
     (!witness ||
@@ -115,8 +132,8 @@ interface Terms {
 
 interface Dismissal {
   stamp: number;
-  /** What each page lists, by its number. */
-  pages: Map<number, string[]>;
+  /** By their numbers. */
+  pages: Map<number, Roll>;
 }
 
 /**
@@ -142,7 +159,7 @@ export class Orders {
       const name = `${who} ${stamp} ${roll.pages}`;
       const dismissal = dismissals.get(name) ?? { stamp, pages: new Map() };
       dismissals.set(name, dismissal);
-      dismissal.pages.set(roll.page, roll.listed);
+      dismissal.pages.set(roll.page, roll);
       terms.dismissedAt = Math.max(terms.dismissedAt, stamp);
       if (dismissal.pages.size === roll.pages && stamp >= (terms.dismissal?.stamp ?? 0))
         terms.dismissal = dismissal;
@@ -174,7 +191,7 @@ export class Orders {
       ({ roll }) => pageOf(member, roll.pages) === roll.page,
     );
     const page = this.inForce(pages);
-    return page?.roll.listed.includes(member) ? undefined : (page as Of<Kind> | undefined);
+    return page && lists(page.roll, member) ? undefined : (page as Of<Kind> | undefined);
   }
 
   private isChair(id: PeerId): boolean {
@@ -187,8 +204,10 @@ export class Orders {
     const { appointment, dismissal } = this.terms.get(author) ?? {};
     if (!appointment?.chair || stamp <= appointment.since) return false;
     if (!dismissal || Math.min(appointment.stamp, stamp) > dismissal.stamp) return true;
-    const isNamed = (name: string) =>
-      !!dismissal.pages.get(pageOf(name, dismissal.pages.size))?.includes(name);
+    const isNamed = (name: string) => {
+      const roll = dismissal.pages.get(pageOf(name, dismissal.pages.size));
+      return !!roll && lists(roll, name);
+    };
     const isWild = stamp > WILD_STAMP + dismissal.stamp;
     return isNamed(fingerprint) || (witness !== undefined && !isWild && isNamed(fingerprintOf(witness)));
   }

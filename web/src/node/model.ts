@@ -83,6 +83,9 @@ export interface MeetingState {
   /** The node has all of these that it knows how to get. */
   chatComplete: boolean;
   attendanceComplete: boolean;
+  /** There has been more than a node holds, so older messages may be missing. */
+  chatTrimmed: boolean;
+  attendanceTrimmed: boolean;
 }
 
 export interface ChatMessage {

@@ -94,6 +94,7 @@ export class ChatPanel {
     setHidden(byId("chat-earlier"), chat.messages.length <= this.shown);
     setHidden(byId("chat-empty"), chat.messages.length > 0 || !state.chatComplete);
     setHidden(byId("chat-incomplete"), state.chatComplete);
+    setHidden(byId("chat-trimmed"), !state.chatTrimmed);
   }
 
   /** The words leave the box only once the node has them. */

@@ -1,0 +1,16 @@
+# A flood pushed chat that was on the disks out of what `chat`, the page and latecomers get (open for a crowd of real keys)
+
+**How it showed.** A message from a day with no chair was gone after a flood and a restart. And 40 made-up guests, whom a chair saw listed, took 40 of 41 shares of the room for older messages. Removing their host brought nothing back, and nothing said that the answer was a part.
+
+**Cause.** Only a chair's word spared an author, since a plain member's would have let the flooder list its own keys. And all who were spared had equal shares.
+
+**Fix.** Any member's sighting now counts, but those whom only that member saw divide its *credit*, and the room is shared by credit (`credit.cpp`). Making up more keys gains a flooder nothing.
+Sightings have a store of their own, and the members with the most credit write them. After a removal, and at the start, a node whose chat is full reads its disk again on another thread, and takes back what now has room. Comparisons carry that to the others.
+`chat`, `attendance` and the page say when a store has reached its bound.
+
+**Tests.** `Flood.LeavesInMemory...`, `.ByMadeUpGuests...`, `.ByKeysThatAMemberClaims...`, `.ANodeSaysWhenItHoldsOnlyAPart`, `Saving.WhatAFloodPushedOutComesBack...`, and `DrawnWithAFlood`, the drawn meeting with a flood of chat or visits.
+
+**Cost.** Up to 8,192 sightings are held beside the visits. Two new fields in the local API. A node with a full chat reads all its saved chat at each start and after each removal. Nodes of the last version spare other entries, so once a store is full they never agree with these.
+
+**Still open.** `known.flood-by-a-crowd`. Memory is bounded, and a key that really comes in through an open door does all that a person does, so enough of them squeeze anybody's share until they are removed.
+Messages by a removed member are not spared, since it may be the flooder. The latest 8,192 are kept whoever wrote them, so a flood stays in sight after its author's removal: nothing shows who carried it in.

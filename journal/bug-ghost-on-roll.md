@@ -1,0 +1,14 @@
+# Somebody who was absent, or had only ever waited, got on a roll
+
+**How it showed.** A laptop woke with the announcement of somebody who had waited at the door an hour before. The door was open by then, so they were listed as in, and a lock put them on its roll.
+
+**Cause.** A roll took all who were listed, and a node wrote a sighting of anybody who stayed listed for 2.5 s.
+
+**Fix.** A sighting needs a link, or a visit of that run. A member who has neither, or only an old visit, is in doubt (`ghosts.cpp`). It is left off if the chair has had the same visits as another member 3 s after listing it.
+Before that it looks just like an honest newcomer, and in a rush the visits lag, so it is put on. Either way the chair's node watches, and signs the page again if the guess proves wrong.
+
+**Tests.** `AGhost.OfSomebodyWhoOnlyEverWaitedIsOnNoRoll`, `.ThatHasOnlyJustBeenListedIsStruckOffOnceItHasGone`, `.IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome`.
+
+**Cost.** A newcomer with no link to the chair, who has been catching up for over 3 s when the door closes, has not been in and is not on the roll.
+
+**Limits.** A ghost that was put on stays until the mesh gives it up, and for good if the chair's node stops before that. A dismissal's list of witnesses is not corrected.

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "meeting/orders.h"
+#include "meeting/witness.h"
+
+namespace tidemesh::meeting {
+
+// Keeps off this chair's rolls those who are only listed, by an old announcement from a laptop that woke or
+// from a cheat. For its first seconds an honest newcomer looks just the same, and a lock cannot wait. So a
+// doubt is settled by the best guess, and the page is signed again if that proves wrong.
+class Ghosts {
+ public:
+  Ghosts(const Log& log, const Mesh& mesh, const Witness& witness)
+      : log_(log), mesh_(mesh), witness_(witness) {}
+
+  struct Doubt {
+    PeerId id;
+    RunTag run{};
+    EntryId visit = 0;  // of that run, as it was then
+    bool on_roll = false;
+  };
+  // About those present who would be on that action's roll only because they are listed. This node last had
+  // the same visits as another at `in_step_at`.
+  std::vector<Doubt> doubts(Situation at, const Action& action, Instant in_step_at) const;
+  // This node has just signed that page, and others like it.
+  void watch(Instant now, const Entry& page, std::vector<Doubt> doubts);
+  // The pages to sign again, with their stamps.
+  std::vector<Entry> take_corrections(Instant now);
+
+ private:
+  struct Watched {
+    std::vector<Doubt> doubts;
+    std::map<uint64_t, Stamp> corrected;  // by page
+    uint64_t pages = 1;
+    Stamp stamp = 0;
+    Instant since = kLongAgo;
+  };
+
+  const Entry* visit_of(const PeerId& id, RunTag run) const;
+  std::optional<bool> is_real(const Doubt& doubt) const;
+
+  const Log& log_;
+  const Mesh& mesh_;
+  const Witness& witness_;
+  std::map<size_t, Watched> watched_;  // by topic: the latest door, and the latest link
+};
+
+}  // namespace tidemesh::meeting

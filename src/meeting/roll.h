@@ -1,0 +1,38 @@
+#pragma once
+
+#include "wire/keys.h"
+
+namespace tidemesh::meeting {
+
+// The first half of a member's key, or a hash of an entry.
+using Fingerprint = std::array<uint8_t, 16>;
+Fingerprint fingerprint_of(const PeerId& id);
+
+// What stands for that name on the rolls of one meeting. It falls on the same page. It is the same on every
+// roll, so that one roll can take over the names of another without knowing them.
+Fingerprint veil_of(const Key& meeting, const Fingerprint& name);
+
+// Part of a list of members that is too long for a datagram. A page speaks for every key that falls on it,
+// listed or not, so it can be obeyed before the others have come.
+struct RollPage {
+  static constexpr size_t kMostListed = 60;
+  static constexpr uint64_t kMostPages = 512;
+  static uint64_t page_of(const Fingerprint& member, uint64_t pages);
+
+  uint64_t pages = 1;  // a power of two
+  uint64_t page = 0;
+  std::vector<Fingerprint> listed;
+  // A page is shown to those whom it shuts out, so it is veiled as it is signed. Those of older logs are not.
+  bool veiled = false;
+
+  bool lists(const Key& meeting, const Fingerprint& name) const;
+  void veil(const Key& meeting);
+
+  void write(Writer& out) const;
+  static RollPage read(Reader& in);
+};
+
+// As few pages as will hold them. Should one page overflow even so, the first are kept.
+std::vector<RollPage> make_roll(const std::vector<Fingerprint>& members, bool veiled = false);
+
+}  // namespace tidemesh::meeting
