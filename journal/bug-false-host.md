@@ -16,4 +16,4 @@ Each guest opens one short connection every 20 s. The simulated guests do none o
 **Attacked.** The first form of this went by the nodes' bare word, and [let one keep a guest out](bug-guest-slander.md). A door that was catching up said "cannot tell" and was then hung up on, so a poser
 kept the guest until the next visit. Such a door now accuses by what it has, and the guest waits up to 2 s for it and keeps its line for 10 s.
 
-A second attack found that a guest could miss the countersignature of a removal, and so go back to trusting a removed host. That is [mended](bug-guest-slander.md). A guest with a wrong date is not: `known.guests-date`.
+A second attack found that a guest could miss the countersignature of a removal, and so go back to trusting a removed host. That is [mended](bug-guest-slander.md).

@@ -60,3 +60,16 @@ test("a guest's words stay in the box until a node has them, and one disk is not
   assert.equal(await messages.count(), 2);
   assert.equal(await ben.locator('#chat [data-state="sent"]').count(), 0);
 });
+
+test("a message that a lost host may have taken is not given back to be sent again", async () => {
+  const unsent = new Unsent();
+  let sends = 0;
+  const taken = unsent.say(1, () => sends++);
+  unsent.loseHost();
+  unsent.repeatAll();
+  unsent.takeReceipt("this node is still catching up");
+  unsent.repeatNext();
+  unsent.takeReceipt("");
+  assert.equal(await taken, true, "its words stay in the box");
+  assert.equal(sends, 3);
+});

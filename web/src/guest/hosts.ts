@@ -130,7 +130,11 @@ export class Hosts<Line extends Candidate> {
   private get candidates(): Line[] {
     return this.others
       .filter((line) => this.witnesses.trusts(line))
-      .sort((a, b) => Number(this.willDo(b)) - Number(this.willDo(a)));
+      .sort((a, b) => this.rank(b) - this.rank(a));
+  }
+
+  private rank(line: Line): number {
+    return this.willDo(line) ? 2 - Number(this.witnesses.doubts(line)) : 0;
   }
 
   private willDo(line: Line): boolean {
@@ -228,11 +232,13 @@ export class Hosts<Line extends Candidate> {
     const nearer =
       standby &&
       this.willDo(standby) &&
+      this.rank(standby) >= this.rank(host) &&
       standby.cost < host.cost &&
       standby.rttMs + WORTH_MOVING_MS < host.rttMs;
+    const surer = standby && this.witnesses.doubts(host) && this.rank(standby) > Math.max(this.rank(host), 1);
     const lost = host.closed || this.witnesses.distrusts(host) || replaced || overbooked || stranded;
     if (lost) this.dialled = 0;
-    if (lost || (nearer && isReady)) this.moveTo(standby ?? null);
+    if (lost || ((nearer || surer) && isReady)) this.moveTo(standby ?? null);
   }
 
   private moveTo(line: Line | null): void {

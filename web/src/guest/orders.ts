@@ -168,12 +168,16 @@ export class Orders {
 
   shutOut(id: PeerId, today: number): boolean {
     if (this.isChair(id)) return false;
-    const membership = this.inForce(this.of("certificate", "removal").filter(({ who }) => who === id));
+    const membership = this.membership(id);
     if (membership?.kind === "removal") return true;
     if (membership && today < membership.until) return false;
     if (this.hurdle("door", id)?.open === false) return true;
     const link = this.hurdle("link", id);
     return !!link && !this.of("ticket").some(({ author, ticket }) => author === id && ticket === link.ticket);
+  }
+
+  membership(id: PeerId): Of<"certificate" | "removal"> | undefined {
+    return this.inForce(this.of("certificate", "removal").filter(({ who }) => who === id));
   }
 
   private of<Kind extends Body["kind"]>(...kinds: Kind[]): Of<Kind>[] {

@@ -8,6 +8,8 @@ interface Message {
   send(): void;
   /** Until a host has answered for it. */
   answer?: (taken: boolean) => void;
+  /** A host was lost before it answered for it. */
+  mayBeTaken?: boolean;
 }
 
 /** The messages that three members do not yet have on their disks. Each is repeated at every new host. */
@@ -29,8 +31,9 @@ export class Unsent {
     const stamp = this.awaitingReceipts.shift();
     const message = stamp === undefined ? undefined : this.byStamp.get(stamp);
     if (stamp === undefined || !message) return false;
-    const { answer } = message;
-    delete message.answer;
+    // If the user were told that it had failed, they would send it again, and it might appear twice.
+    const answer = refusal && message.mayBeTaken ? undefined : message.answer;
+    if (answer) delete message.answer;
     answer?.(!refusal);
     if (!refusal) return false;
     if (answer) this.byStamp.delete(stamp);
@@ -45,6 +48,7 @@ export class Unsent {
   }
 
   loseHost(): void {
+    for (const [stamp, message] of this.byStamp) message.mayBeTaken ||= this.awaitingReceipts.includes(stamp);
     this.awaitingReceipts = [];
     this.toRepeat = [];
   }

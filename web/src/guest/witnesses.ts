@@ -48,6 +48,8 @@ export class Witnesses<Line extends Witness> {
   private charged: PeerId[] = [];
   /** The orders bear that out. */
   private shutOut: PeerId[] = [];
+  /** They do by the date of a member who made it, though not by this machine's. */
+  private lapsed: PeerId[] = [];
   private now = 0;
 
   constructor(private readonly isLinksDoor: (line: Line) => boolean) {}
@@ -86,6 +88,11 @@ export class Witnesses<Line extends Witness> {
 
   distrusts({ key }: Line): boolean {
     return this.shutOut.includes(key);
+  }
+
+  /** Either date may be wrong, or the member lying. So any other host is better, but this is better than none. */
+  doubts({ key }: Line): boolean {
+    return this.lapsed.includes(key);
   }
 
   get isAnybodyShutOut(): boolean {
@@ -129,6 +136,21 @@ export class Witnesses<Line extends Witness> {
     );
     this.shutOut = this.charged.filter((key) =>
       new Orders(saidOf(key).flatMap(({ orders }) => orders)).shutOut(key, Date.now()),
+    );
+    this.lapsed = this.charged.filter((key) => !this.shutOut.includes(key) && this.isSaidToHaveLapsed(key));
+  }
+
+  /** A node that shows the certificate, and accuses its holder all the same, says that it has expired. */
+  private isSaidToHaveLapsed(key: PeerId): boolean {
+    const said = [...this.files.get(key)!.said];
+    const all = new Orders(said.flatMap(([, { orders }]) => orders));
+    const certificate = all.membership(key);
+    if (!certificate || !all.shutOut(key, Infinity)) return false;
+    return said.some(
+      ([by, { admitted, orders }]) =>
+        admitted === false &&
+        !this.shutOut.includes(by) &&
+        orders.some(({ fingerprint }) => fingerprint === certificate.fingerprint),
     );
   }
 
