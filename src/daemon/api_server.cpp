@@ -28,7 +28,7 @@ class ApiServer::Connection : public std::enable_shared_from_this<Connection> {
   void read() {
     socket_.async_read_some(asio::buffer(input_),
                             [this, self = shared_from_this()](ErrorCode error, size_t count) {
-                              if (error || !session_) return close();
+                              if (error || !session_) return finish();
                               session_->feed({input_.data(), count});
                               read();
                             });
@@ -41,6 +41,12 @@ class ApiServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
  private:
+  void finish() {
+    if (session_) session_->finish();
+    write();
+    close();
+  }
+
   void write() {
     if (writing_ || !session_) return;
     session_->take_output(output_);

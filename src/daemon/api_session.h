@@ -31,6 +31,8 @@ class ApiSession {
   // Replaces `out` with whole messages for the client; with none if there are none. Call it again only when
   // those are written: that is how a stalled client is noticed.
   void take_output(Bytes& out);
+  // The client will send no more, but may still read. Its frames that are held get their answers now.
+  void finish() { release_all_frames(); }
   // The client broke the protocol. Write what output is left, then close.
   bool ended() const { return ended_; }
 

@@ -68,10 +68,11 @@ void NodeLoop::turn() {
   if (now >= node_.next_wake()) node_.handle_timeout(now);
   guests_.tend(now);
   transmit();
+  // What follows may ask for another: a held frame that is published now has yet to be sent.
+  turn_wanted_ = datagrams >= kMaxDatagramsPerTurn;
   deliver_events();
   hub_.flush();
 
-  turn_wanted_ = datagrams >= kMaxDatagramsPerTurn;
   wake_rule_.on_turn(now, datagrams, batch_.length());
 }
 

@@ -8,6 +8,7 @@ namespace tidemesh::media {
 namespace {
 
 constexpr Duration kWarningInterval = 5s;
+constexpr Duration kLongestUsualAnswer = 10ms;
 constexpr Duration kKeyFramePatience = 4s;  // twice the interval that docs/ffmpeg.md asks for
 
 }  // namespace
@@ -23,16 +24,19 @@ Result<> Publisher::turn_on(Track track, Codec codec, Rate rate) {
 void Publisher::publish(Track track, const FeedFrame& frame) {
   Labeller& labeller = labellers_.at(track);
   const Instant now = client_.now();
-  const std::optional<FrameInfo> info = labeller.label(frame, now);
+  const Instant handed_at = backed_up_since_.value_or(now);
+  const std::optional<FrameInfo> info = labeller.label(frame, handed_at);
   if (!info) {
     stuck_since_ = stuck_since_.value_or(now);
     if (now - *stuck_since_ > kKeyFramePatience) warn("waiting for a key frame; send one every 2 s (-g 60)");
     return;
   }
   if (info->key) stuck_since_.reset();
-  // The next frame's label depends on the answer, which takes well under a millisecond.
+  // The next frame's label depends on the answer, which takes well under a millisecond unless
+  // the node is catching up.
   const Result<api::Published> published =
-      client_.ask<api::Published>(api::Publish{track, *info, now, frame.data});
+      client_.ask<api::Published>(api::Publish{track, *info, handed_at, frame.data});
+  if (client_.now() - now > kLongestUsualAnswer) backed_up_since_ = handed_at;
   if (published) return;
   labeller.break_chain();
   warn(fmt::format("a frame was left out: {}. The feed must keep to --kbps {:.0f}, in real time (-re)",
@@ -47,9 +51,10 @@ Result<> Publisher::wait(std::span<const int> inputs, Instant until) {
     if (const Result<> read = read_notices(); !read) return read;
     const Duration left = std::min<Duration>(until - host_now(), 1s);
     if (left <= 0us) return {};
-    wait_for(watched, left);
+    wait_for(watched, backed_up_since_ ? 0us : left);
     if (std::any_of(watched.begin(), watched.end() - 1, [](const Awaited& input) { return input.ready; }))
       return {};
+    backed_up_since_.reset();
   }
 }
 

@@ -26,6 +26,9 @@ class Publisher {
   Client& client_;
   Rate rate_;
   std::map<Track, Labeller> labellers_;
+  // The node kept a frame waiting from then on, and the feed has not run dry since. So a frame that is read
+  // now may have come that long ago.
+  std::optional<Instant> backed_up_since_;
   Instant warned_at_ = kLongAgo;
   std::optional<Instant> stuck_since_;  // video has been left out since then
 };

@@ -1,3 +1,5 @@
+#include <sys/socket.h>
+
 #include <thread>
 
 #include "daemon/process.h"
@@ -86,6 +88,18 @@ TEST_F(PausedSpeaker, AFrameIsJudgedByWhetherItsTrackWasOnWhenItCame) {
   host.signal(SIGCONT);
   next_answer(speaker);
   EXPECT_EQ(next_answer(speaker), std::nullopt);
+}
+
+TEST_F(PausedSpeaker, AFrameThatIsHeldIsAnsweredWhenItsClientStopsSending) {
+  host.signal(SIGSTOP);
+  speak();
+  ASSERT_EQ(shutdown(speaker.fd(), SHUT_WR), 0);
+  member.signal(SIGCONT);
+  bool answered = false;
+  for (Result<std::optional<api::Notice>> notice; (notice = speaker.wait(kPatience)) && *notice;)
+    answered |=
+        std::holds_alternative<api::Refused>(**notice) || std::holds_alternative<api::Published>(**notice);
+  EXPECT_TRUE(answered);
 }
 
 TEST_F(PausedSpeaker, WaitingDoesNotRenewTheDeadlineOfAFrameFromAClockThatIsAhead) {

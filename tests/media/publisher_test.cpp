@@ -1,0 +1,46 @@
+#include "media/publisher.h"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+namespace tidemesh::media {
+namespace {
+
+TEST(Publisher, FramesThatCameWhileTheNodeKeptOneWaitingAreNotStampedAsFresh) {
+  int ends[2];
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);
+  const Fd node{ends[1]};
+  Instant now{100s};
+  Duration each_reading{};
+  Client client{Fd{ends[0]}, [&] { return std::exchange(now, now + each_reading); }};
+  Publisher publisher{client};
+  ASSERT_TRUE(publisher.turn_on(Track::speech, Codec::opus, {}));
+  const auto handed_at = [&] {
+    Bytes bytes;
+    api::encode(api::Published{}, bytes);
+    EXPECT_EQ(write(node.get(), bytes.data(), bytes.size()), std::ssize(bytes));
+    FeedFrame frame{};
+    frame.data = Bytes(40);
+    frame.role = Role::standalone;
+    publisher.publish(Track::speech, frame);
+    bytes.resize(1000);
+    bytes.resize(static_cast<size_t>(read(node.get(), bytes.data(), bytes.size())));
+    api::Splitter requests{api::kMaxRequestBytes};
+    requests.append(bytes);
+    api::Request last;
+    while (const auto message = requests.next()) last = api::decode_request(*message).value();
+    return std::get<api::Publish>(last).handed_at;
+  };
+
+  each_reading = 300ms;
+  const Instant held = handed_at();
+  each_reading = {};
+  ASSERT_GT(now, held + 300ms);
+  EXPECT_EQ(handed_at(), held);
+  // The feed runs dry, however busy this machine is.
+  ASSERT_TRUE(publisher.wait({}, host_now() + 1s));
+  EXPECT_EQ(handed_at(), now);
+}
+
+}  // namespace
+}  // namespace tidemesh::media
