@@ -176,25 +176,27 @@ std::string done_json(const char* key, const std::string& value) { return key ? 
 std::string message_id(EntryId id) { return fmt::format("{:016x}", id); }
 
 std::string view_to_json(const View& view) {
-  return dump({{"title", view.title},
-               {"standing", word_for(view.standing, kStandings)},
-               {"chair", view.people.front().chair},
-               {"organiser", view.organiser},
-               {"door", word_for(view.door, kDoors)},
-               {"all_muted", view.all_muted},
-               {"spotlight", view.spotlight ? Json(view.spotlight->to_string()) : Json()},
-               {"places", view.places ? Json(*view.places) : Json()},
-               {"people", people_to_json(view.people)},
-               {"waiting", people_to_json(view.waiting)},
-               {"removed", people_to_json(view.removed)},
-               {"no_room", people_to_json(view.no_room)},
-               {"hands", ids_to_json(view.hands)},
-               {"line", ids_to_json(view.line)},
-               {"recording", ids_to_json(view.recording)},
-               {"chat_complete", view.chat_complete},
-               {"attendance_complete", view.attendance_complete},
-               {"chat_trimmed", view.chat_trimmed},
-               {"attendance_trimmed", view.attendance_trimmed}});
+  Json state({{"title", view.title},
+              {"standing", word_for(view.standing, kStandings)},
+              {"chair", view.people.front().chair},
+              {"organiser", view.organiser},
+              {"door", word_for(view.door, kDoors)},
+              {"all_muted", view.all_muted},
+              {"spotlight", view.spotlight ? Json(view.spotlight->to_string()) : Json()},
+              {"places", view.places ? Json(*view.places) : Json()},
+              {"people", people_to_json(view.people)},
+              {"waiting", people_to_json(view.waiting)},
+              {"removed", people_to_json(view.removed)},
+              {"no_room", people_to_json(view.no_room)},
+              {"hands", ids_to_json(view.hands)},
+              {"line", ids_to_json(view.line)},
+              {"recording", ids_to_json(view.recording)},
+              {"chat_complete", view.chat_complete},
+              {"attendance_complete", view.attendance_complete},
+              {"chat_trimmed", view.chat_trimmed},
+              {"attendance_trimmed", view.attendance_trimmed}});
+  if (!view.unsure_orders.empty()) state["unsure_orders"] = view.unsure_orders;
+  return dump(state);
 }
 
 static Json message_to_json(const Entry& entry, const std::string* vouched, meeting::ChatState state) {

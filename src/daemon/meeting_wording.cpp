@@ -49,6 +49,11 @@ std::string describe_meeting(const Json& state) {
       state["organiser"] ? ", the organiser" : "", spaced(state["door"]),
       state["places"].is_null() ? "any number" : "at most " + state["places"].dump());
   if (state["all_muted"]) text += "Sound     all are muted but the chairs, and those unmuted since\n";
+  for (const Json& subject : state.value("unsure_orders", Json::array())) {
+    text += fmt::format(
+        "Check     two chairs gave orders on {}, one with a wrong date; give the right one again\n",
+        subject.get<std::string>());
+  }
   if (!state["spotlight"].is_null())
     text += describe_list("Spotlight", Json::array({state["spotlight"]}), people);
   for (const auto& [heading, key] : {std::pair{"Recording", "recording"},

@@ -3,6 +3,7 @@
 #include "base/algorithms.h"
 #include "meeting/admission.h"
 #include "meeting/attendance.h"
+#include "meeting/clashes.h"
 
 namespace tidemesh::meeting {
 
@@ -96,9 +97,18 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   if (!orders_.take(at.now)) return fail("you are giving orders too fast; wait a moment");
 
   const uint64_t before = log_.version();
+  const bool is_alone = mesh_.linked().empty();
+  const bool needs_dating =
+      !for_organiser && action.verb != Verb::lower_hand && !common_date_.is_borne_out(log_, at.today);
+  const bool is_one_order = action.verb == Verb::door || action.verb == Verb::new_link;
   for (Body& order : *orders) {
+    const Stamp after = latest_rival_known(log_, identity_.id(), order);
+    const bool is_dated = needs_dating && (!is_one_order || &order == &orders->front());
     const Entry entry = Entry::sign(signer, log_.key(), *stamp, std::move(order));
     replicator_.publish(at.now, at.today, entry);
+    if (is_dated && log_.version() != before)
+      write(at,
+            Dating{entry.id, at.today, after, is_alone ? Dating::State::unshared : Dating::State::shared});
     ghosts_.watch(at.now, entry, doubts);
     if (given_alone_) given_alone_->push_back(entry);
   }
@@ -123,6 +133,66 @@ void Author::note_caught_up(Moment at) {
             stamp_for(log_, order.author, {order.body}, common_date_.from(log_, at.today)))
       write_as(identity_, at, *stamp, order.body);
   }
+  if (!mesh_.linked().empty()) share_datings(at);
+}
+
+// Nobody can have answered an order that had not left this node. If this node's clock turns out to be slow,
+// that order was given later than its stamp says.
+void Author::share_datings(Moment at) {
+  const PeerId& self = identity_.id();
+  std::vector<Dating> unshared;
+  for (const Entry& entry : log_.between({kTopic<Dating>, self}, {kTopic<Dating>, self, UINT64_MAX})) {
+    if (entry.as<Dating>()->state == Dating::State::unshared) unshared.push_back(*entry.as<Dating>());
+  }
+  const Date today = common_date_.from(log_, at.today);
+  for (Dating& dating : unshared) {
+    dating.state = Dating::State::shared;
+    write(at, dating);
+    if (today <= at.today || dating.given > at.today || log_.dismissal_of(self)) continue;
+    const std::vector<Entry> pages = pages_of(log_, self, dating.order);
+    if (pages.empty()) continue;
+    const Entry* winner = std::ranges::max(rivals_of(log_, pages.front().body), {}, &Entry::order);
+    const Date given = dating.given + (today - at.today);
+    if (winner->author != self && winner->stamp > pages.front().stamp + 1 && winner->stamp < given)
+      give_again(at, pages, given);
+  }
+}
+
+std::optional<EntryId> Author::give_again(Moment at, const std::vector<Entry>& pages, Date given) {
+  if (pages.empty() || !log_.is_chair(identity_.id())) return std::nullopt;
+  const Result<Stamp> stamp = stamp_for(log_, identity_.id(), {pages.front().body}, given);
+  if (!stamp) return std::nullopt;
+  for (const Entry& page : pages) write_as(identity_, at, *stamp, page.body);
+  return log_.find(pages.front().subject())->id;
+}
+
+void Author::settle_clashes(Moment at) {
+  const PeerId& self = identity_.id();
+  if (!log_.is_chair(self)) return;
+  if (!mesh_.linked().empty()) share_datings(at);
+  const Date today = common_date_.from(log_, at.today);
+  for (const Clash& clash : clashes_of(log_, self, common_date_, at.today)) {
+    using enum Clash::Verdict;
+    if (clash.verdict == unsure) {
+      if (!log_.find<Dating>(self, clash.winner))
+        write(at, Dating{clash.winner, 0, 0, Dating::State::unsure});
+    } else if (const std::optional<EntryId> id = give_again(at, clash.own, today)) {
+      // It keeps its date, so that it does not beat what a third chair has ordered since.
+      const Stamp first = clash.own.front().stamp;
+      write(at, Dating{*id, first + at.today - today, first,
+                       clash.verdict == own_is_safer ? Dating::State::unsure : Dating::State::shared});
+    }
+  }
+}
+
+void Author::keep_tally(Moment at, bool caught_up) {
+  // A node that lacks the founding and the first appointment knows that without being told.
+  if (log_.by_id(Section::orders).size() <= 2 || !log_.is_chair(identity_.id())) return;
+  const Tally& tally = replicator_.freshness().tallies().own();
+  const Tally* last = log_.find<Tally>(identity_.id());
+  // The last may count an order that was lost with this node's disk, and then nobody could show it.
+  if ((!last || exceeds(tally, *last) || (caught_up && exceeds(*last, tally))) && tallies_.take(at.now))
+    write(at, tally);
 }
 
 void Author::keep_removal(Moment at, Entry removal) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/common_date.h"
 #include "meeting/ghosts.h"
 #include "meeting/replicator.h"
 #include "meeting/stamps.h"
@@ -29,8 +30,11 @@ class Author {
   Result<> raise_hand(Moment at, bool up);
   Result<> give_orders(Moment at, Present present, Present outside, const Action& action);
   CommonDate& common_date() { return common_date_; }
+  const CommonDate& common_date() const { return common_date_; }
   // Gives again those of the orders that it gave before then which have lost to a wrong date.
   void note_caught_up(Moment at);
+  // Call every few seconds, while this node has caught up.
+  void settle_clashes(Moment at);
   // For one that a dismissal has made void, so that it lets nobody back in, whatever the organiser had yet to
   // hear of.
   void keep_removal(Moment at, Entry removal);
@@ -39,6 +43,8 @@ class Author {
   // every few seconds, while this node has caught up.
   void finish_dismissals(Moment at, const Present& present);
 
+  // A chair signs for the orders that it has. Call often.
+  void keep_tally(Moment at, bool caught_up);
   // For those on or off its latest rolls by a guess that has proved wrong. Call as often as keep_lookout().
   void correct_rolls(Moment at);
 
@@ -76,6 +82,9 @@ class Author {
   // Nothing if the log did not take it.
   std::optional<EntryId> write(Moment at, Body body, Stamp earliest = 0);
   Result<> write_hand(Moment at, bool up);
+  // With a stamp that beats all rivals. Returns the id of its first page, or nothing.
+  std::optional<EntryId> give_again(Moment at, const std::vector<Entry>& pages, Date given);
+  void share_datings(Moment at);
   void renew_hostings(Moment at);
   void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);
 
@@ -107,6 +116,7 @@ class Author {
   bool left_ = false;
   Limit chat_{20, 500ms};
   Limit orders_{100, 50ms};
+  Limit tallies_{3, 1s};
   Limit own_news_{20, 250ms};
   // Twice the daily call. After that, made-up guests take most of a day to crowd out those who are real.
   Limit acquaintances_{1200, 10s};

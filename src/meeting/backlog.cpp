@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "meeting/log.h"
+
 namespace tidemesh::meeting {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr Duration kNewsLasts = 3s;  // and up to twice that
 constexpr Duration kEach = 600ms;
 constexpr Duration kMoreThanATrickle = 8 * kEach;
 constexpr Duration kLongestGap = 3s;  // visits are compared every 2 s
+constexpr size_t kMostAuthors = 16'384;
 
 }  // namespace
 
@@ -20,9 +23,12 @@ void Backlog::follow_clock(Instant now, Stamp next) {
   news_from_ = std::exchange(last_reading_, next);
 }
 
-void Backlog::note_fetched(Instant now, Stamp stamp) {
-  if (stamp < news_from_)
-    busy_until_ = std::min(std::max(busy_until_, now) + kEach, now + kMoreThanATrickle + kLongestGap);
+void Backlog::note_fetched(Instant now, const Entry& entry) {
+  if (entry.stamp >= news_from_) return;
+  if (counts_.size() >= kMostAuthors) counts_.clear();
+  // No log holds more, so its author is making these up as it goes, and could do that for ever.
+  if (++counts_[{entry.author, entry.body.index()}] > Log::kMostOfOneAuthor) return;
+  busy_until_ = std::min(std::max(busy_until_, now) + kEach, now + kMoreThanATrickle + kLongestGap);
 }
 
 bool Backlog::is_coming(Instant now) const { return busy_until_ > now + kMoreThanATrickle; }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/time.h"
 #include "meeting/entry.h"
 
@@ -10,7 +12,7 @@ class Backlog {
  public:
   // Call often, with the stamp that a new entry would get.
   void follow_clock(Instant now, Stamp next);
-  void note_fetched(Instant now, Stamp stamp);
+  void note_fetched(Instant now, const Entry& entry);
 
   // History is coming, as it does when a cut has healed. A trickle, which any member could keep up, is not.
   bool is_coming(Instant now) const;
@@ -22,6 +24,7 @@ class Backlog {
   Stamp last_reading_ = 0;
   Stamp news_from_ = 0;
   Instant busy_until_ = kLongAgo;
+  std::map<std::pair<PeerId, size_t>, size_t> counts_;  // of history, by author and kind
 };
 
 }  // namespace tidemesh::meeting

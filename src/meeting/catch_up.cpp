@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kWitnesses = 2;
 // By then every door that is up has been knocked at twice and greeted, whatever the first one said.
 constexpr Duration kSearch = 2s;
-// How long a claim to have more may bring nothing. An honest member shows the first entry in three round
+// How long a bare claim to have more may bring nothing. An honest member shows the first entry in three round
 // trips, and the thinnest door has had a turn for each of a crowd well within the second of these.
 constexpr Duration kPatienceAgainstWitnesses = 2s;
 constexpr Duration kPatience = 30s;
@@ -55,6 +55,11 @@ void CatchUp::note_busy(Peer peer, Instant until) {
   asked.again_at = std::max(asked.again_at, until + kAnswerGrace);
 }
 
+void CatchUp::doubt(Peer peer) {
+  const auto found = asked_.find(peer);
+  if (found != asked_.end() && found->second.answer) found->second.answer->bare = true;
+}
+
 void CatchUp::resume(Instant now, size_t links) {
   if (done_) links_before_ = links;
   // What it has yet to be shown is still owed, but what was the same may not be any more.
@@ -93,12 +98,15 @@ void CatchUp::review(Instant now) {
   const bool enough =
       agreeing >= enough_ && std::ranges::none_of(asked_ | std::views::values, &Asked::objects);
   const bool all_agree = agreeing > 0 && (agreeing == asked_.size() || enough) && (!blank_ || witnesses > 0);
-  if (!all_agree && in_reach > 0) disputed_since_ = std::min(disputed_since_, now);
+  if ((!all_agree && in_reach > 0) || has_proof()) disputed_since_ = std::min(disputed_since_, now);
 
   const bool searched = now >= search_until_ || agreeing > links_before_ / 2;
   if (witnesses >= kWitnesses) {
     has_witnesses_ = true;
-    done_ = ahead == 0 || has_stalled(now, vouched_ahead > 0 ? kPatience : kPatienceAgainstWitnesses);
+    done_ = std::ranges::none_of(asked_ | std::views::values, &Asked::is_surely_ahead) &&
+            (ahead == 0 || has_stalled(now, vouched_ahead > 0 ? kPatience : kPatienceAgainstWitnesses));
+  } else if (has_proof()) {
+    done_ = false;
   } else if (all_agree) {
     // Everybody may have started at once, or there may be only one other member.
     done_ = searched;
@@ -107,6 +115,12 @@ void CatchUp::review(Instant now) {
     done_ = in_reach > 0 && !surely_lacks && has_stalled(now, kPatience);
   }
 }
+
+bool CatchUp::has_proof() const {
+  return lacks_barrier_ || std::ranges::any_of(asked_ | std::views::values, &Asked::is_surely_ahead);
+}
+
+bool CatchUp::is_held_up(Instant now) const { return !done_ && has_proof() && has_stalled(now, kPatience); }
 
 bool CatchUp::has_stalled(Instant now, Duration patience) const {
   return disputed_since_ != kNever && now >= disputed_since_ + patience;
@@ -144,7 +158,7 @@ bool CatchUp::has_searched(Instant now) const { return now >= search_until_; }
 
 bool CatchUp::is_alone(Instant now) const {
   const bool linked = std::ranges::any_of(asked_, [](const auto& each) { return each.second.linked; });
-  return !linked && now >= search_until_ && (!is_behind() || has_stalled(now, kPatience));
+  return !linked && now >= search_until_ && !has_proof() && (!is_behind() || has_stalled(now, kPatience));
 }
 
 bool CatchUp::is_newcomer(Instant now) const { return !founder_ && now < started_at_ + kLongestFetch; }

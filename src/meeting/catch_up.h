@@ -10,9 +10,9 @@ namespace tidemesh::meeting {
 // Decides when a node has all of one section of the log, after a start from an old or empty disk, a pause or
 // a cut. One member's word is not enough unless it is a chair's: that member may be the one who was removed.
 //
-// A member who says that it has more holds the node up, for as long as new entries come. Anybody can say so,
-// and so a claim that brings nothing is given up at last, unless it is made by two whose keys cannot be made
-// up.
+// A member who has more holds the node up, and no timer ends that. But anybody can say so. A bare claim,
+// which no chair's tally bears out, is given up at last if it brings nothing, unless it is made by two whose
+// keys cannot be made up.
 class CatchUp {
  public:
   // A founder has nothing to catch up with. Once `enough` members agree, it does not wait for those of its
@@ -26,6 +26,7 @@ class CatchUp {
     bool has_more = false;   // by its count
     bool is_behind = false;  // it knows of somebody who has more than itself
     bool vouched = false;    // by a chair
+    bool bare = false;       // nothing but its own word shows that it has more
   };
   void note(Instant now, Peer from, Answer answer);
   // An entry has been fetched, so any disagreement may only be a fetch that is not over.
@@ -34,6 +35,10 @@ class CatchUp {
   void note_busy(Peer peer, Instant until);
   // The section lacks what every meeting has, so there is more to be had somewhere.
   void set_blank(bool blank) { blank_ = blank; }
+  // What bore that member's claim out no longer does.
+  void doubt(Peer peer);
+  // Somebody who has gone proved that this node lacks an order that shuts somebody out.
+  void set_lacks_barrier(bool lacks) { lacks_barrier_ = lacks; }
   void forget(Peer peer) { asked_.erase(peer); }
   // This node has been out of touch, and starts again. It had that many links before.
   void resume(Instant now, size_t links);
@@ -43,6 +48,8 @@ class CatchUp {
 
   bool done() const { return done_; }
   bool is_behind() const;
+  // It waits for orders that are known to exist, and none has come for a long while.
+  bool is_held_up(Instant now) const;
   // It has had all that a chair, or two members, had when they had caught up.
   bool has_witnesses() const { return has_witnesses_; }
   // Since it started or came back, every door that is up has had time to answer.
@@ -64,16 +71,19 @@ class CatchUp {
 
     // That stands when its link goes down: what it has is still to be had.
     bool is_ahead() const { return answer && !answer->in_step && (answer->caught_up || answer->has_more); }
+    bool is_surely_ahead() const { return is_ahead() && !answer->bare; }
     bool objects() const { return is_ahead() || (answer && answer->is_behind); }
   };
 
   void review(Instant now);
+  bool has_proof() const;
   bool has_stalled(Instant now, Duration patience) const;
 
   bool founder_;
   bool done_;
   size_t enough_;
   bool blank_ = false;
+  bool lacks_barrier_ = false;
   bool has_witnesses_ = false;
   Claim best_claim_ = Claim::none;
   Instant started_at_;

@@ -33,6 +33,8 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Departure>)    code(m.who, m.run, m.time);
   else if constexpr (Is<M, Hosting>)      code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail);
   else if constexpr (Is<M, Acquaintance>) code(m.listed);
+  else if constexpr (Is<M, Tally>)        { code(m.authority); for (auto& part : m.parts) code(part.all, part.barriers); }
+  else if constexpr (Is<M, Dating>)       code(Fixed{m.order}, m.given, m.after, m.state);
   else static_assert(sizeof(M) == 0, "list this entry's fields");
   // clang-format on
 }
@@ -72,6 +74,7 @@ bool in_range(const Body& body) {
             return m.stage <= Hosting::Stage::gone && is_label(m.pass.name) && m.pass.since <= kLatestStamp &&
                    run != 0 && run >> 31 == 0;
           },
+          [](const Dating& m) { return m.given <= kLatestDate && m.state <= Dating::State::unsure; },
           [](const Acquaintance& m) { return m.listed.size() <= Acquaintance::kMostListed; },
           [](const Departure& m) { return m.time <= kLatestDate; }, [](const auto&) { return true; }},
       body);
@@ -168,7 +171,7 @@ Entry Entry::read(Reader& in) {
 }
 
 Section Entry::section() const {
-  if (as<Signal>() || as<Ticket>() || as<Hosting>()) return Section::signals;
+  if (as<Signal>() || as<Ticket>() || as<Hosting>() || as<Tally>() || as<Dating>()) return Section::signals;
   if (as<Visit>() || as<Departure>() || as<Sighting>() || as<Acquaintance>()) return Section::visits;
   return as<Chat>() ? Section::chat : Section::orders;
 }
@@ -192,6 +195,12 @@ Subject Entry::subject() const {
                  },
                  [&](const Ticket&) {
                    return Subject{topic, author};
+                 },
+                 [&](const Tally&) {
+                   return Subject{topic, author};
+                 },
+                 [&](const Dating& m) {
+                   return Subject{topic, author, m.order};
                  },
                  [&](const Chat&) {
                    return Subject{topic, author, id};

@@ -136,6 +136,31 @@ struct Sighting {
   std::vector<Fingerprint> listed;
 };
 
+// A chair's word for how far its orders go, as sums of their stamps. See tallies.h.
+struct Tally {
+  // Orders are spread over these by subject, so that one which a node has seldom hides one that it lacks.
+  static constexpr size_t kParts = 8;
+  struct Part {
+    uint64_t all = 0;
+    uint64_t barriers = 0;  // those that shut somebody out
+  };
+  uint64_t authority = 0;  // appointments and dismissals
+  std::array<Part, kParts> parts{};
+};
+
+// A chair's word for when it gave an order whose stamp may not tell. See clashes.h.
+struct Dating {
+  enum class State : uint8_t {
+    shared,
+    unshared,  // it was given out of everybody's reach, and its chair has not caught up since
+    unsure,    // it met an opposite one, and nobody can tell which came first
+  };
+  EntryId order = 0;
+  Date given = 0;   // by that chair's own clock
+  Stamp after = 0;  // it knew of no rival with a later stamp
+  State state = State::shared;
+};
+
 // A guest's word that it has come to one run of one node.
 struct Pass {
   PeerId who;
@@ -162,7 +187,7 @@ struct Hosting {
 // An entry's type on the wire is its place in this list. Only ever append.
 using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
                           Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting,
-                          Dismissal, Acquaintance, Sighting>;
+                          Dismissal, Acquaintance, Sighting, Tally, Dating>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

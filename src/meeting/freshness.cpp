@@ -14,6 +14,7 @@ constexpr Duration kAskHistoryEvery = 200ms;
 // To ask every link at that pace would take many seconds.
 constexpr size_t kEnoughForHistory = 6;
 constexpr size_t kHashesRemembered = 32;
+constexpr size_t kMostLeftProofs = 16;
 
 size_t place_of(Section section) { return static_cast<size_t>(section); }
 
@@ -75,8 +76,31 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
                             .chair = log_.is_chair(id),
                             .has_more = holding.entries > log_.by_id(section).size(),
                             .is_behind = holding.is_behind,
-                            .vouched = certificate_of(log_, id, today) != nullptr});
+                            .vouched = certificate_of(log_, id, today) != nullptr,
+                            .bare = !is_orders || !proofs_.contains(from)});
   }
+}
+
+void Freshness::note_proof(Instant now, Peer from, Entry tally) {
+  const auto earlier = proofs_.find(from);
+  const bool knew = earlier != proofs_.end() && tallies_.proves_more_barriers(earlier->second);
+  if (knew) return;
+  // As when a partition heals: it has never been out of touch, and yet may be serving somebody who is out.
+  if (orders_.done() && tallies_.proves_more_barriers(tally)) resume(now);
+  proofs_.insert_or_assign(from, std::move(tally));
+}
+
+void Freshness::review_proofs() {
+  std::erase_if(proofs_, [&](const auto& each) {
+    const bool holds = tallies_.proves_more(each.second);
+    if (!holds) orders_.doubt(each.first);
+    return !holds;
+  });
+  std::erase_if(left_proofs_, [&](const auto& each) {
+    return orders_.done() || standing_of(log_, each.first, 0) == Standing::removed ||
+           !tallies_.proves_more_barriers(each.second);
+  });
+  orders_.set_lacks_barrier(!left_proofs_.empty());
 }
 
 // Where the chat never stops, two logs may never be the same. But it is enough that they differ only in what
@@ -115,7 +139,7 @@ void Freshness::note_fetched(Instant now, Peer from, const Entry& entry) {
   if (section == Section::signals) return;
   // A flood by made-up keys is not worth waiting for.
   if (mesh_.participant(entry.author) || log_.is_regular(entry.author))
-    backlogs_[place_of(section)].note_fetched(now, entry.stamp);
+    backlogs_[place_of(section)].note_fetched(now, entry);
   // Only chairs can make orders, but anybody can make more of the rest. Once it has what the witnesses have,
   // it is as complete as they are, and is_fetching() tells of anything more.
   if (section != Section::orders && catch_up(section).has_witnesses()) return;
@@ -124,6 +148,10 @@ void Freshness::note_fetched(Instant now, Peer from, const Entry& entry) {
 
 void Freshness::forget(Peer peer) {
   agreed_.erase(peer);
+  // The mesh gives a member up by a timer too.
+  if (auto proof = proofs_.extract(peer); proof && left_proofs_.size() < kMostLeftProofs)
+    left_proofs_.insert_or_assign(mesh_.member(peer).id, std::move(proof.mapped()));
+  review_proofs();
   for (const Section section : kAwaited) {
     catch_up(section).forget(peer);
     differences_.erase({peer, section});
@@ -157,6 +185,7 @@ void Freshness::tick(Instant now, Date today, bool admitted) {
            (catch_up(section).done() && (section != Section::orders || agreed_.contains(peer)));
   });
   remember_hashes();
+  review_proofs();
   orders_.set_blank(!log_.organiser());
   const Stamp next = log_.next_stamp(Section::signals, today);
   if (orders_.done() && admitted && !told_news_from_) told_news_from_ = next;

@@ -7,6 +7,7 @@
 #include "meeting/difference.h"
 #include "meeting/log.h"
 #include "meeting/messages.h"
+#include "meeting/tallies.h"
 
 namespace tidemesh::meeting {
 
@@ -18,6 +19,10 @@ class Freshness {
   // Fills in all that a summary says of this node's log.
   void describe(Summary& own) const;
   void note(Instant now, Date today, Peer from, const Summary& theirs);
+  // Before the summary that it came with. It must be authentic, and prove more orders.
+  void note_proof(Instant now, Peer from, Entry tally);
+  bool has_proof_from(Peer peer) const { return proofs_.contains(peer); }
+  Tallies& tallies() { return tallies_; }
   // A comparison has shown that member to lack this entry, or has brought this one from it.
   void note_it_lacks(Peer peer, const Entry& entry);
   void note_declined(Peer from, const Entry& entry);
@@ -53,6 +58,7 @@ class Freshness {
   Difference* difference(Peer peer, Section section);
   bool has_same_history(Section section, const Summary& theirs) const;
   void remember_hashes();
+  void review_proofs();
 
   const Log& log_;
   const Mesh& mesh_;
@@ -65,6 +71,9 @@ class Freshness {
   std::optional<Stamp> told_news_from_;                    // when it last caught up with the orders
   std::map<std::pair<Peer, Section>, bool> same_history_;  // by each member's latest answer
   std::set<Peer> agreed_;
+  Tallies tallies_{log_};
+  std::map<Peer, Entry> proofs_;         // of orders that this node still lacks, by who has shown them
+  std::map<PeerId, Entry> left_proofs_;  // the same from those who have gone, if they prove a barrier
 
   uint64_t absences_ = 0;
   Instant awake_at_;

@@ -10,8 +10,6 @@ namespace {
 constexpr std::array<size_t, kSections> kCapacity{32'768, 16'384, kChatCapacity, 8192};
 constexpr size_t kMostAcquaintances = 2048;
 constexpr size_t kMostSightings = 4096;
-// Of one kind from one member, so that it cannot push out everybody else's.
-constexpr size_t kMostOfOneAuthor = 1024;
 
 // Outside the orders, every stamp that is taken is followed, so that there is no date at which a flood stays
 // the newest. That needs a ceiling, lest the numbers run out. It lies beyond every date, so no wrong clock
@@ -49,7 +47,7 @@ Log::Verdict Log::weigh(const Entry& entry, Date today) const {
 }
 
 Log::Verdict Log::weigh_bounded(const Entry& entry, Date today) const {
-  if (entry.stamp > ceiling(today)) return Verdict::refused;
+  if (entry.stamp > latest_taken(today)) return Verdict::refused;
   const Entry* oldest = find(entry.subject()) ? nullptr : first_to_go(entry);
   if (oldest && oldest->order() > entry.order()) return Verdict::stale;
   return retentions_[retention_of(entry)].would_keep(entry, spares()) ? Verdict::wanted : Verdict::stale;
@@ -208,13 +206,17 @@ Stamp Log::newest_order() const {
   return ages.empty() ? 0 : ages.rbegin()->first;
 }
 
+Stamp Log::latest_taken(Date today) const {
+  return ceiling(today) + static_cast<Stamp>(std::max<int64_t>(common_lead_ms_, 0));
+}
+
 Stamp Log::next_stamp(Section section, Date today) const {
   if (section == Section::orders) return std::max(today, newest_order() + 1);
-  return std::max(today, std::min(followed_, ceiling(today)));
+  return std::max(today, std::min(followed_, ceiling(today) + static_cast<Stamp>(common_lead_ms_)));
 }
 
 void Log::follow_clock(Stamp theirs, Date today) {
-  if (theirs <= ceiling(today)) followed_ = std::max(followed_, theirs);
+  if (theirs <= latest_taken(today)) followed_ = std::max(followed_, theirs);
 }
 
 std::vector<const Entry*> Log::take_unsaved() {

@@ -14,6 +14,9 @@ inline constexpr size_t kChatCapacity = 8192;
 // who is there, and not on their order or on repeats, so nodes that exchange theirs end with the same.
 class Log {
  public:
+  // Of one kind from one member, so that it cannot push out everybody else's.
+  static constexpr size_t kMostOfOneAuthor = 1024;
+
   // Whether an entry's author is there now. Somebody who is only at the door is there for its ticket alone.
   using IsThere = std::function<bool(const Entry&)>;
   explicit Log(
@@ -64,6 +67,9 @@ class Log {
   Stamp next_stamp(Section section, Date today) const;
   // For another member's next stamp.
   void follow_clock(Stamp theirs, Date today);
+  // How far the members' date is from this node's. A cheat can sign at the very limit of one whose clock is
+  // ahead, which must then not follow it to where the others refuse. One that is behind must take theirs.
+  void set_common_lead(int64_t ms) { common_lead_ms_ = ms; }
   // Goes up with every change.
   uint64_t version() const { return version_; }
 
@@ -114,6 +120,7 @@ class Log {
   void note_overruled(Held order);
   void restore_overruled(const Subject& subject);
   Stamp newest_order() const;
+  Stamp latest_taken(Date today) const;
   Verdict weigh_bounded(const Entry& entry, Date today) const;
   const Entry* first_to_go(const Entry& newcomer) const;
   Retention::Spares spares() const;
@@ -140,6 +147,7 @@ class Log {
   uint64_t removals_hash_ = 0;
   uint64_t credits_from_ = 0;  // the hash of the orders and the sightings at the last tidying
   Stamp followed_ = 0;         // after all that this node has seen outside the orders
+  int64_t common_lead_ms_ = 0;
   uint64_t version_ = 0;
   uint64_t saved_through_ = 0;
   uint64_t orders_saved_through_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/algorithms.h"
 #include "base/overloaded.h"
+#include "meeting/clashes.h"
 #include "meeting/saved.h"
 
 namespace tidemesh::meeting {
@@ -78,11 +79,27 @@ void Meeting::set_date(Instant now, Date date) {
   if (date > moment(now).today + kShortestSleep) replicator_.freshness().resume(now);
   date_set_at_ = now;
   today_ = date_set_ = date;
+  log_.set_common_lead(author_.common_date().lead_for_stamps(log_, date));
   review_certificate_date();
 }
 
 void Meeting::review_certificate_date() {
-  certificate_lead_ = author_.common_date().by_a_chair(log_, today_) - today_;
+  certificate_lead_ = author_.common_date().for_certificates(log_, today_) - today_;
+}
+
+// Nobody is taken to be in by a certificate that it takes for expired itself. But a chair's date is what the
+// certificates were reckoned from.
+Standing Meeting::standing(const PeerId& id) const {
+  const bool given_up = author_.common_date().has_given_up(log_, id) && !log_.is_chair(mesh_.self().id);
+  return standing_of(log_, id, given_up ? kLatestDate : certificate_date());
+}
+
+void Meeting::note_date(Instant now, Peer from, Date theirs) {
+  const PeerId& id = mesh_.member(from).id;
+  CommonDate& dates = author_.common_date();
+  if (!mesh_.is_outsider(from)) dates.note(log_, id, theirs, moment(now).today);
+  const bool is_news = dates.note_holder(log_, id, theirs);
+  if (is_news && (standing(id) == Standing::admitted) == mesh_.is_outsider(from)) review_admission(now);
 }
 
 Present Meeting::present() const {
@@ -130,9 +147,8 @@ void Meeting::handle_letters(Instant now) {
     for (Reader in{letter->bytes}; !in.empty();) {
       std::optional<Message> message = decode(in);
       if (message) order_custody_.overhear(now, from, *message);
-      if (const auto* summary = message ? std::get_if<Summary>(&*message) : nullptr;
-          summary && !mesh_.is_outsider(from))
-        author_.common_date().note(log_, mesh_.member(from).id, summary->date, moment(now).today);
+      if (const Summary* summary = message ? summary_in(*message) : nullptr)
+        note_date(now, from, summary->date);
       if (!message) {
         ++counters_.bad_messages;
       } else if (const auto* ask = std::get_if<AskReceipts>(&*message)) {
@@ -176,6 +192,7 @@ void Meeting::handle_timeout(Instant now) {
                           ? kTick
                           : kTickWhileCatchingUp);
     const Author::Moment at = moment(now);
+    log_.set_common_lead(author_.common_date().lead_for_stamps(log_, at.today));
     replicator_.tick(now, at.today, own_standing_ == Standing::admitted);
     custody_.tick(now);
     order_custody_.tick(now);
@@ -184,6 +201,7 @@ void Meeting::handle_timeout(Instant now) {
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
     if (standing(now) == Standing::admitted) author_.keep_lookout(at);
     if (serves_members()) author_.correct_rolls(at);
+    if (standing(now) == Standing::admitted) author_.keep_tally(at, catch_up_.done());
     if (can_witness(now)) note_accepted_removals();
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
     witness_.look_around(now);
@@ -193,6 +211,7 @@ void Meeting::handle_timeout(Instant now) {
         author_.note_acquaintances(at, present());
         author_.deny_departure(at);
         if (catch_up_.done()) author_.finish_dismissals(at, present());
+        if (catch_up_.done()) author_.settle_clashes(at);
       }
       log_.tidy();
     }
@@ -261,9 +280,7 @@ void Meeting::review_admission(Instant now) {
   review_certificate_date();
   const Standing standing = standing_of(log_, mesh_.self().id, certificate_date());
   floor_changed_ |= std::exchange(own_standing_, standing) != standing;
-  mesh_.set_admission(now, [this](const PeerId& id) {
-    return standing_of(log_, id, certificate_date()) == Standing::admitted;
-  });
+  mesh_.set_admission(now, [this](const PeerId& id) { return this->standing(id) == Standing::admitted; });
   review_guests();
   ++changes_;
 }
@@ -290,7 +307,7 @@ void Meeting::host(Instant now, const Hosting& guest) {
 
 Result<> Meeting::submit(Instant now, Entry entry) {
   if (entry.section() == Section::orders || entry.as<Departure>() || entry.as<Hosting>() ||
-      entry.as<Sighting>() || entry.as<Acquaintance>())
+      entry.as<Sighting>() || entry.as<Acquaintance>() || entry.as<Tally>() || entry.as<Dating>())
     return fail("a guest cannot say that; to chair, install Tidemesh");
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
@@ -374,8 +391,13 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   }
   // Either would undo what was ordered, or strand those who came, while this node was away.
   const bool needs_news = action.verb == Action::Verb::dismiss || action.verb == Action::Verb::new_link;
+  // Whoever proves that there are more orders, and never shows them, must not be safe for that reason.
+  const bool ends_the_wait = (action.verb == Action::Verb::remove || action.verb == Action::Verb::dismiss) &&
+                             catch_up_.is_held_up(now);
+  // A message decides nothing, so it need not wait for this node to catch up.
+  const Standing acts_as = action.verb == Action::Verb::say || ends_the_wait ? own_standing_ : standing(now);
   if (needs_news && !action.at_once && (log_.is_chair(mesh_.self().id) || organiser_key()) &&
-      standing(now) == Standing::admitted && !catch_up_.done() && has_had_company()) {
+      acts_as == Standing::admitted && !catch_up_.done() && has_had_company()) {
     return fail(
         "this node has not heard what happened while it was away; try again once another member has come, or "
         "use {}",
@@ -384,16 +406,17 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
                                               : "`tidemesh chair dismiss WHO --now`, which undoes that "
                                                 "chair's orders of that time, but for removals");
   }
-  // A message decides nothing, so it need not wait for this node to catch up.
   const auto no_id = [] { return EntryId{}; };
-  const Result<EntryId> outcome =
-      check_standing(action.verb == Action::Verb::say ? own_standing_ : standing(now)).and_then([&] {
-        if (action.verb == Action::Verb::say) return author_.say(at, action.text);
-        if (action.verb == Action::Verb::hand) return author_.raise_hand(at, action.on).map(no_id);
-        return author_.give_orders(at, present(), outside(), action).map(no_id);
-      });
+  const Result<EntryId> outcome = check_standing(acts_as).and_then([&] {
+    if (action.verb == Action::Verb::say) return author_.say(at, action.text);
+    if (action.verb == Action::Verb::hand) return author_.raise_hand(at, action.on).map(no_id);
+    return author_.give_orders(at, present(), outside(), action).map(no_id);
+  });
   if (outcome && action.verb == Action::Verb::say) custody_.add(now, *outcome);
-  if (outcome && action.verb > Action::Verb::hand) order_custody_.note_own(now);
+  if (outcome && action.verb > Action::Verb::hand) {
+    order_custody_.note_own(now);
+    tick_at_ = now;  // for its tally
+  }
   follow_log(now);
   return outcome;
 }
@@ -453,6 +476,7 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.attendance_complete = is_complete(Section::visits, now);
   view.chat_trimmed = log_.is_trimmed(Section::chat);
   view.attendance_trimmed = log_.is_trimmed(Section::visits);
+  if (!guest && log_.is_chair(viewer.id)) view.unsure_orders = unsure_orders(log_);
   if (guest && !inside) view.removed.clear();
   view.organiser = !guest && organiser_key().has_value();
   for (Person& person : view.people) {

@@ -47,7 +47,7 @@ class Meeting {
   void host(Instant now, const Hosting& guest);
   // Publishes what a guest has signed.
   Result<> submit(Instant now, Entry entry);
-  Standing standing(const PeerId& guest) const { return standing_of(log_, guest, certificate_date()); }
+  Standing standing(const PeerId& id) const;
   // It has since gone to another node, or opened another page.
   bool is_outdated(const Pass& pass) const;
   // Somebody else has its run here, or else only claims it, and may have it at other nodes.
@@ -114,6 +114,7 @@ class Meeting {
   // By which certificates expire.
   Date certificate_date() const { return today_ + certificate_lead_; }
   void review_certificate_date();
+  void note_date(Instant now, Peer from, Date theirs);
   Present present() const;
   Present outside() const;
   bool has_had_company() const;

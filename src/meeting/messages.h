@@ -22,6 +22,7 @@ struct Summary {
   bool caught_up = false;
   bool with_visits = false;  // which are in no hurry, and are compared less often
   bool is_answer = false;    // and so opens no comparison
+  bool has_proof = false;    // from the receiver, that it lacks orders, so it need not be shown another
   Date date = 0;             // by the sender's wall clock
 
   struct Holding {
@@ -37,6 +38,12 @@ struct Summary {
   // it.
   Stamp news_from = 0;
   std::array<uint64_t, 2> history{};
+};
+
+// The same with a chair's tally of orders that the sender has, so that neither can arrive without the other.
+struct BackedSummary {
+  Summary summary;
+  Entry tally;
 };
 
 // The entries of a section whose ids start with the same `digits` hex digits.
@@ -93,8 +100,11 @@ struct PassedOn {
   Mac proof{};  // of an answer, by a key that only its two ends have
 };
 
-using Message =
-    std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway, PassedOn>;
+using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
+                             PassedOn, BackedSummary>;
+
+// Of either kind, or null.
+const Summary* summary_in(const Message& message);
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

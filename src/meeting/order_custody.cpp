@@ -58,6 +58,7 @@ void OrderCustody::note_own(Instant now) {
 
 void OrderCustody::note(const MeshEvent& event) {
   if (event.kind != MeshEvent::Kind::gone) return;
+  std::erase_if(first_receipts_, [&](const auto& each) { return each.second == event.peer; });
   if (std::erase_if(holders_, [&](const auto& each) { return each.second == event.peer; }) > 0)
     reviewed_.reset();
 }
@@ -65,7 +66,7 @@ void OrderCustody::note(const MeshEvent& event) {
 void OrderCustody::overhear(Instant now, Peer from, const Message& message) {
   if (mesh_.is_outsider(from)) return;
   if (const auto* receipts = std::get_if<Receipts>(&message)) return take_receipts(now, from, *receipts);
-  if (const auto* summary = std::get_if<Summary>(&message)) {
+  if (const Summary* summary = summary_in(message)) {
     if (own_unheld_ || summary->hashes[0] != log_.hash(Section::orders) || !counts(from)) return;
     for (const EntryId id : unheld()) holders_[id] = from;
     return unheld_.clear();
@@ -86,14 +87,25 @@ void OrderCustody::overhear(Instant now, Peer from, const Message& message) {
 
 void OrderCustody::take_receipts(Instant now, Peer from, const Receipts& receipts) {
   if ((!own_unheld_ && now > awaited_until_) || !counts(from)) return;
+  const bool is_enough =
+      !own_unheld_ || log_.is_chair(mesh_.member(from).id) ||
+      std::ranges::none_of(mesh_.linked(), [&](Peer other) { return other != from && counts(other); });
   const size_t before = unheld().size();
+  size_t news = 0;
   for (const EntryId id : receipts.ids) {
-    if (unheld_.erase(id) > 0) holders_[id] = from;
+    if (!unheld_.contains(id)) continue;
+    const auto [first, is_first] = first_receipts_.try_emplace(id, from);
+    const bool is_held = is_enough || first->second != from;
+    news += is_first || is_held;
+    if (!is_held) continue;
+    unheld_.erase(id);
+    holders_[id] = from;
   }
-  if (unheld().size() == before) return;
+  std::erase_if(first_receipts_, [&](const auto& each) { return !unheld().contains(each.first); });
+  if (news == 0) return;
   progress_at_ = now;
   // Questions must not crowd out orders that are still on their way.
-  if (2 * (before - unheld_.size()) < std::min(before, kMostIds)) return;
+  if (2 * news < std::min(before, kMostIds)) return;
   gap_ = kFirstGap;
   ask_at_ = std::min(ask_at_, now);
 }

@@ -10,7 +10,8 @@ namespace tidemesh::meeting {
 // leave the meeting with this node.
 //
 // Mostly that comes for nothing: a member has sent the order, or shown the same hash. For an order that is
-// given here, only a receipt will do, which says that it is on that member's disk.
+// given here, only a receipt will do, which says that it is on that member's disk. A member can lie, so
+// unless it chairs or is the only one within reach, a second must say the same.
 class OrderCustody {
  public:
   static constexpr Duration kLongestWait = 50s;
@@ -56,7 +57,8 @@ class OrderCustody {
 
   std::map<EntryId, Peer> holders_;  // one for each order
   std::set<EntryId> unheld_;
-  std::optional<uint64_t> reviewed_;  // the hash of the orders for which unheld_ is right
+  std::map<EntryId, Peer> first_receipts_;  // for some of those
+  std::optional<uint64_t> reviewed_;        // the hash of the orders for which unheld_ is right
   bool own_unheld_ = false;
   bool ordered_as_chair_ = false;
   Stamp dismissal_then_ = 0;

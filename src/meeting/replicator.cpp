@@ -23,6 +23,8 @@ constexpr Duration kExplainEvery = 3s;  // a dismissal can be many pages
 // A little more than an honest node lets its user send. The rest spreads only by comparisons.
 constexpr Duration kNewsSpacing = 150ms;
 constexpr int kNewsBurst = 40;
+constexpr Duration kOrdersSpreadIn = 3s;
+constexpr Duration kShowTallyEvery = 2s;  // it is twice as long as the summary
 constexpr size_t kMostAuthors = 4096;
 // A node that is catching up fetches different sixteenths of the orders from several members at once.
 constexpr size_t kAskedAtOnce = 3;
@@ -66,10 +68,11 @@ void Replicator::forget(Peer peer) {
 void Replicator::publish(Instant now, Date today, Entry entry) {
   if (!entry.is_in_range() || log_.weigh(entry, today) != Log::Verdict::wanted) return;
   push(now, entry, std::nullopt);
-  add(std::move(entry));
+  add(now, std::move(entry));
 }
 
-void Replicator::add(Entry entry) {
+void Replicator::add(Instant now, Entry entry) {
+  if (entry.section() == Section::orders && urgency_of(entry) == Urgency::barrier) barrier_at_ = now;
   for (Entry& order : log_.add(std::move(entry))) voided_.push_back(std::move(order));
 }
 
@@ -109,9 +112,12 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
   std::visit(Overloaded{[&](Pushed& m) { receive(now, today, from, std::move(m.entry), true); },
                         [&](Fetched& m) { receive(now, today, from, std::move(m.entry), false); },
                         [&](const Summary& m) {
+                          if (afford_answer()) handle(now, today, from, m);
+                        },
+                        [&](BackedSummary& m) {
                           if (!afford_answer()) return;
-                          log_.follow_clock(m.clock, today);
-                          handle(now, today, from, m);
+                          weigh_tally(now, from, std::move(m.tally));
+                          handle(now, today, from, m.summary);
                         },
                         [&](TurnedAway) {
                           Instant& told_at = contact(from).told_grounds_at;
@@ -153,7 +159,7 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
     fetching_from_ = from;
     fetched_at_ = now;
   }
-  add(std::move(entry));
+  add(now, std::move(entry));
 }
 
 // What a newcomer fetches is news to nobody else. What comes across a partition that has healed is.
@@ -170,12 +176,16 @@ bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
 }
 
 void Replicator::handle(Instant now, Date today, Peer from, const Summary& theirs) {
+  log_.follow_clock(theirs.clock, today);
+  contact(from).is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
+  contact(from).has_proof = theirs.has_proof;
   const bool was_catching_up = !catch_up_.done();
   freshness_.note(now, today, from, theirs);
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
   parting_.note(now, from, theirs);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
-  if (theirs.question != 0) summarise(from, {.is_answer = true, .answers = declines ? 0 : theirs.question});
+  if (theirs.question != 0)
+    summarise(now, from, {.is_answer = true, .answers = declines ? 0 : theirs.question});
   for (size_t place = 0; place < kSections; ++place) {
     const Range all{static_cast<Section>(place)};
     const bool same = theirs.hashes[place] == log_.hash(all.section);
@@ -269,16 +279,40 @@ void Replicator::send_grounds(Peer to, const PeerId& about) {
   for (const Entry* entry : grounds_for(log_, about)) outbox_.send(to, Fetched{*entry}, Priority::news);
 }
 
-void Replicator::summarise(Peer to, Summary summary) {
+void Replicator::summarise(Instant now, Peer to, Summary summary) {
   summary.clock = log_.next_stamp(Section::signals, today_);
-  summary.date = today_;
+  // A node that is in only by the members' date knows its own to be wrong, and would be shut out for it.
+  const PeerId& self = mesh_.self().id;
+  const bool is_wrong =
+      admitted_ && log_.find<Certificate>(self) && standing_of(log_, self, today_) != Standing::admitted;
+  summary.date = is_wrong ? 0 : today_;
+  summary.has_proof = freshness_.has_proof_from(to);
   freshness_.describe(summary);
-  outbox_.send(to, summary, Priority::order);
+  const Entry* tally = take_tally_for(now, to);
+  outbox_.send(to, tally ? Message{BackedSummary{summary, *tally}} : summary, Priority::order);
 }
 
-void Replicator::compare_with(Peer peer, bool with_visits) {
+const Entry* Replicator::take_tally_for(Instant now, Peer peer) {
+  Contact& other = contact(peer);
+  // A tally stops a node that lacks a barrier, and one that is only just being pushed is not worth that.
+  const bool may_have_missed = !freshness_.has_same_orders(peer) && now >= barrier_at_ + kOrdersSpreadIn;
+  if (other.has_proof || !(other.is_behind || may_have_missed) ||
+      now < other.shown_tally_at + kShowTallyEvery)
+    return nullptr;
+  other.shown_tally_at = now;
+  return freshness_.tallies().next_to_show();
+}
+
+void Replicator::weigh_tally(Instant now, Peer from, Entry tally) {
+  if (!freshness_.tallies().proves_more(tally)) return;
+  contact(from).work.spend(now, kEntryCost);
+  if (tally.is_authentic(log_.key())) return freshness_.note_proof(now, from, std::move(tally));
+  ++counters_.bad_messages;
+}
+
+void Replicator::compare_with(Instant now, Peer peer, bool with_visits) {
   const bool asks = freshness_.has_questions() || !freshness_.has_same_orders(peer);
-  summarise(peer, {.with_visits = with_visits, .question = asks ? freshness_.question() : 0});
+  summarise(now, peer, {.with_visits = with_visits, .question = asks ? freshness_.question() : 0});
 }
 
 // No chat is pushed to a partner until it is known to have the same orders.
@@ -286,19 +320,19 @@ void Replicator::ask_new_partners(Instant now) {
   for (const Peer partner : mesh_.partners(now)) {
     if (freshness_.has_same_orders(partner) || now < contact(partner).asked_at + kCompareEvery) continue;
     contact(partner).asked_at = now;
-    compare_with(partner, false);
+    compare_with(now, partner, false);
   }
 }
 
 // One is enough: when a partition heals, every member with a link across it does the same.
-void Replicator::compare_on_new_links() {
+void Replicator::compare_on_new_links(Instant now) {
   std::vector<Peer> fresh;
   for (const Peer peer : mesh_.linked()) {
     if (!contact(peer).linked) fresh.push_back(peer);
   }
   for (Contact& each : contacts_) each.linked = false;
   for (const Peer peer : mesh_.linked()) contact(peer).linked = true;
-  if (!fresh.empty()) compare_with(fresh[random_.below(fresh.size())], false);
+  if (!fresh.empty()) compare_with(now, fresh[random_.below(fresh.size())], false);
 }
 
 void Replicator::tick(Instant now, Date today, bool admitted) {
@@ -308,22 +342,22 @@ void Replicator::tick(Instant now, Date today, bool admitted) {
   const bool in_full = admitted && catch_up_.done();
   // A question that waited in the queue would be out of date when it left.
   if (admitted && !outbox_.is_talking()) {
-    for (const Peer peer : catch_up_.take_due(now, mesh_, kAskedAtOnce)) compare_with(peer, false);
+    for (const Peer peer : catch_up_.take_due(now, mesh_, kAskedAtOnce)) compare_with(now, peer, false);
     const std::optional<Peer> peer = fetching_from_ ? std::nullopt : freshness_.take_due_for_history(now);
-    if (peer) compare_with(*peer, true);
-    for (const Peer other : parting_.take_due(now)) summarise(other, {.question = Parting::kDoYouStay});
+    if (peer) compare_with(now, *peer, true);
+    for (const Peer other : parting_.take_due(now)) summarise(now, other, {.question = Parting::kDoYouStay});
   }
-  if (in_full) compare_on_new_links();
+  if (in_full) compare_on_new_links(now);
   if (in_full) ask_new_partners(now);
   if (in_full && fetching_from_ && now >= fetched_at_ + kFetchIsOver)
-    compare_with(*std::exchange(fetching_from_, std::nullopt), true);
+    compare_with(now, *std::exchange(fetching_from_, std::nullopt), true);
   if (now < compare_at_) return;
 
   compare_at_ = now + kCompareEvery;
   const bool slow_round = rounds_++ % kRoundsInSlowRound == 0;
   const auto any_of = [&](std::span<const Peer> peers) { return peers[random_.below(peers.size())]; };
   if ((in_full || slow_round) && !mesh_.linked().empty())
-    compare_with(any_of(mesh_.linked()), slow_round && !fetching_from_);
+    compare_with(now, any_of(mesh_.linked()), slow_round && !fetching_from_);
   // Two members may each hold the other to be outside, and would otherwise never speak.
   if (slow_round && !mesh_.outsiders().empty()) turn_away(now, any_of(mesh_.outsiders()));
 }

@@ -44,16 +44,21 @@ class Replicator {
     Instant told_grounds_at = kLongAgo;
     Instant explained_at = kLongAgo;
     Instant asked_at = kLongAgo;  // whether it has the same orders
+    Instant shown_tally_at = kLongAgo;
+    bool has_proof = false;
+    bool is_behind = false;  // by its last summary, it is catching up and has other orders
   };
 
   Contact& contact(Peer peer);
   void receive(Instant now, Date today, Peer from, Entry entry, bool pushed);
-  void add(Entry entry);
+  void add(Instant now, Entry entry);
   void push(Instant now, const Entry& entry, std::optional<Peer> from);
   bool may_pass_on(Instant now, const Entry& entry, bool pushed);
   bool may_tell(Peer peer, const Entry& entry) const;
   bool may_compare(Peer peer, Section section) const;
   void handle(Instant now, Date today, Peer from, const Summary& theirs);
+  void weigh_tally(Instant now, Peer from, Entry tally);
+  const Entry* take_tally_for(Instant now, Peer peer);
   void open_orders(Peer with, uint64_t it_has);
   void handle(Peer from, const Branches& theirs);
   void handle(Peer from, const Listing& theirs);
@@ -61,9 +66,9 @@ class Replicator {
   void send_grounds(Peer to, const PeerId& about);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
   void send_order(Peer to, const Entry& order);
-  void summarise(Peer to, Summary summary);
-  void compare_with(Peer peer, bool with_visits);
-  void compare_on_new_links();
+  void summarise(Instant now, Peer to, Summary summary);
+  void compare_with(Instant now, Peer peer, bool with_visits);
+  void compare_on_new_links(Instant now);
   void ask_new_partners(Instant now);
 
   Log& log_;
@@ -80,7 +85,8 @@ class Replicator {
   Instant visits_in_step_at_ = kLongAgo;
   std::vector<Entry> voided_;
 
-  Date today_ = 0;  // at the last tick
+  Date today_ = 0;                 // at the last tick
+  Instant barrier_at_ = kLongAgo;  // when the last such order came
   Instant compare_at_;
   uint64_t rounds_ = 0;
   size_t next_branch_;                 // of the orders, while it fetches them

@@ -38,6 +38,7 @@ struct View {
   std::vector<PeerId> hands;
   std::vector<PeerId> line;
   std::vector<PeerId> recording;
+  std::vector<std::string> unsure_orders;  // only for a chair
   bool chat_complete = false;
   bool attendance_complete = false;
   bool chat_trimmed = false;

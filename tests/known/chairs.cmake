@@ -1,3 +1,1 @@
 known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemoveSomebody)
-known_cpp_bug(lone-wrong-date meeting WrongDate OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder)
-known_cpp_bug(own-date-and-certificates meeting ExpiredCertificate NorIfNoChairIsThere)

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Instant kStart{100s};
 constexpr CatchUp::Answer kAhead{.caught_up = true, .has_more = true};
+constexpr CatchUp::Answer kBareClaim{.caught_up = true, .has_more = true, .bare = true};
 constexpr CatchUp::Answer kAgrees{.in_step = true, .caught_up = true};
 
 TEST(CatchUp, OneMembersWordIsNotEnoughUnlessItChairs) {
@@ -34,11 +35,11 @@ TEST(CatchUp, NodesThatAllStartTogetherBelieveEachOtherOnceNobodyKnowsMore) {
 
 TEST(CatchUp, AMemberThatNeverAgreesHoldsItUpOnlyWhileOrdersComeOfIt) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, kAhead);
+  node.note(kStart, Peer{1}, kBareClaim);
   node.note_progress(kStart + 20s);
-  node.note(kStart + 49s, Peer{1}, kAhead);
+  node.note(kStart + 49s, Peer{1}, kBareClaim);
   EXPECT_FALSE(node.done());
-  node.note(kStart + 51s, Peer{1}, kAhead);
+  node.note(kStart + 51s, Peer{1}, kBareClaim);
   EXPECT_TRUE(node.done());
 }
 
@@ -54,16 +55,16 @@ TEST(CatchUp, SoDoesOneThatDiffersWithoutClaimingMore) {
 
 TEST(CatchUp, ALiarDoesNotUseUpThePatienceThatAChairIsOwed) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, kAhead);
-  node.note(kStart + 29s, Peer{2}, {.caught_up = true, .chair = true});
-  node.note(kStart + 58s, Peer{1}, kAhead);
+  node.note(kStart, Peer{1}, kBareClaim);
+  node.note(kStart + 29s, Peer{2}, {.caught_up = true, .chair = true, .bare = true});
+  node.note(kStart + 58s, Peer{1}, kBareClaim);
   EXPECT_FALSE(node.done());
-  node.note(kStart + 60s, Peer{1}, kAhead);
+  node.note(kStart + 60s, Peer{1}, kBareClaim);
   EXPECT_TRUE(node.done());
 }
 
-// The same answers come from a liar, and that one must not hold it up for ever.
-TEST(CatchUp, DISABLED_WaitsForOneHonestMemberWhoseOrdersAreLostForHalfAMinute) {
+// Its claim comes with a chair's tally, which a liar's cannot.
+TEST(CatchUp, WaitsForOneHonestMemberWhoseOrdersAreLostForHalfAMinute) {
   CatchUp node{false, kStart};
   for (Instant now = kStart; now < kStart + 40s; now += 1s) node.note(now, Peer{1}, kAhead);
   EXPECT_FALSE(node.done());
@@ -71,21 +72,21 @@ TEST(CatchUp, DISABLED_WaitsForOneHonestMemberWhoseOrdersAreLostForHalfAMinute) 
 
 TEST(CatchUp, TwoWhoAgreeDoNotEndTheWaitWhileAThirdShowsNewOrders) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, kAhead);
+  node.note(kStart, Peer{1}, kBareClaim);
   node.note(kStart, Peer{2}, kAgrees);
   for (Instant now = kStart; now < kStart + 60s; now += 1s) {
     node.note(now, Peer{3}, kAgrees);
     ASSERT_FALSE(node.done());
     node.note_progress(now);
   }
-  node.note(kStart + 62s, Peer{1}, kAhead);
+  node.note(kStart + 62s, Peer{1}, kBareClaim);
   EXPECT_TRUE(node.done());
 }
 
 TEST(CatchUp, NoTimerEndsTheWaitWhileTwoWhoAreVouchedForHaveMore) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true});
-  node.note(kStart, Peer{2}, {.caught_up = true, .vouched = true});
+  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true, .bare = true});
+  node.note(kStart, Peer{2}, {.caught_up = true, .vouched = true, .bare = true});
   node.note(kStart + 1h, Peer{3}, {.in_step = true});
   EXPECT_FALSE(node.done());
 }
@@ -93,14 +94,14 @@ TEST(CatchUp, NoTimerEndsTheWaitWhileTwoWhoAreVouchedForHaveMore) {
 TEST(CatchUp, NorWhileItHasNothingAndAnybodyHasMore) {
   CatchUp node{false, kStart};
   node.set_blank(true);
-  node.note(kStart, Peer{1}, kAhead);
+  node.note(kStart, Peer{1}, kBareClaim);
   node.note(kStart + 1h, Peer{2}, {.in_step = true});
   EXPECT_FALSE(node.done());
 }
 
 TEST(CatchUp, MadeUpMembersCannotHoldItUpForEver) {
   CatchUp node{false, kStart};
-  for (uint16_t liar = 0; liar < 32; ++liar) node.note(kStart + liar * 1s, Peer{liar}, kAhead);
+  for (uint16_t liar = 0; liar < 32; ++liar) node.note(kStart + liar * 1s, Peer{liar}, kBareClaim);
   EXPECT_TRUE(node.done());
 }
 
@@ -110,7 +111,7 @@ TEST(CatchUp, NewcomersDoNotBelieveEachOtherWhileTheirDoorIsAheadSilentOrOutOfRe
   node.follow_links(kStart, both);
   node.note(kStart + 5s, Peer{2}, {.in_step = true});
   EXPECT_FALSE(node.done());
-  node.note(kStart + 6s, Peer{1}, kAhead);
+  node.note(kStart + 6s, Peer{1}, kBareClaim);
   node.follow_links(kStart + 10s, std::span{both}.last(1));
   EXPECT_FALSE(node.done());
   node.follow_links(kStart + 11s, {});

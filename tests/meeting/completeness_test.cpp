@@ -101,6 +101,20 @@ TEST_F(Completeness, AMemberWhoMakesUpAMessageEverySecondDoesNotPutItOffForEver)
   EXPECT_TRUE(bo->is_complete(Section::chat, now));
 }
 
+TEST_F(Completeness, NorDoesOneWhoGoesOnBackdatingItsOwn) {
+  Machine &ada = add_strong(), &mal = add_strong();
+  run_for(10s);
+  const Identity own{Seed{mal.number, 1}};
+  for (Stamp stamp = 1; stamp < 1300; ++stamp, run_for(100ms)) {
+    const Entry message = Entry::sign(own, ada->log().key(), stamp, Chat{});
+    give(mal, message);
+    mal.run->mesh.post(*mal.run->mesh.find(ada.id()), encode(Fetched{message}));
+    if (stamp == 100 || stamp > 1100) {
+      ASSERT_EQ(ada->is_complete(Section::chat, now), stamp > 100) << stamp;
+    }
+  }
+}
+
 TEST_F(Completeness, ComesAndStaysThoughTheChatNeverStops) {
   for (int each = 0; each < 12; ++each) add_strong();
   for (const size_t restarting : {12, 1}) {

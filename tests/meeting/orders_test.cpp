@@ -144,10 +144,36 @@ TEST_F(ExpiredCertificate, IsNotHonouredByANodeWhoseClockIsSlow) {
   expect_everywhere(mal, Standing::waiting);
 }
 
-TEST_F(ExpiredCertificate, DISABLED_NorIfNoChairIsThere) {
+TEST_F(ExpiredCertificate, NorIfNoChairIsThere) {
   gather(di, mal);
   pass(10s);
   EXPECT_EQ(standing(mal, di), Standing::waiting);
+}
+
+TEST_F(ExpiredCertificate, NorIfItsHolderLiesAndMostRegularsDoNot) {
+  Laptop& fay = laptop("Fay");
+  gather(ada);
+  for (const Laptop* regular : {&bo, &cy, &fay})
+    order(ada, {.verb = Verb::admit, .who = regular->id.to_string(), .text = regular->name});
+  gather(bo, cy, fay);
+  stop_all();
+  mal.ahead_ms = -kMonth;
+  gather(bo, cy, fay, di, mal);
+  pass(10s);
+  EXPECT_EQ(standing(mal, di), Standing::waiting);
+}
+
+TEST_F(WrongDate, OfAHolderThatKnowsBetterDoesNotShutItOutAtANewcomer) {
+  gather(ada, bo, cy);
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  di.ahead_ms = 2 * kMonth;
+  gather(di);
+  order(ada, Verb::admit, di);
+  pass(20s);
+  stop(cy);
+  cy.side = di.side = 1;
+  gather(cy);
+  EXPECT_EQ(standing(di, cy), Standing::admitted);
 }
 
 TEST_F(ExpiredCertificate, IsNotRevivedByMembersWhoLieAboutTheDate) {
@@ -174,7 +200,7 @@ TEST_F(WrongDate, OfAChairDoesNotUndoWhatItLaterOrdersAgainInCompany) {
   expect_everywhere(mal, Standing::removed);
 }
 
-TEST_F(WrongDate, DISABLED_OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
+TEST_F(WrongDate, OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
   gather(ada, bo, cy);
   order(ada, Verb::appoint, bo);
   bo.ahead_ms = kMonth;
@@ -186,6 +212,82 @@ TEST_F(WrongDate, DISABLED_OfAChairWhoHasHeardNoOtherDoesNotBeatALaterOrder) {
   stop_all();
   gather(ada, bo, cy);
   EXPECT_EQ(cy.run->meeting.view(now).title, "Ada");
+}
+
+// Bo and then Ada give an order, each alone, and are started again before they meet.
+class LoneOrders : public Room {
+ protected:
+  void SetUp() override {
+    gather(ada, bo, cy, di, mal);
+    order(ada, Verb::appoint, bo);
+    stop_all();
+  }
+  void give_alone(Laptop& chair, const Action& action) {
+    gather(chair);
+    order(chair, action);
+    stop_all();
+  }
+  void meet() {
+    gather(cy, di, ada, bo);
+    pass(10s);
+  }
+  static auto unsure(Laptop& at, Instant now) { return at.run->meeting.view(now).unsure_orders; }
+};
+
+TEST_F(LoneOrders, TheLaterWinsWhicheverClockIsWrongAndWhicheverWay) {
+  for (const int64_t ahead_ms : {-kMonth, kMonth}) {
+    for (const bool bo_is_later : {true, false}) {
+      bo.ahead_ms = ahead_ms;
+      give_alone(bo_is_later ? ada : bo, {.verb = Verb::title, .text = "earlier"});
+      give_alone(bo_is_later ? bo : ada, {.verb = Verb::title, .text = "later"});
+      meet();
+      EXPECT_EQ(cy.run->meeting.view(now).title, "later") << ahead_ms << bo_is_later;
+      EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+      stop_all();
+      now += 31 * 24h;
+    }
+  }
+}
+
+TEST_F(LoneOrders, ALockOfTheOtherChairsIsGivenAgainToo) {
+  bo.ahead_ms = kMonth;
+  give_alone(bo, {.verb = Verb::door, .door = DoorMode::open});
+  give_alone(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  meet();
+  EXPECT_EQ(door_mode(cy.log()), DoorMode::locked);
+}
+
+TEST_F(LoneOrders, OnceTheClockIsPutRightTheSaferWinsAndTheChairsAreTold) {
+  for (const bool bo_removes : {true, false}) {
+    bo.ahead_ms = kMonth;
+    give_alone(bo,
+               {.verb = bo_removes ? Verb::remove : Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
+    give_alone(ada,
+               {.verb = bo_removes ? Verb::admit : Verb::remove, .who = mal.id.to_string(), .text = "Mal"});
+    bo.ahead_ms = 0;
+    meet();
+    expect_everywhere(mal, Standing::removed);
+    for (Laptop* chair : {&ada, &bo})
+      EXPECT_THAT(unsure(*chair, now), testing::ElementsAre(HasSubstr("admission")));
+    order(bo, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
+    pass(10s);
+    expect_everywhere(mal, Standing::admitted);
+    EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+    stop_all();
+    now += 31 * 24h;
+  }
+}
+
+TEST_F(LoneOrders, OneThatAnswersAnotherWinsWhateverItsDate) {
+  gather(ada, bo, cy);
+  order(ada, Verb::remove, mal);
+  stop_all();
+  bo.ahead_ms = kMonth;
+  give_alone(bo, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
+  bo.ahead_ms = 0;
+  meet();
+  expect_everywhere(mal, Standing::admitted);
+  EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
 }
 
 using Naming = Room;

@@ -61,7 +61,7 @@ TEST_F(WrongClock, AHandStaysUpWhenAnEarlierRunsLaterStampComesAcrossACut) {
   EXPECT_THAT(ada->view(now).hands, ElementsAre(bo.id()));
 }
 
-TEST_F(WrongClock, DISABLED_ACheatCannotMakeItHoldUpItsOwnersMessages) {
+TEST_F(WrongClock, ACheatCannotMakeItHoldUpItsOwnersMessages) {
   Machine &ada = add(), &bo = add(2 * kHour);
   const Stamp last_allowed = kLatestDate + today() + 2 * kHour;
   ASSERT_TRUE(bo->submit(now, Entry::sign(kCy, bo->log().key(), last_allowed, Chat{0, "", "cheat"})));
@@ -69,6 +69,28 @@ TEST_F(WrongClock, DISABLED_ACheatCannotMakeItHoldUpItsOwnersMessages) {
   ASSERT_TRUE(say(bo, "honest"));
   run_for(5s);
   EXPECT_THAT(chat_of(ada->log()), testing::Contains("honest"));
+}
+
+TEST_F(WrongClock, NorHideTheOthersMessagesAndSignalsFromOneThatIsBehind) {
+  Machine &ada = add(), &bo = add(), &cy = add(-kMonth);
+  ASSERT_TRUE(
+      bo->submit(now, Entry::sign(kCy, bo->log().key(), kLatestDate + today(), Chat{0, "", "cheat"})));
+  run_for(1s);
+  ASSERT_TRUE(say(bo, "question"));
+  ASSERT_TRUE(say(cy, "answer"));
+  ASSERT_TRUE(act(bo, {.verb = Verb::hand, .on = true}));
+  for (Machine* each : {&ada, &cy})
+    EXPECT_THAT(chat_of((*each)->log()), ElementsAre("cheat", "question", "answer"));
+  EXPECT_THAT(cy->view(now).hands, ElementsAre(bo.id()));
+}
+
+TEST_F(WrongClock, MadeUpMembersCannotRaiseTheLimitOnStamps) {
+  Machine &ada = add(), &bo = add();
+  for (int liar = 0; liar < 5; ++liar) add(12 * kMonth);
+  const Entry cheat = Entry::sign(kCy, bo->log().key(), kLatestDate + today() + kMonth, Chat{0, "", "cheat"});
+  for (Machine* each : {&ada, &bo}) EXPECT_FALSE((*each)->submit(now, cheat));
+  ASSERT_TRUE(say(bo, "honest"));
+  EXPECT_THAT(chat_of(ada->log()), ElementsAre("honest"));
 }
 
 }  // namespace

@@ -81,6 +81,8 @@ export interface MeetingState {
   line: PeerId[];
   recording: PeerId[];
   /** The node has all of these that it knows how to get. */
+  /** What two chairs gave orders on, when nobody can tell which came first. */
+  unsureOrders?: string[];
   chatComplete: boolean;
   attendanceComplete: boolean;
   /** There has been more than a node holds, so older messages may be missing. */

@@ -50,6 +50,8 @@ function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
       warn.push(
         `${count(state.noRoom.length, "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
       );
+    for (const subject of state.unsureOrders ?? [])
+      warn.push(`Two chairs gave orders on ${subject}, one with a wrong date. Give the right one again.`);
     if (state.chair && state.waiting.length > 0 && panels.open !== "people")
       news.push({
         tone: "good",

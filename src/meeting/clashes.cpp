@@ -1,0 +1,128 @@
+#include "meeting/clashes.h"
+
+#include <fmt/format.h>
+
+#include "base/algorithms.h"
+#include "base/overloaded.h"
+#include "meeting/stamps.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+constexpr Date kSlackMs = 5000;  // a reading of another's clock is as old as its letter
+
+bool has_pages(const Entry& order) { return order.as<Door>() || order.as<NewLink>(); }
+
+bool is_restraint(const Entry& order) {
+  return std::visit(
+      Overloaded{[](const Removal&) { return true; }, [](const Door& m) { return m.mode != DoorMode::open; },
+                 [](const Mute& m) { return m.on; },
+                 [](const CameraOrder& m) { return m.place == Place::barred; },
+                 [](const auto&) { return false; }},
+      order.body);
+}
+
+const Entry* in_force(const Log& log, EntryId id) {
+  const auto found = log.by_id(Section::orders).find(id);
+  if (found == log.by_id(Section::orders).end()) return nullptr;
+  const Entry* order = found->second;
+  const auto is_later = [&](const Entry* page) { return page->stamp > order->stamp; };
+  return has_pages(*order) && std::ranges::any_of(rivals_of(log, order->body), is_later) ? nullptr : order;
+}
+
+// All that the log remembers about the same thing.
+std::vector<const Entry*> about_the_same(const Log& log, const Entry& order) {
+  std::vector<const Entry*> all = log.overruled();
+  std::ranges::copy(rivals_of(log, order.body), std::back_inserter(all));
+  std::erase_if(all, [&](const Entry* each) {
+    return has_pages(order) ? each->body.index() != order.body.index() : each->subject() != order.subject();
+  });
+  return all;
+}
+
+const Entry* latest_up_to(const std::vector<const Entry*>& orders, Stamp end) {
+  const Entry* latest = nullptr;
+  for (const Entry* each : orders) {
+    if (each->stamp <= end && (!latest || each->order() > latest->order())) latest = each;
+  }
+  return latest;
+}
+
+std::string describe(const Entry& order) {
+  const auto of = [&](const char* what) {
+    return fmt::format("the {} of {:.8}", what, order.subject().who.to_string());
+  };
+  if (order.as<Certificate>() || order.as<Removal>()) return of("admission");
+  if (order.as<Mute>()) return order.subject().who == kEverybody ? "muting everybody" : of("microphone");
+  if (order.as<CameraOrder>()) return of("camera");
+  return order.as<Door>()        ? "the door"
+         : order.as<NewLink>()   ? "the link"
+         : order.as<Title>()     ? "the title"
+         : order.as<Spotlight>() ? "the spotlight"
+                                 : "the camera places";
+}
+
+}  // namespace
+
+Stamp latest_rival_known(const Log& log, const PeerId& chair, const Body& order) {
+  Stamp latest = 0;
+  for (const Entry* rival : rivals_of(log, order)) {
+    const Dating* own = log.find<Dating>(chair, rival->id);
+    latest = std::max(latest, own && own->state == Dating::State::unshared ? own->after : rival->stamp);
+  }
+  return latest;
+}
+
+std::vector<Entry> pages_of(const Log& log, const PeerId& chair, EntryId id) {
+  std::vector<const Entry*> known = log.overruled();
+  for (const auto& [each, order] : log.by_id(Section::orders)) known.push_back(order);
+  const auto found = std::ranges::find(known, id, &Entry::id);
+  std::vector<Entry> pages;
+  if (found == known.end()) return pages;
+  for (const Entry* each : about_the_same(log, **found)) {
+    if (each->author == chair && each->stamp == (*found)->stamp) pages.push_back(*each);
+  }
+  return pages;
+}
+
+std::vector<Clash> clashes_of(const Log& log, const PeerId& chair, const CommonDate& dates, Date own_date) {
+  std::vector<Clash> clashes;
+  const Date today = dates.from(log, own_date);
+  for (const Entry& entry : log.all<Dating>()) {
+    const Dating& dating = *entry.as<Dating>();
+    const Entry* winner = log.find<Appointment>(entry.author) ? in_force(log, dating.order) : nullptr;
+    if (!winner || winner->author != entry.author || winner->author == chair ||
+        winner->stamp <= today + kSlackMs)
+      continue;
+    const Entry* own = latest_up_to(about_the_same(log, *winner), today + kSlackMs);
+    if (!own || own->author != chair || own->stamp <= dating.after) continue;
+    if (const Entry* dismissal = log.dismissal_of(chair); dismissal && dismissal->stamp >= own->stamp)
+      continue;
+
+    // A clock that has been put right since makes this lie in the future too.
+    const int64_t error =
+        dates.ahead_ms(winner->author).value_or(today - own_date) - static_cast<int64_t>(today - own_date);
+    const int64_t given = static_cast<int64_t>(dating.given) - error;
+    const bool is_known = dates.is_borne_out(log, own_date) && given <= static_cast<int64_t>(today);
+    if (is_known && given >= static_cast<int64_t>(own->stamp)) continue;
+    using enum Clash::Verdict;
+    const bool is_safer = is_restraint(*own) && !is_restraint(*winner) && dates.is_borne_out(log, own_date);
+    clashes.push_back({pages_of(log, chair, own->id), winner->id,
+                       is_known   ? own_is_later
+                       : is_safer ? own_is_safer
+                                  : unsure});
+  }
+  return clashes;
+}
+
+std::vector<std::string> unsure_orders(const Log& log) {
+  std::vector<std::string> subjects;
+  for (const Entry& entry : log.all<Dating>()) {
+    if (entry.as<Dating>()->state != Dating::State::unsure || !log.is_chair(entry.author)) continue;
+    const Entry* order = in_force(log, entry.as<Dating>()->order);
+    if (order && !contains(subjects, describe(*order))) subjects.push_back(describe(*order));
+  }
+  return subjects;
+}
+
+}  // namespace tidemesh::meeting

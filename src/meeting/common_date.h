@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "meeting/log.h"
+
+namespace tidemesh::meeting {
+
+// What the members' clocks say of this node's. Members can lie and be made up, so each use has a rule of its
+// own, by which they cannot move the date in the way that would do harm. `own` is this node's date.
+class CommonDate {
+ public:
+  void note(const Log& log, const PeerId& member, Date theirs, Date own);
+  // For anybody, admitted or not. Returns whether it changes what has_given_up() may say.
+  bool note_holder(const Log& log, const PeerId& member, Date theirs);
+  // This node's own clock has been set.
+  void note_jump(int64_t forward_ms);
+
+  // For orders. Two chairs who cannot hear each other have only the date to rank theirs by, so each goes by
+  // the one that most of those whom it has lately heard have. Those who have been shut out since do not
+  // count. If it has heard any who chair or are vouched for, the rest only choose among their dates and its
+  // own.
+  Date from(const Log& log, Date own) const;
+  // Some member who has not been shut out has that date.
+  bool is_borne_out(const Log& log, Date own) const;
+  // How far that member's clock is ahead of this node's, if it has lately been heard.
+  std::optional<int64_t> ahead_ms(const PeerId& member) const;
+  // By which certificates expire: the same if a chair has that date too. Else the regulars can only make it
+  // later, which lets nobody in.
+  Date for_certificates(const Log& log, Date own) const;
+  // By its own date that member's certificate has expired, and nobody else bears out this node's.
+  bool has_given_up(const Log& log, const PeerId& holder) const;
+  // From this node's date to the one that limits stamps. Without a chair the members can only make it
+  // earlier, and one of two is enough for that: an entry that is stamped too late is refused.
+  int64_t lead_for_stamps(const Log& log, Date own) const;
+
+ private:
+  struct Reading {
+    PeerId member;
+    int64_t ahead_ms;
+  };
+
+  // Of two in the middle, it takes the one that is nearer to `leaning`.
+  int64_t error(const Log& log, Date own, int64_t leaning = 0) const;
+  bool has_a_chair(const Log& log, int64_t ahead_ms) const;
+  bool all_agree() const;
+
+  std::deque<Reading> readings_;     // the latest last
+  std::map<PeerId, Date> given_up_;  // when the certificate ends that each takes for expired
+};
+
+}  // namespace tidemesh::meeting

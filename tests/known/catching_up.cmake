@@ -1,1 +1,0 @@
-known_cpp_bug(outwaited meeting CatchUp WaitsForOneHonestMemberWhoseOrdersAreLostForHalfAMinute)

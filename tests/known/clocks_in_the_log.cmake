@@ -1,1 +1,0 @@
-known_cpp_bug(last-stamp meeting WrongClock ACheatCannotMakeItHoldUpItsOwnersMessages)
