@@ -1,4 +1,4 @@
-# A wrong date made certificates expire at once, or never (partly open)
+# A wrong date made certificates expire at once, or never
 
 **How it showed.** A chair whose clock was two months slow admitted somebody, who went on waiting; its lock passed last week's visitors. A node whose clock was ahead took its own certificate for expired, and one that was behind honoured an expired one.
 
@@ -10,5 +10,8 @@
 
 **Cost.** Members who lie together to a chair that hears no other chair, and nobody vouched for, can make its certificates last a year longer.
 
-**Still open.** With no chair to bear it out, a node goes by its own date. It cannot tell members who are right from members who lie to revive a certificate, and alone with the holder it has no other date at all.
-`known.own-date-and-certificates` shows it.
+**With no chair there,** a node went by its own date, lest members lie to revive a certificate. But a later date lets nobody in. So it now takes the later of its own and most regulars', and alone with the holder, the later of their two.
+Tests: `ExpiredCertificate.NorIf...`, `WrongDate.OfAHolderThatKnowsBetter...`. Cost: most of the regulars that a node hears can together make certificates lapse early there, until a chair comes.
+
+**What cannot be known.** A node whose clock is slow, alone with a holder who lies by as much, receives exactly what it would have received on that earlier day, when it had to let the holder in. No rule can tell the two apart.
+One whose clock is ahead, with no chair there, errs on the safe side, and shuts holders out.

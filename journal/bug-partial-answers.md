@@ -6,7 +6,7 @@
 
 **Fix.** A summary says of each section whether its sender has all of it, and a node decides that for chat and visits by the same rule as for orders. The meeting's state has `chat_complete`
 and `attendance_complete`. The commands wait 10 s for that, and otherwise print what there is, say that it is incomplete, and exit 1. The page says so too, and holds the download back.
-A node that finds nobody answers from its disk, unless it has never been in the meeting. One that is kept out says that it prints only what it had.
+A node that finds nobody answers from its disk, unless it has never been in the meeting. One that is kept out says that it prints only what it had. Both exit 0, with a note: they know of nobody who has more for them, and no retry would help.
 
 **Tests.** `sim.Of/CatchingUp.NewcomersCallChatAndAttendanceCompleteOnlyWhenTheyAre`, `daemon.ChairingTest.ANodeThatReachesNobodySaysThatItsAnswersAreIncomplete` and `page.incomplete`.
 

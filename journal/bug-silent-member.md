@@ -10,5 +10,4 @@
 
 **Cost.** Liars of all three ranks, one after another, could hold a node up for 2 minutes where it was 30 s.
 
-**Still open.** One honest member whose orders are all lost for 30 s, while its summaries arrive, sends the same messages as a liar. One of the two has to be misjudged. To wait for ever on a chair's word alone
-would let a rogue chair keep the organiser from dismissing it. `known.outwaited` shows it.
+These limits now hold only for claims that [no chair has signed for](bug-outwaited.md).

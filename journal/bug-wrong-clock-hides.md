@@ -13,9 +13,11 @@ cannot be used up. A hand that the log does not take is an error, and one that a
 **Cost.** Once a clock has been ahead, stamps count up from there until the date overtakes them. Messages that were written on two sides of a cut are then interleaved by count, not by time.
 A guest's pass may carry any stamp.
 
-**Limits.** A cheat can sign at the limit itself. Others follow it, and a node whose clock is slower than theirs then takes their entries late by the difference, until that much time has passed.
-A fixed limit would be worse: there would be no room above the cheat, for good. Taking later stamps without following them would let a cheat pin its words to the end of the chat, for good. `known.last-stamp` shows it.
+**At the limit.** A cheat could sign at the very limit of a node whose clock was ahead. That node followed it, and the others then refused its owner's entries. Now what a node takes and what it writes have two limits.
+The members' date can lower the second, which gets nothing refused. Only a chair's word, with theirs, raises either. Tests: `WrongClock.ACheatCannot...`, `.NorHide...`, `.MadeUpMembersCannotRaise...`.
+After such a cheat, a node whose own clock is slow still takes others' entries late until it has heard a chair, and members who lie together that the date is earlier can misorder the chat until they are removed.
+A fixed limit would leave no room above the cheat. Taking later stamps without following them would let it pin its words to the end of the chat.
 
-**Tried against the fix.** The limit was made to go by the middle one of the members' dates. That mended the case above, but was undone: made-up members can be most of those whom a node hears,
+**Tried against the fix.** One limit for both was made to go by the middle one of the members' dates. That mended the case above, but was undone: made-up members can be most of those whom a node hears,
 and could then raise the limit, have honest entries stamped up there, and leave them refused for good, though every clock is right. A limit that rises with the stamps held is no better, as a cheat could walk it to the last number.
 In [drawn meetings](drawn-meetings.md), with clocks that jump by hours and months, all ended with the same chat and attendance.

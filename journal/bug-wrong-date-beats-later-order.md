@@ -12,10 +12,15 @@ one of the two clocks was wrong, and it gives the order again. An order stamped 
 
 **Cost.** Six bytes in each summary, which older nodes cannot read.
 
-**Still open.** A chair with a wrong date that has heard fewer than two right ones stamps by its own, and members who lie together can lend it a wrong one until they are removed. If another chair then orders the opposite without having seen that, and is restarted before it hears of it, the wrong date wins.
-Neither saw the other's order, and nothing is left that says which came first. `known.lone-wrong-date` shows it.
+**A chair who has heard nobody** stamps by its own date, and a wrong one then beat another chair's later order. Now it writes a *dating* too: what its clock read, and which rivals it knew.
+The chair who lost takes off the error that the other's clock still shows, and gives its order again if that is the later. One whose own clock was slow does the same, even after a restart. Tests: `WrongDate.OfAChairWhoHasHeardNoOther...`, `LoneOrders.*`.
+It costs a new kind of entry, and the wrong order is in force until both chairs have met the members, and for up to 3 s more.
+
+**What cannot be known.** Let a chair order at noon with its clock 30 days ahead, or at two with it 30 days less two hours ahead, and then set it right. Both leave the same bytes everywhere, and another chair's order at one is the later in only one of them.
+So when a stamp lies in the future and its clock no longer shows why, the order that removes, closes, mutes or bars wins, and `tidemesh chair` and the page tell the chairs to give the right one again.
+Nothing shows that a clock was wrong if its date has passed by the time the two meet, or if it was slow and has been put right. Members who lie together can still lend a chair a wrong date until they are removed.
 
 **Tried against the fix.** Twenty made-up members moved a stamp by a month, though another chair was there. Now the rest only choose among the dates of chairs and of those vouched for, if any were heard (`WrongDate.OfManyMadeUpMembers...`). [Certificates](bug-certificates-by-wrong-date.md) went by a wrong date too.
 
-**Tried, and failed,** for what is open: to take the error that the other chair's clock still shows off its stamp, and give the order again if it then is the later. That passed the known case. But it undid a removal which that chair had since given again,
-and 2 of 480 [drawn meetings](drawn-meetings.md) ended with an overruled order in force. Once that clock has been set right, the two sequences leave the same bytes everywhere, so no rule can get both right.
+**Tried, and failed,** before there were datings: to take the error that the other chair's clock still shows off its stamp, and give the order again if it then is the later. That passed the known case. But it undid a removal which that chair had since given again,
+and 2 of 480 [drawn meetings](drawn-meetings.md) ended with an overruled order in force. An order that is given in company has no dating, and so is never undone.

@@ -25,6 +25,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [flood-fills-disk](bug-flood-fills-disk.md): A long flood could fill the disk, and then cost orders.
 - [served-before-catching-up](bug-served-before-catching-up.md): A node served others before it had heard who was removed.
 - [silent-member](bug-silent-member.md): A member who kept its link and said nothing held a node in `catching_up` for ever.
+- [outwaited](bug-outwaited.md): A timer ended the wait for orders that a member really had.
+- [one-receipt](bug-one-receipt.md): One member's lie could confirm that an order was safe.
+- [backlog-stamped-fresh](bug-backlog-stamped-fresh.md): A feed's frames that had waited behind a held one were stamped as fresh.
+- [guest-says-it-twice](bug-guest-says-it-twice.md): A guest could be led to send a message twice.
 - [new-link-strands](bug-new-link-strands.md): A chair who was first in, and replaced the link, sent members to the waiting room.
 - [organiser-alone](bug-organiser-alone.md): An organiser who stayed alone could neither replace a leaked link nor dismiss a deputy.
 - [guests-only-link](bug-guests-only-link.md): A host whose only company had been guests could never replace the link again.
@@ -32,7 +36,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [completeness](bug-completeness.md): The chat was called complete while it was being fetched, and never while it was busy.
 - [chat-cut-short](bug-chat-cut-short.md): `tidemesh chat` printed a part of the history and exited 0, if the node stalled.
 - [wrong-date-beats-later-order](bug-wrong-date-beats-later-order.md): One wrong date made later orders lose to earlier ones.
-- [certificates-by-wrong-date](bug-certificates-by-wrong-date.md): A wrong date made certificates expire at once, or never (partly open).
+- [certificates-by-wrong-date](bug-certificates-by-wrong-date.md): A wrong date made certificates expire at once, or never.
 - [wrong-clock-hides](bug-wrong-clock-hides.md): A wrong clock misordered replies, hid hands and the recording sign, and cut its owner off from the chat.
 - [flood-jams-store](bug-flood-jams-store.md): A flood of entries by made-up keys stopped the chat, and put out guests, tickets and hands, for a day.
 - [flood-hides-chat](bug-flood-hides-chat.md): A flood pushed chat that was on the disks out of what `chat`, the page and latecomers get (open for a crowd of real keys).

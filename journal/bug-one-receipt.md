@@ -1,0 +1,11 @@
+# One member's lie could confirm that an order was safe
+
+**How it showed.** By reading, and then in virtual time: a receipt from a member who had saved nothing ended the chair's wait.
+
+**Cause.** One receipt was enough, from anybody.
+
+**Fix.** For its own orders a chair waits for two members' receipts, unless one is a chair's or nobody else is within reach.
+
+**Test.** `OrderReceipts.*` in `test_meeting`.
+
+**Cost.** `tidemesh chair` and `leave` wait for the second quickest disk. Two who lie together, or one with a made-up member, can still do it: nothing can prove what is on another's disk.
