@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "base/algorithms.h"
 #include "base/overloaded.h"
 #include "meeting/stamps.h"
@@ -79,8 +81,15 @@ std::vector<Entry> pages_of(const Log& log, const PeerId& chair, EntryId id) {
   const auto found = std::ranges::find(known, id, &Entry::id);
   std::vector<Entry> pages;
   if (found == known.end()) return pages;
+  // A page that was corrected has a later stamp than the rest of its roll.
+  std::map<Subject, std::vector<const Entry*>> by_page;
   for (const Entry* each : about_the_same(log, **found)) {
-    if (each->author == chair && each->stamp == (*found)->stamp) pages.push_back(*each);
+    if (each->author == chair &&
+        std::bit_width(each->subject().which) == std::bit_width((*found)->subject().which))
+      by_page[each->subject()].push_back(each);
+  }
+  for (const auto& [subject, versions] : by_page) {
+    if (const Entry* page = latest_up_to(versions, (*found)->stamp)) pages.push_back(*page);
   }
   return pages;
 }
