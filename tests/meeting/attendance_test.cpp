@@ -226,9 +226,10 @@ TEST_F(AGhost, IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome) {
   newcomer.mute = true;
   newcomer.out_of_reach = &chair;
   start(newcomer);
-  run_for(6s);
+  run_for(15s);
   ASSERT_TRUE(chair.run->mesh.find(newcomer.id()));
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  ASSERT_EQ(other->standing(newcomer.id()), Standing::locked_out);
   const Visit visit{newcomer.run->mesh.self().run, "", today()};
   offer(const_cast<Log&>(chair->log()), entry_by(newcomer.id(), 0, visit));
   run_for(1s);

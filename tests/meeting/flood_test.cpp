@@ -127,13 +127,10 @@ TEST_F(Flood, OfSightingsHidesNoWordOfAMemberWhoIsFurtherFromTheChairs) {
   run_for(3s);
   di.run.reset();
   Log& log = const_cast<Log&>(cy->log());
-  offer(log, entry_by(mal.id(), 0, Sighting{today(), {fingerprint_of(stranger(0))}}));
-  for (uint64_t number = 0; number < 2000; ++number) {
-    Sighting sighting{today()};
-    for (uint64_t name = 0; name < RollPage::kMostListed; ++name)
-      sighting.listed.push_back(fingerprint_of(stranger(number * RollPage::kMostListed + name + 1)));
-    offer(log, entry_by(number % 2 ? mal.id() : stranger(0), kHour, sighting));
-  }
+  // The key that Mal makes up has more credit than Cy, who is one of several that Bo saw.
+  offer(log, entry_by(bo.id(), 0, Sighting{today(), {{1}, {2}, {3}}}));
+  const Sighting padded{today(), {RollPage::kMostListed, fingerprint_of(stranger(0))}};
+  for (Stamp at = 0; at < 2000; ++at) offer(log, entry_by(at % 2 ? mal.id() : stranger(0), at, padded));
   EXPECT_TRUE(seen_in(log, {}, today()).contains(fingerprint_of(di.id())));
 }
 
