@@ -175,7 +175,11 @@ class Call {
   void imagine_rare_records() const {
     Guard guard{.interval = kStep};
     for (const std::optional<Node>& node : nodes_) guard.seats.push_back(node->own_stream(Track::video));
-    std::vector<Message> messages{guard, Cover{guard.seats}, Seek{guard.seats},
+    std::vector<Message> messages{guard,
+                                  Cover{guard.seats},
+                                  Seek{guard.seats},
+                                  Quiet{guard.seats},
+                                  Flowing{guard.seats},
                                   Ways{.streams = {{.stream = guard.seats[0]}}}};
     for (const StreamId stream : guard.seats) {
       messages.insert(messages.end(),

@@ -76,7 +76,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [passed-knocks-counted-as-bad](bug-passed-knocks-counted-as-bad.md): Honest members were counted as bad for the knocks that they passed on.
 - [evict](bug-evict.md): A member could put out any guest by claiming its run.
 - [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. It still can a guest.
-- [false-pause](bug-false-pause.md): A gateway can withhold a stream by saying that its source has paused.
+- [false-pause](bug-false-pause.md): A gateway withheld streams for good by saying that their sources had paused.
 - [link-without-proof](bug-link-without-proof.md): A link could be stripped of `--prove-deadline`.
 - [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.
 - [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.

@@ -87,7 +87,7 @@ We traced the worst pair of 115, and sorted them by the first row that fits. Tha
 So the rise is the price of a stricter promise 2, in meetings where everybody's nearest peer is far away. Slow failover is a tenth of the count at most, and a better detector cannot reach the goal.
 
 ## What is not solved
-- **A gateway that also lies about what it has** passes for a source that has paused. To tell them apart, a quiet source would have to send signed keep-alives down its stream.
+- **A gateway that also lies about what it has** passes for a source that has paused, [until others contradict it](bug-false-pause.md). To tell them apart sooner, a quiet source would have to send signed keep-alives down its stream.
 - A swallower between a source and its gateways is hidden by parity, and costs a region a frame now and then.
 - One that quotes an overload is not judged on its frames. Only its price sends its viewers away.
 - A gateway's death still costs its viewers 3 to 6 frames. To cost none, every stream would have to come by two ways at once.

@@ -204,6 +204,9 @@ void fields(auto& code, Is<Cover> auto& m) { code.list(m.streams, kMaxGuardedStr
 
 void fields(auto& code, Is<Seek> auto& m) { code.list(m.streams, kMaxSought); }
 
+void fields(auto& code, Is<Quiet> auto& m) { code.list(m.streams, kMaxQuiet); }
+void fields(auto& code, Is<Flowing> auto& m) { code.list(m.streams, kMaxQuiet); }
+
 void fields(auto& code, Is<Ways> auto& m) {
   each(code, m.capacity, m.load);
   code.list(m.streams, kMaxSought);

@@ -212,8 +212,18 @@ struct SubscribeByKey {
   PeerId signer;
 };
 
+inline constexpr size_t kMaxQuiet = 64;
+// To any member: nothing of these is reaching me. Are you getting them?
+struct Quiet {
+  std::vector<StreamId> streams;
+};
+// Its answer, if it is getting any.
+struct Flowing {
+  std::vector<StreamId> streams;
+};
+
 using Message = std::variant<Subscribe, Cancel, Feed, Advert, Roster, SeatDelays, Offer, KeyRequest, Guard,
-                             Cover, Refusal, Barred, Decline, Seek, Ways, SubscribeByKey>;
+                             Cover, Refusal, Barred, Decline, Seek, Ways, SubscribeByKey, Quiet, Flowing>;
 
 // A record's first byte is its place in Message. Values from here up belong to the relay layer.
 inline constexpr uint8_t kFirstRelayRecord = 0x40;

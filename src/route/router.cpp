@@ -122,6 +122,8 @@ std::optional<Resumption> Router::handle_message(Instant now, Peer from, Message
                  [&](Barred& barred) { trust_.handle_barred(from, barred); },
                  [&](Decline& decline) { duty_.handle_decline(now, from, decline); },
                  [&](Seek& seek) { crossings_.handle_seek(now, from, seek); },
+                 [&](Quiet& quiet) { second_opinions_.handle_quiet(now, from, quiet); },
+                 [&](Flowing& flowing) { second_opinions_.handle_flowing(now, from, flowing); },
                  [&](Ways& ways) { crossings_.handle_ways(now, from, std::move(ways)); },
              },
              message);
@@ -193,6 +195,7 @@ void Router::handle_gone(Peer peer) {
   guardians_.forget(peer);
   wards_.forget(peer);
   trust_.forget(peer);
+  second_opinions_.forget(peer);
 }
 
 void Router::handle_timeout(Instant now, const Offer& uplink) {
@@ -224,6 +227,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     guardians_.review(now);
     wards_.review(now);
     trust_.review(now);
+    second_opinions_.review(now);
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
   if (quarter_.due(now)) renew(now, half);

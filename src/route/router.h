@@ -11,6 +11,7 @@
 #include "route/guardians.h"
 #include "route/relay_duty.h"
 #include "route/relay_pool.h"
+#include "route/second_opinions.h"
 #include "route/spreader.h"
 #include "route/subscriptions.h"
 #include "route/succession.h"
@@ -97,6 +98,7 @@ class Router {
 
   RouteContext context_;
   Watchdog watchdog_{context_};
+  SecondOpinions second_opinions_{context_};
   RelayPool pool_{context_};
   Gateways gateways_{context_, watchdog_, pool_};
   Subscriptions subscriptions_{context_, watchdog_, gateways_};

@@ -120,6 +120,9 @@ struct Upstream {
   FrameNumber owed_from = 0;  // the frames that it has said it has, and that have not come
   FrameNumber owed_to = 0;
   Instant owed_at = kLongAgo;  // when it said so
+  // By SecondOpinions.
+  std::optional<RunTag> contradicted_by;  // who gets the stream, of which this one sends nothing
+  Instant belied_at = kNever;             // when a second one said so
 
   bool live() const { return live_since != kNever; }
 };

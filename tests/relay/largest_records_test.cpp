@@ -55,6 +55,8 @@ std::vector<Message> largest_routing_records(StreamId stream) {
       Barred{kRun},
       Decline{kRun},
       Seek{many(stream)},
+      Quiet{many(stream)},
+      Flowing{many(stream)},
       Ways{kFast, kHuge, many(Ways::Entry{stream, kLong, UINT16_MAX, true})},
   };
   records.push_back(SubscribeByKey{std::get<Subscribe>(records.front())});

@@ -95,6 +95,18 @@ TEST(Cheats, ThoseWhoAnswerEverythingAndDeliverNothingAreSoonLeft) {
   }
 }
 
+// Viewers who stay get two thirds of their frames.
+TEST(Cheats, AGatewayThatSaysItsSourcesHavePausedIsLeft) {
+  std::string call{kRelayedCall.substr(0, kRelayedCall.find("[[expect]]"))};
+  call += "[[expect]]\nfrom_s = 16\nat_least = { on_time = 0.95, speech_on_time = 0.95 }\n";
+  call += kRelayedCall.substr(kRelayedCall.find("[[event]]"));
+  const Scenario scenario = parse_scenario(call + "how = 'hush'").value();
+  Record record{scenario, draw_cast(scenario).value()};
+  simulate(record, {});
+  EXPECT_EQ(judge(record, 1).missed_expectations, std::vector<std::string>{});
+}
+
+// As soon as one that owns to having their frames.
 TEST(Cheats, DISABLED_AGatewayThatSaysItsSourcesHavePausedIsSoonLeft) {
   const Scenario scenario = parse_scenario(fmt::format("{}how = 'hush'", kRelayedCall)).value();
   Record record{scenario, draw_cast(scenario).value()};
