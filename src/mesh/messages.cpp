@@ -135,7 +135,8 @@ void read(Reader& in, WallReading& reading) {
 
 constexpr double kDriftUnit = 10e-6;
 void write(Writer& out, const Runaway& runaway) {
-  out.u16(static_cast<uint16_t>(std::min<double>(runaway.drift / kDriftUnit, UINT16_MAX)));
+  constexpr double kRoundingError = 1e-6;  // or a whole number of units can come out as one less
+  out.u16(static_cast<uint16_t>(std::min<double>(runaway.drift / kDriftUnit + kRoundingError, UINT16_MAX)));
 }
 void read(Reader& in, Runaway& runaway) { runaway.drift = in.u16() * kDriftUnit; }
 
