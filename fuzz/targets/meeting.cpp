@@ -127,7 +127,9 @@ std::vector<Bytes> seeds() {
                                                 Chat{kToday, "name", "text"},
                                                 Visit{{}, "name", kToday},
                                                 Departure{victim, {}, kToday},
-                                                Acquaintance{roll.listed}}) {
+                                                Acquaintance{roll.listed},
+                                                Tally{},
+                                                Dating{}}) {
         const Bytes whole = bytes_of({victim, stamp, body});
         out.u8(signed_entry);
         write_piece(
@@ -136,9 +138,9 @@ std::vector<Bytes> seeds() {
     }
   }
   Writer out{inputs.emplace_back(Bytes{0})};
-  for (const Message& message :
-       std::vector<Message>{Summary{}, Branches{}, Listing{Range{}.branch(3), {1, 2}}, Listing{},
-                            AskReceipts{{1}}, Receipts{{1}}, TurnedAway{}, PassedOn{.ids = {1}}, Fetched{}}) {
+  for (const Message& message : std::vector<Message>{
+           Summary{}, Branches{}, Listing{Range{}.branch(3), {1, 2}}, Listing{}, AskReceipts{{1}},
+           Receipts{{1}}, TurnedAway{}, PassedOn{.ids = {1}}, BackedSummary{}, Fetched{}}) {
     out.u8(letter);
     write_piece(out, encode(message));
   }
