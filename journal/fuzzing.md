@@ -44,6 +44,8 @@ With it, all twelve targets had ten minutes each, sharing four cores, and found 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | inputs | 3,317,068 | 21,330,341 | 1,239,972 | 14,914 | 36,576 | 532 and 704 | 158,968 | 617,804 | 21,842 | 2,374,787 | 347,361 |
 
+After earned runs and cookies, each had one to ten minutes on a busy machine. `records` found that a runaway clock's drift could lose a unit in being written again (`fuzz/found/records-runaway-rounding`).
+
 They do not measure work. Reading found [a flood of mixes](bug-mix-flood.md) and [one of watches](bug-guest-port-stall.md).
 
 ## What it found
