@@ -210,8 +210,8 @@ ClockOffset Mesh::clock_from(Peer peer, Duration its_hidden_queue) const {
   return link(peer).clock_behind(its_hidden_queue + own);
 }
 
-void Mesh::set_wall_lead(Duration lead) { parts_->wall_witness.set_lead(lead); }
-std::optional<Duration> Mesh::wall_lead() const { return parts_->wall_witness.lead(); }
+void Mesh::set_wall_lead(Instant now, Duration lead) { parts_->wall_witness.set_lead(now, lead); }
+WallLeads Mesh::wall_leads() const { return parts_->wall_witness.leads(); }
 
 // A member whose own key is unsound gets one that anybody could work out, which harms only that member.
 Key Mesh::key_shared_with(Peer peer, std::string_view purpose) const {

@@ -144,10 +144,9 @@ class Mesh {
   const HiddenQueue& hidden_queue() const;
   // The link's clock, as a deadline may use it. `its_hidden_queue` is what the peer says of its uplink.
   ClockOffset clock_from(Peer peer, Duration its_hidden_queue) const;
-  // By how much this host's wall clock is ahead of its host clock. Nothing comes back while that is no
-  // witness.
-  void set_wall_lead(Duration lead);
-  std::optional<Duration> wall_lead() const;
+  // By how much this host's wall clock is ahead of its host clock.
+  void set_wall_lead(Instant now, Duration lead);
+  WallLeads wall_leads() const;
   // The queue that is usual on this node's own downlink.
   Duration downlink_strain() const;
   // For how long datagrams have now been arriving back to back.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/links.h"
+#include "mesh/wall_clock.h"
 
 namespace tidemesh {
 
@@ -15,9 +16,9 @@ class WallWitness {
   explicit WallWitness(Links& links) : links_(links) {}
 
   // By how much the wall clock is ahead of the host clock.
-  void set_lead(Duration lead) { lead_ = lead; }
-  // Nothing while the wall clock is no witness.
-  std::optional<Duration> lead() const { return is_witness_ ? lead_ : std::nullopt; }
+  void set_lead(Instant now, Duration lead) { clock_.read(now, lead); }
+  // Those of its readings that are witnesses.
+  WallLeads leads() const;
 
   void handle(Peer from, const WallReading& reading) { exchange(from).heard = reading; }
   void forget(Peer peer) { exchange(peer) = {}; }
@@ -32,15 +33,22 @@ class WallWitness {
     Duration pause{};
   };
 
+  // The links' word on one reading.
+  struct Verdict {
+    size_t allowing = 0;
+    bool refuted = false;  // by most
+    bool is_witness = true;
+  };
+
   Exchange& exchange(Peer peer);
-  void count_votes();
-  void tell(Instant now, Peer peer);
+  Verdict count_votes(Duration lead);
+  void tell(Instant now, Peer peer, const WallReading& reading);
 
   Links& links_;
   std::vector<Exchange> exchanges_;  // by peer
-  std::optional<Duration> lead_;
-  bool is_witness_ = true;
-  bool refuted_ = false;
+  WallClock clock_;
+  Verdict of_present_;
+  Verdict of_former_;
   Instant review_at_ = kLongAgo;
 };
 

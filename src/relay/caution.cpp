@@ -9,16 +9,20 @@ constexpr Duration kWallTolerance = 10ms;
 // nasty/three-people, whose thin uplinks leave no time for it.
 constexpr int kShortRouteDivisor = 10;
 
-// How much older the wall clocks say that a frame is. Nothing unless both are witnesses.
+// The most that the wall clocks say that a frame is older by. Nothing unless both are witnesses.
 std::optional<Duration> older_by_wall_clocks(const ClockOffset& clock, const Mesh& mesh) {
-  const std::optional<Duration> own_lead = mesh.wall_lead();
-  if (!clock.wall_lead || !own_lead) return std::nullopt;
-  const Duration older = clock.offset - (*clock.wall_lead - *own_lead);
-  // The offset is about midway between its bounds.
-  if (older > clock.way_back + kWallTolerance ||
-      -older > clock.way_back + 2 * clock.uncertainty + kWallTolerance)
-    return std::nullopt;
-  return older;
+  std::optional<Duration> most;
+  for (const std::optional<Duration>& own : mesh.wall_leads()) {
+    for (const std::optional<Duration>& theirs : clock.wall_leads) {
+      if (!own || !theirs) continue;
+      const Duration older = clock.offset - (*theirs - *own);
+      // The offset is about midway between its bounds.
+      if (older <= clock.way_back + kWallTolerance &&
+          -older <= clock.way_back + 2 * clock.uncertainty + kWallTolerance)
+        most = std::max(most.value_or(older), older);
+    }
+  }
+  return most;
 }
 
 Duration doubt_without_witnesses(const ClockOffset& clock, const DeliveryContext& context) {

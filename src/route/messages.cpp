@@ -61,8 +61,10 @@ class Encoder {
   void operator()(const ClockOffset& clock) {
     offset(clock.offset);
     each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.untested_queue);
-    (*this)(clock.wall_lead.has_value());
-    if (clock.wall_lead) offset(*clock.wall_lead);
+    const auto& [present, former] = clock.wall_leads;
+    out_.u8(static_cast<uint8_t>(present.has_value() + 2 * former.has_value()));
+    if (present) offset(*present);
+    if (former) offset(*former);
   }
   template <typename T>
   void operator()(const std::optional<T>& item) {
@@ -123,7 +125,9 @@ class Decoder {
   void operator()(ClockOffset& clock) {
     clock.offset = offset();
     each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.untested_queue);
-    if (bounded(1)) clock.wall_lead = offset();
+    const auto leads = bounded(3);
+    if (leads & 1) clock.wall_leads[0] = offset();
+    if (leads & 2) clock.wall_leads[1] = offset();
   }
   void operator()(Part auto& part) { fields(*this, part); }
   void factor(float& value) { value = std::exp2((in_.u8() - kStepsBelowOne) / kStepsPerDoubling); }

@@ -137,8 +137,8 @@ TEST(Lopsided, OthersWrongClocksDoNotSilenceTheRightOnes) {
       R"(event = [{ at_s = 12, do = "step_clock", by_ms = [500, 900], who = { group = "other" } }])"));
 }
 
-// The camera and its viewers have right clocks, but are outvoted by those whose clocks are wrong.
-TEST(Lopsided, DISABLED_NorDoTheyWhenTheyAreTheMost) {
+// The camera and its viewer have right clocks, and the others' are wrong.
+TEST(Lopsided, NorDoTheyWhenTheyAreTheMost) {
   expect_nothing_late(fmt::format(R"(
 duration_s = 24
 warmup_s = 10
@@ -151,6 +151,95 @@ group = [
 camera = [{{ who = {{ group = "delayed" }} }}]
 )",
                                   kNoWitness));
+}
+
+// The wall clocks of the camera and of those at home are right.
+std::string among_wrong_clocks(int at_home, int others, std::string_view their_clocks) {
+  return fmt::format(R"(
+duration_s = 20
+warmup_s = 10
+network = {{ regions = ["a"], rtt_ms = [[4]] }}
+group = [
+  {{ name = "home", count = {}, up_kbps = 20000, down_kbps = 100000, access_ms = 2 }},
+  {{ name = "delayed", count = 1, up_kbps = 20000, down_kbps = 100000, access_ms = 2, asymmetry_ms = 150 }},
+  {{ name = "other", count = {}, up_kbps = 20000, down_kbps = 100000, access_ms = 2, watch = 0, {} }},
+]
+camera = [{{ who = {{ group = "delayed" }} }}]
+)",
+                     at_home, others, their_clocks);
+}
+
+TEST(Lopsided, NorDoesACrowdWhoseClocksAreFarOut) {
+  expect_nothing_late(among_wrong_clocks(1, 12, kNoWitness));
+  expect_nothing_late(among_wrong_clocks(1, 6, "wall_error_ms = 5000"));
+}
+
+// They bear each other out, and with two at home neither owns to being refuted: just what two liars would
+// say.
+TEST(Lopsided, NorDoTwoWhoTellTheSameLikelyTale) {
+  for (const int at_home : {1, 2}) {
+    for (const int error_ms : {-75, 75})
+      expect_nothing_late(among_wrong_clocks(at_home, 2, fmt::format("wall_error_ms = {}", error_ms)));
+  }
+}
+
+// Its way takes 150 ms there and 10 back. But every reading is as in
+// WallClocksThatTheirNeighboursRefuteCostNothing, where the viewer's is the wrong clock and its frames are
+// due.
+TEST(Lopsided, DISABLED_NorDoThreeWhoseClocksWereSetOverTheSamePath) {
+  expect_nothing_late(R"(
+duration_s = 24
+warmup_s = 12
+network = { regions = ["west", "east"], rtt_ms = [[4, 20], [20, 4]], slower_ms = [[0, 140], [0, 0]], jitter_ms = 1 }
+group = [
+  { name = "west", count = 3, regions = { west = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+  { name = "east", count = 3, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, wall_error_ms = -70, watch = 0 },
+  { name = "right", count = 1, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
+]
+camera = [{ who = { group = "west", count = 1 } }]
+)");
+}
+
+std::string step(std::string_view group, int at_s, int by_ms) {
+  return fmt::format(R"({{ at_s = {}, do = "step_clock", by_ms = {}, who = {{ group = "{}" }} }})", at_s,
+                     by_ms, group);
+}
+
+// A step of 75 ms makes the wall clocks bear the timings out, and one of seconds makes them no witnesses.
+TEST(SteppedClocks, MakeNothingLateOnALopsidedPath) {
+  for (const int by_ms : {-3000, -75, 75, 3000}) {
+    for (const std::string& steps : {step("camera", 16, by_ms), step("viewer", 16, by_ms),
+                                     fmt::format("{}, {}, {}", step("camera", 12, by_ms),
+                                                 step("viewer", 12, -2 * by_ms), step("camera", 18, 500))}) {
+      SCOPED_TRACE(steps);
+      expect_nothing_late(fmt::format("{}event = [{}]", meeting_of_two(155, 5, kRight), steps));
+    }
+    expect_nothing_late(
+        with_a_delayed_camera(kRight, fmt::format("event = [{}]", step("delayed", 12, by_ms))));
+  }
+}
+
+TEST(SteppedClocks, AreWitnessesOnceTheyAreSetRight) {
+  const Trial trial = try_scenario(fmt::format(
+      "{}event = [{}]", meeting_of_two(155, 5, "wall_error_ms = 3000"), step("camera", 3, -3000)));
+  EXPECT_EQ(trial.figures["served_pairs"], 0);
+  EXPECT_FALSE(trial.wrong_or_late);
+}
+
+// Nothing tells that step from one that sets a right clock wrong on a lopsided path, so it takes a while.
+TEST(SteppedClocks, GiveAPictureBackThatTheyHadCost) {
+  const std::string scenario = R"(
+duration_s = 340
+warmup_s = 320
+network = { regions = ["a"], rtt_ms = [[160]] }
+group = [
+  { name = "viewer", count = 1, up_kbps = 100000, down_kbps = 100000 },
+  { name = "camera", count = 1, up_kbps = 100000, down_kbps = 100000, wall_error_ms = -70 },
+]
+camera = [{ who = { group = "camera" }, trace = "constant" }]
+event = [{ at_s = 10, do = "step_clock", by_ms = 70, who = { group = "camera" } }]
+)";
+  EXPECT_EQ(expect_nothing_late(scenario).figures["served_pairs"], 1);
 }
 
 // The stalls spread the frames' ages across the deadline.
