@@ -10,6 +10,10 @@ constexpr Duration kSameRoundTrip = 3ms;  // as the one that was probed
 // A telling probe does the work of the long wait. What is left is to find the links that can watch the line.
 constexpr size_t kPeriodsAfterProbe = 2;
 constexpr Duration kProbeHolds = FloorHistory::kPeriod * static_cast<int>(2 * kPeriodsAfterProbe);
+// One that is conclusive without being telling took several tries, or overran a slow line.
+constexpr Duration kCostlyProbeHolds = 2 * kProbeHolds;
+// The two passes that it takes last about this long, and every link is timed in that time.
+constexpr Duration kProbeSpan = 800ms;
 
 bool is_fresh(Instant now, const HiddenQueue::Probe& probe) {
   return probe.telling && now < probe.passed_at + kProbeHolds;
@@ -51,9 +55,9 @@ void HiddenQueue::update(Instant now, const Survey& survey) {
   }
   recent_[0] = std::max(recent_[0], survey.present_rtt);
   for (const auto direction : {DelaySample::Direction::out, DelaySample::Direction::in}) {
-    if (!looks_idle(direction)) continue;
-    set_watched(direction, true);
-    once_idle_[static_cast<size_t>(direction)] = true;
+    const auto i = static_cast<size_t>(direction);
+    if (looks_idle(direction)) set_watched(direction, true);
+    once_idle_[i] |= watched_[i];
   }
 }
 
@@ -64,6 +68,23 @@ Duration HiddenQueue::resolution(size_t links) const {
 size_t HiddenQueue::level_periods(Instant now, DelaySample::Direction direction) const {
   if (is_fresh(now, probes_[static_cast<size_t>(direction)])) return kPeriodsAfterProbe;
   return FloorHistory::periods_to_resolve(resolution(survey_.calm_peers));
+}
+
+bool HiddenQueue::was_probed_since(Instant now, DelaySample::Direction direction, Instant link_opened) const {
+  const Probe& probe = probes_[static_cast<size_t>(direction)];
+  return probe.conclusive && now < probe.passed_at + kProbeHolds &&
+         link_opened < probe.passed_at - kProbeSpan;
+}
+
+// A buffer that is kept full cannot rise under a load, and shows only by its losses. But a load that overruns
+// a slow line causes those too.
+bool HiddenQueue::can_be_watched_by(Instant now, DelaySample::Direction direction, Instant link_opened,
+                                    bool calm) const {
+  const auto i = static_cast<size_t>(direction);
+  const Poll& poll = survey_.polls[i];
+  const bool has_room = probes_[i].had_room || poll.flowing > poll.overflowing;
+  return was_probed_since(now, direction, link_opened) && has_room && poll.at_floor > poll.above_floor &&
+         (calm || survey_.calm_peers == 0);
 }
 
 bool HiddenQueue::looks_idle(DelaySample::Direction direction) const {
@@ -91,7 +112,9 @@ bool HiddenQueue::is_probed(size_t i) const {
 bool HiddenQueue::needs_load_probe(Instant now, DelaySample::Direction direction) const {
   const auto i = static_cast<size_t>(direction);
   if (now - FloorHistory::kPeriod < first_opened_ || !eldest_are_near_floor(i)) return false;
-  return !is_probed(i) || (!watched_[i] && probes_[i].telling && !is_fresh(now, probes_[i]));
+  const Probe& probe = probes_[i];
+  const Duration holds = probe.telling ? kProbeHolds : kCostlyProbeHolds;
+  return !is_probed(i) || (!watched_[i] && probe.conclusive && now >= probe.passed_at + holds);
 }
 
 void HiddenQueue::set_probe(DelaySample::Direction direction, const Probe& probe) {

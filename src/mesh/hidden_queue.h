@@ -11,9 +11,10 @@ namespace tidemesh {
 // before they opened. Half of such a queue goes into their clock offsets. See journal/standing-queues.md.
 //
 // Every round trip crosses the last mile, so no queue there is longer than the round trip to the nearest
-// peer. All of that is charged, in each direction, until it has passed a LoadProbe and most links agree that
-// it is idle. A queue here would be on all of them, so one link's level floor may be luck. Those links then
-// see any later queue, and the charge returns if they are all lost.
+// peer. All of that is charged, in each direction, until it has passed a LoadProbe. The links that were open
+// during a conclusive one have no such queue in their floors. Failing that, most links must agree that it is
+// idle: a queue here would be on all of them, so one link's level floor may be luck. Those links then see any
+// later queue, and the charge returns if they are all lost.
 class HiddenQueue {
  public:
   // The links' votes on one direction.
@@ -23,6 +24,12 @@ class HiddenQueue {
     bool complete = false;  // some link has been level for the whole time
     size_t rises = 0;
     Duration total_rise{};
+    // Of the links that were open during the latest probe: whether they lose as a full buffer does.
+    size_t overflowing = 0;
+    size_t flowing = 0;
+    // And whether they have lately met their floors, as they would not on a plateau of a queue that moves.
+    size_t above_floor = 0;
+    size_t at_floor = 0;
 
     void add(const FloorHistory::Vote& vote);
   };
@@ -46,6 +53,7 @@ class HiddenQueue {
     Duration nearest_rtt{};   // the least since it began
     bool telling = false;     // its load would have shown any queue that the long wait could
     bool conclusive = false;  // it was telling, or its load was fitted to a line that is known to be slow
+    bool had_room = false;    // a heavier load had just raised the delay plainly, so the buffer was not full
   };
 
   // Call it when a link comes up, and a few times a second.
@@ -60,6 +68,9 @@ class HiddenQueue {
     const Probe& probe = probes_[static_cast<size_t>(direction)];
     return probe.passed_at != kLongAgo && !probe.conclusive;
   }
+  Instant probed_at(DelaySample::Direction direction) const {
+    return probes_[static_cast<size_t>(direction)].passed_at;
+  }
   Duration nearest_rtt() const { return survey_.lowest_rtt; }
   void set_probe(DelaySample::Direction direction, const Probe& probe);
 
@@ -67,6 +78,10 @@ class HiddenQueue {
   size_t level_periods(Instant now, DelaySample::Direction direction) const;
   // As of the latest survey.
   bool looks_idle(DelaySample::Direction direction) const;
+  // A conclusive probe has just found it free, and a link that opened then was being timed meanwhile.
+  bool was_probed_since(Instant now, DelaySample::Direction direction, Instant link_opened) const;
+  // And so that link can watch it. Its floor may hold its peer's queue, so a calm peer's is preferred.
+  bool can_be_watched_by(Instant now, DelaySample::Direction direction, Instant link_opened, bool calm) const;
   Duration least_jitter() const { return survey_.jitter; }
   Duration at_most(DelaySample::Direction direction) const;
   // What may stand there beyond that, because the probe was too light or too noisy to tell.

@@ -1,6 +1,5 @@
 #include "mesh/link_meter.h"
 
-#include <tuple>
 #include <utility>
 
 namespace tidemesh {
@@ -16,6 +15,7 @@ constexpr Duration kMostJitter = 10ms;
 // A peer's own queue excuses its link for as long as it may be in that link's history.
 constexpr Duration kExcusingQueue = 3ms;
 constexpr Duration kExcuseLasts = FloorHistory::kPeriod * static_cast<int>(FloorHistory::kLeastLevelPeriods);
+constexpr Duration kMeetsFloorEvery = 800ms;  // on an idle line; every link is timed in that time
 constexpr float kLossMemory = 1000;
 // A buffer that is always full has a level floor too, but loses this much more than the other way does.
 constexpr float kOverflowLoss = 0.04f;
@@ -44,6 +44,11 @@ LossTally tally_gaps(const ReplayWindow& window, uint64_t from, uint64_t to) {
   }
   tally.expected += tally.lost;
   return tally;
+}
+
+bool is_overflowing(DelaySample::Direction direction, const LastMile& last_mile, const LinkView& view) {
+  const float extra_loss = direction == kIn ? view.loss_in - view.loss_out : view.loss_out - view.loss_in;
+  return extra_loss >= kOverflowLoss || last_mile.may_be_overflowing(direction);
 }
 
 uint16_t take_count(uint32_t& count) {
@@ -126,12 +131,10 @@ void LinkMeter::add_echo(Instant now, Instant arrived, const Timing& timing, Las
 }
 
 void LinkMeter::vote(Instant now, const LastMile& last_mile, const LinkView& view) {
-  for (const auto& [direction, way, extra_loss] : {std::tuple{kIn, Way::in, view.loss_in - view.loss_out},
-                                                   {kOut, Way::out, view.loss_out - view.loss_in}}) {
+  for (const auto& [direction, way] : {std::pair{kIn, Way::in}, {kOut, Way::out}}) {
     const auto i = static_cast<size_t>(direction);
     votes_[i] = history_.vote(way, last_mile.hidden_queue().level_periods(now, direction));
-    const bool overflowing = extra_loss >= kOverflowLoss || last_mile.may_be_overflowing(direction);
-    if (overflowing && votes_[i].kind != FloorHistory::Vote::none)
+    if (is_overflowing(direction, last_mile, view) && votes_[i].kind != FloorHistory::Vote::none)
       votes_[i] = {FloorHistory::Vote::queued, {}};
   }
 }
@@ -140,9 +143,13 @@ void LinkMeter::take_verdict(Instant now, LastMile& last_mile) {
   const HiddenQueue& hidden = last_mile.hidden_queue();
   for (const auto direction : {kOut, kIn}) {
     const auto i = static_cast<size_t>(direction);
-    if (votes_[i].kind == FloorHistory::Vote::idle && hidden.looks_idle(direction)) {
+    // One probe gives one verdict, so that one which has been withdrawn stays so.
+    const bool probed = verdict_at_[i] < hidden.probed_at(direction) &&
+                        hidden.can_be_watched_by(now, direction, opened_at_, !is_excused(now));
+    if (probed || (votes_[i].kind == FloorHistory::Vote::idle && hidden.looks_idle(direction))) {
       idle_rtt_[i] = clock_.floors().base_rtt();
       verdict_holds_[i] = true;
+      verdict_at_[i] = now;
       last_mile.await_idle_links(now, direction);
     }
   }
@@ -159,12 +166,21 @@ void LinkMeter::check_verdict(HiddenQueue& hidden) {
   }
 }
 
-void LinkMeter::testify(Instant now, const LinkView& view, HiddenQueue::Survey& survey) const {
+bool LinkMeter::is_excused(Instant now) const { return now < peer_queued_at_ + kExcuseLasts; }
+
+void LinkMeter::testify(Instant now, const LastMile& last_mile, const LinkView& view,
+                        HiddenQueue::Survey& survey) const {
   survey.add(view.rtt, clock_.floors().lowest_rtt(), opened_at_, history_);
-  const bool excused = now < peer_queued_at_ + kExcuseLasts;
+  const bool excused = is_excused(now);
   survey.calm_peers += !excused;
-  for (size_t i = 0; i < votes_.size(); ++i) {
-    if (!excused || votes_[i].kind != FloorHistory::Vote::queued) survey.polls[i].add(votes_[i]);
+  for (const auto direction : {kOut, kIn}) {
+    const auto i = static_cast<size_t>(direction);
+    HiddenQueue::Poll& poll = survey.polls[i];
+    if (!excused || votes_[i].kind != FloorHistory::Vote::queued) poll.add(votes_[i]);
+    if (!last_mile.hidden_queue().was_probed_since(now, direction, opened_at_)) continue;
+    ++(is_overflowing(direction, last_mile, view) ? poll.overflowing : poll.flowing);
+    const bool at_floor = now < met_floor_at_[i] + kMeetsFloorEvery;
+    if (at_floor || !excused) ++(at_floor ? poll.at_floor : poll.above_floor);
   }
 }
 
@@ -174,6 +190,7 @@ void LinkMeter::add_one_way(Instant now, DelaySample sample, Duration apparent, 
   sample.queued =
       clock_.add(now, way, sample.at, apparent, remote_queues + last_mile.queues(now, opened_at_));
   history_.add_one_way(way, apparent, sample.queued);
+  if (history_.is_near(sample.queued)) met_floor_at_[static_cast<size_t>(sample.direction)] = now;
   if (round_trips_ < kRoundTripsBeforeSamples || !clock_.ready() || view.on_site) return;
   if (sample.direction == kIn || sample.at >= clock_.floors().shortened_at()) last_mile.add_sample(sample);
   if (view.local) return;

@@ -37,8 +37,10 @@ class LinkMeter {
   void allow_for_drift(double drift) { clock_.allow_for_drift(drift); }
   const FloorHistory& history() const { return history_; }
   // Adds what this link knows of this node's last mile.
-  void testify(Instant now, const LinkView& view, HiddenQueue::Survey& survey) const;
-  // If this link and most others have shown the last mile idle, its floors are taken to hold no queue.
+  void testify(Instant now, const LastMile& last_mile, const LinkView& view,
+               HiddenQueue::Survey& survey) const;
+  // If a probe, or this link and most others, have shown the last mile idle, its floors are taken to hold no
+  // queue.
   void take_verdict(Instant now, LastMile& last_mile);
 
   // The measured parts of a timing that leaves now.
@@ -61,6 +63,7 @@ class LinkMeter {
   // The queue that a timing shows on the last mile, or that the floors have taken in. Not above zero if none.
   Duration beyond_noise(Duration queued, std::optional<Duration> idle_rtt) const;
   void check_verdict(HiddenQueue& hidden);
+  bool is_excused(Instant now) const;
   void vote(Instant now, const LastMile& last_mile, const LinkView& view);
 
   Flow in_;
@@ -82,6 +85,8 @@ class LinkMeter {
   std::array<FloorHistory::Vote, 2> votes_;
   std::array<std::optional<Duration>, 2> idle_rtt_;  // its base, when that was last shown to hold no queue
   std::array<bool, 2> verdict_holds_{};
+  std::array<Instant, 2> met_floor_at_{kLongAgo, kLongAgo};
+  std::array<Instant, 2> verdict_at_{kLongAgo, kLongAgo};
 };
 
 }  // namespace tidemesh

@@ -167,10 +167,12 @@ void Links::refresh(Instant now, Peer peer) {
 void Links::survey_last_mile(Instant now) {
   HiddenQueue::Survey survey;
   for (const Peer peer : up_) {
-    if (!view(peer).local) find(peer)->meter.testify(now, view(peer), survey);
+    if (!view(peer).local) find(peer)->meter.testify(now, last_mile_, view(peer), survey);
   }
   last_mile_.hidden_queue().update(now, survey);
-  for (const Peer peer : up_) find(peer)->meter.take_verdict(now, last_mile_);
+  for (const Peer peer : up_) {
+    if (!view(peer).local) find(peer)->meter.take_verdict(now, last_mile_);
+  }
   // Every moment of a needless charge costs frames.
   const bool charged = last_mile_.hidden_queue().at_most(DelaySample::Direction::in) > Duration{};
   survey_at_ = now + (charged ? kSurveyEvery / 8 : kSurveyEvery);

@@ -64,12 +64,17 @@ class LoadProbe {
     Peer peer;
     Rate rate;
     int tries = 0;
+    Duration last_rise{};
+
+    // For a load that failed. True if the next is to be lighter still.
+    bool lighten(Duration rise, Duration tolerance);
   };
   // The probes of one direction of this node's line.
   struct Trial {
     std::optional<Peer> peer;    // while one is running
     Instant next_at = kLongAgo;  // when it ends, or when the next may begin
-    Duration nearest_rtt{};      // as it began
+    Instant planned_end = kLongAgo;
+    Duration nearest_rtt{};  // as it began
     Duration lead{};
     Rate expected;        // of the load
     size_t paddings = 0;  // that have come
@@ -91,6 +96,13 @@ class LoadProbe {
     double squared_rise = 0;
     Duration tolerance{};
     Duration telling_rise{};
+
+    void halve();
+  };
+  // One for whose probe this node is sending.
+  struct Obliged {
+    Peer peer;
+    Instant until;
   };
 
   std::optional<Peer> choose_peer();
@@ -118,10 +130,12 @@ class LoadProbe {
   bool is_source_ = false;
   std::array<Trial, 2> trials_;
   std::array<Tally, 2> tallies_;
+  std::array<Instant, 2> rose_at_{kLongAgo, kLongAgo};  // when a load last raised the delay plainly
   Floor padding_lag_;  // behind the small datagrams, in all probes of the uplink since a conclusive one
   std::deque<Planned> planned_;  // soonest first
   std::deque<Planned> due_;
-  Instant obliging_from_ = kLongAgo;
+  std::vector<Obliged> obliged_;
+  size_t most_obliged_ = 1;
 };
 
 }  // namespace tidemesh

@@ -148,6 +148,44 @@ TEST(StandingQueues, SoIsOneOfMoreThanTheDeadlineThereAndBack) {
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
+// Its rise under the load was only a millisecond, but it was so every time.
+TEST(StandingQueues, ASmallRiseThatIsBeyondDoubtIsNoPass) {
+  expect_nothing_late(try_scenario(draw_queue_scenario(7100034)));
+}
+
+// Each has a floor of 70 to 80 ms, and so no time for half of its round trip. Its media leave no floor level,
+// and the probe's own load makes it lose as a full buffer does.
+TEST(StandingQueues, AreNotChargedToASlowDownlinkThatWasFoundFree) {
+  const Trial trial = try_scenario(R"(
+duration_s = 25
+warmup_s = 10
+network = { regions = ["a"], rtt_ms = [[2]], loss = 0, jitter_ms = 2 }
+group = [
+  { name = "cable", count = 8, up_kbps = 25000, down_kbps = 100000, access_ms = 5, nat = "none" },
+  { name = "poor", count = 8, up_kbps = 500, down_kbps = [2800, 3800], access_ms = [54, 58], nat = "cone" },
+]
+camera = [{ who = { group = "cable", count = 1 } }]
+)");
+  expect_nothing_late(trial);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
+// Only two can put up a load, and everybody wants one at once.
+TEST(StandingQueues, NorToThoseWhoWaitForTheirProbe) {
+  const Trial trial = try_scenario(R"(
+duration_s = 16
+warmup_s = 10
+network = { regions = ["a"], rtt_ms = [[2]], loss = 0, jitter_ms = 2 }
+group = [
+  { name = "fibre", count = 2, up_kbps = 100000, down_kbps = 100000, access_ms = 2, nat = "none" },
+  { name = "mobile", count = 30, up_kbps = 2000, down_kbps = 40000, access_ms = 70, nat = "cone" },
+]
+camera = [{ who = { group = "fibre", count = 1 } }]
+)");
+  expect_nothing_late(trial);
+  EXPECT_EQ(trial.figures["served_pairs"], 1);
+}
+
 TEST(StandingQueues, AViewerWhoUploadsAllThroughTheCallStillWatches) {
   const Trial trial =
       lone_viewer(40, 8, R"(event = [{ at_s = 0, do = "bulk", direction = "up", who = { group = "far" } }])");
