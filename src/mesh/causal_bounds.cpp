@@ -13,11 +13,16 @@ constexpr double kMostMismatch = 0.7;
 constexpr double kMostShareOfOnePeriod = 0.7;
 constexpr double kJitterRange = 3;  // times its mean change
 constexpr double kDriftMargin = 2;
+// A floor that moves faster than this is taken to be a queue's.
+constexpr double kMostLikelyDrift = 0.02;
+constexpr int kLeastSpans = 2;  // between periods: the floors of two in a row may be of the same moment
+constexpr double kNoisyFall = 1.5;
+constexpr int kLevelPeriodsToClear = 4;
 
 }  // namespace
 
 Duration CausalBounds::as_of(const Timed& bound, Instant now) const {
-  return bound.apparent + from_ms(to_ms(std::chrono::abs(now - bound.at)) * most_drift_);
+  return bound.apparent + from_ms(to_ms(std::chrono::abs(now - bound.at)) * most_drift());
 }
 
 void CausalBounds::add(Way way, Instant at, Duration apparent, Duration jitter) {
@@ -61,7 +66,31 @@ std::optional<double> CausalBounds::drift() const {
   return drift;
 }
 
+// Only an offset that falls can make a frame late. It raises the floor of the way out, and lowers that of the
+// way in. A queue can hide either, so one is enough. The way out has the last word, since a transfer's queue
+// passes through every slope, and so now and then keeps the way in level.
+void CausalBounds::review_doubt() {
+  const auto first =
+      std::ranges::find_if(floors_, [](const BothWays& each) { return each[0].at != kLongAgo; });
+  if (first_floors_[0].at == kLongAgo) first_floors_ = floors_.back();
+  if (level_periods_ >= kLevelPeriodsToClear || floors_.end() - first <= kLeastSpans) return;
+  const auto fall_by = [&](Way way, const BothWays& since) {
+    const Timed &from = since[index(way)], &to = floors_.back()[index(way)];
+    return -slope_of(way, to_ms(to.apparent - from.apparent) / to_ms(std::max(to.at - from.at, kPeriod)));
+  };
+  const double by_out = fall_by(Way::out, *first);
+  const bool out_is_queued = by_out < -kNoisyFall * OffsetRange::kMostDrift || by_out > kMostLikelyDrift;
+  const Way way = out_is_queued ? Way::in : Way::out;
+  const double fall = fall_by(way, *first);
+  // The worst crystals are within the jitter of the limit, and it takes a longer span to clear them.
+  const double allowance = std::abs(fall_by(way, first_floors_)) <= OffsetRange::kMostDrift ? kNoisyFall : 1;
+  const bool level = std::abs(fall) <= allowance * OffsetRange::kMostDrift;
+  level_periods_ = level ? level_periods_ + 1 : 0;
+  doubted_drift_ = level ? 0 : std::max(kUntriedDrift, fall <= kMostLikelyDrift ? kDriftMargin * fall : 0);
+}
+
 void CausalBounds::end_period(Duration jitter) {
+  review_doubt();
   const std::optional<double> seen = drift();
   const bool too_fast = seen && std::abs(*seen) > OffsetRange::kMostDrift;
   streak_ = too_fast ? Streak{streak_.periods + 1, streak_.total_drift + *seen} : Streak{};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.h"
@@ -24,13 +25,20 @@ class CausalBounds {
 
   // The clocks part faster than any two crystals, as a virtual machine's may. No estimate can follow that.
   bool runs_away() const { return most_drift_ > OffsetRange::kMostDrift; }
+  double runaway_drift() const { return most_drift_; }
   // They have been seen to drift as crystals do, for long enough to forget any runaway.
   bool keeps_time() const;
-  double most_drift() const { return most_drift_; }
+  // They may do so, for all that is known: neither way's floor has been seen to keep level. Seeing a runaway
+  // takes seconds of a calm link, and frames must not be late meanwhile.
+  bool is_in_doubt() const { return doubted_drift_ > 0; }
+  double most_drift() const { return std::max(most_drift_, doubted_drift_); }
   // The peer says that its clock runs away. A link that opened behind a queue cannot see that for itself.
   void allow_for(double drift);
 
  private:
+  // Two clocks, each five times as far out as a crystal can be.
+  static constexpr double kUntriedDrift = 0.01;
+
   struct Timed {
     Duration apparent{};
     Instant at = kLongAgo;
@@ -44,12 +52,16 @@ class CausalBounds {
 
   Duration as_of(const Timed& bound, Instant now) const;
   std::optional<double> drift() const;
+  void review_doubt();
   void end_period(Duration jitter);
 
   BothWays bounds_;
   double most_drift_ = OffsetRange::kMostDrift;
+  double doubted_drift_ = kUntriedDrift;
+  int level_periods_ = 0;  // in a row, in which either way kept level
   Instant period_began_ = kLongAgo;
   std::array<BothWays, 4> floors_;  // of the last few periods, ending with this one
+  BothWays first_floors_;
   Streak streak_;
   bool ran_ = false;  // in the period before
   int steady_ = 0;    // periods in a row in which they were seen to drift as crystals do

@@ -108,11 +108,20 @@ ClockOffset LinkClock::offset(Instant now) const {
     return {.offset = bounds_.least(now + holds_for()),
             .uncertainty = from_ms(bounds_.most_drift() * kPassedOnWithinMs)};
   }
-  const OffsetRange range =
+  OffsetRange range =
       range_.aged_to(to_ms(now - first_at_)).joined(range_.aged_to(to_ms(now + holds_for() - first_at_)));
+  // The way back may only seem to have a queue on it.
+  if (bounds_.is_in_doubt()) {
+    const Duration way_back = vouched_ ? floors_.lowest_rtt() / 2 : 0ms;
+    range.low = std::min(range.low, to_ms(bounds_.least(now + holds_for()) + way_back));
+  }
   const Duration middle = from_ms(range.middle());
-  return {middle, from_ms(std::max(range.width(), 0.0) / 2 + kRoundingMs), from_seconds(fastest(range)),
-          drained_, std::max(middle - bounds_.least(now + holds_for()), Duration{})};
+  return {.offset = middle,
+          .uncertainty = from_ms(std::max(range.width(), 0.0) / 2 + kRoundingMs),
+          .wander = from_seconds(fastest(range)),
+          .queue_doubt = drained_,
+          .way_back = std::max(middle - bounds_.least(now + holds_for()), Duration{}),
+          .runaway = from_seconds(bounds_.most_drift() - OffsetRange::kMostDrift)};
 }
 
 }  // namespace tidemesh

@@ -183,15 +183,16 @@ void Links::survey_last_mile(Instant now) {
 void Links::own_up_to_drift(Instant now) {
   if (now < own_up_at_) return;
   own_up_at_ = now + kOwnUpEvery;
-  size_t running = 0, steady = 0;
+  size_t running = 0, steady = 0, tried = 0;
   double drift = 0;
   for (const Peer peer : up_) {
     const CausalBounds& bounds = find(peer)->meter.clock().bounds();
     running += bounds.runs_away();
+    tried += bounds.runs_away() || !bounds.is_in_doubt();
     steady += bounds.keeps_time();
-    drift = std::max(drift, bounds.most_drift());
+    if (bounds.runs_away()) drift = std::max(drift, bounds.runaway_drift());
   }
-  if (2 * running >= up_.size() && running >= 2) {
+  if (2 * running >= tried && running >= 2) {
     own_runaway_ = Runaway{drift};
   } else if (2 * steady > up_.size()) {
     own_runaway_.reset();

@@ -60,7 +60,8 @@ class Encoder {
   void operator()(Duration time) { bounded(std::ceil(to_ms(time) / to_ms(kTimeUnit)), kMaxTimeUnits); }
   void operator()(const ClockOffset& clock) {
     offset(clock.offset);
-    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.untested_queue);
+    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
+         clock.untested_queue);
     const auto& [present, former] = clock.wall_leads;
     out_.u8(static_cast<uint8_t>(present.has_value() + 2 * former.has_value()));
     if (present) offset(*present);
@@ -124,7 +125,8 @@ class Decoder {
   void operator()(Duration& time) { time = kTimeUnit * static_cast<int64_t>(bounded(kMaxTimeUnits)); }
   void operator()(ClockOffset& clock) {
     clock.offset = offset();
-    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.untested_queue);
+    each(*this, clock.uncertainty, clock.wander, clock.queue_doubt, clock.way_back, clock.runaway,
+         clock.untested_queue);
     const auto leads = bounded(3);
     if (leads & 1) clock.wall_leads[0] = offset();
     if (leads & 2) clock.wall_leads[1] = offset();

@@ -26,6 +26,7 @@ class SourceClock {
       reading.offset = known->offset;
       reading.uncertainty = known->uncertainty;
       reading.wander = known->wander;
+      reading.runaway = std::max(reading.runaway, known->runaway);
       reading.queue_doubt = std::max(reading.queue_doubt, known->queue_doubt);
     }
     reading_ = reading;
@@ -42,6 +43,8 @@ class SourceClock {
     const std::optional<ClockOffset> known = at(now);
     return known && known->offset - known->uncertainty > reading.offset;
   }
+
+  bool ages_quickly() const { return reading_.runaway > Duration{}; }
 
   bool is_sure(Instant now) const {
     const std::optional<ClockOffset> known = at(now);

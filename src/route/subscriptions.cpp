@@ -184,8 +184,9 @@ void Subscriptions::follow_up(Instant now, StreamRoute& stream) {
 void Subscriptions::check_clock(Instant now, StreamRoute& stream, const Upstream& upstream) const {
   const ClockOffset reading = upstream.feed.clock.aged(now - upstream.answered_at) +
                               context_.mesh.clock_from(upstream.peer, upstream.feed.hidden_queue);
-  if (now - upstream.live_since < kClockSettles &&
-      (!stream.clock.is_sure(now) || stream.clock.too_generous(now, reading)))
+  if (stream.clock.ages_quickly() ||
+      (now - upstream.live_since < kClockSettles &&
+       (!stream.clock.is_sure(now) || stream.clock.too_generous(now, reading))))
     stream.clock.learn(now, reading);
   stream.clock.doubt_at_least(reading.queue_doubt);
 }

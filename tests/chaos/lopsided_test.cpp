@@ -405,7 +405,7 @@ TEST(RunawayClocks, AreNoticedThoughTheyAreOnlyALittleTooFast) {
 }
 
 // It takes a calm link seconds to notice, and an upload that was there first leaves it none.
-TEST(RunawayClocks, DISABLED_MakeNothingLateEvenBeforeTheyAreNoticed) {
+TEST(RunawayClocks, MakeNothingLateEvenBeforeTheyAreNoticed) {
   for (int seed = 1; seed <= 8; ++seed) {
     expect_nothing_late(fmt::format("seed = {}\n{}", seed, clocks_off_among_stalls("clock_drift_ppm")));
     expect_nothing_late(fmt::format("seed = {}\n{}", seed, clock_off_behind_an_upload("clock_drift_ppm")));

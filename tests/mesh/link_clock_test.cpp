@@ -53,5 +53,17 @@ TEST(LinkClock, IsNotMovedByAShorterPathThatAQueueHidesOnTheWayIn) {
   for (const double by_ms : {1, 2, 3, 4}) expect_no_late_frame({by_ms, 1s, 5, 40});
 }
 
+// From the link's 15th second, the other clock gains 5 ms in each.
+TEST(LinkClock, DISABLED_AllowsForAClockThatSuddenlyRunsAway) {
+  const auto offset_at = [](Instant at) { return -std::max(at - Instant{15s}, Duration{}) / 200; };
+  LinkClock clock;
+  for (Instant now{1s}; now < Instant{25s}; now += 200ms) {
+    clock.add(now, Way::in, now, 30ms + offset_at(now), 0ms);
+    clock.add(now, Way::out, now - 100ms, 30ms - offset_at(now - 100ms), 0ms);
+    const ClockOffset claim = clock.offset(now);
+    ASSERT_LT(to_ms(claim.offset - claim.uncertainty - offset_at(now)), 0.6) << to_seconds(now - Instant{});
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh
