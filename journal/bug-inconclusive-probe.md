@@ -9,7 +9,7 @@
 So that few lines stay charged:
 - A light load on an uplink is timed too. If its datagrams take plainly longer than small ones, the line is slow, and that load was enough.
 - A load that seemed to fill the line must do so twice before a lighter one is believed.
-- Otherwise the probe is repeated, up to 24 times, until the mean of its rises is sharp enough and shows none. Only a source repeats it on its uplink.
+- Otherwise the probe is repeated until the mean of its rises is sharp enough and shows none. Only a source repeats it on its uplink.
 
 **Tests.** `InconclusiveProbe.*`, with wall clocks that are right and that are no witnesses.
 

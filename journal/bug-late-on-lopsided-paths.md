@@ -11,7 +11,7 @@ see [the proof](../docs/promises.md#what-the-deadline-rests-on).
 - Each link keeps the bounds that causality alone gives (`mesh/causal_bounds`), and a feed carries their sum down the chain.
 - The source puts its wall clock in the feed. The viewer takes off what the two wall clocks say that a frame is older by, never less than the timings ask and never more than causality
   allows (`relay/caution`). Repair and parity plan for that.
-- A wall clock counts only while causality allows it on nine in ten of its node's links (`mesh/wall_witness`). One dissenter is always forgiven, and so are those that own to being refuted all round.
+- A wall clock counts only while causality allows it on nine in ten of its node's links (`mesh/wall_witness`). Two dissenters are always forgiven, and so are those that own to being refuted all round.
   Otherwise one wrong clock in a meeting of under eleven would silence all the right ones.
 - `--prove-deadline` takes off all of the way back, and needs no wall clock.
 
@@ -39,10 +39,9 @@ Of plain `chaos --lopsided`, 163 seeds with right wall clocks and 190 with wrong
 - Every route of over 105 ms takes the proof. That broke nothing in five scenarios, but it cannot tell such a route from a near viewer with a slow uplink, whom promise 3 covers.
 - Routes of up to a fifth of the deadline take it. That broke nothing in the same five, but would charge `nasty/three-people` for good what it [cannot afford for seconds](bug-inconclusive-probe.md).
 
-**Also left.** Right wall clocks stop being witnesses if most of a node's links lead to wrong ones, or if more than a tenth of them, and at least two, lead to members who lie.
-That is `known.outvoted-clocks`: two people with right clocks, a lopsided path between them, and two others whose clocks are wrong.
+**Also left.** Right wall clocks can be [outvoted](bug-outvoted-clocks.md).
 
 **Tried against it.** Wall clocks that bear a lopsided path out [made frames late](bug-false-wall-witness.md). The flag outlasts a new link and a restart. A link without it took it
 from a member who had it, and no longer does (`ProvenCall.TheFlagOutlastsANewLinkARestartAndALinkThatLacksIt`). Nor can it be [left out of a newcomer's link](bug-link-without-proof.md).
 With a camera 150 ms lopsided, pauses of either end and a restart made nothing late on three seeds each, nor did a step of its wall clock under the flag. Without the flag, a step of 3 s
-makes it no witness, and frames are late until it is undone, as with any wrong clock. Keeping the reading from before a step would bridge a minute or two, and was not tried.
+made frames late, until [the reading from before it was kept](bug-stepped-wall-clock.md).

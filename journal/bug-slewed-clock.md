@@ -17,7 +17,7 @@ see it behind the queue. A node now remembers its own until most links have seen
 also goes by the mean of several. Both cases then played nothing late on those seeds, nor did the one among stalls (`RunawayClocks.*`). And `publish` [used the wrong clock](bug-publish-clock.md).
 `SlewedClocks.MakeNothingLate` slews only wall clocks, since a simulated node has no API clock. It is `run.SlewedClocks` that needs the unslewed one.
 
-**What is left.** Noticing a runaway takes 4 s or more of a calm link, and frames can be late until then: `known.runaway-clock`.
+**What is left.** Noticing a runaway takes 4 s or more of a calm link. A new link [allows for one until then](bug-runaway-clock.md).
 A slew that begins just after a frame was given to a client stretches the time that it has left by that share.
 
 **Cost.** Each reading of the time is four of the kernel's clocks instead of one. One new mesh message.

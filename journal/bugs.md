@@ -87,6 +87,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [late-on-lopsided-paths](bug-late-on-lopsided-paths.md): Frames were played late on a path that is slower one way.
 - [inconclusive-probe](bug-inconclusive-probe.md): A load probe that was too light or too noisy to tell counted as a pass.
 - [false-wall-witness](bug-false-wall-witness.md): A wrong wall clock could lengthen a deadline, and so make frames late.
+- [outvoted-clocks](bug-outvoted-clocks.md): Wrong wall clocks nearby silenced the right ones at the ends of a lopsided path.
+- [stepped-wall-clock](bug-stepped-wall-clock.md): Frames were played late on a lopsided path once a right wall clock was stepped.
+- [runaway-clock](bug-runaway-clock.md): Frames were played late before a clock that runs away was noticed.
+- [needless-charge](bug-needless-charge.md): A line that had been found free was still charged for a queue, for seconds or for good.
 - [slewed-clock](bug-slewed-clock.md): Frames were played late while a time daemon slewed a clock.
 - [publish-clock](bug-publish-clock.md): `tidemesh publish` dated frames by a clock of its own.
 - [old-sps](bug-old-sps.md): `publish --h264` gave a new sender the last one's parameters.

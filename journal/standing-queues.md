@@ -3,6 +3,8 @@
 **Decision:** a last mile is presumed to hold a queue until it has stayed level [under a load of our own](#a-queue-that-keeps-still), and most of its links have shown a level floor. That takes about 3 s, or 8 s where
 the load is light. Until then, half the round trip to the nearest peer comes off the deadline.
 
+A conclusive probe [now ends the charge without that wait](bug-needless-charge.md).
+
 The sections are in the order in which we learnt them. [What the bound assumes](#what-the-bound-assumes) is as it stood until
 [a probe that cannot tell stopped counting as a pass](bug-inconclusive-probe.md).
 

@@ -1,0 +1,25 @@
+# A line that had been found free was still charged for a queue, for seconds or for good
+
+**How it showed.** In `limits/charge` a far viewer on a slow downlink played none of a camera. [The charge](standing-queues.md) was the largest cause of broken seeds in chaos.
+
+**Causes,** all seen in traces.
+- After a conclusive probe the links still had to vote that their floors were level, and for 8 s or more unless the probe was a telling one. On a slow line that carries media they never are.
+- The probe's own load overran such a line, and its losses then passed for those of a full buffer.
+- A lighter load that still overran the line was tried eight more times, ever more seldom.
+- A peer obliged one probe at a time, and the asker waited out the whole probe to learn that it had been refused. Thirty weak members needed 12 s of four strong ones.
+- A probe that could not tell was given up after 24 tries, refusals included, and the charge then stayed for good.
+
+**Fix.**
+- The links that were open during a conclusive probe watch the line from then on (`mesh/hidden_queue`). Most must have met their floors lately, and must not lose as a full buffer does, unless a load has just shown that the buffer had room.
+- A lighter load that plainly overruns twice is lightened again.
+- A peer obliges up to four at once, within half of its upload, and a refusal is known after a round trip.
+- Repeats go on, every 20 s after the 24th.
+
+**Tests.** `StandingQueues.AreNotChargedToASlowDownlinkThatWasFoundFree` and `NorToThoseWhoWaitForTheirProbe`.
+
+**Tried against it.** `chaos --queues --seed 7100034` then had a margin of -1.9 ms: five probes that each rose by about a millisecond added up to a pass, which the vote used to hide.
+A mean rise that is beyond doubt is now no pass, however small (`StandingQueues.ASmallRiseThatIsBeyondDoubtIsNoPass`).
+
+**Cost.** A strong member sends up to 20 Mbit/s of others' probes, not 5. A peer that fakes a probe has less in its way: the other links must be at their floors, but need not have been level for 3 s.
+
+**What is left.** Under 20 ms of jitter, or where nobody can send 2 Mbit/s, the repeats still take from 5 s to half a minute.
