@@ -10,7 +10,7 @@
 - A probe that could not tell was given up after 24 tries, refusals included, and the charge then stayed for good.
 
 **Fix.**
-- The links that were open during a conclusive probe watch the line from then on (`mesh/hidden_queue`). Most must have met their floors lately, and must not lose as a full buffer does, unless a load has just shown that the buffer had room.
+- The links that were open during a probe that is conclusive by its own measurements watch the line from then on (`mesh/hidden_queue`). Most must have met their floors lately, and must not lose as a full buffer does, unless a load has just shown that the buffer had room.
 - A lighter load that plainly overruns twice is lightened again.
 - A peer obliges up to four at once, within half of its upload, and a refusal is known after a round trip.
 - Repeats go on, every 20 s after the 24th.
@@ -19,7 +19,14 @@
 
 **Tried against it.** `chaos --queues --seed 7100034` then had a margin of -1.9 ms: five probes that each rose by about a millisecond added up to a pass, which the vote used to hide.
 A mean rise that is beyond doubt is now no pass, however small (`StandingQueues.ASmallRiseThatIsBeyondDoubtIsNoPass`).
+`--late-queues --seed 7200063` had -8.2 ms: a download made the line seem short, and a load of 100 kbit/s passed. A load that was fitted only to an estimate of the line
+now leaves the vote to decide, as before, and so does a colleague's pass unless it was telling (`NorIsALoadThatWasFittedToAWrongEstimate`).
 
 **Cost.** A strong member sends up to 20 Mbit/s of others' probes, not 5. A peer that fakes a probe has less in its way: the other links must be at their floors, but need not have been level for 3 s.
 
-**What is left.** Under 20 ms of jitter, or where nobody can send 2 Mbit/s, the repeats still take from 5 s to half a minute.
+**What is left.** Under 20 ms of jitter, or where nobody can send 10 Mbit/s, the repeats still take from 5 s to half a minute.
+
+| | before | after |
+| --- | --- | --- |
+| `limits/charge`: on time, worst pair | 95.8%, 0% | 99.7%, 85% |
+| `nasty/three-people`: shaken runs that break promise 3 | 7 of 10 | 3 of 10 |

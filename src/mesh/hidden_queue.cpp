@@ -72,8 +72,7 @@ size_t HiddenQueue::level_periods(Instant now, DelaySample::Direction direction)
 
 bool HiddenQueue::was_probed_since(Instant now, DelaySample::Direction direction, Instant link_opened) const {
   const Probe& probe = probes_[static_cast<size_t>(direction)];
-  return probe.conclusive && now < probe.passed_at + kProbeHolds &&
-         link_opened < probe.passed_at - kProbeSpan;
+  return probe.decisive && now < probe.passed_at + kProbeHolds && link_opened < probe.passed_at - kProbeSpan;
 }
 
 // A buffer that is kept full cannot rise under a load, and shows only by its losses. But a load that overruns

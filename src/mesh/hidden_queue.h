@@ -12,7 +12,7 @@ namespace tidemesh {
 //
 // Every round trip crosses the last mile, so no queue there is longer than the round trip to the nearest
 // peer. All of that is charged, in each direction, until it has passed a LoadProbe. The links that were open
-// during a conclusive one have no such queue in their floors. Failing that, most links must agree that it is
+// during a decisive one have no such queue in their floors. Failing that, most links must agree that it is
 // idle: a queue here would be on all of them, so one link's level floor may be luck. Those links then see any
 // later queue, and the charge returns if they are all lost.
 class HiddenQueue {
@@ -53,7 +53,8 @@ class HiddenQueue {
     Duration nearest_rtt{};   // the least since it began
     bool telling = false;     // its load would have shown any queue that the long wait could
     bool conclusive = false;  // it was telling, or its load was fitted to a line that is known to be slow
-    bool had_room = false;    // a heavier load had just raised the delay plainly, so the buffer was not full
+    bool decisive = false;  // it is conclusive by what it measured itself, and not by an estimate of the line
+    bool had_room = false;  // a heavier load had just raised the delay plainly, so the buffer was not full
   };
 
   // Call it when a link comes up, and a few times a second.
@@ -78,7 +79,7 @@ class HiddenQueue {
   size_t level_periods(Instant now, DelaySample::Direction direction) const;
   // As of the latest survey.
   bool looks_idle(DelaySample::Direction direction) const;
-  // A conclusive probe has just found it free, and a link that opened then was being timed meanwhile.
+  // A decisive probe has just found it free, and a link that opened then was being timed meanwhile.
   bool was_probed_since(Instant now, DelaySample::Direction direction, Instant link_opened) const;
   // And so that link can watch it. Its floor may hold its peer's queue, so a calm peer's is preferred.
   bool can_be_watched_by(Instant now, DelaySample::Direction direction, Instant link_opened, bool calm) const;

@@ -109,12 +109,13 @@ class LoadProbe {
   void begin(Instant now, Direction direction);
   void finish(Instant now, Direction direction);
   bool is_uplink_slow(Peer peer, Duration tolerance);
+  bool would_show_on_slow_uplink(Duration tolerance);
   Rate load_of(Direction direction);
   bool wants_repeat(Direction direction) const;
   void add_up(Instant now, Direction direction, Duration rise, Duration tolerance);
-  void conclude(Instant now, Direction direction);
+  void conclude(Instant now, Direction direction, bool decisive);
   void count_pass(Instant now, Direction direction, Duration tolerance, bool slow);
-  void take_result(Instant now, const Probed& probed, Duration nearest_rtt);
+  void take_result(Instant now, const Probed& probed, Duration nearest_rtt, bool decisive);
   // Returns about how many bytes that will be.
   size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
   void note(Instant arrived, Direction direction, Peer from, Load::Phase phase, uint32_t delay);

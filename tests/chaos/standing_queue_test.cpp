@@ -153,6 +153,11 @@ TEST(StandingQueues, ASmallRiseThatIsBeyondDoubtIsNoPass) {
   expect_nothing_late(try_scenario(draw_queue_scenario(7100034)));
 }
 
+// The download made the line seem short, and so the load that followed an overrun was far too light.
+TEST(StandingQueues, NorIsALoadThatWasFittedToAWrongEstimate) {
+  expect_nothing_late(try_scenario(draw_late_queue_scenario(7200063)));
+}
+
 // Each has a floor of 70 to 80 ms, and so no time for half of its round trip. Its media leave no floor level,
 // and the probe's own load makes it lose as a full buffer does.
 TEST(StandingQueues, AreNotChargedToASlowDownlinkThatWasFoundFree) {
