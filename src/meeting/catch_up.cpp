@@ -38,6 +38,13 @@ void CatchUp::note(Instant now, Peer from, Answer answer) {
   review(now);
 }
 
+void CatchUp::note_claim_met(Instant now, Peer peer) {
+  const auto found = asked_.find(peer);
+  if (done_ || found == asked_.end() || !found->second.is_ahead() || found->second.answer->is_behind) return;
+  found->second.answer.reset();
+  review(now);
+}
+
 void CatchUp::note_progress(Instant now, std::optional<Peer> from) {
   if (done_) return;
   if (disputed_since_ != kNever) disputed_since_ = now;

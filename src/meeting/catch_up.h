@@ -29,6 +29,9 @@ class CatchUp {
     bool bare = false;       // nothing but its own word shows that it has more
   };
   void note(Instant now, Peer from, Answer answer);
+  // All that it had when it last answered has come since, from others. It is no witness until it answers
+  // again, but nobody need wait for that: it may be a thin door with a crowd at it.
+  void note_claim_met(Instant now, Peer peer);
   // An entry has been fetched, so any disagreement may only be a fetch that is not over.
   void note_progress(Instant now, std::optional<Peer> from = std::nullopt);
   // A comparison with that member is under way, so another would only fetch the same again.

@@ -55,6 +55,8 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
   const bool is_recent = absences_ == 0 || theirs.answers == question();
   orders_.set_blank(!log_.organiser());
   remember_hashes();
+  orders_shown_.erase(from);
+  if (is_recent && !orders_.done()) orders_shown_[from] = theirs.hashes[place_of(Section::orders)];
   for (const Section section : kAwaited) {
     const size_t place = place_of(section);
     const bool is_orders = section == Section::orders;
@@ -152,6 +154,7 @@ void Freshness::forget(Peer peer) {
   if (auto proof = proofs_.extract(peer); proof && left_proofs_.size() < kMostLeftProofs)
     left_proofs_.insert_or_assign(mesh_.member(peer).id, std::move(proof.mapped()));
   review_proofs();
+  orders_shown_.erase(peer);
   for (const Section section : kAwaited) {
     catch_up(section).forget(peer);
     differences_.erase({peer, section});
@@ -172,6 +175,7 @@ void Freshness::resume(Instant now) {
   if (links_ == 0) return;
   ++absences_;
   agreed_.clear();
+  orders_shown_.clear();
   told_news_from_.reset();
   same_history_.clear();
   for (const Section section : kAwaited) catch_up(section).resume(now, links_);
@@ -187,6 +191,10 @@ void Freshness::tick(Instant now, Date today, bool admitted) {
   remember_hashes();
   review_proofs();
   orders_.set_blank(!log_.organiser());
+  for (const auto& [peer, hash] : orders_shown_) {
+    if (hash == log_.hash(Section::orders)) orders_.note_claim_met(now, peer);
+  }
+  if (orders_.done()) orders_shown_.clear();
   const Stamp next = log_.next_stamp(Section::signals, today);
   if (orders_.done() && admitted && !told_news_from_) told_news_from_ = next;
   for (const Section section : kAwaited) {

@@ -66,6 +66,7 @@ class Freshness {
   CatchUp chat_;
   CatchUp visits_;
   std::map<std::pair<Peer, Section>, Difference> differences_;
+  std::map<Peer, uint64_t> orders_shown_;  // the hash that each last gave, while this node catches up
   std::array<std::deque<uint64_t>, kSections> own_hashes_;  // the latest few
   std::array<Backlog, kSections> backlogs_;
   std::optional<Stamp> told_news_from_;                    // when it last caught up with the orders

@@ -24,6 +24,10 @@ constexpr Duration kAloneAfter = 200ms;  // of silence on every link, though the
 // has yet to measure its line is not, or members who start together would be slow to hear of each other.
 constexpr Rate kLeastStrengthToPush = Rate::from_kbps(2500);
 
+constexpr size_t kHandful = 4;
+
+bool is_strong(const Member& member) { return member.strength >= kLeastStrengthToPush; }
+
 // Whether others cannot watch it, reach it or stop relying on it until they have heard.
 bool is_pressing(const Directory::Entry* before, const Announcement& after) {
   if (after.stage == Stage::left) return true;
@@ -58,6 +62,16 @@ void tell(Links& links, Peer peer, std::span<const Rumour> rumours) {
     links.gossip(peer, encode(Have{{some.begin(), some.end()}}));
     rumours = rumours.subspan(some.size());
   }
+}
+
+void keep_handful(std::vector<Peer>& members, const Directory& directory, Random& random) {
+  const uint64_t salt = random();
+  std::ranges::sort(members, {}, [&](Peer peer) {
+    const Member& member = directory.member(peer);
+    return std::tuple{member.reach == Reach::symmetric, !is_strong(member), member.reach != Reach::open,
+                      scramble(salt + index(peer))};
+  });
+  members.resize(std::min(members.size(), kHandful));
 }
 
 Gossip::Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Vetting& vetting,
@@ -154,8 +168,7 @@ void Gossip::learn(Instant now, Peer from, Announcement announcement) {
       links_.view(*namesake).up)
     return links_.gossip(*namesake, encode(announcement));
   const bool restarted = namesake.has_value();
-  const bool pressing =
-      (restarted || is_pressing(before, announcement)) && self_.member().strength >= kLeastStrengthToPush;
+  const bool pressing = (restarted || is_pressing(before, announcement)) && is_strong(self_.member());
   if (!directory_.learn(now, announcement)) return;
   news_at_ = now;
   if (directory_.find(run) || announcement.stage == Stage::left)
@@ -196,7 +209,20 @@ std::optional<Rumour> Gossip::weigh(Instant now, Peer from, const Rumour& rumour
   return std::nullopt;
 }
 
-void Gossip::handle(Peer from, const Want& want) {
+void Gossip::send_handful(Peer to, std::span<const RunTag> runs) {
+  if (links_.has_gossip_for(to)) return;
+  std::vector<Peer> members;
+  for (const RunTag run : runs) {
+    const std::optional<Peer> peer = directory_.find(run);
+    if (run == self_.run()) links_.gossip(to, encode(self_.announced()));
+    if (peer && peer != to && directory_.entry(*peer).is_living()) members.push_back(*peer);
+  }
+  keep_handful(members, directory_, random_);
+  for (const Peer peer : members) links_.gossip(to, encode(directory_.entry(peer).announcement));
+}
+
+void Gossip::handle(Instant now, Peer from, const Want& want) {
+  if (want.runs.size() > kHandful && links_.is_swamped(now)) return send_handful(from, want.runs);
   for (const RunTag run : want.runs) {
     const Directory::Entry* entry = directory_.recall(run);
     const Announcement* held = run == self_.run()            ? &self_.announced()
@@ -206,15 +232,19 @@ void Gossip::handle(Peer from, const Want& want) {
   }
 }
 
-void Gossip::handle(Peer from, const Digest& digest) {
+void Gossip::handle(Instant now, Peer from, const Digest& digest) {
   std::vector<Rumour> rumours = living();
   Digest own = digest_of(rumours, digest.salt);
   if (own.hashes == digest.hashes) return note_knows_everybody();
   own.is_reply = true;
-  if (!digest.is_reply) links_.send(from, own);
   std::erase_if(rumours, [&](const Rumour& rumour) {
     return own.hashes[part_of(rumour)] == digest.hashes[part_of(rumour)];
   });
+  if (links_.is_swamped(now) && rumours.size() > kHandful) {
+    const auto runs = rumours | std::views::transform(&Rumour::run);
+    return send_handful(from, std::vector<RunTag>{runs.begin(), runs.end()});
+  }
+  if (!digest.is_reply) links_.send(from, own);
   tell(links_, from, rumours);
 }
 
@@ -239,7 +269,8 @@ void Gossip::link_came_up(Instant now, Peer peer) {
   const bool was_alone = std::ranges::none_of(links_.up(), [&](Peer other) {
     return other != peer && now - links_.view(other).heard_at < kAloneAfter;
   });
-  if (was_alone || rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
+  const bool knows_more = !has_strong_partner(now) && is_strong(directory_.member(peer));
+  if (was_alone || knows_more || rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
 }
 
 void Gossip::ask_after(std::span<const Peer> missed) {
@@ -263,7 +294,12 @@ void Gossip::handle_timeout(Instant now) {
   if (now >= flush_at_) flush(now);
   if (now < compare_at_) return;
   compare_at_ = now + (now < news_at_ + kNewsIsLateFor ? kCompareAfterNews : kCompareEvery);
-  const std::vector<Peer> peers = partners(now);
+  std::vector<Peer> peers = partners(now);
+  if (self_.is_present() && !has_strong_partner(now)) {
+    std::vector<Peer> others{links_.up().begin(), links_.up().end()};
+    std::erase_if(others, [&](Peer peer) { return contains(peers, peer) || links_.is_outsider(peer); });
+    if (!others.empty()) compare_with(others[random_.below(others.size())]);
+  }
   if (peers.empty()) return;
   compare_with(peers[random_.below(peers.size())]);
   if (++comparisons_ == kEnoughComparisons) note_knows_everybody();
@@ -286,7 +322,7 @@ void Gossip::spread(Instant now, const Announcement& announcement, bool pressing
   spread_rumour(now, {announcement.member.run, announcement.version}, from);
   if (!pressing) return;
   const Bytes message = encode(announcement);
-  for (const Peer partner : partners(now)) {
+  for (const Peer partner : audience(now)) {
     if (partner != from) links_.gossip(partner, message);
   }
 }
@@ -297,7 +333,7 @@ void Gossip::spread_rumour(Instant now, const Rumour& rumour, std::optional<Peer
 }
 
 void Gossip::flush(Instant now) {
-  for (const Peer partner : news_.empty() ? std::vector<Peer>{} : partners(now)) {
+  for (const Peer partner : news_.empty() ? std::vector<Peer>{} : audience(now)) {
     std::vector<Rumour> rumours;
     for (const News& news : news_) {
       if (news.from != partner) rumours.push_back(news.rumour);
@@ -318,6 +354,21 @@ std::vector<Peer> Gossip::partners(Instant now) const {
   std::ranges::copy_if(links_.up(), std::back_inserter(peers),
                        [&](Peer peer) { return links_.is_partner(now, peer); });
   return peers;
+}
+
+// Those who are left out hear it from the others, or at their next comparison.
+std::vector<Peer> Gossip::audience(Instant now) {
+  std::vector<Peer> peers = partners(now);
+  if (!links_.is_swamped(now)) return peers;
+  std::erase_if(peers, [&](Peer peer) { return links_.has_gossip_for(peer); });
+  keep_handful(peers, directory_, random_);
+  return peers;
+}
+
+bool Gossip::has_strong_partner(Instant now) const {
+  return std::ranges::any_of(links_.up(), [&](Peer peer) {
+    return links_.is_partner(now, peer) && is_strong(directory_.member(peer));
+  });
 }
 
 std::vector<Rumour> Gossip::living() const {

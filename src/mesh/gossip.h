@@ -11,6 +11,9 @@ namespace tidemesh {
 // Sends rumours, in as many messages as they need.
 void tell(Links& links, Peer peer, std::span<const Rumour> rumours);
 
+// Cuts these down to the few that a swamped node tells of: the easiest to reach and ask for the rest.
+void keep_handful(std::vector<Peer>& members, const Directory& directory, Random& random);
+
 // Keeps the directory the same everywhere. Pressing news is pushed whole to every partner. Other news goes as
 // a rumour of six bytes, and is fetched once. Digests, compared with a partner each second, catch what was
 // lost.
@@ -21,8 +24,8 @@ class Gossip {
 
   void handle(Instant now, Peer from, Announcement announcement);
   void handle(Instant now, Peer from, const Have& have);
-  void handle(Peer from, const Want& want);
-  void handle(Peer from, const Digest& digest);
+  void handle(Instant now, Peer from, const Want& want);
+  void handle(Instant now, Peer from, const Digest& digest);
 
   // Takes in whom vetting has believed, and removes whom it has struck off.
   void follow_vetting(Instant now);
@@ -63,6 +66,10 @@ class Gossip {
   // Returns what this node knows better, if anything.
   std::optional<Rumour> weigh(Instant now, Peer from, const Rumour& rumour);
   void flush(Instant now);
+  // The partners that news is passed on to.
+  std::vector<Peer> audience(Instant now);
+  void send_handful(Peer to, std::span<const RunTag> runs);
+  bool has_strong_partner(Instant now) const;
   void compare_with(Peer peer);
   // One for each member that is present and not suspected, this node among them.
   std::vector<Rumour> living() const;

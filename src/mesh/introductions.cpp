@@ -49,17 +49,23 @@ std::vector<Peer> choose(std::span<const Peer> neighbours, const Directory& dire
 
 }  // namespace
 
-void introduce(Peer newcomer, const AskIntroductions& ask, std::span<const Peer> neighbours,
+void introduce(Instant now, Peer newcomer, const AskIntroductions& ask, std::span<const Peer> neighbours,
                const Directory& directory, Links& links, Random& random) {
+  const bool swamped = links.is_swamped(now);
+  // It has asked again while the answer waits.
+  if (swamped && links.has_gossip_for(newcomer)) return links.favour(newcomer);
   tell_of_earlier_runs(newcomer, directory, links);
+  std::vector<Peer> chosen = choose(neighbours, directory, random);
+  if (swamped) keep_handful(chosen, directory, random);
   std::vector<Rumour> rumours;
-  for (const Peer peer : choose(neighbours, directory, random)) {
+  for (const Peer peer : chosen) {
     if (ask.whole) links.gossip(newcomer, encode(directory.entry(peer).announcement));
     rumours.push_back(directory.entry(peer).rumour());
   }
   // The rumours show up what was lost on the way, and even none of them tell that the answer is complete.
   tell(links, newcomer, rumours);
   if (rumours.empty()) links.gossip(newcomer, encode(Have{}));
+  if (swamped && ask.whole) links.favour(newcomer);
 }
 
 }  // namespace tidemesh

@@ -78,6 +78,12 @@ class Links {
   Instant next_wake() const { return next_wake_; }
   bool has_transmit() const { return !outbox_.empty(); }
   bool has_backlog() const { return outbox_.has_backlog(); }
+  void set_pace(Rate pace) { pace_ = pace; }
+  // More is asked of this node than its uplink can send, or was just now: a crowd is at a thin door. It then
+  // sends only what others could not.
+  bool is_swamped(Instant now) const { return now < swamped_until_ || outbox_.is_swamped(pace_); }
+  bool has_gossip_for(Peer peer) const { return outbox_.has_gossip_for(peer); }
+  void favour(Peer peer) { outbox_.favour(peer); }
   uint64_t pushed_bytes() const { return outbox_.pushed_bytes(); }
   bool poll_transmit(Instant now, Datagram& out);
   // A peer whose link has come up or gone down.
@@ -153,6 +159,8 @@ class Links {
   std::deque<Peer> changes_;
   std::vector<Peer> missed_;
   Outbox outbox_;
+  Rate pace_;
+  Instant swamped_until_ = kLongAgo;
   LastMile last_mile_;
   Instant survey_at_ = kLongAgo;
   Instant own_up_at_ = kLongAgo;

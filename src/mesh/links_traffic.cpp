@@ -8,8 +8,9 @@
 namespace tidemesh {
 namespace {
 
-constexpr Duration kOutage = 1600ms;    // longer than one lost keep-alive explains
-constexpr Duration kFirstBurst = 30ms;  // after it, which comes in any order
+constexpr Duration kOutage = 1600ms;     // longer than one lost keep-alive explains
+constexpr Duration kFirstBurst = 30ms;   // after it, which comes in any order
+constexpr Duration kSwampLasts = 500ms;  // those who were sent little ask again within this
 
 }  // namespace
 
@@ -137,6 +138,7 @@ void Links::handle(Peer from, const Address& address, const PathReply& reply) {
 }
 
 bool Links::poll_transmit(Instant now, Datagram& out) {
+  if (outbox_.is_swamped(pace_)) swamped_until_ = now + kSwampLasts;
   while (const std::optional<Outbox::Letter> letter = outbox_.pop()) {
     Link& link = *find(letter->to);
     if (letter->body.empty()) {

@@ -227,7 +227,10 @@ void Mesh::set_strength(Instant now, Rate upload, bool replaces_guess) {
   parts_->propagate(now);
 }
 
-void Mesh::set_pace(Rate pace) { parts_->load_probe.set_pace(pace); }
+void Mesh::set_pace(Rate pace) {
+  parts_->links.set_pace(pace);
+  parts_->load_probe.set_pace(pace);
+}
 
 void Mesh::set_short_downlink(std::optional<Rate> rate) { parts_->load_probe.set_downlink(rate); }
 

@@ -23,6 +23,9 @@ constexpr Duration kQuietToSettle = 80ms;
 constexpr Duration kLongestSearch = 450ms;
 constexpr Duration kLongestWaitForIntroductions = 1s;
 
+constexpr size_t kCompany = 3;
+constexpr Duration kLongestLoneliness = 2s;  // then the meeting is just small
+
 constexpr size_t kFarLinks = 2;
 constexpr int kDrawsForFarLink = 32;
 
@@ -74,20 +77,32 @@ void Neighbourhood::handle_timeout(Instant now) {
   const float cost_to_beat = choose_neighbours(now, ranked);
   const bool exploring =
       survey_.explore(now, cost_to_beat, settled_ ? kKnocksAtReview : kKnocksWhileSearching) > 0;
+  if (is_lonely(now)) lonely_at_ = now;
+  ask_door(now);
   if (!settled_ && first_link_at_ != kNever)
     search(now, ranked, exploring || neighbours_.size() < chosen_.size());
   anchors_.review(now, all);
   if (settled_) choose_far(now);
-  next_wake_ = now + (settled_ || first_link_at_ == kNever ? kReviewEvery : kSearchEvery);
+  const bool searching = first_link_at_ != kNever && (!settled_ || now < lonely_at_ + kLongestSearch);
+  next_wake_ = now + (searching ? kSearchEvery : kReviewEvery);
+}
+
+bool Neighbourhood::is_lonely(Instant now) const {
+  return first_link_at_ != kNever && now < first_link_at_ + kLongestLoneliness &&
+         directory_.members().size() < kCompany;
+}
+
+// When a crowd comes at once, the door knows of nobody yet to tell the first of. So they ask again.
+void Neighbourhood::ask_door(Instant now) {
+  const bool unanswered = !settled_ && introduced_at_ == kNever;
+  if (now < ask_again_at_ || links_.up().empty() || !(unanswered || is_lonely(now))) return;
+  const Peer door = links_.up().front();
+  links_.send(door, AskIntroductions{.whole = asked_.empty() || is_lonely(now)});
+  ask_again_at_ = now + links_.view(door).rtt + kAskGrace;
+  if (!contains(asked_, door)) asked_ = {door};
 }
 
 void Neighbourhood::search(Instant now, const Candidates& ranked, bool busy) {
-  if (introduced_at_ == kNever && now >= ask_again_at_ && !links_.up().empty()) {
-    const Peer door = links_.up().front();
-    links_.send(door, AskIntroductions{.whole = asked_.empty()});
-    ask_again_at_ = now + links_.view(door).rtt + kAskGrace;
-    asked_ = {door};
-  }
   const auto nearest =
       std::ranges::find_if(ranked, [&](const auto& each) { return links_.view(each.peer).up; });
   if (nearest != ranked.end() && !contains(asked_, nearest->peer) && asked_.size() < kMostAsked) {
@@ -96,7 +111,9 @@ void Neighbourhood::search(Instant now, const Candidates& ranked, bool busy) {
     busy = true;
   }
   if (busy || now < introduced_at_) busy_at_ = now;
-  const bool done = now >= busy_at_ + kQuietToSettle && self_.member().reach != Reach::unknown;
+  // With nobody to test its NAT with, it gains nothing by waiting, and the others wait to hear of it.
+  const bool done = now >= busy_at_ + kQuietToSettle &&
+                    (self_.member().reach != Reach::unknown || directory_.members().size() == 1);
   if (done || now >= std::min(introduced_at_, first_link_at_ + kLongestWaitForIntroductions) + kLongestSearch)
     settle();
 }

@@ -26,6 +26,8 @@ class Neighbourhood {
   std::span<const Peer> neighbours() const { return neighbours_; }
 
  private:
+  bool is_lonely(Instant now) const;
+  void ask_door(Instant now);
   void search(Instant now, const Candidates& ranked, bool busy);
   // Returns what a member must cost less than to be chosen.
   float choose_neighbours(Instant now, Candidates& candidates);
@@ -45,6 +47,7 @@ class Neighbourhood {
   Instant first_link_at_ = kNever;
   Instant introduced_at_ = kNever;
   Instant ask_again_at_ = kLongAgo;
+  Instant lonely_at_ = kLongAgo;  // a search follows, though the node may have settled
   Instant busy_at_ = kLongAgo;
   std::vector<Peer> asked_;
 

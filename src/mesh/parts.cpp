@@ -176,7 +176,7 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                  },
                  [&](PassedKnock& passed) { knocker.handle(now, passed); },
                  [&](AskIntroductions& ask) {
-                   introduce(peer, ask, neighbourhood.neighbours(), directory, links, random);
+                   introduce(now, peer, ask, neighbourhood.neighbours(), directory, links, random);
                  },
                  [&](Announcement& announcement) {
                    reachability.note_announcement(now, announcement);
@@ -196,7 +196,7 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                  [&](Probed& probed) { load_probe.handle(now, peer, probed); },
                  [&](Runaway& runaway) { links.handle(peer, runaway); },
                  [&](WallReading& reading) { wall_witness.handle(peer, reading); },
-                 [&](auto& other) { gossip.handle(peer, other); },
+                 [&](auto& other) { gossip.handle(now, peer, other); },
              },
              message);
 }

@@ -5,7 +5,7 @@ set(narrow_miss "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MI
 set(sim $<TARGET_FILE:tidemesh-lab> sim --threads 1)
 
 # These miss as they stand.
-foreach(scenario quick/many-bottlenecks nasty/rush outages/slow-viewer)
+foreach(scenario quick/many-bottlenecks outages/slow-viewer)
   known_bug(${scenario} sometimes ${narrow_miss} ${sim} scenarios/${scenario}.toml)
 endforeach()
 
