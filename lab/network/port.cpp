@@ -40,7 +40,7 @@ bool Port::leaves_site(const Address& to) const {
   return !site_ || !(colleague_at(to) || peer_seen_at(to) == cast_.sites[*site_].front());
 }
 
-Copies Port::send(Duration now, const Address& to, size_t size) {
+Copies Port::send(Duration now, const Address& to, size_t size, bool from_fresh_port) {
   Copies copies;
   if (!leaves_site(to)) {
     const auto colleague = colleague_at(to);
@@ -53,7 +53,8 @@ Copies Port::send(Duration now, const Address& to, size_t size) {
   const auto sent = line_->up.pass(now, size + kPacketHeaderBytes);
   auto receiver = peer_seen_at(to);
   if (!receiver || *receiver >= paths_.size()) return copies;
-  const Address from = nat_.leave(now, *receiver, to);
+  // Nobody is ever seen at the inside port, and so nobody sends to it.
+  const Address from = from_fresh_port ? Address{nat_.outside().ip, plan_.inside_port} : nat_.leave(now, *receiver, to);
   if (paths_[*receiver].to_site) {
     const std::vector<PeerIndex>& sharers = cast_.sites[*cast_.peers[*receiver].site];
     receiver = sharers[static_cast<uint16_t>(to.port - plan_.port) % sharers.size()];

@@ -24,6 +24,7 @@ PacketPtr make_packet() {
   if (spare_packets.empty()) return PacketPtr{new Packet};
   PacketPtr packet{spare_packets.back().release()};
   spare_packets.pop_back();
+  packet->datagram.from_fresh_port = false;
   return packet;
 }
 

@@ -16,6 +16,8 @@ struct Datagram {
   Address to;
   size_t size = 0;
   std::array<uint8_t, kMaxDatagramBytes> bytes;
+  // It is to leave from a port that the host opens for it alone. One that cannot do so sends it as usual.
+  bool from_fresh_port = false;
 
   ByteView view() const { return {bytes.data(), size}; }
   // What it costs on the link, with its IP and UDP headers. Caps count this.

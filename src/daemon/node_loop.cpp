@@ -105,7 +105,13 @@ void NodeLoop::transmit() {
       return guests_.poll_transmit(now, out) || node_.poll_transmit(now, out) ||
              guests_.poll_transmit(now, out);
     };
-    for (count = 0; count < outbox_.size() && poll(outbox_[count]);) ++count;
+    for (count = 0; count < outbox_.size() && poll(outbox_[count]);) {
+      if (std::exchange(outbox_[count].from_fresh_port, false)) {
+        socket_.send_from_fresh_port(outbox_[count]);
+      } else {
+        ++count;
+      }
+    }
     socket_.send(std::span{outbox_}.first(count));
     if (count > 0) node_.report_send_delay(host_now() - now);
   }

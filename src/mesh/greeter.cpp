@@ -110,6 +110,8 @@ void Greeter::forget_old_keys(Instant now) {
 
 void Greeter::knock(RunTag run, const Address& address) { enqueue({Knock{run_, run}, address}); }
 
+void Greeter::dial_back(RunTag run, const Address& address) { enqueue({Knock{run, run}, address, true}); }
+
 void Greeter::answer(Instant now, const Knock& knock, const Address& seen, bool passed_on) {
   enqueue({Answer{run_, knock.from, knock.sent_at, passed_on, seen,
                   cookie_for(wrapping_ms(now), knock.from, seen), door_keys_at(now).shown},
@@ -127,6 +129,7 @@ bool Greeter::poll_transmit(Instant now, Datagram& out) {
   Waiting& next = waiting_.front();
   if (auto* knock = std::get_if<Knock>(&next.greeting)) knock->sent_at = now;
   seal(next.greeting, next.to, out);
+  out.from_fresh_port = next.from_fresh_port;
   waiting_.pop_front();
   return true;
 }

@@ -108,8 +108,9 @@ bool Mesh::has_transmit() const {
 
 bool Mesh::poll_transmit(Instant now, Datagram& out) {
   Parts& parts = *parts_;
+  out.from_fresh_port = false;
   if (!parts.poll_in_turn(now, out)) return false;
-  if (out.size > kKeepAliveBytes) parts.reachability.note_sent(now, out.to);
+  if (out.size > kKeepAliveBytes && !out.from_fresh_port) parts.reachability.note_sent(now, out.to);
   if (parts.links.has_change()) parts.propagate(now);
   parts.counters.sent_mesh_bytes += out.packet_bytes();
   return true;

@@ -140,6 +140,12 @@ void write(Writer& out, const Runaway& runaway) {
 }
 void read(Reader& in, Runaway& runaway) { runaway.drift = in.u16() * kDriftUnit; }
 
+void write(Writer& out, const DialBack& dial_back) { out.u8(dial_back.step); }
+void read(Reader& in, DialBack& dial_back) {
+  dial_back.step = static_cast<DialBack::Step>(in.u8());
+  if (dial_back.step > DialBack::arrived) in.reject();
+}
+
 template <size_t kKind = 0>
 std::optional<MeshMessage> blank_message(size_t kind) {
   if constexpr (kKind == std::variant_size_v<MeshMessage>) {

@@ -96,9 +96,15 @@ struct Runaway {
   double drift = 0;
 };
 
+// For DialBacks: a knock from a fresh port is asked for, has been sent, or has arrived.
+struct DialBack {
+  enum Step : uint8_t { asked, sent, arrived };
+  Step step = asked;
+};
+
 using MeshMessage =
     std::variant<Close, PathCheck, PathReply, PassedKnock, AskIntroductions, Announcement, Have, Want, Digest,
-                 MeetingLetter, AskLoad, Load, LoadEcho, Probing, Probed, WallReading, Runaway>;
+                 MeetingLetter, AskLoad, Load, LoadEcho, Probing, Probed, WallReading, Runaway, DialBack>;
 
 Bytes encode(const MeshMessage& message);
 std::optional<MeshMessage> decode(Reader& in);

@@ -111,9 +111,7 @@ void Neighbourhood::search(Instant now, const Candidates& ranked, bool busy) {
     busy = true;
   }
   if (busy || now < introduced_at_) busy_at_ = now;
-  // With nobody to test its NAT with, it gains nothing by waiting, and the others wait to hear of it.
-  const bool done = now >= busy_at_ + kQuietToSettle &&
-                    (self_.member().reach != Reach::unknown || directory_.members().size() == 1);
+  const bool done = now >= busy_at_ + kQuietToSettle && self_.member().reach != Reach::unknown;
   if (done || now >= std::min(introduced_at_, first_link_at_ + kLongestWaitForIntroductions) + kLongestSearch)
     settle();
 }

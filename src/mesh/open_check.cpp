@@ -48,6 +48,12 @@ bool OpenCheck::is_shut_out(Instant now, Peer peer) const {
   return address_.is_outside(address) && contacts_.is_quiet(now, address);
 }
 
+bool OpenCheck::has_many_witnesses(Instant now) const {
+  const std::span<const Peer> members = directory_.members();
+  return 2 * std::ranges::count_if(members, [&](Peer peer) { return is_shut_out(now, peer); }) >
+         std::ssize(members);
+}
+
 void OpenCheck::choose_witnesses(Instant now) {
   const std::span<const Peer> members = directory_.members();
   for (int draw = 0; draw < kDraws && witnesses_.size() < kWitnesses && !members.empty(); ++draw) {

@@ -23,6 +23,8 @@ class OpenCheck {
   void handle(Instant now, const Answer& answer);
   // How many checks in a row have shown that the node is not open.
   int failures() const { return static_cast<int>(refuters_.size()); }
+  // Most members would do as one.
+  bool has_many_witnesses(Instant now) const;
 
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_at_; }

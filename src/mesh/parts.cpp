@@ -21,6 +21,7 @@ Errand errand_of(const MeshMessage& message) {
   return std::visit(
       Overloaded{[](const AskIntroductions&) { return Errand::introductions; },
                  [](const PassedKnock&) { return Errand::passed_knock; },
+                 [](const DialBack&) { return Errand::passed_knock; },
                  [](const Announcement&) { return Errand::announcement; },
                  [](const Have&) { return Errand::rumours; }, [](const Want&) { return Errand::lookup; },
                  [](const Digest&) { return Errand::lookup; },
@@ -52,7 +53,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       handshakes(invitation.secret, secrets.next(), self, directory, greeter, links),
       knocker(self, directory, greeter, links, secrets.next_u64()),
       reachability(self.run(), std::move(config.local_addresses), config.earlier_nat, directory, links,
-                   knocker, secrets.next_u64(), now),
+                   greeter, knocker, secrets.next_u64(), now),
       dialer(directory, links, knocker, handshakes, reachability),
       site_finder(directory, links, dialer, reachability.address(),
                   derive_key(config.entropy.seed(), "tidemesh 1 site")),
@@ -83,6 +84,11 @@ void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& f
            handle_answer(now, arrived, from, answer);
   };
   const auto on_knock = [&](const Knock& knock) {
+    if (knock.is_dial_back()) {
+      if (knock.to == self.run() && budgets.admit(now, from, Errand::knock, reply_bytes))
+        reachability.handle_dial_back(now, from);
+      return true;
+    }
     if (knock.from != self.run() && (knock.to == self.run() || knock.to == kAnyRun))
       reachability.note_greeted(now, from, knock.from);
     if (!budgets.admit(now, from, Errand::knock, reply_bytes)) return false;
@@ -194,6 +200,7 @@ void Mesh::Parts::handle_message(Instant now, Instant arrived, Peer peer, const 
                  [&](LoadEcho& echo) { load_probe.handle(arrived, peer, echo); },
                  [&](Probing& probing) { load_probe.handle(now, peer, probing); },
                  [&](Probed& probed) { load_probe.handle(now, peer, probed); },
+                 [&](DialBack& dial_back) { reachability.handle(now, peer, dial_back); },
                  [&](Runaway& runaway) { links.handle(peer, runaway); },
                  [&](WallReading& reading) { wall_witness.handle(peer, reading); },
                  [&](auto& other) { gossip.handle(now, peer, other); },

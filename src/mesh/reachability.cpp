@@ -30,7 +30,7 @@ constexpr int kFailuresThatRefute = 2;
 }  // namespace
 
 Reachability::Reachability(RunTag own_run, std::vector<Address> local, std::optional<Address> earlier_nat,
-                           const Directory& directory, const Links& links, Knocker& knocker, uint64_t seed,
+                           const Directory& directory, Links& links, Greeter& greeter, Knocker& knocker, uint64_t seed,
                            Instant now)
     : own_run_(own_run),
       directory_(directory),
@@ -43,6 +43,7 @@ Reachability::Reachability(RunTag own_run, std::vector<Address> local, std::opti
       holes_at_(earlier_nat),
       holes_until_(now + kLongNatMemory),
       open_check_(directory, links, knocker, address_, contacted_, seed + 1, now),
+      dial_backs_(directory, links, greeter, address_, contacted_, seed + 2),
       test_pause_(kFirstTestPause),
       test_at_(now) {}
 
@@ -89,12 +90,15 @@ void Reachability::weigh_claim(Instant now) {
 
 void Reachability::observe(Instant now, const OwnAddress::Report& report, size_t observers) {
   changed_ = true;
+  const bool was_seen = address_.seen_at().has_value();
   if (address_.observe(now, report, observers)) {
     // What was known of the old place is kept until the new one has been tested.
     ask_at_ = test_at_ = now;
     test_pause_ = kFirstTestPause;
     test_rounds_ = 0;
     proven_open_here_ = false;
+    greeted_by_stranger_ &= !was_seen;
+    dial_backs_.set_wanted(now, false);
     if (may_have_holes(now)) set_cone();
   }
   if (!address_.is_sure(links_.up().size())) ask_at_ = std::min(ask_at_, now + kAskWhileUnsure);
@@ -123,6 +127,7 @@ bool Reachability::is_colleague(RunTag run) const {
 
 void Reachability::note_greeted(Instant now, const Address& from, RunTag by) {
   if (!address_.is_outside(from) || !contacted_.is_stranger(now, from) || is_colleague(by)) return;
+  greeted_by_stranger_ = true;
   if (!may_have_holes(now)) return set_open(now);
   greeted_in_doubt_ = true;
 }
@@ -131,8 +136,28 @@ void Reachability::handle_passed_on(Instant now, const Address& from, const Answ
   note_greeted(now, from, answer.from);
   open_check_.handle(now, answer);
   const int failures = open_check_.failures();
-  if (failures < kFailuresThatRefute || (failures < 2 * kFailuresThatRefute && is_linked_to_the_walled()))
-    return;
+  // A few witnesses can all be cheats, and so do not outweigh a knock that has arrived.
+  if (failures == 0 || (dial_backs_.has_lately_arrived(now) && !open_check_.has_many_witnesses(now))) return;
+  if (failures >= (is_linked_to_the_walled() ? 2 : 1) * kFailuresThatRefute) refute_open();
+}
+
+void Reachability::handle_dial_back(Instant now, const Address& from) {
+  dial_backs_.handle_knock(now, from);
+  follow_dial_backs(now);
+}
+
+// Some NATs let in any port of a host that they know. So a dial-back overturns a verdict of cone only if
+// strangers have got in too, and hardly any are left to ask now that the old holes have closed.
+void Reachability::follow_dial_backs(Instant now) {
+  const std::optional<DialBacks::Verdict> verdict = dial_backs_.poll_verdict();
+  if (verdict == DialBacks::Verdict::shut_out && filter_ == Reach::open) refute_open();
+  if (verdict == DialBacks::Verdict::arrived && filter_ != Reach::open && !open_check_.has_many_witnesses(now))
+    set_open(now);
+  const bool may_be_open = filter_ == Reach::open || (greeted_by_stranger_ && !may_have_holes(now));
+  dial_backs_.set_wanted(now, may_be_open && !address_.is_symmetric());
+}
+
+void Reachability::refute_open() {
   // What misled it once may do so again.
   holes_at_ = address_.seen_at();
   holes_until_ = started_at_ + kLongNatMemory;
@@ -185,6 +210,8 @@ void Reachability::handle_timeout(Instant now) {
   if (now >= ask_at_) ask_where(now);
   if (now >= test_at_) test_filter(now);
   open_check_.handle_timeout(now);
+  dial_backs_.handle_timeout(now);
+  follow_dial_backs(now);
 }
 
 void Reachability::ask_where(Instant now) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "mesh/contacts.h"
+#include "mesh/dial_back.h"
 #include "mesh/knocker.h"
 #include "mesh/open_check.h"
 #include "mesh/own_address.h"
@@ -11,11 +12,11 @@ namespace tidemesh {
 
 // Works out what lies between this node and the others. Unless its NAT is symmetric, it is open if a greeting
 // arrives from somewhere that it has never sent to, and behind a cone if members that it has asked for one,
-// by way of others, do not get through. Either verdict is tested again.
+// by way of others, do not get through. Either verdict is tested again: by DialBacks, and by an OpenCheck for the NATs that let in any port of a host that they know.
 class Reachability {
  public:
   Reachability(RunTag own_run, std::vector<Address> local, std::optional<Address> earlier_nat,
-               const Directory& directory, const Links& links, Knocker& knocker, uint64_t seed, Instant now);
+               const Directory& directory, Links& links, Greeter& greeter, Knocker& knocker, uint64_t seed, Instant now);
 
   void set_local_addresses(Instant now, std::vector<Address> local);
   void observe(Instant now, const OwnAddress::Report& report);
@@ -23,13 +24,15 @@ class Reachability {
   void note_sent(Instant now, const Address& to) { contacted_.note(now, to); }
   void note_greeted(Instant now, const Address& from, RunTag by);
   void handle_passed_on(Instant now, const Address& from, const Answer& answer);
+  void handle(Instant now, Peer from, const DialBack& message) { dial_backs_.handle(now, from, message); }
+  void handle_dial_back(Instant now, const Address& from);
   // An earlier run at this address may have left its NAT open to all that it knew.
   void note_member(Instant now);
   void note_announcement(Instant now, const Announcement& other);
 
   void handle_timeout(Instant now);
   Instant next_wake() const {
-    return std::min({test_at_, ask_at_, weigh_claim_at_, open_check_.next_wake()});
+    return std::min({test_at_, ask_at_, weigh_claim_at_, open_check_.next_wake(), dial_backs_.next_wake()});
   }
 
   // True once after reach() or address() may have changed.
@@ -48,6 +51,8 @@ class Reachability {
   void ask_where(Instant now);
   void set_open(Instant now);
   void set_cone();
+  void refute_open();
+  void follow_dial_backs(Instant now);
   bool is_colleague(RunTag run) const;
   bool may_have_holes(Instant now) const;
   void review_contacts(Instant now);
@@ -77,7 +82,9 @@ class Reachability {
   std::optional<Address> holes_at_;
   Instant holes_until_;
   bool greeted_in_doubt_ = false;
+  bool greeted_by_stranger_ = false;  // at this address, in doubt or not
   OpenCheck open_check_;
+  DialBacks dial_backs_;
   std::vector<Peer> witnesses_;
   int test_rounds_ = 0;
   Duration test_pause_;

@@ -31,4 +31,15 @@ Result<UdpSocket> UdpSocket::open(const std::optional<Address>& address) {
   return tl::unexpected{error};
 }
 
+void UdpSocket::send_from_fresh_port(const Datagram& datagram) const {
+  const Fd fd = open_udp(family_);
+  if (!fd || (family_ == AF_INET && !datagram.to.is_v4())) return;
+  if (family_ == AF_INET6) set_socket_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  const SocketAddress own = to_socket_address({bound_.ip, 0}, family_);
+  const SocketAddress to = to_socket_address(datagram.to, family_);
+  if (bind(fd.get(), &own.any, sizeof own) != 0) return;
+  sendto(fd.get(), reinterpret_cast<const char*>(datagram.bytes.data()), static_cast<uint16_t>(datagram.size), 0,
+         &to.any, sizeof to);
+}
+
 }  // namespace tidemesh

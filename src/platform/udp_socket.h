@@ -38,6 +38,8 @@ class UdpSocket {
   std::span<const Arrival> receive();
   // Up to kBatch datagrams. Any that the kernel refuses are lost, as they might have been further on.
   void send(std::span<const Datagram> datagrams);
+  // From another port at the same address, which is closed again at once.
+  void send_from_fresh_port(const Datagram& datagram) const;
 
   // Has `io` call `on_readable` once, when there is something to receive. Does nothing if it is waiting
   // already.

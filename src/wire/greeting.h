@@ -20,6 +20,9 @@ struct Knock {
   RunTag from{};
   RunTag to{};
   Instant sent_at;
+
+  // One that names its target twice comes from a port that nobody listens at. It only shows that it arrives.
+  bool is_dial_back() const { return from == to; }
 };
 
 void write_knock(Writer& out, const Knock& knock);

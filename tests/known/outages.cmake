@@ -1,10 +1,6 @@
-known_cpp_bug(open-without-witnesses mesh Reaches ComeRightEvenForThoseWhoAreLinkedToEverybody)
 known_bug(outages/bucket-relapse sometimes "MISSED rate_kbps" $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/bucket-relapse.toml --threads 1)
 known_bug(slow-viewer sometimes "BROKEN promise 3, starved pair[^\n]* slow-"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/slow-viewer.toml --seed 11 --threads 1)
-known_cpp_bug(open-behind-long-memory mesh Reaches ComeRightBehindNatsWithALongMemory)
-known_cpp_bug(forwarded-port mesh ForwardedPort IsFoundOpenOnceTheOldHolesHaveClosed)
-known_cpp_bug(feigned-nat mesh Witnesses NorDoSeveral)
 known_bug(outages/middling-dip sometimes "(?s)^(?!.*BROKEN promise [124]).*starved pair[^\n]* viewer-0 began"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/middling-dip.toml --threads 1)
 known_bug(outages/starved-bucket sometimes "BROKEN promise 4, over cap"

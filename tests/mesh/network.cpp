@@ -18,6 +18,11 @@ Seed draw_seed(Random& random) {
 bool passes_nat(Host& receiver, const Network::Packet& packet, Instant now, Duration memory) {
   if (packet.to != receiver.address && packet.to == receiver.local) return true;
   if (receiver.spec.nat == Reach::open) return packet.to == receiver.address;
+  if (receiver.filters_by_host) {
+    return packet.to == receiver.address && std::ranges::any_of(receiver.holes, [&](const auto& hole) {
+             return hole.first.has_ip_of(packet.from) && now <= hole.second + memory;
+           });
+  }
   const auto hole = receiver.holes.find(packet.from);
   return hole != receiver.holes.end() && now <= hole->second + memory &&
          packet.to.port ==
@@ -146,8 +151,11 @@ void Network::drain(size_t host) {
 void Network::send(size_t host, const Datagram& datagram) {
   Host& sender = hosts_[host];
   Packet packet{sender.address, datagram.to, {datagram.view().begin(), datagram.view().end()}};
-  if (sender.spec.nat != Reach::open) sender.holes[packet.to] = now_;
-  if (sender.spec.nat == Reach::symmetric) {
+  if (sender.spec.nat != Reach::open && !datagram.from_fresh_port) sender.holes[packet.to] = now_;
+  if (datagram.from_fresh_port) {
+    if (sender.usual_port_only) return;
+    packet.from.port = static_cast<uint16_t>(40'000 + fresh_ports_++ % 20'000);
+  } else if (sender.spec.nat == Reach::symmetric) {
     packet.from.port = sender.ports.try_emplace(packet.to, 10'000 + sender.ports.size()).first->second;
   }
   if (tap) tap(packet);

@@ -29,6 +29,8 @@ struct Host {
   Duration up_queue{};
   Duration down_queue{};
   bool paused = false;
+  bool usual_port_only = false;  // a firewall drops what it sends from any other
+  bool filters_by_host = false;  // its cone lets in any port of a host that it has sent to
   std::pair<Address, Duration> backdates;  // it says that what comes from there arrived so much earlier
   int side = 0;                            // nothing passes between different sides
   std::set<size_t> wants;                  // hosts that it keeps asking for a link to
@@ -105,6 +107,7 @@ class Network {
   Random random_;
   Instant now_{1000s};
   uint64_t order_ = 0;
+  uint32_t fresh_ports_ = 0;
   uint32_t next_ip_ = 0xc6120001;
   std::deque<Host> hosts_;
   std::vector<Seed> identities_;

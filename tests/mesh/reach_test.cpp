@@ -59,7 +59,7 @@ TEST_F(Reaches, ComeRightWhenEverybodyRestartsWithAnEmptyDisk) {
   EXPECT_TRUE(network.everyone_knows_everyone());
 }
 
-TEST_F(Reaches, DISABLED_ComeRightEvenForThoseWhoAreLinkedToEverybody) {
+TEST_F(Reaches, ComeRightEvenForThoseWhoAreLinkedToEverybody) {
   restart_everybody(false);
   network.run_for(4s);
   for (size_t host = 0; host < network.size(); ++host) network[host].wants = {20, 21, 22, 23, 24, 25};
@@ -89,14 +89,14 @@ TEST_F(Reaches, OutlastCutsAndHeavyLoss) {
   }
 }
 
-TEST_F(Reaches, DISABLED_ComeRightBehindNatsWithALongMemory) {
+TEST_F(Reaches, ComeRightBehindNatsWithALongMemory) {
   network.nat_memory = 5min;
   restart_everybody(false);
   network.run_for(6min);
   EXPECT_LT(mistaken(), 10);
 }
 
-TEST(ForwardedPort, DISABLED_IsFoundOpenOnceTheOldHolesHaveClosed) {
+TEST(ForwardedPort, IsFoundOpenOnceTheOldHolesHaveClosed) {
   Network network;
   const size_t door = network.add({});
   network[door].earlier_nat = network[door].address;
@@ -151,7 +151,7 @@ TEST(Witnesses, OneThatFeignsANatDoesNotCloseADoor) {
   EXPECT_EQ(reach_of_a_door_among_cheats(network, 1), Reach::open);
 }
 
-TEST(Witnesses, DISABLED_NorDoSeveral) {
+TEST(Witnesses, NorDoSeveral) {
   Network network;
   gather(network, 60, 3, 1s);
   network.run_for(5s);
