@@ -54,7 +54,8 @@ Copies Port::send(Duration now, const Address& to, size_t size, bool from_fresh_
   auto receiver = peer_seen_at(to);
   if (!receiver || *receiver >= paths_.size()) return copies;
   // Nobody is ever seen at the inside port, and so nobody sends to it.
-  const Address from = from_fresh_port ? Address{nat_.outside().ip, plan_.inside_port} : nat_.leave(now, *receiver, to);
+  const Address from =
+      from_fresh_port ? Address{nat_.outside().ip, plan_.inside_port} : nat_.leave(now, *receiver, to);
   if (paths_[*receiver].to_site) {
     const std::vector<PeerIndex>& sharers = cast_.sites[*cast_.peers[*receiver].site];
     receiver = sharers[static_cast<uint16_t>(to.port - plan_.port) % sharers.size()];

@@ -33,7 +33,8 @@ void Line::send(Duration now, Duration at, PacketPtr packet) {
 }
 
 void Line::put_on_air(Duration now, PacketPtr packet) {
-  const Copies copies = port_.send(now, packet->datagram.to, packet->datagram.size, packet->datagram.from_fresh_port);
+  const Copies copies =
+      port_.send(now, packet->datagram.to, packet->datagram.size, packet->datagram.from_fresh_port);
   if (copies.count == 2) {
     PacketPtr twin = make_packet();
     twin->datagram = packet->datagram;

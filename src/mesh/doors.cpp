@@ -27,8 +27,9 @@ std::vector<Address> choose_doors(size_t count, const Directory& directory, cons
   };
 
   for (const Reach reach : {Reach::open, Reach::unknown}) {
-    if (reachability.reach() == reach && reachability.address().seen_at())
-      add(*reachability.address().seen_at());
+    const bool suits =
+        reachability.reach() == reach || (reach == Reach::unknown && reachability.may_be_forwarded());
+    if (suits && reachability.address().seen_at()) add(*reachability.address().seen_at());
     add_members(links.up(), reach);
   }
   // Those with no link come second: they may have died a moment ago.

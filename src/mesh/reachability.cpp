@@ -30,8 +30,8 @@ constexpr int kFailuresThatRefute = 2;
 }  // namespace
 
 Reachability::Reachability(RunTag own_run, std::vector<Address> local, std::optional<Address> earlier_nat,
-                           const Directory& directory, Links& links, Greeter& greeter, Knocker& knocker, uint64_t seed,
-                           Instant now)
+                           const Directory& directory, Links& links, Greeter& greeter, Knocker& knocker,
+                           uint64_t seed, Instant now)
     : own_run_(own_run),
       directory_(directory),
       links_(links),
@@ -150,14 +150,17 @@ void Reachability::handle_dial_back(Instant now, const Address& from) {
 // strangers have got in too, and hardly any are left to ask now that the old holes have closed.
 void Reachability::follow_dial_backs(Instant now) {
   const std::optional<DialBacks::Verdict> verdict = dial_backs_.poll_verdict();
+  const bool may_be_open = greeted_by_stranger_ && !may_have_holes(now);
   if (verdict == DialBacks::Verdict::shut_out && filter_ == Reach::open) refute_open();
-  if (verdict == DialBacks::Verdict::arrived && filter_ != Reach::open && !open_check_.has_many_witnesses(now))
+  if (verdict == DialBacks::Verdict::shut_out && filter_ == Reach::unknown) set_cone();
+  if (verdict == DialBacks::Verdict::arrived && filter_ != Reach::open && may_be_open &&
+      !open_check_.has_many_witnesses(now))
     set_open(now);
-  const bool may_be_open = filter_ == Reach::open || (greeted_by_stranger_ && !may_have_holes(now));
-  dial_backs_.set_wanted(now, may_be_open && !address_.is_symmetric());
+  dial_backs_.set_wanted(now, (filter_ != Reach::cone || may_be_open) && !address_.is_symmetric());
 }
 
 void Reachability::refute_open() {
+  shut_out_ = true;
   // What misled it once may do so again.
   holes_at_ = address_.seen_at();
   holes_until_ = started_at_ + kLongNatMemory;
@@ -190,7 +193,7 @@ void Reachability::note_member(Instant now) {
 void Reachability::set_open(Instant now) {
   filter_ = Reach::open;
   changed_ = proven_open_here_ = true;
-  greeted_in_doubt_ = false;
+  greeted_in_doubt_ = shut_out_ = false;
   witnesses_.clear();
   open_check_.start(now);
 }

@@ -12,11 +12,13 @@ namespace tidemesh {
 
 // Works out what lies between this node and the others. Unless its NAT is symmetric, it is open if a greeting
 // arrives from somewhere that it has never sent to, and behind a cone if members that it has asked for one,
-// by way of others, do not get through. Either verdict is tested again: by DialBacks, and by an OpenCheck for the NATs that let in any port of a host that they know.
+// by way of others, do not get through. Either verdict is tested again: by DialBacks, and by an OpenCheck for
+// the NATs that let in any port of a host that they know.
 class Reachability {
  public:
   Reachability(RunTag own_run, std::vector<Address> local, std::optional<Address> earlier_nat,
-               const Directory& directory, Links& links, Greeter& greeter, Knocker& knocker, uint64_t seed, Instant now);
+               const Directory& directory, Links& links, Greeter& greeter, Knocker& knocker, uint64_t seed,
+               Instant now);
 
   void set_local_addresses(Instant now, std::vector<Address> local);
   void observe(Instant now, const OwnAddress::Report& report);
@@ -38,6 +40,8 @@ class Reachability {
   // True once after reach() or address() may have changed.
   bool take_change() { return std::exchange(changed_, false); }
   Reach reach() const { return address_.is_symmetric() ? Reach::symmetric : filter_; }
+  // Strangers have got in here, though perhaps only by old holes, and no test has shown them shut out since.
+  bool may_be_forwarded() const { return greeted_by_stranger_ && !shut_out_ && !address_.is_symmetric(); }
   const OwnAddress& address() const { return address_; }
   // Where the next run should expect to find a NAT that this one has left open.
   std::optional<Address> nat() const;
@@ -83,6 +87,7 @@ class Reachability {
   Instant holes_until_;
   bool greeted_in_doubt_ = false;
   bool greeted_by_stranger_ = false;  // at this address, in doubt or not
+  bool shut_out_ = false;
   OpenCheck open_check_;
   DialBacks dial_backs_;
   std::vector<Peer> witnesses_;

@@ -38,8 +38,8 @@ void UdpSocket::send_from_fresh_port(const Datagram& datagram) const {
   const SocketAddress own = to_socket_address({bound_.ip, 0}, family_);
   const SocketAddress to = to_socket_address(datagram.to, family_);
   if (bind(fd.get(), &own.any, sizeof own) != 0) return;
-  sendto(fd.get(), reinterpret_cast<const char*>(datagram.bytes.data()), static_cast<uint16_t>(datagram.size), 0,
-         &to.any, sizeof to);
+  sendto(fd.get(), reinterpret_cast<const char*>(datagram.bytes.data()), static_cast<uint16_t>(datagram.size),
+         0, &to.any, sizeof to);
 }
 
 }  // namespace tidemesh

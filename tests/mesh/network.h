@@ -29,8 +29,8 @@ struct Host {
   Duration up_queue{};
   Duration down_queue{};
   bool paused = false;
-  bool usual_port_only = false;  // a firewall drops what it sends from any other
-  bool filters_by_host = false;  // its cone lets in any port of a host that it has sent to
+  bool usual_port_only = false;            // a firewall drops what it sends from any other
+  bool filters_by_host = false;            // its cone lets in any port of a host that it has sent to
   std::pair<Address, Duration> backdates;  // it says that what comes from there arrived so much earlier
   int side = 0;                            // nothing passes between different sides
   std::set<size_t> wants;                  // hosts that it keeps asking for a link to

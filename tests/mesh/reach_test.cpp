@@ -96,6 +96,31 @@ TEST_F(Reaches, ComeRightBehindNatsWithALongMemory) {
   EXPECT_LT(mistaken(), 10);
 }
 
+TEST_F(Reaches, ComeRightWithinSecondsThoughNobodyHasADisk) {
+  restart_everybody(false);
+  network.run_for(25s);
+  EXPECT_EQ(mistaken(), 0);
+}
+
+TEST_F(Reaches, StandWhereFirewallsLetOutOnlyTheUsualPort) {
+  for (size_t host = 0; host < network.size(); ++host) network[host].usual_port_only = true;
+  for (size_t host = 0; host < network.size(); ++host) network.start(host);
+  network.run_for(90s);
+  for (size_t host = 0; host < network.size(); ++host) {
+    if (network[host].spec.nat != Reach::open) continue;
+    EXPECT_EQ(network[host].mesh->self().reach, Reach::open) << host;
+  }
+}
+
+TEST_F(Reaches, AreNotMisledByANatThatLetsInAnyPortOfAKnownHost) {
+  const size_t host = network.add({.region = 6, .nat = Reach::cone});
+  network[host].filters_by_host = true;
+  network.run_for(5s);
+  restart_everybody(true);
+  network.run_for(6min);
+  EXPECT_EQ(network[host].mesh->self().reach, Reach::cone);
+}
+
 TEST(ForwardedPort, IsFoundOpenOnceTheOldHolesHaveClosed) {
   Network network;
   const size_t door = network.add({});
