@@ -6,12 +6,15 @@
 
 **Fix.** A node fetches 256 microphones and 256 cameras. `status` lists what is beyond that as `shed`. The meeting of 135 now plays all speech on time.
 
-**Tests.** `ManyStreams.UpTo256OfEachKindAreFetchedAndTheRestAreListedAsShed`. The test of who keeps a place still runs with a limit of 128, which it now names.
+The test of who keeps a place still runs with a limit of 128, which it now names.
 
 **Cost.** Each member of that meeting takes in 11.8 Mbit/s.
 
-**Still open.** Beyond 256 microphones some are not heard, and their speakers are not told: `known.every-microphone`. A guest is sent 256 streams in all. A higher limit only moves this.
-To end it, a speaker's node would have to announce whether it is speaking, and not only that its microphone is on.
+**Beyond 256** some were still not heard, and their speakers were not told. Now a node fetches up to 640, so everybody in the largest call can be heard. But each costs a subscription even while it sends nothing.
+So among more than 256, a node announces its microphone as silent after 20 s without a frame, and takes that back with its next frame. The silent are fetched only while there are under 256 in all, and never for guests.
 
-**Attacked.** By reading. The crowd test has the same crowd and limit as before, and the new test holds the node to 256. Nothing was done for the microphones beyond that.
-A guest was not told of the streams beyond its 256. Now they are listed as shed, speech too: `Guests.AreToldOfTheStreamsThatAreBeyondTheirLimit`.
+**Tests.** `ManyStreams.*`. The one that held a node to 256 microphones now holds it to 640.
+
+**Cost.** A bit in the announcement. Whoever speaks after a silence in such a meeting loses the first moments, until the news has spread and others have subscribed.
+Made-up microphones can make a node subscribe to 640 streams, not 256. A guest's microphone is never announced as silent, and a guest is still sent 256 streams at most, with the rest listed as shed.
+No call with 600 microphones was played.

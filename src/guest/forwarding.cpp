@@ -69,7 +69,7 @@ std::vector<StreamId> Guests::wishes_of(const Guest& guest) const {
   std::vector<std::pair<size_t, StreamId>> ranked;
   const auto add = [&](const Member& source) {
     if (source.run == guest.run) return;
-    if (source.microphone && meeting_.may_send(source, Track::speech))
+    if (source.microphone && !source.silent && meeting_.may_send(source, Track::speech))
       ranked.emplace_back(0, stream_of(source.run, Track::speech));
     if (!source.camera || !meeting_.may_send(source, Track::video)) return;
     const std::vector<PeerId>& cameras = guest.watch->cameras;

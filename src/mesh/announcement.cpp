@@ -13,6 +13,7 @@ constexpr uint8_t kTopStrengthStep = 50;
 // In the same byte.
 constexpr uint8_t kThumbnailFlag = 0x80;
 constexpr uint8_t kEarlierRunsFlag = 0x40;
+constexpr uint8_t kSilentFlag = 0x80;  // beside the number of anchors
 
 uint8_t strength_step(Rate upload) {
   return static_cast<uint8_t>(
@@ -42,7 +43,7 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
          (earlier.empty() ? 0 : kEarlierRunsFlag));
   out.u8(static_cast<uint8_t>(member.name.size()));
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
-  out.u8(static_cast<uint8_t>(member.anchors.size()));
+  out.u8(static_cast<uint8_t>(member.anchors.size() | (member.silent ? kSilentFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
   out.u8(static_cast<uint8_t>(announcement.addresses.size()));
   for (const Address& address : announcement.addresses) write_address(out, address);
@@ -93,7 +94,10 @@ Announcement Announcement::read(Reader& in) {
   const ByteView name = in.bytes(read_up_to(in, kMaxNameBytes));
   member.name.assign(name.begin(), name.end());
   if (member.name != printable(member.name)) in.reject();
-  member.anchors.resize(read_up_to(in, kMaxAnchors));
+  const uint8_t anchors = in.u8();
+  member.silent = anchors & kSilentFlag;
+  member.anchors.resize(anchors % kSilentFlag);
+  if (member.anchors.size() > kMaxAnchors) in.reject();
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
   result.addresses.resize(read_up_to(in, kMaxAddresses));
   for (Address& address : result.addresses) address = read_address(in);

@@ -36,7 +36,8 @@ bool is_pressing(const Directory::Entry* before, const Announcement& after) {
   const Announcement& old = before->announcement;
   return (is_walled_source(after.member) && old.member.anchors != after.member.anchors) ||
          old.member.camera != after.member.camera || old.member.microphone != after.member.microphone ||
-         old.member.thumbnail != after.member.thumbnail || old.addresses != after.addresses;
+         old.member.thumbnail != after.member.thumbnail || old.addresses != after.addresses ||
+         (old.member.silent && !after.member.silent);
 }
 
 uint64_t hash_of(const Rumour& rumour) {

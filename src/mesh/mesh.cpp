@@ -246,6 +246,11 @@ void Mesh::set_tracks(Instant now, bool camera, bool microphone, bool thumbnail)
   parts_->propagate(now);
 }
 
+void Mesh::set_silent(Instant now, bool silent) {
+  parts_->self.set_silent(silent);
+  parts_->propagate(now);
+}
+
 void Mesh::set_name(Instant now, std::string name) {
   parts_->self.set_name(std::move(name));
   parts_->propagate(now);

@@ -159,6 +159,7 @@ class Mesh {
   void set_short_downlink(std::optional<Rate> rate);
   void set_stalls(Instant now, double share);
   void set_tracks(Instant now, bool camera, bool microphone, bool thumbnail = false);
+  void set_silent(Instant now, bool silent);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);
   void leave(Instant now);

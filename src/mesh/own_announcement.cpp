@@ -70,6 +70,10 @@ void OwnAnnouncement::set_tracks(bool camera, bool microphone, bool thumbnail) {
   change(draft_.member.thumbnail, thumbnail, Haste::at_once);
 }
 
+void OwnAnnouncement::set_silent(bool silent) {
+  change(draft_.member.silent, silent, silent ? Haste::prompt : Haste::at_once);
+}
+
 void OwnAnnouncement::set_reach(Reach reach, std::vector<Address> addresses) {
   addresses.resize(std::min(addresses.size(), kMaxAddresses));
   change(draft_.member.reach, reach, Haste::prompt);

@@ -28,6 +28,7 @@ class OwnAnnouncement {
   void set_strength(Rate upload, bool replaces_guess = false);
   void set_stalls(double share);
   void set_tracks(bool camera, bool microphone, bool thumbnail = false);
+  void set_silent(bool silent);
   void set_reach(Reach reach, std::vector<Address> addresses);
   void set_anchors(std::vector<RunTag> anchors);
   void arrive();

@@ -12,7 +12,11 @@ namespace tidemesh {
 class WatchList {
  public:
   using MaySend = std::function<bool(const Member&, Track)>;
-  static constexpr size_t kMaxMicrophones = 256;
+  // Everybody in the largest call may speak. Made-up microphones must not make a node work without end.
+  static constexpr size_t kMaxMicrophones = 640;
+  // Each costs a subscription, even while it sends nothing. So the silent are fetched only up to this many in
+  // all.
+  static constexpr size_t kUsualMicrophones = 256;
   explicit WatchList(
       const Mesh& mesh, MaySend may_send = [](const Member&, Track) { return true; },
       size_t most_microphones = kMaxMicrophones)
@@ -31,6 +35,8 @@ class WatchList {
   const std::vector<StreamId>& streams() const { return streams_; }
   // Those that are wanted beyond the most microphones and cameras that a node fetches.
   const std::vector<StreamId>& left_out() const { return left_out_; }
+  // So many microphones are on that those who have nothing to say should announce it.
+  bool is_crowded() const { return crowded_; }
   bool takes_thumbnails() const { return watch_.takes_thumbnails; }
 
  private:
@@ -46,6 +52,7 @@ class WatchList {
   std::vector<StreamId> left_out_;
   boost::container::flat_map<StreamId, Instant> played_at_;  // of those in streams_
   bool stale_ = false;
+  bool crowded_ = false;
 };
 
 }  // namespace tidemesh

@@ -56,10 +56,18 @@ StreamRoute* Router::open_route_for_subscriber(StreamId stream, Peer subscriber)
   if (mesh.origin_of(source->run) == mesh.self().run) return open_route(stream);
   const bool on_trust = !announces(*source, track_of(stream));
   if (on_trust && routes_on_trust() >= kMostRoutesOnTrust) return nullptr;
-  if (context_.streams.size() >= kMaxRoutes && !take_route_from_greediest(subscriber)) return nullptr;
+  if (is_full() && !take_route_from_greediest(subscriber)) return nullptr;
   StreamRoute* opened = open_route(stream);
   if (opened) opened->on_trust = on_trust;
   return opened;
+}
+
+// However many microphones it listens to, there must be room left to relay cameras.
+bool Router::is_full() const {
+  if (context_.streams.size() < kMaxRoutes) return false;
+  size_t microphones = 0;
+  for (const StreamRoute& stream : context_.streams) microphones += stream.watched && !is_picture(stream.id);
+  return context_.streams.size() - microphones + std::min(microphones, kMaxRoutes / 2) >= kMaxRoutes;
 }
 
 // Of the routes that are open for one subscriber alone, whoever has the most loses one.

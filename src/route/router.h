@@ -90,6 +90,7 @@ class Router {
   void follow_up(Instant now);
   void renew(Instant now, bool all);
   StreamRoute* open_route_for_subscriber(StreamId stream, Peer subscriber);
+  bool is_full() const;
   bool take_route_from_greediest(Peer taker);
   size_t routes_on_trust() const;  // that have yet to carry a frame
   void close_deserted_routes();    // of guests who no longer have their runs

@@ -1,2 +1,1 @@
-known_cpp_bug(every-microphone node ManyStreams EveryMicrophoneIsHeard)
 known_cpp_bug(forged-handshake webrtc AnEndpoint FinishesAHandshakeThoughItsNextMessageIsForged)

@@ -4,7 +4,7 @@
 
 #include "base/algorithms.h"
 #include "mesh/network.h"
-#include "node/node.h"
+#include "node/gathering.h"
 
 namespace tidemesh::test {
 namespace {
@@ -51,15 +51,42 @@ size_t count_fetched(const std::vector<StreamStatus>& streams, Track track) {
   });
 }
 
-TEST(ManyStreams, UpTo256OfEachKindAreFetchedAndTheRestAreListedAsShed) {
-  const std::vector<StreamStatus> streams = streams_among(300);
-  EXPECT_EQ(streams.size(), 600);
-  EXPECT_EQ(count_fetched(streams, Track::speech), 256);
+TEST(ManyStreams, UpTo640MicrophonesAnd256CamerasAreFetchedAndTheRestAreListedAsShed) {
+  const std::vector<StreamStatus> streams = streams_among(700);
+  EXPECT_EQ(streams.size(), 1400);
+  EXPECT_EQ(count_fetched(streams, Track::speech), 640);
   EXPECT_EQ(count_fetched(streams, Track::video), 256);
 }
 
-TEST(ManyStreams, DISABLED_EveryMicrophoneIsHeard) {
+TEST(ManyStreams, EveryMicrophoneIsHeard) {
   EXPECT_EQ(count_fetched(streams_among(300), Track::speech), 300);
+}
+
+TEST(ManyStreams, ASilentMicrophoneGivesWayAndIsFetchedOnceItSpeaks) {
+  Gathering nodes{2};
+  std::vector<GuestMember> crowd;
+  for (uint32_t number = 1; number <= 300; ++number) {
+    const PeerId id{{static_cast<uint8_t>(number), static_cast<uint8_t>(number >> 8)}};
+    crowd.push_back({{.id = id, .run = RunTag{number}, .microphone = true}, RunTag{9999}});
+  }
+  for (const size_t node : {0, 1}) {
+    nodes[node].insides().mesh.set_guests(crowd);
+    nodes[node].watch(nodes.now, {.all_others = true});
+  }
+  const auto as_heard = [&] {
+    const std::vector<StreamStatus> streams = nodes[0].status(nodes.now).streams;
+    return *std::ranges::find(streams, nodes[1].id(), &StreamStatus::source);
+  };
+  nodes[1].set_microphone(nodes.now, true);
+  nodes.run_for(2s);
+  EXPECT_EQ(as_heard().state, StreamState::shed);
+
+  for (int frame = 0; frame < 50; ++frame, nodes.run_for(20ms))
+    ASSERT_TRUE(nodes[1].publish(nodes.now, nodes.now, Track::speech, {.key = true}, Bytes(80)));
+  EXPECT_GE(as_heard().frames_played, 40u);
+
+  nodes.run_for(22s);
+  EXPECT_EQ(as_heard().state, StreamState::shed);
 }
 
 }  // namespace
