@@ -17,8 +17,14 @@ And a colleague's greeting counted as one from outside unless the LAN had RFC 19
 **Cost.** One more file in the state folder. An open node sends three knocks every 20 s. Somebody who forwards a port and restarts at the same address is taken for a cone for five minutes, [and then until a newcomer comes](bug-forwarded-port.md).
 The protocol is the same.
 
-**Still open.** With no `nat` file the wrong verdict lasts about 40 s. One that is linked to nearly everybody has no witnesses, and keeps it (`known.open-without-witnesses`). Members behind symmetric NATs
-could be its witnesses, but their silence cannot be checked, so a single cheat could make every open member of a small meeting call itself a cone.
+**Second fix: dial-backs.** That check needs members that the node has kept away from for longer than its NAT remembers. One that was linked to nearly everybody had none, and kept a false verdict.
+So did those [behind a long memory](bug-open-behind-long-memory.md). It could also be [feigned](bug-feigned-nat.md), and left [a forwarded port a cone](bug-forwarded-port.md).
+Now linked members are asked to knock from a fresh port, which no hole lets in (`mesh/dial_back`). One knock that arrives outweighs all silence.
+A member says that it has knocked only once such a knock of its has arrived somewhere, or a firewall that lets out only the usual port would make cones of everybody.
 
-**Tried against the fix.** Its tests fail without it. With the `nat` file, all 60 verdicts were right behind NATs that remember for 2 and for 5 minutes. Three things broke:
-[a witness can feign a NAT](bug-feigned-nat.md), [a forwarded port stays a cone](bug-forwarded-port.md), and without the file [a long memory defeats the check](bug-open-behind-long-memory.md).
+**Tests.** `Reaches.ComeRightEvenForThoseWhoAreLinkedToEverybody`, `.ComeRightWithinSecondsThoughNobodyHasADisk`, `.StandWhereFirewallsLetOutOnlyTheUsualPort` and `.AreNotMisledByANatThatLetsInAnyPortOfAKnownHost`.
+
+**Cost.** A new message, and a datagram from another port than the node's own. An open node causes four small datagrams every 20 s. With no `nat` file a wrong verdict lasts for 7 s or more.
+
+**Limits.** Some NATs let in any port of a host that they know, and so pass a dial-back. `OpenCheck` is kept for those. In a meeting where such a node is linked to most members, nothing tells it from a forwarded port:
+after a quick restart it can come to pass for open. Members can still link to it, by way of its anchors, but it is no good as a door. `tidemesh-lab run` carries no dial-backs; `sim` does.

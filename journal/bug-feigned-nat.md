@@ -10,4 +10,4 @@
 
 **Cost.** A false verdict of open needs two witnesses to end it, or four if the walled are linked.
 
-**Still open.** Several cheats can do it together (`known.feigned-nat`), and so, presumably, can one with made-up members. Nothing tells their silence from a NAT's.
+**Several together** could still do it. Now they cannot outweigh [a dial-back](bug-false-open.md) that arrives, unless they are most of the meeting. Whoever last got through is asked in every round (`Witnesses.NorDoSeveral`).

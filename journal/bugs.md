@@ -104,8 +104,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 
 - [crowd-at-a-thin-door](bug-crowd-at-a-thin-door.md): A crowd that joined through thin doors saw nothing for 20 s.
 - [false-open](bug-false-open.md): Members behind NATs passed for open, and never tested that again.
-- [open-behind-long-memory](bug-open-behind-long-memory.md): Behind NATs with a long memory, a false verdict of open lasts.
-- [forwarded-port](bug-forwarded-port.md): A port that is forwarded between two runs is taken for a cone until a newcomer comes.
+- [open-behind-long-memory](bug-open-behind-long-memory.md): Behind NATs with a long memory, a false verdict of open lasted.
+- [forwarded-port](bug-forwarded-port.md): A port that is forwarded between two runs was taken for a cone until a newcomer came.
 - [feigned-nat](bug-feigned-nat.md): A cheat could make an open member call itself a cone.
 - [contacts](bug-contacts.md): A node that had sent to 16,384 addresses could never prove that it was open.
 - [no-door](bug-no-door.md): A founder's invitation, or a member's disk, named no door that worked.

@@ -5,3 +5,6 @@ known_bug(outages/middling-dip sometimes "(?s)^(?!.*BROKEN promise [124]).*starv
   $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/middling-dip.toml --threads 1)
 known_bug(outages/starved-bucket sometimes "BROKEN promise 4, over cap"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/starved-bucket.toml --threads 1)
+# Only phones may miss. Whoever else does has been slow to get in.
+known_bug(outages/thin-host sometimes "(?s)^(?!.*BROKEN promise [124])(?!.* s, (host|seen|plain|thin)[^ ]* began).*starved pair[^\n]* phone-"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/thin-host.toml --seed 3 --threads 1)

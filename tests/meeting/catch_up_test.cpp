@@ -24,6 +24,16 @@ TEST(CatchUp, OneMembersWordIsNotEnoughUnlessItChairs) {
   EXPECT_TRUE(other.done());
 }
 
+TEST(CatchUp, NeedNotHearAgainFromOneWhoseOrdersHaveAllCome) {
+  CatchUp node{false, kStart};
+  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true, .has_more = true});
+  node.note(kStart + 100ms, Peer{2}, kAgrees);
+  node.note_claim_met(kStart + 100ms, Peer{1});
+  EXPECT_FALSE(node.done());
+  node.note(kStart + 200ms, Peer{3}, kAgrees);
+  EXPECT_TRUE(node.done());
+}
+
 TEST(CatchUp, NodesThatAllStartTogetherBelieveEachOtherOnceNobodyKnowsMore) {
   CatchUp node{false, kStart};
   node.note(kStart + 1s, Peer{2}, {});

@@ -19,5 +19,16 @@ TEST(Outbox, GossipWaitsForABurstOfPressingLettersButNotForAStandingQueue) {
   }
 }
 
+TEST(Outbox, IsSwampedByACrowdOnlyOnAThinUplinkAndThenServesTheFavouredFirst) {
+  Outbox outbox;
+  for (uint16_t peer = 0; peer < 30; ++peer) outbox.push_gossip(Peer{peer}, Bytes(600));
+  EXPECT_TRUE(outbox.is_swamped(Rate::from_kbps(1500)));
+  EXPECT_FALSE(outbox.is_swamped(Rate::from_kbps(20'000)));
+  for (const uint16_t peer : {20, 10, 20, 99}) outbox.favour(Peer{peer});
+  for (const uint16_t peer : {20, 10, 0}) EXPECT_EQ(outbox.pop().value().to, Peer{peer});
+  while (outbox.pop()) continue;
+  EXPECT_FALSE(outbox.is_swamped(Rate::from_kbps(1500)));
+}
+
 }  // namespace
 }  // namespace tidemesh
