@@ -5,6 +5,7 @@
 #include "daemon/interfaces.h"
 #include "daemon/namespaces.h"
 #include "platform/linux/arrival_clock.h"
+#include "platform/sockets.h"
 
 namespace tidemesh {
 namespace {
@@ -42,6 +43,18 @@ TEST(ArrivalClock, ASlewedWallClockMakesAnArrivalLateByNoMoreThanItHasGained) {
     EXPECT_GE(clock.arrival(1001s + gained / 10), Instant{6s});
     EXPECT_LE(clock.arrival(1001s + gained / 10), Instant{6s + 5ms});
   }
+}
+
+TEST(UdpSocket, CanSendFromAnotherPortAtItsOwnAddress) {
+  const UdpSocket sender = UdpSocket::open(at("127.0.0.2:0")).value();
+  UdpSocket receiver = UdpSocket::open(at("127.0.0.1:0")).value();
+  sender.send_from_fresh_port({.to = receiver.bound(), .size = 3, .bytes = {}});
+  std::array awaited{Awaited{receiver.fd()}};
+  wait_for(awaited, 10s);
+  const std::span<const UdpSocket::Arrival> arrivals = receiver.receive();
+  ASSERT_EQ(arrivals.size(), 1u);
+  EXPECT_EQ(arrivals[0].from.ip, sender.bound().ip);
+  EXPECT_NE(arrivals[0].from.port, sender.bound().port);
 }
 
 TEST(UdpSocket, AnUnreachablePeerCostsTheRestOfABatchNothing) {
