@@ -11,7 +11,7 @@ The test of who keeps a place still runs with a limit of 128, which it now names
 **Cost.** Each member of that meeting takes in 11.8 Mbit/s.
 
 **Beyond 256** some were still not heard, and their speakers were not told. Now a node fetches up to 640, so everybody in the largest call can be heard. But each costs a subscription even while it sends nothing.
-So among more than 256, a node announces its microphone as silent after 20 s without a frame, and takes that back with its next frame. The silent are fetched only while there are under 256 in all, and never for guests.
+So among more than 256, a node announces its microphone as silent after 20 s without a frame, and takes that back with its next frame. The silent are fetched only while there are under 256 in all, and a guest is sent them last.
 
 **Tests.** `ManyStreams.*`. The one that held a node to 256 microphones now holds it to 640.
 
