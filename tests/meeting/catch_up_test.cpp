@@ -26,7 +26,7 @@ TEST(CatchUp, OneMembersWordIsNotEnoughUnlessItChairs) {
 
 TEST(CatchUp, NeedNotHearAgainFromOneWhoseOrdersHaveAllCome) {
   CatchUp node{false, kStart};
-  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true, .has_more = true});
+  node.note(kStart, Peer{1}, {.caught_up = true, .chair = true, .has_more = true, .bare = true});
   node.note(kStart + 100ms, Peer{2}, kAgrees);
   node.note_claim_met(kStart + 100ms, Peer{1});
   EXPECT_FALSE(node.done());
