@@ -112,7 +112,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [sleeper](bug-sleeper.md): Old announcements displaced living members.
 - [guest-cut-off](bug-guest-cut-off.md): A guest stayed with a host that was cut off, under a green "Connected".
 - [stuck-at-the-floor](bug-stuck-at-the-floor.md): An uplink that was once taken for 83 kbit/s stayed so for good.
-- [stays-shed](bug-stays-shed.md): Cameras stay shed for half a minute after a downlink is back.
+- [stays-shed](bug-stays-shed.md): Cameras stayed shed for half a minute after a downlink was back.
 - [flashing-cameras](bug-flashing-cameras.md): On a token bucket that stayed short, shed cameras kept coming on, and speech was lost.
 - [stays-off](bug-stays-off.md): A camera stayed off for 30 s after its uplink was back.
 - [slow-viewer](bug-slow-viewer.md): Repair flooded a slow viewer's downlink.

@@ -24,12 +24,6 @@ constexpr Duration kSurgeWindow = 24ms;
 constexpr double kSurge = 1.25;
 constexpr Duration kProbeEvery = 900ms;
 constexpr Duration kProbation = 3s;
-// After a surge has misled it. A line that comes back meanwhile goes unseen, and promise 3 allows 5 s in all.
-constexpr Duration kBlindFor = 2500ms;
-// Each mistake floods the line, and costs a second of speech. So only a short dip is watched that closely.
-constexpr int kQuickLooks = 3;
-// Room that comes by degrees makes no surge, so an old estimate is tried again.
-constexpr int kEstimateLastsDistrusts = 4;
 
 }  // namespace
 
@@ -53,6 +47,7 @@ void DownlinkCapacity::update(Instant now) {
   }
   // A long queue sets off repair, so draining it may take a lower share than the line can bear for good.
   if (!line_.is_draining()) share_ = lasting_share_;
+  if (!line_.is_measured()) trial_.reset();
   if (line_.is_measured() && !line_.is_draining()) {
     follow_others();
     look_for_room(now);
@@ -71,41 +66,45 @@ void DownlinkCapacity::follow_others() {
 
 void DownlinkCapacity::on_cut(Instant now, bool was_short) {
   share_ = was_short ? std::max(share_ * kTightening, kLeastShare) : kUsualShare;
+  if (trial_) trial_.emplace();
   if (was_short) return;
-  // Back where it was, so soon: a shaper's burst allowance passes for a surge.
   const bool fooled = now - lifted_at_ < kProbation && line_.rate() < lifted_from_ * kSurge;
-  times_fooled_ = fooled ? times_fooled_ + 1 : 0;
-  if (times_fooled_ > kQuickLooks) {
-    distrust_.lengthen();
-    trusted_from_ = now + distrust_.wait();
-  } else {
-    distrust_.reset();
-    trusted_from_ = fooled ? now + kBlindFor : now;
-  }
+  fooled ? lasts_.lengthen() : lasts_.reset();
+  // Back where it was, so soon: a shaper's burst allowance passes for a surge.
+  if (fooled && seemed_to_have_room_) trial_.emplace();
 }
 
 size_t DownlinkCapacity::poll_probe(Instant now) {
-  if (!line_.is_measured() || line_.is_draining() || now < std::max(probe_at_, trusted_from_)) return 0;
+  if (!line_.is_measured() || line_.is_draining()) return 0;
+  if (trial_) return trial_->poll_padding();
+  if (now < probe_at_) return 0;
   probe_at_ = now + kProbeEvery;
   return static_cast<size_t>(
       std::max((line_.rate() + others_at_cut_).bytes_in(kSurgeWindow), 3.0 * kMaxDatagramBytes));
 }
 
-// Nothing can arrive faster than the line carries it. So two surges beyond the estimate show that the line
-// has changed, and it is taken for ample again.
 void DownlinkCapacity::look_for_room(Instant now) {
+  if (trial_) trial_->update(now, line_.passed(), line_.rate() + others_at_cut_ - others_);
+  const bool room = trial_ ? trial_->has_found_room() : has_surged_twice(now);
+  if (!room && now < line_.changed_at() + lasts_.wait()) return;
+  seemed_to_have_room_ = room || trial_;
+  trial_.reset();
+  lifted_at_ = now;
+  lifted_from_ = line_.rate();
+  line_.assume(kAmple);
+}
+
+// Nothing can arrive faster than a plain line carries it. So two surges beyond the estimate show that it has
+// changed.
+bool DownlinkCapacity::has_surged_twice(Instant now) {
   double peak_bytes = 0;
   for (Instant end = now; end > std::max(updated_at_, now - kProbeEvery); end -= kSurgeWindow / 8) {
     peak_bytes = std::max(peak_bytes, line_.passed().between(end - kSurgeWindow, end) - kMaxDatagramBytes);
   }
-  const bool surge =
-      now >= trusted_from_ && Rate::of(peak_bytes, kSurgeWindow) > (line_.rate() + others_at_cut_) * kSurge;
+  const bool surge = Rate::of(peak_bytes, kSurgeWindow) > (line_.rate() + others_at_cut_) * kSurge;
   const bool second_surge = surge && now - std::exchange(surged_at_, now) < 2 * kProbeEvery;
   if (surge) probe_at_ = now;
-  if (!second_surge && now < line_.changed_at() + kEstimateLastsDistrusts * distrust_.wait()) return;
-  lifted_at_ = now;
-  lifted_from_ = line_.rate();
-  line_.assume(kAmple);
+  return second_surge;
 }
 
 }  // namespace tidemesh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimate/bucket_trial.h"
 #include "estimate/line_estimator.h"
 
 namespace tidemesh {
@@ -19,7 +20,10 @@ class DownlinkCapacity {
   // Every datagram as it arrives, counted as an IP packet.
   void on_received(Instant arrived, size_t bytes) { line_.on_datagram(arrived, bytes); }
   // Samples of both directions.
-  void on_sample(const DelaySample& sample) { line_.on_sample(sample); }
+  void on_sample(const DelaySample& sample) {
+    line_.on_sample(sample);
+    if (trial_) trial_->on_sample(sample);
+  }
   // What others on the site receive. The estimate is of what they leave, which a surge may well exceed.
   void set_others(Rate receiving) { others_ = receiving; }
   // Call about ten times a second.
@@ -36,6 +40,7 @@ class DownlinkCapacity {
   void on_cut(Instant now, bool was_short);
   void follow_others();
   void look_for_room(Instant now);
+  bool has_surged_twice(Instant now);
 
   LineEstimator line_;
   double share_ = 0;  // of the line that is allowed
@@ -43,13 +48,13 @@ class DownlinkCapacity {
   Instant updated_at_ = kLongAgo;
   Instant probe_at_ = kLongAgo;
   Instant surged_at_ = kLongAgo;
-  Instant trusted_from_ = kLongAgo;
   Instant lifted_at_ = kLongAgo;
   Rate lifted_from_;
   Rate others_;
   Rate others_at_cut_;
-  int times_fooled_ = 0;         // in a row
-  Backoff distrust_{15s, 240s};  // while the line keeps proving as short as it was
+  bool seemed_to_have_room_ = false;  // when it was last lifted
+  Backoff lasts_{60s, 960s};  // room that comes by degrees makes no surge, so an old estimate is tried again
+  std::optional<BucketTrial> trial_;  // once a surge has misled it
 };
 
 }  // namespace tidemesh

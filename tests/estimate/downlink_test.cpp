@@ -133,6 +133,20 @@ TEST(Downlink, ABucketThatStaysShortIsSeldomOverfilled) {
   EXPECT_LE(receiver.run(60s).sheddings, 3);
 }
 
+TEST(Downlink, ABucketThatComesBackIsFoundHoweverLongItWasShort) {
+  for (const Duration short_for : {5s, 16s, 27s, 90s}) {
+    Receiver receiver;
+    receiver.wanted = 6;
+    receiver.link = kbps(1500);
+    receiver.burst_bytes = 64'000;
+    receiver.run(12s);
+    const auto short_spell = receiver.run(short_for);
+    EXPECT_LE(short_spell.sheddings, 1) << to_ms(short_for);
+    receiver.link = kbps(50'000);
+    EXPECT_EQ(receiver.run(4500ms).last, 6u) << to_ms(short_for);
+  }
+}
+
 TEST(Downlink, CamerasReturnEvenAfterAllWereShed) {
   Receiver receiver;
   receiver.link = kbps(500);
