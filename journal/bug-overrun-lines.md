@@ -1,13 +1,31 @@
 # A line that shrinks untold, or is a token bucket, is overrun
 
-**This is open.** A cap that the user gives was kept in all of these. It is the line's own rate that is exceeded.
+**This is mostly mended.** A cap that the user gives was kept in all of these. It is the line's own rate that was exceeded.
 
-| test | how it shows | cause |
-| --- | --- | --- |
-| `known.limits/untold-overrun` | Lines fall to a fifth, and are still overrun over 10 s later, on two seeds of four. | Not traced. In a like case, a second cut was taken for another's transfer, and the old rate was restored (src/estimate/line_estimator.cpp). |
-| `known.limits/restart-overrun` | A node restarts behind a shrunken line, and offers 87% more than it carries. | It starts from the cap that it was told, and its new links open behind a full buffer, so they see no queue. |
-| `known.limits/bucket` | Idle members' probes overfill token buckets. | A line that is not yet measured may be probed without limit (src/estimate/prober.cpp). |
-| `known.limits/stays-low`, `known.outages/bucket-relapse` | A bucket that comes back is found 15 to 30 s late. | After a cut, each step of a round of probes waits 3.5 s. |
-| `known.limits/untold-shrink` | Rates jump half a minute after an untold shortage. | [Room that has crept up is taken in one step.](bug-restless-target.md) |
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| Lines fell to a fifth, and were overrun by 80% for good. | Half of the first cut was still too much, so the queue passed for another's transfer. That verdict renewed itself, and a node with a cap never probed. | Heavy loss at a cut rules that verdict out. While it stands, probes test it. | `caps/untold-overrun` |
+| A node that was not busy overran its line when its load rose. | Checks for shrinking were skipped above 4.5 Mbit/s, and did not reach through a bucket. | A check grows with the load, and empties the bucket first. | `UplinkCapacity.NorIsALine*`, `AnIdleBucket*` |
+| A node restarted behind a shrunken line, and offered 87% too much. | It used its whole cap while its first probe was under way, and jitter got that probe ignored. | It keeps to what probes have shown until they agree with the cap. | `limits/restart-overrun` |
+| Idle members' probes overfilled buckets fivefold, for good. | Rounds never ended in a measurement: the node did not know how full the bucket was, and a short queue left too few points. An unmeasured line could be probed without limit. | It reckons the tokens, takes lanes' intercepts from before the knee, and budgets probes. | `limits/bucket`, `caps/starved-bucket` |
+| A bucket that came back was found 15 to 30 s late. | Each step of a round waited 3.5 s for room. | For 6 to 8 s after a fall, which the promise allows, probes do not wait. | `limits/stays-low`, `outages/bucket-relapse` |
+| A line wanted in full was used to 87%, where 85% is promised. | The share was of the estimate, and probes came on top. | It is 82% of the estimate. | `UplinkCapacity.WithNoCapNoSecond*` |
 
-**Tried.** A trial that bounded the probes ended `bucket` and `stays-low`, but not the breaches among drawn meetings, and is not in. Forbidding such probes left a camera off for good.
+Of 88 drawn meetings (`chaos --lines`, from seed 8100001), 3 have a breach where 7 did, and the seconds over a line fell from 173 to 43. Those seeds were also used to find the causes.
+Promise 3 broke in 13 of them, against 12, and a rate was unsteady in 4, against 2.
+
+**Cost.** A node with no cap offers 3.5% less. One with a cap sends a few more probes when it starts, and keeps to 3 Mbit/s for a round trip. A busy node's checks take up to 0.6% of its load, and those behind a bucket its depth every 7 s.
+A member whose uplink is 83 kbit/s misses frames that it watches on five seeds of five, where it did on three (`known.outages/starved-bucket`).
+
+## What cannot be mended
+A queue forms behind a bucket of depth B and rate R only when some stretch of t seconds carries more than B + Rt. If no second carries more than R, no stretch carries more than R(t + 1). So when B is a second's worth
+or more, a node that keeps within R sees exactly the same whether or not the line has come back. It must either overfill a line that may still be short, or stay low for good. It overfills, 30 s after its leeway ends and then ever more rarely.
+`known.outages/bucket-stays-short` shows the one price, and `known.outages/bucket-long-dip` the other. `caps/starved-bucket` ends before the first such look.
+
+## Still open
+- A node that restarts behind a line of 300 kbit/s, with a cap of 10 Mbit/s, overruns it with its handshakes alone (`known.limits/restart-on-a-trickle`). Pacing every join for so thin a line was not tried.
+- Loss with no queue takes 2 s to count, and jitter hides the queue of a shallow buffer, so the first measurement can come too late (`known.limits/jittery-policer`). In the model of a policer, a second may hold a tenth too much.
+- A member of a site can take the LAN for its line, by probing a colleague before it knows any.
+
+**Tried.** Only bounding the probes ended `bucket` and `stays-low`, but not the breaches among drawn meetings. Forbidding such probes left a camera off for good.
+Letting any probe that passed too quickly go on without a budget overfilled buckets whose depth had been underrated.

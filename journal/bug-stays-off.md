@@ -10,6 +10,6 @@
 
 **Cost.** None seen.
 
-**Still open.** In 3 of 100 drawn meetings with a repeated fault, a camera was still low or off 10 s after the last. Each had an uplink that is a token bucket and shrank untold (`known.outages/bucket-relapse`).
+A camera behind a token bucket could still stay low, because [its line was found late](bug-overrun-lines.md).
 
 **Tried against the fix.** Its C++ test fails without it. A camera could still stay off for good, for [another reason](bug-stuck-at-the-floor.md).

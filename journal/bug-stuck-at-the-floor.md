@@ -10,9 +10,8 @@ measured as better, but one with a cap has not been measured. A first probe woul
 
 **Tests.** `outages/floor`, `outages/deep-floor` and `outages/deep-floor-long-round`.
 
-**Cost.** A bucket that really stays under 150 kbit/s is overfilled by those probes: 12 to 14 breaches of its rate on each of three seeds, against 0, 5 and 0 with the first rule alone
-(`known.outages/starved-bucket`). Nothing behind a bucket can be seen without emptying it, and a good line that is lost for good is worse.
+**Since replaced.** That overfilled a bucket that really stayed under 150 kbit/s every few seconds. A cap that was borne out now counts as a better line, and [one budget](bug-overrun-lines.md) holds for all probes.
 
-**Still open.** If a round ends unconfirmed behind a deep bucket, the next waits for that bucket to fill at the low estimate, 12 s a step in one run. Why the real line was first cut so far was not traced. After a dip of 8 s the camera comes back, but its owner still plays under 98% of others' frames.
+**Still open.** The owner of so thin an uplink plays under 98% of others' frames (`known.outages/starved-bucket`). That was not traced.
 
 **Tried.** The first rule alone left the camera off on two seeds of three behind a bucket of 16 kB. So did waiting 3.5 s before each probe of a round.

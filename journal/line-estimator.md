@@ -73,8 +73,6 @@ Sending key frames at the line's whole rate, within 85% for the second, took abo
   together have their cameras after 0.8-1.0 s with caps, 1.0-1.2 s without, and 1.1-1.2 s with the gauges. Their mean rate over the first 7 s went from 308-323 kbit/s to 389-400.
   On quiet cores it plays 96.4%: a pair's first frame comes 1.09 s after its camera's, on average. In the simulator, a newcomer has its first links at 0.2 s, waits in vain until 0.5 s for a witness to its NAT, as the others
   are as new as it is, and only then is announced. Links through NATs and subscriptions take the rest. Without that wait it would still be about 0.8 s. A target of 0 until somebody subscribes would pass the check, and show nobody a picture sooner.
-- **85% is of the estimate, not of the line.** In the model of an uplink that is wanted in full, the busiest second was 84 to 89% over 20 seeds, before the 2% that the pacer keeps back. A share of 82% would hold every second within 85%.
-  We left it, because days of shortage already end within 5% of the rate asked, on either side.
 - **It is not much smaller.** 81 tuned constants became 64, in about as many lines, though it now handles buckets, transfers and stalls.
 - **`downlink_strain` stays.** It rations parity by a queue of 3 to 7 ms. We tried the estimator's median delay in its place, and then its mean, on downlinks of 1.6 to 2 times the need:
   86-90% and 87-95% of frames were on time, against 89-96%. Arrivals that are back to back show so short a queue better than delays do.

@@ -23,6 +23,13 @@ class ByteLog {
   // After `from`, up to and including `to`.
   double between(Instant from, Instant to) const { return static_cast<double>(through(to) - through(from)); }
   Rate rate(Instant from, Instant to) const { return Rate::of(between(from, to), to - from); }
+  double total() const { return static_cast<double>(total_); }
+  // The earliest moment after which no more than so many have passed.
+  Instant since_when_at_most(double bytes) const {
+    const auto after = std::ranges::partition_point(
+        marks_, [&](const Mark& mark) { return static_cast<double>(total_ - mark.total_before) > bytes; });
+    return after == marks_.begin() ? kLongAgo : std::prev(after)->at + kGrain;
+  }
   Instant last_at() const { return last_at_; }
 
  private:

@@ -11,6 +11,8 @@ namespace {
 
 // So many losses in a row, on different paths, are a full buffer.
 constexpr size_t kOverflowRun = 5;
+// On a real line, a few of a burst find room that has just come free.
+constexpr int kOneSlipsIn = 10;
 constexpr size_t kMostKnees = 48;
 // A knee, or a lane that is unlike the others, must stand out by this many standard errors.
 constexpr double kSignificant = 3;
@@ -95,7 +97,38 @@ size_t find_knee(std::span<const Point> points) {
   return straight.residual() - best.residual() > kSignificant * kSignificant * best.variance() ? knee : 0;
 }
 
+// A short queue leaves too few points for each lane to have an intercept. Those before the knee give them.
+std::vector<Point> in_one_lane(std::span<const Point> points, size_t knee) {
+  std::vector<Point> merged;
+  for (const Point& point : points.subspan(knee + 1)) {
+    std::vector<double> before;
+    for (const Point& earlier : points.first(knee)) {
+      if (earlier.lane == point.lane) before.push_back(earlier.ms);
+    }
+    if (const std::optional<double> intercept = median(std::move(before)))
+      merged.push_back({0, point.bytes, point.ms - *intercept});
+  }
+  return merged;
+}
+
 }  // namespace
+
+double bytes_of(std::span<const ProbeDatagram> probe) {
+  double bytes = 0;
+  for (const ProbeDatagram& datagram : probe) bytes += static_cast<double>(datagram.bytes);
+  return bytes;
+}
+
+std::optional<double> bytes_before_overflow(std::span<const ProbeDatagram> probe) {
+  const auto arrived = [](const ProbeDatagram& datagram) { return datagram.arrived.has_value(); };
+  for (size_t at = 1; at + kOverflowRun <= probe.size(); ++at) {
+    const auto rest = probe.subspan(at);
+    if (!arrived(probe[at - 1]) || std::ranges::any_of(rest.first(kOverflowRun), arrived)) continue;
+    if (std::ranges::count_if(rest, arrived) * kOneSlipsIn <= std::ssize(rest))
+      return bytes_of(probe.first(at));
+  }
+  return std::nullopt;
+}
 
 std::optional<Dispersion> fit_dispersion(std::span<const ProbeDatagram> probe) {
   std::vector<Point> points;
@@ -117,7 +150,8 @@ std::optional<Dispersion> fit_dispersion(std::span<const ProbeDatagram> probe) {
                     .bytes = points.back().bytes - burst_bytes,
                     .overflowed = run == kOverflowRun};
   // The slope is taken from the queue alone, so that it does not rest on where exactly the knee is.
-  const Fit queued = fit(std::span{points}.subspan(knee), 0);
+  Fit queued = fit(std::span{points}.subspan(knee), 0);
+  if (!queued.is_valid()) queued = fit(in_one_lane(points, knee), 0);
   result.spread_ms = (queued.is_valid() ? queued : fit(points, burst_bytes)).slope() * result.bytes;
   result.error_ms = queued.is_valid() ? queued.error() * result.bytes : std::abs(result.spread_ms);
   return result;

@@ -30,4 +30,8 @@ struct Dispersion {
 // has an intercept of its own, so neither clocks nor path lengths matter. Nothing if too few arrived.
 std::optional<Dispersion> fit_dispersion(std::span<const ProbeDatagram> probe);
 
+double bytes_of(std::span<const ProbeDatagram> probe);
+// How many bytes got in before a full buffer, or a policer, dropped nearly all the rest. Nothing if none did.
+std::optional<double> bytes_before_overflow(std::span<const ProbeDatagram> probe);
+
 }  // namespace tidemesh

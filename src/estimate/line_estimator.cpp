@@ -188,7 +188,8 @@ LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optiona
   if (!fresh || (reading->growth < kFalling && !overdue)) return Event::none;
   const double loss = monitor_.excess_loss(drain_->cut_at);
   const bool load_fell = passed_.rate(reading->from, reading->to) < belief_.rate * (1 - kErrorOfACut);
-  if (loss >= kHeavyLoss || !load_fell) return cut(now, *reading, loss);
+  // Losses are reported late, so those that led to the cut still count.
+  if (std::max(loss, drain_->loss) >= kHeavyLoss || !load_fell) return cut(now, *reading, loss);
   // Sending less has not helped.
   share(now);
   step_ = is_flat(*reading, drain_->queued) ? std::optional{drain_->queued} : std::nullopt;

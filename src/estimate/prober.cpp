@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tidemesh {
 namespace {
@@ -11,8 +12,11 @@ constexpr Duration kUsualSpread = 20ms;
 constexpr Duration kLongestSpread = 50ms;
 constexpr Duration kShortestSpread = 7ms;  // any less may be the host's own, or one Wi-Fi frame
 constexpr double kWantedError = 0.05;
+// A check's error rests on few points, and a run of lucky ones must not walk the estimate up.
+constexpr double kCheckIsVaguer = 2;
 constexpr double kSignificant = 3;  // standard errors
-constexpr int kMostProbes = 12;     // in a round
+constexpr int kMostQueues = 8;      // in a round
+constexpr int kMostProbes = 24;
 
 constexpr double kDatagrams = 25;
 constexpr double kFewestDatagrams = 8;
@@ -21,6 +25,16 @@ constexpr double kLargestBytes = 1200;  // passes every path
 constexpr double kLongestProbeBytes = 400'000;
 // This costs an idle node 12 kbit/s, and shows a line that has shrunk to under 10 Mbit/s or so.
 constexpr double kShrinkCheckBytes = 4000;
+// A busier node's check is long enough to show a line with less than this many times its load.
+constexpr double kLoadMayGrow = 3;
+// A cap must have room for a probe, and for the shorter ones before it.
+constexpr Duration kLongestUnderCap = 350ms;
+constexpr double kErrorOfARefill = 0.05;
+constexpr Duration kShallowestBuffer = 10ms;
+constexpr int kNearlyEmpty = 8;  // times less than has passed before
+constexpr double kStepDown = 0.85;
+constexpr int kShallowProbes = 3;
+constexpr double kErrorOfAGuess = 0.2;
 
 // Two checks fit in the 10 s that a node has to notice a change.
 constexpr Duration kShrinkCheckEvery = 3500ms;
@@ -30,9 +44,14 @@ constexpr double kOff = 1.3;
 constexpr int kHope = 25;
 constexpr Duration kShortestPause = 1s;
 constexpr Duration kLongestPause = 30s;
+constexpr Duration kUsedOfASecond = 820ms;  // by a probe and all before it, which leaves the pace free
 constexpr Duration kProbation = 5s;
-// Control traffic alone fills a slower line, so it never has room for a probe, and it has no camera to lose.
-constexpr Rate kStarved = Rate::from_kbps(150);
+constexpr Duration kVerdictTakes = 2500ms;  // a probe would hide that a delay keeps still
+constexpr Duration kLastLook = 300ms;       // before the leeway ends
+// A line that is told wrongly is overrun by no more than this before the first probe is back.
+constexpr Rate kUnseenPace = Rate::from_kbps(3000);
+// Until a line has been measured, only so short a probe is sure to do no harm.
+constexpr double kHarmlessBytes = 10'000;
 
 // Padding to use up the burst allowance, and then enough datagrams to draw a line through.
 std::vector<size_t> sizes_of(double burst_bytes, double bytes) {
@@ -44,68 +63,180 @@ std::vector<size_t> sizes_of(double burst_bytes, double bytes) {
   return sizes;
 }
 
+Bucket::Mark mark_of(Instant now, const LineEstimator& line) { return {now, line.passed().total()}; }
+
+bool shows_queue(const Dispersion& seen) {
+  return seen.spread_ms > kSignificant * seen.error_ms && seen.spread_ms > 1 &&
+         seen.rate() < Prober::kFastest;
+}
+
+// A burst that meets no queue proves nothing unless it is longer than any bucket.
+double longest_probe(const LineEstimator& line, std::optional<Rate> cap) {
+  if (!cap) return kLongestProbeBytes;
+  const Rate room = line.is_measured() ? *cap - line.rate() : *cap;
+  return std::min(std::max(room.bytes_in(kLongestUnderCap), (*cap * kOff).bytes_in(kLongestSpread)),
+                  kLongestProbeBytes);
+}
+
 bool is_vague(const LineEstimator& line) { return line.error() > kWantedError / 2; }
 
 }  // namespace
 
 std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::optional<Rate> cap) {
-  if (line.is_draining()) return {};
+  if (line.is_draining()) {
+    bucket_.on_empty(mark_of(now, line));
+    return {};
+  }
+  if (cut_at_ != kNever) weigh_cut(std::exchange(cut_at_, kNever), line);
+  if (line.is_shared(now)) bucket_.on_shared();
+  if (line.queue() > kUsualSpread) bucket_.on_empty(mark_of(now, line));
   if (!round_) round_ = begin_round(now, line, cap);
-  if (!round_ || round_->under_way || now < round_->next_at) return {};
+  if (!round_ || round_->under_way) return {};
 
-  // A probe waits for room in the last second. Under a deep bucket a busy line may never have any, and only
-  // the hope of a much better one is worth overfilling a second for.
-  const double burst_bytes = round_->aim == Aim::check_shrink ? 0 : burst_bytes_;
-  const double sent = line.passed().between(now - 1s, now) + burst_bytes;
-  const bool fits_cap = !cap || sent + round_->bytes < cap->bytes_in(990ms);
-  const bool fits_line = burst_bytes < line.rate().bytes_in(kLongestSpread) || !line.is_measured() ||
-                         line.is_in_doubt(now) || sent < std::max(line.rate(), round_->shown).bytes_in(850ms);
-  const bool overdue = now > round_->next_at + kShrinkCheckEvery;
-  const bool worth_overfilling =
-      line.rate() < kStarved ? overdue || round_->probes > 0 : overdue && line.rate() * kOff * kOff < best_;
-  if (!fits_cap || !(fits_line || worth_overfilling)) {
-    if (overdue) end_round(now, line, cap);
+  const double padding = bucket_.tokens(mark_of(now, line), round_->hint.value_or(line.rate()));
+  const double bytes = padding + round_->bytes;
+  const bool fits_cap = !cap || line.passed().between(now - 1s, now) + bytes < cap->bytes_in(990ms);
+  if (!fits_cap || !has_room(now, line, bytes, cap.has_value())) {
+    round_->caution.reset();
+    if (now > round_->ready_at + kShrinkCheckEvery) end_round(now, line, cap);
     return {};
   }
   round_->under_way = true;
+  round_->most = cap;
+  round_->left = mark_of(now, line);
   ++round_->probes;
   line.expect_queue(now, std::min(line.rate().time_for(round_->bytes), kUsualSpread));
-  return sizes_of(burst_bytes, round_->bytes);
+  return sizes_of(padding, round_->bytes);
 }
+
+// A probe or a key frame can cause a small cut, which is no change, and buys no time.
+void Prober::weigh_cut(Instant at, const LineEstimator& line) {
+  if (!has_fallen(line)) return leeway_.put_off_retry(at);
+  settled_.reset();
+  leeway_.open(at);
+  growth_check_at_ = std::min(growth_check_at_, leeway_.until() - kLastLook);
+}
+
+// A probe waits for room in the last second. Under a deep bucket there may never be any, and only the hope of
+// a better line is worth overfilling a second for.
+bool Prober::has_room(Instant now, const LineEstimator& line, double bytes, bool capped) {
+  if (round_->overfills) return true;
+  const Rate rate = std::max(line.rate(), round_->shown);
+  if (line.is_measured()) {
+    const double sent = line.passed().between(now - 1s, now);
+    if (sent + bytes < rate.bytes_in(kUsedOfASecond) || bytes < rate.bytes_in(kLongestSpread)) return true;
+    // The line has changed, so there is time again to find what it is. But a bucket may just be deeper than
+    // it seemed.
+    const bool plain = bucket_.is_sounded() && !has_bucket();
+    if (round_->surprised && (has_been_better(line) || plain)) return round_->overfills = true;
+    const bool unsure = is_vague(line) || (round_->surprised && !has_been_cut_);
+    if (!has_been_better(line) && !(unsure && leeway_.is_open(now))) return false;
+  } else if (capped || bytes < kHarmlessBytes) {
+    return true;
+  }
+  return round_->overfills = leeway_.take(now) || !has_looked_;
+}
+
+bool Prober::has_fallen(const LineEstimator& line) const {
+  return settled_ && line.rate() * kOff * kOff < *settled_;
+}
+
+bool Prober::has_bucket() const { return bucket_.depth() > kShrinkCheckBytes; }
+
+bool Prober::has_been_better(const LineEstimator& line) const { return line.rate() * kOff < best_; }
 
 std::optional<Prober::Round> Prober::begin_round(Instant now, const LineEstimator& line,
                                                  std::optional<Rate> cap) {
-  const Duration spread = std::max(spread_, kUsualSpread);
-  const double whole = line.rate().bytes_in(spread);
+  const double whole = line.rate().bytes_in(std::max(spread_, kUsualSpread));
   if (now >= growth_check_at_ && (line.is_measured() || !cap)) {
     const bool sure = line.is_measured() && !is_vague(line);
-    return Round{sure ? Aim::check_growth : Aim::measure, sure && burst_bytes_ < whole ? whole / 2 : whole,
+    return Round{sure ? Aim::check_growth : Aim::measure, sure && bucket_.depth() < whole ? whole / 2 : whole,
                  now};
   }
+  if (!has_looked_ && cap) {
+    return Round{.aim = Aim::find_bucket,
+                 .bytes = std::min(whole / 2, kShrinkCheckBytes),
+                 .ready_at = now,
+                 .caution = kUnseenPace};
+  }
   if (now < shrink_check_at_) return std::nullopt;
-  shrink_check_at_ = now + dithered(kShrinkCheckEvery);
-  // A load that is too much for a shrunken line shows that by itself.
+  // A load that is too much for a shrunken line shows that by itself, unless its queue passes for another's.
   const Rate load = line.passed().rate(now - 1s, now);
-  if (load > line.rate() * 0.5 || load.bytes_in(kShortestSpread) > kShrinkCheckBytes) return std::nullopt;
-  return Round{Aim::check_shrink, std::min(whole / 2, kShrinkCheckBytes), now};
+  shrink_check_at_ =
+      now + dithered(has_bucket() && !line.is_shared(now) ? 2 * kShrinkCheckEvery : kShrinkCheckEvery);
+  if (load > line.rate() * 0.5 && !line.is_shared(now)) return std::nullopt;
+  const double for_load = std::max((load * kLoadMayGrow).bytes_in(kShortestSpread), kShrinkCheckBytes);
+  // A bucket's depth is known only roughly, and the probe must reach beyond it.
+  return Round{Aim::check_shrink, std::min(whole / 2, std::max(for_load, bucket_.depth() / 4)), now};
 }
 
 void Prober::on_result(Instant now, std::span<const ProbeDatagram> probe, LineEstimator& line,
                        std::optional<Rate> cap) {
   if (!round_ || !round_->under_way) return;
   round_->under_way = false;
+  round_->ready_at = now;
+  const bool goes_on = weigh(now, probe, line, cap);
+  if (!goes_on || round_->queued >= kMostQueues || round_->probes >= kMostProbes) end_round(now, line, cap);
+}
+
+bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstimator& line,
+                   std::optional<Rate> cap) {
   const std::optional<Dispersion> seen = fit_dispersion(probe);
-  const bool borne_out = seen && bears_out(*seen, line);
-  if (borne_out && round_->aim == Aim::check_growth && !seen->overflowed)
-    line.on_probe(now, {seen->rate(), seen->error_ms / seen->spread_ms});
-  const bool goes_on = seen && !borne_out && measure(now, *seen, line, cap);
-  // A starved line's round begins with a few hundred bytes, and needs more doublings to get through a bucket.
-  const int most_probes = line.rate() < kStarved ? 2 * kMostProbes : kMostProbes;
-  if (!goes_on || round_->probes >= most_probes) return end_round(now, line, cap);
-  // A token bucket must fill again first, or what was meant to empty it would stand in the queue.
-  const bool spread_out = seen->spread_ms >= to_ms(kShortestSpread);
-  round_->next_at =
-      now + 2 * (spread_out ? seen->rate() : std::max(line.rate(), best_)).time_for(burst_bytes_);
+  const std::optional<double> passed = bytes_before_overflow(probe);
+  const double sent_bytes = bytes_of(probe);
+  const bool spread_out = seen && seen->spread_ms >= to_ms(kShortestSpread);
+  round_->queued += spread_out || passed;
+  most_passed_ = std::max(most_passed_, passed.value_or(seen ? seen->burst_bytes + seen->bytes : 0));
+
+  if (passed && !(spread_out && seen->error_ms * kSignificant < seen->spread_ms)) {
+    const bool flat = seen && seen->spread_ms + seen->error_ms < to_ms(kShortestSpread) / 2;
+    return follow_overflow(now, *passed, sent_bytes, flat, line, cap);
+  }
+  if (!seen) return false;
+
+  // Until the first look is over, the node keeps to half of what it has shown, as in a drain.
+  if (!has_looked_ && cap)
+    round_->caution =
+        Rate::of(seen->bytes, from_ms(std::max(seen->spread_ms, 0.0) + seen->error_ms) + 1us) * 0.5;
+  // A queue too short to measure by still shows where the bucket ends.
+  const bool at_the_cap =
+      round_->aim == Aim::find_bucket && shows_queue(*seen) && seen->rate() < line.rate() * kOff;
+  if (spread_out || at_the_cap) {
+    note_queue(seen->burst_bytes, seen->bytes, sent_bytes, seen->rate(), line);
+  } else {
+    round_->flat_from = std::min(round_->flat_from, round_->left.at);
+    if (round_->aim == Aim::find_bucket) return !seen->overflowed && lengthen(*seen, sent_bytes, line);
+  }
+  if (bears_out(*seen, line)) {
+    if (round_->aim == Aim::check_growth && !seen->overflowed)
+      line.on_probe(now, {seen->rate(), kCheckIsVaguer * seen->error_ms / seen->spread_ms});
+    return false;
+  }
+  round_->aim = Aim::measure;
+  if (spread_out) return measure(now, *seen, line, cap);
+  if (seen->overflowed) return false;
+  round_->surprised = round_->surprised || bucket_.rules_out(sent_bytes);
+  if (lengthen(*seen, sent_bytes, line)) return true;
+  return report(now, {std::min(cap.value_or(kFastest) * kOff, kFastest), 0}, line, cap);
+}
+
+// `rate` is nothing if the queue was too short to tell it.
+void Prober::note_queue(double passed, double queued, double sent_bytes, std::optional<Rate> rate,
+                        const LineEstimator& line) {
+  const Bucket::Mark left = round_->left;
+  // Another's transfer keeps a bucket empty, and so does the node's own traffic on a line that has shrunk.
+  const bool undisturbed = !line.is_shared(left.at) && rate && (!has_looked_ || *rate * kOff > line.rate());
+  if (undisturbed && !round_->knee) bucket_.on_knee(left, passed, *rate);
+  bucket_.holds_at_least(passed);
+  if (!round_->knee) round_->knee = {left.at, passed};
+  if (rate) round_->hint = rate;
+  // The shorter probes before it came out of the same bucket.
+  if (const auto [at, bytes] = *round_->knee; rate && round_->flat_from < at) {
+    const double used = used_up(std::max(round_->flat_from, left.at - 1500ms), at, line.passed(), *rate);
+    if (bytes + used > kShrinkCheckBytes) bucket_.holds_at_least(bytes + used);
+  }
+  // What the buffer had no room for took no tokens.
+  bucket_.on_empty({left.at, left.sent + sent_bytes - queued});
 }
 
 bool Prober::bears_out(const Dispersion& seen, const LineEstimator& line) const {
@@ -113,44 +244,78 @@ bool Prober::bears_out(const Dispersion& seen, const LineEstimator& line) const 
   const bool slow = seen.spread_ms - kSignificant * seen.error_ms > std::max(expected_ms * kOff, 1.0);
   const bool fast = seen.spread_ms * kOff < expected_ms;
   if (round_->aim == Aim::check_growth) return !slow && !fast;
+  // A cap that has never been borne out gets no benefit of the doubt.
+  if (round_->aim == Aim::find_bucket) return seen.spread_ms < expected_ms * kOff;
   return round_->aim == Aim::check_shrink && !slow;
 }
 
 bool Prober::measure(Instant now, const Dispersion& seen, LineEstimator& line, std::optional<Rate> cap) {
-  const double sent_bytes = round_->bytes + (round_->aim == Aim::check_shrink ? 0 : burst_bytes_);
-  round_->aim = Aim::measure;
-  const Rate ceiling = std::min(cap.value_or(kFastest) * kOff, kFastest);
-  const double longest = std::min(ceiling.bytes_in(kLongestSpread), kLongestProbeBytes);
-  const bool spread_out = seen.spread_ms >= to_ms(kShortestSpread);
+  const double longest =
+      std::min((cap.value_or(kFastest) * kOff).bytes_in(kLongestSpread), kLongestProbeBytes);
   const bool may_lengthen =
       !seen.overflowed && seen.spread_ms < to_ms(kLongestSpread) / kOff && round_->bytes < longest;
   const double error = seen.error_ms / seen.spread_ms;
+  const bool good = error <= kWantedError || (!may_lengthen && error * kSignificant < 1);
+  // Jitter is outgrown by doubling, but a line through too few points only needs them to be smaller.
+  const bool jitter = !good && may_lengthen && error < 1;
+  const Duration spread = from_ms(seen.spread_ms * (jitter ? 2 : 1));
+  spread_ = jitter || good ? std::clamp(spread, kUsualSpread, kLongestSpread) : kUsualSpread;
+  if (error <= kWantedError / 2) spread_ = kUsualSpread;
+  round_->bytes = std::min(seen.rate().bytes_in(spread_), longest);
+  if (good) round_->shown = seen.rate();
+  return !good || report(now, {seen.rate(), error}, line, cap);
+}
 
-  if (spread_out) {
-    // A later probe of a round may find the bucket still partly empty.
-    burst_bytes_ = std::max(seen.burst_bytes, round_->probes > 1 ? burst_bytes_ : 0);
-    const bool good = error <= kWantedError || (!may_lengthen && error * kSignificant < 1);
-    // Jitter is outgrown by doubling, but a line through too few points only needs them to be smaller.
-    const bool jitter = !good && may_lengthen && error < 1;
-    const Duration spread = from_ms(seen.spread_ms * (jitter ? 2 : 1));
-    spread_ = jitter || good ? std::clamp(spread, kUsualSpread, kLongestSpread) : kUsualSpread;
-    if (error <= kWantedError / 2) spread_ = kUsualSpread;
-    round_->bytes = std::min(seen.rate().bytes_in(spread_), longest);
-    if (good) round_->shown = seen.rate();
-    return !good || report(now, {seen.rate(), error}, line, cap);
+// False if the probe is as long as it may be.
+bool Prober::lengthen(const Dispersion& seen, double sent_bytes, const LineEstimator& line) {
+  const double longest = longest_probe(line, round_->most);
+  if (round_->bytes >= longest) return false;
+  // Until some queue shows, a bucket may be hiding a slow line, which a bold step would flood.
+  const bool near_its_end = bucket_.is_sounded() && !bucket_.rules_out(sent_bytes);
+  const double step = shows_queue(seen) ? 2 * round_->bytes
+                      : near_its_end    ? round_->bytes
+                                        : std::max(round_->bytes, sent_bytes / 2);
+  round_->bytes = std::min(round_->bytes + step, longest);
+  return true;
+}
+
+// The buffer is too shallow to draw a line through what it held, or there is none.
+bool Prober::follow_overflow(Instant now, double passed, double sent_bytes, bool flat, LineEstimator& line,
+                             std::optional<Rate> cap) {
+  // A bucket that is always empty, with no queue behind it, is a policer that the node's own load overruns.
+  const bool busy = line.passed().rate(now - 1s, now) > line.rate() * 0.5;
+  if (busy && passed < most_passed_ / kNearlyEmpty && line.queue() < kShortestSpread) {
+    const RateSample less{line.rate() * kStepDown, kErrorOfARefill};
+    return round_->queued == 1 || (report(now, less, line, cap) && report(now, less, line, cap));
   }
-  if (may_lengthen) {
-    // Until some queue shows, a bucket may be hiding a slow line, which a bold step would flood.
-    const bool some_queue = seen.spread_ms > kSignificant * seen.error_ms && seen.spread_ms > 1;
-    const double step = some_queue ? 2 * round_->bytes : std::max(round_->bytes, sent_bytes / 2);
-    round_->bytes = std::min(round_->bytes + step, longest);
+  const Bucket::Mark left = round_->left;
+  const std::optional<Rate> refill = round_->queued > 1 ? bucket_.refill_rate(left, passed) : std::nullopt;
+  if (passed < kFewestDatagrams * kLargestBytes && !refill && bucket_.depth() < kHarmlessBytes) {
+    // Jitter can hide so short a queue for good. Its length is then all that there is to go on.
+    round_->shallow += passed > most_passed_ / 2;
+    const RateSample guess{Rate::of(most_passed_, kShallowestBuffer), kErrorOfAGuess};
+    if (round_->shallow >= kShallowProbes && !line.is_measured() && guess.rate < line.rate())
+      return report(now, guess, line, cap) && report(now, guess, line, cap);
+    // Smaller datagrams are more points.
+    const double smaller = std::max(passed, kFewestDatagrams * kSmallestBytes);
+    round_->aim = Aim::measure;
+    const bool was_longer = std::exchange(round_->bytes, smaller) > smaller * kOff;
+    return was_longer || !line.is_measured();
+  }
+  note_queue(passed, 0, sent_bytes, refill, line);
+  if (refill) {
+    round_->aim = Aim::measure;
+    round_->bytes = refill->bytes_in(2 * kLongestSpread) + kFewestDatagrams * kLargestBytes;
+    return report(now, {*refill, kErrorOfARefill}, line, cap);
+  }
+  // The bucket is empty now, so the next probe shows how fast it fills, unless that is very fast.
+  if (round_->queued == 1) {
+    round_->aim = Aim::measure;
+    round_->bytes = passed;
     return true;
   }
-  if (!seen.overflowed) return report(now, {ceiling, 0}, line, cap);
-  // A policer drops without queueing, so only real traffic can tell what it lets through. A busy node tries
-  // more until that has once been too much.
-  const bool busy = line.passed().rate(now - 1s, now) > line.rate() * 0.5;
-  const bool flat = seen.spread_ms + seen.error_ms < to_ms(kShortestSpread) / 2;
+  // Then only real traffic can tell what it lets through. A busy node tries more until that has once been too
+  // much.
   if (cap || has_been_cut_ || !busy || !flat) return false;
   const RateSample more{line.rate() * kOff, 0};
   return report(now, more, line, cap) && report(now, more, line, cap);
@@ -162,9 +327,14 @@ bool Prober::report(Instant now, RateSample sample, LineEstimator& line, std::op
   if (!line.is_measured() && reaches_cap()) return false;
   const Rate before = line.rate();
   if (!line.on_probe(now, sample)) return true;
-  if (line.changed_at() == now && line.rate() > before) {
+  if (line.changed_at() != now) return false;
+  if (line.rate() > before) {
     raised_at_ = line.is_shared(now) ? kLongAgo : now;
     if (reaches_cap()) line.assume(*cap);
+  } else if (has_fallen(line) && line.rate() < reserved_) {
+    // The line may have shrunk some seconds ago. Only the node's own camera is worth the risk of being late.
+    settled_.reset();
+    leeway_.open(now);
   }
   return false;
 }
@@ -172,12 +342,18 @@ bool Prober::report(Instant now, RateSample sample, LineEstimator& line, std::op
 void Prober::end_round(Instant now, const LineEstimator& line, std::optional<Rate> cap) {
   const bool only_checked_shrink = round_->aim == Aim::check_shrink;
   round_.reset();
+  has_looked_ = true;
+  if (line.is_measured() || cap) best_ = std::max(best_, line.rate());
+  if (!is_vague(line) || !leeway_.is_open(now)) settled_ = line.rate();
   if (only_checked_shrink) return;
-  if (line.is_measured()) best_ = std::max(best_, line.rate());
-  const bool has_been_better = line.rate() * kOff < cap.value_or(best_) || (cap && line.rate() < *cap);
+  const bool hopeful = has_been_better(line) || (cap && line.rate() < *cap);
   const Duration age = line.is_measured() ? now - line.changed_at() : 0s;
-  const Duration pause = std::clamp(has_been_better ? age / kHope : age, kShortestPause, kLongestPause);
+  const Duration pause = std::clamp(hopeful ? age / kHope : age, kShortestPause, kLongestPause);
   growth_check_at_ = now + dithered(std::max(pause, distrust_.wait()));
+  if (line.rate() < reserved_ && leeway_.is_open(now)) leeway_.lengthen();
+  // One last look, while it is still allowed.
+  if (const Instant last = leeway_.until() - kLastLook; has_been_better(line) && now < last)
+    growth_check_at_ = std::min(growth_check_at_, last);
   shrink_check_at_ = now + dithered(kShrinkCheckEvery);
 }
 
@@ -185,11 +361,15 @@ void Prober::end_round(Instant now, const LineEstimator& line, std::optional<Rat
 Duration Prober::dithered(Duration pause) { return from_ms(to_ms(pause) * random_.between(0.8, 1.1)); }
 
 void Prober::on_cut(Instant now) {
+  cut_at_ = std::min(cut_at_, now);
   has_been_cut_ = true;
+  most_passed_ = 0;
   round_.reset();
   if (raised_at_ != kLongAgo) now - raised_at_ < kProbation ? distrust_.lengthen() : distrust_.reset();
   raised_at_ = kLongAgo;
   growth_check_at_ = distrust_.is_lengthened() ? now + distrust_.wait() : now;
+  // If the queue is put down to another's transfer, that is tested too.
+  shrink_check_at_ = now + kVerdictTakes;
 }
 
 }  // namespace tidemesh

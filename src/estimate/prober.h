@@ -3,7 +3,9 @@
 #include <vector>
 
 #include "base/random.h"
+#include "estimate/bucket.h"
 #include "estimate/dispersion.h"
+#include "estimate/leeway.h"
 #include "estimate/line_estimator.h"
 
 namespace tidemesh {
@@ -20,6 +22,14 @@ class Prober {
 
   explicit Prober(uint64_t seed) : random_(seed) {}
 
+  // Call once, when the node first sends.
+  void on_start(Instant now) {
+    leeway_.open(now);
+    leeway_.lengthen();
+  }
+  // What the node's own speech and camera need.
+  void reserve(Rate own) { reserved_ = own; }
+
   // The sizes of the IP packets to send now, back to back; mostly none. `cap` is what the user allows.
   std::vector<size_t> poll_probe(Instant now, LineEstimator& line, std::optional<Rate> cap);
   // What became of them. Passes any measurement on to the line.
@@ -28,22 +38,48 @@ class Prober {
   // Real traffic has met a queue. That voids any probe under way, and the new estimate needs checking.
   void on_cut(Instant now);
 
+  // Whether the latest probe may put more into a second than the line carries.
+  bool may_overfill(Instant now) const { return leeway_.is_open(now) || (round_ && round_->overfills); }
+  // What to keep to while the first look at a line may yet prove the cap wrong.
+  std::optional<Rate> caution() const { return round_ ? round_->caution : std::nullopt; }
+
  private:
-  enum class Aim : uint8_t { check_shrink, check_growth, measure };
+  enum class Aim : uint8_t { find_bucket, check_shrink, check_growth, measure };
   struct Round {
     Aim aim;
-    double bytes;  // of the next probe, beyond the burst allowance
-    Instant next_at;
+    double bytes;  // of the next probe, beyond what is left of the burst allowance
+    Instant ready_at;
     int probes = 0;
+    int queued = 0;  // of those, that met a queue or were lost
     bool under_way = false;
-    Rate shown{};  // by its latest good probe, which the estimate may still want borne out
+    bool overfills = false;
+    bool surprised = false;      // more has passed at once than the line used to let
+    int shallow = 0;             // probes that overflowed at about the same early point
+    Bucket::Mark left{};         // the latest probe
+    std::optional<Rate> hint{};  // the rate of the latest queue, however vague
+    Rate shown{};                // by its latest good probe, which the estimate may still want borne out
+    std::optional<Rate> caution{};
+    std::optional<Rate> most{};                        // that a second may hold
+    Instant flat_from = kNever;                        // when its first probe that met no queue left
+    std::optional<std::pair<Instant, double>> knee{};  // when the first that did left, and how much passed
   };
 
   std::optional<Round> begin_round(Instant now, const LineEstimator& line, std::optional<Rate> cap);
+  void weigh_cut(Instant at, const LineEstimator& line);
+  bool has_room(Instant now, const LineEstimator& line, double bytes, bool capped);
+  bool has_fallen(const LineEstimator& line) const;
+  bool has_bucket() const;
+  bool has_been_better(const LineEstimator& line) const;
   bool bears_out(const Dispersion& seen, const LineEstimator& line) const;
-  // Whether the round goes on.
+  // These say whether the round goes on.
+  bool weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstimator& line, std::optional<Rate> cap);
   bool measure(Instant now, const Dispersion& seen, LineEstimator& line, std::optional<Rate> cap);
+  bool lengthen(const Dispersion& seen, double sent_bytes, const LineEstimator& line);
+  bool follow_overflow(Instant now, double passed, double sent_bytes, bool flat, LineEstimator& line,
+                       std::optional<Rate> cap);
   bool report(Instant now, RateSample sample, LineEstimator& line, std::optional<Rate> cap);
+  void note_queue(double passed, double queued, double sent_bytes, std::optional<Rate> rate,
+                  const LineEstimator& line);
   void end_round(Instant now, const LineEstimator& line, std::optional<Rate> cap);
   Duration dithered(Duration pause);
 
@@ -51,10 +87,16 @@ class Prober {
   std::optional<Round> round_;
   Instant shrink_check_at_ = kLongAgo;
   Instant growth_check_at_ = kLongAgo;
-  double burst_bytes_ = 0;
-  Duration spread_{};  // that the last measurement needed to stand out from the jitter
-  Rate best_;          // the highest estimate so far
+  Bucket bucket_;
+  Leeway leeway_;
+  Rate reserved_;
+  Duration spread_{};            // that the last measurement needed to stand out from the jitter
+  Rate best_;                    // the highest estimate so far, or a cap that was borne out
+  std::optional<Rate> settled_;  // the estimate that a change is measured from
+  double most_passed_ = 0;       // of any one probe, since the latest cut
+  bool has_looked_ = false;
   bool has_been_cut_ = false;
+  Instant cut_at_ = kNever;  // until the drain is over
   Instant raised_at_ = kLongAgo;
   Backoff distrust_{500ms, 30s};  // while probes keep finding what the line does not sustain
 };

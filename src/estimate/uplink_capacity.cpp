@@ -16,6 +16,10 @@ constexpr Rate kLeastPace = Rate::from_kbps(80);
 // With no cap, the user has not offered the whole line. With one, the rest is for the estimate's error.
 constexpr double kShareWithoutCap = 0.85;
 constexpr double kShareUnderCap = 0.92;
+constexpr double kShareUnderCapWithProbes = 0.96;
+// The share without a cap is of the true line, so a measurement's error and the probes come out of it.
+constexpr double kForErrorAndProbes = 0.965;
+constexpr double kForError = 0.98;
 constexpr double kShareBesideOthers = 0.25;
 
 }  // namespace
@@ -46,8 +50,14 @@ std::optional<Rate> UplinkCapacity::estimate() const {
   return line_.is_measured() ? std::optional{line_.rate()} : std::nullopt;
 }
 
+std::optional<Rate> UplinkCapacity::limit_around_probe(Instant now) const {
+  if (const std::optional<Rate> caution = prober_.caution()) return std::max(*caution, kLeastPace) * 2;
+  if (prober_.may_overfill(now) || !line_.is_measured()) return std::nullopt;
+  return line_.rate() * (cap_ ? kShareUnderCapWithProbes : kShareWithoutCap * kForError);
+}
+
 Rate UplinkCapacity::usable(Rate line) const {
-  if (!cap_) return line * kShareWithoutCap;
+  if (!cap_) return line * (kShareWithoutCap * (line_.is_measured() ? kForErrorAndProbes : 1));
   return line_.is_measured() ? std::min(*cap_, line * kShareUnderCap) : *cap_;
 }
 
@@ -64,6 +74,8 @@ Rate UplinkCapacity::capacity() const {
 // Beside other traffic it is the load that gives way, as it moves to other relays. What stays is not held up.
 Rate UplinkCapacity::pace() const {
   const Rate full = usable(line_.rate());
+  if (const std::optional<Rate> caution = prober_.caution())
+    return std::min(full, std::max(*caution, kLeastPace));
   return line_.is_draining() ? std::min(full, std::max(full * 0.5, kLeastPace)) : full;
 }
 

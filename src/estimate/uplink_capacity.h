@@ -14,10 +14,17 @@ class UplinkCapacity {
   void set_cap(std::optional<Rate> cap);
   void adopt(Rate estimate) { line_.adopt(estimate); }
   // What the node's own speech and camera need. They do not give way to other traffic.
-  void reserve(Rate own) { reserved_ = own; }
+  void reserve(Rate own) {
+    reserved_ = own;
+    prober_.reserve(own);
+  }
 
   // Every datagram as it leaves, counted as an IP packet.
-  void on_sent(Instant now, size_t bytes) { line_.on_datagram(now, bytes); }
+  void on_sent(Instant now, size_t bytes) {
+    if (line_.passed().last_at() == kLongAgo) prober_.on_start(now);
+    line_.on_datagram(now, bytes);
+  }
+  Rate sent_lately(Instant now) const { return line_.passed().rate(now - 1s, now); }
   // Samples of both directions.
   void on_sample(const DelaySample& sample) { line_.on_sample(sample); }
   // Call every few tens of milliseconds.
@@ -32,6 +39,8 @@ class UplinkCapacity {
   void on_probe_result(Instant now, std::span<const ProbeDatagram> probe) {
     prober_.on_result(now, probe, line_, cap_);
   }
+  // What the seconds that hold the latest probe must keep within, the cap aside.
+  std::optional<Rate> limit_around_probe(Instant now) const;
 
   std::optional<Rate> cap() const { return cap_; }
   // What the whole line carries, once that has been measured.

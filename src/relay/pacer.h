@@ -40,8 +40,7 @@ class Pacer {
     if (peak_ > pace_) paid_at_ = std::max(paid_at_, now) + pace_.time_for(static_cast<double>(packet_bytes));
   }
 
-  // Sends nothing for this much longer.
-  void hold(Instant now, Duration time) { free_at_ = std::max(free_at_, now) + time + 1us; }
+  void hold_until(Instant at) { free_at_ = std::max(free_at_, at); }
 
   // What was last spent on left the host this much later than it was stamped. Without this, it and the burst
   // that makes up for the same stall could overfill a second between them.

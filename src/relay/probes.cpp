@@ -92,6 +92,8 @@ std::vector<Peer> Probes::candidates() const {
   std::vector<Peer> apart;
   for (const Peer peer : few ? mesh_.linked() : mesh_.neighbours()) {
     if (apart.size() == kMostCandidates) break;
+    // Nor is a colleague who has yet to be proved one.
+    if (!mesh_.on_site().empty() && mesh_.link(peer).local) continue;
     if (std::ranges::none_of(apart, [&](Peer other) { return mesh_.may_share_line(peer, other); }))
       apart.push_back(peer);
   }
@@ -106,9 +108,12 @@ std::vector<Peer> Probes::take_turns(size_t count) {
   return chosen;
 }
 
+bool Probes::has_candidates() const {
+  return (mesh_.on_site().empty() && !mesh_.neighbours().empty()) || !candidates().empty();
+}
+
 bool Probes::can_probe(Instant now) {
-  if (!probe_.empty() || !mesh_.is_serving() || (mesh_.neighbours().empty() && candidates().empty()))
-    return false;
+  if (!probe_.empty() || !mesh_.is_serving() || !has_candidates()) return false;
   first_peer_at_ = std::min(first_peer_at_, now);
   return now >= first_peer_at_ + kWaitForLanes || candidates().size() >= kLanes;
 }
@@ -142,7 +147,7 @@ std::optional<std::vector<ProbeDatagram>> Probes::poll_result(Instant now) {
 
 void Probes::ask_for(size_t bytes) {
   if (bytes == 0) return;
-  const size_t datagrams = divide_up(bytes, kPaddingBytes);
+  const size_t datagrams = divide_up(bytes, kPaddingBytes + kPacketOverheadBytes);
   const std::vector<Peer> peers = take_turns(std::min(kLanes, divide_up(datagrams, kUsualRequest)));
   for (const Peer peer : peers) {
     Bytes request = record_of(Kind::request);

@@ -31,6 +31,7 @@ class Probes {
 
  private:
   std::vector<Peer> candidates() const;
+  bool has_candidates() const;
   std::vector<Peer> take_turns(size_t count);
   void note_arrival(Instant arrived, Peer from, uint16_t number);
   void handle_report(Instant now, Peer from, Reader& in);

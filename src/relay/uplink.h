@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "estimate/cpu_limit.h"
+#include "estimate/probe_debt.h"
 #include "estimate/stall_detector.h"
 #include "estimate/uplink_capacity.h"
 #include "mesh/mesh.h"
@@ -58,7 +59,10 @@ class Uplink {
   }
 
   bool poll_transmit(Instant now, Datagram& out);
-  void left_late(Duration by) { pacer_.left_late(by); }
+  void left_late(Duration by) {
+    pacer_.left_late(by);
+    probe_debt_.left_late(by);
+  }
   Instant next_wake() const;
 
   // Guests' datagrams are queued elsewhere, but share the pace. While both wait, they have two turns in
@@ -100,7 +104,7 @@ class Uplink {
   bool poll_probe(Instant now, Datagram& out);
   bool poll_probe_answer(Instant now, Datagram& out);
   bool count_on_lan(const Datagram& datagram);
-  void count_sent(Instant now, const Datagram& datagram);
+  void count_sent(Instant now, size_t packet_bytes);
   bool poll_mesh_or_control(Instant now, Datagram& out);
   bool poll_mesh(Instant now, Datagram& out);
   bool poll_control(Instant now, Datagram& out);
@@ -120,6 +124,7 @@ class Uplink {
   Probes probes_{mesh_};
   Instant caught_up_at_ = kLongAgo;
   Pacer pacer_;
+  ProbeDebt probe_debt_;
   Rate capacity_;
   Rate capacity_with_guests_;
   Rate for_guests_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "estimate/probe_debt.h"
 #include "estimate/uplink_capacity.h"
 
 namespace tidemesh {
@@ -81,12 +82,16 @@ class UplinkModel {
     if (random_.chance(1.0 / 8)) waiting_ = std::min(waiting_ + burst, demand.bytes_in(100ms));
     const Rate pace = uplink_.pace();
     credit_ = std::min(credit_ + pace.bytes_in(1ms), pace.bytes_in(2ms) + kBytes);
-    for (; waiting_ >= kBytes && credit_ >= kBytes; waiting_ -= kBytes, credit_ -= kBytes) send(kBytes);
+    for (; waiting_ >= kBytes && credit_ >= kBytes && debt_.room_at(now_) <= now_;
+         waiting_ -= kBytes, credit_ -= kBytes)
+      send(kBytes);
   }
 
   void send_probe(const std::vector<size_t>& sizes) {
     const size_t lanes = std::min({links_.size(), sizes.size() / 4, size_t{5}});
     const size_t first = random_.below(links_.size());
+    if (const auto limit = uplink_.limit_around_probe(now_); limit && !sizes.empty())
+      debt_.on_probe(now_, *limit);
     for (const size_t bytes : sizes) {
       const size_t lane = probe_.size() % lanes;
       probe_.push_back({bytes, lane, pass(bytes, (first + lane) % links_.size())});
@@ -98,6 +103,7 @@ class UplinkModel {
   std::optional<Duration> pass(size_t bytes, size_t to) {
     uplink_.on_sent(now_, bytes);
     sent_.add(now_, bytes);
+    debt_.on_sent(now_, bytes);
     if (!enqueue(bytes) || random_.chance(loss)) {
       ++links_[to].lost;
       return std::nullopt;
@@ -148,6 +154,7 @@ class UplinkModel {
   std::vector<Link> links_;
   std::multimap<Instant, DelaySample> samples_;
   ByteLog sent_;
+  ProbeDebt debt_;
   Instant now_{};
   Instant free_at_{};
   double waiting_ = 0;

@@ -160,7 +160,7 @@ TEST(UplinkCapacity, WithNoCapItStartsModestlyAndLeavesRoomForOtherTraffic) {
   EXPECT_LT(model.uplink().capacity(), mbps(3));
   EXPECT_LT(model.run(3s).longest_queue, 30ms);
   EXPECT_GT(model.uplink().capacity(), mbps(15.5));
-  EXPECT_LT(model.run(20s).busiest_second, mbps(18));
+  EXPECT_LT(model.run(20s).busiest_second, mbps(17));
 }
 
 TEST(UplinkCapacity, WithNoCapAnyLineIsFoundWithinSecondsWhateverItsShaperLetsThrough) {
@@ -183,6 +183,42 @@ TEST(UplinkCapacity, WithNoCapAnyLineIsFoundWithinSecondsWhateverItsShaperLetsTh
         EXPECT_LT(outcome.busiest_second / model.link, 1);
       }
     }
+  }
+}
+
+TEST(UplinkCapacity, WithNoCapNoSecondHoldsMoreThan85PerCentOfALineThatIsWantedInFull) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    UplinkModel model(std::nullopt, 100, seed);
+    model.link = mbps(20);
+    model.run(3s);
+    EXPECT_LT(model.run(20s).busiest_second / model.link, 0.85) << seed;
+  }
+}
+
+TEST(UplinkCapacity, AnIdleBucketThatShrankUnseenIsNotOverrunOnceItIsNeeded) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(mbps(50), 20, seed);
+    model.link = mbps(50);
+    model.burst_bytes = 100'000;
+    model.demand = mbps(1);
+    model.run(12s);
+    model.link = mbps(3);
+    model.run(10s);
+    model.demand = mbps(8);
+    EXPECT_LT(model.run(5s).busiest_second / model.link, 1) << seed;
+  }
+}
+
+TEST(UplinkCapacity, NorIsALineThatShrankToALittleOverItsLoad) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(mbps(100), 20, seed);
+    model.link = mbps(100);
+    model.demand = mbps(8);
+    model.run(5s);
+    model.link = mbps(16);
+    model.run(10s);
+    model.demand = mbps(80);
+    EXPECT_LT(model.run(5s).busiest_second / model.link, 1) << seed;
   }
 }
 

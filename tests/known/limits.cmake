@@ -10,10 +10,6 @@ function(known_breach scenario symptom)
   known_bug(${scenario} sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise ${symptom}"
     $<TARGET_FILE:tidemesh-lab> sim scenarios/${scenario}.toml ${ARGN})
 endfunction()
-known_breach(limits/untold-overrun "4, over cap" --seed 2 --threads 1)
-known_breach(limits/restart-overrun "4, over cap" --threads 1)
-known_breach(limits/bucket "4, over cap" --threads 1)
-known_breach(limits/stays-low "[34]" --threads 1)
 known_breach(limits/untold-shrink "4, unsteady" --threads 1)
 foreach(scenario full-source rationed charge starved)
   known_breach(limits/${scenario} "3, starved" --threads 1)
@@ -28,3 +24,7 @@ if(cores GREATER_EQUAL 16)
     ${full_size} scenarios/daily-call.toml --seed 9103)
   set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 12)
 endif()
+
+known_breach(limits/restart-on-a-trickle "4, over cap" --threads 1)
+known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/jittery-policer.toml --threads 1)

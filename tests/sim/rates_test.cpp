@@ -160,7 +160,7 @@ TEST(Rates, AnEncoderThatIsLateAndOvershootsSettlesAndIsNeverPoliced) {
 TEST(Rates, WithNoCapsEachNodeFindsWhatItsLinkCanSpareAndFindsItAgainWhenThatChanges) {
   const Meeting meeting{8, 16, "up_kbps = 6000", {.caps_told = false}};
   const auto spares_part_of = [](double link_kbps) {
-    return Each(AllOf(Gt(0.75 * link_kbps), Lt(0.9 * link_kbps)));
+    return Each(AllOf(Gt(0.75 * link_kbps), Lt(0.85 * link_kbps)));
   };
   EXPECT_THAT(meeting.collect(8s, 10s, capacity_kbps), spares_part_of(12'000));
   EXPECT_THAT(meeting.collect(20s, 30s, upload_kbps), Each(Lt(0.85 * 6000)));

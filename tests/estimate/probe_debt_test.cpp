@@ -1,0 +1,58 @@
+#include "estimate/probe_debt.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemesh {
+namespace {
+
+constexpr Rate kLimit = Rate::from_kbps(8000);
+
+// Sends so much each millisecond while there is room, and logs when it truly leaves.
+struct Sender {
+  void run(Duration time, size_t bytes) {
+    for (const Instant end = now + time; now < end; now += 1ms) {
+      if (debt.room_at(now) > now) {
+        waited += 1ms;
+      } else {
+        send(bytes);
+      }
+    }
+  }
+  void send(size_t bytes, Duration late = {}) {
+    debt.on_sent(now, bytes);
+    debt.left_late(late);
+    now += late;
+    left.add(now, bytes);
+    busiest = std::max(busiest, left.rate(now - 1s, now));
+  }
+
+  ProbeDebt debt;
+  ByteLog left;
+  Instant now{};
+  Duration waited{};
+  Rate busiest;
+};
+
+TEST(ProbeDebt, ALightLoadNeverWaitsForALongProbe) {
+  Sender sender;
+  sender.run(2s, 300);
+  sender.debt.on_probe(sender.now, kLimit);
+  sender.send(400'000);
+  sender.run(2s, 300);
+  EXPECT_EQ(sender.waited, 0ms);
+}
+
+TEST(ProbeDebt, NoSecondThatHoldsAProbeHoldsTooMuchEvenIfItLeftLate) {
+  for (const Duration late : {0ms, 100ms}) {
+    Sender sender;
+    sender.run(2s, 300);
+    sender.debt.on_probe(sender.now, kLimit);
+    sender.send(400'000, late);
+    sender.run(3s, 970);
+    EXPECT_LE(sender.busiest, kLimit);
+    EXPECT_LT(sender.waited, 600ms);
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh
