@@ -28,3 +28,5 @@ endif()
 known_breach(limits/restart-on-a-trickle "4, over cap" --threads 1)
 known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/jittery-policer.toml --threads 1)
+known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
