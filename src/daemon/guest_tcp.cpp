@@ -5,6 +5,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
+#include "daemon/crowding.h"
 #include "platform/accept_loop.h"
 #include "platform/clock.h"
 
@@ -29,13 +30,6 @@ Tcp::endpoint endpoint_of(const Address& address) {
 Address address_of(const Tcp::endpoint& endpoint) {
   if (endpoint.address().is_v4()) return Address::v4(endpoint.address().to_v4().to_uint(), endpoint.port());
   return {endpoint.address().to_v6().to_bytes(), endpoint.port()};
-}
-
-// Whoever has one address of IPv6 has all that begin like it.
-Address network_of(Address address) {
-  address.port = 0;
-  if (!address.is_v4()) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
-  return address;
 }
 
 }  // namespace
@@ -78,24 +72,30 @@ void GuestTcp::take(Tcp::socket socket) {
   ErrorCode error;
   const Address from = address_of(socket.remote_endpoint(error));
   if (error) return;
-  if (streams_.size() >= kMostStreams) {
-    // The network with the most strangers loses the one that has had the longest to say something.
-    std::map<Address, int> strangers;
-    for (const auto& [address, stream] : streams_)
-      strangers[network_of(address)] += !owner_.is_proven(address);
-    const auto rank = [&](const auto& each) {
-      return std::tuple{owner_.is_proven(each.first), -strangers[network_of(each.first)],
-                        owner_.is_known(each.first), each.second->opened_at};
-    };
-    const auto oldest = std::ranges::min_element(streams_, {}, rank);
-    if (owner_.is_proven(oldest->first)) return;
-    streams_.extract(oldest).mapped()->close();
-  }
+  if (streams_.size() >= kMostStreams && !close_a_stranger()) return;
   socket.set_option(Tcp::no_delay{true}, error);
   socket.set_option(Tcp::socket::send_buffer_size{kSystemBufferBytes}, error);
   std::shared_ptr<Stream>& stream = streams_[from];
   if (stream) stream->close();
   read(stream = std::make_shared<Stream>(Stream{std::move(socket), from}));
+}
+
+// The network with the most strangers loses the one that has had the longest to say something.
+bool GuestTcp::close_a_stranger() {
+  std::vector<const Stream*> strangers;
+  Crowding crowding;
+  for (const auto& [address, stream] : streams_) {
+    if (owner_.is_proven(address)) continue;
+    strangers.push_back(stream.get());
+    crowding.add(address);
+  }
+  if (strangers.empty()) return false;
+  const Stream* loser = std::ranges::max(strangers, {}, [&](const Stream* each) {
+    return std::tuple{crowding.around(each->address), !owner_.is_known(each->address),
+                      -each->opened_at.time_since_epoch()};
+  });
+  streams_.extract(loser->address).mapped()->close();
+  return true;
 }
 
 void GuestTcp::read(const std::shared_ptr<Stream>& stream) {

@@ -32,6 +32,7 @@ class GuestTcp {
  private:
   struct Stream;
   void take(asio::ip::tcp::socket socket);
+  bool close_a_stranger();
   void read(const std::shared_ptr<Stream>& stream);
   void write(const std::shared_ptr<Stream>& stream);
 

@@ -5,12 +5,17 @@
 #include <boost/asio/write.hpp>
 #include <list>
 
+#include "daemon/crowding.h"
+
 namespace tidemesh {
 namespace {
 
 using Tcp = asio::ip::tcp;
 
-TEST(GuestsByTcp, OneThatHasYetToSpeakOutlastsAStrangersConnections) {
+constexpr uint32_t kGuest = 0x1002;  // 127.0.16.2
+
+// The stranger takes turns with so many neighbouring addresses.
+bool guest_outlasts_stranger_with(uint32_t addresses) {
   asio::io_context io;
   const auto loopback = [](uint32_t host) { return asio::ip::address_v4{0x7f000000 + host}; };
   // Bound but not listening, so that nobody else is given the port.
@@ -27,14 +32,30 @@ TEST(GuestsByTcp, OneThatHasYetToSpeakOutlastsAStrangersConnections) {
                       .is_proven = [](const Address&) { return false; }}};
 
   std::list<Tcp::socket> sockets;
-  for (int i = 0; i < 300; ++i) {
-    sockets.emplace_back(io, Tcp::endpoint{loopback(i == 0 ? 2 : 3), 0}).connect(door);
+  for (uint32_t i = 0; i < 300; ++i) {
+    sockets.emplace_back(io, Tcp::endpoint{loopback(i == 0 ? kGuest : 3 + i % addresses), 0}).connect(door);
     io.run_one_for(5s);
     io.poll();
   }
   asio::write(sockets.front(), asio::buffer(Bytes{0, 1, 0}));
   while (!heard && io.run_one_for(5s) > 0) continue;
-  EXPECT_TRUE(heard);
+  return heard;
+}
+
+TEST(GuestsByTcp, OneThatHasYetToSpeakOutlastsAStrangersConnections) {
+  EXPECT_TRUE(guest_outlasts_stranger_with(1));
+}
+
+TEST(GuestsByTcp, ThoughTheStrangerHasAnAddressForEach) { EXPECT_TRUE(guest_outlasts_stranger_with(300)); }
+
+TEST(GuestsByTcp, AHomesManyNetworksOfIpv6AreMoreCrowdedThanAnOfficeNextDoor) {
+  Crowding crowding;
+  Address home = Address::parse("[2001:db8:0:100::1]:1").value();
+  for (; home.ip[7] < 250; ++home.ip[7]) crowding.add(home);
+  --home.ip[7];
+  Address office = Address::parse("[2001:db8:0:200::1]:1").value();
+  for (; office.port < 6; ++office.port) crowding.add(office);
+  EXPECT_GT(crowding.around(home), crowding.around(office));
 }
 
 }  // namespace
