@@ -7,6 +7,7 @@
 **Fix.** A check that finds no opening is still answered, and its address is noted in a table of fixed size (`src/webrtc/lobby.h`). Its hello is answered with a DTLS cookie, and costs nothing more.
 Whoever returns the cookie, or comes by TCP, draws on a second ration. A connection that has not shaken hands in a second is the first to give way.
 
-**Tests.** `AnEndpoint.KeepsOpeningsForGuestsThoughSomebodyWithTheSecretForgesAddresses`, `.OpensEveryGuestsConnectionThroughAFloodOfForgedChecksAndHellos`, `.OpensNothingForACookieThatWasSentToAnotherAddress`.
+**Tests.** `AnEndpoint.KeepsOpeningsForGuestsThoughSomebodyWithTheSecretForgesAddresses`, `.OpensEveryGuestsConnectionThroughAFloodOfForgedChecksAndHellos`, `.OpensNothingForACookieThatWasSentToAnotherAddress`, `.TakesHellosInPiecesAndOutOfOrderWithOrWithoutACookie`.
+The first of them used to ask whether a check had opened a connection. Now that a cookie comes between, each of its guests has to finish its handshake.
 
 **Cost.** One more round trip for a guest who comes when the first ration is spent, and 2.5 MB from then on. A node may open 512 connections in a second, where it was 256.

@@ -44,10 +44,6 @@ class Endpoint {
   std::optional<Event> poll_event();
   bool is_idle() const { return connections_.empty() && answers_.empty(); }
   bool has_connection(const Path& path) const { return paths_.contains(path); }
-  // Its check was taken: it has a connection, or may ask for one with a cookie.
-  bool knows(const Path& path) const {
-    return has_connection(path) || (!path.tcp && lobby_.has(path.address));
-  }
   // The connection has shown that it has the meeting's secret.
   void note_proof(Id id);
   // Its guest has one of the host's few places. Anybody with the secret can open all the other connections.

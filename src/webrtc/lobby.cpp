@@ -30,12 +30,9 @@ Lobby::Visitor* Lobby::find(Instant now, const Address& from) {
   return visitor.from == from && now < visitor.checked_at + kLongestStay ? &visitor : nullptr;
 }
 
-bool Lobby::has(const Address& from) const {
-  return !places_.empty() && places_[place_of(from)].from == from;
-}
-
 void Lobby::leave(const Address& from) {
-  if (has(from)) places_[place_of(from)] = {};
+  if (places_.empty()) return;
+  if (Visitor& visitor = places_[place_of(from)]; visitor.from == from) visitor = {};
 }
 
 Mac Lobby::cookie_for(const Address& from) const {

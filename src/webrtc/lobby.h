@@ -25,7 +25,6 @@ class Lobby {
   void enter(Instant now, const Address& from, size_t name);
   // Null unless it has sent a check lately.
   Visitor* find(Instant now, const Address& from);
-  bool has(const Address& from) const;
   void leave(const Address& from);
 
   Mac cookie_for(const Address& from) const;

@@ -16,6 +16,22 @@ Bytes empty_second_message(uint8_t type) {
   return {22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 11, 0, 12, type, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0};
 }
 
+// A hello in two datagrams, as a browser sends one that has a post-quantum key in it.
+std::array<Bytes, 2> in_two(const Bytes& hello) {
+  constexpr size_t kRecordHeader = 13, kHeaders = kRecordHeader + 12;
+  const size_t whole = hello.size() - kHeaders;
+  const auto piece = [&](size_t from, size_t to) {
+    Bytes record(hello.begin(), hello.begin() + 11);
+    record.back() = static_cast<uint8_t>(40 + 2 * record.back() + (from > 0));  // a number of its own
+    write16(record, kHeaders - kRecordHeader + to - from);
+    Writer{record}.bytes(ByteView{hello}.subspan(kRecordHeader, 6));
+    for (const size_t field : {from, to - from}) record.push_back(0), write16(record, field);
+    Writer{record}.bytes(ByteView{hello}.subspan(kHeaders + from, to - from));
+    return record;
+  };
+  return {piece(0, whole / 2), piece(whole / 2, whole)};
+}
+
 class AnEndpoint : public testing::Test {
  protected:
   std::vector<Endpoint::Packet> sent() {
@@ -250,8 +266,11 @@ TEST_F(AnEndpoint, KeepsOpeningsForGuestsThoughSomebodyWithTheSecretForgesAddres
     check({Address::v4((100 + turn) << 8, 1)}, std::to_string(turn));
     if (turn % 100 != 0) continue;
     const Path guest{Address::v4((1'000'000 + turn) << 8, 1)};
+    dtls = Dtls{own, Dtls::Role::client};
+    sctp = Sctp{3};
     check(guest, guest.address.to_string());
-    kept_out += !endpoint.knows(guest);
+    converse(guest);
+    kept_out += !sctp.is_open();
   }
   EXPECT_EQ(kept_out, 0);
 }
@@ -287,6 +306,30 @@ TEST_F(AnEndpoint, OpensEveryGuestsConnectionThroughAFloodOfForgedChecksAndHello
       check(from, name);
     }
     EXPECT_TRUE(sctp.is_open()) << guest;
+  }
+}
+
+// Each half comes three times, first out of order. The first hello comes once more, after the second.
+TEST_F(AnEndpoint, TakesHellosInPiecesAndOutOfOrderWithOrWithoutACookie) {
+  for (const bool is_crowded : {false, true}) {
+    for (uint32_t i = 0; is_crowded && i < 256; ++i, sent())
+      check({Address::v4((100 + i) << 8, 1)}, std::to_string(i));
+    const Path from = is_crowded ? kElsewhere : kHome;
+    dtls = Dtls{own, Dtls::Role::client};
+    sctp = Sctp{3};
+    check(from, from.address.to_string());
+    sent();
+    ASSERT_EQ(endpoint.has_connection(from), !is_crowded);
+    const auto deliver = [&](const std::array<Bytes, 2>& pieces) {
+      for (const size_t i : {1, 0, 0, 1, 1, 0}) endpoint.handle_packet(now, from, pieces[i]);
+      for (const Endpoint::Packet& packet : sent()) dtls.open(packet.bytes);
+    };
+    const auto first = in_two(dtls.poll_handshake());
+    deliver(first);
+    if (is_crowded) deliver(in_two(dtls.poll_handshake()));
+    deliver(first);
+    converse(from);
+    EXPECT_TRUE(sctp.is_open()) << is_crowded;
   }
 }
 
