@@ -77,6 +77,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [evict](bug-evict.md): A member could put out any guest by claiming its run.
 - [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. It still can a guest.
 - [false-pause](bug-false-pause.md): A gateway withheld streams for good by saying that their sources had paused.
+- [squatter](bug-squatter.md): Another user of the computer can learn the page's token while the node is stopped.
 - [link-without-proof](bug-link-without-proof.md): A link could be stripped of `--prove-deadline`.
 - [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.
 - [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.

@@ -74,6 +74,7 @@ std::unique_ptr<Cheat> make_frameup(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_amplify(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_swallow(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_hush(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_drip(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_glut(Node::Insides node, Instant now);
 
 }  // namespace tidemesh::lab

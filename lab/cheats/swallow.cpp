@@ -21,7 +21,7 @@ class Hush : public Swallow {
  public:
   using Swallow::Swallow;
 
- private:
+ protected:
   using Swallow::pass;
   bool pass(Instant, Peer, Message& message) override {
     if (auto* feed = std::get_if<Feed>(&message))
@@ -29,7 +29,23 @@ class Hush : public Swallow {
     return true;
   }
 
+ private:
   std::map<StreamId, FrameNumber> paused_at_;
+};
+
+// Hushes, but lets one frame in so many through, so that no stream is quiet for long.
+class Drip : public Hush {
+ public:
+  using Hush::Hush;
+
+ private:
+  static constexpr FrameNumber kOneIn = 20;
+
+  using Hush::pass;
+  bool pass(Instant now, Peer to, const MediaRecord& record, MutableBytes as_written) override {
+    const auto* symbol = std::get_if<Symbol>(&record);
+    return (symbol && symbol->frame.number % kOneIn == 0) || Hush::pass(now, to, record, as_written);
+  }
 };
 
 // Claims a hundred times its upload and no load, wherever a member says anything of either, and then
@@ -68,6 +84,10 @@ class Boast : public Swallow {
 
 std::unique_ptr<Cheat> make_boast(Node::Insides node, Instant now) {
   return std::make_unique<Boast>(node, now);
+}
+
+std::unique_ptr<Cheat> make_drip(Node::Insides node, Instant now) {
+  return std::make_unique<Drip>(node, now);
 }
 
 std::unique_ptr<Cheat> make_hush(Node::Insides node, Instant now) {

@@ -134,7 +134,7 @@ struct Flood {
 };
 // They are played in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
-    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast", "beg", "glut", "hush",
+    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast", "beg", "glut", "hush", "drip",
 };
 struct TurnCheat {
   std::string how;  // one of those

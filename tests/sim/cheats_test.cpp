@@ -96,15 +96,19 @@ TEST(Cheats, ThoseWhoAnswerEverythingAndDeliverNothingAreSoonLeft) {
 }
 
 // Viewers who stay get two thirds of their frames.
-TEST(Cheats, AGatewayThatSaysItsSourcesHavePausedIsLeft) {
+void expect_gateways_are_left(std::string_view how) {
   std::string call{kRelayedCall.substr(0, kRelayedCall.find("[[expect]]"))};
   call += "[[expect]]\nfrom_s = 16\nat_least = { on_time = 0.95, speech_on_time = 0.95 }\n";
   call += kRelayedCall.substr(kRelayedCall.find("[[event]]"));
-  const Scenario scenario = parse_scenario(call + "how = 'hush'").value();
+  const Scenario scenario = parse_scenario(fmt::format("{}how = '{}'", call, how)).value();
   Record record{scenario, draw_cast(scenario).value()};
   simulate(record, {});
   EXPECT_EQ(judge(record, 1).missed_expectations, std::vector<std::string>{});
 }
+
+TEST(Cheats, AGatewayThatSaysItsSourcesHavePausedIsLeft) { expect_gateways_are_left("hush"); }
+
+TEST(Cheats, DISABLED_SoIsOneThatLetsAFewFramesThrough) { expect_gateways_are_left("drip"); }
 
 // As soon as one that owns to having their frames.
 TEST(Cheats, DISABLED_AGatewayThatSaysItsSourcesHavePausedIsSoonLeft) {
