@@ -62,10 +62,10 @@ The rule of 7 ms recovers best, but it also acts in a meeting that is merely bus
 
 Adding the backlog, or a multiple of the relays' queue, to the ledger's times of arrival did no better than chance over four seeds, and delays every repair. Smaller groups did not help either.
 
-## Built, but not in use
+## On trial
 The commit "route: little work for a peer on trial, more standbys, and no early answers on a full uplink" has the last row above. It also puts a peer whose verdict has lapsed *on trial*: it is named as no gateway,
 is not used between a source and its gateways, and gets no more to relay than the relay in the middle. Without that, boasters whose verdicts lapse together can carry whole frames between them, and then nothing tells against them.
-In a call of 50 with three cheats, that took the runs that keep every promise from 4 of 6 to 6 of 6. It came too late to be tested with the new target and clock, so the next commit takes it out. Revert that one first.
+In a call of 50 with three cheats, that took the runs that keep every promise from 4 of 6 to 6 of 6. It came too late to be tested with the new target and clock, so the next commit took it out. [The trial is now in use](bug-swallowers-return.md). The rest is not.
 
 ## Chaos
 Seeds 300001 to 300600 had **119 BROKEN, 40 of them everyday ones**, with the detector and one price. That is 198 in a thousand, against 127 at `d212eee` and a goal of 40. None played a wrong or late frame.

@@ -59,6 +59,13 @@ bool FailureDetector::is_suspected(Peer peer, Duty duty) const {
   return index(peer) < records_.size() && records_[index(peer)][static_cast<size_t>(duty)].evidence > 0;
 }
 
+bool FailureDetector::is_on_trial(Instant now, Peer peer) const {
+  const Instant since = now - deadline_ * (kDeadlinesOfFirstVerdict << kMostDoublings);
+  return index(peer) < records_.size() && std::ranges::any_of(records_[index(peer)], [&](const Record& own) {
+           return own.failed_until > since;
+         });
+}
+
 void FailureDetector::forget(Peer peer) {
   if (index(peer) < records_.size()) records_[index(peer)] = {};
 }

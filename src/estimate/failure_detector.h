@@ -30,6 +30,8 @@ class FailureDetector {
   // Only work can show that it has recovered. So a verdict lapses, and lasts twice as long if it is repeated.
   bool has_failed(Instant now, Peer peer, Duty duty) const;
   bool is_suspected(Peer peer, Duty duty) const;
+  // It has been given up before, and has not made up for that since, nor has the longest verdict passed.
+  bool is_on_trial(Instant now, Peer peer) const;
   void forget(Peer peer);
 
   // The same test for probes, of which one answer settles it: how many must go unanswered in a row. `loss` is

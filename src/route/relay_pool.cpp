@@ -188,7 +188,7 @@ void RelayPool::recruit(Instant now) {
 
   std::map<Peer, std::vector<Peer>> rosters;
   if (!gateways.empty()) {
-    for (const Peer hub : hubs(gateways)) rosters[hub] = gateways;
+    for (const Peer hub : hubs(now, gateways)) rosters[hub] = gateways;
   }
   const size_t cells = std::bit_ceil(divide_up(receivers.size(), kCellSize));
   const auto cell_of = [&](Peer peer) {
@@ -236,10 +236,12 @@ bool RelayPool::fit(Peer peer) const {
 
 // The relays between this node and its trunks: its nearest neighbours, and any near trunk. Neighbours share
 // their nearest, so in one town with eleven cameras six members once relayed everything.
-std::vector<Peer> RelayPool::hubs(const std::vector<Peer>& gateways) const {
+std::vector<Peer> RelayPool::hubs(Instant now, const std::vector<Peer>& gateways) const {
+  // Parity hides what a hub loses, and a whole region pays when it does not. So that is no place for a trial.
+  const auto may_serve = [&](Peer peer) { return fit(peer) && !context_.failures.is_on_trial(now, peer); };
   std::vector<Peer> hubs;
   for (const Peer peer : context_.mesh.neighbours()) {
-    if (fit(peer)) hubs.push_back(peer);
+    if (may_serve(peer)) hubs.push_back(peer);
   }
   std::ranges::stable_sort(hubs, {}, [&](Peer peer) {
     return context_.distance(peer) - (relays_.find(peer) ? kHubLoyalty : 0ms);
@@ -247,7 +249,7 @@ std::vector<Peer> RelayPool::hubs(const std::vector<Peer>& gateways) const {
   hubs.resize(std::min(hubs.size(), kHubs));
   for (const Peer gateway : gateways) {
     const bool near = context_.distance(gateway) <= context_.nearest() + kHubBeyondNearest;
-    if (near && fit(gateway) && !contains(hubs, gateway)) hubs.push_back(gateway);
+    if (near && may_serve(gateway) && !contains(hubs, gateway)) hubs.push_back(gateway);
   }
   return hubs;
 }
@@ -294,6 +296,25 @@ void RelayPool::review(Instant now) {
     if (auto roster = relay.poll_roster(now, context_.mesh)) context_.send(relay.peer, std::move(*roster));
   }
   queue_ = from_ms(capacity > 0 ? queue_ms / capacity : 0);
+  limit_trials(now);
+}
+
+// Whatever it claims, one that is on trial gets no more work than the relay in the middle. Two on trial must
+// not carry a whole frame between them, for then nothing would tell against either.
+void RelayPool::limit_trials(Instant now) {
+  const auto on_trial = [&](const Relay& relay) { return context_.failures.is_on_trial(now, relay.peer); };
+  std::optional<float> usual;
+  for (Relay& relay : relays_) {
+    if (relay.weight == 0 || !on_trial(relay)) continue;
+    if (!usual) {
+      std::vector<float> weights;
+      for (const Relay& other : relays_) {
+        if (other.weight > 0 && !on_trial(other)) weights.push_back(other.weight);
+      }
+      usual = median(std::move(weights)).value_or(relay.weight);
+    }
+    relay.weight = std::min(relay.weight, *usual);
+  }
 }
 
 void RelayPool::measure_loads(Instant now) {

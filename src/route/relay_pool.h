@@ -102,7 +102,8 @@ class RelayPool {
   };
 
   std::vector<Peer> local_relays(const std::vector<Peer>& receivers);
-  std::vector<Peer> hubs(const std::vector<Peer>& gateways) const;
+  std::vector<Peer> hubs(Instant now, const std::vector<Peer>& gateways) const;
+  void limit_trials(Instant now);
   bool has_failed(Instant now, Peer relay) const;
   Rate believed_capacity(const Relay& relay, Rate claimed) const;
   bool is_local(Peer peer) const;

@@ -31,10 +31,8 @@ class Watchdog {
   }
   // It also answers about as soon as it used to, as a gateway must.
   bool prompt(Peer peer) const { return delivers(peer) && !slow_.contains(peer); }
-  // And has not failed as a relay, so it may be given new work.
-  bool sound(Peer peer) const {
-    return prompt(peer) && !context_.failures.has_failed(checked_at_, peer, FailureDetector::Duty::relay);
-  }
+  // And it is not on trial, so streams may be made to depend on it.
+  bool sound(Peer peer) const { return prompt(peer) && !context_.failures.is_on_trial(checked_at_, peer); }
 
   void forget(Peer peer) {
     doubts_.erase(peer);
