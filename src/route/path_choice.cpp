@@ -22,6 +22,20 @@ constexpr Duration kTimeToMoveAll = 12000ms;
 constexpr Duration kPlanLasts = 1500ms;
 // Reports show the effect of a move by then.
 constexpr Duration kLeastStay = 900ms;
+// Between a typical frame and a slow one. A path's cost allows for this much.
+constexpr Duration kUsualScatter = 10ms;
+// A newcomer's. Trunks are seldom given up, and those that were opened for it tripled a call's number for
+// good.
+constexpr Duration kFirstDoubtPasses = 10s;
+
+// A viewer that is unsure of its clock, or whose frames scatter widely, misses them on a path that would do
+// for others.
+Duration time_in_hand(Instant now, const StreamRoute& stream, const Move& move) {
+  const bool may_pass = move.trunk && now - kFirstDoubtPasses < stream.first_symbol_at;
+  const Duration doubt = may_pass ? Duration{} : stream.uncertainty;
+  return std::max(doubt - SourceClock::kUsualMargin, Duration{}) +
+         std::max(stream.overdue - stream.age - kUsualScatter, Duration{});
+}
 
 // Of the subscriber in the middle.
 Duration typical_onward(const StreamRoute& stream) {
@@ -41,16 +55,18 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
   if (now - stream.planned_at < kBetweenLooks || context_.cut_under_way) return;
   stream.planned_at = now;
   const Duration per_move = kTimeToMoveAll / std::ssize(context_.streams);
-  const PathTerms present = present_path(stream);
   std::optional<Move> best;
-  PathTerms cheapest;
+  Comparison cheapest;
+  const auto saving = [&](const Comparison& paths) {
+    return cost_of(paths.present, context_.deadline) - cost_of(paths.other, context_.deadline);
+  };
   for (const Move& move : candidates(stream)) {
-    const PathTerms path = path_of(stream, move);
-    if (best && cost_of(path, context_.deadline) >= cost_of(cheapest, context_.deadline)) continue;
+    const Comparison paths = compare(now, stream, move);
+    if (best && saving(paths) <= saving(cheapest)) continue;
     best = move;
-    cheapest = path;
+    cheapest = paths;
   }
-  const double chance = best ? chance_of_moving(present, cheapest, context_.deadline) : 0;
+  const double chance = best ? chance_of_moving(cheapest.present, cheapest.other, context_.deadline) : 0;
   const bool over_budget = budget_full_at_ - now > kTimeToMoveAll;
   if ((over_budget && chance < 1) || !context_.random.chance(chance)) return;
   stream.planned = best;
@@ -62,7 +78,8 @@ std::optional<Move> PathChoice::poll_move(Instant now, StreamRoute& stream) {
   if (now - stream.planned_at > kPlanLasts) stream.planned.reset();
   if (!stream.planned || !gateways_.usable(stream, stream.planned->peer)) return std::nullopt;
   Move move = *std::exchange(stream.planned, std::nullopt);
-  const Cost gain = gain_of(present_path(stream), path_of(stream, move), context_.deadline);
+  const Comparison paths = compare(now, stream, move);
+  const Cost gain = gain_of(paths.present, paths.other, context_.deadline);
   if (gain <= 0 || !is_candidate(stream, move.peer)) return std::nullopt;
   move.limit =
       price_of(move.quote, context_.mesh.self().reach) + gain * stream.dependents() / copies_of(stream, move);
@@ -132,9 +149,18 @@ PathTerms PathChoice::path_of(const StreamRoute& stream, const Move& move) const
           .stalls = move.peer == stream.source ? 0 : mesh.member(move.peer).stalls};
 }
 
-PathTerms PathChoice::present_path(const StreamRoute& stream) const {
+// The time that a viewer needs in hand is a reason to move only if one of the paths leaves it that time.
+PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& stream, const Move& move) const {
   const Upstream& upstream = *stream.upstream;
-  return path_of(stream, {upstream.peer, upstream.feed.quote, upstream.trunk});
+  Comparison paths{path_of(stream, {upstream.peer, upstream.feed.quote, upstream.trunk}),
+                   path_of(stream, move)};
+  const Duration needed = time_in_hand(now, stream, move);
+  if (std::min(paths.present.arrival, paths.other.arrival) + needed <
+      context_.deadline - SourceClock::kUsualMargin) {
+    paths.present.arrival += needed;
+    paths.other.arrival += needed;
+  }
+  return paths;
 }
 
 }  // namespace tidemesh

@@ -18,11 +18,15 @@ class PathChoice {
   std::optional<Move> poll_move(Instant now, StreamRoute& stream);
 
  private:
+  struct Comparison {
+    PathTerms present, other;
+  };
+
   std::vector<Move> candidates(const StreamRoute& stream) const;
   std::optional<Move> new_gateway(const StreamRoute& stream) const;
   bool is_candidate(const StreamRoute& stream, Peer peer) const;
   PathTerms path_of(const StreamRoute& stream, const Move& move) const;
-  PathTerms present_path(const StreamRoute& stream) const;
+  Comparison compare(Instant now, const StreamRoute& stream, const Move& move) const;
 
   RouteContext& context_;
   const Gateways& gateways_;

@@ -1,0 +1,59 @@
+#include "route/path_choice.h"
+#include "route/rig.h"
+
+namespace tidemesh::test {
+namespace {
+
+// Its frames come at 90 ms by a cheap gateway, and would come at 50 by a dear one.
+struct AViewerOnASlowCheapPath : Rig {
+  AViewerOnASlowCheapPath() {
+    stream.rate = Rate::from_kbps(450);
+    stream.age = stream.overdue = 90ms;
+    stream.upstream = Upstream{.peer = peer(2), .since = now()};
+    stream.upstream->feed.quote = {.age = 90ms - context->one_way(peer(2))};
+    stream.heard_quotes.push_back(
+        {peer(3), {.age = 50ms - context->one_way(peer(3)), .load = 0.9f, .relays_load = 0.9f}, now()});
+  }
+
+  bool moves() {
+    for (int look = 0; look < 19 && !stream.planned; ++look) paths.plan(now() + look * 500ms, stream);
+    return stream.planned.has_value();
+  }
+
+  StreamRoute& stream = route(1, Track::video);
+  Watchdog watchdog{*context};
+  RelayPool pool{*context};
+  Gateways gateways{*context, watchdog, pool};
+  PathChoice paths{*context, gateways};
+};
+
+TEST_F(AViewerOnASlowCheapPath, StaysWhileItCanPlayThem) { EXPECT_FALSE(moves()); }
+
+TEST_F(AViewerOnASlowCheapPath, MovesIfItsClocksDoubtLeavesNoTimeForThem) {
+  stream.uncertainty = 60ms;
+  EXPECT_TRUE(moves());
+}
+
+TEST_F(AViewerOnASlowCheapPath, StaysIfTheOtherWouldBeTooLateAsWell) {
+  stream.uncertainty = 100ms;
+  EXPECT_FALSE(moves());
+}
+
+TEST_F(AViewerOnASlowCheapPath, MovesIfTheyScatterPastTheDeadline) {
+  stream.overdue = 150ms;
+  EXPECT_TRUE(moves());
+}
+
+TEST_F(AViewerOnASlowCheapPath, OpensNoTrunkForADoubtThatMayPass) {
+  for (size_t host = 3; host < 6; ++host) stream.avoided.push_back({peer(host), kNever});
+  stream.upstream->feed.entry = Quote{.run = run(1), .age = 50ms - context->one_way(peer(1))};
+  stream.uncertainty = 60ms;
+  stream.first_symbol_at = now();
+  EXPECT_FALSE(moves());
+  stream.first_symbol_at = now() - 10s;
+  stream.planned_at = kLongAgo;
+  EXPECT_TRUE(moves());
+}
+
+}  // namespace
+}  // namespace tidemesh::test
