@@ -32,6 +32,11 @@ constexpr double kTrunkParityLagBytes = 15'000;
 // A bridge has no relays to turn to. Its queue makes frames late, which calls for parity, which adds to the
 // queue.
 constexpr Duration kBridgeParityBelow = 4ms;
+// In deadlines. Behind a queue that stands, frames are late and not lost. Their viewers ask for more spares
+// all the same, and with many behind a gateway no price outweighs that, so the queue would never drain.
+constexpr double kQueueStandsAfter = 0.5;
+// Under this it is a burst that will drain, such as a key frame or a failover, and needs its spares.
+constexpr double kFullAbove = 0.8;
 // A frame with no new symbol for this long has lost one.
 constexpr Duration kStalledAfter = 8ms;
 // Behind this backlog most requests are for symbols that are only late, and answers make the next ones later:
@@ -155,8 +160,9 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   spares_.clear();
   for (const Subscriber& subscriber : route.subscribers) {
     const Ledger::Outlook sent = slot.ledger.outlook(subscriber.peer, generation);
-    spares_.push_back(
-        sent.symbols > 0 && !is_crowded_bridge(route, subscriber) ? spares_for(slot, subscriber, sent) : 0);
+    spares_.push_back(sent.symbols > 0 && has_room_for_spares(now, route, subscriber)
+                          ? spares_for(slot, subscriber, sent)
+                          : 0);
   }
 
   for (size_t spare = 0;; ++spare) {
@@ -172,8 +178,12 @@ void Distributor::push_parity(Instant now, const StreamRoute& route, FrameSlot& 
   }
 }
 
-bool Distributor::is_crowded_bridge(const StreamRoute& route, const Subscriber& subscriber) const {
-  return route.bridges_to(subscriber) && context_.uplink.backlog() > kBridgeParityBelow;
+bool Distributor::has_room_for_spares(Instant now, const StreamRoute& route,
+                                      const Subscriber& subscriber) const {
+  const bool crowded_bridge = route.bridges_to(subscriber) && context_.uplink.backlog() > kBridgeParityBelow;
+  const bool overfull = context_.uplink.busy_for(now) > context_.deadline * kQueueStandsAfter &&
+                        context_.uplink.state().utilisation > kFullAbove;
+  return !crowded_bridge && !overfull;
 }
 
 size_t Distributor::spares_for(const FrameSlot& slot, const Subscriber& subscriber,
@@ -325,7 +335,8 @@ size_t Distributor::symbols_owed(Instant now, const StreamRoute& route, const Fr
   const Ledger::Outlook coming =
       slot.ledger.outlook(to, generation, asked_at - (ask.last ? Duration{} : kCrossingMargin));
   const Subscriber* subscriber = route.subscriber(to);
-  if (subscriber && !is_crowded_bridge(route, *subscriber) && wanted > (ask.last ? 0 : coming.symbols)) {
+  if (subscriber && has_room_for_spares(now, route, *subscriber) &&
+      wanted > (ask.last ? 0 : coming.symbols)) {
     Recourse recourse = recourse_of(*subscriber, now + subscriber->hop - slot.sent_at);
     if (ask.last) recourse.last_ask = {};
     const double crowding = std::exp(to_ms(backlog) / (kBacklogPerE * to_ms(context_.deadline)));

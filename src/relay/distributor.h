@@ -40,7 +40,7 @@ class Distributor {
   void repair(Instant now, Peer to, const StreamRoute& route, FrameSlot& slot, const Ask& ask);
   size_t symbols_owed(Instant now, const StreamRoute& route, const FrameSlot& slot, Peer to,
                       size_t generation, const Ask& ask) const;
-  bool is_crowded_bridge(const StreamRoute& route, const Subscriber& subscriber) const;
+  bool has_room_for_spares(Instant now, const StreamRoute& route, const Subscriber& subscriber) const;
   size_t spares_for(const FrameSlot& slot, const Subscriber& subscriber, const Ledger::Outlook& sent) const;
   double worth_of(const Recourse& recourse, const FrameSlot& slot, const Subscriber& subscriber) const;
   bool may_send(Instant now, const FrameSlot& slot) const;

@@ -89,6 +89,8 @@ class Uplink {
   Rate upload() const { return load_.upload() + for_guests_; }
   // How long the parcels now waiting will take to leave.
   Duration backlog() const { return capacity_.time_for(static_cast<double>(parcels_.bytes())); }
+  // How long there have been parcels waiting, without a break.
+  Duration busy_for(Instant now) const { return parcels_.empty() ? Duration{} : now - busy_since_; }
 
  private:
   struct Mailbox {
@@ -122,6 +124,7 @@ class Uplink {
   CpuLimit cpu_;
   StallDetector stalls_;
   Probes probes_{mesh_};
+  Instant busy_since_ = kLongAgo;
   Instant caught_up_at_ = kLongAgo;
   Pacer pacer_;
   ProbeDebt probe_debt_;
