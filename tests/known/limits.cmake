@@ -5,13 +5,25 @@ known_cpp_bug(wandering-limit control Camera AtRestIgnoresAPriceThatWandersOrLea
 known_cpp_bug(slow-undoing control Camera FollowsAnUndoingWithinASecond)
 known_cpp_bug(low-start control StartingRate IsTheCeilingWithOneAndAHalfTimesTheUpload)
 
-# A wrong, misordered, late or unreported frame is never what is expected of these.
+# A wrong, misordered, late or unreported frame is never what is expected of these. Nor is a blackout: each has floors,
+# which are the usual ones unless it has its own here. They lie well under what it plays. Never lower one.
+set(usual_floors on_time=0.85 worst_pair=0.7 rate_kbps=100)
+set(floors_limits/drowned-in-parity on_time=0.95 worst_pair=0.93 rate_kbps=400)
+set(floors_limits/full-source on_time=0.7 worst_pair=0.3)
+set(floors_limits/rationed on_time=0.7 worst_pair=0.1)
+set(floors_limits/charge on_time=0.97 worst_pair=0.4)
+set(floors_limits/starved on_time=0.7 worst_pair=0.3)
 function(known_breach scenario symptom)
-  known_bug(${scenario} sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise ${symptom}"
+  set(floors ${usual_floors})
+  if(DEFINED floors_${scenario})
+    set(floors ${floors_${scenario}})
+  endif()
+  list(TRANSFORM floors PREPEND "--least;")
+  known_bug(${scenario} sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise ${symptom}" ${floors}
     $<TARGET_FILE:tidemesh-lab> sim scenarios/${scenario}.toml ${ARGN})
 endfunction()
 known_breach(limits/untold-shrink "4, unsteady" --threads 1)
-foreach(scenario full-source rationed charge starved)
+foreach(scenario full-source rationed charge starved drowned-in-parity)
   known_breach(limits/${scenario} "3, starved" --threads 1)
 endforeach()
 
