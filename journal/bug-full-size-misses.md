@@ -4,9 +4,11 @@
 
 | how it shows | test |
 | --- | --- |
-| `daily-call` keeps every promise, but 4.9, 5.3 and 6.0% of its coded bytes are useless on seeds 9101 to 9103, where 5% are allowed. At b8965d0 seed 9103 had 6.0% too. | `known.daily-call-waste` |
+| `daily-call` keeps every promise, but 4.9, 5.3 and 6.0% of its coded bytes are useless on seeds 9101 to 9103, where 5% are allowed. At b8965d0 seed 9103 had 6.0% too. No mend has been tried. | `known.daily-call-waste` |
 | `slow-tail` keeps every promise on its own seed, but its worst receiver misses over 1% of frames. | `known.slow-tail` |
 | `rate-swing`, seed 1: phones play 97.5% in the 2 s after a grace, which breaks promise 3. | None in `./dev test` yet: it takes minutes of 14 cores. |
 | With real processes, rates drift in `thin-bursty`, `cold` loses its first seconds, and two thin relays keep cameras under their ceiling. | None in `./dev test` yet: they need quiet cores. [The check](promises-check.md) has the figures. |
+
+`storm` keeps every promise on seed 301 now, and recovers in 0.1 s.
 
 Of 200 drawn meetings from seed 9200001, 39 break promise 3 or 4. So did 39 at b8965d0.

@@ -14,7 +14,19 @@
 Going by the downlink's usual strain, for spares, second opinions or the time to ask, mended none: that figure rises too slowly.
 
 **Still open.** Two seeds of eleven have a viewer that plays 94 and 97% of a camera (`known.slow-viewer`). On seed 1 of `slow-tail` no pair starves, and every expectation is met,
-but one phone plays 97.96% in the 2 s after a grace, which breaks promise 3. On seed 2 one slow viewer plays 75% of one camera and 97.7% of another. None of these was traced.
+but one phone plays 97.96% in the 2 s after a grace, which breaks promise 3. On seed 2 one slow viewer plays 75% of one camera and 97.7% of another.
+
+**Traced since.** Such a viewer has no time to ask, so only parity and mixes can help, and its downlink's strain of 7 ms shuts nearly all of them off. When the strain eases they come back all at once,
+fill the line, and cost a few tenths of a second. Some viewers also have 18 ms of doubt about their clock. Four mends were tried on `outages/slow-viewer`, and none is kept:
+
+| mend | result |
+| --- | --- |
+| parity up to a strain of 14 ms | 5 seeds of 5 broken, for 3 |
+| and no request before a frame is overdue | 5 of 5 |
+| speech's parity yields too, and the loss weight counts less under strain | 3 of 8 fresh seeds, for 1 |
+| and mixes are bounded by the strain | none of the 5 that it was chosen on, but 3 of 8 fresh ones |
+
+With the last of these, and routes that count all of a viewer's doubt, the worst pair on seed 2 of `slow-tail` played 95.7%.
 
 **Tried against the fix.** Six viewers on Wi-Fi that stalls for up to 70 ms twice a second, with 3% loss, on four seeds: 99.992 to 99.997% was played with the rule,
 and 99.992 to 99.998% without.

@@ -1,13 +1,31 @@
 # Pairs that have the capacity play under 98%
 
-**This is open, and no mend has been tried yet.** [Earlier work on it](starved-pairs.md) has its own entry. The figures are of one simulated run each; *before* is b8965d0.
+**This is open.** Two causes are mended: [routes that ignored a viewer's doubt](bug-routes-ignore-doubt.md), and [parity on a full uplink](bug-drowned-in-parity.md).
+[Earlier work on it](starved-pairs.md) has its own entry. The figures are of one simulated run each, at ab823ef and with those mends.
 
-| test | on time, before and now | worst pair, before and now | cause |
+| test | on time | worst pair | what is left |
 | --- | --- | --- | --- |
-| `known.limits/full-source` | 88.7%, 79.8% | 64%, 48% | A source's own limit comes from a count of copies, and never from its real queue (src/route/fair_rates.cpp). |
-| `known.limits/rationed` | 84.9%, 76.4% | 1%, 0% | Three public members carry 73 walled ones. Cameras are at their floor, and eligible viewers shed them. |
-| `known.limits/charge` | 98.8%, 95.8% | 73%, 0% | Probably what is taken off the deadline for a queue that cannot be ruled out. [That charge now lasts longer](bug-inconclusive-probe.md). |
-| `known.limits/starved` | 32.1%, 83.4% | 0%, 56% | Not traced. |
+| `known.limits/full-source` | 79.8%, 84.4% | 48%, 57% | 20 ms of jitter, a doubt of 36 to 80 ms, and a source that sends to far viewers who cannot play it. |
+| `known.limits/rationed` | 76.4%, 92.6% | 0%, 81% | Two public members in one region carry about 290 copies at 60 frames a second. At a camera's floor, headers take about as much as pictures. |
+| `known.limits/charge` | 95.8%, 99.1% | 0%, 81% | What is taken off the deadline for a queue that cannot be ruled out. |
+| `known.limits/starved` | 83.4%, STARVED_A | 56%, STARVED_B | Not traced. |
 
-Three of the four are worse than before the deadlines were mended. Why has not been traced.
-tests/calls/unmet.txt has four small calls that also fall short.
+Each has floors in tests/known/limits.cmake, and is red under them. tests/calls/unmet.txt has four small calls that also fall short. Nothing was tried for those.
+
+## The broken chaos seeds
+Seeds 9200001 to 9200200 at ab823ef, by the commonest cause of a missed frame. That is a sorting, and no proof. With the mends, 36 are broken for 38.
+
+| cause | seeds | example |
+| --- | --- | --- |
+| The frame came within the deadline, but not within what the clock's doubt left. | 19 | 9200131 |
+| Loss or lateness on a path of several hops, with large frames or runs of loss | 8 | 9200082, 9200168 |
+| No link, mostly after many members had moved | 4 | 9200117 |
+| Frames on their way when a fault struck | 3 | 9200002 |
+| A source was still catching up, behind a cut | 2 | 9200005 |
+| Cameras shed for lack of relays | 1 | 9200047 |
+| A cap | 1 | 9200007 |
+
+## Tried, and not kept
+- Direct copies first to subscribers that are within 62% of the deadline: 345 starved pairs for 266, on 24 broken seeds.
+- A full distributor sends only key frames to a lone viewer who is too late anyway, and drops sooner what a viewer's doubt makes late.
+  `limits/full-source` was better on three seeds of four, but 14 broken seeds had 59 starved pairs for 41.

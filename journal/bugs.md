@@ -124,6 +124,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 
 - [overrun-lines](bug-overrun-lines.md): A line that shrinks untold, or is a token bucket, is overrun.
 - [restless-target](bug-restless-target.md): A camera's rate does not come to rest.
+- [routes-ignore-doubt](bug-routes-ignore-doubt.md): Routes were planned for the whole deadline, though the viewer had less.
+- [drowned-in-parity](bug-drowned-in-parity.md): An uplink that was full went on adding parity.
+- [swallowers-return](bug-swallowers-return.md): Members who swallowed their work got all of it back when their verdicts lapsed.
 - [starved-eligible-pairs](bug-starved-eligible-pairs.md): Pairs that have the capacity play under 98%.
 - [full-size-misses](bug-full-size-misses.md): Three agreed scenarios fall short, and real runs miss on timing.
 - [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.
