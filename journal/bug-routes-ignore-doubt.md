@@ -7,7 +7,7 @@ and the viewer stayed on that path. In `limits/charge` one played nothing for 34
 
 **Fix.** A viewer adds its unusual doubt and scatter to the arrival of both paths that it compares, if either leaves it that time (`route/path_choice`). It opens no trunk for a stream's first 10 s of doubt.
 
-**Tests.** `AViewerOnASlowCheapPath.*`, and the floors of `known.limits/charge`, whose worst pair went from 0 to 81%.
+**Tests.** `AViewerOnASlowCheapPath.*`. The worst pair of `limits/charge` went from 0 to 81% with this, before the charge itself was mended.
 
 **Cost.** Such viewers take dearer paths. In `nasty/phone-cameras` a viewer downloads about 3% more. No format changed.
 

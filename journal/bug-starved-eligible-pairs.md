@@ -1,19 +1,19 @@
 # Pairs that have the capacity play under 98%
 
 **This is open.** Two causes are mended: [routes that ignored a viewer's doubt](bug-routes-ignore-doubt.md), and [parity on a full uplink](bug-drowned-in-parity.md).
-[Earlier work on it](starved-pairs.md) has its own entry. The figures are of one simulated run each, at ab823ef and with those mends.
+[Earlier work on it](starved-pairs.md) has its own entry. The figures are of one simulated run each, at ab823ef and now, which includes the mends of the clock's charge.
 
 | test | on time | worst pair | what is left |
 | --- | --- | --- | --- |
-| `known.limits/full-source` | 79.8%, 84.4% | 48%, 57% | 20 ms of jitter, a doubt of 36 to 80 ms, and a source that sends to far viewers who cannot play it. |
-| `known.limits/rationed` | 76.4%, 92.6% | 0%, 81% | Two public members in one region carry about 290 copies at 60 frames a second. At a camera's floor, headers take about as much as pictures. |
-| `known.limits/charge` | 95.8%, 99.1% | 0%, 81% | What is taken off the deadline for a queue that cannot be ruled out. |
-| `known.limits/starved` | 83.4%, STARVED_A | 56%, STARVED_B | Not traced. |
+| `known.limits/full-source` | 79.8%, 92.1% | 48%, 82% | 20 ms of jitter, a doubt of 36 to 80 ms, and a source that sends to far viewers who cannot play it. |
+| `known.limits/rationed` | 76.4%, 98.9% | 0%, 97.8% | Two public members in one region carry about 290 copies at 60 frames a second. At a camera's floor, headers take about as much as pictures. |
+| `known.limits/charge` | 95.8%, 99.9% | 0%, 90% | What is taken off the deadline for a queue that cannot be ruled out. |
+| `known.limits/starved` | 83.4%, 89.0% | 56%, 84% | Not traced. |
 
 Each has floors in tests/known/limits.cmake, and is red under them. tests/calls/unmet.txt has four small calls that also fall short. Nothing was tried for those.
 
 ## The broken chaos seeds
-Seeds 9200001 to 9200200 at ab823ef, by the commonest cause of a missed frame. That is a sorting, and no proof. With the mends, 36 are broken for 38.
+Seeds 9200001 to 9200200 at ab823ef, by the commonest cause of a missed frame. That is a sorting, and no proof. With those two mends, and before those of the charge, 36 are broken for 38.
 
 | cause | seeds | example |
 | --- | --- | --- |
