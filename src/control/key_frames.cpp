@@ -1,6 +1,7 @@
 #include "control/key_frames.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidemesh {
 namespace {
@@ -10,7 +11,9 @@ constexpr Duration kKeyFrameGap = 1s;
 // A request can be lost, so it may be repeated for this long as part of the same plea.
 constexpr Duration kPleaLength = 900ms;
 constexpr Duration kPleaCost = 6s;
-constexpr Duration kPleaCredit = 2 * kPleaCost;
+// A repeat that comes after the answer makes a second key frame.
+constexpr Duration kRepeatCost = 2s;
+constexpr Duration kPleaCredit = 2 * (kPleaCost + kRepeatCost);
 
 }  // namespace
 
@@ -34,7 +37,10 @@ bool KeyFrameLimiter::poll(Instant now) {
 bool KeyFrameAllowance::may_ask(Instant now, StreamId stream) {
   std::erase_if(accounts_, [&](const auto& entry) { return entry.second.paid_until < now; });
   Account& account = accounts_[stream];
-  if (now < account.plea_ends) return true;
+  if (now < account.plea_ends) {
+    if (!std::exchange(account.repeated, true)) account.paid_until += kRepeatCost;
+    return true;
+  }
   if (account.paid_until > now + kPleaCredit) return false;
   account = {.plea_ends = now + kPleaLength, .paid_until = std::max(account.paid_until, now) + kPleaCost};
   return true;

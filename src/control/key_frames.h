@@ -27,7 +27,8 @@ class KeyFrameLimiter {
   Instant asked_at_ = kLongAgo;
 };
 
-// At a viewer: for each camera, three pleas at once, and after those one every six seconds.
+// At a viewer: for each camera, three pleas at once, and after those one every six seconds, or eight if they
+// are repeated.
 class KeyFrameAllowance {
  public:
   bool may_ask(Instant now, StreamId stream);
@@ -38,6 +39,7 @@ class KeyFrameAllowance {
   struct Account {
     Instant plea_ends = kLongAgo;
     Instant paid_until = kLongAgo;
+    bool repeated = false;
   };
   std::map<StreamId, Account> accounts_;  // only those that still owe
 };

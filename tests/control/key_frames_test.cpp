@@ -26,7 +26,7 @@ int key_frames_forced_by(size_t viewers) {
 TEST(KeyFrames, SixHundredViewersGetOneASecondBetweenThem) { EXPECT_LE(key_frames_forced_by(599), 60); }
 
 TEST(KeyFrames, OneViewerAskingWithoutEndForcesFewerThanAnEncoderMakesByHabit) {
-  EXPECT_LE(key_frames_forced_by(1), 22);
+  EXPECT_LE(key_frames_forced_by(1), 18);
 }
 
 TEST(KeyFrames, ANewcomerIsAnsweredWithinASecondHoweverMuchOthersHaveAsked) {
