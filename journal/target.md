@@ -27,7 +27,7 @@ Figures are seeds passed of `quick/many-bottlenecks`, our hardest case, and the 
 | Rise on any step above the limit's recent low. | 1 of 16 | | Every dip ends in such a step. |
 | **Follow the typical viewer's limit for 5 s, and rise on a step in that.** | 11 of 16 | 186 | Kept. The worst limit ends up where the typical one is after 4 s. |
 
-Room that only creeps up is taken after 20 s. That breaks promise 4 once, and we prefer it to a rate that is far too low for good.
+Room that only creeps up is taken after 20 s. That breaks promise 4 once, and we prefer it to a rate that is far too low for good. ([No longer.](bug-restless-target.md))
 
 ## What did not help
 | option | what happened |

@@ -58,6 +58,13 @@ void CameraRate::update(Instant now, const RateLimit& limit, Rate spare) {
   meter_.update(now, wanted());
 }
 
+// Only what every node hears of at once counts. Somebody who has crashed is given up much later.
+void CameraRate::count_heads(Instant now, size_t people, size_t cameras) {
+  if (people > people_ || (people == people_ && cameras != cameras_)) target_.on_change(now);
+  people_ = people;
+  cameras_ = cameras;
+}
+
 Rate CameraRate::wanted() const {
   if (suspended_) return Rate{};
   return std::clamp(most_.value_or(range_.max), range_.min, target_.rate());

@@ -21,6 +21,9 @@ class CameraRate {
   // `spare` is what this node's uplink has for its own tracks. Call about ten times a second.
   void update(Instant now, const RateLimit& limit, Rate spare);
 
+  // Tells it of the meeting's changes. Call as often as update().
+  void count_heads(Instant now, size_t people, size_t cameras);
+
   // For a limit that is found by trying. It holds only if the camera follows it exactly, with no dead band.
   void hold_to(std::optional<Rate> most) { most_ = most; }
 
@@ -37,6 +40,8 @@ class CameraRate {
   Target target_;
   EncoderMeter meter_;
   Policer policer_;
+  size_t people_ = 0;
+  size_t cameras_ = 0;
   Instant refused_at_ = kLongAgo;
   std::optional<Rate> most_;
   std::optional<Rate> told_;

@@ -15,7 +15,8 @@ constexpr Rate kLeastRate = Rate::from_kbps(1);
 constexpr double kMostHeadroom = 4;
 // Work is shared out by load, so honest uplinks are seldom further apart than this.
 constexpr double kMostOverMedian = 2;
-constexpr double kPlainlyShortAbove = 0.8;
+// Of all the upload. A guess must not be what cuts a meeting that has one and a half times what it needs.
+constexpr double kPlainlyShortAbove = 0.83;
 // Below the goal, since routes are still forming.
 constexpr double kLoadAtTheStart = 0.53;
 

@@ -9,28 +9,40 @@
 namespace tidemesh {
 namespace {
 
-// The dead band: how many times the limit's load the target may make. Full rate is worth running a few
-// uplinks harder for.
-constexpr double kBand = 1.06;
-constexpr double kBandAtCeiling = 1.13;
-// The first cut costs every viewer full rate, so the worst off must give up their parity first.
-constexpr double kBandForTheFew = 1.3;
+using Sample = RecentLimits::Sample;
+constexpr Duration kRound = RecentLimits::kRound;
+
+// All bands are in load: how many times the limit's load the target makes, or the other way round.
+// Beyond this is an overload.
+constexpr double kBand = 1.13;
+// About the ceiling parity gives way first, which hides half of a shortage.
+constexpr double kBandAtCeiling = 1.06;
+// A target may rest a whole band above the limit of the worst off, so theirs is wider. It is wider still at
+// the ceiling, since the first cut costs every viewer full rate.
+constexpr double kBandForTheFew = 1.21;
+constexpr double kBandForTheFewAtCeiling = 1.3;
+constexpr double kSevere = 1.22;
+constexpr double kCollapse = 2;
+// The most that moving load is expected to win for the worst off.
+constexpr double kGainFromMoving = 1.13;
+
+// Less room than this is not worth a move.
+constexpr double kRoom = 1.16;
+constexpr double kRoomAtRest = 1.2;
+// A limit that is this far above its own average has stepped. A single uplink's is noisier.
+constexpr double kStep = 1.16;
+constexpr double kStepOfOwn = 1.3;
+// Routes that settle save less than this, so more shows a change that gave no other sign.
+constexpr double kUnexplainedRoom = 1.7;
+// A limit this far past the ceiling leaves no doubt that full rate fits.
+constexpr double kPastCeiling = 1.1;
 // A target that is following goes all the way to its ceiling if that would be within this.
 constexpr double kCloseToCeiling = 1.1;
+
+// The promised 10 s, less the second that a change can take to show.
+constexpr Duration kSettlesIn = 9s;
 // While a new camera's routes are forming, uplinks read far fuller than they will be.
 constexpr Duration kRoutesFormIn = 8500ms;
-
-// Beyond the band by this much is an overload, which has to be followed down and back. Less only pushes the
-// target down to the band's edge, and slowly, so that noise moves it little.
-constexpr double kLargeOverload = 1.07;
-constexpr Duration kYieldsIn = 1s;
-// A limit this far above the target is room. It has come back if the limit is also this far above its own
-// average. A single uplink's is noisier.
-constexpr double kRoom = 1.16;
-constexpr double kStepOfOwn = 1.3;
-constexpr Duration kUsualMemory = 2500ms;
-// Room that has crept up is the saving as routes settle. It is taken in one step, when they have.
-constexpr Duration kRoutesSettleIn = 20s;
 // An overload's queues, repairs and moves have passed this long after it began, and after its last sign.
 constexpr Duration kOverloadPasses = 5s;
 constexpr Duration kFollowsFor = 3s;
@@ -40,107 +52,130 @@ constexpr Duration kFollowsIn = 250ms;
 constexpr Duration kTimeToMove = 2500ms;
 // A shortage that most viewers share is believed once it has outlasted what queues can absorb.
 constexpr Duration kShortageLasts = 200ms;
-// Under a rate at rest, the limit dips whenever a gateway's load moves. Short of severe, a dip must outlast
-// that.
-constexpr double kSevereShortage = 1.22;
-constexpr Duration kDipLasts = 1500ms;
-// The most that moving load is expected to win for the worst off.
-constexpr double kGainFromMoving = 1.13;
-// Room is believed once it has outlasted one round of reports.
-constexpr Duration kRoomLasts = 600ms;
-// A limit this far past the ceiling leaves no doubt that full rate fits.
-constexpr double kPastCeiling = 1.1;
+// A limit that has wandered, or whose rises were taken back, is slow to be believed for this long.
+constexpr Duration kDoubtedFor = 30s;
 
 }  // namespace
 
 Target::Target(RateRange range, Rate start, Instant now)
     : range_(range),
       level_(start),
+      limits_(start, now),
       updated_at_(now),
-      follows_until_(now + (start < range.max ? kOverloadPasses : kRoutesFormIn)),
-      usual_{now, start, start, start} {}
+      severe_at_(now),
+      routes_form_until_(start < range.max ? now : now + kRoutesFormIn) {
+  begin_to_settle(now, 0s);
+}
 
 void Target::set_range(RateRange range, Instant now) {
-  if (range.max > std::exchange(range_, range).max) follows_until_ = now + kFollowsFor;
+  if (range.max > std::exchange(range_, range).max) begin_to_settle(now, 0s);
+}
+
+void Target::on_change(Instant now) { settles_until_ = std::max(settles_until_, now + kOverloadPasses); }
+
+void Target::begin_to_settle(Instant now, Duration since_change) {
+  settles_until_ = now - since_change + kSettlesIn;
+  follows_until_ = now + kOverloadPasses;
 }
 
 Rate Target::highest_that_counts(Rate ceiling) { return scaled_by_load(ceiling, kPastCeiling); }
 
-Rate Target::overloaded_below(Rate target) { return scaled_by_load(target, 1 / kBandAtCeiling); }
+Rate Target::overloaded_below(Rate target) { return scaled_by_load(target, 1 / kBand); }
 
 void Target::update(Instant now, const RateLimit& limit) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
   const Rate ample = highest_that_counts(range_.max);
   const Rate own = *lower(limit.own, ample);
   const Rate worst = *lower(limit.worst, own);
-  recent_.push_back({now, own, worst, std::max(*lower(limit.typical, ample), worst)});
-  while (recent_.front().at < now - kTimeToMove) recent_.pop_front();
+  const Rate typical = std::max(*lower(limit.typical, ample), worst);
+  limits_.add(now, {own, worst, typical});
 
-  // A shortage is believed once load has had time to move, or sooner if most share it and it has nowhere to
-  // go.
-  const Rate lasting = over(kTimeToMove, &Sample::worst).max;
-  const Rate sudden = over(kShortageLasts, &Sample::typical).max;
-  const bool urgent = rate() == range_.max || load_ratio(rate(), sudden) > kSevereShortage;
-  const Duration lasts = now < follows_until_ ? kRoomLasts : kDipLasts;
-  const Rate shared = std::min(urgent ? sudden : over(lasts, &Sample::typical).max, own);
-  const double band = rate() == range_.max                     ? kBandForTheFew
-                      : lasting > overloaded_below(range_.max) ? kBandAtCeiling
-                                                               : kBand;
-  const Rate edge = std::min(scaled_by_load(lasting, band), scaled_by_load(shared, kBand));
+  // Nothing can move off this node's own uplink, so only a target at rest waits for that to pass.
+  const Duration waited = shortage_must_last(now);
+  const bool at_once = settles(now) || load_ratio(rate(), own) > kCollapse;
+  const Rate shared = at_once ? std::min(shared_limit(waited), own) : shared_limit(waited);
+  const bool overloaded = is_overloaded(now, shared);
+  const bool room = !overloaded && has_room(now);
+  const bool leaps = room && !follows(now);
 
-  const bool overloaded = load_ratio(rate(), edge) > (rate() == range_.max ? 1 : kLargeOverload);
-  const bool room = finds_room(now, elapsed) && rate() < range_.max;
-  if (overloaded && now >= follows_until_) follows_until_ = now + kOverloadPasses;
-  if (overloaded || room) follows_until_ = std::max(follows_until_, now + kFollowsFor);
-
-  const bool follows = now < follows_until_;
-  Rate goal = std::min(rate(), edge);
-  if (follows) {
-    const Rate at_least = over(kRoomLasts, &Sample::worst).min;
-    const Rate typical = over(kRoomLasts, &Sample::typical).min;
-    // In a shortage all round, load is still moving, and the worst off will end up near the typical viewer.
-    const double gain = typical < range_.max ? kGainFromMoving : 1;
-    if (scaled_by_load(at_least, kCloseToCeiling) >= range_.max && std::min(typical, shared) >= range_.max) {
-      goal = ample;
-    } else if (rate() < range_.max || overloaded) {
-      const Rate risen = std::max(rate(), std::min(scaled_by_load(at_least, gain), typical));
-      goal = std::min({risen, scaled_by_load(lasting, gain), shared});
-    }
+  if (overloaded || room) {
+    // The wake of a change must not put off the rest. Only a second shortage does.
+    const bool severe = load_ratio(rate(), std::min(typical, own)) > kSevere;
+    const bool second = severe && now - std::exchange(severe_at_, now) > kFollowsFor;
+    if (!settles(now) || second) begin_to_settle(now, overloaded ? waited : kRound);
+    if (overloaded) overloaded_at_ = now;
+    follows_until_ = std::min(std::max(follows_until_, now + kFollowsFor), settles_until_);
   }
-  // Two rises that were soon taken back show a limit that comes and goes, so the next must outlast that.
+  const bool harmless = now - overloaded_at_ > RecentLimits::kKeptFor && typical > overloaded_below(rate());
+  if (!settles(now) && harmless && limits_.lasting_fall(&Sample::typical) > kSevere) wandered_at_ = now;
   if (overloaded && now - std::exchange(rose_at_, kLongAgo) < kOverloadPasses)
     relapses_ = {relapses_[1], now};
-  if (now - relapses_[0] < kRoutesSettleIn && now - room_since_ < kOverloadPasses)
-    goal = std::min(goal, rate());
-  if (load_ratio(goal, rate()) > kRoom) rose_at_ = now;
-  level_ =
-      overloaded ? goal : rate() + (goal - rate()) * weight_of(elapsed, follows ? kFollowsIn : kYieldsIn);
+
+  const Rate next = goal(now, shared, overloaded);
+  if (!follows(now) && !(now < routes_form_until_ && next > rate())) return;
+  if (load_ratio(next, rate()) > kStep) rose_at_ = now;
+  level_ = overloaded || leaps ? next : rate() + (next - rate()) * weight_of(elapsed, kFollowsIn);
 }
 
-// The worst limit jumps about as viewers move, so it is the others that tell a step from noise.
-bool Target::finds_room(Instant now, Duration elapsed) {
-  const auto stepped_up = [&](Rate Sample::*limit, double step) {
-    const Rate latest = over(kRoomLasts, limit).min;
-    Rate& usual = usual_.*limit;
-    return load_ratio(latest, std::exchange(
-                                  usual, usual + (latest - usual) * weight_of(elapsed, kUsualMemory))) > step;
-  };
-  const bool for_most = stepped_up(&Sample::typical, kRoom);
-  const bool here = stepped_up(&Sample::own, kStepOfOwn);
-  const bool room = load_ratio(over(kRoomLasts, &Sample::worst).min, rate()) > kRoom;
-  room_since_ = room ? std::min(room_since_, now) : kNever;
-  return (room && (for_most || here)) || now - room_since_ > kRoutesSettleIn ||
-         over(kTimeToMove, &Sample::worst).min >= range_.max * kPastCeiling;
+// The mesh's chores come in bursts, each of which takes a thin uplink for most of a round.
+Rate Target::shared_limit(Duration lasted) const {
+  return std::min(limits_.at_most(&Sample::typical, lasted),
+                  limits_.at_most(&Sample::own, std::max(lasted, kRound)));
 }
 
-RateRange Target::over(Duration time, Rate Sample::*limit) const {
-  RateRange range{recent_.back().*limit, recent_.back().*limit};
-  for (const Sample& sample : recent_) {
-    if (sample.at >= updated_at_ - time)
-      range = {std::min(range.min, sample.*limit), std::max(range.max, sample.*limit)};
-  }
-  return range;
+// Under a rate at rest, the limit dips whenever a gateway's load moves, and a mild dip must outlast that.
+Duration Target::shortage_must_last(Instant now) const {
+  if (now - wandered_at_ < kDoubtedFor && !settles(now)) return kTimeToMove;
+  if (load_ratio(rate(), shared_limit(kShortageLasts)) > kSevere) return kShortageLasts;
+  return settles(now) || near_ceiling() ? kRound : kTimeToMove;
 }
+
+bool Target::is_overloaded(Instant now, Rate shared) const {
+  const bool fell = limits_.step_up(&Sample::typical) < 1 / kBandAtCeiling;
+  const Rate of_the_few = limits_.at_most(&Sample::worst, kTimeToMove);
+  return load_ratio(rate(), shared) >
+             ((at_ceiling() && settles(now)) || (near_ceiling() && fell) ? kBandAtCeiling : kBand) ||
+         load_ratio(rate(), of_the_few) > (at_ceiling() ? kBandForTheFewAtCeiling : kBandForTheFew);
+}
+
+Duration Target::room_must_last(Instant now) const {
+  return now - std::max(wandered_at_, relapses_[0]) < kDoubtedFor ? RecentLimits::kKeptFor : kRound;
+}
+
+bool Target::has_room(Instant now) const {
+  if (at_ceiling()) return false;
+  const Rate lately = limits_.at_least(&Sample::worst, room_must_last(now));
+  const Rate for_long = limits_.at_least(&Sample::worst, std::max(room_must_last(now), kTimeToMove));
+  if (for_long >= range_.max * kPastCeiling || load_ratio(for_long, rate()) > kUnexplainedRoom) return true;
+
+  // The worst limit jumps about as viewers move, so it is the others that tell a step from noise.
+  const bool stepped =
+      limits_.step_up(&Sample::typical) > kStep || limits_.step_up(&Sample::own) > kStepOfOwn;
+  if (!stepped && !settles(now)) return false;
+  return load_ratio(lately, rate()) > (settles(now) ? kRoom : kRoomAtRest) || full_rate_fits(now);
+}
+
+bool Target::full_rate_fits(Instant now) const {
+  const Duration lasts = room_must_last(now);
+  return scaled_by_load(limits_.at_least(&Sample::worst, lasts), kCloseToCeiling) >= range_.max &&
+         std::min(limits_.at_least(&Sample::typical, lasts), limits_.at_least(&Sample::own, 0s)) >=
+             range_.max;
+}
+
+Rate Target::goal(Instant now, Rate shared, bool overloaded) const {
+  const Duration lasts = room_must_last(now);
+  const Rate worst = limits_.at_least(&Sample::worst, lasts);
+  const Rate typical = limits_.at_least(&Sample::typical, lasts);
+  if (at_ceiling() && !overloaded) return range_.max;
+  if (full_rate_fits(now)) return highest_that_counts(range_.max);
+
+  // In a shortage all round, load is still moving, and the worst off will end up near the typical viewer.
+  const double gain = limits_.at_least(&Sample::typical, kRound) < range_.max ? kGainFromMoving : 1;
+  const Rate risen = std::max(rate(), std::min(scaled_by_load(worst, gain), typical));
+  return std::min({risen, scaled_by_load(limits_.at_most(&Sample::worst, kTimeToMove), gain), shared});
+}
+
+bool Target::near_ceiling() const { return load_ratio(range_.max, rate()) < kBandAtCeiling; }
 
 Rate Target::rate() const { return std::clamp(level_, range_.min, range_.max); }
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <optional>
 
 #include "base/rate.h"
+#include "control/recent_limits.h"
 
 namespace tidemesh {
 
@@ -15,13 +15,16 @@ struct RateLimit {
   std::optional<Rate> typical;  // by those of the viewer in the middle
 };
 
-// Turns a noisy limit into a camera's target. It always listens: a limit below the dead band draws it down at
-// once. After a large overload, or a step up in the limit, it follows the limit closely for a few seconds.
+// Turns a noisy limit into a camera's target, which is promised to be steady from 10 s after a change. So it
+// moves only while it *settles*, in the few seconds after a sign of one, and is a constant *at rest*. The
+// signs are an overload, a step up in the limit, more room than noise can explain, and on_change().
 class Target {
  public:
   Target(RateRange range, Rate start, Instant now);
 
   void set_range(RateRange range, Instant now);
+  // The meeting has changed just now, so room that has crept up since the last change may be taken.
+  void on_change(Instant now);
   // Call about ten times a second.
   void update(Instant now, const RateLimit& limit);
 
@@ -33,24 +36,33 @@ class Target {
   static Rate overloaded_below(Rate target);
 
  private:
-  struct Sample {
-    Instant at;
-    Rate own, worst, typical;
-  };
+  bool at_ceiling() const { return rate() == range_.max; }
+  bool near_ceiling() const;
+  bool settles(Instant now) const { return now < settles_until_; }
+  bool follows(Instant now) const { return now < follows_until_; }
 
-  bool finds_room(Instant now, Duration elapsed);
-  // The lowest and the highest of one limit, over the time just past.
-  RateRange over(Duration time, Rate Sample::*limit) const;
+  Duration shortage_must_last(Instant now) const;
+  // What has limited most viewers, or this node's own uplink, for that long.
+  Rate shared_limit(Duration lasted) const;
+  bool is_overloaded(Instant now, Rate shared) const;
+  Duration room_must_last(Instant now) const;
+  bool has_room(Instant now) const;
+  bool full_rate_fits(Instant now) const;
+  Rate goal(Instant now, Rate shared, bool overloaded) const;
+  void begin_to_settle(Instant now, Duration since_change);
 
   RateRange range_;
   Rate level_;
+  RecentLimits limits_;
   Instant updated_at_;
-  Instant follows_until_;
-  Instant room_since_ = kNever;
+  Instant severe_at_;  // of a shortage; a new camera's first seconds look like one
+  Instant routes_form_until_;
+  Instant settles_until_;
+  Instant follows_until_;  // the first part of settling, in which it goes with every move of the limit
+  Instant overloaded_at_ = kLongAgo;
+  Instant wandered_at_ = kLongAgo;
   Instant rose_at_ = kLongAgo;
   std::array<Instant, 2> relapses_{kLongAgo, kLongAgo};  // the latest last
-  std::deque<Sample> recent_;
-  Sample usual_;  // their average over a few seconds
 };
 
 }  // namespace tidemesh

@@ -295,6 +295,8 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   const StreamId stream = stream_of(guest.run, Track::video);
   const RateLimit limit = delivery_.steer_guests_camera(stream, rate.following(), rate.range());
   rate.hold_to(guest.intake.limit(now, context_.deadline));
+  const Mesh& mesh = context_.mesh;
+  rate.count_heads(now, mesh.members().size() + mesh.guests().size(), mesh.cameras());
   rate.update(now, limit, context_.uplink.spare());
   if (const std::optional<Rate> target = rate.poll_target()) tell(id, Target{*target});
   if (const Rate small = guest.intake.thumbnail; small > Rate{})

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 namespace tidemesh {
 namespace {
 
@@ -21,7 +23,10 @@ class Camera : public testing::Test {
     return told;
   }
 
+  void somebody_joins() { camera_.count_heads(now_, ++people_, 5); }
+
   Instant now_{};
+  size_t people_ = 20;
   bool widespread_ = true;
   CameraRate camera_{{kbps(100), kbps(400)}, kbps(400), now_};
 };
@@ -45,20 +50,20 @@ TEST_F(Camera, AtRestIgnoresALimitThatWandersWithinItsDeadBand) {
   for (const double limit : {235, 280, 240, 285}) EXPECT_THAT(run(10s, kbps(limit)), ElementsAre());
 }
 
-TEST_F(Camera, DISABLED_AtRestIgnoresAPriceThatWandersOrLeapsForAMoment) {
+TEST_F(Camera, AtRestIgnoresAPriceThatWandersOrLeapsForAMoment) {
   run(7s, kbps(250));
   for (const double price : {215, 310, 225, 300}) EXPECT_THAT(run(10s, kbps(price)), ElementsAre());
   EXPECT_THAT(run(2s, kbps(100)), ElementsAre());
   EXPECT_THAT(run(4s, kbps(800)), ElementsAre());
 }
 
-TEST_F(Camera, DISABLED_IsStillWithinTenSecondsThoughItsPriceKeepsSliding) {
+TEST_F(Camera, IsStillWithinTenSecondsThoughItsPriceKeepsSliding) {
   double price = 380;
   for (int second = 0; second < 10; ++second) run(1s, kbps(price *= 0.94));
   for (int second = 0; second < 3; ++second) EXPECT_THAT(run(1s, kbps(price *= 0.94)), ElementsAre());
 }
 
-TEST_F(Camera, DISABLED_FollowsAnUndoingWithinASecond) {
+TEST_F(Camera, FollowsAnUndoingWithinASecond) {
   run(12s, kbps(320));
   run(19500ms, kbps(150));
   run(1s, kbps(315));
@@ -91,11 +96,90 @@ TEST_F(Camera, DoesNotFollowALimitThatCreepsUpAsRoutesSettle) {
   for (int second = 0; second < 20; ++second) EXPECT_THAT(run(1s, kbps(limit *= 1.01)), ElementsAre());
 }
 
-TEST_F(Camera, TakesRoomThatHasCreptUpOnceItHasLasted) {
+TEST_F(Camera, LeavesRoomThatHasCreptUpUntilTheNextChangeAndThenTakesAllOfIt) {
+  double limit = 150;
+  run(12s, kbps(limit));
+  for (int second = 0; second < 25; ++second) EXPECT_THAT(run(1s, kbps(limit *= 1.02)), ElementsAre());
+  EXPECT_THAT(run(600s, kbps(limit)), ElementsAre());
+  somebody_joins();
+  run(2s, kbps(limit));
+  EXPECT_NEAR(camera_.target().kbps(), limit, 5);
+  EXPECT_THAT(run(60s, kbps(limit)), ElementsAre());
+}
+
+TEST_F(Camera, TakesRoomThatCreepsUpBehindAnOverloadBeforeItComesToRest) {
+  run(30s, std::nullopt);
+  run(5s, kbps(110));
+  for (const double limit : {120, 135, 150, 165, 170}) run(800ms, kbps(limit));
+  run(1s, kbps(175));
+  EXPECT_GT(camera_.target().kbps(), 150);
+  for (const double limit : {180, 190, 200, 210}) EXPECT_THAT(run(10s, kbps(limit)), ElementsAre());
+}
+
+TEST_F(Camera, IsNotLeftFarBelowALimitThatHasComeBackByDegrees) {
+  double limit = 110;
+  run(12s, kbps(limit));
+  while (limit < 380) run(1s, kbps(limit *= 1.02));
+  run(3s, kbps(limit));
+  EXPECT_GT(camera_.target().kbps(), 0.45 * limit);
+  while (limit < 450) run(1s, kbps(limit *= 1.02));
+  run(3s, kbps(limit));
+  EXPECT_EQ(camera_.target().kbps(), 400);
+}
+
+TEST_F(Camera, IsUnmovedByAChangeThatLeavesItsLimitNearWhereItWas) {
+  run(12s, kbps(250));
+  for (const double limit : {230, 280}) {
+    somebody_joins();
+    EXPECT_THAT(run(10s, kbps(limit)), ElementsAre());
+  }
+}
+
+TEST_F(Camera, TakesACameraThatStopsForAChangeButNotAMemberWhoIsGivenUpLongAfterItsCrash) {
+  camera_.count_heads(now_, 20, 5);
   double limit = 150;
   run(12s, kbps(limit));
   for (int second = 0; second < 25; ++second) run(1s, kbps(limit *= 1.02));
-  EXPECT_NEAR(run(20s, kbps(limit)).back(), limit, 5);
+  camera_.count_heads(now_, 19, 4);
+  EXPECT_THAT(run(10s, kbps(limit)), ElementsAre());
+  camera_.count_heads(now_, 19, 3);
+  run(2s, kbps(limit));
+  EXPECT_NEAR(camera_.target().kbps(), limit, 5);
+}
+
+TEST_F(Camera, FollowsALastingChangeInThreeSecondsDownAndSixUp) {
+  run(10s, kbps(800));
+  EXPECT_NEAR(run(3s, kbps(250)).back(), 250, 1);
+  run(10s, kbps(250));
+  EXPECT_EQ(run(6s, kbps(800)).back(), 400);
+}
+
+TEST_F(Camera, StaysAtItsCeilingUnderALimitThatHoversJustBelowIt) {
+  run(20s, kbps(385));
+  for (int dip = 0; dip < 5; ++dip) {
+    EXPECT_THAT(run(2s, kbps(365)), ElementsAre());
+    EXPECT_THAT(run(8s, kbps(385)), ElementsAre());
+  }
+}
+
+TEST_F(Camera, JustUnderItsCeilingAnswersAMildFallAsOneAtItDoes) {
+  run(1s, kbps(300));
+  run(20s, kbps(392));
+  EXPECT_NEAR(run(1s, kbps(355)).back(), 355, 3);
+}
+
+TEST_F(Camera, IsQuickToReturnFromAShortageThatCameInStepsJustAfterItStarted) {
+  run(5s, std::nullopt);
+  for (const double limit : {340, 290, 240, 200}) run(700ms, kbps(limit));
+  run(17s, kbps(200));
+  EXPECT_EQ(run(1s, std::nullopt).back(), 400);
+}
+
+TEST_F(Camera, StillAnswersAnOverloadAfterItsLimitHasWandered) {
+  run(12s, kbps(250));
+  for (const double limit : {310, 225, 300}) run(10s, kbps(limit));
+  run(3s, kbps(120));
+  EXPECT_NEAR(camera_.target().kbps(), 120, 3);
 }
 
 TEST_F(Camera, StopsFollowingAPriceThatKeepsLeapingAndCollapsing) {
@@ -107,6 +191,12 @@ TEST_F(Camera, StopsFollowingAPriceThatKeepsLeapingAndCollapsing) {
   for (int round = 0; round < 3; ++round) swing();
   EXPECT_EQ(swing(), 0);
   EXPECT_EQ(run(10s, kbps(800)).back(), 400);
+}
+
+TEST_F(Camera, DISABLED_IsNotCutForAMinorityThatEvenItsFloorWouldNotFit) {
+  widespread_ = false;
+  run(12s, std::nullopt);
+  EXPECT_THAT(run(20s, kbps(60)), ElementsAre());
 }
 
 TEST_F(Camera, StartsAgainFromItsFloorAfterAStop) {
@@ -132,6 +222,45 @@ TEST_F(Camera, StopsWhileItsOwnUplinkCannotCarryTheFloor) {
   EXPECT_THAT(run(5s, kbps(50), kbps(110)), ElementsAre());
   EXPECT_THAT(run(5s, kbps(50), kbps(300)), ElementsAre(100));
 }
+
+// A camera that only its own uplink limits.
+class OneUplink : public testing::Test {
+ protected:
+  OneUplink() { run(10s, 300); }
+
+  // The target at the end.
+  double run(Duration time, double limit_kbps) {
+    for (const Instant end = now_ + time; now_ < end; now_ += 100ms)
+      target_.update(now_, {.own = kbps(limit_kbps)});
+    return std::round(target_.rate().kbps());
+  }
+
+  Instant now_{};
+  Target target_{{kbps(50), kbps(1000)}, kbps(1000), now_};
+};
+
+TEST_F(OneUplink, DISABLED_ALimitThatWandersIsHeldStill) {
+  EXPECT_EQ(run(10s, 240), 300);
+  EXPECT_EQ(run(10s, 380), 300);
+}
+
+TEST_F(OneUplink, ALargeChangeIsFollowedOnlyIfItLasts) {
+  EXPECT_EQ(run(500ms, 130), 300);
+  EXPECT_EQ(run(1s, 130), 130);
+  EXPECT_EQ(run(10s, 500), 500);
+}
+
+TEST_F(OneUplink, SoIsOneThatIsSmaller) {
+  EXPECT_EQ(run(500ms, 170), 300);
+  EXPECT_EQ(run(1s, 170), 170);
+}
+
+TEST_F(OneUplink, AMildFallIsFollowedAtOnceAfterAChange) {
+  target_.on_change(now_);
+  EXPECT_EQ(run(100ms, 240), 240);
+}
+
+TEST_F(OneUplink, ACollapseIsFollowedAtOnce) { EXPECT_EQ(run(100ms, 80), 80); }
 
 }  // namespace
 }  // namespace tidemesh

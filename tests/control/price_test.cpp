@@ -68,7 +68,7 @@ TEST(PooledLoad, OneFalseReportMovesItLittle) {
   EXPECT_GT(fair_rate(kbps(400), pooled(reports)), kbps(400));
 }
 
-TEST(StartingRate, DISABLED_IsTheCeilingWithOneAndAHalfTimesTheUpload) {
+TEST(StartingRate, IsTheCeilingWithOneAndAHalfTimesTheUpload) {
   const RateRange range{kbps(100), kbps(400)};
   EXPECT_EQ(starting_rate(range.max * 1500, 1000, range).kbps(), 400);
 }
