@@ -23,6 +23,8 @@ class Receiver {
                       ByteView symbols);
   // Drops what is past its deadline.
   void expire(Instant now, const StreamRoute& route, StreamFrames& frames);
+  // See LossWeight.
+  float weigh_losses(const StreamRoute& route, StreamFrames& frames);
 
  private:
   // A frame's time on this host's clock, as its header claims it.
@@ -50,6 +52,7 @@ class Receiver {
   Repair& repair_;
   Router& router_;
   Bytes scratch_;
+  LossWeight loss_weight_ = LossWeight::of_viewer();
 };
 
 }  // namespace tidemesh

@@ -38,6 +38,7 @@ class Router {
 
   // What the router cannot measure itself: see RouteContext.
   bool is_gateway() const { return audience_.has_viewers(); }
+  bool is_cut_under_way() const { return context_.cut_under_way; }
   void set_spare(Rate spare, Rate redundant) {
     context_.redundant = redundant;
     context_.spare = spare;

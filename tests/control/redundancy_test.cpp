@@ -114,6 +114,21 @@ TEST_F(APair, WeighsNoMoreForAnOutage) {
   EXPECT_EQ(weight.value(), 1);
 }
 
+TEST_F(APair, WeighsNoMoreForWhatItMissedBeforeRatesWereCut) {
+  play(10s, 3);
+  weight.forget_misses();
+  play(1s);
+  EXPECT_EQ(weight.value(), 1);
+}
+
+TEST(AViewerOfFortyCameras, WeighsMoreWithinASecondOfMissingTwoInAHundredButNotForAFewByChance) {
+  LossWeight weight = LossWeight::of_viewer();
+  for (int frame = 0; frame < 10 * 1200; ++frame) weight.add(frame % 300 == 0);
+  EXPECT_EQ(weight.value(), 1);
+  for (int frame = 0; frame < 1200; ++frame) weight.add(frame % 50 == 0);
+  EXPECT_GT(weight.value(), 20);
+}
+
 TEST_F(APair, GoesBackToOneOnceAllIsWell) {
   play(3s, 1);
   play(60s);

@@ -1,0 +1,20 @@
+# Phones played under 98% just after an untold shortage
+
+**This is mended, with no slack.**
+
+**How it showed.** In `rate-swing`, in the 2 s after the grace. `rate-swing-onset` is those seconds alone: six phones fell short, the worst at 96.7%. With 200 people none does.
+
+**Cause.** A phone has no time to ask, so it lives on mixes and parity, which it buys with its [loss weight](../docs/redundancy.md). After the overload it could afford none, and had no guardian for over 4 s.
+- Everybody had missed frames in the overload, so every weight was high for long after the cut. Symbols are priced by the median weight, and cost a phone 100 to 700, where they had cost 1.5.
+- Each stream learnt its weight alone. A viewer of forty cameras has missed 2% of two seconds when each stream has missed about one frame.
+
+**Fix.** Misses are forgotten while a large cut is on its way. A viewer behind a slow last mile also goes by what all of its cameras miss together.
+
+**Tests.** `APair.WeighsNoMoreForWhatItMissedBeforeRatesWereCut` and `AViewerOfFortyCameras.*`. With the joint weight for every viewer far from its upstream, the first 96 s of `rate-swing` kept every promise and expectation on seed 1.
+
+**What is still open.** Public members, who alone can serve phones, stay past their goal for over 5 s. Viewers flee their gateways in the first second, links double, and the mesh then takes up to a quarter of a public uplink.
+So the margin is a few frames, and `known.rate-swing-onset` may go either way.
+
+**Cost.** More parity goes to phones that are missing frames.
+
+**Tried.** Forgetting alone left three phones short, the worst at 97.3%. Giving every viewer the joint weight mended them, but in a small meeting with late encoders all bid at once, and 5 seeds of 8 broke promise 3, for 1.
