@@ -127,6 +127,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [routes-ignore-doubt](bug-routes-ignore-doubt.md): Routes were planned for the whole deadline, though the viewer had less.
 - [drowned-in-parity](bug-drowned-in-parity.md): An uplink that was full went on adding parity.
 - [swallowers-return](bug-swallowers-return.md): Members who swallowed their work got all of it back when their verdicts lapsed.
+- [phones-after-a-shortage](bug-phones-after-a-shortage.md): Phones played under 98% just after an untold shortage.
+- [needless-cuts](bug-needless-cuts.md): Rates are cut where full rate might fit.
+- [speech-with-no-room](bug-speech-with-no-room.md): Speech loses frames when a meeting has no room for its cameras.
+- [one-viewers-key-frames](bug-one-viewers-key-frames.md): One viewer could force 22 key frames a minute, not 18.
 - [starved-eligible-pairs](bug-starved-eligible-pairs.md): Pairs that have the capacity play under 98%.
 - [full-size-misses](bug-full-size-misses.md): Three agreed scenarios fall short, and real runs miss on timing.
 - [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.

@@ -23,6 +23,19 @@ TEST(Batch, DoublesWhileTheNodeQueuesForACoreButNotForOnePause) {
   EXPECT_EQ(batch.length(), 2ms);
 }
 
+TEST(Batch, DISABLED_StaysDoubledWhileACrowdThinsAndComesBackSoonAfterItHasGone) {
+  Batch batch{2ms};
+  take_turns(batch, 100us, 1000);
+  take_turns(batch, 5s, 1);
+
+  take_turns(batch, 3ms, 200);
+  take_turns(batch, 400us, 1000);
+  EXPECT_EQ(batch.length(), 4ms);
+
+  take_turns(batch, 100us, 500);
+  EXPECT_EQ(batch.length(), 2ms);
+}
+
 TEST(Batch, IsOverrunIfDoublingIsNotEnoughAndThenStaysLongForAWhile) {
   Batch batch{2ms};
   take_turns(batch, 3ms, 500);

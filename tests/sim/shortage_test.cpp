@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "judge/judge.h"
 #include "sim/simulation.h"
 
@@ -28,6 +30,23 @@ class Played {
     return total;
   }
 
+  // The share of the speech handed in during that span that the others played, eligible or not.
+  double speech_played(Span span) const {
+    std::set<std::pair<StreamId, FrameNumber>> spoken;
+    for (const PeerLog& log : record_.peers) {
+      for (const SentFrame& frame : log.sent) {
+        if (track_of(frame.stream) == Track::speech && span.contains(frame.at))
+          spoken.emplace(frame.stream, frame.number.value());
+      }
+    }
+    size_t played = 0;
+    for (const PeerLog& log : record_.peers) {
+      for (const PlayedFrame& frame : log.played)
+        played += spoken.contains({StreamId{frame.stream}, FrameNumber{frame.number}});
+    }
+    return static_cast<double>(played) / static_cast<double>(spoken.size() * (record_.peers.size() - 1));
+  }
+
   Verdict verdict;
 
  private:
@@ -44,6 +63,13 @@ TEST(Shortage, TheRateAnswersExtraLossOrASlowerRelayWithinTwoSeconds) {
     const Played call = play_file(name);
     EXPECT_LT(call.total_kbps(22s), 0.95 * call.total_kbps(20s)) << name;
   }
+}
+
+TEST(Shortage, DISABLED_SpeechGoesOnWhenThereIsNoRoomForTheCamerasEvenAtTheirFloors) {
+  Scenario scenario = load_scenario(TIDEMESH_SOURCE_DIR "/scenarios/quick/no-room.toml").value();
+  scenario.duration = 41s;
+  scenario.expectations.clear();
+  EXPECT_GE(Played{scenario}.speech_played({26s, 40s}), 0.99);
 }
 
 // Two regions on each side, and so two gateways that each want every stream from the other.
