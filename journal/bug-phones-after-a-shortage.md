@@ -1,6 +1,6 @@
 # Phones played under 98% just after an untold shortage
 
-**This is mended, with no slack.**
+**This is mended only in part.**
 
 **How it showed.** In `rate-swing`, in the 2 s after the grace. `rate-swing-onset` is those seconds alone: six phones fell short, the worst at 96.7%. With 200 people none does.
 
@@ -13,7 +13,7 @@
 **Tests.** `APair.WeighsNoMoreForWhatItMissedBeforeRatesWereCut` and `AViewerOfFortyCameras.*`. With the joint weight for every viewer far from its upstream, the first 96 s of `rate-swing` kept every promise and expectation on seed 1.
 
 **What is still open.** Public members, who alone can serve phones, stay past their goal for over 5 s. Viewers flee their gateways in the first second, links double, and the mesh then takes up to a quarter of a public uplink.
-So the margin is a few frames, and `known.rate-swing-onset` may go either way.
+So the margin is a few frames either way. With the rule as it stands, `known.rate-swing-onset` has a phone at 96.50%, and the whole scenario has not been played.
 
 **Cost.** More parity goes to phones that are missing frames.
 
