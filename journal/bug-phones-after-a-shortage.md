@@ -13,7 +13,7 @@
 **Tests.** `APair.WeighsNoMoreForWhatItMissedBeforeRatesWereCut` and `AViewerOfFortyCameras.*`. With the joint weight for every viewer far from its upstream, the first 96 s of `rate-swing` kept every promise and expectation on seed 1.
 
 **What is still open.** Public members, who alone can serve phones, stay past their goal for over 5 s. Viewers flee their gateways in the first second, links double, and the mesh then takes up to a quarter of a public uplink.
-So the margin is a few frames either way. With the rule as it stands, `known.rate-swing-onset` has a phone at 96.50%, and the whole scenario has not been played.
+So the margin is a few frames either way. With the rule as it stands, `known.rate-swing-onset` has no phone short, but one member of the `slow` group at 97.6% of its video and 96.5% of its speech, and the whole scenario has not been played.
 
 **Cost.** More parity goes to phones that are missing frames.
 
