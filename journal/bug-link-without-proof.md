@@ -6,7 +6,7 @@
 
 **Fix.** The last 8 bytes of such a meeting's secret are a hash of the other 24, and a link with that mark has the flag. Without the mark it is a link to no meeting.
 
-**Tests.** `ProvenCall.ANewcomerWhoseLinkLacksTheFlagLearnsOfIt`, `.AnOlderLinkSaysSoByItsFlagAlone`.
+**Tests.** `ProvenCall.ANewcomerWhoseLinkLacksTheFlagLearnsOfIt`, `.AnOlderLinkSaysSoByItsFlagAlone`, and for guests `page.guest_units`.
 
 **Cost.** The secret of such a meeting has 192 bits. Earlier programs and guests' pages refuse its founding entry.
 A meeting that an earlier program began keeps its secret, and so its links have only the byte: host it anew with `--new` to have the mark.

@@ -4,10 +4,12 @@ import assert from "node:assert/strict";
 import { createHash, webcrypto } from "node:crypto";
 import { test } from "node:test";
 import { Inbox } from "../src/guest/inbox";
-import { Identity } from "../src/guest/keys";
+import { deriveKey, Identity } from "../src/guest/keys";
 import type { SealedFrame } from "../src/guest/messages";
+import { readOrder } from "../src/guest/orders";
 import { FrameSeal } from "../src/guest/seal";
 import { Sequencer } from "../src/guest/sequencer";
+import { concat, fromHex } from "../src/node/bytes";
 import { NodeClock } from "../src/node/clock";
 import { streamOf } from "../src/node/messages";
 import type { Frame } from "../src/node/model";
@@ -222,4 +224,18 @@ test("nor does it draw one from nearer nodes, though it is admitted itself", () 
   assert.notEqual(hostAfter(10_000) ?? 0, 0);
   hostAfter(120_000);
   assert(!world.hosts.has(0));
+});
+
+test("the organiser is known by a secret that is marked as proving its deadline, and by no other", async () => {
+  const organiser = await Identity.of(new Uint8Array(32).fill(1));
+  const salt = new Uint8Array(32).fill(2);
+  const signed = concat([fromHex(organiser.id), Uint8Array.of(1, 0), salt]);
+  const readWithChangeAt = async (place: number) => {
+    const secret = deriveKey(salt, `tidemesh 1 meeting of ${organiser.id}`);
+    secret[place]! ^= 1;
+    const signature = await organiser.sign(deriveKey(secret, "tidemesh 1 entry"), signed);
+    return readOrder(concat([Uint8Array.of(0), signed, signature]), secret);
+  };
+  assert.equal((await readWithChangeAt(24))?.kind, "founding");
+  assert.equal(await readWithChangeAt(23), null);
 });
