@@ -13,4 +13,5 @@ Sightings have a store of their own, and the members with the most credit write 
 **Cost.** Up to 8,192 sightings are held beside the visits. Two new fields in the local API. A node with a full chat reads all its saved chat at each start and after each removal. Nodes of the last version spare other entries, so once a store is full they never agree with these.
 
 **Still open.** `known.flood-by-a-crowd`. Memory is bounded, and a key that really comes in through an open door does all that a person does, so enough of them squeeze anybody's share until they are removed.
-Messages by a removed member are not spared, since it may be the flooder. The latest 8,192 are kept whoever wrote them, so a flood stays in sight after its author's removal: nothing shows who carried it in.
+Messages by a removed member get only the room that is left, since it may be the flooder (`Log.WhatARemovedMemberWrote...`). At first they got none, and any flood pushed them out for good.
+`known.flood-stays-in-sight`: the latest 8,192 are kept whoever wrote them, so a flood stays in sight after its author's removal. Nothing shows who carried it in, and to hide the keys that only a removed member saw would hide real people's confirmed messages too.

@@ -7,8 +7,8 @@
 **Fix.** A sighting needs a link, or a visit of that run. A member who has neither, or only an old visit, is in doubt (`ghosts.cpp`). It is left off if the chair has had the same visits as another member 3 s after listing it.
 Before that it looks just like an honest newcomer, and in a rush the visits lag, so it is put on. Either way the chair's node watches, and signs the page again if the guess proves wrong.
 
-**Tests.** `AGhost.OfSomebodyWhoOnlyEverWaitedIsOnNoRoll`, `.ThatHasOnlyJustBeenListedIsStruckOffOnceItHasGone`, `.IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome`.
+**Tests.** `AGhost.OfSomebodyWhoOnlyEverWaitedIsOnNoRoll`, `.IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome`, `AFreshGhost.IsStruckOffOnceItHasGone`.
 
 **Cost.** A newcomer with no link to the chair, who has been catching up for over 3 s when the door closes, has not been in and is not on the roll.
 
-**Limits.** A ghost that was put on stays until the mesh gives it up, and for good if the chair's node stops before that. A dismissal's list of witnesses is not corrected.
+**Limits.** A ghost that was put on stays until the mesh gives it up, and for good if the chair's node stops before that (`known.ghost-outlasts-chair`): only that node knows whom it had doubted. To save its doubts has not been tried, and would not help if it stays away. A dismissal's list of witnesses is not corrected.

@@ -40,6 +40,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [wrong-clock-hides](bug-wrong-clock-hides.md): A wrong clock misordered replies, hid hands and the recording sign, and cut its owner off from the chat.
 - [flood-jams-store](bug-flood-jams-store.md): A flood of entries by made-up keys stopped the chat, and put out guests, tickets and hands, for a day.
 - [flood-hides-chat](bug-flood-hides-chat.md): A flood pushed chat that was on the disks out of what `chat`, the page and latecomers get (open for a crowd of real keys).
+- [flood-taken-for-older-log](bug-flood-taken-for-older-log.md): A chair that had saved only a flood of visits vouched for all of it.
+- [part-with-exit-0](bug-part-with-exit-0.md): `chat` and `attendance` printed a part of a long meeting, and exited 0.
+- [corrected-roll](bug-corrected-roll.md): A corrected roll could beat a later order, or leave a newcomer out, and a lock's last pages left the chair late.
 - [ghost-on-roll](bug-ghost-on-roll.md): Somebody who was absent, or had only ever waited, got on a roll.
 - [flooded-roll](bug-flooded-roll.md): A flood of visits kept some members off a new link's roll, and a chain of sightings had no bound.
 - [guest-churn-puts-out-guests](bug-guest-churn-puts-out-guests.md): Somebody who was locked out could put out a host's guests by coming 1,100 times.

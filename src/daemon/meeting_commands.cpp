@@ -8,6 +8,7 @@
 #include "daemon/meeting_follower.h"
 #include "daemon/meeting_json.h"
 #include "daemon/meeting_wording.h"
+#include "daemon/saved_history.h"
 #include "daemon/state_folder.h"
 #include "platform/output.h"
 
@@ -65,15 +66,16 @@ Result<Following> follow_meeting(const Path& socket, const char* complete = null
 
 // For after what there is has been printed.
 Result<> check_complete(const Json& state, const char* complete, std::string_view what) {
-  if (state.value(fmt::format("{}_trimmed", what), false)) {
-    fmt::print(stderr, "The {} is longer than a node holds, so this is only a part of it.{}\n", what,
-               what == "chat" ? " `tidemesh chat --saved` prints all that is on this node's disk." : "");
-  }
   if (is_kept_out(state)) {
     fmt::print(stderr, "This node is not in the meeting, so this is only the {} that it had before.\n", what);
   } else if (state[complete] != true) {
     return fail(
         "the {} is incomplete: this node has yet to get it all from the others; try again in a moment", what);
+  } else if (state.value(fmt::format("{}_missed", what), false)) {
+    return fail(
+        "this may be only a part of the {}: more came while this node was away than members keep to pass on; "
+        "ask one who was there throughout",
+        what);
   } else if (is_alone(state)) {
     fmt::print(stderr, "No other member is here, so this is the {} as far as this node knows it.\n", what);
   }
@@ -165,7 +167,8 @@ void print_message(const Json& message, bool as_json) {
   fmt::print("{}", as_json ? message.dump() + "\n" : describe_message(message));
 }
 
-Result<> print_chat(const Path& socket, bool keep_following, bool as_json) {
+Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
+  const Path& socket = paths.socket;
   // Whoever follows is shown the rest as it comes.
   const Result<Following> ready = follow_meeting(socket, keep_following ? nullptr : "chat_complete");
   if (!ready) return tl::unexpected{ready.error()};
@@ -181,11 +184,15 @@ Result<> print_chat(const Path& socket, bool keep_following, bool as_json) {
     }
     return messages.size() < MeetingFollower::kMostMessagesAtOnce;
   };
-  for (;;) {
+  const auto print = [&](const Json& message) { print_message(message, as_json); };
+  for (bool needs_disk = ready->state.value("chat_trimmed", false);; needs_disk = false) {
     const Result<bool> whole = follow<api::Chat>(*client, kHistoryPatience, is_last_part);
     if (!whole) return tl::unexpected{whole.error()};
-    for (const auto& [order, message] : std::exchange(unprinted, {})) print_message(message, as_json);
+    const Result<> merged = needs_disk ? merge_saved_chat(paths.state, unprinted, seen, print) : Result<>{};
+    for (const auto& [order, message] : std::exchange(unprinted, {})) print(message);
     if (const Result<> written = flush_output(); !written) return written;
+    if (!merged && !keep_following) return merged;
+    if (!merged) fmt::print(stderr, "{}\n", merged.error().message);
     if (keep_following) continue;
     if (!*whole)
       return fail("the chat is incomplete: the node did not give all of it; see whether it is paused");
@@ -202,12 +209,18 @@ Result<> print_saved_chat(const Path& state, bool as_json) {
   });
 }
 
-Result<> print_attendance(const Path& socket) {
-  Result<Following> following = follow_meeting(socket, "attendance_complete");
+Result<> print_attendance(NodePaths paths) {
+  Result<Following> following = follow_meeting(paths.socket, "attendance_complete");
   if (!following) return tl::unexpected{following.error()};
   return following->client.ask<api::Attendance>(api::GetAttendance{})
-      .map([](const api::Attendance& attendance) { fmt::print("{}", attendance.csv); })
-      .and_then(flush_output)
+      .and_then([&](const api::Attendance& held) {
+        const Json& state = following->state;
+        const Result<std::string> whole = state.value("attendance_trimmed", false)
+                                              ? merge_saved_attendance(paths.state, held.csv, state["people"])
+                                              : held.csv;
+        fmt::print("{}", whole.value_or(held.csv));
+        return flush_output().and_then([&] { return whole.map([](const std::string&) {}); });
+      })
       .and_then([&] { return check_complete(following->state, "attendance_complete", "attendance"); });
 }
 
@@ -328,7 +341,7 @@ void add_chat(const AddCommand& add, NodePaths paths) {
   CLI::App& chat =
       add(nullptr, "chat", "Send a message and wait until it is safe, or print the chat", [flags, paths] {
         if (flags->saved) return print_saved_chat(paths.state, flags->json);
-        return flags->words.empty() ? print_chat(paths.socket, flags->follow, flags->json)
+        return flags->words.empty() ? print_chat(paths, flags->follow, flags->json)
                                     : say(paths.socket, CLI::detail::join(flags->words, " "));
       });
   CLI::Option* text = chat.add_option("text", flags->words, "The message");
@@ -347,8 +360,7 @@ void add_meeting_commands(const AddCommand& add, NodePaths paths) {
   add_chat(add, paths);
   ActionCommand{add, nullptr, paths.socket, "hand", "Raise your hand"}.flag("--down", "on", false,
                                                                             "Lower it");
-  add(nullptr, "attendance", "Print who came and when, as CSV",
-      [paths] { return print_attendance(paths.socket); });
+  add(nullptr, "attendance", "Print who came and when, as CSV", [paths] { return print_attendance(paths); });
   add(nullptr, "meetings", "List the meetings that this node remembers, the latest first",
       [paths] { return print_meetings(paths.state); });
 }

@@ -207,13 +207,14 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
   return *size;
 }
 
-// The log that was put aside last time is about to be replaced, and may have the only copy of a message.
+// The log that was put aside last time is about to be replaced, and may have the only copy of a message or
+// visit.
 bool StateFolder::archive_chat(const Invitation& meeting) {
   const std::string name = stem_of(meeting) + ".log";
   const Bytes previous = read_records(path_ / (name + ".previous"));
   if (previous.empty()) return true;
   const Bytes chat =
-      meeting::chat_only_in(previous, read_records(path_ / name), meeting::Log{meeting.secret}.key());
+      meeting::history_only_in(previous, read_records(path_ / name), meeting::Log{meeting.secret}.key());
   if (!chat.empty() &&
       !folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()}))
     return false;
@@ -245,6 +246,35 @@ Result<> StateFolder::read_chat(const std::filesystem::path& path, const Invitat
     std::ranges::for_each(messages, take);
     return true;
   });
+}
+
+bool StateFolder::has_message(const std::filesystem::path& path, const Invitation& meeting,
+                              const std::function<bool(meeting::EntryId)>& fits) {
+  const Key key = meeting::Log{meeting.secret}.key();
+  bool found = false;
+  std::ignore = read_logs(path, meeting, [&](ByteView part) {
+    meeting::for_each_message(part, key,
+                              [&](const meeting::Entry& message) { found = found || fits(message.id); });
+    return !found;
+  });
+  return found;
+}
+
+Result<std::vector<meeting::Attendee>> StateFolder::read_attendance(const std::filesystem::path& path,
+                                                                    const Invitation& meeting) {
+  const Key key = meeting::Log{meeting.secret}.key();
+  std::map<meeting::Subject, meeting::Entry> latest;
+  const auto take = [&](const meeting::Entry& entry) {
+    if (!entry.as<meeting::Visit>() && !entry.as<meeting::Departure>()) return;
+    const auto earlier = latest.find(entry.subject());
+    if ((earlier == latest.end() || earlier->second.order() < entry.order()) && entry.is_authentic(key))
+      latest.insert_or_assign(entry.subject(), entry);
+  };
+  const Result<> read = read_logs(path, meeting, [&](ByteView part) {
+    meeting::for_each_entry(part, key, take);
+    return true;
+  });
+  return read.map([&] { return meeting::attendance(latest); });
 }
 
 Result<> StateFolder::recall_chat(const std::filesystem::path& path, const Invitation& meeting,

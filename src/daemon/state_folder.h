@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "daemon/known_lines.h"
+#include "meeting/attendance.h"
 #include "meeting/recall.h"
 #include "platform/folder.h"
 #include "wire/invitation.h"
@@ -73,7 +74,12 @@ class StateFolder {
   // Gives each message that the folder has, once, and roughly in order. Needs no lock.
   static Result<> read_chat(const std::filesystem::path& path, const Invitation& meeting,
                             const std::function<void(const meeting::Entry&)>& take);
-  // Offers them all to `recall`, unless `stop` is set meanwhile. Needs no lock.
+  static bool has_message(const std::filesystem::path& path, const Invitation& meeting,
+                          const std::function<bool(meeting::EntryId)>& fits);
+  // Everybody who came, by the visits that the folder has. Needs no lock.
+  static Result<std::vector<meeting::Attendee>> read_attendance(const std::filesystem::path& path,
+                                                                const Invitation& meeting);
+  // Offers all the messages to `recall`, unless `stop` is set meanwhile. Needs no lock.
   static Result<> recall_chat(const std::filesystem::path& path, const Invitation& meeting,
                               meeting::Recall& recall, const std::atomic<bool>& stop);
   const std::filesystem::path& path() const { return path_; }

@@ -5,30 +5,48 @@
 #include "meeting/admission.h"
 
 namespace tidemesh::meeting {
+namespace {
 
-std::vector<Attendee> attendance(const Log& log, const Present& present, Date today) {
+std::vector<Attendee> attendees_of(auto&& visits, auto&& departures, const Present& present) {
   // A member that was cut off for a while may have been seen to go more than once.
-  std::map<std::pair<PeerId, RunTag>, Date> seen_to_go;
-  for (const Entry& entry : log.all<Departure>()) {
-    const Departure& departure = *entry.as<Departure>();
-    const Entry* visit = log.find({kTopic<Visit>, departure.who, static_cast<uint32_t>(departure.run)});
-    if (!visit || !ends(entry, *visit)) continue;
-    Date& latest = seen_to_go[{departure.who, departure.run}];
-    latest = std::max(latest, departure.time);
-  }
+  std::multimap<std::pair<PeerId, RunTag>, const Entry*> seen_to_go;
+  for (const Entry& entry : departures)
+    seen_to_go.emplace(std::pair{entry.as<Departure>()->who, entry.as<Departure>()->run}, &entry);
   for (const Member* member : present) seen_to_go.erase({member->id, member->run});
 
   std::vector<Attendee> attendees;
-  for (const Entry& entry : log.all<Visit>()) {
+  for (const Entry& entry : visits) {
     const Visit& visit = *entry.as<Visit>();
-    const Certificate* certificate = certificate_of(log, entry.author, today);
-    const Date left = visit.left ? visit.left : seen_to_go[{entry.author, visit.run}];
-    attendees.push_back({entry.author, visit.run, certificate ? certificate->name : visit.name,
-                         certificate != nullptr, visit.arrived, left ? std::max(left, visit.arrived) : 0,
-                         visit.left != 0});
+    Date left = visit.left;
+    for (auto [each, end] = seen_to_go.equal_range({entry.author, visit.run}); each != end; ++each) {
+      if (!visit.left && ends(*each->second, entry))
+        left = std::max(left, each->second->as<Departure>()->time);
+    }
+    attendees.push_back({entry.author, visit.run, visit.name, false, visit.arrived,
+                         left ? std::max(left, visit.arrived) : 0, visit.left != 0});
   }
   std::ranges::stable_sort(attendees, {}, &Attendee::arrived);
   return attendees;
+}
+
+}  // namespace
+
+std::vector<Attendee> attendance(const Log& log, const Present& present, Date today) {
+  std::vector<Attendee> attendees = attendees_of(log.all<Visit>(), log.all<Departure>(), present);
+  for (Attendee& each : attendees) {
+    const Certificate* certificate = certificate_of(log, each.id, today);
+    each.vouched = certificate != nullptr;
+    if (certificate) each.name = certificate->name;
+  }
+  return attendees;
+}
+
+std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved) {
+  const auto all = [&](size_t topic) {
+    return std::ranges::subrange{saved.lower_bound({topic}), saved.lower_bound({topic + 1})} |
+           std::views::values;
+  };
+  return attendees_of(all(kTopic<Visit>), all(kTopic<Departure>), {});
 }
 
 bool ends(const Entry& departure, const Entry& visit) {

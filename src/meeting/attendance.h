@@ -17,6 +17,8 @@ struct Attendee {
 
 // In the order of their arrival.
 std::vector<Attendee> attendance(const Log& log, const Present& present, Date today);
+// The same from a disk's visits and departures, the latest about each subject. No name is vouched for.
+std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved);
 
 // Whether that departure is of that visit, and later than its owner's last word. One who was given up, and
 // came back, writes its visit again.

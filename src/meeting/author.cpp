@@ -78,7 +78,8 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   // By a slow clock a certificate would be born expired, and a lock would pass last week's visitors. Members
   // who lie about the date can only make a certificate last longer, and not for ever.
   const Date today = std::clamp(common_date_.from(log_, at.today), at.today, at.today + kSlowestClock);
-  Seen seen = seen_in(log_, present, today);
+  // Made-up sightings can make that slow, and no frame moves meanwhile.
+  Seen seen = has_roll(action) || action.verb == Verb::appoint ? seen_in(log_, present, today) : Seen{};
   lookout_.add_to(seen, today);
   Situation situation{log_,  std::move(present),    std::move(outside),
                       today, Identity{ticket}.id(), std::move(seen)};
@@ -221,7 +222,16 @@ void Author::finish_dismissals(Moment at, const Present& present) {
 
 void Author::correct_rolls(Moment at) {
   for (Entry& page : ghosts_.take_corrections(at.now)) {
-    if (log_.is_chair(identity_.id())) write_as(identity_, at, page.stamp, std::move(page.body));
+    if (!log_.is_chair(identity_.id())) return;
+    // It is the same order, given at the same time, and the latest page speaks for it.
+    std::optional<Dating> dating;
+    for (const Entry* earlier : rivals_of(log_, page.body)) {
+      const Dating* own = log_.find<Dating>(identity_.id(), earlier->id);
+      if (own && earlier->stamp + 1 >= page.stamp) dating = *own;
+    }
+    const Entry entry = Entry::sign(identity_, log_.key(), page.stamp, std::move(page.body));
+    replicator_.publish(at.now, at.today, entry);
+    if (dating) write(at, Dating{entry.id, dating->given, dating->after, dating->state});
   }
 }
 

@@ -49,20 +49,24 @@ Credits follow_sightings(const Log& log, Credits credits, const TakeSighting& ta
     if (!author || log.is_removed(author.mapped())) continue;
     const size_t most =
         has_chaired || names <= kMostFollowed ? names : kFollowedForFullCredit * credit / kFullCredit;
-    std::vector<Fingerprint> lesser;
+    std::vector<Fingerprint> listed;
     for (const Entry* entry : sightings_by(log, author.mapped(), most)) {
       const Sighting& sighting = *entry->as<Sighting>();
       if (take) take(entry->author, sighting);
       if (!has_chaired) followed += sighting.listed.size();
-      for (const Fingerprint& seen : sighting.listed) {
-        if (credits[seen] < credit) lesser.push_back(seen);
-      }
+      listed.insert(listed.end(), sighting.listed.begin(), sighting.listed.end());
     }
-    std::ranges::sort(lesser);
-    lesser.erase(std::ranges::unique(lesser).begin(), lesser.end());
+    std::ranges::sort(listed);
+    listed.erase(std::ranges::unique(listed).begin(), listed.end());
+    std::vector<Credits::iterator> lesser;
+    for (auto next = credits.begin(); const Fingerprint& seen : listed) {
+      const auto own = credits.try_emplace(next, seen);
+      if (own->second < credit) lesser.push_back(own);
+      next = std::next(own);
+    }
     const Credit share = has_chaired ? credit : std::max<Credit>(credit / (lesser.size() + 1), 1);
-    for (const Fingerprint& seen : lesser) {
-      if (Credit& own = credits[seen]; own < share) queue(seen, own = share);
+    for (const Credits::iterator& own : lesser) {
+      if (own->second < share) queue(own->first, own->second = share);
     }
   }
   return credits;

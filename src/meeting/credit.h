@@ -16,6 +16,8 @@ using Credit = uint64_t;
 inline constexpr Credit kFullCredit = Credit{1} << 40;
 // Of one who is merely listed as present. All the guests that a host can make up have about one full credit.
 inline constexpr Credit kCreditOfListed = kFullCredit / 1024;
+// It may have been a flooder, so its entries get only the room that nobody else wants.
+inline constexpr Credit kCreditOfRemoved = 1;
 
 using Credits = std::map<Fingerprint, Credit>;
 using TakeSighting = std::function<void(const PeerId& author, const Sighting&)>;

@@ -1,6 +1,7 @@
 #include "meeting/ghosts.h"
 
 #include "meeting/attendance.h"
+#include "meeting/stamps.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -9,6 +10,12 @@ namespace {
 constexpr Duration kVisitComesWithin = 3s;
 // By then the mesh has given up any ghost.
 constexpr Duration kWatchedFor = 3min;
+
+// How long after the roll a page may be signed again, if it has been that many times already.
+constexpr Duration due_after(Stamp corrections) {
+  return static_cast<int>(corrections * corrections) * 200ms;
+}
+static_assert(due_after(kRoomForCorrections - 1) > kWatchedFor);
 
 bool is_listed_in(const std::vector<Body>& pages, const Key& meeting, const PeerId& id) {
   return std::ranges::any_of(pages, [&](const Body& page) {
@@ -70,9 +77,12 @@ std::vector<Entry> Ghosts::take_corrections(Instant now) {
   for (auto& [topic, watched] : watched_) {
     std::map<uint64_t, std::vector<Doubt>> wrong;  // by page
     std::erase_if(watched.doubts, [&](const Doubt& doubt) {
+      const uint64_t number = RollPage::page_of(fingerprint_of(doubt.id), watched.pages);
+      const auto last = watched.corrected.find(number);
+      if (last != watched.corrected.end() && now < watched.since + due_after(last->second - watched.stamp))
+        return false;
       const std::optional<bool> real = is_real(doubt);
-      if (real && *real != doubt.on_roll)
-        wrong[RollPage::page_of(fingerprint_of(doubt.id), watched.pages)].push_back(doubt);
+      if (real && *real != doubt.on_roll) wrong[number].push_back(doubt);
       return real.has_value();
     });
     for (const auto& [number, doubts] : wrong) {

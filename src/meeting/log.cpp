@@ -7,7 +7,7 @@ namespace tidemesh::meeting {
 namespace {
 
 // By section. The visits are two weeks of a daily call of 600. A full log takes about 50 MB of memory.
-constexpr std::array<size_t, kSections> kCapacity{32'768, 16'384, kChatCapacity, 8192};
+constexpr std::array<size_t, kSections> kCapacity{32'768, 16'384, kChatCapacity, kVisitsCapacity};
 constexpr size_t kMostAcquaintances = 2048;
 constexpr size_t kMostSightings = 4096;
 
@@ -74,13 +74,13 @@ Credits Log::credits() const {
       credits[member] = std::max(credits[member], kCreditOfListed);
   }
   for (const Entry& order : all<Certificate>()) {
-    if (is_removed(order.subject().who)) credits.erase(fingerprint_of(order.subject().who));
+    if (is_removed(order.subject().who)) credits[fingerprint_of(order.subject().who)] = kCreditOfRemoved;
   }
   return credits;
 }
 
 Credit Log::credit_of(const Entry& entry) const {
-  if (is_removed(entry.author)) return is_there_(entry) ? kCreditOfListed : 0;
+  if (is_removed(entry.author)) return is_there_(entry) ? kCreditOfListed : kCreditOfRemoved;
   if (find<Appointment>(entry.author) || find<Certificate>(entry.author)) return kFullCredit;
   const Credits& credits = credits_by_sightings();
   const auto found = credits.find(fingerprint_of(entry.author));
@@ -101,8 +101,8 @@ const Entry* Log::retain(const Entry& entry) {
   Retention& retention = retentions_[retention_of(entry)];
   const Entry* going = retention.add(entry, spares());
   bool& trimmed = shelves_[static_cast<size_t>(entry.section())].trimmed;
-  const bool is_shown = entry.as<Chat>() || entry.as<Visit>() || entry.as<Departure>();
-  trimmed = trimmed || (is_shown && (retention.is_full() || first_to_go(entry)));
+  trimmed = trimmed || (is_history(entry) && (retention.is_full() || first_to_go(entry)));
+  coverage(entry.section()).note(entry);
   return going;
 }
 

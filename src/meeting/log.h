@@ -4,11 +4,13 @@
 #include <ranges>
 #include <set>
 
+#include "meeting/coverage.h"
 #include "meeting/retention.h"
 
 namespace tidemesh::meeting {
 
 inline constexpr size_t kChatCapacity = 8192;
+inline constexpr size_t kVisitsCapacity = 8192;
 
 // The entries that this node holds. What it ends up with depends on which entries it has been offered and on
 // who is there, and not on their order or on repeats, so nodes that exchange theirs end with the same.
@@ -33,10 +35,12 @@ class Log {
   // the void ones that those had overruled, but for any that came after its first page.
   std::vector<Entry> add(Entry entry);
   // Reckons everybody's credit afresh, and lets go of old entries that were spared for authors who have since
-  // left or been removed.
+  // lost theirs.
   void tidy();
   // That section has reached a bound, so there may be older entries that this node does not hold.
   bool is_trimmed(Section section) const { return shelf(section).trimmed; }
+  Coverage& coverage(Section section) { return shelves_[static_cast<size_t>(section)].coverage; }
+  const Coverage& coverage(Section section) const { return shelf(section).coverage; }
   // Changes with the first tidying after somebody has been removed, which may have made room.
   uint64_t removals_hash() const { return removals_hash_; }
   // Of all whose entries are spared though they are away.
@@ -109,6 +113,7 @@ class Log {
     std::set<std::pair<Stamp, EntryId>> by_age;
     uint64_t hash = 0;
     bool trimmed = false;
+    Coverage coverage;
   };
 
   const Shelf& shelf(Section section) const { return shelves_[static_cast<size_t>(section)]; }

@@ -61,7 +61,7 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
   note_accepted_removals();
   if (config.organiser_key && is_behind(secret_, *config.organiser_key))
     author_.take_organiser_key(moment(now), *config.organiser_key, false);
-  author_.note_loaded();
+  if (log_.all<Sighting>().empty()) author_.note_older_visitors(older_visitors(config.saved, log_.key()));
   const Title* title = log_.find<Title>();
   if (!config.title.empty() && (!title || title->text != config.title))
     author_.give_orders(moment(now), present(), {}, {.verb = Action::Verb::title, .text = config.title});
@@ -476,6 +476,8 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.attendance_complete = is_complete(Section::visits, now);
   view.chat_trimmed = log_.is_trimmed(Section::chat);
   view.attendance_trimmed = log_.is_trimmed(Section::visits);
+  view.chat_missed = log_.coverage(Section::chat).may_have_gap();
+  view.attendance_missed = log_.coverage(Section::visits).may_have_gap();
   if (!guest && log_.is_chair(viewer.id)) view.unsure_orders = unsure_orders(log_);
   if (guest && !inside) view.removed.clear();
   view.organiser = !guest && organiser_key().has_value();
@@ -521,12 +523,23 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   Unsaved unsaved{.version = log_.version()};
   taken_at_ = log_.version() + custody_.version();
   std::vector<EntryId> sent = custody_.take_sent();
-  for (const Entry* entry : take_entries_to_save(log_, everything)) {
+  const std::vector<const Entry*> entries = take_entries_to_save(log_, everything);
+  if (std::ranges::any_of(entries, [](const Entry* entry) { return entry->as<Visit>() != nullptr; }))
+    append_record(unsaved.records, log_.key(), Mark::keeps_sightings);
+  for (const Entry* entry : entries) {
     append_record(unsaved.records, log_.key(), *entry);
     if (everything && entry->as<Chat>() && custody_.state_of(entry->id) == ChatState::sent)
       sent.push_back(entry->id);
   }
   for (const EntryId id : sent) append_record(unsaved.records, log_.key(), WasSent{id});
+  for (const auto& [section, mark] :
+       {std::pair{Section::chat, Mark::had_all_chat}, std::pair{Section::visits, Mark::had_all_visits}}) {
+    Coverage& coverage = log_.coverage(section);
+    if (!shown_complete_[section == Section::visits] || coverage.may_have_gap()) continue;
+    if (everything || coverage.has_news()) append_record(unsaved.records, log_.key(), mark);
+    // While writes fail, what the log lets go of reaches no disk.
+    if (!everything) coverage.reset();
+  }
   return unsaved;
 }
 

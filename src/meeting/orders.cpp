@@ -51,7 +51,17 @@ std::vector<RollPage> roll_by_credit(const Situation& at, std::vector<Fingerprin
   for (const auto& [member, sight] : at.seen) credits[veil_of(at.log.key(), member)] = sight.credit;
   for (const Fingerprint& name : names) credits.try_emplace(name, kFullCredit / 2);
   std::ranges::stable_sort(names, std::greater{}, [&](const Fingerprint& name) { return credits[name]; });
-  return make_roll(names, true);
+  // Whoever is taken for a ghost may have to be added, and a page that is full has no room for that.
+  std::set<Fingerprint> doubted;
+  for (const PeerId& id : at.ghosts) {
+    const Fingerprint name = veil_of(at.log.key(), fingerprint_of(id));
+    if (!contains(names, name)) doubted.insert(name);
+  }
+  names.insert(names.end(), doubted.begin(), doubted.end());
+  std::vector<RollPage> roll = make_roll(names, true);
+  for (RollPage& page : roll)
+    std::erase_if(page.listed, [&](const Fingerprint& name) { return doubted.contains(name); });
+  return roll;
 }
 
 std::vector<Fingerprint> veiled(const Situation& at, const auto& members) {

@@ -11,19 +11,32 @@ void OwedOrders::add(Peer to, const Entry& order, Urgency urgency, size_t most) 
     owed.emplace(urgency, order.stamp, order.id);
 }
 
+// Members pass on what they are pushed. So each gets another page of a roll first, or the last page would
+// wait until all of them had had the rest.
+std::set<OwedOrders::Owed>::iterator OwedOrders::next_of(std::set<Owed>& owed) const {
+  if (!last_page_) return owed.begin();
+  const auto is_of_that_roll = [&](const Owed& each) {
+    return std::get<0>(each) == std::get<0>(*last_page_) && std::get<1>(each) == std::get<1>(*last_page_);
+  };
+  const auto next = owed.upper_bound(*last_page_);
+  return next != owed.end() && is_of_that_roll(*next) && is_of_that_roll(*owed.begin()) ? next : owed.begin();
+}
+
 Peer OwedOrders::take_letter(Bytes& letter) {
   auto turn = owed_.upper_bound(last_served_);
   if (turn == owed_.end()) turn = owed_.begin();
   last_served_ = turn->first;
   const Log::ById& orders = log_.by_id(Section::orders);
   std::set<Owed>& owed = turn->second;
-  for (; !owed.empty(); owed.erase(owed.begin())) {
-    const auto found = orders.find(std::get<2>(*owed.begin()));
+  for (std::set<Owed>::iterator next; !owed.empty(); owed.erase(next)) {
+    next = next_of(owed);
+    const auto found = orders.find(std::get<2>(*next));
     if (found == orders.end()) continue;
     const Entry& order = *found->second;
     const Bytes bytes = encode(pushed_ ? Message{Pushed{order}} : Message{Fetched{order}});
     if (!letter.empty() && letter.size() + bytes.size() > kMaxLetterBytes) break;
     Writer{letter}.bytes(bytes);
+    if (pushed_ && roll_of(order.body)) last_page_ = *next;
   }
   if (owed.empty()) owed_.erase(turn);
   return last_served_;

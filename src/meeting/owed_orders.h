@@ -29,10 +29,13 @@ class OwedOrders {
  private:
   using Owed = std::tuple<Urgency, Stamp, EntryId>;
 
+  std::set<Owed>::iterator next_of(std::set<Owed>& owed) const;
+
   const Log& log_;
   bool pushed_;
   std::map<Peer, std::set<Owed>> owed_;  // none is empty
   Peer last_served_{};
+  std::optional<Owed> last_page_;  // of a roll, that was pushed to anybody
 };
 
 }  // namespace tidemesh::meeting

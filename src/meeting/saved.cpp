@@ -14,8 +14,6 @@ void fields(Coder& code, M& m) {
 
 namespace {
 
-using Record = std::variant<Entry, WasSent>;
-
 uint64_t checksum_of(const Key& meeting, ByteView body) {
   const Mac mac = mac_of(meeting, body);
   return Reader{mac}.u64();
@@ -34,6 +32,19 @@ std::optional<Record> take_record(ByteView& file, const Key& meeting) {
   if (!fields_in.ok()) return std::nullopt;
   file = in.rest();
   return record;
+}
+
+bool is_mark(const Record& record, Mark mark) {
+  return std::holds_alternative<Mark>(record) && std::get<Mark>(record) == mark;
+}
+
+// Until `take` returns false.
+void for_each_record(ByteView file, const Key& meeting, const std::function<bool(const Record&)>& take) {
+  while (!file.empty()) {
+    const std::optional<Record> record = take_record(file, meeting);
+    if (record && !take(*record)) return;
+    if (!record) file = file.subspan(1);
+  }
 }
 
 // An order was saved only if its author had the right to give it. So if nothing shows that, what did was in a
@@ -99,6 +110,7 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
 std::set<EntryId> load_records(ByteView file, Log& log) {
   std::set<EntryId> sent;
   std::vector<Entry> bounded;
+  Coverage chat, visits;
   for (bool damaged = false; !file.empty(); damaged = true) {
     const size_t left = file.size();
     std::vector<Record> run;
@@ -112,35 +124,54 @@ std::set<EntryId> load_records(ByteView file, Log& log) {
         if (entry->section() == Section::orders) {
           load(log, std::move(*entry), damaged && !may_be_planted);
         } else {
+          (entry->as<Chat>() ? chat : visits).note(*entry);
           bounded.push_back(std::move(*entry));
         }
-      } else if (!may_be_planted) {
-        sent.insert(std::get<WasSent>(record).id);
       }
+      if (may_be_planted) continue;
+      if (const auto* was_sent = std::get_if<WasSent>(&record)) sent.insert(was_sent->id);
+      if (is_mark(record, Mark::had_all_chat)) chat.reset();
+      if (is_mark(record, Mark::had_all_visits)) visits.reset();
     }
     if (!file.empty()) file = file.subspan(1);
   }
   load_bounded(log, std::move(bounded));
+  log.coverage(Section::chat) = std::move(chat);
+  log.coverage(Section::visits) = std::move(visits);
   log.take_unsaved();
   log.confirm_saved(log.version());
   return sent;
 }
 
-void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {
-  while (!file.empty()) {
-    const std::optional<Record> record = take_record(file, meeting);
-    if (!record) file = file.subspan(1);
-    if (const Entry* entry = record ? std::get_if<Entry>(&*record) : nullptr; entry && entry->as<Chat>())
-      take(*entry);
-  }
+std::set<PeerId> older_visitors(ByteView file, const Key& meeting) {
+  std::set<PeerId> visitors;
+  for_each_record(file, meeting, [&](const Record& record) {
+    if (const Entry* entry = std::get_if<Entry>(&record); entry && entry->as<Visit>())
+      visitors.insert(entry->author);
+    return !is_mark(record, Mark::keeps_sightings);
+  });
+  return visitors;
 }
 
-Bytes chat_only_in(ByteView older, ByteView newer, const Key& meeting) {
+void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {
+  for_each_record(file, meeting, [&](const Record& record) {
+    if (const Entry* entry = std::get_if<Entry>(&record)) take(*entry);
+    return true;
+  });
+}
+
+void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {
+  for_each_entry(file, meeting, [&](const Entry& entry) {
+    if (entry.as<Chat>()) take(entry);
+  });
+}
+
+Bytes history_only_in(ByteView older, ByteView newer, const Key& meeting) {
   std::set<EntryId> kept;
-  for_each_message(newer, meeting, [&](const Entry& message) { kept.insert(message.id); });
+  for_each_entry(newer, meeting, [&](const Entry& entry) { kept.insert(entry.id); });
   Bytes records;
-  for_each_message(older, meeting, [&](const Entry& message) {
-    if (kept.insert(message.id).second) append_record(records, meeting, message);
+  for_each_entry(older, meeting, [&](const Entry& entry) {
+    if (is_history(entry) && kept.insert(entry.id).second) append_record(records, meeting, entry);
   });
   return records;
 }

@@ -11,15 +11,27 @@ struct WasSent {
   EntryId id = 0;
 };
 
-void append_record(Bytes& file, const Key& meeting, const std::variant<Entry, WasSent>& record);
+// What the node knew as it wrote. Only ever append.
+enum class Mark : uint8_t {
+  keeps_sightings,  // so the visits that follow are not those of an older log
+  had_all_chat,     // and had missed none before: see coverage.h
+  had_all_visits,
+};
+
+using Record = std::variant<Entry, WasSent, Mark>;
+
+void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.
 std::vector<const Entry*> take_entries_to_save(Log& log, bool everything);
 // Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
 // which were checked before.
 std::set<EntryId> load_records(ByteView file, Log& log);
+// Those whose visits a program saved that wrote no sightings.
+std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
 // Their signatures are not checked.
+void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);
 void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);
-// The records of the messages that `older` has and `newer` has not.
-Bytes chat_only_in(ByteView older, ByteView newer, const Key& meeting);
+// The records of the messages, visits and departures that `older` has and `newer` has not.
+Bytes history_only_in(ByteView older, ByteView newer, const Key& meeting);
 
 }  // namespace tidemesh::meeting

@@ -68,9 +68,11 @@ std::set<Fingerprint> discredited(const Log& log, const Seen& seen) {
 }
 
 // An older log has no sightings, and its visits are all there is to go by.
-void Lookout::start(const Log& log, const PeerId& self) {
-  if (!log.is_chair(self) || !log.all<Sighting>().empty()) return;
-  for (const Entry& visit : log.all<Visit>()) note(visit.author, false);
+void Lookout::start(const Log& log, const PeerId& self, const std::set<PeerId>& visitors) {
+  if (!log.is_chair(self)) return;
+  for (const Entry& visit : log.all<Visit>()) {
+    if (visitors.contains(visit.author)) note(visit.author, false);
+  }
 }
 
 void Lookout::note(const PeerId& id, bool own_guest) {

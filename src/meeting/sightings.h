@@ -21,8 +21,8 @@ std::set<Fingerprint> discredited(const Log& log, const Seen& seen);
 // Notes whom this node sees, and decides when it falls to this node to say so.
 class Lookout {
  public:
-  // Once, with the log as the disk had it.
-  void start(const Log& log, const PeerId& self);
+  // Once, with the log as the disk had it, and those whose visits an older program had saved.
+  void start(const Log& log, const PeerId& self, const std::set<PeerId>& visitors);
   // Call often, but only while this node knows who is admitted.
   void look(const Mesh& mesh);
   // What this node should add to the log now.

@@ -35,7 +35,8 @@ Result<Stamp> stamp_for(const Log& log, const PeerId& chair, const std::vector<B
             "chair {:.8} has dated an order on this beyond any clock; the organiser must dismiss them",
             rival->author.to_string());
       }
-      stamp = std::max(stamp, rival->stamp + 1);
+      const bool may_be_corrected = rival->author != chair && (rival->as<Door>() || rival->as<NewLink>());
+      stamp = std::max(stamp, rival->stamp + (may_be_corrected ? kRoomForCorrections : 1));
     }
   }
   return stamp;

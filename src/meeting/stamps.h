@@ -13,6 +13,10 @@ inline constexpr Stamp kWildStamp = kLatestStamp / 2;
 // just short of it does not cross it.
 inline bool is_wild(Stamp stamp, Date today) { return stamp > kWildStamp + today; }
 
+// A chair may sign a page of a roll again, each time with the next stamp. An order that overrules a roll
+// leaves this much room, so that no such correction overtakes it.
+inline constexpr Stamp kRoomForCorrections = 32;
+
 // The orders in the log that this one has to come after in order to have its full effect.
 std::vector<const Entry*> rivals_of(const Log& log, const Body& order);
 // One stamp for all the orders of one action by that chair: its date, or just after the latest rival.

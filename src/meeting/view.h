@@ -43,6 +43,8 @@ struct View {
   bool attendance_complete = false;
   bool chat_trimmed = false;
   bool attendance_trimmed = false;
+  bool chat_missed = false;
+  bool attendance_missed = false;
 
   bool operator==(const View&) const = default;
 };

@@ -231,16 +231,84 @@ TEST(Saving, WhatAFloodPushedOutComesBackFromTheDiskOnceTheFlooderIsRemoved) {
   }
   RunningNode node{kHost + kLocal, folder / "node"};
   ASSERT_TRUE(eventually([&] { return state_of(node)["chat_complete"] == true; }));
+  // With another folder it can print only what the node holds, as the page shows it.
   const auto chat = [&] {
-    return run(fmt::format("tidemesh chat --state {} | grep -c honest", node.state()));
+    return run(fmt::format("tidemesh chat --socket {}/api.sock --state {} | grep -c honest", node.state(),
+                           folder / "other"));
   };
   const Outcome flooded = chat();
   ASSERT_NE(flooded.out, "500\n");
   EXPECT_THAT(flooded.err, HasSubstr("only a part"));
+  EXPECT_EQ(run(fmt::format("tidemesh chat --state {} | grep -c honest", node.state())).out, "500\n");
   ASSERT_EQ(tell(node, "chair remove " + flooder.id().to_string()).exit_code, 0);
   bool is_back = false;
   for (int tries = 0; tries < 20 && !is_back; ++tries) is_back = chat().out == "500\n";
   EXPECT_TRUE(is_back);
+}
+
+// One member has said and visited more than a node holds of anybody's.
+class LongMeeting : public testing::Test {
+ protected:
+  static constexpr size_t kEach = 1100;
+
+  void save_history(bool was_there) {
+    RunningNode first{kHost + kLocal, folder / "node"};
+    ASSERT_EQ(stop(first, SIGTERM), 0);
+    StateFolder own = StateFolder::open(folder / "node").value();
+    const Invitation link = own.load_meeting().value();
+    const Key key = meeting::Log{link.secret}.key();
+    const Identity member{Seed{1}};
+    Bytes records;
+    for (uint32_t number = 1; number <= kEach; ++number) {
+      for (const meeting::Body& body :
+           {meeting::Body{meeting::Chat{1, "", fmt::format("report {}.", number)}},
+            meeting::Body{meeting::Visit{RunTag{number}, "Bo, \"B\"", number * 10'000}},
+            meeting::Body{meeting::Departure{member.id(), RunTag{number}, number * 10'000 + 5000}}})
+        meeting::append_record(records, key, meeting::Entry::sign(member, key, records.size(), body));
+    }
+    for (const meeting::Mark mark : {meeting::Mark::had_all_chat, meeting::Mark::had_all_visits}) {
+      if (was_there) meeting::append_record(records, key, mark);
+    }
+    ASSERT_TRUE(own.save_log(link, records, false));
+    if (!was_there) return;
+    // The log is begun afresh twice, so that the oldest are only in the archive.
+    meeting::Log log{link.secret};
+    meeting::load_records(own.load_log(link), log);
+    Bytes held;
+    for (const meeting::Entry* entry : meeting::take_entries_to_save(log, true))
+      meeting::append_record(held, key, *entry);
+    for (const meeting::Mark mark : {meeting::Mark::had_all_chat, meeting::Mark::had_all_visits})
+      meeting::append_record(held, key, mark);
+    for (int times = 0; times < 2; ++times) ASSERT_TRUE(own.save_log(link, held, true));
+  }
+
+  void expect_all_printed(int exit_code) {
+    const RunningNode node{kHost + kLocal, folder / "node"};
+    const Outcome chat = tell(node, "chat"), attendance = tell(node, "attendance");
+    EXPECT_EQ(chat.exit_code, exit_code) << chat.err;
+    EXPECT_EQ(attendance.exit_code, exit_code) << attendance.err;
+    EXPECT_EQ(std::ranges::count(chat.out, '\n'), kEach);
+    size_t place = 0;
+    for (size_t number = 1; number <= kEach; ++number)
+      place = chat.out.find(fmt::format("report {}.", number), place);
+    EXPECT_NE(place, std::string::npos);
+    EXPECT_EQ(
+        run(fmt::format("tidemesh attendance --state {} | grep -c '^\"Bo, .*Z,1970.*Z$'", node.state())).out,
+        fmt::format("{}\n", kEach));
+    EXPECT_THAT(attendance.out, HasSubstr(",no,1970-01-01T00:00:10Z,1970-01-01T00:00:15Z\n"));
+  }
+
+  const ScratchFolder folder;
+};
+
+TEST_F(LongMeeting, IsPrintedWholeByANodeThatWasThereThroughout) {
+  save_history(true);
+  expect_all_printed(0);
+}
+
+TEST_F(LongMeeting, EndsInAnErrorAtANodeThatMayHaveMissedSomeOfIt) {
+  save_history(false);
+  expect_all_printed(1);
 }
 
 TEST(Saving, ChatPrintsAllOfALongHistoryThoughTheNodeStalls) {

@@ -1,1 +1,4 @@
 known_cpp_bug(flood-by-a-crowd meeting Flood ByManyKeysThatAChairHasSeenForItselfLeavesInMemoryWhatWasSaid)
+known_cpp_bug(flood-stays-in-sight meeting Flood IsOutOfSightOnceItsAuthorIsRemoved)
+known_cpp_bug(sightings-stall meeting Sightings MadeUpOnesHoldUpNoFrame)
+known_cpp_bug(ghost-outlasts-chair meeting AFreshGhost IsStruckOffThoughTheChairsNodeIsRestarted)

@@ -196,20 +196,34 @@ TEST_F(AGhost, OfSomebodyWhoOnlyEverWaitedIsOnNoRoll) {
 }
 
 // The chair cannot tell it from a newcomer yet.
-TEST_F(AGhost, ThatHasOnlyJustBeenListedIsStruckOffOnceItHasGone) {
-  gather(3);
-  Machine &chair = machines[0], &other = machines[1], &laptop = machines[2];
-  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));
-  Machine& eve = add();
-  laptop.asleep = true;
-  for (Machine* each : {&eve, &chair, &other}) crash(*each);
-  now += 1h;
-  for (Machine* each : {&chair, &other}) start(*each);
-  run_for(10s);
-  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::open}));
-  laptop.asleep = false;
-  for (int step = 0; step < 100 && !chair.run->mesh.find(eve.id()); ++step) run_for(100ms);
-  ASSERT_TRUE(chair.run->mesh.find(eve.id()));
+struct AFreshGhost : Attendance {
+  void SetUp() override {
+    gather(3);
+    Machine &chair = machines[0], &other = machines[1], &laptop = machines[2];
+    ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));
+    Machine& eve = add();
+    laptop.asleep = true;
+    for (Machine* each : {&eve, &chair, &other}) crash(*each);
+    now += 1h;
+    for (Machine* each : {&chair, &other}) start(*each);
+    run_for(10s);
+    ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::open}));
+    laptop.asleep = false;
+    for (int step = 0; step < 100 && !chair.run->mesh.find(eve.id()); ++step) run_for(100ms);
+    ASSERT_TRUE(chair.run->mesh.find(eve.id()));
+  }
+};
+
+TEST_F(AFreshGhost, DISABLED_IsStruckOffThoughTheChairsNodeIsRestarted) {
+  Machine &chair = machines[0], &other = machines[1], &eve = machines[3];
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  start(chair);
+  run_for(120s);
+  EXPECT_EQ(other->standing(eve.id()), Standing::locked_out);
+}
+
+TEST_F(AFreshGhost, IsStruckOffOnceItHasGone) {
+  Machine &chair = machines[0], &other = machines[1], &laptop = machines[2], &eve = machines[3];
   ASSERT_TRUE(chair->act(now, {.verb = Action::Verb::new_link, .at_once = true}));
   ASSERT_TRUE(chair->act(now, {.verb = Action::Verb::door, .door = DoorMode::locked}));
   run_for(120s);
@@ -232,6 +246,86 @@ TEST_F(AGhost, IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome) {
   ASSERT_EQ(other->standing(newcomer.id()), Standing::locked_out);
   const Visit visit{newcomer.run->mesh.self().run, "", today()};
   offer(const_cast<Log&>(chair->log()), entry_by(newcomer.id(), 0, visit));
+  run_for(1s);
+  EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
+}
+
+// The chair takes two newcomers for ghosts, and learns better while it is cut off from its deputy.
+struct ACorrectedRoll : Attendance {
+  void meet(int64_t chair_ahead) {
+    Machine& chair = add(chair_ahead);
+    ASSERT_TRUE(act(chair, {Action::Verb::appoint, add().id().to_string()}));
+    for (const uint8_t number : {2, 3}) {
+      Machine& newcomer = machines.emplace_back(number);
+      newcomer.mute = true;
+      newcomer.out_of_reach = &chair;
+      start(newcomer);
+    }
+    run_for(15s);
+  }
+  void set_door(Machine& by, DoorMode mode) {
+    ASSERT_TRUE(act(by, {.verb = Action::Verb::door, .door = mode}));
+  }
+  void show_visits() {
+    for (Machine* newcomer : {&machines[2], &machines[3]}) {
+      const Visit visit{newcomer->run->mesh.self().run, "", today()};
+      offer(const_cast<Log&>(machines[0]->log()), entry_by(newcomer->id(), 0, visit));
+      run_for(1s);
+    }
+  }
+  void expect_open_once_healed() {
+    for (const size_t newcomer : {2, 3}) machines[newcomer].mute = false;
+    machines[0].side = 0;
+    run_for(60s);
+    for (const size_t chair : {0, 1}) EXPECT_EQ(door_mode(machines[chair]->log()), DoorMode::open);
+  }
+};
+
+TEST_F(ACorrectedRoll, DoesNotOvertakeTheOrderThatAnsweredIt) {
+  meet(0);
+  const Entry misdated = Entry::sign(Identity{Seed{1, 1}}, machines[0]->log().key(), today() + kDay, Door{});
+  for (const size_t chair : {0, 1}) offer(const_cast<Log&>(machines[chair]->log()), misdated);
+  set_door(machines[0], DoorMode::locked);
+  ASSERT_EQ(machines[1]->standing(machines[2].id()), Standing::locked_out);
+  machines[0].side = 1;
+  set_door(machines[1], DoorMode::open);
+  show_visits();
+  ASSERT_EQ(machines[0]->standing(machines[3].id()), Standing::admitted);
+  expect_open_once_healed();
+}
+
+TEST_F(ACorrectedRoll, DoesNotWinByItsChairsWrongClock) {
+  meet(30 * kDay);
+  machines[0].side = 1;
+  set_door(machines[0], DoorMode::locked);
+  ASSERT_EQ(machines[0]->standing(machines[3].id()), Standing::locked_out);
+  show_visits();
+  ASSERT_EQ(machines[0]->standing(machines[3].id()), Standing::admitted);
+  run_for(20s);
+  add();  // who bears out the deputy's date
+  set_door(machines[1], DoorMode::open);
+  expect_open_once_healed();
+}
+
+TEST_F(AGhost, LeavesRoomOnAFullPageForTheNewcomerThatItMayBe) {
+  gather(2);
+  Machine &chair = machines[0], &other = machines[1], &newcomer = machines.emplace_back(2);
+  Log& log = const_cast<Log&>(chair->log());
+  Sighting earlier{today()};
+  for (uint64_t number = 0; number < RollPage::kMostListed - 2; ++number) {
+    offer(log, entry_by(stranger(number), 0, Visit{RunTag{1}, "", today()}));
+    earlier.listed.push_back(fingerprint_of(stranger(number)));
+  }
+  offer(log, entry_by(chair.id(), 0, earlier));
+  for (const Entry& entry : log.between({kTopic<Visit>}, {kTopic<Tally>}))
+    offer(const_cast<Log&>(other->log()), entry);
+  newcomer.mute = true;
+  newcomer.out_of_reach = &chair;
+  start(newcomer);
+  run_for(15s);
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  ASSERT_EQ(other->standing(newcomer.id()), Standing::locked_out);
+  offer(log, entry_by(newcomer.id(), 0, Visit{newcomer.run->mesh.self().run, "", today()}));
   run_for(1s);
   EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
 }

@@ -91,7 +91,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   // What an item is in the log and on the disk.
   struct Trace {
     std::vector<EntryId> ids;
-    Signature last_signature;
+    Entry last;
     std::array<Instant, kMembers> obeyed_since;
   };
 
@@ -164,7 +164,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     Item item{Item::Kind::order, by, time_ms()};
     const Log::ById before = at(by).log().by_id(Section::orders);
     for (size_t number = 0; number < traces_.size(); ++number) {
-      if (before.contains(traces_[number].ids.back())) item.knew.insert(number);
+      if (before.contains(traces_[number].ids.back()) || has_it_corrected(by, traces_[number]))
+        item.knew.insert(number);
     }
     for (const Attendee& each : meeting(by).attendance()) {
       const size_t member = number_of(each.id);
@@ -203,6 +204,13 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     note(std::move(item), entries);
   }
 
+  // Its chair has signed that page of a link's roll again. No two links have the same ticket.
+  bool has_it_corrected(size_t member, const Trace& trace) {
+    const NewLink* link = trace.last.as<NewLink>();
+    const Entry* page = link ? at(member).log().find(trace.last.subject()) : nullptr;
+    return page && page->author == trace.last.author && page->as<NewLink>()->ticket == link->ticket;
+  }
+
   // So many orders that a dismissal takes several pages.
   void give_a_long_past(size_t deputy) {
     for (uint64_t number = 0; number < 80; ++number)
@@ -214,7 +222,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     tell(item.by, fmt::format("{} {}", item.subject, item.value));
     Trace& trace = traces_.emplace_back();
     for (const Entry* entry : entries) trace.ids.push_back(entry->id);
-    trace.last_signature = entries.back()->signature;
+    trace.last = *entries.back();
     trace.obeyed_since.fill(kNever);
     seats_[item.by].unconfirmed.push_back(history_.items.size());
     history_.items.push_back(std::move(item));
@@ -278,7 +286,6 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     }
     for (uint64_t number = 1000; number < 9300; ++number)
       flood_.push_back(entry_by(stranger(number), after + number, of_chat ? Body{Chat{}} : Visit{RunTag{1}}));
-    history_.flooded = true;
     story_ += fmt::format("{:7} ms  a flood of {}\n", time_ms(), of_chat ? "chat" : "visits");
     for (size_t member = 0; member < kMembers; ++member) {
       if (at(member).run) hand_flood_to(member);
@@ -388,7 +395,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     for (Reader in{records}; in.bytes(in.u16() + sizeof(uint64_t)), in.ok();)
       whole = records.size() - in.rest().size();
     for (size_t number = 0; number < traces_.size() && whole > 0; ++number) {
-      const Signature& signature = traces_[number].last_signature;
+      const Signature& signature = traces_[number].last.signature;
       if (std::ranges::search(records.first(whole), signature).empty()) continue;
       history_.items[number].on.set(member);
       history_.items[number].ever_on.set(member);

@@ -143,6 +143,73 @@ TEST_F(Flood, DISABLED_ByManyKeysThatAChairHasSeenForItselfLeavesInMemoryWhatWas
   EXPECT_EQ(std::ranges::count(log.all<Chat>(), ada.id(), &Entry::author), 500);
 }
 
+TEST_F(Flood, DISABLED_IsOutOfSightOnceItsAuthorIsRemoved) {
+  Machine &ada = add(), &mal = add();
+  flood_by_keys_of(mal, 100, 10, Chat{});
+  ASSERT_TRUE(act(ada, {Verb::remove, mal.id().to_string()}));
+  run_for(5s);
+  EXPECT_TRUE(ada->log().all<Chat>().empty());
+}
+
+TEST_F(Flood, HidesNoNewcomerWhoCameJustAfterTheOtherReporterCrashed) {
+  Machine& ada = add();
+  std::vector<Machine*> members{&add(), &add(), &add()};
+  std::ranges::sort(members, {}, &Machine::id);
+  Machine &crashed = *members[0], &mal = *members[1], &bo = *members[2];
+  ada.run.reset();
+  run_for(40s);
+  crashed.run.reset();
+  Machine& cy = add();
+  const EntryId said = say(cy, "before").value();
+  cy.run.reset();
+  run_for(40s);
+  flood_by_keys_of(mal, 9000, 2, Chat{});
+  EXPECT_TRUE(bo->log().by_id(Section::chat).contains(said));
+}
+
+TEST_F(Flood, OnlyANodeThatHadTooMuchToFetchAtOnceMayHaveMissedAny) {
+  Machine &ada = add(), &bo = add();
+  bo.run.reset();
+  for (Stamp at = 0; at < 1100; ++at) {
+    offer(const_cast<Log&>(ada->log()), Entry::sign(kCy, ada->log().key(), today() + at, Chat{}));
+    if (at % 100 == 0) run_for(1s);
+  }
+  ada.run->mesh.set_strength(now, Rate::from_kbps(25'000));
+  start(bo);
+  run_for(30s);
+  ASSERT_TRUE(bo->is_complete(Section::chat, now));
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    EXPECT_FALSE(ada->view(now).chat_missed) << restarts;
+    EXPECT_TRUE(bo->view(now).chat_missed) << restarts;
+    EXPECT_FALSE(bo->view(now).attendance_missed) << restarts;
+    for (Machine* each : {&ada, &bo}) {
+      if (restarts == 1) each->disk = (*each)->take_unsaved(true).records;
+      start(*each);
+      run_for(5s);
+    }
+  }
+}
+
+// All who have just come through the chair's door are its gossip partners.
+TEST_F(Flood, OfNewcomersKeepsNoPageOfALockAtTheChair) {
+  Machine& ada = add();
+  for (uint8_t number = 1; number < 20; ++number) start(machines.emplace_back(number));
+  run_for(5s);
+  Log& log = const_cast<Log&>(ada->log());
+  for (uint64_t number = 0; number < 150; ++number) {
+    for (const Entry& entry : {entry_by(stranger(number), 0, Visit{RunTag{1}, "", today()}),
+                               entry_by(ada.id(), 0, Sighting{today(), {fingerprint_of(stranger(number))}})})
+      offer(log, entry);
+  }
+  ASSERT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::locked}));
+  run_for(2s);  // each page takes half a second at the least pace
+  ASSERT_EQ(std::ranges::distance(log.all<Door>()), 4);
+  for (const Entry& page : log.all<Door>()) {
+    EXPECT_TRUE(std::ranges::any_of(machines | std::views::drop(1),
+                                    [&](Machine& each) { return each->log().find(page.subject()); }));
+  }
+}
+
 TEST_F(Flood, ANodeSaysWhenItHoldsOnlyAPart) {
   Machine& ada = add();
   EXPECT_FALSE(ada->view(now).chat_trimmed);

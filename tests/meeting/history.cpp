@@ -62,17 +62,9 @@ class Checker {
   // Nothing is taken from somebody who is shut out.
   static bool survives(const Item& item, const Answers& end) { return (item.on & end.admits).any(); }
 
-  bool was_removed(size_t member) const {
-    return std::ranges::any_of(items_, [&](const Item& item) {
-      return item.is_removal() && item.subject == fmt::format("member {}", member);
-    });
-  }
-
   void check_kept(const Answers& end) {
     for (const Item& item : items_) {
       if (item.kind == Item::Kind::order || !survives(item, end)) continue;
-      // A flooder's own entries make room once it is removed, and nobody knows who was one.
-      if (history_.flooded && was_removed(item.by)) continue;
       if (std::ranges::count(item.kind == Item::Kind::message ? end.chat : end.visits, item.value) != 1)
         report("{} is lost", describe(item));
     }

@@ -67,7 +67,6 @@ struct Answers {
 struct History {
   std::vector<Item> items;
   std::vector<std::array<Glance, kMembers>> glances;
-  bool flooded = false;
   std::array<Answers, kMembers> at_the_end;
   // After the organiser, who is member 0, has then let everybody in.
   std::array<Answers, kMembers> with_all_in;

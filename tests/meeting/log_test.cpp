@@ -164,7 +164,25 @@ TEST(Log, AFloodByMadeUpKeysPushesOutNothingOfThoseWhomAChairHasSeen) {
 
   offer(log, entry_by(kAda.id(), 3, Removal{kBo.id()}));
   log.tidy();
-  EXPECT_FALSE(log.by_id(Section::chat).contains(message.id));
+  EXPECT_TRUE(log.by_id(Section::chat).contains(message.id));
+}
+
+TEST(Log, WhatARemovedMemberWroteTakesNoRoomFromAnybodyElse) {
+  Log log = founded_log();
+  for (uint64_t key = 0; key < 8; ++key) {
+    offer(log, entry_by(kAda.id(), 1, Certificate{stranger(key), "", kToday + kDay}));
+    offer(log, entry_by(kAda.id(), 1, Removal{stranger(100 + key)}));
+  }
+  for (Stamp at = 0; at < kChatCapacity; ++at) {
+    offer(log, entry_by(stranger(at % 8), at, Chat{}));
+    offer(log, entry_by(stranger(100 + at % 8), kDay + at, Chat{}));
+    offer(log, entry_by(stranger(1000 + at), 2 * kDay + at, Chat{}));
+  }
+  log.tidy();
+  for (uint64_t key = 0; key < 8; ++key) {
+    EXPECT_EQ(std::ranges::count(log.all<Chat>(), stranger(key), &Entry::author), 1024);
+    EXPECT_EQ(std::ranges::count(log.all<Chat>(), stranger(100 + key), &Entry::author), 0);
+  }
 }
 
 TEST(Log, ThoseWhoAreThereShareTheRoomEvenlyAndEveryOrderOfArrivalEndsTheSame) {

@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -491,6 +493,21 @@ TEST(Sightings, AChainOfMadeUpOnesIsFollowedOnlySoFarAndHidesNoneOfAChairs) {
   EXPECT_LT(seen.size(), 70'000u);
 }
 
+// The node's one thread does this whenever a sighting has come to a full log.
+TEST(Sightings, DISABLED_MadeUpOnesHoldUpNoFrame) {
+  Log log = founded_log();
+  offer(log, entry_by(kAda.id(), 1, Sighting{kToday, {fingerprint_of(kBo.id())}}));
+  for (uint64_t number = 0; number < 1000; ++number) {
+    Sighting sighting{kToday};
+    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
+      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
+    offer(log, entry_by(kBo.id(), 2, sighting));
+  }
+  const std::clock_t before = std::clock();
+  std::ignore = log.credits();
+  EXPECT_LT(std::clock() - before, CLOCKS_PER_SEC / 1000);
+}
+
 TEST_F(Rolls, AVisitDatedAheadPassesNoLockOnALaterDay) {
   gather(ada, bo, mal);
   push(mal, signed_by(mal, today(), Visit{RunTag{1}, "Mal", today() + 3650 * kDay}));
@@ -524,6 +541,19 @@ TEST_F(Rolls, ThoseWhoseVisitsAreInAnOlderLogStillHaveBeenIn) {
   gather(ada);
   order(ada, {Verb::new_link});
   expect_everywhere(cy, Standing::admitted);
+}
+
+// It had lost its disk, and was stopped before any sighting had come.
+TEST_F(Rolls, AChairThatHasSavedOnlyMadeUpVisitsDoesNotTakeThemForAnOlderLog) {
+  gather(ada, bo);
+  stop(ada);
+  ada.disk.clear();
+  start(ada);
+  offer(const_cast<Log&>(ada.log()), signed_by(mal, today(), Visit{RunTag{1}, "Mal", today()}));
+  stop(ada);
+  gather(ada);
+  order(ada, {Verb::new_link});
+  expect_everywhere(mal, Standing::waiting);
 }
 
 TEST(SavedLog, ADamagedFoundingOrAppointmentCostsNoOtherOrder) {
