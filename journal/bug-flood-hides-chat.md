@@ -6,11 +6,12 @@
 
 **Fix.** Any member's sighting now counts, but those whom only that member saw divide its *credit*, and the room is shared by credit (`credit.cpp`). Making up more keys gains a flooder nothing.
 Sightings have a store of their own, and the members with the most credit write them. After a removal, and at the start, a node whose chat is full reads its disk again on another thread, and takes back what now has room. Comparisons carry that to the others.
+It does so for visits too, and when somebody becomes known: on seed 914043 a visit was pushed out just before the order came that gave its author credit (`Saving.AVisitThatAFloodPushedOut...`). The drawn meeting's nodes now read their disks by the same rule.
 `chat`, `attendance` and the page say when a store has reached its bound.
 
 **Tests.** `Flood.LeavesInMemory...`, `.ByMadeUpGuests...`, `.ByKeysThatAMemberClaims...`, `.ANodeSaysWhenItHoldsOnlyAPart`, `Saving.WhatAFloodPushedOutComesBack...`, and `DrawnWithAFlood`, the drawn meeting with a flood of chat or visits.
 
-**Cost.** Up to 8,192 sightings are held beside the visits. Two new fields in the local API. A node with a full chat reads all its saved chat at each start and after each removal. Nodes of the last version spare other entries, so once a store is full they never agree with these.
+**Cost.** Up to 8,192 sightings are held beside the visits. Two new fields in the local API. A node with a full chat reads all its saved chat at each start and after each removal, and during a flood up to every 15 s. Nodes of the last version spare other entries, so once a store is full they never agree with these.
 
 **Still open.** `known.flood-by-a-crowd`. Memory is bounded, and a key that really comes in through an open door does all that a person does, so enough of them squeeze anybody's share until they are removed.
 Messages by a removed member get only the room that is left, since it may be the flooder (`Log.WhatARemovedMemberWrote...`). At first they got none, and any flood pushed them out for good.

@@ -5,11 +5,12 @@
 #include <future>
 
 #include "meeting/meeting.h"
+#include "meeting/recall.h"
 
 namespace tidemesh {
 
-// Brings back from the disk the messages that a flood pushed out of memory: at the start, and whenever
-// somebody has been removed. The disk is read on another thread.
+// Brings back from the disk the messages and visits that a flood pushed out of memory.
+// The disk is read on another thread.
 class ChatRecaller {
  public:
   ChatRecaller(std::filesystem::path folder, Invitation meeting)
@@ -22,11 +23,10 @@ class ChatRecaller {
  private:
   std::filesystem::path folder_;
   Invitation invitation_;
-  std::optional<uint64_t> removals_;  // as they were when the last reading began
-  Instant again_at_ = kLongAgo;
+  meeting::RecallTimer timer_;
   std::vector<meeting::Entry> found_;
   std::atomic<bool> stop_ = false;
-  std::future<Result<std::vector<meeting::Entry>>> reading_;
+  std::future<Result<meeting::Recall::Found>> reading_;
 };
 
 }  // namespace tidemesh

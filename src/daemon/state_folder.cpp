@@ -281,8 +281,8 @@ Result<> StateFolder::recall_chat(const std::filesystem::path& path, const Invit
                                   meeting::Recall& recall, const std::atomic<bool>& stop) {
   const Key key = meeting::Log{meeting.secret}.key();
   return read_logs(path, meeting, [&](ByteView part) {
-    meeting::for_each_message(part, key, [&](const meeting::Entry& message) {
-      if (!stop && recall.wants(message) && message.is_authentic(key)) recall.add(message);
+    meeting::for_each_entry(part, key, [&](const meeting::Entry& entry) {
+      if (!stop) recall.offer(entry, [&](const meeting::Entry& each) { return each.is_authentic(key); });
     });
     return !stop;
   });

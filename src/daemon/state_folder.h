@@ -79,7 +79,7 @@ class StateFolder {
   // Everybody who came, by the visits that the folder has. Needs no lock.
   static Result<std::vector<meeting::Attendee>> read_attendance(const std::filesystem::path& path,
                                                                 const Invitation& meeting);
-  // Offers all the messages to `recall`, unless `stop` is set meanwhile. Needs no lock.
+  // Offers all that it has to `recall`, unless `stop` is set meanwhile. Needs no lock.
   static Result<> recall_chat(const std::filesystem::path& path, const Invitation& meeting,
                               meeting::Recall& recall, const std::atomic<bool>& stop);
   const std::filesystem::path& path() const { return path_; }

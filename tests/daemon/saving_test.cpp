@@ -246,6 +246,40 @@ TEST(Saving, WhatAFloodPushedOutComesBackFromTheDiskOnceTheFlooderIsRemoved) {
   EXPECT_TRUE(is_back);
 }
 
+TEST(Saving, AVisitThatAFloodPushedOutComesBackOnceItsAuthorIsKnown) {
+  const ScratchFolder folder;
+  RunningNode first{kHost + kLocal, folder / "node"};
+  ASSERT_EQ(stop(first, SIGTERM), 0);
+  const Identity unseen{Seed{1}};
+  {
+    StateFolder own = StateFolder::open(folder / "node").value();
+    const Invitation link = own.load_meeting().value();
+    const Key key = meeting::Log{link.secret}.key();
+    Bytes records;
+    meeting::append_record(records, key, meeting::Mark::keeps_sightings);
+    meeting::append_record(records, key, meeting::Entry::sign(unseen, key, 1, meeting::Visit{RunTag{1}}));
+    for (uint8_t number = 0; number < 9; ++number) {
+      const Identity made_up{Seed{number, 9}};
+      for (uint32_t run = 1; run <= 1000; ++run)
+        meeting::append_record(records, key,
+                               meeting::Entry::sign(made_up, key, 1 + run, meeting::Visit{RunTag{run}}));
+    }
+    ASSERT_TRUE(own.save_log(link, records, false));
+  }
+  RunningNode node{kHost + kLocal, folder / "node"};
+  ASSERT_TRUE(eventually([&] { return state_of(node)["attendance_complete"] == true; }));
+  const auto is_held = [&] {
+    const auto held = node.connect().ask<api::Attendance>(api::GetAttendance{}, kPatience);
+    return held && held->csv.find(unseen.id().to_string()) != std::string::npos;
+  };
+  ASSERT_FALSE(is_held());
+  ASSERT_EQ(tell(node, fmt::format("chair admit {} --name Cy", unseen.id().to_string())).exit_code, 0);
+  // The node rests between readings, and the longer the slower they are.
+  bool is_back = false;
+  for (int tries = 0; tries < 3 && !is_back; ++tries) is_back = eventually(is_held);
+  EXPECT_TRUE(is_back);
+}
+
 // One member has said and visited more than a node holds of anybody's.
 class LongMeeting : public testing::Test {
  protected:

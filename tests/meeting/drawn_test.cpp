@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "meeting/history.h"
+#include "meeting/recall.h"
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -64,6 +65,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
   struct Disk {
     Bytes bytes;
     std::set<size_t> items;
+    Bytes archive{};
   };
   struct Write {
     Meeting::Unsaved unsaved;
@@ -76,6 +78,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     Laptop* laptop;
     int runs = 0;
     Disk backup{};
+    Bytes archive{};  // the history that compacting has taken out of its log
+    RecallTimer recall{};
     std::optional<Write> write{};
     bool write_failed = false;
     bool compacts = false;
@@ -253,7 +257,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       seat.disk_full_until = now + between(1s, 20s);
     } else if (draw == 16) {
       tell(*member, "is backed up, and compacts its log");
-      seat.backup = {at(*member).disk, {}};
+      seat.backup = {at(*member).disk, {}, seat.archive};
       for (size_t number = 0; number < traces_.size(); ++number) {
         if (history_.items[number].on[*member]) seat.backup.items.insert(number);
       }
@@ -318,6 +322,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       tell(member, draw == 0 ? "has lost its disk" : "has its backup for a disk");
       const Disk disk = draw == 0 ? Disk{} : seats_[member].backup;
       at(member).disk = disk.bytes;
+      seats_[member].archive = disk.archive;
       for (size_t number = 0; number < traces_.size(); ++number) {
         history_.items[number].on[member] = disk.items.contains(number);
         history_.items[number].obeyed_by.reset(member);
@@ -332,6 +337,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     seat = {.laptop = seat.laptop,
             .runs = seat.runs + 1,
             .backup = std::move(seat.backup),
+            .archive = std::move(seat.archive),
             .disk_full_until = seat.disk_full_until,
             .clock_was_wrong = seat.clock_was_wrong};
     start(at(member), member != 0 || seat.runs > 1);
@@ -381,6 +387,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     pass(time, [&] {
       for (size_t member = 0; member < kMembers; ++member) {
         if (is_awake(member)) tend_disk(member);
+        if (is_awake(member)) recall_from_disk(member);
         if (is_awake(member)) follow_confirmations(member);
         if (is_awake(member)) go_on_leaving(member);
       }
@@ -408,7 +415,9 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       const Write write = *std::exchange(seat.write, std::nullopt);
       seat.write_failed = now < seat.disk_full_until;
       if (seat.write_failed) return;
-      if (write.replaces) at(member).disk.clear();
+      if (write.replaces)
+        Writer{seat.archive}.bytes(
+            history_only_in(std::exchange(at(member).disk, {}), write.unsaved.records, key));
       append(member, write.unsaved.records);
       meeting(member).confirm_saved(write.unsaved.version);
       for (const size_t number : write.confirms) history_.items[number].confirmed = true;
@@ -418,6 +427,19 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     seat.write = {meeting(member).take_unsaved(replaces || seat.write_failed), replaces,
                   now + (seat.write_failed || random_.chance(0.2) ? between(500ms, 2s) : 20ms),
                   std::exchange(seat.unconfirmed, {})};
+  }
+
+  void recall_from_disk(size_t member) {
+    Seat& seat = seats_[member];
+    std::optional<Recall> recall = seat.recall.take_due(now, at(member).log());
+    if (!recall) return;
+    for (const Bytes* file : {&seat.archive, &at(member).disk}) {
+      for_each_entry(*file, key,
+                     [&](const Entry& entry) { recall->offer(entry, [](const Entry&) { return true; }); });
+    }
+    const Recall::Found found = std::move(*recall).take();
+    seat.recall.note_read(now, &found);
+    for (const Entry& entry : found.entries) meeting(member).recall(now, entry);
   }
 
   void promise_copies(size_t number, size_t copies) {
