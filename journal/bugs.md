@@ -37,6 +37,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [chat-cut-short](bug-chat-cut-short.md): `tidemesh chat` printed a part of the history and exited 0, if the node stalled.
 - [wrong-date-beats-later-order](bug-wrong-date-beats-later-order.md): One wrong date made later orders lose to earlier ones.
 - [certificates-by-wrong-date](bug-certificates-by-wrong-date.md): A wrong date made certificates expire at once, or never.
+- [dates-in-old-letters](bug-dates-in-old-letters.md): A chair that had been paused dated its orders before the pause, so they lost to earlier ones.
 - [wrong-clock-hides](bug-wrong-clock-hides.md): A wrong clock misordered replies, hid hands and the recording sign, and cut its owner off from the chat.
 - [flood-jams-store](bug-flood-jams-store.md): A flood of entries by made-up keys stopped the chat, and put out guests, tickets and hands, for a day.
 - [flood-hides-chat](bug-flood-hides-chat.md): A flood pushed chat that was on the disks out of what `chat`, the page and latecomers get (open for a crowd of real keys).

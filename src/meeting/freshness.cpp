@@ -10,6 +10,7 @@ namespace {
 constexpr std::array kAwaited{Section::orders, Section::chat, Section::visits};
 // A node has a turn ten times a second. What it misses in a shorter pause is still in its socket.
 constexpr Duration kShortestPause = 1500ms;
+constexpr Duration kSocketDrainsIn = 1s;
 constexpr Duration kAskHistoryEvery = 200ms;
 // To ask every link at that pace would take many seconds.
 constexpr size_t kEnoughForHistory = 6;
@@ -165,11 +166,14 @@ void Freshness::forget(Peer peer) {
 // While it is cut off there is nobody to ask, so catching up begins when the first link is back.
 void Freshness::notice_absence(Instant now) {
   const bool paused = now - std::exchange(awake_at_, now) > kShortestPause;
+  if (paused) woke_at_ = now;
   const size_t links = mesh_.linked().size();
   if ((paused && links_ > 0 && !cut_off_) || (cut_off_ && links > 0)) resume(now);
   cut_off_ = links_ > 0 && links == 0;
   links_ = std::max(links_, links);
 }
+
+bool Freshness::has_just_woken(Instant now) const { return now < woke_at_ + kSocketDrainsIn; }
 
 void Freshness::resume(Instant now) {
   if (links_ == 0) return;

@@ -33,6 +33,8 @@ class Freshness {
   // The same, for a sleep that only the wall clock has shown.
   void resume(Instant now);
   void tick(Instant now, Date today, bool admitted);
+  // What it reads now may have lain in its socket for as long as it was paused.
+  bool has_just_woken(Instant now) const;
   // It has had links, and has none now.
   bool is_cut_off() const { return cut_off_; }
 
@@ -78,6 +80,7 @@ class Freshness {
 
   uint64_t absences_ = 0;
   Instant awake_at_;
+  Instant woke_at_ = kLongAgo;
   size_t links_ = 0;  // the most that it has had at once
   bool cut_off_ = false;
   Instant ask_history_at_ = kLongAgo;

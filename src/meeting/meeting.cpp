@@ -95,6 +95,8 @@ Standing Meeting::standing(const PeerId& id) const {
 }
 
 void Meeting::note_date(Instant now, Peer from, Date theirs) {
+  // An old letter would make it take its own clock to be ahead, and date its orders before the pause.
+  if (replicator_.freshness().has_just_woken(now)) return;
   const PeerId& id = mesh_.member(from).id;
   CommonDate& dates = author_.common_date();
   if (!mesh_.is_outsider(from)) dates.note(log_, id, theirs, moment(now).today);

@@ -47,6 +47,22 @@ TEST_F(WrongDate, OfAnEarlierOrderDoesNotBeatOneGivenAlone) {
   expect_adas_removal_next_morning_to_win();
 }
 
+TEST_F(WrongDate, InLettersThatWaitedWhileAChairSleptDoesNotMakeItsOrderLose) {
+  gather(ada, bo, cy, di, mal);
+  order(ada, Verb::appoint, bo);
+  ada.asleep = true;
+  pass(60s);
+  order(bo, Verb::admit, mal);
+  for (Laptop* each : {&bo, &cy, &di, &mal}) stop(*each);
+  pass(60s);
+  ada.asleep = false;
+  pass(8s);
+  order(ada, Verb::remove, mal);
+  gather(bo, cy);
+  pass(30s);
+  expect_everywhere(mal, Standing::removed);
+}
+
 TEST_F(WrongDate, OfAChairWhoIsAloneDoesNotMakeItsOrderLose) {
   meet_without_ada(0);
   order(bo, Verb::admit, mal);
