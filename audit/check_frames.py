@@ -19,7 +19,7 @@ class Viewer:
 
     def on_welcome(self, at, _, deadline):
         self.watches, self.last, self.missed = [], {}, collections.defaultdict(list)
-        self.unanswered = collections.deque()
+        self.unanswered, self.served_since, self.served_count = collections.deque(), None, 0
         self.expect("clock", deadline == cast.DEADLINE, at, lambda: f"told a deadline of {deadline} us")
 
     def on_watch(self, at, everything, sources):
@@ -30,8 +30,17 @@ class Viewer:
         """Answers come in order. The watch that this one follows is now in force, which breaks the watch of every camera that it leaves out."""
         asked = self.unanswered and self.unanswered.popleft() <= reading <= at
         self.expect("clock", asked, at, lambda: f"the clock read {reading}")
+        self.served_since, self.served_count = None, 0
         del self.watches[:-1 - len(self.unanswered)]
         self.last = {key: number for key, number in self.last.items() if self.wanted(*key)}
+
+    def expect_answer(self, at):
+        """A node that serves frames in time is awake. Had it left an answer out, each later one would be matched with too early a request."""
+        if self.unanswered:
+            self.served_since = self.served_since or at
+            self.served_count += 1
+            held = self.served_count < 100 or at < self.served_since + SECOND
+            self.expect("clock", held, at, lambda: "frames come, but no reading of the clock")
 
     def on_resize(self, _, source):
         """Each size of a camera is a watch of its own."""
@@ -59,6 +68,7 @@ class Viewer:
             return
         self.expect("never-late", at - sent.at <= cast.DEADLINE, at,
                     lambda: f"{frame()} (node {sent.node}) played after {at - sent.at} us")
+        self.expect_answer(at)
         self.expect("order", sent.at > self.newest.get((source, sent.track), 0), at,
                     lambda: f"{frame()} is a repeat, or out of order")
         self.newest[source, sent.track] = sent.at

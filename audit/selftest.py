@@ -29,6 +29,7 @@ class Specimen:
         for number, at in enumerate(times):
             self.camera += [["sent", at, 0, f"d{number}", 1], ["published", at, 2, number, f"d{number}"]]
         self.watch = ["watch", BEGIN, True, []]
+        self.readings = [["clock", BEGIN, BEGIN]]
         self.frames = [["frame", at + MS, "a", 2, number, f"d{number}", at, at + cast.DEADLINE]
                        for number, at in enumerate(times)]
         self.network = [["offered", BEGIN, 1, [[second(5) // BIN, 125_000]]], ["datagrams", BEGIN, 1, 1232, 0]]
@@ -36,7 +37,7 @@ class Specimen:
         self.others = {}
 
     def record(self):
-        viewer = [["welcome", BEGIN, "b", cast.DEADLINE], self.watch, *self.frames]
+        viewer = [["welcome", BEGIN, "b", cast.DEADLINE], self.watch, *self.readings, *self.frames]
         clients = {(1, "main"): self.camera, (10, "main"): viewer} | self.others
         return Record(self.story, clients, self.network, self.stranger)
 
@@ -81,7 +82,7 @@ class Specimen:
     def run_short(self, cut_at, other_kbps):
         self.story.append(["shortage", second(10), True])
         self.camera.append(["target", cut_at, 300])
-        self.others[2, "main"] = [self.watch, ["target", second(10), other_kbps], *self.frames]
+        self.others[2, "main"] = [self.watch, *self.readings, ["target", second(10), other_kbps], *self.frames]
         self.story.append(["start", BEGIN, 2, "new", 1000])
 
     def shrink(self):
@@ -99,7 +100,7 @@ class Specimen:
 
     def ask_twice(self, *readings):
         """A second watch is sent before the first is answered."""
-        self.frames[:0] = [["watch", BEGIN + 100, True, []], *(["clock", BEGIN + 200, BEGIN + reading] for reading in readings)]
+        self.readings = [["watch", BEGIN + 100, True, []], *(["clock", BEGIN + 200, BEGIN + reading] for reading in readings)]
 
     def miss(self, first, last):
         self.frames[first:last + 1] = [["missed", BEGIN, "a", self.frames[first][3], first, last]]
@@ -110,6 +111,7 @@ FORGERIES = (
     (set(), lambda s: s.miss(2000, 2399)),
     (set(), lambda s: s.delay(1, 1)),
     (set(), lambda s: s.ask_twice(50, 150)),
+    ({"clock"}, lambda s: s.ask_twice(150)),
     ({"clock"}, lambda s: s.ask_twice(50, 50)),
     ({"clock"}, lambda s: s.ask_twice(50, 250)),
     ({"clock"}, lambda s: s.ask_twice(50, 150, 150)),
