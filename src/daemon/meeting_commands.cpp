@@ -306,7 +306,9 @@ void add_chair(const AddCommand& add, const Path& socket) {
       .who()
       .choice("place", {"presenter", "line", "barred"});
   order("places", "Say how many cameras may send").number("count", "40 until you say otherwise");
-  order("door", "Say who else may come in").choice("door", {"open", "waiting-room", "locked"});
+  order("door", "Say who else may come in")
+      .choice("door", {"open", "waiting-room", "locked"})
+      .flag("--now", "now", true, "Close it though this node has long waited for orders that do not come");
   order("admit", "Let somebody in, or all who wait, and vouch for their name")
       .who_or_all()
       .word("--name", "The name to vouch for (default: the one that they give)", false)

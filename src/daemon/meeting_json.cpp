@@ -89,7 +89,7 @@ Action take_action(Action::Verb verb, Fields& fields) {
   if (is_one_of(say, title)) fields.take("text", action.text);
   if (!is_one_of(say, hand, places, door, new_link, title)) fields.take("who", action.who);
   if (is_one_of(mute, unmute, lower_hand, admit)) fields.take("all", action.all);
-  if (is_one_of(new_link, dismiss)) fields.take("now", action.at_once);
+  if (is_one_of(door, new_link, dismiss)) fields.take("now", action.at_once);
   if (verb == hand) fields.take("on", action.on);
   if (verb == camera) fields.choose("place", action.place, kPlaces);
   if (verb == places) fields.take("count", action.count);

@@ -99,8 +99,10 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
 
   const uint64_t before = log_.version();
   const bool is_alone = mesh_.linked().empty();
-  const bool needs_dating =
-      !for_organiser && action.verb != Verb::lower_hand && !common_date_.is_borne_out(log_, at.today);
+  // A stamp that had to follow a wrong date only counts, and does not tell the time either.
+  const bool tells_the_time =
+      common_date_.is_borne_out(log_, at.today) && *stamp <= common_date_.from(log_, at.today) + kSlackMs;
+  const bool needs_dating = !for_organiser && action.verb != Verb::lower_hand && !tells_the_time;
   const bool is_one_order = action.verb == Verb::door || action.verb == Verb::new_link;
   for (Body& order : *orders) {
     const Stamp after = latest_rival_known(log_, identity_.id(), order);
@@ -177,11 +179,12 @@ void Author::settle_clashes(Moment at) {
     if (clash.verdict == unsure) {
       if (!log_.find<Dating>(self, clash.winner))
         write(at, Dating{clash.winner, 0, 0, Dating::State::unsure});
+    } else if (clash.verdict == own_is_earlier) {
+      write(at, Dating{clash.winner, 0, 0, Dating::State::shared});
     } else if (const std::optional<EntryId> id = give_again(at, clash.own, today)) {
       // It keeps its date, so that it does not beat what a third chair has ordered since.
-      const Stamp first = clash.own.front().stamp;
-      write(at, Dating{*id, first + at.today - today, first,
-                       clash.verdict == own_is_safer ? Dating::State::unsure : Dating::State::shared});
+      write(at, Dating{*id, clash.given, clash.after,
+                       clash.verdict == own_is_safer ? Dating::State::unsure : Dating::State::again});
     }
   }
 }

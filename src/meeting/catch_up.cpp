@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace tidemesh::meeting {
 namespace {
@@ -107,7 +108,10 @@ void CatchUp::review(Instant now) {
   const bool enough =
       agreeing >= enough_ && std::ranges::none_of(asked_ | std::views::values, &Asked::objects);
   const bool all_agree = agreeing > 0 && (agreeing == asked_.size() || enough) && (!blank_ || witnesses > 0);
-  if ((!all_agree && in_reach > 0) || has_proof()) disputed_since_ = std::min(disputed_since_, now);
+  if ((!all_agree && in_reach > 0) || has_proof()) {
+    disputed_since_ = std::min(disputed_since_, now);
+    if (now >= std::exchange(held_at_, now) + kPatience) held_since_ = now;
+  }
 
   const bool searched = now >= search_until_ || agreeing > links_before_ / 2;
   if (witnesses >= kWitnesses) {
@@ -129,7 +133,11 @@ bool CatchUp::has_proof() const {
   return lacks_barrier_ || std::ranges::any_of(asked_ | std::views::values, &Asked::is_surely_ahead);
 }
 
-bool CatchUp::is_held_up(Instant now) const { return !done_ && has_proof() && has_stalled(now, kPatience); }
+bool CatchUp::is_held_up(Instant now) const {
+  return !done_ && disputed_since_ != kNever && now >= held_since_ + kPatience;
+}
+
+bool CatchUp::is_stuck(Instant now) const { return !done_ && has_proof() && has_stalled(now, kPatience); }
 
 bool CatchUp::has_stalled(Instant now, Duration patience) const {
   return disputed_since_ != kNever && now >= disputed_since_ + patience;

@@ -51,8 +51,12 @@ class CatchUp {
 
   bool done() const { return done_; }
   bool is_behind() const;
-  // It waits for orders that are known to exist, and none has come for a long while.
+  // That member has proved that it has more.
+  bool waits_for(Peer peer) const { return asked_.contains(peer) && asked_.at(peer).is_surely_ahead(); }
+  // Members have kept it waiting for a long while, whatever they let through meanwhile.
   bool is_held_up(Instant now) const;
+  // It waits for orders that are known to exist, and none has come for a long while.
+  bool is_stuck(Instant now) const;
   // It has had all that a chair, or two members, had when they had caught up.
   bool has_witnesses() const { return has_witnesses_; }
   // Since it started or came back, every door that is up has had time to answer.
@@ -93,6 +97,8 @@ class CatchUp {
   Instant search_until_;
   size_t links_before_ = SIZE_MAX;
   Instant disputed_since_ = kNever;  // with no new entry
+  Instant held_since_ = kLongAgo;    // with no long break
+  Instant held_at_ = kLongAgo;
   std::map<Peer, Asked> asked_;
 };
 

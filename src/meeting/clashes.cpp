@@ -11,8 +11,6 @@
 namespace tidemesh::meeting {
 namespace {
 
-constexpr Date kSlackMs = 5000;  // a reading of another's clock is as old as its letter
-
 bool has_pages(const Entry& order) { return order.as<Door>() || order.as<NewLink>(); }
 
 bool is_restraint(const Entry& order) {
@@ -48,6 +46,52 @@ const Entry* latest_up_to(const std::vector<const Entry*>& orders, Stamp end) {
     if (each->stamp <= end && (!latest || each->order() > latest->order())) latest = each;
   }
   return latest;
+}
+
+// The dating that its chair wrote for it, or for its first page.
+const Dating* dating_of(const Log& log, const std::vector<const Entry*>& rivals, const Entry& order) {
+  for (const Entry* page : rivals) {
+    if (page->author != order.author || page->stamp != order.stamp) continue;
+    if (const Dating* dating = log.find<Dating>(order.author, page->id)) return dating;
+  }
+  return nullptr;
+}
+
+bool is_given_again(const Dating& dating) {
+  return dating.state == Dating::State::again || dating.state == Dating::State::unsure;
+}
+
+struct Loser {
+  const Entry* order;
+  Date given;
+  Stamp after;
+};
+
+// This chair's order that would be in force but for the winner, or might be.
+std::optional<Loser> loser_to(const Log& log, const PeerId& chair, const Entry& winner, const Dating& theirs,
+                              Date today, Date own_date) {
+  const std::vector<const Entry*> rivals = about_the_same(log, winner);
+  std::vector<const Entry*> own_orders = rivals;
+  std::erase_if(own_orders, [&](const Entry* each) { return each->author != chair; });
+  const Entry* own = latest_up_to(own_orders, winner.stamp);
+  if (!own || own->stamp <= theirs.after) return std::nullopt;
+  if (own->stamp <= today + kSlackMs) {
+    if (own != latest_up_to(rivals, today + kSlackMs)) return std::nullopt;
+    return Loser{own, own->stamp + own_date - today, own->stamp};
+  }
+
+  // Its stamp lies in the future too, so only its dating tells when it was given.
+  const Dating* dating = dating_of(log, rivals, *own);
+  if (!dating) return std::nullopt;
+  const auto answers_it = [&](const Entry* each) {
+    const Dating* its = dating_of(log, rivals, *each);
+    return each->author != chair && each->stamp > own->stamp && (!its || its->after >= own->stamp);
+  };
+  // Two who read each other's clocks differently must not take turns for ever.
+  const bool is_judged = is_given_again(theirs) && (is_given_again(*dating) ? own->stamp != winner.stamp
+                                                                            : own->stamp + 1 == winner.stamp);
+  if (is_judged || std::ranges::any_of(rivals, answers_it)) return std::nullopt;
+  return Loser{own, dating->given, dating->after};
 }
 
 std::string describe(const Entry& order) {
@@ -103,23 +147,28 @@ std::vector<Clash> clashes_of(const Log& log, const PeerId& chair, const CommonD
     if (!winner || winner->author != entry.author || winner->author == chair ||
         winner->stamp <= today + kSlackMs)
       continue;
-    const Entry* own = latest_up_to(about_the_same(log, *winner), today + kSlackMs);
-    if (!own || own->author != chair || own->stamp <= dating.after) continue;
-    if (const Entry* dismissal = log.dismissal_of(chair); dismissal && dismissal->stamp >= own->stamp)
+    if (const Dating* verdict = log.find<Dating>(chair, winner->id);
+        verdict && verdict->state == Dating::State::shared)
+      continue;
+    const std::optional<Loser> own = loser_to(log, chair, *winner, dating, today, own_date);
+    if (!own) continue;
+    if (const Entry* dismissal = log.dismissal_of(chair); dismissal && dismissal->stamp >= own->order->stamp)
       continue;
 
-    // A clock that has been put right since makes this lie in the future too.
-    const int64_t error =
-        dates.ahead_ms(winner->author).value_or(today - own_date) - static_cast<int64_t>(today - own_date);
-    const int64_t given = static_cast<int64_t>(dating.given) - error;
-    const bool is_known = dates.is_borne_out(log, own_date) && given <= static_cast<int64_t>(today);
-    if (is_known && given >= static_cast<int64_t>(own->stamp)) continue;
+    // By this node's clock. One that has been put right since makes it lie in the future too.
+    const int64_t given =
+        static_cast<int64_t>(dating.given) - dates.ahead_ms(winner->author).value_or(today - own_date);
+    const bool has_date = dates.is_borne_out(log, own_date);
+    const bool is_known =
+        has_date && given <= static_cast<int64_t>(own_date) && own->given <= own_date + kSlackMs;
+    const bool is_safer = has_date && is_restraint(*own->order) && !is_restraint(*winner);
     using enum Clash::Verdict;
-    const bool is_safer = is_restraint(*own) && !is_restraint(*winner) && dates.is_borne_out(log, own_date);
-    clashes.push_back({pages_of(log, chair, own->id), winner->id,
-                       is_known   ? own_is_later
+    const Clash::Verdict by_date = given < static_cast<int64_t>(own->given) ? own_is_later : own_is_earlier;
+    clashes.push_back({pages_of(log, chair, own->order->id), winner->id,
+                       is_known   ? by_date
                        : is_safer ? own_is_safer
-                                  : unsure});
+                                  : unsure,
+                       own->given, own->after});
   }
   return clashes;
 }

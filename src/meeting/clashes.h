@@ -7,19 +7,25 @@
 // date from an order that was given in answer to its own.
 namespace tidemesh::meeting {
 
+// A reading of another's clock is as old as its letter.
+inline constexpr Date kSlackMs = 5000;
+
 // For Dating::after, of an order that this chair is about to give.
 Stamp latest_rival_known(const Log& log, const PeerId& chair, const Body& order);
 
 // This chair's orders have lost to a stamp that lies in the future, from a chair who had not seen them.
 struct Clash {
   enum class Verdict : uint8_t {
-    own_is_later,  // by the error that the other's clock still shows
-    own_is_safer,  // nothing tells which is later, and its own keeps somebody out or quiet
+    own_is_later,    // by the error that the other's clock still shows
+    own_is_safer,    // nothing tells which is later, and its own keeps somebody out or quiet
+    own_is_earlier,  // which has to be noted, as the other's clock will not always show it
     unsure,
   };
   std::vector<Entry> own;  // one order, or its pages
   EntryId winner;
   Verdict verdict;
+  Date given;   // by this chair's own clock
+  Stamp after;  // as in a dating
 };
 std::vector<Clash> clashes_of(const Log& log, const PeerId& chair, const CommonDate& dates, Date own_date);
 

@@ -74,7 +74,7 @@ bool in_range(const Body& body) {
             return m.stage <= Hosting::Stage::gone && is_label(m.pass.name) && m.pass.since <= kLatestStamp &&
                    run != 0 && run >> 31 == 0;
           },
-          [](const Dating& m) { return m.given <= kLatestDate && m.state <= Dating::State::unsure; },
+          [](const Dating& m) { return m.given <= kLatestDate && m.state <= Dating::State::again; },
           [](const Acquaintance& m) { return m.listed.size() <= Acquaintance::kMostListed; },
           [](const Departure& m) { return m.time <= kLatestDate; }, [](const auto&) { return true; }},
       body);

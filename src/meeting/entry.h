@@ -148,12 +148,14 @@ struct Tally {
   std::array<Part, kParts> parts{};
 };
 
-// A chair's word for when it gave an order whose stamp may not tell. See clashes.h.
+// A chair's word for when it gave an order whose stamp may not tell. See clashes.h. One about another chair's
+// order has no dates: it is unsure, or shared if that order has proved to be the later.
 struct Dating {
   enum class State : uint8_t {
     shared,
     unshared,  // it was given out of everybody's reach, and its chair has not caught up since
     unsure,    // it met an opposite one, and nobody can tell which came first
+    again,     // it is given again, having lost to a wrong date
   };
   EntryId order = 0;
   Date given = 0;   // by that chair's own clock

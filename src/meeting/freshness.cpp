@@ -93,6 +93,14 @@ void Freshness::note_proof(Instant now, Peer from, Entry tally) {
   proofs_.insert_or_assign(from, std::move(tally));
 }
 
+std::optional<PeerId> Freshness::awaited() const {
+  if (!left_proofs_.empty()) return left_proofs_.begin()->first;
+  for (const auto& [peer, tally] : proofs_) {
+    if (orders_.waits_for(peer)) return mesh_.member(peer).id;
+  }
+  return std::nullopt;
+}
+
 void Freshness::review_proofs() {
   std::erase_if(proofs_, [&](const auto& each) {
     const bool holds = tallies_.proves_more(each.second);

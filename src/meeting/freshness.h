@@ -22,6 +22,8 @@ class Freshness {
   // Before the summary that it came with. It must be authentic, and prove more orders.
   void note_proof(Instant now, Peer from, Entry tally);
   bool has_proof_from(Peer peer) const { return proofs_.contains(peer); }
+  // Somebody, here or gone, whose proof keeps this node waiting.
+  std::optional<PeerId> awaited() const;
   Tallies& tallies() { return tallies_; }
   // A comparison has shown that member to lack this entry, or has brought this one from it.
   void note_it_lacks(Peer peer, const Entry& entry);

@@ -377,8 +377,8 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   if (action.verb > Action::Verb::hand && parting().has_begun())
     return fail("this node is leaving the meeting; join again to give that order");
   // A roll that was drawn up too soon would shut out those whom this node has yet to hear of.
-  const bool needs_roll = action.verb == Action::Verb::new_link ||
-                          (action.verb == Action::Verb::door && action.door != DoorMode::open);
+  const bool closes_door = action.verb == Action::Verb::door && action.door != DoorMode::open;
+  const bool needs_roll = action.verb == Action::Verb::new_link || closes_door;
   // The door is urgent, and only about today, so it does not wait for long.
   // Nor does the link wait for the visits of a crowd that is pouring in by the old one.
   const bool is_learning =
@@ -393,9 +393,11 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   }
   // Either would undo what was ordered, or strand those who came, while this node was away.
   const bool needs_news = action.verb == Action::Verb::dismiss || action.verb == Action::Verb::new_link;
-  // Whoever proves that there are more orders, and never shows them, must not be safe for that reason.
-  const bool ends_the_wait = (action.verb == Action::Verb::remove || action.verb == Action::Verb::dismiss) &&
-                             catch_up_.is_held_up(now);
+  // Whoever proves that there are more orders, and never shows them all, must not be safe for that reason.
+  // Nor for coming back under new keys. But the door's roll may then admit somebody whom they shut out.
+  const bool ends_the_wait = action.verb == Action::Verb::remove || action.verb == Action::Verb::dismiss
+                                 ? catch_up_.is_held_up(now)
+                                 : closes_door && action.at_once && catch_up_.is_stuck(now);
   // A message decides nothing, so it need not wait for this node to catch up.
   const Standing acts_as = action.verb == Action::Verb::say || ends_the_wait ? own_standing_ : standing(now);
   if (needs_news && !action.at_once && (log_.is_chair(mesh_.self().id) || organiser_key()) &&
@@ -407,6 +409,14 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
                                                 "first came meanwhile have to be admitted"
                                               : "`tidemesh chair dismiss WHO --now`, which undoes that "
                                                 "chair's orders of that time, but for removals");
+  }
+  if (const std::optional<PeerId> awaited = replicator_.freshness().awaited();
+      awaited && acts_as == Standing::catching_up && catch_up_.is_held_up(now) &&
+      log_.is_chair(mesh_.self().id)) {
+    return fail(
+        "this node is still catching up, and has long waited for orders from {}; if they never come, remove "
+        "that member or dismiss that chair, and use `tidemesh chair door locked --now` if it returns",
+        awaited->to_string());
   }
   const auto no_id = [] { return EntryId{}; };
   const Result<EntryId> outcome = check_standing(acts_as).and_then([&] {

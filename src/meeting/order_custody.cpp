@@ -148,6 +148,9 @@ Result<> OrderCustody::check(Wait& wait) {
   while (!wait.orders.empty() && !unheld().contains(wait.orders.back())) wait.orders.pop_back();
   // A node that has only passed on what others ordered need not wait for a line that is down.
   if (wait.orders.empty() || mesh_.members().empty() || (mesh_.linked().empty() && !own_unheld_)) return {};
+  if (std::ranges::all_of(wait.orders,
+                          [&](EntryId id) { return !unheld_.contains(id) || first_receipts_.contains(id); }))
+    return fail("only one other member has confirmed the latest orders");
   return fail("no other member has confirmed the latest orders{}",
               mesh_.linked().empty() ? ", as none can be reached" : "");
 }

@@ -179,6 +179,7 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   log_.follow_clock(theirs.clock, today);
   contact(from).is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
   contact(from).has_proof = theirs.has_proof;
+  contact(from).is_blank = theirs.holdings[0].entries == 0;
   const bool was_catching_up = !catch_up_.done();
   freshness_.note(now, today, from, theirs);
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
@@ -296,7 +297,7 @@ const Entry* Replicator::take_tally_for(Instant now, Peer peer) {
   Contact& other = contact(peer);
   // A tally stops a node that lacks a barrier, and one that is only just being pushed is not worth that.
   const bool may_have_missed = !freshness_.has_same_orders(peer) && now >= barrier_at_ + kOrdersSpreadIn;
-  if (other.has_proof || !(other.is_behind || may_have_missed) ||
+  if (other.has_proof || other.is_blank || !(other.is_behind || may_have_missed) ||
       now < other.shown_tally_at + kShowTallyEvery)
     return nullptr;
   other.shown_tally_at = now;

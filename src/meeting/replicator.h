@@ -46,6 +46,7 @@ class Replicator {
     Instant asked_at = kLongAgo;  // whether it has the same orders
     Instant shown_tally_at = kLongAgo;
     bool has_proof = false;
+    bool is_blank = false;   // it could not check a tally, and gives up no claim
     bool is_behind = false;  // by its last summary, it is catching up and has other orders
   };
 

@@ -1,3 +1,7 @@
+#include <nlohmann/json.hpp>
+
+#include "daemon/meeting_json.h"
+#include "daemon/meeting_wording.h"
 #include "daemon/process.h"
 #include "daemon/wording.h"
 #include "platform/udp_socket.h"
@@ -119,6 +123,15 @@ TEST(CommandLine, MetricsPassPromtool) {
   const Outcome check = run(metrics + " | promtool check metrics");
   EXPECT_EQ(check.exit_code, 0) << check.err;
   EXPECT_EQ(run("tidemesh status --json --state " + guest.state() + " | jq .members").out, "2\n");
+}
+
+TEST(CommandLine, AChairIsToldOfOrdersThatAWrongDateLeavesInDoubt) {
+  meeting::View view;
+  view.people.emplace_back();
+  const auto described = [&] { return describe_meeting(nlohmann::json::parse(view_to_json(view))); };
+  EXPECT_THAT(described(), Not(HasSubstr("two chairs")));
+  view.unsure_orders = {"the door"};
+  EXPECT_THAT(described(), HasSubstr("two chairs gave orders on the door"));
 }
 
 TEST(CommandLine, AMembersNameCannotSendCommandsToTheTerminal) {

@@ -80,6 +80,17 @@ TEST(CatchUp, WaitsForOneHonestMemberWhoseOrdersAreLostForHalfAMinute) {
   EXPECT_FALSE(node.done());
 }
 
+TEST(CatchUp, NorDoWitnessesWhoLackThemEndThatWait) {
+  CatchUp node{false, kStart};
+  node.note(kStart, Peer{1}, kAhead);
+  node.note(kStart, Peer{2}, kAgrees);
+  node.note(kStart + 1h, Peer{3}, kAgrees);
+  EXPECT_FALSE(node.done());
+  node.doubt(Peer{1});
+  node.note(kStart + 1h, Peer{3}, kAgrees);
+  EXPECT_TRUE(node.done());
+}
+
 TEST(CatchUp, TwoWhoAgreeDoNotEndTheWaitWhileAThirdShowsNewOrders) {
   CatchUp node{false, kStart};
   node.note(kStart, Peer{1}, kBareClaim);

@@ -6,13 +6,21 @@ namespace {
 
 class LostOrders : public Room {
  protected:
-  // While Di cannot hear it, the door is locked to Mal. Its roll makes that a long order.
-  void lock_without_di() {
+  // It shuts Mal out. Its roll makes it a long order.
+  Entry lock() const {
     RollPage roll;
     for (const Laptop* each : {&ada, &bo, &cy, &di}) roll.listed.push_back(fingerprint_of(each->id));
     while (roll.listed.size() < RollPage::kMostListed)
       roll.listed.push_back(fingerprint_of(stranger(roll.listed.size())));
-    push(bo, signed_by(ada, today(), Door{DoorMode::locked, roll}));
+    return signed_by(ada, today(), Door{DoorMode::locked, roll});
+  }
+  Tally with_barriers() const {
+    Tally tally = huge;
+    tally.parts.fill({UINT64_MAX, UINT64_MAX});
+    return tally;
+  }
+  void lock_without_di() {
+    push(bo, lock());
     pass(5s);
     ASSERT_EQ(standing(mal, bo), Standing::locked_out);
     loses_long_letters = true;
@@ -119,6 +127,58 @@ TEST_F(LostOrders, ThatAChairMakesUpDoNotKeepTheOrganiserFromDismissingIt) {
   ASSERT_TRUE(act(ada, {.verb = Verb::dismiss, .who = mal.id.to_string(), .at_once = true}));
   claim(mal, 5s, signed_by(mal, today(), huge));
   EXPECT_TRUE(ada.run->mesh.is_serving());
+}
+
+TEST_F(LostOrders, NorIfThatChairLetsATrickleOfRealOnesThrough) {
+  gather(ada, mal);
+  order(ada, Verb::appoint, mal);
+  for (int round = 0; round < 4; ++round) {
+    claim(mal, 10s, signed_by(mal, today(), with_barriers()));
+    mal.run->mesh.post(*mal.run->mesh.find(ada.id), encode(Fetched{signed_by(mal, today(), Title{"Mal's"})}));
+  }
+  ASSERT_EQ(ada.run->meeting.standing(now), Standing::catching_up);
+  ASSERT_TRUE(act(ada, {.verb = Verb::dismiss, .who = mal.id.to_string(), .at_once = true}));
+  // Its claim is now anybody's.
+  claim(mal, 31s, signed_by(mal, today(), with_barriers()));
+  EXPECT_TRUE(ada.run->mesh.is_serving());
+}
+
+// The chair's disk has lost an order that it had signed for. Nothing else tells it whom to remove.
+TEST_F(LostOrders, ThatNobodyHasAnyMoreHoldAChairUpOnlyUntilItRemovesWhomItIsTold) {
+  gather(ada, mal);
+  claim(mal, 5s, signed_by(ada, today(), with_barriers()));
+  stop(mal);
+  pass(60s);
+  const Result<EntryId> refusal = act(ada, {.verb = Verb::title, .text = "Ours"});
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr(mal.id.to_string()));
+  order(ada, Verb::remove, mal);
+  gather(bo);
+  EXPECT_TRUE(ada.run->mesh.is_serving());
+}
+
+// Or whoever holds that tally would come back under a new key as fast as it could be removed.
+TEST_F(LostOrders, DoNotKeepAChairFromClosingTheDoor) {
+  gather(ada, mal);
+  claim(mal, 40s, signed_by(ada, today(), with_barriers()));
+  ASSERT_EQ(ada.run->meeting.standing(now), Standing::catching_up);
+  EXPECT_FALSE(act(ada, {.verb = Verb::door, .door = DoorMode::open, .at_once = true}));
+  EXPECT_FALSE(act(ada, {.verb = Verb::door, .door = DoorMode::locked}));
+  EXPECT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::locked, .at_once = true}));
+}
+
+// Its chair was gone before it had signed for it. So Bo sends the same bytes as a liar would.
+TEST_F(LostOrders, DISABLED_AreWaitedForThoughNoTallyCountsThem) {
+  gather(ada, bo, cy, di, mal);
+  stop(di);
+  stop(ada);
+  push(cy, lock());
+  pass(5s);
+  ASSERT_EQ(standing(mal, bo), Standing::locked_out);
+  loses_long_letters = true;
+  stop_all();
+  gather(bo, di);
+  expect_di_to_wait(60s);
 }
 
 TEST_F(LostOrders, ThatAMemberKeepsBackDoNotKeepAChairFromRemovingIt) {

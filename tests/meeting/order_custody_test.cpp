@@ -19,5 +19,45 @@ TEST_F(OrderReceipts, OneMembersWordIsNotEnoughWhileAnotherIsWithinReach) {
   EXPECT_TRUE(custody.check(wait));
 }
 
+class SavedOrders : public Room {
+ protected:
+  // Only these members' disks work.
+  Result<> wait_while_saving(const std::vector<Laptop*>& savers) {
+    OrderCustody& custody = ada.run->meeting.order_custody();
+    OrderCustody::Wait wait = custody.begin_wait(now);
+    for (const Instant began = now;; pass(20ms)) {
+      for (Laptop* each : savers) each->run->meeting.confirm_saved(each->run->meeting.take_unsaved().version);
+      waited = now - began;
+      if (const std::optional<Result<>> outcome = custody.outcome(now, wait)) return *outcome;
+    }
+  }
+  void retitle() { ASSERT_TRUE(act(ada, {.verb = Verb::title, .text = std::to_string(today())})); }
+
+  Duration waited{};
+};
+
+TEST_F(SavedOrders, AreConfirmedAtOnceAmongTwoOrThreeAndSoonIfOneHasDied) {
+  gather(ada, bo);
+  retitle();
+  EXPECT_TRUE(wait_while_saving({&bo}));
+  EXPECT_LT(waited, 500ms);
+  gather(cy);
+  retitle();
+  EXPECT_TRUE(wait_while_saving({&bo, &cy}));
+  EXPECT_LT(waited, 500ms);
+  stop(cy);
+  retitle();
+  EXPECT_TRUE(wait_while_saving({&bo}));
+  EXPECT_LT(waited, 5s);
+}
+
+TEST_F(SavedOrders, ThatOneHasConfirmedAreNotSaidToBeConfirmedByNobody) {
+  gather(ada, bo, cy);
+  retitle();
+  const Result<> outcome = wait_while_saving({&bo});
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, testing::HasSubstr("only one other member"));
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting

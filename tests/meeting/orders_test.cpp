@@ -181,6 +181,43 @@ TEST_F(ExpiredCertificate, NorIfItsHolderLiesAndMostRegularsDoNot) {
   EXPECT_EQ(standing(mal, di), Standing::waiting);
 }
 
+// Di hears exactly what it would have heard a month ago, when it had to let Mal in.
+TEST_F(ExpiredCertificate, DISABLED_NorIfItsHolderLiesAndNobodyElseIsThere) {
+  mal.ahead_ms = -kMonth;
+  gather(di, mal);
+  pass(10s);
+  EXPECT_EQ(standing(mal, di), Standing::waiting);
+}
+
+// Bo, Cy and Mal are vouched for, and no chair is there.
+class GoodCertificate : public Room {
+ protected:
+  void SetUp() override {
+    gather(ada, bo, cy, mal);
+    for (const Laptop* each : {&bo, &cy, &mal}) order(ada, Verb::admit, *each);
+    stop_all();
+  }
+  bool is_honoured_at_cy() {
+    pass(10s);
+    return cy.run->meeting.vouched_name(cy.id) != nullptr;
+  }
+};
+
+TEST_F(GoodCertificate, IsNotEndedByOneMemberWhoseClockIsAhead) {
+  mal.ahead_ms = 12 * kMonth;
+  gather(mal, cy);
+  EXPECT_TRUE(is_honoured_at_cy());
+  gather(bo);
+  EXPECT_TRUE(is_honoured_at_cy());
+}
+
+// Cy cannot tell that from two who are right while its own clock is slow.
+TEST_F(GoodCertificate, DISABLED_NorByMostOfTheRegulars) {
+  bo.ahead_ms = mal.ahead_ms = 12 * kMonth;
+  gather(bo, mal, cy);
+  EXPECT_TRUE(is_honoured_at_cy());
+}
+
 TEST_F(WrongDate, OfAHolderThatKnowsBetterDoesNotShutItOutAtANewcomer) {
   gather(ada, bo, cy);
   order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
@@ -265,6 +302,86 @@ TEST_F(LoneOrders, TheLaterWinsWhicheverClockIsWrongAndWhicheverWay) {
       now += 31 * 24h;
     }
   }
+}
+
+TEST_F(LoneOrders, TheLatestOfThreeWinsThoughTwoClocksAreAhead) {
+  gather(ada, bo, cy, di, mal);
+  order(ada, Verb::appoint, mal);
+  stop_all();
+  bo.ahead_ms = kMonth;
+  mal.ahead_ms = 2 * kMonth;
+  std::array turns{&ada, &bo, &mal};
+  std::ranges::sort(turns);
+  do {
+    for (Laptop* chair : turns) give_alone(*chair, {.verb = Verb::title, .text = chair->name});
+    gather(cy, di, ada, bo, mal);
+    pass(20s);
+    EXPECT_EQ(cy.run->meeting.view(now).title, turns[2]->name) << turns[0]->name << " was first";
+    EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+    stop_all();
+    now += 62 * 24h;
+  } while (std::ranges::next_permutation(turns).found);
+}
+
+// Stamps on that subject only count until the wrong date has passed.
+TEST_F(LoneOrders, TheLaterWinsAfterAWrongDateThatBothKnowOf) {
+  bo.ahead_ms = kMonth;
+  give_alone(bo, {.verb = Verb::title, .text = "wrong"});
+  bo.ahead_ms = 0;
+  meet();
+  stop_all();
+  for (const auto& [first, second] : {std::pair{&ada, &bo}, {&bo, &ada}}) {
+    for (const char* text : {"early", "earlier"}) give_alone(*first, {.verb = Verb::title, .text = text});
+    give_alone(*second, {.verb = Verb::title, .text = "later"});
+    meet();
+    EXPECT_EQ(cy.run->meeting.view(now).title, "later") << first->name;
+    stop_all();
+  }
+}
+
+TEST_F(LoneOrders, SoDoesThatOfTwoWhoEachHaveCompany) {
+  bo.ahead_ms = kMonth;
+  give_alone(bo, {.verb = Verb::title, .text = "wrong"});
+  bo.ahead_ms = 0;
+  meet();
+  for (const auto& [first, second] : {std::pair{&ada, &bo}, {&bo, &ada}, {&ada, &bo}, {&bo, &ada}}) {
+    bo.side = di.side = 1;
+    pass(10s);
+    order(*first, {.verb = Verb::title, .text = "earlier"});
+    pass(10s);
+    order(*second, {.verb = Verb::title, .text = "later"});
+    bo.side = di.side = 0;
+    pass(60s);
+    EXPECT_EQ(cy.run->meeting.view(now).title, "later") << first->name;
+  }
+}
+
+TEST_F(LoneOrders, OneThatWasFoundToBeTheLaterStaysWhenItsChairHasGoneOrSetItsClock) {
+  bo.ahead_ms = kMonth;
+  give_alone(ada, {Verb::remove, mal.id.to_string()});
+  give_alone(bo, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
+  meet();
+  expect_everywhere(mal, Standing::admitted);
+  stop_all();
+  gather(cy, di, ada);
+  pass(10s);
+  expect_everywhere(mal, Standing::admitted);
+  bo.ahead_ms = 0;
+  gather(bo);
+  pass(10s);
+  expect_everywhere(mal, Standing::admitted);
+  EXPECT_THAT(unsure(ada, now), testing::IsEmpty());
+}
+
+// Bo's order is then byte for byte one that was given an hour later, by a clock that was right.
+TEST_F(LoneOrders, DISABLED_TheLaterWinsThoughTheWrongDateHasPassedWhenTheyMeet) {
+  bo.ahead_ms = kHour;
+  give_alone(bo, {.verb = Verb::title, .text = "earlier"});
+  give_alone(ada, {.verb = Verb::title, .text = "later"});
+  bo.ahead_ms = 0;
+  now += 2h;
+  meet();
+  EXPECT_EQ(cy.run->meeting.view(now).title, "later");
 }
 
 TEST_F(LoneOrders, ALockOfTheOtherChairsIsGivenAgainToo) {

@@ -84,6 +84,20 @@ TEST_F(WrongClock, NorHideTheOthersMessagesAndSignalsFromOneThatIsBehind) {
   EXPECT_THAT(cy->view(now).hands, ElementsAre(bo.id()));
 }
 
+// Without a chair, it cannot tell the others' date from that of made-up members.
+TEST_F(WrongClock, DISABLED_NorIfNoChairIsThere) {
+  Machine &ada = add(), &bo = add(), &di = add();
+  ada.run.reset();
+  Machine& cy = add(-kMonth);
+  run_for(5s);
+  ASSERT_TRUE(
+      bo->submit(now, Entry::sign(kCy, bo->log().key(), kLatestDate + today(), Chat{0, "", "cheat"})));
+  run_for(1s);
+  ASSERT_TRUE(say(di, "question"));
+  run_for(10s);
+  EXPECT_THAT(chat_of(cy->log()), testing::Contains("question"));
+}
+
 TEST_F(WrongClock, MadeUpMembersCannotRaiseTheLimitOnStamps) {
   Machine &ada = add(), &bo = add();
   for (int liar = 0; liar < 5; ++liar) add(12 * kMonth);

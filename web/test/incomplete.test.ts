@@ -37,3 +37,16 @@ test("the page does not give a part of the chat or the attendance as the whole",
   await open(page, "Chat");
   await page.getByText("The chat is longer than a node holds").waitFor();
 });
+
+test("the page tells a chair of orders that a wrong date leaves in doubt", async (t) => {
+  const node = await startNode(t, scratchFolder(), "host");
+  const page = await openTab(await launch(t));
+  const tap = await Tap.on(page);
+  tap.toPage = (message, notice) => {
+    if (notice?.type !== "meeting") return message;
+    const state = { ...JSON.parse(message.subarray(1).toString()), unsure_orders: ["the door"] };
+    return Buffer.concat([message.subarray(0, 1), Buffer.from(JSON.stringify(state))]);
+  };
+  await enter(page, node.page, "Ada");
+  await page.locator("#notices").getByText("Two chairs gave orders on the door").waitFor();
+});
