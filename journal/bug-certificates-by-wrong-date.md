@@ -13,5 +13,6 @@
 **With no chair there,** a node went by its own date, lest members lie to revive a certificate. But a later date lets nobody in. So it now takes the later of its own and most regulars', and alone with the holder, the later of their two.
 Tests: `ExpiredCertificate.NorIf...`, `WrongDate.OfAHolderThatKnowsBetter...`. Cost: most of the regulars that a node hears can together make certificates lapse early there, until a chair comes.
 
-**What cannot be known.** A node whose clock is slow, alone with a holder who lies by as much, receives exactly what it would have received on that earlier day, when it had to let the holder in. No rule can tell the two apart.
+**What cannot be known.** A node whose clock is slow, alone with a holder who lies by as much, receives exactly what it would have received on that earlier day, when it had to let the holder in. No rule can tell the two apart (`known.slow-clock-and-liar`).
+Nor can a node tell most regulars being ahead from itself being slow (`known.outvoted-date`). One member alone moves nothing (`GoodCertificate.*`).
 One whose clock is ahead, with no chair there, errs on the safe side, and shuts holders out.

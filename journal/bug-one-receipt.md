@@ -6,6 +6,8 @@
 
 **Fix.** For its own orders a chair waits for two members' receipts, unless one is a chair's or nobody else is within reach.
 
-**Test.** `OrderReceipts.*` in `test_meeting`.
+If only one has answered when the wait ends, the command says that, and not that nobody has.
+
+**Tests.** `OrderReceipts.*` and `SavedOrders.*` in `test_meeting`.
 
 **Cost.** `tidemesh chair` and `leave` wait for the second quickest disk. Two who lie together, or one with a made-up member, can still do it: nothing can prove what is on another's disk.

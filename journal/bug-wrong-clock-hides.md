@@ -15,7 +15,7 @@ A guest's pass may carry any stamp.
 
 **At the limit.** A cheat could sign at the very limit of a node whose clock was ahead. That node followed it, and the others then refused its owner's entries. Now what a node takes and what it writes have two limits.
 The members' date can lower the second, which gets nothing refused. Only a chair's word, with theirs, raises either. Tests: `WrongClock.ACheatCannot...`, `.NorHide...`, `.MadeUpMembersCannotRaise...`.
-After such a cheat, a node whose own clock is slow still takes others' entries late until it has heard a chair, and members who lie together that the date is earlier can misorder the chat until they are removed.
+After such a cheat, a node whose own clock is slow still takes others' entries late until it has heard a chair (`known.last-stamp`), and members who lie together that the date is earlier can misorder the chat until they are removed.
 A fixed limit would leave no room above the cheat. Taking later stamps without following them would let it pin its words to the end of the chat.
 
 **Tried against the fix.** One limit for both was made to go by the middle one of the members' dates. That mended the case above, but was undone: made-up members can be most of those whom a node hears,

@@ -16,11 +16,15 @@ one of the two clocks was wrong, and it gives the order again. An order stamped 
 The chair who lost takes off the error that the other's clock still shows, and gives its order again if that is the later. One whose own clock was slow does the same, even after a restart. Tests: `WrongDate.OfAChairWhoHasHeardNoOther...`, `LoneOrders.*`.
 It costs a new kind of entry, and the wrong order is in force until both chairs have met the members, and for up to 3 s more.
 
+**Three more were found.** A chair whose own stamp lay in the future never gave its order again. So the earlier order won if two clocks were ahead, and on any subject that a wrong date had once touched, where stamps only count.
+Such orders now have datings too, and are compared by them. And an order that had been found to be the later was undone as soon as its chair was away or set its clock. The chair who lost now notes its finding.
+Tests: `LoneOrders.TheLatestOfThree...`, `.TheLaterWinsAfterAWrongDate...`, `.SoDoesThatOfTwo...`, `.OneThatWasFoundToBeTheLater...`. It costs a fourth state of a dating, and a dating for each order on such a subject.
+
 **What cannot be known.** Let a chair order at noon with its clock 30 days ahead, or at two with it 30 days less two hours ahead, and then set it right. Both leave the same bytes everywhere, and another chair's order at one is the later in only one of them.
 So when a stamp lies in the future and its clock no longer shows why, the order that removes, closes, mutes or bars wins, and `tidemesh chair` and the page tell the chairs to give the right one again.
-Nothing shows that a clock was wrong if its date has passed by the time the two meet, or if it was slow and has been put right. Members who lie together can still lend a chair a wrong date until they are removed.
+Nothing shows that a clock was wrong if its date has passed by the time the two meet, or if it was slow and has been put right. One that has gone further wrong since is misread (`known.passed-wrong-date`). Members who lie together can still lend a chair a wrong date until they are removed.
 
 **Tried against the fix.** Twenty made-up members moved a stamp by a month, though another chair was there. Now the rest only choose among the dates of chairs and of those vouched for, if any were heard (`WrongDate.OfManyMadeUpMembers...`). [Certificates](bug-certificates-by-wrong-date.md) went by a wrong date too.
 
 **Tried, and failed,** before there were datings: to take the error that the other chair's clock still shows off its stamp, and give the order again if it then is the later. That passed the known case. But it undid a removal which that chair had since given again,
-and 2 of 480 [drawn meetings](drawn-meetings.md) ended with an overruled order in force. An order that is given in company has no dating, and so is never undone.
+and 2 of 480 [drawn meetings](drawn-meetings.md) ended with an overruled order in force. An order that is given in company is never undone by one that its chair knew of.
