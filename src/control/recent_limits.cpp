@@ -30,6 +30,10 @@ double RecentLimits::lasting_fall(Limit limit) const {
   return load_ratio(over(limit, kKeptFor, kKeptFor / 2).min, at_most(limit, kKeptFor / 2 - kRound));
 }
 
+double RecentLimits::lasting_rise(Limit limit) const {
+  return load_ratio(at_least(limit, kKeptFor / 2), over(limit, kKeptFor, kKeptFor / 2 + kRound).max);
+}
+
 // A time with no sample goes by the latest.
 RateRange RecentLimits::over(Limit limit, Duration from_ago, Duration until_ago) const {
   std::optional<RateRange> range;

@@ -27,6 +27,8 @@ class RecentLimits {
   double step_up(Limit limit) const;
   // How many times less load it allows in the second half of the time kept than in the first.
   double lasting_fall(Limit limit) const;
+  // And how many times more.
+  double lasting_rise(Limit limit) const;
 
   // One round of reports.
   static constexpr Duration kRound = 600ms;

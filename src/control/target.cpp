@@ -29,9 +29,10 @@ constexpr double kGainFromMoving = 1.13;
 // Less room than this is not worth a move.
 constexpr double kRoom = 1.16;
 constexpr double kRoomAtRest = 1.2;
-// A limit that is this far above its own average has stepped. A single uplink's is noisier.
+// A limit that is this far above its own average has stepped. A single uplink's is noisier, and so is
+// that of the worst off.
 constexpr double kStep = 1.16;
-constexpr double kStepOfOwn = 1.3;
+constexpr double kNoisyStep = 1.3;
 // Routes that settle save less than this, so more shows a change that gave no other sign.
 constexpr double kUnexplainedRoom = 1.7;
 // A limit this far past the ceiling leaves no doubt that full rate fits.
@@ -52,6 +53,8 @@ constexpr Duration kFollowsIn = 250ms;
 constexpr Duration kTimeToMove = 2500ms;
 // A shortage that most viewers share is believed once it has outlasted what queues can absorb.
 constexpr Duration kShortageLasts = 200ms;
+// A dip that is over this soon after the cut that it caused has hardly moved the limit's average.
+constexpr Duration kDipPasses = 3 * kRound;
 // A limit that has wandered, or whose rises were taken back, is slow to be believed for this long.
 constexpr Duration kDoubtedFor = 30s;
 
@@ -95,6 +98,7 @@ void Target::update(Instant now, const RateLimit& limit) {
   const bool at_once = settles(now) || load_ratio(rate(), own) > kCollapse;
   const Rate shared = at_once ? std::min(shared_limit(waited), own) : shared_limit(waited);
   const bool overloaded = is_overloaded(now, shared);
+  if (has_stepped_up() || now - overloaded_at_ < kDipPasses) stepped_at_ = now;
   const bool room = !overloaded && has_room(now);
   const bool leaps = room && !follows(now);
 
@@ -102,7 +106,7 @@ void Target::update(Instant now, const RateLimit& limit) {
     // The wake of a change must not put off the rest. Only a second shortage does.
     const bool severe = load_ratio(rate(), std::min(typical, own)) > kSevere;
     const bool second = severe && now - std::exchange(severe_at_, now) > kFollowsFor;
-    if (!settles(now) || second) begin_to_settle(now, overloaded ? waited : kRound);
+    if (!settles(now) || second) begin_to_settle(now, overloaded ? waited : room_must_last(now));
     if (overloaded) overloaded_at_ = now;
     follows_until_ = std::min(std::max(follows_until_, now + kFollowsFor), settles_until_);
   }
@@ -125,8 +129,10 @@ Rate Target::shared_limit(Duration lasted) const {
 
 // Under a rate at rest, the limit dips whenever a gateway's load moves, and a mild dip must outlast that.
 Duration Target::shortage_must_last(Instant now) const {
-  if (now - wandered_at_ < kDoubtedFor && !settles(now)) return kTimeToMove;
-  if (load_ratio(rate(), shared_limit(kShortageLasts)) > kSevere) return kShortageLasts;
+  const bool doubted = now - wandered_at_ < kDoubtedFor && !settles(now);
+  if (load_ratio(rate(), shared_limit(kShortageLasts)) > (doubted ? kCollapse : kSevere))
+    return kShortageLasts;
+  if (doubted) return kTimeToMove;
   return settles(now) || near_ceiling() ? kRound : kTimeToMove;
 }
 
@@ -142,15 +148,20 @@ Duration Target::room_must_last(Instant now) const {
   return now - std::max(wandered_at_, relapses_[0]) < kDoubtedFor ? RecentLimits::kKeptFor : kRound;
 }
 
+// The worst limit jumps about as viewers move, so a step in that alone must outlast their moves.
+bool Target::has_stepped_up() const {
+  return limits_.step_up(&Sample::typical) > kStep || limits_.step_up(&Sample::own) > kNoisyStep ||
+         limits_.lasting_rise(&Sample::worst) > kNoisyStep;
+}
+
 bool Target::has_room(Instant now) const {
   if (at_ceiling()) return false;
   const Rate lately = limits_.at_least(&Sample::worst, room_must_last(now));
   const Rate for_long = limits_.at_least(&Sample::worst, std::max(room_must_last(now), kTimeToMove));
   if (for_long >= range_.max * kPastCeiling || load_ratio(for_long, rate()) > kUnexplainedRoom) return true;
 
-  // The worst limit jumps about as viewers move, so it is the others that tell a step from noise.
-  const bool stepped =
-      limits_.step_up(&Sample::typical) > kStep || limits_.step_up(&Sample::own) > kStepOfOwn;
+  // A step shows after a round, and would have faded before the room of a doubted limit had lasted.
+  const bool stepped = now - stepped_at_ <= room_must_last(now) - kRound;
   if (!stepped && !settles(now)) return false;
   return load_ratio(lately, rate()) > (settles(now) ? kRoom : kRoomAtRest) || full_rate_fits(now);
 }

@@ -46,6 +46,7 @@ class Target {
   Rate shared_limit(Duration lasted) const;
   bool is_overloaded(Instant now, Rate shared) const;
   Duration room_must_last(Instant now) const;
+  bool has_stepped_up() const;
   bool has_room(Instant now) const;
   bool full_rate_fits(Instant now) const;
   Rate goal(Instant now, Rate shared, bool overloaded) const;
@@ -60,6 +61,7 @@ class Target {
   Instant settles_until_;
   Instant follows_until_;  // the first part of settling, in which it goes with every move of the limit
   Instant overloaded_at_ = kLongAgo;
+  Instant stepped_at_ = kLongAgo;
   Instant wandered_at_ = kLongAgo;
   Instant rose_at_ = kLongAgo;
   std::array<Instant, 2> relapses_{kLongAgo, kLongAgo};  // the latest last

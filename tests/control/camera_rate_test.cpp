@@ -182,6 +182,68 @@ TEST_F(Camera, StillAnswersAnOverloadAfterItsLimitHasWandered) {
   EXPECT_NEAR(camera_.target().kbps(), 120, 3);
 }
 
+TEST_F(Camera, TakesAStepThatLastsAfterItsLimitHasWandered) {
+  run(12s, kbps(250));
+  for (const double limit : {310, 225}) run(10s, kbps(limit));
+  EXPECT_THAT(run(4s, kbps(390)), ElementsAre());
+  run(4s, kbps(390));
+  EXPECT_NEAR(camera_.target().kbps(), 390, 10);
+  EXPECT_THAT(run(60s, kbps(390)), ElementsAre());
+}
+
+TEST_F(Camera, TakesAStepThatLastsAfterItsRisesWereTakenBack) {
+  run(12s, kbps(350));
+  for (int dip = 0; dip < 2; ++dip) {
+    run(3s, kbps(200));
+    run(3s, kbps(350));
+  }
+  run(12s, kbps(200));
+  run(8s, kbps(350));
+  EXPECT_NEAR(camera_.target().kbps(), 350, 5);
+  EXPECT_THAT(run(60s, kbps(350)), ElementsAre());
+}
+
+TEST_F(Camera, TakesBackACutForAFewViewersOnceTheirShortageIsOver) {
+  widespread_ = false;
+  run(12s, std::nullopt);
+  run(20s, kbps(250));
+  run(8s, kbps(420));
+  EXPECT_EQ(camera_.target().kbps(), 400);
+}
+
+TEST_F(Camera, AnswersACollapseAtOnceThoughItsLimitHasWandered) {
+  run(12s, kbps(300));
+  for (const double limit : {365, 270}) run(10s, kbps(limit));
+  run(500ms, kbps(100));
+  EXPECT_EQ(camera_.target().kbps(), 100);
+}
+
+TEST_F(Camera, IsNotLeftLowByADipInTheLastMomentBeforeItRests) {
+  run(30s, std::nullopt);
+  run(3s, kbps(350));
+  for (int dip = 0; dip < 3; ++dip) {
+    run(1500ms, kbps(350));
+    run(400ms, kbps(200));
+  }
+  run(9s, kbps(350));
+  EXPECT_NEAR(camera_.target().kbps(), 350, 10);
+}
+
+TEST_F(Camera, FollowsAShortageAndItsEndWhileAMemberFlaps) {
+  const auto flap = [&](double limit) {
+    for (int second = 0; second < 12; ++second) {
+      camera_.count_heads(now_, people_ + second % 2, 5);
+      run(1s, kbps(limit + second % 3 * 8));
+    }
+    return camera_.target().kbps();
+  };
+  EXPECT_EQ(flap(500), 400);
+  EXPECT_NEAR(flap(200), 200, 16);
+  const double rested = camera_.target().kbps();
+  EXPECT_EQ(flap(200), rested);
+  EXPECT_NEAR(flap(320), 320, 16);
+}
+
 TEST_F(Camera, StopsFollowingAPriceThatKeepsLeapingAndCollapsing) {
   const auto swing = [&] {
     const size_t rises = run(3s, kbps(800)).size();
