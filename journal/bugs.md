@@ -127,6 +127,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 ## Caps, steady rates and the 98%
 
 - [overrun-lines](bug-overrun-lines.md): A line that shrinks untold, or is a token bucket, is overrun.
+- [missed-step](bug-missed-step.md): A camera stays low for good after its limit has stepped up.
 - [restless-target](bug-restless-target.md): A camera's rate does not come to rest.
 - [routes-ignore-doubt](bug-routes-ignore-doubt.md): Routes were planned for the whole deadline, though the viewer had less.
 - [drowned-in-parity](bug-drowned-in-parity.md): An uplink that was full went on adding parity.
