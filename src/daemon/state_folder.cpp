@@ -52,13 +52,20 @@ bool lock(Folder& folder) {
   return false;
 }
 
-Bytes read_records(const std::filesystem::path& path) {
+struct Records {
+  Bytes bytes;  // zeros where they could not be read
+  bool is_whole;
+};
+
+Records read_records(const std::filesystem::path& path) {
   std::error_code error;
   const uintmax_t size = std::filesystem::file_size(path, error);
+  if (error) return {{}, error == std::errc::no_such_file_or_directory};
   // All that a node can hold, at the start and again after a failed write, and what it may grow by.
-  Bytes log(error ? 0 : std::min<uintmax_t>(size, 8 * StateFolder::kLongestLogBytes));
-  std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(log.data()), std::ssize(log));
-  return log;
+  Bytes log(std::min<uintmax_t>(size, 8 * StateFolder::kLongestLogBytes));
+  const bool is_whole =
+      std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(log.data()), std::ssize(log)).good();
+  return {std::move(log), is_whole};
 }
 
 }  // namespace
@@ -191,7 +198,7 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
   const std::filesystem::path path = path_ / (stem_of(meeting) + ".log");
   // Other members will be told that all of it is safe here.
   folder_.sync(path.filename().string());
-  return read_records(path);
+  return read_records(path).bytes;
 }
 
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
@@ -199,8 +206,10 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
   const std::string_view contents{reinterpret_cast<const char*>(records.data()), records.size()};
   std::optional<size_t> size;
   if (!afresh) size = folder_.append(name, contents);
-  if (afresh && archive_chat(meeting) && folder_.replace(name, contents, name + ".previous"))
-    size = contents.size();
+  if (afresh) {
+    if (const Result<> archived = archive_chat(meeting); !archived) return tl::unexpected{archived.error()};
+    if (folder_.replace(name, contents, name + ".previous")) size = contents.size();
+  }
   if (!size) return note_failure();
   if (!owes() && std::exchange(warned_of_failure_, false))
     spdlog::info("everything has now been saved to {}", path_.string());
@@ -209,19 +218,34 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
 
 // The log that was put aside last time is about to be replaced, and may have the only copy of a message or
 // visit.
-bool StateFolder::archive_chat(const Invitation& meeting) {
+Result<> StateFolder::archive_chat(const Invitation& meeting) {
   const std::string name = stem_of(meeting) + ".log";
-  const Bytes previous = read_records(path_ / (name + ".previous"));
-  if (previous.empty()) return true;
+  const Records previous = read_records(path_ / (name + ".previous"));
+  if (previous.is_whole && previous.bytes.empty()) return {};
+  const Records current = read_records(path_ / name);
+  // Then the fault is not the file's: the process may be out of descriptors for a moment.
+  if (!previous.is_whole && !current.is_whole) return note_failure("its logs cannot be read");
   const Bytes chat =
-      meeting::history_only_in(previous, read_records(path_ / name), meeting::Log{meeting.secret}.key());
+      meeting::history_only_in(previous.bytes, current.bytes, meeting::Log{meeting.secret}.key());
   if (!chat.empty() &&
       !folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()}))
-    return false;
+    return note_failure();
+  if (!previous.is_whole) return keep_unreadable(name + ".previous");
   // Its room may be needed for the next log. And if that fails, the next try must not move the same again.
   std::error_code ignored;
   std::filesystem::remove(path_ / (name + ".previous"), ignored);
-  return true;
+  return {};
+}
+
+Result<> StateFolder::keep_unreadable(const std::string& name) {
+  std::error_code error;
+  std::string suffix = ".damaged";
+  while (std::filesystem::exists(path_ / (name + suffix), error)) suffix += ".damaged";
+  put_aside(name, suffix);
+  if (std::filesystem::exists(path_ / name, error) || error) return note_failure(name + " cannot be read");
+  spdlog::warn("{} cannot be read; it is kept as {}{}, and the call goes on", (path_ / name).string(), name,
+               suffix);
+  return {};
 }
 
 bool StateFolder::is_cramped(const Invitation& meeting) const {
@@ -339,8 +363,8 @@ void StateFolder::store(const std::string& name, File file) {
   note_failure();
 }
 
-tl::unexpected<Error> StateFolder::note_failure() {
-  const tl::unexpected<Error> failure = fail("cannot save to {} ({})", path_.string(), folder_.why_not());
+tl::unexpected<Error> StateFolder::note_failure(const std::string& why) {
+  const tl::unexpected<Error> failure = fail("cannot save to {} ({})", path_.string(), why);
   if (!std::exchange(warned_of_failure_, true)) {
     spdlog::warn(
         "{}; the call goes on and the node keeps trying, but free some space before it stops, or what is new "

@@ -108,8 +108,10 @@ class StateFolder {
     store(name, {line + "\n", need});
   }
   void store(const std::string& name, File file);
-  tl::unexpected<Error> note_failure();
-  bool archive_chat(const Invitation& meeting);
+  tl::unexpected<Error> note_failure(const std::string& why);
+  tl::unexpected<Error> note_failure() { return note_failure(folder_.why_not()); }
+  Result<> archive_chat(const Invitation& meeting);
+  Result<> keep_unreadable(const std::string& name);
   void put_aside(const std::string& name, const std::string& suffix);
 
   std::filesystem::path path_;

@@ -1,5 +1,6 @@
 #include "daemon/state_folder.h"
 
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <thread>
@@ -101,6 +102,43 @@ TEST(StateFolder, KeepsEveryMessageHoweverOftenTheLogStartsAgain) {
     }
   }
   for (const char* text : texts) EXPECT_THAT(all, HasSubstr(text));
+}
+
+TEST(StateFolder, KeepsThePreviousLogsMessagesThroughAMomentWhenNoFileCanBeOpened) {
+  const ScratchFolder scratch;
+  StateFolder folder = StateFolder::open(scratch / "state").value();
+  const Invitation link = meeting_with(1);
+  const Key key = meeting::Log{link.secret}.key();
+  Bytes record;
+  meeting::append_record(record, key,
+                         meeting::Entry::sign(Identity{Seed{1}}, key, 1, meeting::Chat{0, "", "only here"}));
+  ASSERT_TRUE(folder.save_log(link, record, false));
+  ASSERT_TRUE(folder.save_log(link, {}, true));
+
+  rlimit usual;
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  const bool saved = folder.save_log(link, {}, true).has_value();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  EXPECT_FALSE(saved);
+
+  ASSERT_TRUE(folder.save_log(link, {}, true));
+  EXPECT_TRUE(StateFolder::has_message(scratch / "state", link, [](meeting::EntryId) { return true; }));
+}
+
+TEST(StateFolder, APreviousLogThatCanNeverBeReadIsKeptAndStopsNoSaving) {
+  const ScratchFolder scratch;
+  StateFolder folder = StateFolder::open(scratch / "state").value();
+  const Invitation link = meeting_with(1);
+  ASSERT_TRUE(folder.save_log(link, {}, false));
+  const std::string previous = fs::directory_iterator { scratch / "state" } -> path().string() + ".previous";
+  for (const char* kept : {".damaged", ".damaged.damaged"}) {
+    fs::remove(previous);
+    fs::create_directory(previous);
+    EXPECT_TRUE(folder.save_log(link, {}, true));
+    EXPECT_TRUE(fs::exists(previous + kept));
+  }
 }
 
 TEST(StateFolder, WhenDamagedSaysSoKeepsThePiecesAndTheCallGoesOn) {
