@@ -65,6 +65,30 @@ TEST_F(Platform, AWriteThatFailsSaysSo) {
   EXPECT_NE(folder.why_not(), "");
 }
 
+TEST_F(Platform, AFileIsNotReplacedIfItCannotBeKept) {
+  Folder folder = Folder::make(scratch).value();
+  ASSERT_TRUE(folder.replace("file", "old", ""));
+  fs::create_directories(scratch / "taken/inside");
+  EXPECT_FALSE(folder.replace("file", "new", "taken"));
+  EXPECT_EQ(folder.read("file", 100), "old");
+  EXPECT_TRUE(folder.replace("first", "with nothing to keep", "kept"));
+}
+
+#ifdef _WIN32
+TEST_F(Platform, AFileThatAnotherProgramHoldsForAMomentIsReadAllTheSame) {
+  Folder folder = Folder::make(scratch).value();
+  ASSERT_TRUE(folder.replace("key", "secret", ""));
+  const HANDLE held =
+      CreateFileW((scratch / "key").c_str(), GENERIC_READ, 0, nullptr, OPEN_EXISTING, 0, nullptr);
+  ASSERT_NE(held, INVALID_HANDLE_VALUE);
+  const std::jthread scanner{[held] {
+    std::this_thread::sleep_for(200ms);
+    CloseHandle(held);
+  }};
+  EXPECT_EQ(folder.read("key", 100), "secret");
+}
+#endif
+
 TEST_F(Platform, OnlyOneHoldsAFoldersLock) {
   std::optional first{Folder::make(scratch).value()};
   ASSERT_TRUE(first->try_lock());

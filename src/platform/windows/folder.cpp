@@ -36,6 +36,27 @@ bool move_file(const std::filesystem::path& from, const std::filesystem::path& t
   }
 }
 
+// A key that cannot be read is taken for damaged and replaced, so a scanner or a backup is waited for.
+OwnedHandle open_to_read(const std::filesystem::path& path) {
+  for (int tries = 1;; ++tries) {
+    OwnedHandle file = open_file(path, GENERIC_READ, OPEN_EXISTING);
+    if (file || GetLastError() != ERROR_SHARING_VIOLATION || tries == 500) return file;
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+// Gives a file a second name. True also if there is no such file.
+bool keep(const std::filesystem::path& path, const std::filesystem::path& kept) {
+  if (GetFileAttributesW(path.c_str()) == INVALID_FILE_ATTRIBUTES)
+    return GetLastError() == ERROR_FILE_NOT_FOUND;
+  DeleteFileW(kept.c_str());
+  if (CreateHardLinkW(kept.c_str(), path.c_str(), nullptr)) return true;
+  // A memory stick's file system has no links.
+  if (!CopyFileW(path.c_str(), kept.c_str(), true)) return false;
+  const OwnedHandle copy = open_file(kept, GENERIC_WRITE, OPEN_EXISTING);
+  return copy && FlushFileBuffers(copy.get());
+}
+
 PSECURITY_DESCRIPTOR describe_only_this_user() {
   alignas(TOKEN_USER) std::array<char, sizeof(TOKEN_USER) + SECURITY_MAX_SID_SIZE> user;
   HANDLE token = nullptr;
@@ -100,7 +121,7 @@ bool Folder::try_lock() {
 }
 
 std::optional<std::string> Folder::read(const std::string& name, size_t most) const {
-  const OwnedHandle file = open_file(handle_->path / name, GENERIC_READ, OPEN_EXISTING);
+  const OwnedHandle file = open_to_read(handle_->path / name);
   if (!file && (GetLastError() == ERROR_FILE_NOT_FOUND || GetLastError() == ERROR_PATH_NOT_FOUND))
     return std::nullopt;
   std::string text(most, '\0');
@@ -119,13 +140,9 @@ bool Folder::replace(const std::string& name, std::string_view contents, const s
     DeleteFileW(draft.c_str());  // it would hold space that other files need
     return false;
   }
-  if (!keep_as.empty()) {
-    const std::filesystem::path kept = handle_->path / keep_as;
-    DeleteFileW(kept.c_str());
-    // A memory stick's file system has no links.
-    if (!CreateHardLinkW(kept.c_str(), path.c_str(), nullptr)) CopyFileW(path.c_str(), kept.c_str(), false);
-  }
-  return note(move_file(draft, path));
+  if (note((keep_as.empty() || keep(path, handle_->path / keep_as)) && move_file(draft, path))) return true;
+  DeleteFileW(draft.c_str());
+  return false;
 }
 
 std::optional<size_t> Folder::append(const std::string& name, std::string_view contents) {
