@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "meeting/admission.h"
 #include "meeting/comparison.h"
+#include "meeting/floor.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -25,6 +26,8 @@ constexpr Duration kNewsSpacing = 150ms;
 constexpr int kNewsBurst = 40;
 constexpr Duration kOrdersSpreadIn = 3s;
 constexpr Duration kShowTallyEvery = 2s;  // it is twice as long as the summary
+// One lights the sign, but a newcomer may have yet to hear of its author.
+constexpr size_t kMostRecordersShown = 4;
 constexpr size_t kMostAuthors = 4096;
 // A node that is catching up fetches different sixteenths of the orders from several members at once.
 constexpr size_t kAskedAtOnce = 3;
@@ -184,6 +187,7 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   freshness_.note(now, today, from, theirs);
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
   parting_.note(now, from, theirs);
+  if (!theirs.caught_up) show_recorders(now, from, theirs);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
   if (theirs.question != 0)
     summarise(now, from, {.is_answer = true, .answers = declines ? 0 : theirs.question});
@@ -199,6 +203,23 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
     } else {
       open_orders(from, theirs.holdings[place].entries);
     }
+  }
+}
+
+// A node takes part as soon as it has the orders, and a large meeting's signals take seconds more. Nobody is
+// to be recorded unawares meanwhile, so these go ahead of the answer that lets it in.
+void Replicator::show_recorders(Instant now, Peer to, const Summary& theirs) {
+  if (theirs.hashes[static_cast<size_t>(Section::signals)] == log_.hash(Section::signals) ||
+      !may_compare(to, Section::signals) || now < contact(to).shown_recorders_at + kCompareEvery)
+    return;
+  contact(to).shown_recorders_at = now;
+  size_t shown = 0;
+  for (const Entry& entry : log_.all<Signal>()) {
+    if (entry.as<Signal>()->kind != Signal::Kind::recording) continue;
+    const Member* recorder = mesh_.participant(entry.author);
+    if (!recorder || !signal_of(log_, *recorder, Signal::Kind::recording)) continue;
+    outbox_.send(to, Pushed{entry}, Priority::order);
+    if (++shown == kMostRecordersShown) return;
   }
 }
 

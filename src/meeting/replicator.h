@@ -45,6 +45,7 @@ class Replicator {
     Instant explained_at = kLongAgo;
     Instant asked_at = kLongAgo;  // whether it has the same orders
     Instant shown_tally_at = kLongAgo;
+    Instant shown_recorders_at = kLongAgo;
     bool has_proof = false;
     bool is_blank = false;   // it could not check a tally, and gives up no claim
     bool is_behind = false;  // by its last summary, it is catching up and has other orders
@@ -64,6 +65,7 @@ class Replicator {
   void handle(Peer from, const Branches& theirs);
   void handle(Peer from, const Listing& theirs);
   void explain_void(Instant now, Peer to, const Entry& order);
+  void show_recorders(Instant now, Peer to, const Summary& theirs);
   void send_grounds(Peer to, const PeerId& about);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
   void send_order(Peer to, const Entry& order);
