@@ -84,8 +84,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
              options.file.native());
   std::fflush(stdout);
 
-  const Instant start = api_now();
-  Recording recording{**file, size, start, kPatienceWithDecoders};
+  Recording recording{**file, size, api_now(), kPatienceWithDecoders};
   Handover handover;
   std::atomic<bool> ended = false;
   std::future<Result<>> writing =
@@ -96,7 +95,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
     listening = listener.take_turn();
   ended = true;
   return writing.get().and_then([&]() -> Result<> {
-    const Duration length = api_now() - start;
+    const Duration length = recording.length(api_now());
     const std::string saved =
         fmt::format("{} holds {} min {} s", options.file.native(), length / 1min, length % 1min / 1s);
     if (!listening) return fail("the node stopped, and so did the recording; {}", saved);

@@ -15,6 +15,10 @@ constexpr size_t kMaxFeeds = 128;
 // Members can be made up without end.
 constexpr size_t kMaxWarnings = 4096;
 
+// A gap with nothing to record that is longer than this is cut to the second figure.
+constexpr Duration kLongestGap = 1min;
+constexpr Duration kCutGap = 2s;
+
 int64_t samples_in(Duration time) { return time.count() * kSampleRate / 1'000'000; }
 
 const char* words_for(Loss loss) {
@@ -48,11 +52,23 @@ void Recording::add(PlayFrame frame) {
   if (track_of(frame.stream) == Track::video) {
     if (const auto feed = feeds_.find(frame.source); feed != feeds_.end()) feed->second.add(std::move(frame));
   } else if (frame.info.codec == Codec::opus) {
+    cut_gap_before(captured_at(frame));
     sound_.add(frame.source, samples_in(captured_at(frame) - start_), frame.data);
   }
 }
 
+// The machine has slept, or this program was stopped. Hours of silence would take gigabytes to mix and
+// minutes to encode, and nothing would be saved or shown meanwhile.
+void Recording::cut_gap_before(Instant next) {
+  const Duration gap = next - start_ - Duration{sound_.end() * 1'000'000 / kSampleRate};
+  if (gap <= kLongestGap) return;
+  start_ += gap - kCutGap;
+  warnings_.push_back(
+      fmt::format("nothing could be recorded for {} min, and that time is left out of the file", gap / 1min));
+}
+
 Result<> Recording::advance(Instant now) {
+  cut_gap_before(now);
   const Duration time = now - kLag - start_;
   if (time < next_picture_) return {};
   decode(start_ + time);

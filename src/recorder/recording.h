@@ -23,9 +23,11 @@ class Recording {
 
   void set_scene(Scene scene);
   void add(PlayFrame frame);
-  // If it is called late, pictures are left out. Sound never is.
+  // If it is called late, pictures are left out. Sound never is, but a minute or more with no call and no
+  // sound is cut short.
   Result<> advance(Instant now);
   Result<> finish(Instant now);
+  Duration length(Instant now) const { return now - start_; }
 
   std::vector<PeerId> take_key_frames_wanted();
   void note_loss(const PeerId& source, Loss loss);
@@ -33,6 +35,7 @@ class Recording {
   std::vector<std::string> take_warnings() { return std::exchange(warnings_, {}); }
 
  private:
+  void cut_gap_before(Instant next);
   void decode(Instant to);
   Picture draw();
   void label(Picture& canvas, const std::string& text, Box tile, bool at_top);

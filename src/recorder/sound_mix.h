@@ -17,6 +17,8 @@ class SoundMix {
   void take(std::span<float> out);
 
   int64_t taken() const { return taken_; }
+  // The place after all that has been added or taken.
+  int64_t end() const { return taken_ + std::ssize(ahead_); }
   // Those who were heard in the last second.
   std::vector<PeerId> speakers() const;
 

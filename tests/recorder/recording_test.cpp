@@ -225,6 +225,21 @@ TEST_F(RecordingTest, ARecorderThatIsHeldUpLosesNoSoundAndKeepsItsTime) {
   EXPECT_NEAR(movie.grey_at(4100ms, 320, 180), 200, 4);
 }
 
+TEST_F(RecordingTest, TimeAsleepIsLeftOutWhetherSpeechOrTheClockShowsItFirst) {
+  Tone low{500, 0.3f}, high{1200, 0.3f};
+  run_for(1s, {{kAda, &low}});
+  now += 2min;
+  run_for(1s, {{kAda, &high}});
+  now += 2min;
+  ASSERT_TRUE(recording.advance(now));
+  run_for(1s, {{kAda, &low}});
+  EXPECT_THAT(recording.take_warnings(), testing::Contains(HasSubstr("is left out")).Times(2));
+  const Movie movie = finish();
+  ASSERT_NEAR(to_seconds(movie.length()), 7, 0.2);
+  for (const Duration at : {100ms, 800ms, 6100ms, 6800ms}) EXPECT_NEAR(movie.level_at(at, 500), 0.3, 0.05);
+  for (const Duration at : {3100ms, 3800ms}) EXPECT_NEAR(movie.level_at(at, 1200), 0.3, 0.05);
+}
+
 TEST_F(RecordingTest, ABlockOfAScreenWhoseChangeWasMissedIsBlankAndIsAskedFor) {
   recording.set_scene({.subjects = {{kAda, true}}});
   const auto share = [&](uint8_t left_version, uint8_t right_version, uint8_t column) {
