@@ -1,12 +1,19 @@
-# Another user of the computer can learn the page's token while the node is stopped
+# Another user of the computer could learn the page's token from an open tab while the node was stopped
 
-This is open: `known.squatter`.
+An open tab is mended: `page.squatter`. A reload is open: `known.squatter-reload`.
 
-**How it shows.** With the node stopped, a plain HTTP server takes the page's port. A tab that was left open asks it for the page, token and all. When the node runs again, that token opens it.
+**How it showed.** With the node stopped, a plain HTTP server took the page's port. A tab that was left open asked it for the page, token and all. When the node ran again, that token opened it.
 
 **Cause.** The token and the port outlast a restart, so that an open tab carries on by itself. And a browser cannot tell whose program is behind a loopback port.
 
-**Considered.** None of these has been tried.
-- The tab could make the node prove that it has the token before sending it. But a reload sends it all the same, and then runs whatever page the squatter serves.
+**Fix.** A tab that has lost its node asks for `/proof?CHALLENGE`, and sends the token again only if the answer is a MAC by the token. The MAC covers the port that the node listens on, because a node whose port is taken moves to the next, where the squatter could ask it. The tab learns that port as it loads, so it need not be the port in its address. Until the proof it fetches no worker's script either.
+
+**Cost.** One path is answered without the token. A tab that comes through a forwarded port needs a reload if the node comes back on another port.
+
+**What remains.** A reload, a bookmark or a restored tab sends the whole address before any of the page's code runs, and then runs whatever the squatter serves, with the camera permission that the page had. So does a tab whose node stops in the moment between its proof and its connection.
+
+**Considered for that, and not tried.**
+- A token in the fragment, a cookie or the tab's storage is open to the squatter's page, which has the same origin.
+- A service worker could answer a reload, but the browser fetches its script afresh from the same port.
 - The node could ask the system which user is at the other end. That would shut out forwarded ports and collectors of metrics, and would not stop the squatter's page, which runs in the owner's browser.
-- A new token at every start would end it, along with bookmarks and tabs that carry on (`page.recovery`). To keep those, a tab would need a second secret that is only ever in its memory.
+- A new token at every start would end bookmarks and reloads after a restart, which is how a tab follows an upgrade or another meeting.

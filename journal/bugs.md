@@ -50,6 +50,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [attendance-rewritten](bug-attendance-rewritten.md): The attendance gave times of leaving that nobody had seen, and lacked some that were seen.
 - [ghosts](bug-ghosts.md): Somebody who left yesterday was recorded as leaving today.
 - [visit-never-spreads](bug-visit-never-spreads.md): A visit could be in nobody's attendance, if its member had a thin line and the chat was busy.
+- [unreadable-previous-log](bug-unreadable-previous-log.md): An old log that could not be opened for a moment was deleted, with its only copies of messages.
+- [windows-files](bug-windows-files.md): On Windows a log was replaced though it could not be kept, and a key that another program held was read as empty.
+- [late-recording-sign](bug-late-recording-sign.md): A latecomer took part for seconds before it was shown that somebody records.
+- [recorder-asleep](bug-recorder-asleep.md): After a sleep the recorder encoded all of it as silence before it saved anything more.
 
 ## Security
 
@@ -81,7 +85,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [evict](bug-evict.md): A member could put out any guest by claiming its run.
 - [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. It still can a guest.
 - [false-pause](bug-false-pause.md): A gateway withheld streams for good by saying that their sources had paused.
-- [squatter](bug-squatter.md): Another user of the computer can learn the page's token while the node is stopped.
+- [squatter](bug-squatter.md): Another user of the computer could learn the page's token from an open tab while the node was stopped. A reload still gives it away.
 - [link-without-proof](bug-link-without-proof.md): A link could be stripped of `--prove-deadline`.
 - [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.
 - [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.

@@ -42,6 +42,7 @@ struct Site {
   std::string token;
   Hub* hub = nullptr;
   HttpServer::Form form;
+  uint16_t port = 0;
 };
 
 const char* content_type(std::string_view name) {
@@ -110,6 +111,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void route() {
     const PageRequest request = describe(request_);
+    if (const std::optional<std::string> proof = answer_challenge(request, site_.token, site_.port))
+      return respond(response_of(http::status::ok, *proof));
     const Result<std::string_view> name = admit(request, site_.token);
     if (name && *name == "api" && request.websocket && site_.hub) return upgrade();
     if (name && *name == "form" && request_.method() == http::verb::post && site_.form) {
@@ -189,6 +192,7 @@ class Listener : public HttpServer {
  public:
   Listener(Tcp::acceptor acceptor, Site site)
       : acceptor_(std::move(acceptor)), retry_(acceptor_.get_executor()), site_(std::move(site)) {
+    site_.port = acceptor_.local_endpoint().port();
     accept();
   }
 
@@ -198,9 +202,7 @@ class Listener : public HttpServer {
     }
   }
 
-  std::string url() const override {
-    return fmt::format("http://127.0.0.1:{}/{}/", acceptor_.local_endpoint().port(), site_.token);
-  }
+  std::string url() const override { return fmt::format("http://127.0.0.1:{}/{}/", site_.port, site_.token); }
 
  private:
   void accept() {

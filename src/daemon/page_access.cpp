@@ -1,8 +1,10 @@
 #include "daemon/page_access.h"
 
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include <algorithm>
+#include <array>
 
 namespace tidemesh {
 namespace {
@@ -33,6 +35,20 @@ Result<std::string_view> admit(const PageRequest& request, std::string_view toke
     return fail("Open the whole address that tidemesh printed when it started, up to its last slash.");
   }
   return path.size() == prefix.size() ? "index.html" : path.substr(prefix.size());
+}
+
+std::optional<std::string> answer_challenge(const PageRequest& request, std::string_view token,
+                                            uint16_t port) {
+  constexpr std::string_view kPrefix = "/proof?";
+  if (!request.target.starts_with(kPrefix) || !is_loopback(request.host) || !is_own_origin(request))
+    return std::nullopt;
+  const std::string text = fmt::format("tidemesh 1 page {} {}", port, request.target.substr(kPrefix.size()));
+  crypto_auth_hmacsha256_state state;
+  std::array<uint8_t, crypto_auth_hmacsha256_BYTES> mac;
+  crypto_auth_hmacsha256_init(&state, reinterpret_cast<const uint8_t*>(token.data()), token.size());
+  crypto_auth_hmacsha256_update(&state, reinterpret_cast<const uint8_t*>(text.data()), text.size());
+  crypto_auth_hmacsha256_final(&state, mac.data());
+  return fmt::format("{} {:02x}", port, fmt::join(mac, ""));
 }
 
 }  // namespace tidemesh

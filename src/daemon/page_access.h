@@ -22,4 +22,11 @@ struct PageRequest {
 // Gives the name of what is asked for, a part of `request.target`.
 Result<std::string_view> admit(const PageRequest& request, std::string_view token);
 
+// While the node is stopped anybody can take its port, so an open tab sends the token again only to a program
+// that shows that it has it. The tab asks for /proof?CHALLENGE, and this is the answer: the port that the
+// node listens on, a space, and a MAC of the two. With the port in it, whoever has taken the usual one cannot
+// have the node answer for it from another. Nothing if the request is for something else.
+std::optional<std::string> answer_challenge(const PageRequest& request, std::string_view token,
+                                            uint16_t port);
+
 }  // namespace tidemesh

@@ -1,8 +1,16 @@
 // The node serves these scripts, and may be restarting.
 export const FETCH_AGAIN_MS = 500;
 
-/** Where a worker's script is: beside the page, or inside it if the page is one file. */
+let withheld = false;
+
+/** For as long as the program behind the page's port may not be its node. A script's address has the token. */
+export function withholdScripts(on: boolean): void {
+  withheld = on;
+}
+
+/** Where a worker's script is: beside the page, or inside it if the page is one file. Throws while withheld. */
 export function scriptAt(name: "sound.js" | "screen.js"): string {
+  if (withheld) throw new Error("the node is away");
   const text = document.getElementById(name)?.textContent;
   return text ? `data:text/javascript;charset=utf-8,${encodeURIComponent(text)}` : name;
 }

@@ -25,3 +25,35 @@ test("whoever takes a stopped node's port learns nothing from an open tab that o
   const { status } = await fetch(new URL(`/${overheard}/`, again));
   assert.equal(status, 403, "the overheard token opens the page");
 });
+
+test("nor if it has the node answer for it from the next port, nor as the tab needs a script", async (t) => {
+  const state = scratchFolder();
+  const { child, page } = await startNode(t, state, "host");
+  const { port, pathname } = new URL(page);
+  const tab = await browserOf(t, ADA);
+  // The tab keeps asking for a script that it has not got.
+  await tab.addInitScript(`
+    const add = AudioWorklet.prototype.addModule;
+    AudioWorklet.prototype.addModule = function (url) {
+      return add.call(this, url).then(() => Promise.reject(new Error()));
+    };`);
+  await tab.goto(page);
+  await stop(child);
+  await tab.getByText("Tidemesh is not running").first().waitFor({ state: "attached" });
+
+  let moved: string | undefined;
+  let relayed = 0;
+  const overheard: string[] = [];
+  const squatter = createServer(async (request, response) => {
+    overheard.push(JSON.stringify([request.url, request.headers]));
+    const answer = moved && (await fetch(new URL(request.url!, moved)).catch(() => null));
+    if (!answer) return void response.destroy();
+    response.writeHead(answer.status).end(await answer.text());
+    if (++relayed === 3 || request.url!.includes(pathname)) squatter.emit("enough");
+  }).listen(Number(port), "127.0.0.1");
+  t.after(() => squatter.close().closeAllConnections());
+  await once(squatter, "listening");
+  moved = (await startNode(t, state, "host")).page;
+  await once(squatter, "enough", { signal: AbortSignal.timeout(PATIENCE_MS) });
+  assert.ok(!overheard.join().includes(pathname), "the tab sent its token");
+});

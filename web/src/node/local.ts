@@ -1,9 +1,11 @@
 import { remember } from "../memory";
+import { withholdScripts } from "../scripts";
 import { contain } from "../signal";
 import { NodeClock, readClocks, type Reading } from "./clock";
 import { Connection } from "./connection";
 import { type Notice, readNotices, request, RequestType } from "./messages";
 import type { Action, Frame, OwnFrame } from "./model";
+import { NodeProof } from "./proof";
 
 const RECONNECT_MS = 500;
 const POLL_MS = 500;
@@ -31,9 +33,11 @@ export class LocalConnection extends Connection {
   /** Told whether their actions were done, in the order asked. */
   private acting: ((done: boolean) => void)[] = [];
   private lost = "";
+  private readonly proof: NodeProof;
 
   constructor(private readonly url: URL) {
     super();
+    this.proof = new NodeProof(url);
     this.connect();
     setInterval(() => this.poll(), POLL_MS);
   }
@@ -61,6 +65,7 @@ export class LocalConnection extends Connection {
   }
 
   private connect(): void {
+    withholdScripts(false);
     this.socket = new WebSocket(this.url.href.replace(/^http/, "ws"));
     this.socket.binaryType = "arraybuffer";
     this.socket.onopen = () => {
@@ -73,6 +78,7 @@ export class LocalConnection extends Connection {
         if (!this.abandoned) contain(() => this.handle(notice));
     };
     this.socket.onclose = () => {
+      withholdScripts(true);
       this.connected = false;
       this.clock = new NodeClock();
       this.clockAsked = [];
@@ -86,9 +92,9 @@ export class LocalConnection extends Connection {
   private async waitForNode(): Promise<void> {
     for (;;) {
       await new Promise((resume) => setTimeout(resume, RECONNECT_MS));
-      const answer = await fetch(new URL(".", this.url)).catch(() => null);
-      if (answer?.ok) return this.connect();
-      this.lost = answer ? PROBLEMS.stranger : PROBLEMS.gone;
+      const verdict = await this.proof.check();
+      if (verdict === "proven") return this.connect();
+      this.lost = PROBLEMS[verdict];
     }
   }
 

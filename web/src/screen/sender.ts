@@ -9,7 +9,7 @@ import type { ToWorker } from "./worker";
 export class ScreenSender {
   failed = false;
   private readonly stopped = new AbortController();
-  private worker!: Worker;
+  private worker?: Worker;
   /** Kept until a worker has shown that it runs, since a screen that stands still gives no other. */
   private newest: VideoFrame | null = null;
   private running = false;
@@ -39,18 +39,25 @@ export class ScreenSender {
 
   stop(): void {
     this.stopped.abort();
-    this.worker.terminate();
+    this.worker?.terminate();
     this.keep(null);
   }
 
   private startWorker(): void {
     if (this.stopped.signal.aborted) return;
-    this.worker = new Worker(scriptAt("screen.js"), { type: "module" });
+    const tryAgain = () => {
+      this.worker?.terminate();
+      setTimeout(() => this.startWorker(), FETCH_AGAIN_MS);
+    };
+    try {
+      this.worker = new Worker(scriptAt("screen.js"), { type: "module" });
+    } catch {
+      return tryAgain();
+    }
     this.worker.onerror = (event) => {
       // Any other event says that the script could not be fetched.
       if (event instanceof ErrorEvent) return void (this.failed = true);
-      this.worker.terminate();
-      setTimeout(() => this.startWorker(), FETCH_AGAIN_MS);
+      tryAgain();
     };
     this.worker.onmessage = ({ data }: MessageEvent<Uint8Array>) => {
       this.running = true;
@@ -69,11 +76,12 @@ export class ScreenSender {
   }
 
   private show(lent: VideoFrame): void {
+    if (!this.worker) return;
     const picture = lent.clone();
     this.tell({ picture }, [picture]);
   }
 
   private tell(message: ToWorker, transfer: Transferable[] = []): void {
-    this.worker.postMessage(message, transfer);
+    this.worker?.postMessage(message, transfer);
   }
 }
