@@ -13,5 +13,18 @@ or twice what it sees, and takes any rise on the way back for drift as far as th
 
 **Tried.** Doubting a link only once a floor had plainly moved left the first two seconds late. A level way in is no alibi while the way out rises: a transfer's queue passes through every slope.
 
-**What is left.** A clock that keeps time at first, and begins to run away in the middle of a call, is still noticed only after some seconds: `known.sudden-runaway`.
-Doubting a link for good would end that, and charge every link under heavy jitter or a way back that is filling. That was not tried.
+**Under heavy jitter** a few periods' floors kept level by luck, and the shortest round trip was taken to be longer than any that had been timed. Now only a span that is long enough for the jitter clears a link,
+and no more than the least timed round trip is believed (`LinkClock.DoesNotTakeHeavyJitterForProofThatARunawayKeepsTime`). Under 20 ms of jitter a link is then in doubt for about 10 s, not 3.
+
+**In the middle of a call.** A round trip whose middle lies below all that the link claims, by more than its length has changed, puts the link in doubt afresh
+(`LinkClock.AllowsForAClockThatSuddenlyRunsAway`, `NoticesASuddenRunawayOnceItExceedsTheJitter`). This is the most by which one link's claim was too generous, in 200 seeds of a clock that gains 0.5%:
+
+| | no jitter | 2 ms | 5 ms | 20 ms |
+| --- | --- | --- | --- | --- |
+| from the start: before, after | 0, 0 | 0, 0 | 1.6, 0 | 18, 0 |
+| from the 15th second: before, after | 24, 0 | 23, 1.7 | 30, 4.4 | 32, 15 |
+
+Measuring the change from the floors' base, which follows a longer path, took two equal queues of which one drains for a runaway.
+
+**What is left.** The first milliseconds of a sudden runaway look like jitter: `known.sudden-runaway`. A queue on the way in hides it for longer, and so does a path that has lengthened.
+Those further down a chain learn of it with their next feed. Doubting every link for good would end that, and charge every link under heavy jitter or a way back that is filling. That was not tried.

@@ -11,7 +11,8 @@ constexpr int kPeriodsToForget = 12;
 constexpr int kLeastStreak = 3;
 constexpr double kMostMismatch = 0.7;
 constexpr double kMostShareOfOnePeriod = 0.7;
-constexpr double kJitterRange = 3;  // times its mean change
+constexpr double kJitterRange = 3;   // times its mean change
+constexpr double kFloorNoise = 1.5;  // by which the least of a few timings varies, in the same measure
 constexpr double kDriftMargin = 2;
 // A floor that moves faster than this is taken to be a queue's.
 constexpr double kMostLikelyDrift = 0.02;
@@ -42,6 +43,13 @@ void CausalBounds::allow_for(double drift) {
   if (!keeps_time()) most_drift_ = std::max(most_drift_, drift);
 }
 
+void CausalBounds::doubt_afresh() {
+  doubted_drift_ = std::max(doubted_drift_, kUntriedDrift);
+  level_periods_ = steady_ = 0;
+  first_floors_ = {};
+  stale_periods_ = static_cast<int>(floors_.size());
+}
+
 // Over the last few periods. Nothing unless it was gradual and moved both ways alike: a step of a clock or of
 // a route is not, and nor are queues.
 std::optional<double> CausalBounds::drift() const {
@@ -69,10 +77,15 @@ std::optional<double> CausalBounds::drift() const {
 // Only an offset that falls can make a frame late. It raises the floor of the way out, and lowers that of the
 // way in. A queue can hide either, so one is enough. The way out has the last word, since a transfer's queue
 // passes through every slope, and so now and then keeps the way in level.
-void CausalBounds::review_doubt() {
+void CausalBounds::review_doubt(Duration jitter) {
   const auto first =
       std::ranges::find_if(floors_, [](const BothWays& each) { return each[0].at != kLongAgo; });
-  if (first_floors_[0].at == kLongAgo) first_floors_ = floors_.back();
+  const bool is_first = first_floors_[0].at == kLongAgo;
+  if (is_first && stale_periods_ < std::ssize(floors_)) first_floors_ = floors_.back();
+  if (stale_periods_ > 0) {
+    --stale_periods_;
+    return;
+  }
   if (level_periods_ >= kLevelPeriodsToClear || floors_.end() - first <= kLeastSpans) return;
   const auto fall_by = [&](Way way, const BothWays& since) {
     const Timed &from = since[index(way)], &to = floors_.back()[index(way)];
@@ -84,13 +97,21 @@ void CausalBounds::review_doubt() {
   const double fall = fall_by(way, *first);
   // The worst crystals are within the jitter of the limit, and it takes a longer span to clear them.
   const double allowance = std::abs(fall_by(way, first_floors_)) <= OffsetRange::kMostDrift ? kNoisyFall : 1;
-  const bool level = std::abs(fall) <= allowance * OffsetRange::kMostDrift;
+  // Heavy jitter moves a few periods' floors by as much as a runaway does, so only the whole span can tell.
+  const auto noise_since = [&](const BothWays& since) {
+    const Duration span = floors_.back()[index(way)].at - since[index(way)].at;
+    return kFloorNoise * to_ms(jitter) / to_ms(std::max(span, kPeriod));
+  };
+  const bool level =
+      noise_since(*first) > OffsetRange::kMostDrift / 2
+          ? std::abs(fall_by(way, first_floors_)) + noise_since(first_floors_) <= OffsetRange::kMostDrift
+          : std::abs(fall) <= allowance * OffsetRange::kMostDrift;
   level_periods_ = level ? level_periods_ + 1 : 0;
   doubted_drift_ = level ? 0 : std::max(kUntriedDrift, fall <= kMostLikelyDrift ? kDriftMargin * fall : 0);
 }
 
 void CausalBounds::end_period(Duration jitter) {
-  review_doubt();
+  review_doubt(jitter);
   const std::optional<double> seen = drift();
   const bool too_fast = seen && std::abs(*seen) > OffsetRange::kMostDrift;
   streak_ = too_fast ? Streak{streak_.periods + 1, streak_.total_drift + *seen} : Streak{};

@@ -34,6 +34,8 @@ class CausalBounds {
   double most_drift() const { return std::max(most_drift_, doubted_drift_); }
   // The peer says that its clock runs away. A link that opened behind a queue cannot see that for itself.
   void allow_for(double drift);
+  // The offset has fallen faster than was thought possible. What was seen of the drift before counts no more.
+  void doubt_afresh();
 
  private:
   // Two clocks, each five times as far out as a crystal can be.
@@ -52,12 +54,13 @@ class CausalBounds {
 
   Duration as_of(const Timed& bound, Instant now) const;
   std::optional<double> drift() const;
-  void review_doubt();
+  void review_doubt(Duration jitter);
   void end_period(Duration jitter);
 
   BothWays bounds_;
   double most_drift_ = OffsetRange::kMostDrift;
   double doubted_drift_ = kUntriedDrift;
+  int stale_periods_ = 0;  // that must end before all of `floors_` are from after doubt_afresh()
   int level_periods_ = 0;  // in a row, in which either way kept level
   Instant period_began_ = kLongAgo;
   std::array<BothWays, 4> floors_;  // of the last few periods, ending with this one

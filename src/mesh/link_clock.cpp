@@ -1,6 +1,8 @@
 #include "mesh/link_clock.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "mesh/last_mile.h"
 
@@ -43,6 +45,7 @@ Duration LinkClock::add(Instant now, Way way, Instant at, Duration apparent, Dur
                              .queues = to_ms(queues),
                              .calm = queues < LastMile::kLeastQueue && !floors_.was_lately_full(now),
                              .jitter = to_ms(floors_.jitter())};
+  if (way == Way::out) check_for_runaway(sample.now, sample.apparent);
   if (!spell_.add(sample)) {
     begin_spell();
     spell_.add(sample);
@@ -69,6 +72,16 @@ void LinkClock::note_middle(const Spell::Sample& sample) {
     highest_middle_ = middle;
     highest_middle_at_ = sample.now;
   }
+}
+
+// A falling offset takes from the way in what it adds to the way out. A queue or a change of path moves the
+// round trip as well, so what that has moved by is no evidence.
+void LinkClock::check_for_runaway(double now, double out) {
+  if (!ready()) return;
+  const double round_trip = latest_in_ + out;
+  const double base = std::exchange(least_round_trip_, std::min(least_round_trip_, round_trip));
+  const double at_most = (latest_in_ - out + std::abs(round_trip - base)) / 2;
+  if (vouched_ && at_most < range_.aged_to(now).low - kRoundingMs) bounds_.doubt_afresh();
 }
 
 Duration LinkClock::unconfirmed() const {
@@ -112,7 +125,8 @@ ClockOffset LinkClock::offset(Instant now) const {
       range_.aged_to(to_ms(now - first_at_)).joined(range_.aged_to(to_ms(now + holds_for() - first_at_)));
   // The way back may only seem to have a queue on it.
   if (bounds_.is_in_doubt()) {
-    const Duration way_back = vouched_ ? floors_.lowest_rtt() / 2 : 0ms;
+    const Duration way_back =
+        vouched_ ? from_ms(std::min(to_ms(floors_.lowest_rtt()), least_round_trip_) / 2) : 0ms;
     range.low = std::min(range.low, to_ms(bounds_.least(now + holds_for()) + way_back));
   }
   const Duration middle = from_ms(range.middle());

@@ -44,6 +44,7 @@ class LinkClock {
   static constexpr double kFirstCalmMs = 250;
 
   void note_middle(const Spell::Sample& sample);
+  void check_for_runaway(double now, double out);
   void begin_spell();
   void reckon(double now);
 
@@ -56,6 +57,7 @@ class LinkClock {
   OffsetRange range_;              // as of the latest timing
   double carried_round_trip_ = 0;  // on which that rests
   double latest_in_ = 0;
+  double least_round_trip_ = OffsetRange::kUnbounded;  // as timed, so that no drift is in it
   double highest_middle_ = -OffsetRange::kUnbounded;
   double highest_middle_at_ = 0;
   Duration unproven_{};

@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kMarkEvery = 1s;
 constexpr Duration kSameReading = 1ms;
-// A clock that was set right cannot be told from one that was set wrong. But the picture that it had cost
-// must come back some time.
+// A clock that was set right cannot be told from one that was set wrong. So the former reading is kept for as
+// long as it is a witness, and at least this long.
 constexpr Duration kFormerKept = 5min;
 
 }  // namespace
@@ -35,9 +35,9 @@ void WallClock::read(Instant now, Duration lead) {
   marked_at_ = now;
 }
 
-void WallClock::weigh(Instant now, size_t for_present, size_t for_former) {
+void WallClock::weigh(Instant now, size_t for_present, size_t for_former, bool former_is_witness) {
   present_is_likelier_ = for_present > for_former;
-  if (for_present >= for_former && now > former_since_ + kFormerKept) former_.reset();
+  if (present_is_likelier_ && !former_is_witness && now > former_since_ + kFormerKept) former_.reset();
 }
 
 }  // namespace tidemesh

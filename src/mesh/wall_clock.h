@@ -16,7 +16,7 @@ class WallClock {
   std::optional<Duration> former() const { return former_; }
 
   // Call it a few times a second, with how many links allow each reading.
-  void weigh(Instant now, size_t for_present, size_t for_former);
+  void weigh(Instant now, size_t for_present, size_t for_former, bool former_is_witness);
 
  private:
   std::optional<Duration> present_;

@@ -45,7 +45,7 @@ void WallWitness::handle_timeout(Instant now) {
   of_present_ = count_votes(*clock_.present());
   // The present reading is what will be the former one, should the clock be stepped before the next review.
   of_former_ = former ? count_votes(*former) : of_present_;
-  clock_.weigh(now, of_present_.allowing, of_former_.allowing);
+  clock_.weigh(now, of_present_.allowing, of_former_.allowing, of_former_.is_witness);
   const WallReading likelier = of_former_.allowing > of_present_.allowing
                                    ? WallReading{*former, of_former_.refuted}
                                    : WallReading{*clock_.present(), of_present_.refuted};

@@ -226,8 +226,40 @@ TEST(SteppedClocks, AreWitnessesOnceTheyAreSetRight) {
   EXPECT_FALSE(trial.wrong_or_late);
 }
 
-// Nothing tells that step from one that sets a right clock wrong on a lopsided path, so it takes a while.
-TEST(SteppedClocks, GiveAPictureBackThatTheyHadCost) {
+// Nothing tells this step from one that sets a wrong clock right on an even path, however long it has stood.
+TEST(SteppedClocks, AreNotBelievedInTheEnd) {
+  const std::string scenario = R"(
+duration_s = 340
+warmup_s = 320
+network = { regions = ["a"], rtt_ms = [[10]] }
+group = [
+  { name = "viewer", count = 1, up_kbps = 100000, down_kbps = 100000 },
+  { name = "camera", count = 1, up_kbps = 100000, down_kbps = 100000, asymmetry_ms = 150 },
+]
+camera = [{ who = { group = "camera" }, trace = "constant" }]
+event = [{ at_s = 10, do = "step_clock", by_ms = 75, who = { group = "camera" } }]
+)";
+  expect_nothing_late(scenario);
+}
+
+TEST(SteppedClocks, CostNothingIfTheirNeighboursRefuteTheOldReading) {
+  const std::string scenario = R"(
+duration_s = 30
+warmup_s = 20
+network = { regions = ["west", "east"], rtt_ms = [[4, 160], [160, 4]] }
+group = [
+  { name = "viewer", count = 1, regions = { west = 1 }, up_kbps = 100000, down_kbps = 100000 },
+  { name = "camera", count = 1, regions = { east = 1 }, up_kbps = 100000, down_kbps = 100000, wall_error_ms = -70 },
+  { name = "near", count = 3, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, watch = 0 },
+]
+camera = [{ who = { group = "camera" }, trace = "constant" }]
+event = [{ at_s = 10, do = "step_clock", by_ms = 70, who = { group = "camera" } }]
+)";
+  EXPECT_EQ(expect_nothing_late(scenario).figures["served_pairs"], 1);
+}
+
+// This step reads like that of AreNotBelievedInTheEnd, so its picture is the price of that test.
+TEST(SteppedClocks, DISABLED_GiveAPictureBackThatTheyHadCost) {
   const std::string scenario = R"(
 duration_s = 340
 warmup_s = 320

@@ -54,7 +54,7 @@ TEST(LinkClock, IsNotMovedByAShorterPathThatAQueueHidesOnTheWayIn) {
 }
 
 // From the link's 15th second, the other clock gains 5 ms in each.
-TEST(LinkClock, DISABLED_AllowsForAClockThatSuddenlyRunsAway) {
+TEST(LinkClock, AllowsForAClockThatSuddenlyRunsAway) {
   const auto offset_at = [](Instant at) { return -std::max(at - Instant{15s}, Duration{}) / 200; };
   LinkClock clock;
   for (Instant now{1s}; now < Instant{25s}; now += 200ms) {
@@ -63,6 +63,42 @@ TEST(LinkClock, DISABLED_AllowsForAClockThatSuddenlyRunsAway) {
     const ClockOffset claim = clock.offset(now);
     ASSERT_LT(to_ms(claim.offset - claim.uncertainty - offset_at(now)), 0.6) << to_seconds(now - Instant{});
   }
+}
+
+// As worst_excess(), when the other clock gains that share from then on.
+double worst_excess_ms(double gain, Duration from, double jitter_ms, uint64_t seed) {
+  Random random{seed};
+  const auto offset_at = [&](Instant at) {
+    return from_ms(-gain * to_ms(std::max(at - Instant{from}, Duration{})));
+  };
+  const auto delay = [&] { return from_ms(30 + random.between(0, jitter_ms)); };
+  LinkClock clock;
+  Duration worst = Duration::min();
+  for (Instant now{1s}; now < Instant{30s}; now += 200ms) {
+    clock.add(now, Way::in, now, delay() + offset_at(now), 0ms);
+    clock.add(now, Way::out, now - 100ms, delay() - offset_at(now - 100ms), 0ms);
+    const ClockOffset claim = clock.offset(now);
+    worst = std::max(worst, claim.offset - claim.margin() - offset_at(now));
+  }
+  return to_ms(worst);
+}
+
+TEST(LinkClock, DoesNotTakeHeavyJitterForProofThatARunawayKeepsTime) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    for (const double gain : {0.003, 0.005}) EXPECT_LT(worst_excess_ms(gain, 0s, 20, seed), 0.6) << seed;
+  }
+}
+
+// The first few milliseconds of a runaway look like jitter.
+TEST(LinkClock, NoticesASuddenRunawayOnceItExceedsTheJitter) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    for (const double jitter_ms : {2, 5, 20})
+      EXPECT_LT(worst_excess_ms(0.005, 15s, jitter_ms, seed), jitter_ms) << seed;
+  }
+}
+
+TEST(LinkClock, DISABLED_AllowsForAClockThatSuddenlyRunsAwayUnderJitter) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) ASSERT_LT(worst_excess_ms(0.005, 15s, 20, seed), 0.6) << seed;
 }
 
 }  // namespace
