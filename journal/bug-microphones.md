@@ -11,10 +11,12 @@ The test of who keeps a place still runs with a limit of 128, which it now names
 **Cost.** Each member of that meeting takes in 11.8 Mbit/s.
 
 **Beyond 256** some were still not heard, and their speakers were not told. Now a node fetches up to 640, so everybody in the largest call can be heard. But each costs a subscription even while it sends nothing.
-So among more than 256, a node announces its microphone as silent after 20 s without a frame, and takes that back with its next frame. The silent are fetched only while there are under 256 in all, and a guest is sent them last.
+So among more than 256, a node announces its microphone as silent after 20 s without a frame, and takes that back with its next frame. The silent are fetched only while there are under 256 in all, and a guest is sent them last, after its cameras. At first they went before the cameras, and left none: `Guests.LoseNoCameraOrSpeakerToSilentMicrophones`.
 
 **Tests.** `ManyStreams.*`. The one that held a node to 256 microphones now holds it to 640.
 
 **Cost.** A bit in the announcement. Whoever speaks after a silence in such a meeting loses the first moments, until the news has spread and others have subscribed.
 Made-up microphones can make a node subscribe to 640 streams, not 256. A guest's microphone is never announced as silent, and a guest is still sent 256 streams at most, with the rest listed as shed.
 No call with 600 microphones was played.
+
+**Still open.** Where 256 or more microphones send, a guest gets no camera, and does not hear the rest: `known.guest-among-many-microphones`. Only a program that stops sending is ever silent. The page sends for as long as it is unmuted.

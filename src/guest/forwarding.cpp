@@ -62,7 +62,7 @@ void Guests::ask_for_key_frame(Instant now, Guest& guest, StreamId stream) {
   if (guest.key_frames.may_ask(now, stream)) delivery_.request_key_frame(now, stream);
 }
 
-// Speech first, with the silent last, and then cameras in its order.
+// Speech first, then cameras in its order, and last the microphones that are silent.
 std::vector<StreamId> Guests::wishes_of(const Guest& guest) const {
   const Mesh& mesh = context_.mesh;
   if (!guest.watch || !meeting_.serves_guests() || !admitted(guest)) return {};
@@ -70,14 +70,14 @@ std::vector<StreamId> Guests::wishes_of(const Guest& guest) const {
   const auto add = [&](const Member& source) {
     if (source.run == guest.run) return;
     if (source.microphone && meeting_.may_send(source, Track::speech))
-      ranked.emplace_back(source.silent, stream_of(source.run, Track::speech));
+      ranked.emplace_back(source.silent ? SIZE_MAX : 0, stream_of(source.run, Track::speech));
     if (!source.camera || !meeting_.may_send(source, Track::video)) return;
     const std::vector<PeerId>& cameras = guest.watch->cameras;
     const size_t place = std::ranges::find(cameras, source.id) - cameras.begin();
     const Track size =
         source.thumbnail && contains(guest.watch->small, source.id) ? Track::thumbnail : Track::video;
     if (place < cameras.size() || guest.watch->all_others)
-      ranked.emplace_back(2 + place, stream_of(source.run, size));
+      ranked.emplace_back(1 + place, stream_of(source.run, size));
   };
   add(mesh.self());
   for (const Peer peer : mesh.members()) add(mesh.member(peer));

@@ -247,5 +247,34 @@ TEST_F(Guests, AreToldOfTheStreamsThatAreBeyondTheirLimit) {
   EXPECT_EQ(shed(Track::video), 1);
 }
 
+// What a host would leave out for that guest, were 300 more microphones on.
+std::vector<std::pair<PeerId, Track>> shed_among_a_crowd(Instant now, const Visitor& guest, bool silent) {
+  Mesh& mesh = guest.host->insides().mesh;
+  std::vector<GuestMember> crowd;
+  for (uint32_t number = 1; number <= 300; ++number) {
+    const PeerId id{{static_cast<uint8_t>(number), static_cast<uint8_t>(number >> 8)}};
+    crowd.push_back({{.id = id, .run = RunTag{number}, .microphone = true, .silent = silent}, RunTag{9999}});
+  }
+  std::ranges::copy(mesh.guests(), std::back_inserter(crowd));
+  mesh.set_guests(crowd);
+  guest.host->guests().invalidate();
+  guest.host->guests().refresh(now);
+  return guest.host->guests().shed_for(guest.id);
+}
+
+TEST_F(Guests, LoseNoCameraOrSpeakerToSilentMicrophones) {
+  const Guest& guest = add(1);
+  run_for(2s);
+  const auto shed = shed_among_a_crowd(now, guest, true);
+  EXPECT_EQ(shed.size(), 46u);
+  EXPECT_EQ(std::ranges::count(shed, chair().id(), &std::pair<PeerId, Track>::first), 0);
+}
+
+TEST_F(Guests, DISABLED_AreSentAllOfThreeHundredMicrophonesAndACamera) {
+  const Guest& guest = add(1);
+  run_for(2s);
+  EXPECT_EQ(shed_among_a_crowd(now, guest, false).size(), 0u);
+}
+
 }  // namespace
 }  // namespace tidemesh::test
