@@ -25,5 +25,9 @@ In `nasty/rush` the last node served after 4.3 to 6.0 s on three seeds, and now 
 
 **Cost.** Behind a backlog, pressing letters wait up to twice as long. A swamped node's partners may hear news only at their next comparison. In a meeting of two or three, a newcomer asks for introductions for 2 s.
 
+**Attacked.** One member could keep a thin node swamped within its budgets, so that it passed on little news and never tried its uplink: letters were counted, and not those who wait for them.
+Now more than four members must wait (`HostileMember.CannotMakeAThinDoorFeelSwamped`). Five keys can still do it, until they are removed.
+A removal given while twenty come through thin doors reached the last who served within 1 s, with the lapsing of claims and without (`CatchingUp.ACrowdAtThinDoorsHearsOfARemovalThatIsGivenAsItComesIn`).
+
 **Tried, and dropped.** Sending every echo as gossip, backlog or not, left the newcomer of `mesh.Meeting.ANewcomerKnowsTheSourcesAndItsNeighboursWithinASecond` a neighbour short.
 Announcing a newcomer at once when it knew only its door gained nothing that could be measured, and left it no stranger to test its NAT with.
