@@ -27,4 +27,4 @@ A member says that it has knocked only once such a knock of its has arrived some
 **Cost.** A new message, and a datagram from another port than the node's own. An open node causes four small datagrams every 20 s. With no `nat` file a wrong verdict lasts for 7 s or more.
 
 **Limits.** Some NATs let in any port of a host that they know, and so pass a dial-back. `OpenCheck` is kept for those. In a meeting where such a node is linked to most members, nothing tells it from a forwarded port:
-after a quick restart it can come to pass for open. Members can still link to it, by way of its anchors, but it is no good as a door. `tidemesh-lab run` carries no dial-backs; `sim` does.
+after a quick restart it can come to pass for open. Members can still link to it, by way of its anchors, but it is no good as a door (`known.nat-by-host`). Only a host that it has never sent to could tell, and there is none. `tidemesh-lab run` carries no dial-backs; `sim` does.

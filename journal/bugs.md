@@ -113,6 +113,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 
 - [crowd-at-a-thin-door](bug-crowd-at-a-thin-door.md): A crowd that joined through thin doors saw nothing for 20 s.
 - [false-open](bug-false-open.md): Members behind NATs passed for open, and never tested that again.
+- [false-dial-backs](bug-false-dial-backs.md): One member could misuse dial-backs to close every door.
+- [moved-with-no-door](bug-moved-with-no-door.md): A member that moves when no open member is left is never found again.
 - [open-behind-long-memory](bug-open-behind-long-memory.md): Behind NATs with a long memory, a false verdict of open lasted.
 - [forwarded-port](bug-forwarded-port.md): A port that is forwarded between two runs was taken for a cone until a newcomer came.
 - [feigned-nat](bug-feigned-nat.md): A cheat could make an open member call itself a cone.

@@ -24,7 +24,17 @@ DialBacks::DialBacks(const Directory& directory, Links& links, Greeter& greeter,
       greeter_(greeter),
       address_(address),
       contacts_(contacts),
-      random_(seed) {}
+      random_(seed),
+      token_(draw_token()) {}
+
+// It has to pass for a time.
+Instant DialBacks::draw_token() { return Instant{Duration{1 + random_.below(uint64_t{1} << 48)}}; }
+
+void DialBacks::note_move(Instant now) {
+  set_wanted(now, false);
+  token_ = draw_token();
+  own_knocks_arrive_ = false;
+}
 
 void DialBacks::set_wanted(Instant now, bool wanted) {
   if (wanted == (next_at_ != kNever)) return;
@@ -53,7 +63,7 @@ std::vector<Peer> DialBacks::outside_links() const {
 void DialBacks::handle(Instant now, Peer from, const DialBack& message) {
   const RunTag run = directory_.member(from).run;
   if (message.step == DialBack::asked) oblige(now, from);
-  if (message.step == DialBack::arrived) own_knocks_arrive_ = true;
+  if (message.step == DialBack::arrived && message.token == token_) own_knocks_arrive_ = true;
   if (message.step == DialBack::sent && asked_.contains(run)) {
     have_knocked_.insert(run);
     ++knocks_;
@@ -64,7 +74,10 @@ void DialBacks::oblige(Instant now, Peer asker) {
   if (!favours_.has(now) || greeter_.is_backed_up()) return;
   favours_.spend(now, kFavourSpacing);
   const auto knock_at = [&](Peer peer) {
-    greeter_.dial_back(directory_.member(peer).run, *links_.address(peer));
+    // What a colleague gets has not passed the firewall.
+    const Address address = *links_.address(peer);
+    greeter_.dial_back(directory_.member(peer).run, address,
+                       address_.is_outside(address) ? token_ : Instant{});
   };
   knock_at(asker);
   if (own_knocks_arrive_) return links_.send(asker, DialBack{DialBack::sent});
@@ -73,10 +86,10 @@ void DialBacks::oblige(Instant now, Peer asker) {
   if (!open.empty()) knock_at(open[random_.below(open.size())]);
 }
 
-void DialBacks::handle_knock(Instant now, const Address& from) {
+void DialBacks::handle_knock(Instant now, const Address& from, Instant token) {
   if (!address_.is_outside(from) || contacts_.contains(from)) return;
   for (const Peer peer : outside_links()) {
-    if (links_.address(peer)->has_ip_of(from)) links_.send(peer, DialBack{DialBack::arrived});
+    if (links_.address(peer)->has_ip_of(from)) links_.send(peer, DialBack{DialBack::arrived, token});
   }
   arrived_from_ = from;
   arrived_at_ = now;

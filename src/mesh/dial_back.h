@@ -14,7 +14,7 @@ namespace tidemesh {
 // node has kept away from. One knock that arrives outweighs any number that do not.
 //
 // A firewall may let a member send from its usual port alone. So it says that it has knocked only once
-// somebody has told it that such a knock of its arrived.
+// somebody has shown it the token of such a knock of its, from where it is now.
 class DialBacks {
  public:
   enum class Verdict : uint8_t { arrived, shut_out };
@@ -24,15 +24,17 @@ class DialBacks {
 
   // While wanted, the test is repeated now and then.
   void set_wanted(Instant now, bool wanted);
+  void note_move(Instant now);
   std::optional<Verdict> poll_verdict() { return std::exchange(verdict_, std::nullopt); }
   bool has_lately_arrived(Instant now) const;
 
   void handle(Instant now, Peer from, const DialBack& message);
-  void handle_knock(Instant now, const Address& from);
+  void handle_knock(Instant now, const Address& from, Instant token);
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_at_; }
 
  private:
+  Instant draw_token();
   void oblige(Instant now, Peer asker);
   std::vector<Peer> outside_links() const;
   void ask(Peer helper);
@@ -45,6 +47,7 @@ class DialBacks {
   const Contacts& contacts_;
   Random random_;
 
+  Instant token_;
   bool own_knocks_arrive_ = false;
   Allowance favours_;
 

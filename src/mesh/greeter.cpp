@@ -110,7 +110,9 @@ void Greeter::forget_old_keys(Instant now) {
 
 void Greeter::knock(RunTag run, const Address& address) { enqueue({Knock{run_, run}, address}); }
 
-void Greeter::dial_back(RunTag run, const Address& address) { enqueue({Knock{run, run}, address, true}); }
+void Greeter::dial_back(RunTag run, const Address& address, Instant token) {
+  enqueue({Knock{run, run, token}, address, true});
+}
 
 void Greeter::answer(Instant now, const Knock& knock, const Address& seen, bool passed_on) {
   enqueue({Answer{run_, knock.from, knock.sent_at, passed_on, seen,
@@ -127,7 +129,7 @@ void Greeter::enqueue(Waiting waiting) {
 bool Greeter::poll_transmit(Instant now, Datagram& out) {
   if (waiting_.empty()) return false;
   Waiting& next = waiting_.front();
-  if (auto* knock = std::get_if<Knock>(&next.greeting)) knock->sent_at = now;
+  if (auto* knock = std::get_if<Knock>(&next.greeting); knock && !next.from_fresh_port) knock->sent_at = now;
   seal(next.greeting, next.to, out);
   out.from_fresh_port = next.from_fresh_port;
   waiting_.pop_front();

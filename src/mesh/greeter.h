@@ -25,7 +25,7 @@ class Greeter {
   void seal(const Greeting& greeting, const Address& to, Datagram& out);
 
   void knock(RunTag run, const Address& address);
-  void dial_back(RunTag run, const Address& address);
+  void dial_back(RunTag run, const Address& address, Instant token);
   void answer(Instant now, const Knock& knock, const Address& seen, bool passed_on);
 
   // The key pair that was shown in the answer which this hello follows. `open` must have passed the hello.

@@ -140,10 +140,14 @@ void write(Writer& out, const Runaway& runaway) {
 }
 void read(Reader& in, Runaway& runaway) { runaway.drift = in.u16() * kDriftUnit; }
 
-void write(Writer& out, const DialBack& dial_back) { out.u8(dial_back.step); }
+void write(Writer& out, const DialBack& dial_back) {
+  out.u8(dial_back.step);
+  if (dial_back.step == DialBack::arrived) write_instant(out, dial_back.token);
+}
 void read(Reader& in, DialBack& dial_back) {
   dial_back.step = static_cast<DialBack::Step>(in.u8());
   if (dial_back.step > DialBack::arrived) in.reject();
+  if (dial_back.step == DialBack::arrived) dial_back.token = read_instant(in);
 }
 
 template <size_t kKind = 0>

@@ -100,6 +100,7 @@ struct Runaway {
 struct DialBack {
   enum Step : uint8_t { asked, sent, arrived };
   Step step = asked;
+  Instant token{};  // of one that has arrived: what it bore in place of a time
 };
 
 using MeshMessage =

@@ -86,7 +86,7 @@ void Mesh::Parts::handle_greeting(Instant now, Instant arrived, const Address& f
   const auto on_knock = [&](const Knock& knock) {
     if (knock.is_dial_back()) {
       if (knock.to == self.run() && budgets.admit(now, from, Errand::knock, reply_bytes))
-        reachability.handle_dial_back(now, from);
+        reachability.handle_dial_back(now, from, knock.sent_at);
       return true;
     }
     if (knock.from != self.run() && (knock.to == self.run() || knock.to == kAnyRun))
@@ -145,7 +145,8 @@ bool Mesh::Parts::finish(Instant now, std::optional<Handshakes::Finished> finish
 
 void Mesh::Parts::handle_messages(Instant now, Instant arrived, Peer peer, const Address& from,
                                   ByteView body) {
-  for (Reader in{body}; !in.empty() && directory.is_listed(peer);) {
+  // One message may end the link that the next would need.
+  for (Reader in{body}; !in.empty() && directory.is_listed(peer) && links.address(peer);) {
     std::optional<MeshMessage> message = decode(in);
     if (!message) {
       ++counters.bad_messages;

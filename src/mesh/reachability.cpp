@@ -98,7 +98,7 @@ void Reachability::observe(Instant now, const OwnAddress::Report& report, size_t
     test_rounds_ = 0;
     proven_open_here_ = false;
     greeted_by_stranger_ &= !was_seen;
-    dial_backs_.set_wanted(now, false);
+    dial_backs_.note_move(now);
     if (may_have_holes(now)) set_cone();
   }
   if (!address_.is_sure(links_.up().size())) ask_at_ = std::min(ask_at_, now + kAskWhileUnsure);
@@ -141,8 +141,8 @@ void Reachability::handle_passed_on(Instant now, const Address& from, const Answ
   if (failures >= (is_linked_to_the_walled() ? 2 : 1) * kFailuresThatRefute) refute_open();
 }
 
-void Reachability::handle_dial_back(Instant now, const Address& from) {
-  dial_backs_.handle_knock(now, from);
+void Reachability::handle_dial_back(Instant now, const Address& from, Instant token) {
+  dial_backs_.handle_knock(now, from, token);
   follow_dial_backs(now);
 }
 

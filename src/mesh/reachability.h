@@ -27,7 +27,7 @@ class Reachability {
   void note_greeted(Instant now, const Address& from, RunTag by);
   void handle_passed_on(Instant now, const Address& from, const Answer& answer);
   void handle(Instant now, Peer from, const DialBack& message) { dial_backs_.handle(now, from, message); }
-  void handle_dial_back(Instant now, const Address& from);
+  void handle_dial_back(Instant now, const Address& from, Instant token);
   // An earlier run at this address may have left its NAT open to all that it knew.
   void note_member(Instant now);
   void note_announcement(Instant now, const Announcement& other);

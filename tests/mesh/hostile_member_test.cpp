@@ -171,6 +171,62 @@ TEST_F(HostileMember, SoDoEndlessRequestsForALoad) {
   }
 }
 
+TEST_F(HostileMember, WhatItSaysAfterClosingItsLinkIsNotHeard) {
+  int knocks = 0;
+  const GreetingSeal seal{network.invitation.secret};
+  const Mesh::Parts& victim = *network[0].mesh->parts_;
+  network.tap = [&](const Network::Packet& packet) {
+    const auto opened = packet.from.has_ip_of(network[0].address) ? seal.open(packet.bytes) : std::nullopt;
+    const Knock* knock = opened ? std::get_if<Knock>(&opened->greeting) : nullptr;
+    knocks += knock && knock->is_dial_back() && knock->to == liar().self.run();
+  };
+  network.loss = 0;
+  network.run_for(200ms);
+  knocks = 0;
+  say(0, Close{});
+  say(0, DialBack{DialBack::asked});
+  const Peer closer = network.peer(0, kLiar).value();
+  ASSERT_LT(network.run_until([&] { return !victim.links.address(closer); }, 1s), 1s);
+  network.run_for(50ms);
+  EXPECT_EQ(knocks, 0);
+}
+
+// Believed, it would have everybody report knocks that their firewalls drop.
+TEST_F(HostileMember, ClosesNoDoorBySayingThatDialBacksArrived) {
+  for (size_t host = 0; host < kMembers; ++host) {
+    network[host].usual_port_only = true;
+    network.start(host);
+  }
+  network[kLiar].usual_port_only = true;
+  network.run_for(5s);
+  every(1s, 40s, [&] {
+    for (size_t host = 0; host < kMembers; ++host) {
+      say(host, DialBack{DialBack::asked});
+      say(host, DialBack{DialBack::arrived});
+    }
+  });
+  for (size_t host = 0; host < kMembers; ++host) {
+    if (network[host].spec.nat != Reach::open) continue;
+    EXPECT_NE(network[host].mesh->self().reach, Reach::cone) << host;
+  }
+}
+
+// A swamped node passes on little news, and does not try its uplink.
+TEST_F(HostileMember, CannotMakeAThinDoorFeelSwamped) {
+  Mesh::Parts& door = *network[0].mesh->parts_;
+  network[0].mesh->set_strength(network.clock(0), Rate::from_kbps(1500));
+  network[0].mesh->set_pace(Rate::from_kbps(1200));
+  Want few;
+  for (size_t host = 1; host <= 4; ++host) few.runs.push_back(network[host].mesh->self().run);
+  int swamped = 0;
+  every(450ms, 45s, [&] {
+    swamped += door.links.is_swamped(network.clock(0));
+    for (int i = 0; i < 25; ++i) say(0, PathCheck{.sent_to = network[0].address});
+    for (int i = 0; i < 12; ++i) say(0, few);
+  });
+  EXPECT_EQ(swamped, 0);
+}
+
 TEST_F(HostileMember, AnnouncingItselfWithoutEndCostsTheOthersLittle) {
   const auto flicker = [&] {
     for (size_t i = 0; i < 100; ++i) {

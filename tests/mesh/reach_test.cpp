@@ -112,6 +112,17 @@ TEST_F(Reaches, StandWhereFirewallsLetOutOnlyTheUsualPort) {
   }
 }
 
+// It keeps sending to every member, so no knock of theirs tells its NAT from a forwarded port.
+TEST_F(Reaches, DISABLED_ComeRightBehindANatThatFiltersOnlyByHost) {
+  const size_t host = network.add({.nat = Reach::cone});
+  network[host].filters_by_host = true;
+  network.run_for(5s);
+  restart_everybody(false);
+  for (size_t other = 0; other < host; ++other) network[other].wants = {host};
+  network.run_for(90s);
+  EXPECT_EQ(network[host].mesh->self().reach, Reach::cone);
+}
+
 TEST_F(Reaches, AreNotMisledByANatThatLetsInAnyPortOfAKnownHost) {
   const size_t host = network.add({.region = 6, .nat = Reach::cone});
   network[host].filters_by_host = true;
@@ -144,6 +155,32 @@ TEST(ForwardedPort, LetsEverybodyInAndIsFoundOpenByALaterNewcomer) {
   network.add({.nat = Reach::cone});
   network.run_for(5s);
   EXPECT_EQ(network[door].mesh->self().reach, Reach::open);
+}
+
+TEST(Moving, BehindAFirewallThatDropsDialBacksClosesNoDoor) {
+  Network network;
+  network.loss = 0;
+  const size_t door = network.add({});
+  for (int member = 0; member < 2; ++member) network.add({.nat = Reach::cone});
+  network.run_for(10s);
+  for (const size_t host : {1, 2}) {
+    network[host].usual_port_only = true;
+    network.move(host);
+  }
+  EXPECT_EQ(network.run_until([&] { return network[door].mesh->self().reach != Reach::open; }, 60s), 60s);
+}
+
+TEST(Moving, DISABLED_IsSurvivedWhenNoOpenMemberIsLeft) {
+  Network network;
+  for (int door = 0; door < 3; ++door) network.add({});
+  for (int member = 0; member < 6; ++member) network.add({.nat = Reach::cone});
+  network.run_for(10s);
+  for (size_t door = 0; door < 3; ++door) network.crash(door);
+  network.run_for(60s);
+  ASSERT_TRUE(network.everyone_knows_everyone());
+  network.move(3);
+  network.run_for(2min);
+  EXPECT_FALSE(network[3].mesh->linked().empty());
 }
 
 // The cheats link to others, and answer a door only after being sent to, as if a NAT were in the way.
