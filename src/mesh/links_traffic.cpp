@@ -96,8 +96,8 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
   out.to = link.path.address();
 }
 
-void Links::send(Peer to, const MeshMessage& message) {
-  if (find(to)) outbox_.push_pressing({to, encode(message)});
+void Links::send(Peer to, const MeshMessage& message, bool urgent) {
+  if (find(to)) outbox_.push_pressing({.to = to, .body = encode(message), .is_urgent = urgent});
 }
 
 void Links::gossip(Peer to, const Bytes& message) {

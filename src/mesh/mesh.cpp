@@ -280,7 +280,9 @@ std::span<const Peer> Mesh::outsiders() const { return parts_->gate.outsiders();
 bool Mesh::is_outsider(Peer peer) const { return parts_->gate.is_outsider(peer); }
 uint64_t Mesh::outsider_changes() const { return parts_->gate.changes(); }
 
-void Mesh::post(Peer to, Bytes letter) { parts_->links.send(to, MeetingLetter{std::move(letter)}); }
+void Mesh::post(Peer to, Bytes letter, bool urgent) {
+  parts_->links.send(to, MeetingLetter{std::move(letter)}, urgent);
+}
 
 std::optional<Mesh::Letter> Mesh::poll_letter() {
   while (!parts_->letters.empty()) {

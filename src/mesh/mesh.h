@@ -181,7 +181,8 @@ class Mesh {
     Peer from;
     Bytes bytes;
   };
-  void post(Peer to, Bytes letter);
+  // An urgent one waits behind nothing else that the mesh has for its links.
+  void post(Peer to, Bytes letter, bool urgent = false);
   std::optional<Letter> poll_letter();
   bool has_link(Peer peer) const;
   // The linked members that this node gossips with. Together they join up the whole meeting.

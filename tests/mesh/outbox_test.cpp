@@ -19,6 +19,14 @@ TEST(Outbox, GossipWaitsForABurstOfPressingLettersButNotForAStandingQueue) {
   }
 }
 
+TEST(Outbox, UrgentLettersGoFirstAndInOrderEvenWhenItIsFull) {
+  Outbox outbox;
+  for (int letter = 0; letter < 2000; ++letter) outbox.push_pressing({.to = Peer{0}, .body = Bytes(10)});
+  for (const uint16_t peer : {1, 2})
+    outbox.push_pressing({.to = Peer{peer}, .body = Bytes(10), .is_urgent = true});
+  for (const uint16_t peer : {1, 2, 0}) EXPECT_EQ(outbox.pop().value().to, Peer{peer});
+}
+
 TEST(Outbox, IsSwampedByACrowdOnlyOnAThinUplinkAndThenServesTheFavouredFirst) {
   Outbox outbox;
   for (uint16_t peer = 0; peer < 30; ++peer) outbox.push_gossip(Peer{peer}, Bytes(600));
