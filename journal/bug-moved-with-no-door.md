@@ -1,6 +1,7 @@
 # A member that moves when no open member is left is never found again
 
 **How it showed.** With the three open members dead, one of six behind cones moved, and had no link two minutes later. In chaos seed 9200179 two of three open members leave, half of the rest move for 13 s, and meanwhile nobody has a link.
+In seed 9200029, 45 of 64 open members are paused for good, 48 members move, and the other 19 open ones are among the 48 that then have no link.
 
 **Cause.** No NAT lets in a datagram from an address that it has not sent to, and nobody knows the new one.
 

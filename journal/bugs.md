@@ -54,6 +54,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [windows-files](bug-windows-files.md): On Windows a log was replaced though it could not be kept, and a key that another program held was read as empty.
 - [late-recording-sign](bug-late-recording-sign.md): A latecomer took part for seconds before it was shown that somebody records.
 - [recorder-asleep](bug-recorder-asleep.md): After a sleep the recorder encoded all of it as silence before it saved anything more.
+- [removal-behind-a-crowd](bug-removal-behind-a-crowd.md): A removal waited behind a crowd's questions at a thin door.
 
 ## Security
 

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "meeting/outbox.h"
+#include "meeting/rig.h"
+
 namespace tidemesh::meeting {
 namespace {
 
@@ -32,6 +35,17 @@ TEST(CatchUp, NeedNotHearAgainFromOneWhoseOrdersHaveAllCome) {
   EXPECT_FALSE(node.done());
   node.note(kStart + 200ms, Peer{3}, kAgrees);
   EXPECT_TRUE(node.done());
+}
+
+TEST(CatchUp, IsNotEndedByASummaryThatStillWaitedWhenItsSenderHeardOfARemoval) {
+  const Log log = founded_log();
+  Counters counters;
+  Mesh mesh{{}, counters, kStart};
+  Outbox outbox{log, mesh, counters, kStart};
+  outbox.send(Peer{1}, Summary{}, Outbox::Priority::order);
+  ASSERT_TRUE(outbox.is_talking());
+  outbox.push_order(Peer{2}, entry_by(kAda.id(), 1, Removal{kBo.id()}), true);
+  EXPECT_FALSE(outbox.is_talking());
 }
 
 TEST(CatchUp, NodesThatAllStartTogetherBelieveEachOtherOnceNobodyKnowsMore) {
