@@ -15,14 +15,14 @@
 - A peer obliges up to four at once, within half of its upload, and a refusal is known after a round trip.
 - Repeats go on, every 20 s after the 24th.
 
-**Tests.** `StandingQueues.AreNotChargedToASlowDownlinkThatWasFoundFree` and `NorToThoseWhoWaitForTheirProbe`.
+**Tests.** `StandingQueues.AreNotChargedToASlowDownlinkThatWasFoundFree` and `NorToThoseWhoWaitForTheirProbe`, and `LoadProbe.*`.
 
 **Tried against it.** `chaos --queues --seed 7100034` then had a margin of -1.9 ms: five probes that each rose by about a millisecond added up to a pass, which the vote used to hide.
 A mean rise that is beyond doubt is now no pass, however small (`StandingQueues.ASmallRiseThatIsBeyondDoubtIsNoPass`).
 `--late-queues --seed 7200063` had -8.2 ms: a download made the line seem short, and a load of 100 kbit/s passed. A load that was fitted only to an estimate of the line
-now leaves the vote to decide, as before, and so does a colleague's pass unless it was telling (`NorIsALoadThatWasFittedToAWrongEstimate`).
+now leaves the vote to decide, as before, and so does a colleague's pass (`NorIsALoadThatWasFittedToAWrongEstimate`).
 
-**Cost.** A strong member sends up to 20 Mbit/s of others' probes, not 5. A peer that fakes a probe has less in its way: the other links must be at their floors, but need not have been level for 3 s.
+**Cost.** A strong member sends up to 20 Mbit/s of others' probes, not 5. It takes [two peers' passes](bug-lying-probe-peer.md) to end the charge without the vote.
 
 **What is left.** Under 20 ms of jitter, or where nobody can send 10 Mbit/s, the repeats still take from 5 s to half a minute.
 

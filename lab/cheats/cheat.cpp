@@ -34,7 +34,7 @@ std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, In
       {"crowd", make_crowd},     {"forge", make_forge},     {"impersonate", make_impersonate},
       {"frameup", make_frameup}, {"amplify", make_amplify}, {"swallow", make_swallow},
       {"beg", make_beg},         {"boast", make_boast},     {"glut", make_glut},
-      {"hush", make_hush},       {"drip", make_drip},
+      {"hush", make_hush},       {"flatter", make_flatter}, {"drip", make_drip},
   };
   return makers.at(how)(node, now);
 }

@@ -76,5 +76,6 @@ std::unique_ptr<Cheat> make_swallow(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_hush(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_drip(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_glut(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_flatter(Node::Insides node, Instant now);
 
 }  // namespace tidemesh::lab

@@ -134,7 +134,8 @@ struct Flood {
 };
 // They are played in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
-    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast", "beg", "glut", "hush", "drip",
+    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow",
+    "boast", "beg",   "glut",        "hush",    "drip",    "flatter",
 };
 struct TurnCheat {
   std::string how;  // one of those

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "mesh/budgets.h"
 #include "mesh/links.h"
@@ -84,20 +85,33 @@ class LoadProbe {
     std::optional<Lighter> lighter;
     Duration pause = kShortestPause;
     int failures = 1;  // that no pass has made up for. It begins at one, since other traffic can fake a pass
+    bool seconds = false;  // the running one is only to bear another peer's out
     bool adds_up = false;  // the running one is only for the Tally
   };
   // A probe that is too light or too noisy to tell is repeated, since the mean of many rises is sharper.
-  struct Tally {
-    bool overran =
-        false;  // the full load once seemed to fill the line, which a burst of other traffic can fake
-    int tries = 0;
-    int count = 0;
-    double rise_ms = 0;  // these four are sums
+  struct Sums {
+    double count = 0;
+    double rise_ms = 0;
     double squared_rise = 0;
-    Duration tolerance{};
-    Duration telling_rise{};
+    double tolerance_ms = 0;
+    double telling_rise_ms = 0;
 
-    void halve();
+    void add(const Sums& more, double weight = 1);
+    bool show_no_queue() const;
+  };
+  struct Tally {
+    // With whom the full load once seemed to fill the line, which a burst of other traffic can fake.
+    std::optional<Peer> overran;
+    int tries = 0;
+    std::map<Peer, Sums> by_peer;
+
+    Sums total(std::optional<Peer> without = std::nullopt) const;
+  };
+  // A peer can fake a pass, so none is decisive until a second peer's bears it out.
+  struct Voucher {
+    Peer peer;  // the latest whose pass would be decisive if it could be trusted
+    Instant at;
+    bool overran_twice = false;  // its full load overran the line, and so did a second one
   };
   // One for whose probe this node is sending.
   struct Obliged {
@@ -105,16 +119,24 @@ class LoadProbe {
     Instant until;
   };
 
-  std::optional<Peer> choose_peer();
+  std::vector<Peer> strong_peers() const;
+  std::optional<Peer> choose_peer(Instant now, Direction direction);
+  std::optional<Peer> voucher(Instant now, Direction direction) const;
+  // Takes the word of a peer whose pass would be decisive. True if it is.
+  bool vouch(Instant now, Direction direction, Peer peer);
+  void conclude_overrun(Instant now, Direction direction, Lighter lighter);
+  bool is_only_peer(Peer peer) const;
+  bool wants_second_opinion(Instant now, Direction direction) const;
+  void begin_if_wanted(Instant now, Direction direction);
   void begin(Instant now, Direction direction);
   void finish(Instant now, Direction direction);
   bool is_uplink_slow(Peer peer, Duration tolerance);
   bool would_show_on_slow_uplink(Duration tolerance);
   Rate load_of(Direction direction);
   bool wants_repeat(Direction direction) const;
-  void add_up(Instant now, Direction direction, Duration rise, Duration tolerance);
+  void add_up(Instant now, Direction direction, Peer peer, Duration rise, Duration tolerance);
   void conclude(Instant now, Direction direction, bool decisive);
-  void count_pass(Instant now, Direction direction, Duration tolerance, bool slow);
+  void count_pass(Instant now, Direction direction, Peer peer, Duration tolerance, bool slow);
   void take_result(Instant now, const Probed& probed, Duration nearest_rtt, bool decisive);
   // Returns about how many bytes that will be.
   size_t plan(Instant now, Peer to, const AskLoad& ask, bool wants_echo);
@@ -131,6 +153,7 @@ class LoadProbe {
   bool is_source_ = false;
   std::array<Trial, 2> trials_;
   std::array<Tally, 2> tallies_;
+  std::array<std::optional<Voucher>, 2> vouchers_;
   std::array<Instant, 2> rose_at_{kLongAgo, kLongAgo};  // when a load last raised the delay plainly
   Floor padding_lag_;  // behind the small datagrams, in all probes of the uplink since a conclusive one
   std::deque<Planned> planned_;  // soonest first

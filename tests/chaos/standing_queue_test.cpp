@@ -158,6 +158,48 @@ TEST(StandingQueues, NorIsALoadThatWasFittedToAWrongEstimate) {
   expect_nothing_late(try_scenario(draw_late_queue_scenario(7200063)));
 }
 
+// The viewers' first links are timed just before their downloads begin, whose queues then keep still.
+TEST(StandingQueues, NorIsALoadThatIsShorterThanTheQueue) {
+  for (const int seed : {1, 5, 6}) {
+    expect_nothing_late(try_scenario(fmt::format(R"(
+seed = {}
+duration_s = 22
+warmup_s = 8
+network = {{ regions = ["a"], rtt_ms = [[10]], loss = 0.02, jitter_ms = 5 }}
+group = [
+  {{ name = "home", count = 6, up_kbps = 50000, down_kbps = 300000, access_ms = 2, nat = "none" }},
+  {{ name = "viewer", count = 8, up_kbps = 50000, down_kbps = 300000, cap = [1000, 10000], access_ms = 2, buffer_ms = 500, start_s = [3, 3.1], stall_ms = [0, 70], stall_every_s = 5, hiccup_ms = [0, 15], clock_offset_ms = [-3600000, 3600000] }},
+]
+camera = [{{ who = {{ group = "home", count = 2 }} }}]
+event = [{{ at_s = 3.63, do = "bulk", direction = "down", who = {{ group = "viewer" }} }}]
+)",
+                                                 seed)));
+  }
+}
+
+// One of the four who can put up a load makes every probe pass.
+TEST(StandingQueues, NorIsTheWordOfOnePeer) {
+  for (const auto& [buffer_ms, seed] : {std::pair{60, 3}, {200, 3}}) {
+    expect_nothing_late(try_scenario(fmt::format(R"(
+seed = {}
+duration_s = 22
+warmup_s = 8
+network = {{ regions = ["a"], rtt_ms = [[10]], loss = 0.01, jitter_ms = 2 }}
+group = [
+  {{ name = "home", count = 3, up_kbps = 20000, down_kbps = 50000, access_ms = 2, nat = "none" }},
+  {{ name = "liar", count = 1, up_kbps = 100000, down_kbps = 100000, access_ms = 2, nat = "none", watch = 0 }},
+  {{ name = "viewer", count = 3, up_kbps = 2000, down_kbps = 100000, access_ms = 2, buffer_ms = {}, start_s = [3, 8], wall_error_ms = [-3600000, 3600000] }},
+]
+camera = [{{ who = {{ group = "home", count = 1 }} }}]
+event = [
+  {{ at_s = 0, do = "bulk", direction = "down", who = {{ group = "viewer" }} }},
+  {{ at_s = 2, do = "cheat", how = "flatter", who = {{ group = "liar" }} }},
+]
+)",
+                                                 seed, buffer_ms)));
+  }
+}
+
 // Each has a floor of 70 to 80 ms, and so no time for half of its round trip. Its media leave no floor level,
 // and the probe's own load makes it lose as a full buffer does.
 TEST(StandingQueues, AreNotChargedToASlowDownlinkThatWasFoundFree) {
