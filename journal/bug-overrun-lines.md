@@ -1,6 +1,6 @@
 # A line that shrinks untold, or is a token bucket, is overrun
 
-**This is mostly mended.** A cap that the user gives was kept in all of these. It is the line's own rate that was exceeded.
+**This is mostly mended.** A cap that the user gives was kept in all of these. It is the line's own rate that was exceeded. The longer probes that mended it [could exceed a cap](bug-probes-over-the-cap.md).
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |

@@ -20,6 +20,12 @@ class ByteLog {
     while (marks_.front().at < now - kMemory) marks_.pop_front();
   }
 
+  // The last so many that were added really passed this much later.
+  void postpone(size_t bytes, Duration by) {
+    last_at_ += by;
+    marks_.push_back({last_at_, total_ - bytes});
+  }
+
   // After `from`, up to and including `to`.
   double between(Instant from, Instant to) const { return static_cast<double>(through(to) - through(from)); }
   Rate rate(Instant from, Instant to) const { return Rate::of(between(from, to), to - from); }

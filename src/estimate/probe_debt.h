@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/datagram.h"
 #include "estimate/byte_log.h"
 
@@ -9,40 +11,40 @@ namespace tidemesh {
 // within a limit. A node that is not busy never waits for it.
 class ProbeDebt {
  public:
-  void on_sent(Instant now, size_t packet_bytes) { sent_.add(now, packet_bytes); }
+  void on_sent(Instant now, size_t packet_bytes) {
+    if (now != sent_.last_at()) batch_bytes_ = 0;
+    batch_bytes_ += packet_bytes;
+    sent_.add(now, packet_bytes);
+  }
   void on_probe(Instant now, Rate limit) {
     probed_at_ = now;
     limit_ = limit;
   }
-  // What was last sent left the host this much later than it was stamped, and so stays in the second longer.
+  // What was last sent left the host this much later than it was stamped, and counts from then.
   void left_late(Duration by) {
-    const Instant at = sent_.last_at();
-    if (by < lateness(at)) return;
-    late_by_ = std::min(by, kMostLateness);
-    late_until_ = at + kSecond + late_by_;
+    const size_t bytes = std::exchange(batch_bytes_, 0);
+    if (by < kHarmlessLateness || bytes == 0) return;
+    if (probed_at_ == sent_.last_at()) probed_at_ += by;
+    sent_.postpone(bytes, by);
   }
-  Rate sent_lately(Instant now) const { return Rate::of(sent_.between(now - second(now), now), 1s); }
+  Rate sent_lately(Instant now) const { return Rate::of(sent_.between(now - kSecond, now), 1s); }
 
   // When there is room for another datagram.
   Instant room_at(Instant now) const {
-    const Instant until = probed_at_ + second(now);
+    const Instant until = probed_at_ + kSecond;
     if (now >= until) return now;
     const double most = limit_.bytes_in(kUsed) - kMaxDatagramBytes - kIpv6UdpBytes;
-    return std::clamp(sent_.since_when_at_most(most) + second(now), now, until);
+    return std::clamp(sent_.since_when_at_most(most) + kSecond, now, until);
   }
 
  private:
-  // Both leave room for a host that sends late, and for the burst that makes up for it.
+  // Both leave room for a host that is harmlessly late in sending, and for the burst that makes up for it.
   static constexpr Duration kSecond = 1020ms;
   static constexpr Duration kUsed = 990ms;
-  static constexpr Duration kMostLateness = 900ms;  // for which the log has room
-
-  Duration lateness(Instant now) const { return now < late_until_ ? late_by_ : 0ms; }
-  Duration second(Instant now) const { return kSecond + lateness(now); }
+  static constexpr Duration kHarmlessLateness = 5ms;
 
   ByteLog sent_;
-  Duration late_by_{};
-  Instant late_until_ = kLongAgo;
+  size_t batch_bytes_ = 0;  // stamped with the latest moment, and not yet known to have left
   Instant probed_at_ = kLongAgo;
   Rate limit_;
 };

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/datagram.h"
+
 namespace tidemesh {
 namespace {
 
@@ -95,8 +97,7 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
 
   const double padding = bucket_.tokens(mark_of(now, line), round_->hint.value_or(line.rate()));
   const double bytes = padding + round_->bytes;
-  const bool fits_cap = !cap || line.passed().between(now - 1s, now) + bytes < cap->bytes_in(990ms);
-  if (!fits_cap || !has_room(now, line, bytes, cap.has_value())) {
+  if ((cap && !fits_cap(now, line, bytes, *cap)) || !has_room(now, line, bytes, cap.has_value())) {
     round_->caution.reset();
     if (now > round_->ready_at + kShrinkCheckEvery) end_round(now, line, cap);
     return {};
@@ -107,6 +108,13 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
   ++round_->probes;
   line.expect_queue(now, std::min(line.rate().time_for(round_->bytes), kUsualSpread));
   return sizes_of(padding, round_->bytes);
+}
+
+// A node that has just restarted may have used its whole cap until then, and has no record of that.
+bool Prober::fits_cap(Instant now, const LineEstimator& line, double bytes, Rate cap) const {
+  const Duration unrecorded = started_at_ + 1s - now;
+  const double before = unrecorded > 0s ? cap.bytes_in(unrecorded) + kMaxDatagramBytes : 0;
+  return before + line.passed().between(now - 1s, now) + bytes < cap.bytes_in(990ms);
 }
 
 // A probe or a key frame can cause a small cut, which is no change, and buys no time.

@@ -24,6 +24,7 @@ class Prober {
 
   // Call once, when the node first sends.
   void on_start(Instant now) {
+    started_at_ = now;
     leeway_.open(now);
     leeway_.lengthen();
   }
@@ -66,6 +67,7 @@ class Prober {
 
   std::optional<Round> begin_round(Instant now, const LineEstimator& line, std::optional<Rate> cap);
   void weigh_cut(Instant at, const LineEstimator& line);
+  bool fits_cap(Instant now, const LineEstimator& line, double bytes, Rate cap) const;
   bool has_room(Instant now, const LineEstimator& line, double bytes, bool capped);
   bool has_fallen(const LineEstimator& line) const;
   bool has_bucket() const;
@@ -85,6 +87,7 @@ class Prober {
 
   Random random_;
   std::optional<Round> round_;
+  Instant started_at_ = kLongAgo;
   Instant shrink_check_at_ = kLongAgo;
   Instant growth_check_at_ = kLongAgo;
   Bucket bucket_;

@@ -43,7 +43,7 @@ TEST(ProbeDebt, ALightLoadNeverWaitsForALongProbe) {
 }
 
 TEST(ProbeDebt, NoSecondThatHoldsAProbeHoldsTooMuchEvenIfItLeftLate) {
-  for (const Duration late : {0ms, 100ms}) {
+  for (const Duration late : {0ms, 100ms, 1500ms, 5000ms}) {
     Sender sender;
     sender.run(2s, 300);
     sender.debt.on_probe(sender.now, kLimit);
@@ -52,6 +52,17 @@ TEST(ProbeDebt, NoSecondThatHoldsAProbeHoldsTooMuchEvenIfItLeftLate) {
     EXPECT_LE(sender.busiest, kLimit);
     EXPECT_LT(sender.waited, 600ms);
   }
+}
+
+TEST(ProbeDebt, NorIfALongerStallCameJustBeforeIt) {
+  Sender sender;
+  sender.run(2s, 300);
+  sender.send(300, 200ms);
+  sender.run(700ms, 300);
+  sender.debt.on_probe(sender.now, kLimit);
+  sender.send(400'000, 150ms);
+  sender.run(3s, 970);
+  EXPECT_LE(sender.busiest, kLimit);
 }
 
 }  // namespace

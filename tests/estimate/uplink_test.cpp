@@ -195,6 +195,15 @@ TEST(UplinkCapacity, WithNoCapNoSecondHoldsMoreThan85PerCentOfALineThatIsWantedI
   }
 }
 
+TEST(UplinkCapacity, ANodeThatHasJustStartedTakesItsCapForUsedUntilThen) {
+  const Rate cap = Rate::from_kbps(400);
+  UplinkCapacity uplink{cap, std::nullopt, 1};
+  Instant now{};
+  for (; now < Instant{} + 300ms; now += 20ms) uplink.on_sent(now, 1000);
+  EXPECT_TRUE(uplink.poll_probe(now, cap).empty());
+  EXPECT_FALSE(uplink.poll_probe(now + 200ms, cap).empty());
+}
+
 TEST(UplinkCapacity, AnIdleBucketThatShrankUnseenIsNotOverrunOnceItIsNeeded) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     UplinkModel model(mbps(50), 20, seed);

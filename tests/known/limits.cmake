@@ -38,3 +38,5 @@ known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROK
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/jittery-policer.toml --threads 1)
 known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
+known_bug(limits/quick-restarts sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/quick-restarts.toml --threads 1)

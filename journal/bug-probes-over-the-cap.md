@@ -1,0 +1,19 @@
+# Long probes took a node over the cap that it was given, around a stall or a restart
+
+**How it showed.** Sixteen meetings of 11 had caps of 60 to 2,500 kbit/s on wider lines, and three members restarted within 50 ms every 4 s. There were 75 breaches, of up to 34%.
+Before a probe could be a third of a second of the cap, there were none. In `ProbeDebt`'s own test, a probe that left 1.5 s late put 37% too much into a second.
+
+**Causes.**
+1. The debt remembered one stall, the longest, and no more than 900 ms of it. A probe that left late after a longer stall, or later than that, was forgotten while it was still in the second.
+2. A new run took the second before its start for empty, and probed into it.
+3. A run that is killed just after a long probe leaves a debt that the next run does not know of.
+
+**Fix.** What left late is logged at the time when it left. A node takes its cap for used in full until it started, and probes only with what it has saved since. That leaves 13 of those breaches.
+
+**Tests.** `ProbeDebt.NoSecondThatHoldsAProbe*`, `ProbeDebt.NorIfALongerStall*`, `UplinkCapacity.ANodeThatHasJustStarted*`.
+
+**Cost.** A node with a thin cap may take its first look at its line up to a second later. No format changed.
+
+**Still open.** The third cause, by up to 40% for that one second: `known.limits/quick-restarts`. A probe behind a deep bucket can be most of a second's cap, so only a second of silence at every start would rule it out. That was not tried.
+
+**Tried.** Keeping to 60% of the cap in the first second still left 6 breaches, and slows every join.
