@@ -14,4 +14,7 @@ but the harm of a miss counts everybody behind a gateway, and outweighs it. Only
 **Tried.** A whole deadline in place of half left `limits/rationed` with a freeze of 22 s. Relays that drop parity in the same way gained nothing.
 Without the 80%, the death of a gateway froze its viewers for over a third of a second in two shaken runs of five. With it that is one of seven, and before the rule it was none of seven.
 
+A failover among nearly full uplinks pays for it too: `known.limits/failover-when-full` played 96.5 to 97.8% on three seeds, and 98.0 to 98.5% without the rule. It broke promise 3 either way.
+With 97% in place of 80% it played as without the rule, but `limits/rationed` then fell under its floors in five shaken runs of nine, against three. Keeping the spares that go with answers did not help.
+
 **Still open.** That scenario stays just under 98%. A ceiling of 500 kbit/s, for the 700 that it settles at, kept the promise on one seed of three.

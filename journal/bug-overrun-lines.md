@@ -20,7 +20,8 @@ A member whose uplink is 83 kbit/s misses frames that it watches on five seeds o
 ## What cannot be mended
 A queue forms behind a bucket of depth B and rate R only when some stretch of t seconds carries more than B + Rt. If no second carries more than R, no stretch carries more than R(t + 1). So when B is a second's worth
 or more, a node that keeps within R sees exactly the same whether or not the line has come back. It must either overfill a line that may still be short, or stay low for good. It overfills, 30 s after its leeway ends and then ever more rarely.
-`known.outages/bucket-stays-short` shows the one price, and `known.outages/bucket-long-dip` the other. `caps/starved-bucket` ends before the first such look.
+`known.outages/bucket-stays-short` shows the one price, and `known.outages/bucket-long-dip` the other. `caps/starved-bucket` ends before the first such look, which comes at 50 s and offers four times the line's rate.
+The proof does not cover shallower buckets, but a busy node overfills those too: one of 0.64 s by 32%, though not one of 0.32 s.
 
 ## Still open
 - A node that restarts behind a line of 300 kbit/s, with a cap of 10 Mbit/s, overruns it with its handshakes alone (`known.limits/restart-on-a-trickle`). Pacing every join for so thin a line was not tried.

@@ -135,6 +135,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 
 ## Caps, steady rates and the 98%
 
+- [padding-from-thin-cameras](bug-padding-from-thin-cameras.md): A viewer's padding cost cameras on thin uplinks a third of their rate.
 - [probes-over-the-cap](bug-probes-over-the-cap.md): Long probes took a node over the cap that it was given, around a stall or a restart.
 - [overrun-lines](bug-overrun-lines.md): A line that shrinks untold, or is a token bucket, is overrun.
 - [missed-step](bug-missed-step.md): A camera stays low for good after its limit has stepped up.

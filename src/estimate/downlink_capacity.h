@@ -30,6 +30,7 @@ class DownlinkCapacity {
   void update(Instant now);
   // How many bytes of padding to ask others for now, to see whether the line has grown; mostly none.
   size_t poll_probe(Instant now);
+  bool is_on_trial() const { return trial_.has_value(); }
 
   // Nothing while the line is ample.
   std::optional<ShortDownlink> shortage() const;

@@ -29,6 +29,8 @@ constexpr size_t kUsualRequest = 6;
 constexpr size_t kLargestRequest = 24;
 // With this gap after each datagram owed, obliging others takes at most 1 Mbit/s however much they ask.
 constexpr Duration kGapPerDatagram = 10ms;
+constexpr Rate kThinUplink = Rate::from_kbps(4000);
+constexpr size_t kFewestToPad = 2;  // what one obliges with would not fill most lines
 
 Bytes record_of(Kind kind) { return {kProbeRecord, static_cast<uint8_t>(kind)}; }
 
@@ -100,9 +102,18 @@ std::vector<Peer> Probes::candidates() const {
   return apart;
 }
 
+// Padding goes ahead of frames, so on a thin uplink a camera would pay for it with its rate.
+std::vector<Peer> Probes::with_upload_to_spare() const {
+  std::vector<Peer> spare = candidates();
+  std::erase_if(spare, [&](Peer peer) {
+    const Member& member = mesh_.member(peer);
+    return member.camera && member.strength < kThinUplink;
+  });
+  return spare.size() < kFewestToPad ? candidates() : spare;
+}
+
 // The next few in turn, in case one of them is what held up the last probe.
-std::vector<Peer> Probes::take_turns(size_t count) {
-  const std::vector<Peer> all = candidates();
+std::vector<Peer> Probes::take_turns(const std::vector<Peer>& all, size_t count) {
   std::vector<Peer> chosen;
   while (chosen.size() < std::min(count, all.size())) chosen.push_back(all[turn_++ % all.size()]);
   return chosen;
@@ -119,7 +130,7 @@ bool Probes::can_probe(Instant now) {
 }
 
 void Probes::start(Instant now, std::span<const size_t> sizes) {
-  lanes_ = take_turns(std::clamp<size_t>(sizes.size() / kFewestInALane, 1, kLanes));
+  lanes_ = take_turns(candidates(), std::clamp<size_t>(sizes.size() / kFewestInALane, 1, kLanes));
   origins_.assign(lanes_.size(), std::nullopt);
   for (const size_t bytes : sizes) probe_.push_back({bytes, probe_.size() % lanes_.size()});
   done_at_ = now + kLongestWait;
@@ -145,10 +156,11 @@ std::optional<std::vector<ProbeDatagram>> Probes::poll_result(Instant now) {
   return std::exchange(probe_, {});
 }
 
-void Probes::ask_for(size_t bytes) {
+void Probes::ask_for(size_t bytes, bool lasting) {
   if (bytes == 0) return;
   const size_t datagrams = divide_up(bytes, kPaddingBytes + kPacketOverheadBytes);
-  const std::vector<Peer> peers = take_turns(std::min(kLanes, divide_up(datagrams, kUsualRequest)));
+  const std::vector<Peer> peers = take_turns(lasting ? with_upload_to_spare() : candidates(),
+                                             std::min(kLanes, divide_up(datagrams, kUsualRequest)));
   for (const Peer peer : peers) {
     Bytes request = record_of(Kind::request);
     request.push_back(static_cast<uint8_t>(std::min(divide_up(datagrams, peers.size()), kLargestRequest)));

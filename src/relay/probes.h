@@ -23,16 +23,18 @@ class Probes {
   // The probe, once its reports are in or overdue.
   std::optional<std::vector<ProbeDatagram>> poll_result(Instant now);
 
-  // To probe the downlink: asks the nearest few for that much padding between them.
-  void ask_for(size_t bytes);
+  // To probe the downlink: asks the nearest few for that much padding between them. `lasting` is for a trial,
+  // which goes on asking.
+  void ask_for(size_t bytes, bool lasting);
   // Those requests, reports, and padding that others asked for. They keep to the pace.
   bool has_transmit() const { return !letters_.empty() || owed_ > 0; }
   bool poll_transmit(Instant now, Datagram& out);
 
  private:
   std::vector<Peer> candidates() const;
+  std::vector<Peer> with_upload_to_spare() const;
   bool has_candidates() const;
-  std::vector<Peer> take_turns(size_t count);
+  std::vector<Peer> take_turns(const std::vector<Peer>& all, size_t count);
   void note_arrival(Instant arrived, Peer from, uint16_t number);
   void handle_report(Instant now, Peer from, Reader& in);
 

@@ -40,3 +40,5 @@ known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN pro
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
 known_bug(limits/quick-restarts sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/quick-restarts.toml --threads 1)
+set(floors_limits/failover-when-full on_time=0.93 rate_kbps=250)  # no pair has 300 frames
+known_breach(limits/failover-when-full "3" --threads 1)
