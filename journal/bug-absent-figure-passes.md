@@ -5,3 +5,5 @@
 **Cause.** It was added to the excused figures when thumbnails were built.
 
 **Fix.** It is no longer excused. **Test:** `judge.Figures.ALimitOnSwitchingIsMissedWhereNobodySwitched`. It cost nothing.
+
+**Found by** the review of b8965d0, in its part on the tests and the journal.

@@ -11,3 +11,5 @@
 **Cost.** A gateway for more streams than fit advertises only the first. The format is the same.
 
 **Attacked.** The reproducer passes. The largest mesh messages and greetings were added up by hand, and fit. A subscriber to 200 streams did push another's out of the advert: see [the routes](bug-routes-filled.md).
+
+**Found by** the review of b8965d0, in its part on the core.

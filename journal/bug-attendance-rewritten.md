@@ -20,3 +20,5 @@ too, the next two by key stand in after 10 and 20 s, with the time at which they
 
 **Tried against the fix.** Three members who are consecutive by key crashed: it held. With six, the times were 30 to 38 s late, so a departure is now dated by when the mesh first missed the member, which also ends the longer delay for speakers.
 With the first three witnesses asleep for 6 s, nobody wrote a time, so everybody who saw it now stands in, in turn. `Attendance.ThoseWhoCrashTogether...`, `.SomebodyWhoseFirstWitnessesAllSlept...`.
+
+**Found by** the review of b8965d0, in its part on the record, and by the outside check of the promises.

@@ -11,3 +11,5 @@
 **Cost.** Whoever sends half a false frame under a far-off number is no longer barred for that alone. The claim is dropped as before.
 
 **Attacked.** The reproducer passes. But a gateway now dropped a claim that it had passed on without turning wary, and whoever sent such claims was never stopped. Both are [mended](bug-two-frames-for-one-number.md).
+
+**Found by** the review of b8965d0, in its part on the core.

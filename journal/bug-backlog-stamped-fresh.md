@@ -9,3 +9,5 @@
 **Cost.** The last few of such a backlog are missed though they could have been in time.
 
 **Beside it.** A client that stopped sending got no answers for its held frames (`PausedSpeaker.AFrameThatIsHeld...`). And the loop forgot that a released frame had asked for another turn, so that it could wait for the next timer. That has no test: only its timing shows it.
+
+**Found by** somebody who read the code during the round's mending. Who it was is not recorded.

@@ -16,3 +16,5 @@ Tests: `ExpiredCertificate.NorIf...`, `WrongDate.OfAHolderThatKnowsBetter...`. C
 **What cannot be known.** A node whose clock is slow, alone with a holder who lies by as much, receives exactly what it would have received on that earlier day, when it had to let the holder in. No rule can tell the two apart (`known.slow-clock-and-liar`).
 Nor can a node tell most regulars being ahead from itself being slow (`known.outvoted-date`). One member alone moves nothing (`GoodCertificate.*`).
 One whose clock is ahead, with no chair there, errs on the safe side, and shuts holders out.
+
+**Found by** a reviewer who attacked the fix of [the wrong date](bug-wrong-date-beats-later-order.md).

@@ -10,3 +10,5 @@ On a node that is alone, `chat` and `attendance` say that on standard error.
 **Tests.** `Saving.ChatPrintsAllOfALongHistoryThoughTheNodeStalls`, `Saving.ANodeThatIsAloneSaysSoOfItsOrdersAndItsRecord`.
 
 **Cost.** One empty notice, if a history is a multiple of 500.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** By reading both ways in which the loop waits. Nothing was found.
+
+**Found by** the review of b8965d0, in its part on the core.

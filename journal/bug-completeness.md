@@ -16,3 +16,5 @@ Instead every node, at any time, calls a section incomplete while comparisons br
 
 **Tried, and failed.** Taking a run of fetched entries that were all new as agreement. Where pushes work, comparisons fetch too little to tell.
 Counting anybody's old entries made `chat` exit 1 during a flood by made-up keys: `Completeness.ButAFloodByMadeUpKeysDoesNotTakeItAway`.
+
+**Found by** a reviewer who attacked the fix of [partial answers](bug-partial-answers.md).

@@ -11,3 +11,5 @@
 **Cost.** A node with that many contacts, behind a NAT that remembers for over ten minutes, may take itself for open.
 
 **Attacked.** Only by reading, which found nothing.
+
+**Found by** the review of b8965d0, in its part on the core, while reading the code.

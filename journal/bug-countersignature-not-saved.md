@@ -12,3 +12,5 @@ A chair signs a removal again only with the same stamp.
 **Tests.** `OnlyWitness.*`, `Dismissing.ARemovalStaysThoughAVoidOrderHadOverruledIt...`, `Dismissing.AChairWhoIsAppointedAgainDoesNotRenewItsOldRemoval`.
 
 **Cost.** A few more records on the disk, in the same format. Somebody whom a deputy removed and admitted again, both unheard by the organiser, is removed once that deputy is dismissed.
+
+**Found by** a reviewer who attacked the fix of [dismissals](bug-dismissal-loses-orders.md), by reading and with [a seeded test](drawn-meetings.md).

@@ -31,3 +31,5 @@ A removal given while twenty come through thin doors reached the last who served
 
 **Tried, and dropped.** Sending every echo as gossip, backlog or not, left the newcomer of `mesh.Meeting.ANewcomerKnowsTheSourcesAndItsNeighboursWithinASecond` a neighbour short.
 Announcing a newcomer at once when it knew only its door gained nothing that could be measured, and left it no stranger to test its NAT with.
+
+**Found by** the audit. The review of b8965d0 traced it, in its part on outages, and the outside check of the promises showed it too.

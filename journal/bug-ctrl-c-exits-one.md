@@ -11,3 +11,5 @@
 **Cost.** A service manager cannot tell from the exit code that something was unsaved. The log says so.
 
 **Tried against the fix.** The audit's `leave` held 5 times of 5. The test passed 20 times of 20 on a busy machine, half of them under the sanitizers.
+
+**Found by** [the check of the promises at 9466a86](promises-check.md).

@@ -12,3 +12,5 @@ Members can make checksums, and could hide a record inside an entry, where the s
 **Cost.** None. Other nodes take such orders once they have the lost appointment from somebody else.
 
 **Tried against the fix.** [Drawn meetings](drawn-meetings.md) tear writes at any byte and append after them. Only [a countersignature](bug-countersignature-not-saved.md) was found to suffer, by another test.
+
+**Found by** the review of b8965d0, in its part on the record.

@@ -9,3 +9,5 @@
 **Test.** `WrongDate.InLettersThatWaitedWhileAChairSlept...`.
 
 **Cost.** A node whose clock is wrong learns that up to a second later after a pause.
+
+**Found by** a seeded test, `DrawnWithAFlood`.

@@ -17,3 +17,5 @@ Until its last page has come, a changed node of that chair can still give orders
 Taking any member's word for a removal: the dismissed chair makes up a member. [What is left of that](bug-false-witness.md) cannot be closed.
 
 **Tried against the fix.** Torn, repeated and compacted writes [lost a removal](bug-countersignature-not-saved.md), a crash left [half a dismissal](bug-half-a-dismissal.md), and some were [not told](bug-dismissal-not-told.md) of one. All are mended. Two copies of the key that dismissed at once lost no removal, and all ended alike.
+
+**Found by** the review of b8965d0, in its part on the record, and by the outside check of the promises.

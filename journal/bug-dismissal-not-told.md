@@ -10,3 +10,5 @@ And a chair who heard at one moment of its dismissal and of its new appointment 
 **Tests.** `Dismissing.SomebodyWhomOnlyAVoidOrderLetInIsToldSo` and the two after it.
 
 **Cost.** Such an outsider sees that dismissal's pages, which hold the first halves of members' keys, as a door's page does.
+
+**Found by** a reviewer who attacked the fix of [dismissals](bug-dismissal-loses-orders.md), with [a seeded test](drawn-meetings.md).

@@ -12,3 +12,5 @@ The state of the meeting can now overtake the answer, and the page drops the doo
 **Cost.** `done` takes a write and a sync longer; the action takes effect as soon as before. With 3 s put into every sync, the stored doors held an answer up beyond its 20 s, so they now give way to it. A `refused` that speaks of the disk does not mean that nothing changed.
 
 **Tried against the fix.** A trace of `host`, `chair new-link` and `leave` showed each file written, synced and renamed, and its folder synced, before the answer. Nothing broke. No power was cut.
+
+**Found by** the outside check of the promises at b8965d0. The review of the record found the loss after `import-key`.

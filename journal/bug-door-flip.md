@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** Its test was run three times on a busy machine, and passed.
+
+**Found by** the review of b8965d0, in its part on the tests and the journal.

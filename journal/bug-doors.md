@@ -13,3 +13,5 @@ Somebody who may wait for a chair, at a node with no room, is told of the three 
 
 **Attacked.** The reproducer passes. But honest guests were hurt: behind a waiting room or a new link, a newcomer was told of the same three nodes even once those were full, and found no room while others had plenty.
 It is now told of the three strongest with no guests, and of the three hosts with most upload for each guest (`FrontDoors.LeadToRoomForAsLongAsAnyNodeHasSome`). So somebody who waits learns of six nodes, and of more as guests fill those.
+
+**Found by** the review of b8965d0, in its part on security.

@@ -18,3 +18,5 @@ A failover among nearly full uplinks pays for it too: `known.limits/failover-whe
 With 97% in place of 80% it played as without the rule, but `limits/rationed` then fell under its floors in five shaken runs of nine, against three. Keeping the spares that go with answers did not help.
 
 **Still open.** That scenario stays just under 98%. A ceiling of 500 kbit/s, for the 700 that it settles at, kept the promise on one seed of three.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -12,3 +12,5 @@ under the same run, the visitor was sent all media and the list of members, and 
 **Cost.** None.
 
 **Attacked.** The reproducer passes, and reading found no other grant that goes by run alone.
+
+**Found by** the review of b8965d0, in its part on security.

@@ -21,3 +21,5 @@ A claim that is heard first is [still believed](bug-run-claimed-first.md).
 
 Two of those tests passed only by the order of their nodes' runs. A host heard of a made-up node only if it was a partner of the newcomer that had listed it: now whoever refuses such a claim passes it on, once.
 And when the last member to have come before a guest had left, all the others counted as newcomers: now the host remembers who was there.
+
+**Found by** the review of b8965d0, in its part on security.

@@ -14,3 +14,5 @@ who are near on the internet, and the token those at the far end of a tunnel or 
 A LAN behind a NAT that uses public addresses inside is no longer a site.
 
 **Attacked.** Both reproducers pass. Reading found no way to get the token from afar, and no ordinary office that it shuts out.
+
+**Found by** the review of b8965d0, in its part on security.

@@ -10,3 +10,5 @@ Members who had moved behind such a firewall did the same with no liar. And a me
 **Tests.** `HostileMember.ClosesNoDoorBySayingThatDialBacksArrived`, `.WhatItSaysAfterClosingItsLinkIsNotHeard` and `Moving.BehindAFirewallThatDropsDialBacksClosesNoDoor`.
 
 **Cost.** The message that a knock has arrived is 8 bytes longer.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -17,3 +17,5 @@ Each guest opens one short connection every 20 s. The simulated guests do none o
 kept the guest until the next visit. Such a door now accuses by what it has, and the guest waits up to 2 s for it and keeps its line for 10 s.
 
 A second attack found that a guest could miss the countersignature of a removal, and so go back to trusting a removed host. That is [mended](bug-guest-slander.md).
+
+**Found by** the review of b8965d0, in its part on security, while reading the code. docs/security.md already admitted it.

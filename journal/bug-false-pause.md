@@ -19,3 +19,5 @@ Both would need the source to sign that it has paused, several times a second, a
 **Attacked.** Two members who answered that every stream was flowing, through 15 s of silence, cost no speech when it resumed, among 12 members or 50.
 But a gateway that lets one frame in 20 through (the lab's `drip`) is seldom quiet for a second: 88% of frames were on time over the whole call, and the worst pair played 22%.
 Asking sooner would only change how many it lets through. A viewer would have to hold the share of numbered frames that it gets against what others get, without blaming a gateway for its own line. That has not been tried.
+
+**Found by** earlier work on the project. The review of b8965d0 listed it as known.

@@ -13,3 +13,5 @@
 **Tried against the fix.** In [drawn meetings](drawn-meetings.md), with full, slow and lost disks, no message was *Sent* before three other disks had it.
 
 **Tried against the fix.** No false *Sent* was found. [A true one could fail to come](bug-receipts-need-a-link.md).
+
+**Found by** the review of b8965d0, in its parts on the record and on security.

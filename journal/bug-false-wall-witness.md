@@ -11,3 +11,5 @@
 
 **Cost.** Right clocks no longer spare anybody those charges. A source with no peer within 190 ms there and back needs a longer deadline, and `status` says so. Promise 3 does not cover it.
 A viewer behind a download, among weak uplinks, may play nothing while it lasts: of five pairs in that test, one is served where two were.
+
+**Found by** a reviewer who attacked the fix of [late frames on lopsided paths](bug-late-on-lopsided-paths.md).

@@ -20,3 +20,5 @@ Asking for more witnesses only takes more cheats, and loses the removals that fe
 **Tried against the fix.** A member who woke beside the dismissed chair, and heard of the dismissal a second later, countersigned its removal. The first 2 s after a pause or a cut now count as those after a start do (`Dismissing.NorToAMemberWhoWakes...`).
 Considered and not built: to strike off each witness once it has been seen to hold the dismissal. An accomplice need only stay away until then, and the two histories above are the same again.
 That would turn the marked test green, whose accomplice is present, and stop no cheat: a changed node need not even stay away, only show its old hash. It would also cost a new dismissal for each witness that is struck off.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

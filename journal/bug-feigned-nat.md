@@ -11,3 +11,5 @@
 **Cost.** A false verdict of open needs two witnesses to end it, or four if the walled are linked.
 
 **Several together** could still do it. Now they cannot outweigh [a dial-back](bug-false-open.md) that arrives, unless they are most of the meeting. Whoever last got through is asked in every round (`Witnesses.NorDoSeveral`).
+
+**Found by** a reviewer who attacked the fix of [the false verdict of open](bug-false-open.md).

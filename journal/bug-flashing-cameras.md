@@ -12,3 +12,5 @@ In the simulator a viewer took its line for ample 10 times in 54 s, and the came
 **Cost.** After a dip of more than about 10 s, cameras again stayed shed for half a minute or more. [A trial by padding](bug-stays-shed.md) has since replaced the quick looks, and ended that.
 
 **Tried against the fix.** It was read by somebody who did not write it, who found no fault and ran nothing new.
+
+**Found by** [the check of the promises at 9466a86](promises-check.md).

@@ -12,3 +12,5 @@ If the old log could not be given its second name, it was replaced all the same,
 **Cost.** On such a disk, chat and visits rest on the other members' disks.
 
 **Not taken.** Cutting `.log.chat`: it may have the only copy of a message that was confirmed.
+
+**Found by** a reviewer who attacked the fix of [the second compaction](bug-second-compaction-loses-chat.md).

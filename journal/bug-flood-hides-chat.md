@@ -16,3 +16,5 @@ It does so for visits too, and when somebody becomes known: on seed 914043 a vis
 **Still open.** `known.flood-by-a-crowd`. Memory is bounded, and a key that really comes in through an open door does all that a person does, so enough of them squeeze anybody's share until they are removed.
 Messages by a removed member get only the room that is left, since it may be the flooder (`Log.WhatARemovedMemberWrote...`). At first they got none, and any flood pushed them out for good.
 `known.flood-stays-in-sight`: the latest 8,192 are kept whoever wrote them, so a flood stays in sight after its author's removal. Nothing shows who carried it in, and to hide the keys that only a removed member saw would hide real people's confirmed messages too.
+
+**Found by** a reviewer who attacked the fix of [the flood that jammed the store](bug-flood-jams-store.md).

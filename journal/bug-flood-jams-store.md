@@ -17,3 +17,5 @@ in memory and for a newcomer to fetch.
 **Not taken.** Letting entries that are dated ahead give way first: a flood need not be dated ahead. Sparing what each node saw arrive: nodes would never agree again.
 
 **Tried against the fix.** A flood with no chair there and a restart of all, and 40 made-up guests whom a chair saw, each put real messages out of memory. Even shares have since given way to [shares by credit](bug-flood-hides-chat.md).
+
+**Found by** the review of b8965d0, in its parts on the record and on security.

@@ -10,3 +10,5 @@ It signed 137 sightings for 8,192 made-up keys. That gave them full credit and a
 **Tests.** `Rolls.AChairThatHasSavedOnlyMadeUpVisits...`. `.ThoseWhoseVisitsAreInAnOlderLog...` holds as before.
 
 **Cost.** A new kind of record on the disk, of 12 bytes, which older programs skip as damaged.
+
+**Found by** a seeded test, `DrawnWithAFlood`.

@@ -13,3 +13,5 @@ Two more ways were found by reading. 60 made-up keys that fall on a member's pag
 
 **Still open.** `known.sightings-stall`. On a busy machine, 64,000 made-up names took 61 ms of the node's thread whenever credits were reckoned, and 179 ms for any order. Sorted look-ups made the first 23 ms, and only orders that need the sightings now follow them.
 A lock still takes 189 ms. To end it, the sightings would have to be followed a part in each turn, which has not been tried.
+
+**Found by** a reviewer who attacked the fix of [the new link that stranded members](bug-new-link-strands.md).

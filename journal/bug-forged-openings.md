@@ -11,3 +11,5 @@ Whoever returns the cookie, or comes by TCP, draws on a second ration. A connect
 The first of them used to ask whether a check had opened a connection. Now that a cookie comes between, each of its guests has to finish its handshake.
 
 **Cost.** One more round trip for a guest who comes when the first ration is spent, and 2.5 MB from then on. A node may open 512 connections in a second, where it was 256.
+
+**Found by** a reviewer who attacked the fix of [the guests who were crowded out](bug-guests-crowded-out.md).

@@ -10,3 +10,5 @@ Members get in, but guests are not sent to a cone.
 **Tests.** `ForwardedPort.*`.
 
 **Cost.** It is still no door for guests for those five minutes.
+
+**Found by** a reviewer who attacked the fix of [the false verdict of open](bug-false-open.md).

@@ -12,3 +12,5 @@
 `storm` keeps every promise on seed 301 now, and recovers in 0.1 s.
 
 Of 200 drawn meetings from seed 9200001, 39 break promise 3 or 4. So did 39 at b8965d0.
+
+**Found by** earlier work on the project. The review of b8965d0 listed it as known.

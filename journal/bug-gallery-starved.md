@@ -12,3 +12,5 @@ Any other window must pass the first time, as before, and no window may hold a w
 **Checked by somebody else.** It passed three times of three on four cores of a busy machine. It is as strict as before wherever the hosts get a quarter of the time. A starved browser or camera is not excused, and would still fail it.
 With two other browser tests on the same four cores it failed once in two runs: Firefox played 97.65%, while no host waited for over 37% of the time. Why was not found.
 The test is unchanged, and CTest now sets eight cores aside for it.
+
+**Found by** the review of b8965d0, in its part on the tests and the journal.

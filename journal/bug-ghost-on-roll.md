@@ -12,3 +12,5 @@ Before that it looks just like an honest newcomer, and in a rush the visits lag,
 **Cost.** A newcomer with no link to the chair, who has been catching up for over 3 s when the door closes, has not been in and is not on the roll.
 
 **Limits.** A ghost that was put on stays until the mesh gives it up, and for good if the chair's node stops before that (`known.ghost-outlasts-chair`): only that node knows whom it had doubted. To save its doubts has not been tried, and would not help if it stays away. A dismissal's list of witnesses is not corrected.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

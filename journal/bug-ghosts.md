@@ -11,3 +11,5 @@
 **Cost.** A member of long standing who crashes gets no time of leaving if all three of its witnesses have known it for under two minutes, and none had a link to it.
 
 Ghosts also [got on rolls](bug-ghost-on-roll.md).
+
+**Found by** a reviewer who attacked the fix of [old announcements](bug-sleeper.md).

@@ -11,3 +11,5 @@
 **Cost.** A guest's target is now 800 kbit/s at most, which is all that the page asks for. An encoder that overshoots that by more than a quarter for long loses frames.
 
 **Attacked.** The reproducer passes, with 1,020 kbit/s played. Nothing else was tried.
+
+**Found by** the review of b8965d0, in its part on security.

@@ -11,3 +11,5 @@
 **Cost.** At most 64 more entries for every 256.
 
 **Not taken.** Letting the entries of guests who have gone give way first. An older entry that says *here* could then come back from another node.
+
+**Found by** the review of b8965d0, in its part on security.

@@ -12,3 +12,5 @@ and reads the body as further records. The short one hid in there.
 **Cost.** None.
 
 A handshake that is under way is [another matter](bug-forged-handshake.md).
+
+**Found by** the review of b8965d0, in its part on security.

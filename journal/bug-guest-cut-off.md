@@ -15,3 +15,5 @@ so that in an even split the guest goes where the cameras are. If there is nowhe
 **What failed.** Comparing nodes by their numbers alone. In a meeting that is filling up they differ by chance, and a node could have drawn guests by boasting.
 
 **Attacked.** An isolated node's accusation could undo the move: see [the slander](bug-guest-slander.md). `page.guest_faults` now has that cut too. Cuts in large meetings were not tried.
+
+**Found by** the review of b8965d0, in its part on the clients.

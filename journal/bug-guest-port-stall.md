@@ -23,3 +23,5 @@ The same attack now leaves 400 frames of 400.
 **Attacked.** Anybody with the secret, locked out or not, had two ways round the count. The first 256 fragments were free for each of a packet's 147 chunks; now 1,024 steps are free for the whole packet.
 And each of 512 connections had a full share; now only a guest who has been taken in does, and any other has enough for 30 messages a second.
 `AnEndpoint.CountsTheWorkOfManyChunksThoughFewFragmentsAreHeld`, `.GivesAFullShareOfWorkOnlyToGuestsWithASeat`.
+
+**Found by** the review of b8965d0, in its part on security.

@@ -7,3 +7,5 @@
 **Test.** "a message that a lost host may have taken..." in `page.guest_chat`.
 
 **Cost.** The box stays busy until then.
+
+**Found by** a reviewer who attacked the fix of [a guest's lost words](bug-guest-words-lost.md).

@@ -25,3 +25,5 @@ The test of a node that accuses all the others would have passed a guest that be
 **Still open.** [Rolls are shown to those who are shut out](bug-roll-shown.md). 
 **A guest's date.** A guest whose clock was behind took a host whose certificate had expired. A member who shows a certificate and still accuses its holder says that it has expired, so the guest now prefers any other host (`page.guest_date`).
 It takes that one if no other has room, since a guest with a right clock and a lying accuser sees the same bytes, and must not be kept out. A guest whose clock is ahead errs on the safe side. Cost: a member can draw guests away from a host that is in by a certificate alone, until it is removed.
+
+**Found by** a reviewer who attacked the fix of [the false host](bug-false-host.md).

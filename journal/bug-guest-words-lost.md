@@ -13,3 +13,5 @@ A host's receipt waits until the message is on its disk, or with the others.
 **Cost.** The box empties a write and up to a tenth of a second later. While one message waits for a host, the next cannot be sent.
 
 **Tried against the fix.** Read for repeated moves with a message pending, and no loss was found. If the next host refuses it, the words stay in the box though the last host may have passed them on, so they can be sent twice.
+
+**Found by** the review of b8965d0, in its part on the clients.

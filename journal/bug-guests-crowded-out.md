@@ -15,3 +15,5 @@ A place for TCP is kept only by the path that a proven connection is using.
 (`src/webrtc/openings.cpp`): `AnEndpoint.KeepsOpeningsForGuestsThoughAStrangerHasThousandsOfChecks`. One office's guests come in at 208 a second, 400 within 2 s.
 
 Somebody who had the secret and could also forge addresses [could still take them](bug-forged-openings.md).
+
+**Found by** the review of b8965d0, in its part on security.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Limits.** A node remembers its last 1,024 hostings. A guest who came only before those counts as a member again.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

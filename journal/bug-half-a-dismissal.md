@@ -9,3 +9,5 @@
 **Tests.** `HalfADismissal.*`. One of them shows that what the chair orders while the last page is merely on its way is undone by it, removals too; that held before.
 
 **Cost.** None. An order that the chair gave meanwhile, and that falls on a lost page, stands until it is overruled.
+
+**Found by** a reviewer who attacked the fix of [dismissals](bug-dismissal-loses-orders.md).

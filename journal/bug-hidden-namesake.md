@@ -10,3 +10,5 @@ and never for `appoint`, which also takes no name from somebody who is not admit
 **Tests.** `Naming.*` in `test_meeting`.
 
 **Cost.** A chair has to give an id more often.
+
+**Found by** the review of b8965d0, in its part on the record.

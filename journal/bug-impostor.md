@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** The reproducer passes, and reading found nothing.
+
+**Found by** the review of b8965d0, in its part on the clients.

@@ -22,3 +22,5 @@ With the charge alone that is 10 of 10, and with the repeats alone 5. It is `kno
 **Tried against it.** A wall clock that was set through the queue lifted the charge: see [false witnesses](bug-false-wall-witness.md). Still queues of a download on lines of 400 and 1,000 Mbit/s
 played nothing late on one seed each, with wall clocks that were right, false or no witnesses.
 Nor did lines of 320 to 1,000 Mbit/s, or a site behind a download under 20 ms of jitter, on three seeds each, with clocks that were right or no witnesses.
+
+**Found by** earlier work on [standing queues](standing-queues.md). The review of b8965d0 showed it again, in its parts on late frames and on the journal.

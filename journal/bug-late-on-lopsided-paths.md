@@ -45,3 +45,5 @@ Of plain `chaos --lopsided`, 163 seeds with right wall clocks and 190 with wrong
 from a member who had it, and no longer does (`ProvenCall.TheFlagOutlastsANewLinkARestartAndALinkThatLacksIt`). Nor can it be [left out of a newcomer's link](bug-link-without-proof.md).
 With a camera 150 ms lopsided, pauses of either end and a restart made nothing late on three seeds each, nor did a step of its wall clock under the flag. Without the flag, a step of 3 s
 made frames late, until [the reading from before it was kept](bug-stepped-wall-clock.md).
+
+**Found by** the review of b8965d0, in its part on late frames.

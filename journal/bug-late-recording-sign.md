@@ -11,3 +11,5 @@
 **Cost.** Up to four entries twice a second to each node that is catching up, and only while somebody records. No format changed.
 
 **Limits.** Nothing waits for the sign, so a lost datagram can still delay it. It shows only once the latecomer has heard that the recorder is present. And a recording begins as its sign goes out, not when everybody has it.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -13,3 +13,5 @@ Its questions open comparisons, which bring the orders to those who lack them. A
 **Cost.** Leaving within 1.5 s of an order, or while a member lacks one, takes a round trip longer, and up to 5 s if a member has just dropped out. One value of a summary's question has a new meaning.
 
 **Limits.** A member who lies about its disk is still believed if it is the only one that can be reached. No answer can prove that an order will be passed on.
+
+**Found by** a reviewer who attacked the fix of [orders that were left behind](bug-orders-left-behind.md).

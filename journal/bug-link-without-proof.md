@@ -10,3 +10,5 @@
 
 **Cost.** The secret of such a meeting has 192 bits. Earlier programs and guests' pages refuse its founding entry.
 A meeting that an earlier program began keeps its secret, and so its links have only the byte: host it anew with `--new` to have the mark.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -9,3 +9,5 @@
 **Test.** `StandingQueues.NorIsALoadThatIsShorterThanTheQueue`. Its meeting had a margin of -63 ms on 4 of 6 seeds before, and a negative one on none of 10 after.
 
 **Cost.** A probe behind a queue lasts longer, within the same limit as before.
+
+**Found by** a seeded run of `chaos --lines`.

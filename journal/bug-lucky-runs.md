@@ -29,3 +29,5 @@ The samples are too small to say that any one got better or worse.
 most of those are also played with a shake that makes them miss.
 
 **Tried.** No mend yet.
+
+**Found by** the review of b8965d0, in its part on the tests and the journal.

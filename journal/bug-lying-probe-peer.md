@@ -17,3 +17,5 @@ A node with only one peer believes it, since the vote would be that peer's too.
 **Cost.** A slow downlink is charged for one more probe, about 0.7 s. Where only one peer can put up a load, and for those who take a colleague's word, the charge lasts until the vote again.
 
 **What is left.** Two accomplices can still do it, and so can one liar with an honest probe that passes by luck. A queue that keeps perfectly still passes the vote, so there one liar is enough, as it always was.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -20,3 +20,5 @@ Made-up microphones can make a node subscribe to 640 streams, not 256. A guest's
 No call with 600 microphones was played.
 
 **Still open.** Where 256 or more microphones send, a guest gets no camera, and does not hear the rest: `known.guest-among-many-microphones`. Only a program that stops sending is ever silent. The page sends for as long as it is unmuted.
+
+**Found by** the review of b8965d0, in its part on the core.

@@ -17,3 +17,5 @@ The verifier, the route, the sequence and the seal all begin afresh when a run c
 **Tried.** Comparing the signer alone stopped the forgery, but the test showed that the true owner was still not heard.
 
 **Attacked.** Both reproducers pass. A run that changed hands seven times a second got honest gateways shunned, which is [mended](bug-two-frames-for-one-number.md).
+
+**Found by** the review of b8965d0, in its part on security.

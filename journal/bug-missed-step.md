@@ -17,3 +17,5 @@ A fall to half of the load is answered in 0.2 s, whatever came before. The first
 `Camera.AnswersACollapseAtOnceThoughItsLimitHasWandered`.
 
 **Cost.** Each new sign is one more way for a limit that moves by itself to move a target late.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -9,3 +9,5 @@
 **Test.** `MixFlood.ADatagramOfAHundredMixesIsSolvedThreeTimesAtMost`.
 
 **Cost.** None.
+
+**Found by** somebody who read the code during the round's mending. Who it was is not recorded.

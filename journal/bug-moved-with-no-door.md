@@ -8,3 +8,5 @@ In seed 9200029, 45 of 64 open members are paused for good, 48 members move, and
 **Not fixed.** There is nobody that the member could tell. A port that somebody has forwarded, or any open member that stays where it is, ends it. A server would too, and there is none.
 
 **Test.** `known.moved-with-no-door`.
+
+**Found by** earlier work on the project. The review of b8965d0 listed it as known.

@@ -30,3 +30,5 @@ now leaves the vote to decide, as before, and so does a colleague's pass (`NorIs
 | --- | --- | --- |
 | `limits/charge`: on time, worst pair | 95.8%, 0% | 99.7%, 85% |
 | `nasty/three-people`: shaken runs that break promise 3 | 7 of 10 | 3 of 10 |
+
+**Found by** earlier work on the project. The review of b8965d0 listed it as known.

@@ -19,3 +19,5 @@ So a bolder goal would trade promise 3 for the rate, as it [did before](thin-rel
 | `known.long-batches` | A node is back at its usual batch 500 turns after its machine has room. | After an overrun it stays doubled for 10 s, which adds about a millisecond to each hop. | Rates should come back first. A shorter wait can be judged only on a full machine, and was not tried. |
 
 A stray viewer no longer cuts a camera in a small meeting, as it once had to: no one member's word may.
+
+**Found by** the audit, before b8965d0. The outside check of the promises showed it again.

@@ -11,3 +11,5 @@
 **Cost.** A chair who is first in has to wait for another member. `door waiting-room` works meanwhile.
 
 **Tried against the fix.** The wait [never ended](bug-organiser-alone.md) for a chair who stayed alone; `--now` ends it. [A flood](bug-flooded-roll.md) can still strand somebody.
+
+**Found by** the review of b8965d0, in its part on the record.

@@ -12,3 +12,5 @@ for a while (`Node::way_back`).
 **Cost.** Four of the 24 stored doors. They are of no use once those NATs have forgotten the node, which can take as little as 30 s.
 
 **Tried against the fix.** A sole door that took itself for a cone still named itself, and let in 4, 12 and 40 members behind cones.
+
+**Found by** earlier work on [real lines](real-lines-days.md). The review of b8965d0 traced it, in its part on outages.

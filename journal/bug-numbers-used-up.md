@@ -17,3 +17,5 @@ A frame that came while its track was off went out if the track was on again whe
 A frame from a clock that is ahead got its deadline from the end of the wait. Now it gets it from its arrival. The tests are `daemon.PausedSpeaker.*`.
 By reading: a mute or a removal is applied to frames that wait, and the project's clients match answers by their type, so overtaking does no harm.
 `tidemesh publish` waits for each answer, so its feed backs up during the wait and is handed in afterwards. A client that disconnects loses the frames that wait.
+
+**Found by** [the check of the promises at 9466a86](promises-check.md).

@@ -11,3 +11,5 @@
 **Cost.** If the flag lapses while a sharing goes on, viewers ask for that screen again.
 
 **Attacked.** By reading, and by running its test three times on a busy machine. Nothing was found.
+
+**Found by** the review of b8965d0, in its part on the clients.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** By reading. A sender that keeps its SSRC and changes its size without sending parameters cannot be told from the last. Nothing else was found.
+
+**Found by** the review of b8965d0, in its part on the clients.

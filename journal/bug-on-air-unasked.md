@@ -16,3 +16,5 @@ first answer. `status` has three more fields.
 
 **Attacked.** By reading: a changed fragment, a duplicated or restored tab, and a reload while the node is down all lead to the lobby, or carry on only within the minute. But a page that the browser keeps for its Back button
 is never loaded again, so the next site could have gone back to it with the devices on. They are now turned off as it is put away. The test raises that event itself: no browser was seen to keep the page.
+
+**Found by** the review of b8965d0, in its part on the clients.

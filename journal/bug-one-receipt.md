@@ -11,3 +11,5 @@ If only one has answered when the wait ends, the command says that, and not that
 **Tests.** `OrderReceipts.*` and `SavedOrders.*` in `test_meeting`.
 
 **Cost.** `tidemesh chair` and `leave` wait for the second quickest disk. Two who lie together, or one with a made-up member, can still do it: nothing can prove what is on another's disk.
+
+**Found by** somebody who read the code during the round's mending. Who it was is not recorded.

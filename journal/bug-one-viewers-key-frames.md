@@ -7,3 +7,5 @@
 **Test.** `KeyFrames.OneViewerAskingWithoutEndForcesFewerThanAnEncoderMakesByHabit` has its bound of 18 again.
 
 **Cost.** A viewer that keeps losing frames, and repeats its pleas, waits up to 2 s longer for a key frame.
+
+**Found by** the review of b8965d0, in its part on the tests and the journal, as a test that had been eased.

@@ -8,3 +8,5 @@ If they remember for 5 minutes, all 49 still do after 12.
 **Fix.** [A dial-back](bug-false-open.md) comes from a port that no hole is for, however long the NAT remembers.
 
 **Test.** `Reaches.ComeRightBehindNatsWithALongMemory`.
+
+**Found by** a reviewer who attacked the fix of [the false verdict of open](bug-false-open.md).

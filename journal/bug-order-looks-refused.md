@@ -9,3 +9,5 @@
 **Test.** `Saving.ChairAndLeaveSayWhenNoOtherMemberHasTheOrder`.
 
 **Cost.** A script that must know that an order has spread has to read that warning, or use the action `spread`.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -16,3 +16,5 @@ A chair whose order was overtaken by its own dismissal is told that too, and one
 
 **Tried against the fix.** A roll of 600 from a line of 64 kbit/s, and all leaving at once, held. [Two who left together](bug-leaving-together.md) broke it.
 In [drawn meetings](drawn-meetings.md), an order was called safe only with another disk, but for a chair who had been [dismissed and appointed again](bug-dismissal-not-told.md) unawares. That is mended.
+
+**Found by** the review of b8965d0, in its part on the record.

@@ -15,3 +15,5 @@ and fetches different sixteenths from different members.
 **Tried, and failed.** At first a newcomer also opened comparisons itself, when an informed member's summary came. The talk then filled its own uplink, and it fetched most orders twice or more.
 
 **Tried against the fix.** A roll of 600 left a line of 64 kbit/s whole: `Leaving.ARollOfSixHundredGoesOutWholeFromTheThinnestLine`.
+
+**Found by** the review of b8965d0, in its part on the record.

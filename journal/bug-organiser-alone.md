@@ -11,3 +11,5 @@
 **Cost.** A new field in two actions. The page has no button for it, and shows the refusal.
 
 **Not taken.** Going ahead after some time alone: no wait tells a node that it has missed nothing.
+
+**Found by** a reviewer who attacked the fix of [the new link that stranded members](bug-new-link-strands.md).

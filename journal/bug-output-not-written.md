@@ -13,3 +13,5 @@ A standard stream that is closed at the start is no longer taken over by the nex
 **Cost.** `tidemesh chat | head -1` prints a line of complaint. `export_key` has a new, optional key, `kept`.
 
 **Tried against the fix.** The commands were run again into a full disk and a closed pipe. Nothing broke.
+
+**Found by** the review of b8965d0, in its parts on the record and on the clients.

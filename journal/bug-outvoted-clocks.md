@@ -19,3 +19,5 @@ No rule can end that and let a wrong clock cost little:
 
 All that happens in the east happens 70 ms later in run R, and every clock there reads the same as in run W. So the viewer does the same in both. It is
 [the proof for two](../docs/promises.md#what-the-deadline-rests-on) again, with the neighbours' clocks in place of the viewer's own. Run W is the test `WallClocksThatTheirNeighboursRefuteCostNothing`.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

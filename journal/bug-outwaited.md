@@ -18,3 +18,5 @@ A node that has been shown a tally serves nobody until somebody gives it those o
 
 **Limits.** A claim is still bare, and given up after 30 s, if its member has no tally that shows it: no chair has run this version yet, the chair's last tally never reached it, or the node does not know that chair.
 So it is if the node has a later order of its own in the same eighth as each one that it lacks, or later word on who chairs. `known.unbacked-claim` shows it.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -31,3 +31,5 @@ The proof does not cover shallower buckets, but a busy node overfills those too:
 
 **Tried.** Only bounding the probes ended `bucket` and `stays-low`, but not the breaches among drawn meetings. Forbidding such probes left a camera off for good.
 Letting any probe that passed too quickly go on without a budget overfilled buckets whose depth had been underrated.
+
+**Found by** the review of b8965d0, in its part on outages. Some of it was known before.

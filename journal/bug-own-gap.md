@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** A mute had no test. It holds: `SessionTest.AClientThatWatchesItsOwnNodeHearsNothingUnderAMuteAndIsToldOfTheGap`.
+
+**Found by** the review of b8965d0, in its part on the core.

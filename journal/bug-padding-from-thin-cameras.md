@@ -11,3 +11,5 @@
 **Cost.** The other neighbours send more of the padding. No format changed.
 
 **Not covered.** A node obliges whoever asks, with up to 1 Mbit/s and within its cap. So a thin camera still pays where there is nobody else to ask, or if a member means it harm.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

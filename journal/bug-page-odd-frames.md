@@ -16,3 +16,5 @@ One that decoders could read in two ways is refused. The page now shows 30 of 30
 20,000 messages (`page.units`). Reading the H.264 parser found no way past it.
 But forty streams of 1920 by 1088 could each keep sixteen pictures, in deep and full colour. Now a decoder has 32 MB for the reference pictures that its stream names, and all share 512 MB more (`page.picture_size`).
 So only 18 such cameras of plain colour are shown at once. Pictures that a decoder holds only to put them in order are not counted; H.264 allows sixteen.
+
+**Found by** the review of b8965d0, in its part on the clients.

@@ -13,3 +13,5 @@ A node that finds nobody answers from its disk, unless it has never been in the 
 **Cost.** Two more fields in the meeting's state. At 5 Mbit/s a newcomer's `attendance` exited 1 after 10 s, and gave all of 3,004 rows when asked again, 27 s after its start.
 
 **Tried against the fix.** Full sections that differ between nodes held. [A healed partition, a busy chat and a trickle of made-up messages](bug-completeness.md) broke it.
+
+**Found by** the review of b8965d0, in its part on the record, and by the outside check of the promises.

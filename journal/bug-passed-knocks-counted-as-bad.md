@@ -10,3 +10,5 @@ the checks of its own link's address, which were then dropped too.
 **Test.** `mesh.HostileMember.IsNotBlamedForTheKnocksThatItPassesOn`.
 
 **Cost.** One member can call on another 1/32 of a node's uplink.
+
+**Found by** the outside check of the promises at b8965d0.

@@ -18,3 +18,5 @@ So the margin is a few frames either way. With the rule as it stands, `known.rat
 **Cost.** More parity goes to phones that are missing frames.
 
 **Tried.** Forgetting alone left three phones short, the worst at 97.3%. Giving every viewer the joint weight mended them, but in a small meeting with late encoders all bid at once, and 5 seeds of 8 broke promise 3, for 1.
+
+**Found by** earlier work on the project. The review of b8965d0 listed it as known.

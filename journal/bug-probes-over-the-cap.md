@@ -17,3 +17,5 @@ Before a probe could be a third of a second of the cap, there were none. In `Pro
 **Still open.** The third cause, by up to 40% for that one second: `known.limits/quick-restarts`. A probe behind a deep bucket can be most of a second's cap, so only a second of silence at every start would rule it out. That was not tried.
 
 **Tried.** Keeping to 60% of the cap in the first second still left 6 breaches, and slows every join.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

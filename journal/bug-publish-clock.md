@@ -8,3 +8,5 @@ corrects while the command runs: at 20 ppm, 72 ms an hour. Frames would then see
 **Test.** `CallTest.PublishDatesAFrameByTheClockOfTheApi`.
 
 **Cost.** None.
+
+**Found by** somebody who read the code during the round's mending. Who it was is not recorded.

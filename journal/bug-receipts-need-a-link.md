@@ -9,3 +9,5 @@
 **Test.** `Sent.CountsTheDiskOfAMemberToWhomThereIsNoLinkAndOnlyItsDisk`.
 
 **Cost.** A new kind of message, and a key exchange at each end for each answer, at most 50 a second for each link.
+
+**Found by** a reviewer who attacked the fix of [the false *Sent*](bug-false-sent.md).

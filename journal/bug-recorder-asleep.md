@@ -9,3 +9,5 @@
 **Test.** `RecordingTest.TimeAsleepIsLeftOutWhetherSpeechOrTheClockShowsItFirst`.
 
 **Cost.** After such a gap, a place in the file no longer tells the time since the recording began.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

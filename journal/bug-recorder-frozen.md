@@ -23,3 +23,5 @@ The same attack now leaves 54.0 s of 54.0 s.
 - Behind a stalled disk, one source could fill the queue, and everybody's speech was then dropped. Now none may hold more than is left. `Handover.ThoseWhoSendTooMuchWhileTheDiskStallsLeaveRoomForTheOthers`
 
 A second attack found that all of these dropped video without a word. Now `tidemesh record` says whose and why, once for each member and reason: `RecordingTest.SaysOnceWhoseVideoItDropsAndWhy`.
+
+**Found by** the review of b8965d0, in its part on the record.

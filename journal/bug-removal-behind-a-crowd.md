@@ -12,3 +12,5 @@ With no [lapsing of claims](bug-crowd-at-a-thin-door.md) it was 4 of 12, so that
 **Cost.** A question whose answer was dropped is asked again.
 
 **Still open.** That one run, which was not traced: `known.removal-at-overrun-doors`. Sending the organiser's removal to all its links, and not only its partners, changed nothing.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

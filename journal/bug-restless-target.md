@@ -23,3 +23,5 @@ Chaos hardly shows any of this, since few of its meetings are quiet for 10 s. Wi
 Of the 23 small ones among them that end below their ceiling, played for 65 s with their accidents struck out, 7 were unsteady, for 8.
 
 **Tried.** A slow creep upwards cannot help: the promise bounds the distance from the mean of a stretch, however long that is, so all such moves together may come to 5%.
+
+**Found by** the review of b8965d0, in its part on outages, and by the outside check of the promises. Some of it was known before.

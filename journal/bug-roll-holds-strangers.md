@@ -13,3 +13,5 @@ or at somebody who is vouched for or present. Removing a member voids its word. 
 An older log has no sightings, so a chair's node takes its visits on trust, once.
 
 **Tried against the fix.** A key that was planted in time for one link passed every later one, since a roll takes over the last. It is now left out once the word for it no longer counts (`Rolls.NorIfItWasPlantedInTimeForAnEarlierLink`). A member can still bring in a real second key, and be seen with it. See also [floods](bug-flooded-roll.md).
+
+**Found by** the review of b8965d0, in its part on security.

@@ -13,3 +13,5 @@ The salt is the meeting's and not the roll's, since a new link takes over the la
 **Cost.** A flag in the page, which older programs reject. One MAC for each look-up.
 
 **Limits.** A page that an older program signed stays readable for as long as it counts. A new lock or link replaces it; a dismissal's stays. The number of names can be counted.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -12,3 +12,5 @@
 
 **Attacked.** A member that announced 600 streams and asked for them still kept others from a route, and with 200 it pushed another's stream out of the advert. Now whoever has the most routes to itself loses one to a subscriber who has fewer.
 A long advert begins with the streams that have carried frames, and among those with the streams of modest subscribers. `AGreedySubscriber` has both tests.
+
+**Found by** the review of b8965d0, in its part on the core, while reading the code.

@@ -13,3 +13,5 @@ and the viewer stayed on that path. In `limits/charge` one played nothing for 34
 
 **Tried.** Counting all doubt, always. `limits/charge` reached 90%, but `nasty/phone-cameras` opened 150 trunks for 42 and kept them, and broke promise 3 in four runs of four.
 Taking the doubt off a subscriber's slack as well gained little on 24 broken chaos seeds, and took `quick/gallery` to its limit of download.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -18,3 +18,5 @@ A guest's run is drawn by its host for each connection, before the guest's key i
 A host opens hundreds of connections a second, so it cannot do the work for each, and runs that shared one proof would be as much cheaper to forge.
 
 **Considered.** Letting a handshake win would let the cheat take anybody's run at any time. Drawing a new run only repeats the race. A hash of the key with no work in it leaves 31 bits, which take minutes.
+
+**Found by** a reviewer who attacked the fix of [claimed runs](bug-evict.md).

@@ -28,3 +28,5 @@ Measuring the change from the floors' base, which follows a longer path, took tw
 
 **What is left.** The first milliseconds of a sudden runaway look like jitter: `known.sudden-runaway`. A queue on the way in hides it for longer, and so does a path that has lengthened.
 Those further down a chain learn of it with their next feed. Doubting every link for good would end that, and charge every link under heavy jitter or a way back that is filling. That was not tried.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

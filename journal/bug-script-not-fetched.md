@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** By reading the microphone's retry, which ends when the device is turned off. Nothing was found.
+
+**Found by** the review of b8965d0, in its part on the clients.

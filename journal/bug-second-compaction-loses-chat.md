@@ -11,3 +11,5 @@
 **Not taken.** Keeping every old log. Tickets and guests' arrivals, which outsiders can cause, would then fill the disk.
 
 **Tried against the fix.** It had faults of its own: see [a flood's log](bug-flood-fills-disk.md).
+
+**Found by** the review of b8965d0, in its part on the record, while reading the code.

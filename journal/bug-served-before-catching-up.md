@@ -37,3 +37,5 @@ stopped fetching. The certificates of the two who talk now go with the door.
 
 **Tried against the fix.** A long stay in the waiting room did not end the wait. [A silent member](bug-silent-member.md) held a node up for ever.
 In [drawn meetings](drawn-meetings.md), with old and empty disks, pauses and cuts, no node served somebody whom it could have known to be shut out.
+
+**Found by** the review of b8965d0, in its part on the record, and by the outside check of the promises.

@@ -11,3 +11,5 @@
 **Cost.** Liars of all three ranks, one after another, could hold a node up for 2 minutes where it was 30 s.
 
 These limits now hold only for claims that [no chair has signed for](bug-outwaited.md).
+
+**Found by** a reviewer who attacked the fix of [serving before catching up](bug-served-before-catching-up.md).

@@ -18,3 +18,5 @@ or once it has left a suspicion unanswered for 3 s. The loser's announcement is 
 An old run replayed during a suspicion that a pause left unanswered cost less than 2 s after the pause. Both are left so, and `HostileMember` bounds them. The old run of an absent member [falsified the attendance](bug-ghosts.md).
 The laptop itself still went without some cameras, for 2 to 18 s, in 3 of 10 simulated meetings of 191. Now all that a node listed before a sleep of over 30 s gives way to any other run of its identity
 (`OldAnnouncements.InALaptopThatWakesGiveWayToRunsThatDoNotNameThem`). At that node alone, a replay can then displace a member until it names the old run.
+
+**Found by** the review of b8965d0, in its part on the core.

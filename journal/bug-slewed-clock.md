@@ -21,3 +21,5 @@ also goes by the mean of several. Both cases then played nothing late on those s
 A slew that begins just after a frame was given to a client stretches the time that it has left by that share.
 
 **Cost.** Each reading of the time is four of the kernel's clocks instead of one. One new mesh message.
+
+**Found by** the review of b8965d0, in its part on late frames.

@@ -30,3 +30,5 @@ With the last of these, and routes that count all of a viewer's doubt, the worst
 
 **Tried against the fix.** Six viewers on Wi-Fi that stalls for up to 70 ms twice a second, with 3% loss, on four seeds: 99.992 to 99.997% was played with the rule,
 and 99.992 to 99.998% without.
+
+**Found by** the review of b8965d0, in its part on outages, which traced the known failure of `slow-tail`.

@@ -8,3 +8,5 @@ No pair is eligible then, so the judge gives no figure for it, and the scenario 
 **Cause.** Not traced.
 
 **Test.** `known.speech-with-no-room` counts all speech, eligible or not.
+
+**Found by** the review of b8965d0, in its part on the tests and the journal, as a test that had been eased.

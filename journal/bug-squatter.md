@@ -17,3 +17,5 @@ An open tab is mended: `page.squatter`. A reload is open: `known.squatter-reload
 - A service worker could answer a reload, but the browser fetches its script afresh from the same port.
 - The node could ask the system which user is at the other end. That would shut out forwarded ports and collectors of metrics, and would not stop the squatter's page, which runs in the owner's browser.
 - A new token at every start would end bookmarks and reloads after a restart, which is how a tab follows an upgrade or another meeting.
+
+**Found by** earlier work on the project. The review of b8965d0 listed it as known.

@@ -15,3 +15,5 @@ The signature tells which is right. A frame that passes under neither is dropped
 **Not taken.** Ignoring such a mix. It has parts of many streams, so one silent speaker would make it useless for all.
 
 **Attacked.** By reading. A wrong number cannot be played, since the seal covers it. The `Mixes` fixture sets the same number in the field that replaced the old one, so it is as strict.
+
+**Found by** the audit, and by the outside check of the promises at b8965d0. The review of the core found the cause.

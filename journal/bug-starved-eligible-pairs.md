@@ -29,3 +29,5 @@ Seeds 9200001 to 9200200 at ab823ef, by the commonest cause of a missed frame. T
 - Direct copies first to subscribers that are within 62% of the deadline: 345 starved pairs for 266, on 24 broken seeds.
 - A full distributor sends only key frames to a lone viewer who is too late anyway, and drops sooner what a viewer's doubt makes late.
   `limits/full-source` was better on three seeds of four, but 14 broken seeds had 59 starved pairs for 41.
+
+**Found by** seeded runs of `chaos`, before b8965d0. The review of that commit sorted them by cause, in its part on outages.

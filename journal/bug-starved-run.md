@@ -14,3 +14,5 @@ With the nodes held back on purpose, a run that played 42% of its frames was val
 waits among many short ones still pass unseen. A kernel without `/proc/PID/schedstat` gives no figure.
 
 **Tried against the fix.** It was read by somebody who did not write it, who found no fault and ran nothing new.
+
+**Found by** the review of b8965d0, in its part on the tests and the journal.

@@ -13,3 +13,5 @@
 A camera behind a token bucket could still stay low, because [its line was found late](bug-overrun-lines.md).
 
 **Tried against the fix.** Its C++ test fails without it. A camera could still stay off for good, for [another reason](bug-stuck-at-the-floor.md).
+
+**Found by** the review of b8965d0, in its part on outages.

@@ -15,3 +15,5 @@
 - A wait that doubled from 3 to 24 s. After a dip of a minute it left freezes of 19 to 24 s, on five seeds of six.
 - Looking every 2.5 s for good. That [cost a quarter of all speech](bug-flashing-cameras.md) on a line that stayed short.
 - Three quick looks, and then the long waits. That mended only dips of up to 10 s.
+
+**Found by** the review of b8965d0, in its part on outages.

@@ -15,3 +15,5 @@ so it does not age. The links vote on both, the feed carries both, and the viewe
 A clock that goes from 75 ms behind to right, 80 ms each way, reads just as one that goes from right to 75 ms ahead, 155 ms there and 5 back. Promise 2 wins.
 
 **What is left.** A step from before the node started, or a slew that is slower than a crystal's drift, leaves no former reading. The clock is then like any that was [set over a lopsided path](bug-late-on-lopsided-paths.md).
+
+**Found by** a reviewer who attacked the fix of [late frames on lopsided paths](bug-late-on-lopsided-paths.md).

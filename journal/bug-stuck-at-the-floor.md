@@ -15,3 +15,5 @@ measured as better, but one with a cap has not been measured. A first probe woul
 **Still open.** The owner of so thin an uplink plays under 98% of others' frames (`known.outages/starved-bucket`). That was not traced.
 
 **Tried.** The first rule alone left the camera off on two seeds of three behind a bucket of 16 kB. So did waiting 3.5 s before each probe of a round.
+
+**Found by** a reviewer who attacked the fix of [the camera that stayed off](bug-stays-off.md).

@@ -11,3 +11,5 @@
 **Cost.** A sound member that was given up by mistake is no gateway until it has relayed again, or for 48 s.
 
 **Still open.** Those runs: `known.shaken/swallowers`.
+
+**Found by** earlier work on the project. The review of b8965d0 listed it as known.

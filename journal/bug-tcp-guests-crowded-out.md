@@ -11,3 +11,5 @@
 **Tests.** `GuestsByTcp`.
 
 **Cost.** None.
+
+**Found by** earlier work on the project. The review of b8965d0 listed it as known.

@@ -11,3 +11,5 @@
 **Cost.** Such a camera's frames make one more hop.
 
 **Tried against the fix.** It was read, and nothing was found. No new scenario was played against it.
+
+**Found by** the review of b8965d0, in its part on outages.

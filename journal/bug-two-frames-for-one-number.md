@@ -15,3 +15,5 @@ and so does all that goes wrong in the first 2 s of a guest's stream. Dropping a
 **Cost.** An upstream that spoils only part of each frame, and never sends the true one, is left stream by stream and not shunned. No format changed.
 
 **Left.** Two viewers can be made to play different frames under one number. Each is what its source signed, and no viewer can ask the others within a deadline. Relays that carry them can be barred, as before.
+
+**Found by** a reviewer who attacked the fixes of [backdated frames](bug-backdated.md), [the mimic](bug-mimic.md) and [two keys for one run](bug-two-keys-for-one-run.md).

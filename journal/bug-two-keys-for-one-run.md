@@ -13,3 +13,5 @@ before the strikes add up. A liar gains nothing by that, since it must stop send
 **Cost.** One more routing record. A node that has been sent a false symbol adds 32 bytes to each subscription until it stops; no other does.
 
 **Attacked.** A standby that held the other key was still shunned for its repairs, and so were gateways when the run changed hands quickly. Both are [mended](bug-two-frames-for-one-number.md).
+
+**Found by** somebody who read the code during the round's mending. Who it was is not recorded.

@@ -9,3 +9,5 @@
 **Tests.** `StateFolder.KeepsThePreviousLogsMessagesThroughAMomentWhenNoFileCanBeOpened`, `StateFolder.APreviousLogThatCanNeverBeReadIsKeptAndStopsNoSaving`.
 
 **Cost.** A file that is kept as damaged holds its room until its owner deletes it, and `tidemesh chat` does not read it.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -10,3 +10,5 @@ That was shown in virtual time. The real run fits it, but its queues were not tr
 **Test.** `Attendance.AVisitSpreadsFromANodeWhoseLineIsFullOfChat`.
 
 **Cost.** On a line that is full, chat gives up a small part of its share.
+
+**Found by** the outside check of the promises at b8965d0.

@@ -9,3 +9,5 @@
 **Tests.** `Platform.AFileIsNotReplacedIfItCannotBeKept`, `Platform.AFileThatAnotherProgramHoldsForAMomentIsReadAllTheSame`. Both fail without the fix only in `./dev ports windows`. Neither has run on real Windows.
 
 **Cost.** A start waits for a file that is held. One that is held for longer than those 5 s is still taken for damaged.
+
+**Found by** somebody during the round's mending. Who it was is not recorded.

@@ -12,3 +12,5 @@ Found by reading, and not tested, since that takes a power cut: a new folder's n
 **Cost.** None in time. A node that stops while its disk is still full loses what was new, and says so.
 
 **Tried against the fix.** A trace showed new folders synced in their parents. `host` on a full disk still founds a meeting, and warns: the key is retried, can be exported meanwhile, and a full disk must not stop a call.
+
+**Found by** the review of b8965d0, in its part on the record.

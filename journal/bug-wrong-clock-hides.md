@@ -21,3 +21,5 @@ A fixed limit would leave no room above the cheat. Taking later stamps without f
 **Tried against the fix.** One limit for both was made to go by the middle one of the members' dates. That mended the case above, but was undone: made-up members can be most of those whom a node hears,
 and could then raise the limit, have honest entries stamped up there, and leave them refused for good, though every clock is right. A limit that rises with the stamps held is no better, as a cheat could walk it to the last number.
 In [drawn meetings](drawn-meetings.md), with clocks that jump by hours and months, all ended with the same chat and attendance.
+
+**Found by** the review of b8965d0, in its part on the record. That a clock over a day wrong cuts off the chat was known before.

@@ -28,3 +28,5 @@ Nothing shows that a clock was wrong if its date has passed by the time the two 
 
 **Tried, and failed,** before there were datings: to take the error that the other chair's clock still shows off its stamp, and give the order again if it then is the later. That passed the known case. But it undid a removal which that chair had since given again,
 and 2 of 480 [drawn meetings](drawn-meetings.md) ended with an overruled order in force. An order that is given in company is never undone by one that its chair knew of.
+
+**Found by** the review of b8965d0, in its part on the record.
