@@ -2,7 +2,13 @@ cmake_minimum_required(VERSION 3.25)
 project(tidemesh VERSION 0.1.0 LANGUAGES CXX)
 
 option(TIDEMESH_TESTS "Build the tests and benchmarks" ON)
+# Finds memory errors and undefined behaviour; how many more than a plain build was not measured. Off, because
+# it is slow: a drawn meeting takes 2 s of real time, not 0.4 (journal/drawn-meetings.md). Turn it on for
+# tests and fuzzing, as ./dev test and ./dev fuzz do.
 option(TIDEMESH_SANITIZE "Build with ASan and UBSan" OFF)
+# Lets coverage guide the fuzzers, whose first runs found three faults (journal/fuzzing.md). Off, because it
+# needs Clang and instruments all code. ./dev fuzz turns it on: run that after a change to a parser or a
+# message.
 option(TIDEMESH_FUZZ "Build the libFuzzer programs; needs Clang" OFF)
 
 include(cmake/compiler.cmake)

@@ -18,6 +18,7 @@ struct SimFlags {
   ScenarioFlags scenario;
   OutputFlags output;
   unsigned threads;
+  // SimOptions and EncoderHabits say what each of these switches gains, and when to use it.
   std::string design = "tidemesh";
   std::vector<std::string> tunes;
   double batch_ms = to_ms(shaken_batch());
@@ -27,6 +28,9 @@ struct SimFlags {
   double encoder_lag_ms = 0;
   double encoder_overshoot = 1;
   bool encoder_layers = false;
+  // Makes nodes measure their lines, as they do for a user who gives no flag. It once showed a train that
+  // "proved" 15.1 Mbit/s on a simulated link of 12. Off, so that each scenario says who has a cap. Use it
+  // after a change to src/estimate. See journal/gauges.md.
   bool no_caps = false;
   std::vector<double> status_at_s;
   std::filesystem::path status_file = "status.jsonl";

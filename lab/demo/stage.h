@@ -8,9 +8,12 @@ namespace tidemesh::lab {
 
 // Who is in the demo, and what the network between them is like.
 struct DemoOptions {
-  size_t offices = 3;       // with good lines and no NAT; they do most of the relaying
-  size_t speakers = 5;      // behind home routers
-  size_t guests = 1;        // each with a page for a person to open
+  size_t offices = 3;   // with good lines and no NAT; they do most of the relaying
+  size_t speakers = 5;  // behind home routers
+  size_t guests = 1;    // each with a page for a person to open
+  // --strict-nat shows that a call works with no direct path; no gain was measured. Off, since few homes are
+  // like that. Use it to try relaying. No journal entry covers the flag; journal/reachability.md is about
+  // NATs.
   bool strict_nat = false;  // the guests are behind symmetric NATs, so only a relay can join them
   double loss = 0.02;
   int deadline_ms = 150;

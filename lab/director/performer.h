@@ -17,8 +17,14 @@ struct CapturedFrame {
 
 // How an encoder differs from the one that its scenario describes.
 struct EncoderHabits {
+  // --encoder-lag-ms and --encoder-overshoot show up a rate rule that swings: with 1000 and 1.2, one
+  // simulated rule's swing grew from 2% to 33%. Off, so that the scenario says what an encoder does. Use them
+  // after a change to the target. See journal/rates.md.
   Duration lag{};        // before it takes up a new target
   double overshoot = 1;  // what it then produces, over that target
+  // --encoder-layers lets a short downlink halve frame rates before it sheds: simulated narrow viewers took 3
+  // to 10 cameras that way. The gain over one layer was not measured. Off, since not every encoder has
+  // layers. Use it after a change to shedding. See journal/shortage.md.
   bool layered = false;  // every other frame is in a second temporal layer
 };
 

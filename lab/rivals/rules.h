@@ -7,6 +7,10 @@
 namespace tidemesh::lab {
 
 // All that tells one rival from another. Each pushes symbols from parents to children: see PushDelivery.
+// Each is off or zero here, so that a rival names all that it does; turn one on only in a design that has it.
+// In the simulated daily call, spares_if_far took a data centre from 82.1% of pairs served to 100%, and its
+// upload per useful byte from 1.17 to 1.53 (journal/servers.md). Requests for repair, with half a spare, made
+// the textbook mesh worse (journal/baseline.md). The gains of the rest were not measured alone.
 struct Rules {
   // Whom to ask next.
   std::function<std::optional<Peer>(Stream&, Random&)> choose_parent;

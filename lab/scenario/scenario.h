@@ -71,7 +71,12 @@ struct Group {
   Range stall_ms;
   Range stall_every_s{5, 5};
   Range hiccup_ms;
+  // Setting it turns thumbnails on, which took a simulated viewer of forty tiles from 16 to about 4.7 Mbit/s.
+  // Off, because the promises are scored on every camera in full. Set it, with the cameras' thumbnail_kbps,
+  // to play a call as the page shows it. See journal/thumbnails.md.
   std::optional<uint32_t> large;  // how many of its tiles; none means all
+  // It makes hosts serve browsers, so it is a load and has no gain to measure. Off, since most members run a
+  // node. Set it to try hosting. See journal/simulated-guests.md.
   bool guest = false;
   uint32_t pins = 0;  // how many of those are its own choice
   std::optional<Range> wall_error_ms;
@@ -101,6 +106,7 @@ struct CameraSpec {
   Range stop_s;
   Range lag_ms;
   Range overshoot{1, 1};
+  // Zero: no thumbnail. Group::large says what one gains and when to set it. journal/thumbnails.md chose 60.
   double thumbnail_kbps = 0;
 };
 
@@ -172,6 +178,8 @@ struct Scenario {
   Duration duration{};
   Duration warmup{};
   Duration deadline = 150ms;
+  // Off, as it is in the node: NodeOptions::proves_deadline has the figures, from
+  // journal/bug-late-on-lopsided-paths.md. Set it where paths are lopsided and wall clocks wrong.
   bool proves_deadline = false;
   Duration spotlight_every{};  // zero: there is no spotlight
   NetworkSpec network;

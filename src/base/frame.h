@@ -70,6 +70,9 @@ struct Watch {
   bool all_others = false;      // also every camera that is not listed
   // Whether the user can show thumbnails. If so, a short downlink falls back to them before it sheds a
   // camera.
+  // They took a viewer of forty tiles from 16 to about 4.7 Mbit/s (simulated), and from 2.55 cores to about 1
+  // (a real browser). Off, because a client must be able to change between two streams of one camera. Turn it
+  // on in one that shows small tiles, as the page does. See journal/thumbnails.md.
   bool takes_thumbnails = false;
   std::vector<PeerId> small;  // those of `cameras` whose thumbnail will do, if they send one
 

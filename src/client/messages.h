@@ -61,6 +61,8 @@ struct WatchTiles {
   std::vector<Tile> tiles;
 };
 Watch watch_of(const WatchTiles& request);
+// A thumbnail spares viewers' downlinks: see Watch::takes_thumbnails for the figures. There is none until a
+// client asks, since it takes a second encoder. Send one in a large meeting. See journal/thumbnails.md.
 struct SetThumbnail {
   Rate rate;  // zero turns it off
 };

@@ -337,6 +337,10 @@ void add_chat(const AddCommand& add, NodePaths paths) {
     std::vector<std::string> words;
     bool follow = false;
     bool json = false;
+    // --saved prints chat that a node no longer holds, and needs no running node; no gain was measured. Off,
+    // because the disk alone cannot tell what is missing, or who is vouched for. Use it after a flood, or
+    // with the node stopped. No journal entry covers the flag; journal/bug-flood-hides-chat.md is about
+    // floods.
     bool saved = false;
   };
   const auto flags = std::make_shared<Flags>();

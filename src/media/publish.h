@@ -10,6 +10,9 @@ struct PublishOptions {
   std::optional<uint16_t> vp8_port;
   std::optional<uint16_t> h264_port;
   std::optional<uint16_t> opus_port;
+  // --thumbnail lets a small tile take 60 kbit/s, not the video's 400. The gain was measured for cameras
+  // (journal/thumbnails.md), and not for feeds. Off, because the sender must encode twice. Use it in a large
+  // meeting.
   std::optional<uint16_t> thumbnail_port;  // for a small copy of the video, in the same codec
   unsigned kbps = 400;                     // of the video
 };

@@ -8,6 +8,9 @@ namespace tidemesh::media {
 
 struct RecordOptions {
   std::filesystem::path file;
+  // --grid keeps all cameras in the picture; no gain was measured. Off, so that a spotlight or a shared
+  // screen is large enough to read. Use it when the faces matter more. No journal entry covers the flag;
+  // journal/recorder.md is about the recorder.
   bool grid = false;
   int height = 1080;
 };

@@ -35,6 +35,10 @@ struct Action {
   int64_t days = 30;
   Place place = Place::line;
   DoorMode door = DoorMode::open;
+  // --now lets a chair who is alone, or held up, replace the link, dismiss, or close the door. That gain has
+  // no figure. Off, because the order then goes by what this node knows: it can strand members, or undo
+  // orders that were missed. Use it when the order cannot wait. See journal/bug-organiser-alone.md and
+  // journal/bug-outwaited.md.
   bool at_once = false;  // without waiting to hear what happened while this node was away
 };
 

@@ -29,6 +29,8 @@ struct MeshConfig {
   std::optional<Address> earlier_nat;  // Mesh::nat() of the run before
   // From earn_run(), and fresh at every start. Without it the run is drawn, which spares a simulation that
   // work for each of its nodes, and belongs to whoever is first heard to have it.
+  // With it, no claim that comes first can hide this node. The daemon always gives one, which adds a mean of
+  // 16 ms to a real start; a test needs one only if runs are claimed. See journal/bug-run-claimed-first.md.
   std::optional<RunProof> run_proof;
 };
 

@@ -36,6 +36,7 @@ struct DeliveryContext {
   Seed secret;
   Duration deadline;
   uint64_t seed;
+  // The invitation's. NodeOptions::proves_deadline says what it gains, and why it is off.
   bool proves_deadline = false;
 };
 

@@ -33,7 +33,9 @@ struct Invitation {
   Duration deadline = 150ms;
   std::vector<Address> doors;  // none for the founder
   std::vector<DoorName> names;
-  std::optional<Seed> ticket;    // a key that only links made since the first was replaced carry
+  std::optional<Seed> ticket;  // a key that only links made since the first was replaced carry
+  // Off unless the host asks. NodeOptions::proves_deadline says what it gains and costs, from
+  // journal/bug-late-on-lopsided-paths.md.
   bool proves_deadline = false;  // frames are played only if causality alone shows them to be in time
 
   std::string to_string() const;  // one shell-safe word, with a checksum

@@ -57,6 +57,11 @@ export class Meeting {
   pinned: string | null = null;
   /** False in the lobby, where nothing is sent or played. */
   joined = false;
+  /**
+   * Fetches no video, of which forty small tiles take about 3.5 Mbit/s (docs/guests.md). The saving itself
+   * was not measured, and no journal entry covers it. Off, because people come to see each other. It is for a
+   * slow or metered line.
+   */
   audioOnly = recall("audioOnly") ?? false;
   /** When a chair last gave the user leave to speak. */
   unmutedAt = -Infinity;

@@ -37,6 +37,10 @@ export class Input {
   track: MediaStreamTrack | null = null;
   /** Why there is no track although the user wants one, in words for the user. */
   problem = "";
+  /**
+   * Off until a person turns the device on, so that nobody is on the air unasked. There is no gain to
+   * measure. See journal/bug-on-air-unasked.md.
+   */
   wanted = false;
   private attempts = 0;
 
