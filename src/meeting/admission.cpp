@@ -34,19 +34,32 @@ const Order* latest(const Log& log) {
   return found == pages.end() ? nullptr : (*found).template as<Order>();
 }
 
+bool is_exempt(const Log& log, const PeerId& id, Date today) {
+  return log.is_chair(id) || certificate_of(log, id, today);
+}
+
 }  // namespace
 
 Standing standing_of(const Log& log, const PeerId& id, Date today) {
-  if (log.is_chair(id) || certificate_of(log, id, today)) return Standing::admitted;
+  if (is_exempt(log, id, today)) return Standing::admitted;
   const Entry* membership = log.find({kTopic<Certificate>, id});
   if (membership && membership->as<Removal>()) return Standing::removed;
 
   const Door* door = hurdle_for<Door>(log, id);
   if (door && door->mode == DoorMode::locked) return Standing::locked_out;
   if (door && door->mode == DoorMode::waiting_room) return Standing::waiting;
+  return passes_link(log, id, today) ? Standing::admitted : Standing::waiting;
+}
+
+bool passes_door(const Log& log, const PeerId& id, Date today) {
+  const Door* door = hurdle_for<Door>(log, id);
+  return !door || door->mode == DoorMode::open || is_exempt(log, id, today);
+}
+
+bool passes_link(const Log& log, const PeerId& id, Date today) {
   const NewLink* link = hurdle_for<NewLink>(log, id);
   const Ticket* ticket = link ? log.find<Ticket>(id) : nullptr;
-  return !link || (ticket && ticket->key == link->ticket) ? Standing::admitted : Standing::waiting;
+  return !link || (ticket && ticket->key == link->ticket) || is_exempt(log, id, today);
 }
 
 const Certificate* certificate_of(const Log& log, const PeerId& id, Date today) {

@@ -9,6 +9,9 @@ enum class Standing : uint8_t { catching_up, admitted, waiting, locked_out, remo
 
 // Never catching_up, which only a node itself knows.
 Standing standing_of(const Log& log, const PeerId& id, Date today);
+// Whether that one order would let it in, whatever the other says and whether or not it has been removed.
+bool passes_door(const Log& log, const PeerId& id, Date today);
+bool passes_link(const Log& log, const PeerId& id, Date today);
 // Null if there is none, or it has expired.
 const Certificate* certificate_of(const Log& log, const PeerId& id, Date today);
 // The entries from which the standing follows, each after those that it depends on. They are all that

@@ -49,6 +49,24 @@ std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved) {
   return attendees_of(all(kTopic<Visit>), all(kTopic<Departure>), {});
 }
 
+Goodbyes::Goodbyes(const Log& log, Date by) : by_(by) {
+  for (const Entry& visit : log.all<Visit>()) {
+    if (visit.as<Visit>()->left == 0 || visit.as<Visit>()->left > by) continue;
+    const Entry*& latest = latest_[visit.author];
+    if (!latest || visit.order() > latest->order()) latest = &visit;
+  }
+}
+
+bool Goodbyes::end(const Entry& entry) const {
+  const Visit& visit = *entry.as<Visit>();
+  if (visit.left != 0) return visit.left <= by_;
+  const auto latest = latest_.find(entry.author);
+  if (latest == latest_.end() || latest->second->stamp < entry.stamp) return false;
+  // A guest may open a second page before it closes the first.
+  const Visit& other = *latest->second->as<Visit>();
+  return visit.arrived <= other.arrived || visit.arrived > other.left;
+}
+
 bool ends(const Entry& departure, const Entry& visit) {
   return departure.as<Departure>()->who == visit.author &&
          departure.as<Departure>()->run == visit.as<Visit>()->run && departure.stamp > visit.stamp;

@@ -20,6 +20,17 @@ std::vector<Attendee> attendance(const Log& log, const Present& present, Date to
 // The same from a disk's visits and departures, the latest about each subject. No name is vouched for.
 std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved);
 
+// Whether its author had said goodbye by that date: to that visit, or else to one that followed it.
+class Goodbyes {
+ public:
+  Goodbyes(const Log& log, Date by);
+  bool end(const Entry& visit) const;
+
+ private:
+  std::map<PeerId, const Entry*> latest_;
+  Date by_;
+};
+
 // Whether that departure is of that visit, and later than its owner's last word. One who was given up, and
 // came back, writes its visit again.
 bool ends(const Entry& departure, const Entry& visit);

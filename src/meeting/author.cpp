@@ -81,8 +81,13 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   // Made-up sightings can make that slow, and no frame moves meanwhile.
   Seen seen = has_roll(action) || action.verb == Verb::appoint ? seen_in(log_, present, today) : Seen{};
   lookout_.add_to(seen, today);
-  Situation situation{log_,  std::move(present),    std::move(outside),
-                      today, Identity{ticket}.id(), std::move(seen)};
+  Situation situation{log_,
+                      std::move(present),
+                      std::move(outside),
+                      today,
+                      Identity{ticket}.id(),
+                      std::move(seen),
+                      replicator_.freshness().is_in_touch()};
   const std::vector<Ghosts::Doubt> doubts =
       ghosts_.doubts(situation, action, replicator_.visits_in_step_at());
   for (const Ghosts::Doubt& doubt : doubts) {
@@ -107,6 +112,8 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   for (Body& order : *orders) {
     const Stamp after = latest_rival_known(log_, identity_.id(), order);
     const bool is_dated = needs_dating && (!is_one_order || &order == &orders->front());
+    // An appointment comes after the dismissal that it renews.
+    if (orders->size() > 1 && std::holds_alternative<Appointment>(order)) ++*stamp;
     const Entry entry = Entry::sign(signer, log_.key(), *stamp, std::move(order));
     replicator_.publish(at.now, at.today, entry);
     if (is_dated && log_.version() != before)

@@ -39,6 +39,8 @@ class Freshness {
   bool has_just_woken(Instant now) const;
   // It has had links, and has none now.
   bool is_cut_off() const { return cut_off_; }
+  // It has caught up with the orders, and would hear of another.
+  bool is_in_touch() const { return orders_.done() && !cut_off_; }
 
   // For chat and visits: it has caught up, and has all of that section too.
   bool is_complete(Section section) const { return orders_.done() && catch_up(section).done(); }

@@ -118,12 +118,14 @@ Present Meeting::outside() const {
   return members;
 }
 
-// Of other nodes. A guest keeps nothing, and could bring no news.
-bool Meeting::has_had_company() const {
+// Only other nodes bring any: a guest keeps nothing. But a disk that shows nobody at all may be an old one.
+bool Meeting::may_lack_news() const {
+  if (replicator_.freshness().is_in_touch()) return false;
   std::set<PeerId> guests;
   for (const Entry& hosting : log_.all<Hosting>()) {
     if (hosting.author == mesh_.self().id) guests.insert(hosting.as<Hosting>()->pass.who);
   }
+  if (guests.empty() && !catch_up_.done()) return true;
   return std::ranges::any_of(log_.all<Visit>(), [&](const Entry& visit) {
     return visit.author != mesh_.self().id && !guests.contains(visit.author) &&
            standing(visit.author) != Standing::removed;
@@ -212,7 +214,7 @@ void Meeting::handle_timeout(Instant now) {
       if (standing(now) == Standing::admitted) {
         author_.note_acquaintances(at, present());
         author_.deny_departure(at);
-        if (catch_up_.done()) author_.finish_dismissals(at, present());
+        if (serves_members()) author_.finish_dismissals(at, present());
         if (catch_up_.done()) author_.settle_clashes(at);
       }
       log_.tidy();
@@ -266,7 +268,7 @@ void Meeting::keep_removals(Instant now) {
 
 // A payload can pass on a link that is not up yet, and so before the node has noticed that it is back.
 bool Meeting::serves_members() const {
-  return own_standing_ == Standing::admitted && catch_up_.done() && !replicator_.freshness().is_cut_off();
+  return own_standing_ == Standing::admitted && replicator_.freshness().is_in_touch();
 }
 
 void Meeting::review_serving(Instant now) {
@@ -401,7 +403,7 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   // A message decides nothing, so it need not wait for this node to catch up.
   const Standing acts_as = action.verb == Action::Verb::say || ends_the_wait ? own_standing_ : standing(now);
   if (needs_news && !action.at_once && (log_.is_chair(mesh_.self().id) || organiser_key()) &&
-      acts_as == Standing::admitted && !catch_up_.done() && has_had_company()) {
+      acts_as == Standing::admitted && may_lack_news()) {
     return fail(
         "this node has not heard what happened while it was away; try again once another member has come, or "
         "use {}",

@@ -117,7 +117,7 @@ class Meeting {
   void note_date(Instant now, Peer from, Date theirs);
   Present present() const;
   Present outside() const;
-  bool has_had_company() const;
+  bool may_lack_news() const;
   bool is_there(const Entry& entry) const;
   void follow_log(Instant now);
   bool can_witness(Instant now) const;

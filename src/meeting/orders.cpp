@@ -27,18 +27,17 @@ Result<> check_label(const std::string& text, const char* what) {
   return {};
 }
 
-// Those who are admitted now, and of those who are away, all that were seen in after `since` and may have
-// meant to stay. Each of those is in the attendance, where a chair can look them over.
-std::vector<Fingerprint> members_of(const Situation& at, std::optional<Date> since) {
+// Those who are admitted now, and of those who are away, all that were seen in on a visit that `counts`. Each
+// of those is in the attendance, where a chair can look them over.
+std::vector<Fingerprint> members_of(const Situation& at,
+                                    const std::function<bool(const Attendee&, const Sight&)>& counts) {
   std::vector<Fingerprint> members;
   for (const Member* member : at.present) {
     if (!at.ghosts.contains(member->id)) members.push_back(fingerprint_of(member->id));
   }
   for (const Attendee& each : attendance(at.log, at.present, at.today)) {
     const auto seen = at.seen.find(fingerprint_of(each.id));
-    if (seen == at.seen.end() || standing_of(at.log, each.id, at.today) == Standing::removed) continue;
-    if (!since ||
-        (std::min(each.arrived, seen->second.time + kSightingLasts) >= *since && !each.said_goodbye))
+    if (seen != at.seen.end() && !at.log.is_removed(each.id) && counts(each, seen->second))
       members.push_back(seen->first);
   }
   return members;
@@ -74,7 +73,15 @@ Orders set_door(const Situation& at, DoorMode mode) {
   if (mode == DoorMode::open) return one(Door{mode});
   std::vector<Body> pages;
   const Date since = at.today - std::min(at.today, kLongestMeeting);
-  for (RollPage& page : roll_by_credit(at, veiled(at, members_of(at, since))))
+  const Goodbyes goodbyes{at.log, kLatestDate};
+  // Somebody who is shut out may have been seen in, by members who had yet to hear of that.
+  const auto meant_to_stay = [&](const Attendee& each, const Sight& sight) {
+    const Date last_in = std::max(each.arrived, each.left <= at.today + kHour ? each.left : 0);
+    return std::min(last_in, sight.time + kSightingLasts) >= since &&
+           !goodbyes.end(*at.log.find({kTopic<Visit>, each.id, static_cast<uint32_t>(each.run)})) &&
+           passes_door(at.log, each.id, at.today);
+  };
+  for (RollPage& page : roll_by_credit(at, veiled(at, members_of(at, meant_to_stay))))
     pages.push_back(Door{mode, std::move(page)});
   return pages;
 }
@@ -82,7 +89,10 @@ Orders set_door(const Situation& at, DoorMode mode) {
 // Visits are forgotten in time, but whoever is on an earlier roll, or was seen with a ticket, has been in
 // too.
 Orders replace_link(const Situation& at) {
-  std::vector<Fingerprint> earlier = veiled(at, members_of(at, std::nullopt));
+  const auto passes = [&](const Attendee& each, const Sight&) {
+    return passes_link(at.log, each.id, at.today);
+  };
+  std::vector<Fingerprint> earlier = veiled(at, members_of(at, passes));
   std::vector<Fingerprint> planted = veiled(at, discredited(at.log, at.seen));
   std::ranges::sort(planted);
   for (const Entry& entry : at.log.all<NewLink>()) {
@@ -124,7 +134,19 @@ Orders appoint(const Situation& at, const Named& person) {
   if (at.log.is_chair(person.id)) return fail("{} is already a chair", person.name);
   if (standing_of(at.log, person.id, at.today) == Standing::removed)
     return fail("{} has been removed; admit them first", person.name);
-  return one(appointment_of(at.log, person.id));
+  // What it has ordered since its dismissal may lie on some disk, and would count again. So the dismissal is
+  // first renewed, word for word.
+  std::vector<Body> orders;
+  if (at.log.dismissal_of(person.id) && !at.log.is_half_dismissed(person.id)) {
+    if (!at.is_in_touch)
+      return fail(
+          "{} has chaired before, and this node has not heard what happened while it was away; try again "
+          "once another member has come",
+          person.name);
+    for (const Entry& page : at.log.pages_about(person.id)) orders.push_back(page.body);
+  }
+  orders.push_back(appointment_of(at.log, person.id));
+  return orders;
 }
 
 // By the pages that are here of the dismissal to which this page belongs.
@@ -158,8 +180,8 @@ Orders dismiss(const Situation& at, const Named& person) {
   // Should a flood of orders overflow the roll, it is certificates that are left out.
   const auto certificates =
       std::ranges::stable_partition(standing, [](const Entry* order) { return !order->as<Certificate>(); });
-  std::vector<Fingerprint> names =
-      chairs || finishes ? members_of(at, std::nullopt) : std::vector<Fingerprint>{};
+  std::vector<Fingerprint> names;
+  if (chairs || finishes) names = members_of(at, [](const Attendee&, const Sight&) { return true; });
   std::erase(names, fingerprint_of(person.id));
   // Nor may made-up members take the place of a real witness, or of a removal.
   std::ranges::stable_sort(names, std::greater{}, [&](const Fingerprint& name) {

@@ -605,7 +605,7 @@ TEST_F(Rolls, ThoseOfAnOlderLogStillCountAndPassIntoTheNext) {
   const RollPage plain{.listed = {fingerprint_of(cy.id)}};
   append_record(ada.disk, key, entry_by(ada.id, 1, NewLink{kBo.id(), plain}));
   gather(ada);
-  for (int link = 0; link < 3; ++link, order(ada, {Verb::new_link})) {
+  for (int link = 0; link < 3; ++link, order(ada, {.verb = Verb::new_link, .at_once = true})) {
     EXPECT_EQ(standing(cy, ada), Standing::admitted);
     EXPECT_EQ(standing(di, ada), Standing::waiting);
   }

@@ -1,0 +1,13 @@
+# An organiser who was cut off, or had an old disk, dismissed and replaced the link as if with `--now`
+
+**How it showed.** The organiser's line was down. Its plain `dismiss` undid the deputy's lock, and its `new-link` sent a member to the waiting room. With an empty disk or an early backup, `new-link` sent everybody there.
+
+**Cause.** A node begins to catch up only when its first link is back, so all through a cut it counted as caught up. And a log with no other visitor was taken for a meeting that nobody had ever joined.
+
+**Fix.** Both orders are refused during a cut, and after a start that has found nobody. A half dismissal is not finished during a cut either.
+
+**Tests.** `Doors.AnOrganiserWhoIsCutOffNeitherDismissesNorReplacesTheLinkUnlessItInsists`, `.NorDoesOneWhoseDiskShowsNobodyElse`. `Rolls.ThoseOfAnOlderLogStillCountAndPassIntoTheNext` now insists, since its chair is alone.
+
+**Cost.** A chair who is the last one in needs `--now`, and so does one who has restarted before anybody came. [A host of guests alone](bug-guests-only-link.md) does not.
+
+**Found by** a tester of the core, and the old disk by a tester of the operator's tools.
