@@ -16,9 +16,11 @@ So among more than 256, a node announces its microphone as silent after 20 s wit
 **Tests.** `ManyStreams.*`. The one that held a node to 256 microphones now holds it to 640.
 
 **Cost.** A bit in the announcement. Whoever speaks after a silence in such a meeting loses the first moments, until the news has spread and others have subscribed.
-Made-up microphones can make a node subscribe to 640 streams, not 256. A guest's microphone is never announced as silent, and a guest is still sent 256 streams at most, with the rest listed as shed.
+Made-up microphones can make a node subscribe to 640 streams, not 256. A guest's microphone is never announced as silent.
 No call with 600 microphones was played.
 
-**Still open.** Where 256 or more microphones send, a guest gets no camera, and does not hear the rest: `known.guest-among-many-microphones`. Only a program that stops sending is ever silent. The page sends for as long as it is unmuted.
+**Guests** were still sent 256 streams at most, speech first. So where 256 microphones sent, they saw no camera and did not hear the rest. Now they have a node's two limits, 640 microphones and 256 cameras.
+Cameras still give way to speech where the host's uplink or the guest's line has no room for both. No browser was tried with so many.
+The test is `Guests.AreSentAllOfThreeHundredMicrophonesAndACamera`. It now lets the host measure the streams for 2 s, since by their usual rate they would not fit its uplink. `Guests.AreToldOfTheStreamsThatAreBeyondTheirLimit` holds to the new limit.
 
 **Found by** the review of b8965d0, in its part on the core.

@@ -10,7 +10,11 @@ constexpr Rate kUsualSmall = Rate::from_kbps(95);  // speech, or a thumbnail
 // Ours, SCTP's, DTLS's, UDP's and IP's, with the signature.
 constexpr size_t kFrameOverheadBytes = 180;
 constexpr size_t kBytesPerOverheadByte = 12;
-constexpr size_t kMostStreams = 256;
+// As many as a node fetches for itself.
+constexpr size_t kMostMicrophones = 640;
+constexpr size_t kMostCameras = 256;
+// Silent microphones are sent only while there are fewer streams than this in all.
+constexpr size_t kUsualStreams = 256;
 // Of the deadline. Planning for a guest who is further would only cost the others their time to ask for
 // repair.
 constexpr double kMostLead = 0.4;
@@ -96,8 +100,16 @@ Rate Guests::rate_of(StreamId stream) const {
 // Speech is always kept. Then come as many cameras as fit in their least size, and then as many of those as
 // fit in the size that the guest wants, each time from the top of its list.
 std::vector<StreamId> Guests::fit(Guest& guest, Rate allowed) const {
-  const std::vector<StreamId> wishes = wishes_of(guest);
   const std::vector<StreamId> was_left_out = std::exchange(guest.left_out, {});
+  std::vector<StreamId> wishes;
+  size_t microphones = 0, cameras = 0;
+  for (const StreamId wish : wishes_of(guest)) {
+    const bool has_place = is_picture(wish) ? ++cameras <= kMostCameras
+                           : context_.mesh.participant(run_of(wish))->silent
+                               ? wishes.size() < kUsualStreams
+                               : ++microphones <= kMostMicrophones;
+    (has_place ? wishes : guest.left_out).push_back(wish);
+  }
   Rate total;
   const auto afford = [&](StreamId stream, Rate more, bool was_without) {
     const bool fits = !is_picture(stream) || total + more <= allowed * (was_without ? kRoomToReturn : 1);
@@ -105,11 +117,11 @@ std::vector<StreamId> Guests::fit(Guest& guest, Rate allowed) const {
     return fits;
   };
   std::vector<StreamId> fitting;
-  for (const StreamId wish : wishes | std::views::take(kMostStreams)) {
+  for (const StreamId wish : wishes) {
     const bool has_smaller = track_of(wish) == Track::video && guest.watch->takes_thumbnails &&
                              context_.mesh.participant(run_of(wish))->thumbnail;
     const StreamId least = has_smaller ? other_size(wish) : wish;
-    const bool was_shed = contains(was_left_out, wish) && !contains(guest.fitting, least);
+    const bool was_shed = is_picture(wish) && contains(was_left_out, wish) && !contains(guest.fitting, least);
     if (!afford(least, rate_of(least), was_shed)) break;
     fitting.push_back(least);
   }
@@ -133,8 +145,10 @@ std::vector<StreamId> Guests::follow_wishes(Instant now, Guest& guest, Rate shar
   guest.fitting = streams;
   std::ranges::copy(guest.size_changes.old_sizes(), std::back_inserter(streams));
 
+  std::vector<StreamId> sorted = streams;
+  std::ranges::sort(sorted);
   std::erase_if(guest.taken, [&](const auto& each) {
-    const bool dropped = !contains(streams, each.first);
+    const bool dropped = !std::ranges::binary_search(sorted, each.first);
     if (dropped) guest.key_frames.forget(each.first);
     return dropped;
   });

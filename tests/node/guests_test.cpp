@@ -224,56 +224,45 @@ TEST_F(Guests, AreToldWhereTheMembersAreOnlyIfTheyMayComeIn) {
   EXPECT_FALSE(waits.doors.empty());
 }
 
-TEST_F(Guests, AreToldOfTheStreamsThatAreBeyondTheirLimit) {
-  Guest& guest = add(1);
-  for (uint8_t host = 0; host < nodes.size(); ++host) {
-    Node& node = *nodes[host];
-    node.set_microphone(now, true);
-    const RunTag run = run_of(node.own_stream(Track::speech));
-    const PeerId id = Identity{Seed{host, 1}}.id();
-    for (uint8_t number = host == 1; number < meeting::kMostGuestsOfOneHost; ++number) {
-      const Identity speaker{Seed{host, number, 99}};
-      meeting::Pass pass{speaker.id(), RunTag{1000u + 100u * host + number}, run, 1, "Speaker"};
-      pass.signature = speaker.sign(pass.signed_part(node.meeting().log().key(), id));
-      node.meeting().host(now, {.pass = pass, .stage = meeting::Hosting::Stage::here, .microphone = true});
-    }
-  }
-  const auto shed = [&](Track track) {
-    return std::ranges::count(guest.host->guests().shed_for(guest.id), track,
-                              &std::pair<PeerId, Track>::second);
-  };
-  for (int waited = 0; waited < 20 && shed(Track::speech) < 3; ++waited) run_for(500ms);
-  EXPECT_EQ(shed(Track::speech), 3);  // of 255 guests and four nodes
-  EXPECT_EQ(shed(Track::video), 1);
-}
-
-// What a host would leave out for that guest, were 300 more microphones on.
-std::vector<std::pair<PeerId, Track>> shed_among_a_crowd(Instant now, const Visitor& guest, bool silent) {
+// What a host would leave out for that guest, were so many more microphones on, once it has measured them.
+std::vector<std::pair<PeerId, Track>> shed_among_a_crowd(Instant now, const Visitor& guest, uint32_t count,
+                                                         bool silent) {
   Mesh& mesh = guest.host->insides().mesh;
   std::vector<GuestMember> crowd;
-  for (uint32_t number = 1; number <= 300; ++number) {
+  for (uint32_t number = 1; number <= count; ++number) {
     const PeerId id{{static_cast<uint8_t>(number), static_cast<uint8_t>(number >> 8)}};
     crowd.push_back({{.id = id, .run = RunTag{number}, .microphone = true, .silent = silent}, RunTag{9999}});
   }
   std::ranges::copy(mesh.guests(), std::back_inserter(crowd));
   mesh.set_guests(crowd);
   guest.host->guests().invalidate();
-  guest.host->guests().refresh(now);
+  for (Duration waited{}; waited < 2s; waited += 100ms) {
+    guest.host->guests().handle_timeout(now + waited);
+    guest.host->guests().refresh(now + waited);
+  }
   return guest.host->guests().shed_for(guest.id);
 }
 
 TEST_F(Guests, LoseNoCameraOrSpeakerToSilentMicrophones) {
   const Guest& guest = add(1);
   run_for(2s);
-  const auto shed = shed_among_a_crowd(now, guest, true);
+  const auto shed = shed_among_a_crowd(now, guest, 300, true);
   EXPECT_EQ(shed.size(), 46u);
   EXPECT_EQ(std::ranges::count(shed, chair().id(), &std::pair<PeerId, Track>::first), 0);
 }
 
-TEST_F(Guests, DISABLED_AreSentAllOfThreeHundredMicrophonesAndACamera) {
+TEST_F(Guests, AreSentAllOfThreeHundredMicrophonesAndACamera) {
   const Guest& guest = add(1);
   run_for(2s);
-  EXPECT_EQ(shed_among_a_crowd(now, guest, false).size(), 0u);
+  EXPECT_EQ(shed_among_a_crowd(now, guest, 300, false).size(), 0u);
+}
+
+TEST_F(Guests, AreToldOfTheStreamsThatAreBeyondTheirLimit) {
+  const Guest& guest = add(1);
+  run_for(2s);
+  const auto shed = shed_among_a_crowd(now, guest, 642, false);
+  EXPECT_EQ(shed.size(), 3u);  // the chair's microphone is on too
+  EXPECT_EQ(std::ranges::count(shed, Track::speech, &std::pair<PeerId, Track>::second), 3);
 }
 
 }  // namespace
