@@ -14,8 +14,14 @@ To earn one given run takes 2^47 hashes, which is a year of one of our cores. Th
 Simulated nodes still draw their runs, to spare that work, so the lab does not count those 8 bytes.
 
 **What remains.** Graphics cards could make a table of a meeting's runs, and between two earned claims the first still wins. Only a longer tag in every record would end that.
-A guest's run is drawn by its host for each connection, before the guest's key is known, and is not earned. A claim that outruns the news of a guest still hides it: `known.guests-run-claimed-first`.
-A host opens hundreds of connections a second, so it cannot do the work for each, and runs that shared one proof would be as much cheaper to forge.
+
+**Guests** could still be hidden so. A host opens hundreds of connections a second, before it knows their keys, and cannot do the work for each.
+Now a host owns the 4,096 runs that begin with the same 19 bits as its own earned run (`src/mesh/guest_run.h`), and draws its guests' runs from those. Such a pass beats any other, and any node that has not earned that run, whichever is heard first.
+It avoids the runs of its last 2,048 arrivals, since a guest that came back under an old run would not be played. No record changes.
+The tests are `ClaimedRuns.AGuestIsListedThoughAClaimToItsRunCameFirst`, `.AGuestIsListedThoughEverybodyHadHeardOfAnotherGuestWithItsRun` and `.ANewcomerThatWasToldOfANodeWithAGuestsRunPutsThatRight`.
+The tests of a guest that moves to another run are now `EqualClaims`, where no host owns its runs.
+
+To earn a run that begins like a given host's takes 2^35 hashes, over two hours of a core, and less if any of several hosts will do. Then the claims are equal, and the first wins as before: `known.guests-run-claimed-first`.
 
 **Considered.** Letting a handshake win would let the cheat take anybody's run at any time. Drawing a new run only repeats the race. A hash of the key with no work in it leaves 31 bits, which take minutes.
 

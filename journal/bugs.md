@@ -88,7 +88,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [two-frames-for-one-number](bug-two-frames-for-one-number.md): Honest carriers were shunned for what a source had signed twice.
 - [passed-knocks-counted-as-bad](bug-passed-knocks-counted-as-bad.md): Honest members were counted as bad for the knocks that they passed on.
 - [evict](bug-evict.md): A member could put out any guest by claiming its run.
-- [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. It still can a guest.
+- [run-claimed-first](bug-run-claimed-first.md): A member that claimed a newcomer's run first hid the newcomer. With hours of work it still can a guest.
 - [false-pause](bug-false-pause.md): A gateway withheld streams for good by saying that their sources had paused.
 - [squatter](bug-squatter.md): Another user of the computer could learn the page's token from an open tab while the node was stopped. A reload still gives it away.
 - [link-without-proof](bug-link-without-proof.md): A link could be stripped of `--prove-deadline`.

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "control/fair_rate.h"
 #include "guest/doors.h"
+#include "mesh/guest_run.h"
 
 // Taking guests in, and passing on what they send. forwarding.cpp has the other direction.
 namespace tidemesh::guest {
@@ -23,6 +24,9 @@ constexpr Duration kEntrySpacing = 250ms;
 constexpr int kEntryBurst = 40;
 // A move stops a guest's pictures for a moment, so nobody can make it move more often than this.
 constexpr Duration kShortestContestedStay = 10s;
+// With the most connections, well over a third of a host's runs are still free.
+constexpr size_t kMostSpentRuns = kRunsOfAHost / 2;
+constexpr int kMostDraws = 64;
 
 bool afford(Instant now, Allowance& work) {
   if (!work.has(now)) return false;
@@ -50,7 +54,21 @@ Guests::Guests(const DeliveryContext& context, Delivery& delivery, meeting::Meet
       tick_(kTick, now) {}
 
 void Guests::connect(GuestId id, const Key& connection) {
-  guests_.emplace(id, Guest{connection, RunTag{static_cast<uint32_t>(1 + runs_.next_u64() % INT32_MAX)}});
+  guests_.emplace(id, Guest{connection, draw_run()});
+}
+
+// A guest that came back under a run that it has had would number its frames afresh, and not be played.
+RunTag Guests::draw_run() {
+  const Mesh& mesh = context_.mesh;
+  const RunTag own = mesh.self().run;
+  for (int tries = 0; tries < kMostDraws && mesh.is_earned(own); ++tries) {
+    const RunTag run = run_under(own, static_cast<uint32_t>(runs_.next_u64()));
+    const auto has_it = [&](const auto& each) { return each.second.run == run; };
+    if (run != RunTag{} && !mesh.is_earned(run) && !contains(spent_runs_, run) &&
+        std::ranges::none_of(guests_, has_it))
+      return run;
+  }
+  return RunTag{static_cast<uint32_t>(1 + runs_.next_u64() % INT32_MAX)};
 }
 
 void Guests::handle(Instant now, GuestId id, Request request) {
@@ -149,6 +167,10 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
       dismiss(now, other_id, other, Answer::Verdict::displaced);
   }
   const bool fits = guest.is_here() || price_for(guest);
+  if (!guest.hosting) {
+    if (spent_runs_.size() == kMostSpentRuns) spent_runs_.pop_front();
+    spent_runs_.push_back(guest.run);
+  }
   if (!guest.is_here()) {
     guest.arrived_at = now;
     guest.present_at_arrival = sorted_runs(context_.mesh);
@@ -160,9 +182,9 @@ void Guests::take_in(Instant now, GuestId id, Guest& guest, const Arrive& arriva
   tell(id, Answer{fits ? Answer::Verdict::taken_in : Answer::Verdict::no_room});
 }
 
-// Each node leaves a run with the first that it heard of. One that joins later hears of both at once, and
-// cannot tell. So the guest is sent on, and comes back under a run that this node will hear of before any
-// copy.
+// Between two claims that are as good, each node goes by the first that it heard of. One that joins later
+// hears of both at once, and cannot tell. So the guest is sent on, and comes back under a run that this node
+// will hear of before any copy.
 bool Guests::needs_another_run(Instant now, const Guest& guest) const {
   if (!guest.is_here()) return false;
   if (meeting_.has_lost_run(guest.hosting->pass)) return true;

@@ -120,6 +120,7 @@ class Guests {
   // Null unless the meeting lists this very key under its run.
   const GuestMember* admitted(const Guest& guest) const;
   void tell(GuestId id, Notice notice) { outbox_.push_back({id, std::move(notice)}); }
+  RunTag draw_run();
   void greet(GuestId id, Guest& guest, const Hello& hello);
   void answer(Instant now, GuestId id, Guest& guest, Ping ping);
   void prove_self(Instant now, GuestId id, Guest& guest);
@@ -149,7 +150,8 @@ class Guests {
   Delivery& delivery_;
   meeting::Meeting& meeting_;
   size_t most_;
-  SecretSource runs_;  // whoever could foresee a run could claim it first
+  SecretSource runs_;              // whoever could foresee a run could claim it first
+  std::deque<RunTag> spent_runs_;  // by the latest arrivals
   Random random_;
   Periodic tick_;
   CompanyMeter company_meter_;

@@ -1,6 +1,7 @@
 #include "meeting/guest_list.h"
 
 #include "meeting/admission.h"
+#include "mesh/guest_run.h"
 
 namespace tidemesh::meeting {
 
@@ -21,12 +22,23 @@ GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestL
     if (!is_new && pass.since > known->second.pass.since) known->second = hosting;
   }
 
+  const auto is_owned = [&](const Pass& pass) {
+    return is_under(pass.host, pass.run) && mesh.is_earned(pass.host);
+  };
+  std::vector<const Pass*> passes;
   std::map<RunTag, size_t> hosted;
   for (const auto& [id, hosting] : list.latest) {
     const Pass& pass = hosting.pass;
-    if (hosting.stage != Hosting::Stage::here || mesh.is_nodes_run(pass.run) ||
-        ++hosted[pass.host] > kMostGuestsOfOneHost)
+    const bool is_taken = is_owned(pass) ? mesh.is_earned(pass.run) : mesh.is_nodes_run(pass.run);
+    if (hosting.stage != Hosting::Stage::here || is_taken || ++hosted[pass.host] > kMostGuestsOfOneHost)
       continue;
+    passes.push_back(&pass);
+    if (is_owned(pass)) list.owned.insert(pass.run);
+  }
+  for (const Pass* each : passes) {
+    const Pass& pass = *each;
+    const PeerId& id = pass.who;
+    if (list.owned.contains(pass.run) && !is_owned(pass)) continue;
     list.claims.emplace(pass.run, pass.host);
     const auto [holder, is_first] = list.holders.try_emplace(pass.run, id);
     if (is_first) continue;

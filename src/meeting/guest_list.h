@@ -17,9 +17,11 @@ struct GuestList {
   std::vector<GuestMember> outside;
   std::map<RunTag, PeerId> holders;            // of the runs of both
   std::set<std::pair<RunTag, RunTag>> claims;  // the run and the host of every pass that is here, held or not
-  std::set<RunTag> contested;                  // another pass names the same run
+  std::set<RunTag> contested;                  // another pass has as good a claim
+  std::set<RunTag> owned;                      // by their holders' hosts: see guest_run.h
 };
-// Anybody can sign a pass for any run, so a run stays with whoever had it `before`.
+// Anybody can sign a pass for any run. It goes to the host that owns it, or else stays with whoever had it
+// `before`.
 GuestList list_guests(const Log& log, const Mesh& mesh, Date today, const GuestList& before);
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b);

@@ -219,7 +219,7 @@ void Meeting::handle_timeout(Instant now) {
       }
       log_.tidy();
     }
-    if (cameras_stale_) review_guests();
+    if (cameras_stale_) review_guests(now);
     if (cameras_stale_) review_cameras();
   }
   follow_log(now);
@@ -233,7 +233,7 @@ void Meeting::follow_log(Instant now) {
   const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
   const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
   if (ordered || (signalled && !log_.all<NewLink>().empty())) review_admission(now);
-  if (signalled) review_guests();
+  if (signalled) review_guests(now);
   cameras_stale_ |= signalled;
   if (ordered) review_cameras();
   // A guest stamps its hand as its host says, and it must come after the last lowering.
@@ -285,15 +285,15 @@ void Meeting::review_admission(Instant now) {
   const Standing standing = standing_of(log_, mesh_.self().id, certificate_date());
   floor_changed_ |= std::exchange(own_standing_, standing) != standing;
   mesh_.set_admission(now, [this](const PeerId& id) { return this->standing(id) == Standing::admitted; });
-  review_guests();
+  review_guests(now);
   ++changes_;
 }
 
-void Meeting::review_guests() {
+void Meeting::review_guests(Instant now) {
   if (log_.all<Hosting>().empty() && guests_.latest.empty()) return;
   guests_ = list_guests(log_, mesh_, certificate_date(), guests_);
   const auto runs = guests_.holders | std::views::keys;
-  mesh_.reserve_runs({runs.begin(), runs.end()});
+  mesh_.reserve_runs(now, {runs.begin(), runs.end()}, {guests_.owned.begin(), guests_.owned.end()});
   if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
   mesh_.set_guests(guests_.admitted);
   floor_changed_ = cameras_stale_ = true;

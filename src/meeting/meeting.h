@@ -127,7 +127,7 @@ class Meeting {
   void review_serving(Instant now);
   void review_admission(Instant now);
   void record_departures(Instant now);
-  void review_guests();
+  void review_guests(Instant now);
   void review_cameras();
 
   Seed secret_;

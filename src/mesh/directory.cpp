@@ -40,9 +40,15 @@ bool reaches_allow_link(Reach a, Reach b) {
 void Directory::drop_false_claim(Instant now, const Announcement& owners) {
   const RunTag run = owners.member.run;
   const Entry* known = recall(run);
-  if (!known || !owners.exposes(known->announcement)) return;
+  if (known && owners.exposes(known->announcement)) drop_unearned(now, run);
+}
+
+bool Directory::drop_unearned(Instant now, RunTag run) {
+  const Entry* known = recall(run);
+  if (!known || known->announcement.is_earned()) return false;
   if (const std::optional<Peer> peer = find(run)) remove(now, *peer);
   departed_.erase(run);
+  return true;
 }
 
 bool Directory::learn(Instant now, Announcement announcement) {

@@ -47,6 +47,8 @@ class Directory {
   bool suspect(Instant now, RunTag run, Version version);
   void remove(Instant now, Peer peer);
   void strike_off(Instant now, Peer peer);
+  // Forgets a node that has only claimed that run. Returns whether there was one.
+  bool drop_unearned(Instant now, RunTag run);
   // Records a run that is not listed as having gone.
   void bury(Instant now, Entry entry);
   // All that is listed may be of an earlier call, so it gives way to any other run of its identity.

@@ -120,21 +120,27 @@ void Gossip::make_room(Instant now) {
   }
 }
 
-void Gossip::reserve(std::vector<RunTag> runs) {
+bool Gossip::reserve(Instant now, std::vector<RunTag> runs, std::vector<RunTag> owned) {
   reserved_ = std::move(runs);
+  owned_ = std::move(owned);
   std::erase_if(claimed_, [&](const auto& each) { return !contains(reserved_, each.first); });
+  bool dropped = false;
+  for (const RunTag run : owned_) dropped |= directory_.drop_unearned(now, run);
+  return dropped;
 }
 
 bool Gossip::refuses_claim(const Announcement& announcement) {
   const RunTag run = announcement.member.run;
-  if (!knows_everybody_ || announcement.is_earned() || directory_.recall(run) || !contains(reserved_, run))
-    return false;
+  if (announcement.is_earned()) return false;
+  if (contains(owned_, run)) return true;
+  if (!knows_everybody_ || directory_.recall(run) || !contains(reserved_, run)) return false;
   claimed_.try_emplace(run);
   return true;
 }
 
 // Once for each run. Only the guest's host can move it, and that is seldom a partner of whoever was misled.
 void Gossip::pass_on_claim(Instant now, Peer from, const Announcement& claim) {
+  if (!is_claimed(claim.member.run)) return;
   bool& passed_on = claimed_.at(claim.member.run);
   if (passed_on || claim.stage == Stage::arriving || !claim.is_authentic(self_.meeting())) return;
   passed_on = true;

@@ -33,8 +33,9 @@ class Gossip {
   std::optional<Peer> admit(Instant now, Announcement announcement);
   // Runs that guests have. No node is listed under one of them, once this node knows who is there: until then
   // it cannot tell which of the two came first, and takes it that the node did. One that has earned its run
-  // is always listed.
-  void reserve(std::vector<RunTag> runs);
+  // is always listed, and one that claims a run that is `owned` never is. Returns whether any such was
+  // dropped.
+  bool reserve(Instant now, std::vector<RunTag> runs, std::vector<RunTag> owned);
   // A node was refused under that one. Others, who joined later, may have listed it.
   bool is_claimed(RunTag reserved) const { return claimed_.contains(reserved); }
   void note_knows_everybody() { knows_everybody_ = true; }
@@ -85,7 +86,8 @@ class Gossip {
   std::array<Allowance, 512> changes_;  // by a hash of the run
   std::vector<News> news_;
   std::vector<RunTag> reserved_;
-  std::map<RunTag, bool> claimed_;  // of those, and whether the claim has been passed on
+  std::vector<RunTag> owned_;
+  std::map<RunTag, bool> claimed_;  // of the reserved, and whether the claim has been passed on
   uint64_t comparisons_ = 0;
   bool knows_everybody_ = false;  // it has had the same directory as a partner, or it began the meeting
   Instant flush_at_ = kNever;

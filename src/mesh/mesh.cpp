@@ -165,7 +165,16 @@ const GuestMember* Mesh::guest(RunTag run, const PeerId& id) const {
   return holder && holder->id == id ? holder : nullptr;
 }
 
-void Mesh::reserve_runs(std::vector<RunTag> runs) { parts_->gossip.reserve(std::move(runs)); }
+void Mesh::reserve_runs(Instant now, std::vector<RunTag> runs, std::vector<RunTag> owned) {
+  if (parts_->gossip.reserve(now, std::move(runs), std::move(owned))) parts_->propagate(now);
+}
+
+bool Mesh::is_earned(RunTag run) const {
+  if (run == self().run) return parts_->self.announced().is_earned();
+  const Directory::Entry* entry = parts_->directory.recall(run);
+  return entry && entry->announcement.is_earned();
+}
+
 bool Mesh::is_claimed_by_a_node(RunTag reserved) const { return parts_->gossip.is_claimed(reserved); }
 bool Mesh::is_nodes_run(RunTag run) const { return run == self().run || parts_->directory.recall(run); }
 

@@ -113,12 +113,14 @@ class Mesh {
   const GuestMember* guest(RunTag run) const;
   // A run is only a handle, which anybody can claim. Whatever is granted to a guest goes by its key too.
   const GuestMember* guest(RunTag run, const PeerId& id) const;
-  // A run stays with whoever was first heard to have it. These are guests', admitted or not, and no node is
-  // listed under them from now on.
-  void reserve_runs(std::vector<RunTag> runs);
+  // These are guests', admitted or not, and no node is listed under them from now on unless it has earned
+  // its run. Those that their hosts own are also taken from nodes that claimed them first.
+  void reserve_runs(Instant now, std::vector<RunTag> runs, std::vector<RunTag> owned);
   bool is_claimed_by_a_node(RunTag reserved) const;
   // Whether a node has that run, or lately had it. That includes this node, and those who are not admitted.
   bool is_nodes_run(RunTag run) const;
+  // And has earned it.
+  bool is_earned(RunTag run) const;
   // The member or guest with that run or key, which may be this node. Null if there is none.
   const Member* participant(RunTag run) const;
   const Member* participant(const PeerId& id) const;

@@ -1,1 +1,1 @@
-known_cpp_bug(guests-run-claimed-first node ClaimedRuns AGuestIsListedThoughAClaimToItsRunCameFirst)
+known_cpp_bug(guests-run-claimed-first node EqualClaims AGuestIsListedThoughAnEqualClaimToItsRunCameFirst)

@@ -11,7 +11,7 @@ namespace {
 constexpr uint8_t kLiar = 2;
 
 struct ClaimedRuns : Guests {
-  ClaimedRuns() : Guests(true) {}  // as the program does
+  explicit ClaimedRuns(bool earned = true) : Guests(earned) {}  // as the program does
 
   Node& liar() { return *nodes[kLiar]; }
   Mesh& liars_mesh() { return liar().insides().mesh; }
@@ -80,7 +80,13 @@ struct ClaimedRuns : Guests {
   meeting::Date passes = 0;
 };
 
-TEST_F(ClaimedRuns, SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn) {
+// Here no host owns its guests' runs, so every claim is as good as theirs, as is that of a liar who has
+// earned a run like the host's.
+struct EqualClaims : ClaimedRuns {
+  EqualClaims() : ClaimedRuns(false) {}
+};
+
+TEST_F(EqualClaims, SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn) {
   Guest& eve = guests.emplace_back(kSecret, 0);
   const guest::Arrive arrival = eve.greet(now, *nodes[1]);
   claim(made_up, eve.pass.run);
@@ -172,7 +178,7 @@ TEST_F(ClaimedRuns, NorDoesAMadeUpNode) {
   expect_unharmed(guest);
 }
 
-TEST_F(ClaimedRuns, AGuestMovesToAnotherRunForANodeThatCameTooLateToKnowWhoseItWas) {
+TEST_F(EqualClaims, AGuestMovesToAnotherRunForANodeThatCameTooLateToKnowWhoseItWas) {
   Guest& guest = add(1, true);
   run_for(2s);
   claim(Identity{key_below(guest.identity.id())}, guest.pass.run);
@@ -189,7 +195,7 @@ TEST_F(ClaimedRuns, AGuestMovesToAnotherRunForANodeThatCameTooLateToKnowWhoseItW
   expect_unharmed(guest);
 }
 
-TEST_F(ClaimedRuns, AGuestAlsoMovesIfTheClaimComesOnlyWithTheNodeThatItMisled) {
+TEST_F(EqualClaims, AGuestAlsoMovesIfTheClaimComesOnlyWithTheNodeThatItMisled) {
   Guest& guest = add(1, true);
   run_for(12s);
   start(3);
@@ -199,7 +205,7 @@ TEST_F(ClaimedRuns, AGuestAlsoMovesIfTheClaimComesOnlyWithTheNodeThatItMisled) {
   EXPECT_EQ(guest.verdict, Verdict::no_room);
 }
 
-TEST_F(ClaimedRuns, ButNotIfTheOnlyNewcomerIsTheLiar) {
+TEST_F(EqualClaims, ButNotIfTheOnlyNewcomerIsTheLiar) {
   Guest& guest = add(1, true);
   run_for(12s);
   start(kLiar);
@@ -210,7 +216,7 @@ TEST_F(ClaimedRuns, ButNotIfTheOnlyNewcomerIsTheLiar) {
   expect_unharmed(guest);
 }
 
-TEST_F(ClaimedRuns, AGuestMovesIfANewcomerWasToldOfAnotherNodeWithItsRun) {
+TEST_F(EqualClaims, AGuestMovesIfANewcomerWasToldOfAnotherNodeWithItsRun) {
   Guest& guest = add(1, true);
   run_for(12s);
   join_misled(3, guest.pass.run);
@@ -224,7 +230,7 @@ TEST_F(ClaimedRuns, AGuestMovesIfANewcomerWasToldOfAnotherNodeWithItsRun) {
 }
 
 // The others refuse the made-up node, so its directory never matches theirs.
-TEST_F(ClaimedRuns, ANodeThatIsKeptFromAgreeingWithAnybodyStillComesToProtectGuests) {
+TEST_F(EqualClaims, ANodeThatIsKeptFromAgreeingWithAnybodyStillComesToProtectGuests) {
   claim(Identity{Seed{3, 98}}, RunTag{12345});
   run_for(2s);
   join_misled(3, RunTag{12345});
@@ -285,7 +291,17 @@ TEST_F(ClaimedRuns, ANewcomerIsSeenAndHeardWhateverWasClaimedOfItsRunBeforehand)
 }
 
 // The liar hears of the guest from its host, and its own word gets to another node first.
-TEST_F(ClaimedRuns, DISABLED_AGuestIsListedThoughAClaimToItsRunCameFirst) {
+TEST_F(ClaimedRuns, AGuestIsListedThoughAClaimToItsRunCameFirst) {
+  Guest& guest = guests.emplace_back(kSecret, 0);
+  const guest::Arrive arrival = guest.greet(now, *nodes[1]);
+  say(0, twin_node(guest.pass.run, made_up));
+  run_for(20ms);
+  guest.send(now, arrival);
+  run_for(30s);
+  EXPECT_TRUE(lists(0, guest.identity.id()));
+}
+
+TEST_F(EqualClaims, DISABLED_AGuestIsListedThoughAnEqualClaimToItsRunCameFirst) {
   Guest& guest = guests.emplace_back(kSecret, 0);
   const guest::Arrive arrival = guest.greet(now, *nodes[1]);
   say(0, twin_node(guest.pass.run, made_up));
@@ -293,6 +309,43 @@ TEST_F(ClaimedRuns, DISABLED_AGuestIsListedThoughAClaimToItsRunCameFirst) {
   guest.send(now, arrival);
   run_for(30s);
   EXPECT_TRUE(lists(0, guest.identity.id()) || guest.verdict == Verdict::no_room);
+}
+
+TEST_F(ClaimedRuns, AGuestIsListedThoughEverybodyHadHeardOfAnotherGuestWithItsRun) {
+  Guest& guest = guests.emplace_back(kSecret, 0);
+  const guest::Arrive arrival = guest.greet(now, *nodes[1]);
+  const Identity twin{key_below(guest.identity.id())};
+  claim(twin, guest.pass.run, true);
+  run_for(2s);
+  ASSERT_TRUE(lists(0, twin.id()));
+  guest.send(now, arrival);
+  run_for(12s);
+  start(3);
+  run_for(3s);
+  EXPECT_EQ(guest.verdict, Verdict::taken_in);
+  for (const size_t node : {0, 1, 3}) {
+    EXPECT_TRUE(lists(node, guest.identity.id())) << node;
+    EXPECT_FALSE(lists(node, twin.id())) << node;
+  }
+}
+
+TEST_F(ClaimedRuns, ANewcomerThatWasToldOfANodeWithAGuestsRunPutsThatRight) {
+  Guest& guest = add(1, true);
+  run_for(12s);
+  join_misled(3, guest.pass.run);
+  run_for(3s);
+  EXPECT_EQ(guest.verdict, Verdict::taken_in);
+  expect_unharmed(guest);
+}
+
+TEST_F(ClaimedRuns, AHostGivesNoRunTwiceInHundredsOfArrivals) {
+  Guest& guest = add(1);
+  std::set<RunTag> runs{guest.pass.run};
+  for (int arrival = 0; arrival < 300; ++arrival) {
+    nodes[1]->guests().disconnect(now, guest.id);
+    arrive(guest, 1);
+    ASSERT_TRUE(runs.insert(guest.pass.run).second) << arrival;
+  }
 }
 
 }  // namespace

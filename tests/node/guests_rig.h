@@ -28,7 +28,7 @@ class Guests : public testing::Test {
     Rate target;
   };
 
-  explicit Guests(bool earn_runs = false) : earn_runs(earn_runs) {
+  explicit Guests(bool earned = false) : earn_runs(earned) {
     for (uint8_t i = 0; i < nodes.size(); ++i) start(i);
     chair().watch(now, {.all_others = true});
     chair().set_camera(now, kCamera);
