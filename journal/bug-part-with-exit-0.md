@@ -10,6 +10,6 @@ members let an entry go only after a section full of later ones, or 1,024 by its
 **Cost.** For a full store the commands read the whole archive, which now grows by visits too. Two marks on the disk, and two fields in the local API.
 A latecomer to a full store, and a full log of an older program, get exit 1 even if nothing is missing. Names in what only the disk has are not shown as vouched for.
 
-**Limits.** A flood by made-up keys that comes across a healed cut does not make a node incomplete, so it is not counted as fetched at one go. The page shows only what the node holds, and says so.
+**Limits.** What comes across a healed cut is [counted apart](bug-gap-beyond-a-cut.md). The page shows only what the node holds, and says so.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

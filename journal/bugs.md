@@ -42,11 +42,14 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [wrong-date-beats-later-order](bug-wrong-date-beats-later-order.md): One wrong date made later orders lose to earlier ones.
 - [certificates-by-wrong-date](bug-certificates-by-wrong-date.md): A wrong date made certificates expire at once, or never.
 - [dates-in-old-letters](bug-dates-in-old-letters.md): A chair that had been paused dated its orders before the pause, so they lost to earlier ones.
+- [backdated-after-sleep](bug-backdated-after-sleep.md): A chair whose machine had slept dated its orders before the sleep.
 - [wrong-clock-hides](bug-wrong-clock-hides.md): A wrong clock misordered replies, hid hands and the recording sign, and cut its owner off from the chat.
 - [flood-jams-store](bug-flood-jams-store.md): A flood of entries by made-up keys stopped the chat, and put out guests, tickets and hands, for a day.
 - [flood-hides-chat](bug-flood-hides-chat.md): A flood pushed chat that was on the disks out of what `chat`, the page and latecomers get (open for a crowd of real keys).
 - [flood-taken-for-older-log](bug-flood-taken-for-older-log.md): A chair that had saved only a flood of visits vouched for all of it.
 - [part-with-exit-0](bug-part-with-exit-0.md): `chat` and `attendance` printed a part of a long meeting, and exited 0.
+- [gap-beyond-a-cut](bug-gap-beyond-a-cut.md): What was pushed out beyond a cut left a gap in `chat`, with exit 0.
+- [stall-after-healing](bug-stall-after-healing.md): After a partition healed, a node that had all the orders served nobody for 2 s.
 - [corrected-roll](bug-corrected-roll.md): A corrected roll could beat a later order, or leave a newcomer out, and a lock's last pages left the chair late.
 - [ghost-on-roll](bug-ghost-on-roll.md): Somebody who was absent, or had only ever waited, got on a roll.
 - [flooded-roll](bug-flooded-roll.md): A flood of visits kept some members off a new link's roll, and a chain of sightings had no bound.

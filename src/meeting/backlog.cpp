@@ -12,7 +12,8 @@ constexpr Duration kNewsLasts = 3s;  // and up to twice that
 // Each entry of history stands for as long as the longest message takes at the least pace that the log has.
 constexpr Duration kEach = 600ms;
 constexpr Duration kMoreThanATrickle = 8 * kEach;
-constexpr Duration kLongestGap = 3s;  // visits are compared every 2 s
+constexpr Duration kLongestGap = 3s;    // visits are compared every 2 s
+constexpr Duration kLongestLull = 20s;  // for those who wrote it to become known, too
 constexpr size_t kMostAuthors = 16'384;
 
 }  // namespace
@@ -30,6 +31,13 @@ void Backlog::note_fetched(Instant now, const Entry& entry) {
   if (++counts_[{entry.author, entry.body.index()}] > Log::kMostOfOneAuthor) return;
   busy_until_ = std::min(std::max(busy_until_, now) + kEach, now + kMoreThanATrickle + kLongestGap);
 }
+
+void Backlog::note_taken(Instant now, const Entry& entry, bool pushed) {
+  if (pushed && entry.stamp >= news_from_) return;
+  rush_until_ = std::min(std::max(rush_until_, now) + kEach, now + kMoreThanATrickle + kLongestLull);
+}
+
+bool Backlog::is_in_a_rush(Instant now) const { return rush_until_ > now + kMoreThanATrickle; }
 
 bool Backlog::is_coming(Instant now) const { return busy_until_ > now + kMoreThanATrickle; }
 

@@ -46,8 +46,8 @@ bool CommonDate::note_holder(const Log& log, const PeerId& member, Date theirs) 
   return std::exchange(given_up_[member], certificate->until) != certificate->until;
 }
 
-void CommonDate::note_jump(int64_t forward_ms) {
-  for (Reading& each : readings_) each.ahead_ms -= forward_ms;
+void CommonDate::note_set_back(Date by) {
+  for (Reading& each : readings_) each.ahead_ms += static_cast<int64_t>(by);
 }
 
 bool CommonDate::all_agree() const {

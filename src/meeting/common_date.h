@@ -13,8 +13,10 @@ class CommonDate {
   void note(const Log& log, const PeerId& member, Date theirs, Date own);
   // For anybody, admitted or not. Returns whether it changes what has_given_up() may say.
   bool note_holder(const Log& log, const PeerId& member, Date theirs);
-  // This node's own clock has been set.
-  void note_jump(int64_t forward_ms);
+  // This node's own clock has been set back, so the others are that much further ahead of it.
+  void note_set_back(Date by);
+  // It has been set forward, or the machine has slept. Nothing tells which, so no reading can be trusted.
+  void forget_readings() { readings_.clear(); }
 
   // For orders. Two chairs who cannot hear each other have only the date to rank theirs by, so each goes by
   // the one that most of those whom it has lately heard have. Those who have been shut out since do not

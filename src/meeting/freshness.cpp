@@ -56,8 +56,8 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
   const bool is_recent = absences_ == 0 || theirs.answers == question();
   orders_.set_blank(!log_.organiser());
   remember_hashes();
-  orders_shown_.erase(from);
-  if (is_recent && !orders_.done()) orders_shown_[from] = theirs.hashes[place_of(Section::orders)];
+  // An old summary makes nobody a witness, but its claim is met like any other.
+  if (!orders_.done()) orders_shown_[from] = theirs.hashes[place_of(Section::orders)];
   for (const Section section : kAwaited) {
     const size_t place = place_of(section);
     const bool is_orders = section == Section::orders;
@@ -145,9 +145,10 @@ void Freshness::note_declined(Peer from, const Entry& entry) {
   if (known && !log_.by_id(entry.section()).contains(entry.id)) known->note_declined(entry.id);
 }
 
-void Freshness::note_fetched(Instant now, Peer from, const Entry& entry) {
+void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool pushed) {
   const Section section = entry.section();
-  if (section == Section::signals) return;
+  backlogs_[place_of(section)].note_taken(now, entry, pushed);
+  if (pushed || section == Section::signals) return;
   // A flood by made-up keys is not worth waiting for.
   if (mesh_.participant(entry.author) || log_.is_regular(entry.author))
     backlogs_[place_of(section)].note_fetched(now, entry);
@@ -181,7 +182,14 @@ void Freshness::notice_absence(Instant now) {
   links_ = std::max(links_, links);
 }
 
-bool Freshness::has_just_woken(Instant now) const { return now < woke_at_ + kSocketDrainsIn; }
+void Freshness::wake(Instant now) {
+  woke_at_ = now;
+  resume(now);
+}
+
+bool Freshness::may_have_waited(Instant now, const Summary& theirs) const {
+  return now < woke_at_ + kSocketDrainsIn && theirs.answers != question();
+}
 
 void Freshness::resume(Instant now) {
   if (links_ == 0) return;

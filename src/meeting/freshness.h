@@ -28,15 +28,15 @@ class Freshness {
   // A comparison has shown that member to lack this entry, or has brought this one from it.
   void note_it_lacks(Peer peer, const Entry& entry);
   void note_declined(Peer from, const Entry& entry);
-  void note_fetched(Instant now, Peer from, const Entry& entry);
+  void note_taken(Instant now, Peer from, const Entry& entry, bool pushed);
   void forget(Peer peer);
   // Call whenever the node is given a turn. It starts to catch up again if it has been paused or cut off.
   void notice_absence(Instant now);
   // The same, for a sleep that only the wall clock has shown.
-  void resume(Instant now);
+  void wake(Instant now);
   void tick(Instant now, Date today, bool admitted);
-  // What it reads now may have lain in its socket for as long as it was paused.
-  bool has_just_woken(Instant now) const;
+  // It may have lain in this node's socket for as long as that was paused.
+  bool may_have_waited(Instant now, const Summary& theirs) const;
   // It has had links, and has none now.
   bool is_cut_off() const { return cut_off_; }
   // It has caught up with the orders, and would hear of another.
@@ -47,6 +47,9 @@ class Freshness {
   // It may have been complete, but more has come within its reach since, and is on its way.
   bool is_fetching(Section section, Instant now) const {
     return backlogs_[static_cast<size_t>(section)].is_coming(now);
+  }
+  bool is_in_a_rush(Section section, Instant now) const {
+    return backlogs_[static_cast<size_t>(section)].is_in_a_rush(now);
   }
   // Whether it is worth asking for another member's summary.
   bool has_questions() const { return !is_complete(Section::chat) || !is_complete(Section::visits); }
@@ -63,6 +66,7 @@ class Freshness {
   CatchUp& catch_up(Section section);
   Difference* difference(Peer peer, Section section);
   bool has_same_history(Section section, const Summary& theirs) const;
+  void resume(Instant now);
   void remember_hashes();
   void review_proofs();
 

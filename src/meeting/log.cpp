@@ -114,6 +114,20 @@ void Log::release(const Entry& entry) {
   }
   if (entry.as<Sighting>()) sightings_hash_ -= entry.id;
   retentions_[retention_of(entry)].remove(entry);
+  coverage(entry.section()).release(entry);
+}
+
+bool Log::may_have_gap(Section section) const {
+  const Coverage& taken = coverage(section);
+  if (taken.took_too_much()) return true;
+  if (taken.has_rushed_a_section(section) &&
+      retentions_[static_cast<size_t>(section) - 1].has_spared_all_it_can())
+    return true;
+  return taken.has_rushed_a_share([&](const PeerId& author, size_t topic) {
+    const auto own = between({topic, author}, {topic, author, UINT64_MAX});
+    return static_cast<size_t>(std::ranges::distance(own)) >= kMostOfOneAuthor && !is_removed(author) &&
+           credit_of(own.front()) > 0;
+  });
 }
 
 void Log::tidy() {

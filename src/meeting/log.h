@@ -41,6 +41,8 @@ class Log {
   bool is_trimmed(Section section) const { return shelf(section).trimmed; }
   Coverage& coverage(Section section) { return shelves_[static_cast<size_t>(section)].coverage; }
   const Coverage& coverage(Section section) const { return shelf(section).coverage; }
+  // Of the chat or the visits: the others may have let go of some before this node had them.
+  bool may_have_gap(Section section) const;
   // Changes with the first tidying after somebody has been removed, which may have made room.
   uint64_t removals_hash() const { return removals_hash_; }
   // Of all whose entries are spared though they are away.

@@ -5,7 +5,6 @@
 #include "base/algorithms.h"
 #include "base/overloaded.h"
 #include "meeting/clashes.h"
-#include "meeting/saved.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -16,6 +15,7 @@ constexpr Duration kExpiryCheckEvery = 5s;
 constexpr Duration kRollCallEvery = 3s;
 // On some systems only the wall clock runs while the machine sleeps.
 constexpr Date kShortestSleep = 2000;
+constexpr size_t kLeastRush = 64;  // more entries than a lone node and its guests write between two saves
 
 Result<> check_standing(Standing standing) {
   switch (standing) {
@@ -75,8 +75,12 @@ Author::Moment Meeting::moment(Instant now) {
 }
 
 void Meeting::set_date(Instant now, Date date) {
-  author_.common_date().note_jump(static_cast<int64_t>(date) - static_cast<int64_t>(moment(now).today));
-  if (date > moment(now).today + kShortestSleep) replicator_.freshness().resume(now);
+  const Date expected = moment(now).today;
+  if (date + kShortestSleep < expected) author_.common_date().note_set_back(expected - date);
+  if (date > expected + kShortestSleep) {
+    author_.common_date().forget_readings();
+    replicator_.freshness().wake(now);
+  }
   date_set_at_ = now;
   today_ = date_set_ = date;
   log_.set_common_lead(author_.common_date().lead_for_stamps(log_, date));
@@ -94,9 +98,10 @@ Standing Meeting::standing(const PeerId& id) const {
   return standing_of(log_, id, given_up ? kLatestDate : certificate_date());
 }
 
-void Meeting::note_date(Instant now, Peer from, Date theirs) {
+void Meeting::note_date(Instant now, Peer from, const Summary& summary) {
   // An old letter would make it take its own clock to be ahead, and date its orders before the pause.
-  if (replicator_.freshness().has_just_woken(now)) return;
+  if (replicator_.freshness().may_have_waited(now, summary)) return;
+  const Date theirs = summary.date;
   const PeerId& id = mesh_.member(from).id;
   CommonDate& dates = author_.common_date();
   if (!mesh_.is_outsider(from)) dates.note(log_, id, theirs, moment(now).today);
@@ -151,8 +156,7 @@ void Meeting::handle_letters(Instant now) {
     for (Reader in{letter->bytes}; !in.empty();) {
       std::optional<Message> message = decode(in);
       if (message) order_custody_.overhear(now, from, *message);
-      if (const Summary* summary = message ? summary_in(*message) : nullptr)
-        note_date(now, from, summary->date);
+      if (const Summary* summary = message ? summary_in(*message) : nullptr) note_date(now, from, *summary);
       if (!message) {
         ++counters_.bad_messages;
       } else if (const auto* ask = std::get_if<AskReceipts>(&*message)) {
@@ -278,6 +282,8 @@ void Meeting::review_serving(Instant now) {
   changes_ += changed;
   const std::array complete{is_complete(Section::chat, now), is_complete(Section::visits, now)};
   changes_ += std::exchange(shown_complete_, complete) != complete;
+  const Freshness& freshness = replicator_.freshness();
+  in_a_rush_ = {freshness.is_in_a_rush(Section::chat, now), freshness.is_in_a_rush(Section::visits, now)};
 }
 
 void Meeting::review_admission(Instant now) {
@@ -490,8 +496,8 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.attendance_complete = is_complete(Section::visits, now);
   view.chat_trimmed = log_.is_trimmed(Section::chat);
   view.attendance_trimmed = log_.is_trimmed(Section::visits);
-  view.chat_missed = log_.coverage(Section::chat).may_have_gap();
-  view.attendance_missed = log_.coverage(Section::visits).may_have_gap();
+  view.chat_missed = log_.may_have_gap(Section::chat);
+  view.attendance_missed = log_.may_have_gap(Section::visits);
   if (!guest && log_.is_chair(viewer.id)) view.unsure_orders = unsure_orders(log_);
   if (guest && !inside) view.removed.clear();
   view.organiser = !guest && organiser_key().has_value();
@@ -546,15 +552,25 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
       sent.push_back(entry->id);
   }
   for (const EntryId id : sent) append_record(unsaved.records, log_.key(), WasSent{id});
-  for (const auto& [section, mark] :
-       {std::pair{Section::chat, Mark::had_all_chat}, std::pair{Section::visits, Mark::had_all_visits}}) {
-    Coverage& coverage = log_.coverage(section);
-    if (!shown_complete_[section == Section::visits] || coverage.may_have_gap()) continue;
-    if (everything || coverage.has_news()) append_record(unsaved.records, log_.key(), mark);
-    // While writes fail, what the log lets go of reaches no disk.
-    if (!everything) coverage.reset();
+  for (const Section section : {Section::chat, Section::visits}) {
+    if (const std::optional<Mark> mark = take_mark(section, everything))
+      append_record(unsaved.records, log_.key(), *mark);
   }
   return unsaved;
+}
+
+std::optional<Mark> Meeting::take_mark(Section section, bool everything) {
+  const bool of_chat = section == Section::chat;
+  Coverage& coverage = log_.coverage(section);
+  if (!shown_complete_[!of_chat] || coverage.took_too_much()) return std::nullopt;
+  // One that is alone may have been cut off in the middle of a rush.
+  const bool may_go_on = in_a_rush_[!of_chat] || (mesh_.linked().empty() && coverage.rushed() > kLeastRush);
+  const bool is_calm = !may_go_on && !log_.may_have_gap(section);
+  if (!everything && !coverage.has_news() && !(is_calm && coverage.rushed() > 0)) return std::nullopt;
+  // While writes fail, what the log lets go of reaches no disk.
+  if (!everything) is_calm ? coverage.note_calm() : coverage.note_complete();
+  if (is_calm) return of_chat ? Mark::had_all_chat : Mark::had_all_visits;
+  return of_chat ? Mark::had_chat_but_for_a_rush : Mark::had_visits_but_for_a_rush;
 }
 
 }  // namespace tidemesh::meeting

@@ -7,6 +7,7 @@
 #include "meeting/custody.h"
 #include "meeting/guest_list.h"
 #include "meeting/order_custody.h"
+#include "meeting/saved.h"
 #include "meeting/view.h"
 #include "meeting/witness.h"
 
@@ -114,7 +115,7 @@ class Meeting {
   // By which certificates expire.
   Date certificate_date() const { return today_ + certificate_lead_; }
   void review_certificate_date();
-  void note_date(Instant now, Peer from, Date theirs);
+  void note_date(Instant now, Peer from, const Summary& summary);
   Present present() const;
   Present outside() const;
   bool may_lack_news() const;
@@ -129,6 +130,8 @@ class Meeting {
   void record_departures(Instant now);
   void review_guests(Instant now);
   void review_cameras();
+  // What the disk is to be told of that section's coverage, if anything.
+  std::optional<Mark> take_mark(Section section, bool everything);
 
   Seed secret_;
   Mesh& mesh_;
@@ -153,7 +156,8 @@ class Meeting {
   uint64_t signals_followed_ = 0;
   Standing own_standing_ = Standing::admitted;  // as the log has it
   Standing shown_standing_ = Standing::catching_up;
-  std::array<bool, 2> shown_complete_{};       // chat and visits
+  std::array<bool, 2> shown_complete_{};  // chat and visits
+  std::array<bool, 2> in_a_rush_{};
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then

@@ -157,7 +157,7 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
     return;
   }
   if (may_pass_on(now, entry, pushed)) push(now, entry, from);
-  if (!pushed) freshness_.note_fetched(now, from, entry);
+  freshness_.note_taken(now, from, entry, pushed);
   if (!pushed && !outsider) {
     fetching_from_ = from;
     fetched_at_ = now;

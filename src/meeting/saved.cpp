@@ -130,12 +130,16 @@ std::set<EntryId> load_records(ByteView file, Log& log) {
       }
       if (may_be_planted) continue;
       if (const auto* was_sent = std::get_if<WasSent>(&record)) sent.insert(was_sent->id);
-      if (is_mark(record, Mark::had_all_chat)) chat.reset();
-      if (is_mark(record, Mark::had_all_visits)) visits.reset();
+      if (is_mark(record, Mark::had_all_chat)) chat.note_calm();
+      if (is_mark(record, Mark::had_all_visits)) visits.note_calm();
+      if (is_mark(record, Mark::had_chat_but_for_a_rush)) chat.note_complete();
+      if (is_mark(record, Mark::had_visits_but_for_a_rush)) visits.note_complete();
     }
     if (!file.empty()) file = file.subspan(1);
   }
   load_bounded(log, std::move(bounded));
+  chat.keep_only([&](EntryId id) { return log.by_id(Section::chat).contains(id); });
+  visits.keep_only([&](EntryId id) { return log.by_id(Section::visits).contains(id); });
   log.coverage(Section::chat) = std::move(chat);
   log.coverage(Section::visits) = std::move(visits);
   log.take_unsaved();

@@ -16,6 +16,8 @@ enum class Mark : uint8_t {
   keeps_sightings,  // so the visits that follow are not those of an older log
   had_all_chat,     // and had missed none before: see coverage.h
   had_all_visits,
+  had_chat_but_for_a_rush,  // the same, but for one that is not over, or may have left a gap
+  had_visits_but_for_a_rush,
 };
 
 using Record = std::variant<Entry, WasSent, Mark>;

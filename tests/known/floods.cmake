@@ -2,3 +2,4 @@ known_cpp_bug(flood-by-a-crowd meeting Flood ByManyKeysThatAChairHasSeenForItsel
 known_cpp_bug(flood-stays-in-sight meeting Flood IsOutOfSightOnceItsAuthorIsRemoved)
 known_cpp_bug(sightings-stall meeting Sightings MadeUpOnesHoldUpNoFrame)
 known_cpp_bug(ghost-outlasts-chair meeting AFreshGhost IsStruckOffThoughTheChairsNodeIsRestarted)
+known_cpp_bug(gap-in-two-rushes meeting FloodBeyondACut IsKnownToHaveLeftAGapThoughASecondCutBreaksOffItsFetching)

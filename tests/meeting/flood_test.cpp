@@ -190,6 +190,84 @@ TEST_F(Flood, OnlyANodeThatHadTooMuchToFetchAtOnceMayHaveMissedAny) {
   }
 }
 
+// Ada and Bo are on one side of it, and Cy and Di on the other. Each node thinks that it has all.
+class FloodBeyondACut : public Flood {
+ protected:
+  void SetUp() override {
+    for (int each = 0; each < 4; ++each) add().run->mesh.set_strength(now, Rate::from_kbps(25'000));
+    machines[2].side = machines[3].side = 1;
+    run_for(10s);
+  }
+  void write(const Identity& author, size_t count) {
+    for (; count > 0; --count) {
+      const Entry entry = Entry::sign(author, machines[2]->log().key(), today() + ++written_, Chat{});
+      for (const size_t holder : {2, 3}) offer(const_cast<Log&>(machines[holder]->log()), entry);
+      if (count % 100 == 0) run_for(10ms);
+    }
+  }
+  void heal() {
+    machines[2].side = machines[3].side = 0;
+    for (int seconds = 0; seconds < 200 && !has_fetched_all(); ++seconds) run_for(1s);
+    ASSERT_TRUE(has_fetched_all());
+    run_for(30s);
+  }
+  bool has_fetched_all() {
+    return machines[0]->log().hash(Section::chat) == machines[2]->log().hash(Section::chat);
+  }
+  void expect_missed_also_after_a_restart(bool missed) {
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      EXPECT_EQ(machines[0]->view(now).chat_missed, missed) << restarts;
+      EXPECT_FALSE(machines[2]->view(now).chat_missed) << restarts;
+      start(machines[0]);
+      run_for(10s);
+    }
+  }
+
+  const Identity di{Seed{3, 1}};
+  Stamp written_ = 0;
+};
+
+TEST_F(FloodBeyondACut, ByOneMemberIsKnownToHaveLeftAGapUntilThatMemberIsRemoved) {
+  write(di, 1100);
+  heal();
+  expect_missed_also_after_a_restart(true);
+  ASSERT_TRUE(act(machines[0], {Verb::remove, di.id().to_string()}));
+  expect_missed_also_after_a_restart(false);
+}
+
+TEST_F(FloodBeyondACut, DISABLED_IsKnownToHaveLeftAGapThoughASecondCutBreaksOffItsFetching) {
+  write(di, 1100);
+  machines[2].side = machines[3].side = 0;
+  while (machines[0]->log().by_id(Section::chat).size() < 500) run_for(5ms);
+  machines[2].side = machines[3].side = 1;
+  run_for(60s);
+  ASSERT_TRUE(say(machines[0], "Where are they?"));
+  heal();
+  expect_missed_also_after_a_restart(true);
+}
+
+// Only Di has seen the guest, and so it has no more credit than the keys that Di makes up.
+TEST_F(FloodBeyondACut, ThatHasPushedOutAGuestsMessagesIsKnownToHaveLeftAGap) {
+  Sighting seen{today(), {fingerprint_of(kCy.id())}};
+  for (uint8_t number = 0; number < 17; ++number)
+    seen.listed.push_back(fingerprint_of(Identity{Seed{number, 9}}.id()));
+  const Entry sighting = Entry::sign(di, machines[0]->log().key(), today(), seen);
+  for (const size_t holder : {2, 3}) offer(const_cast<Log&>(machines[holder]->log()), sighting);
+  write(kCy, 1000);
+  for (uint8_t number = 0; number < 17; ++number) write(Identity{Seed{number, 9}}, 1000);
+  heal();
+  ASSERT_LT(std::ranges::count(machines[0]->log().all<Chat>(), kCy.id(), &Entry::author), 1000);
+  expect_missed_also_after_a_restart(true);
+}
+
+TEST_F(FloodBeyondACut, ThatCanHaveCostOnlyMadeUpKeysTheirMessagesLeavesNone) {
+  write(di, 1000);
+  for (uint8_t number = 0; number < 9; ++number) write(Identity{Seed{number, 9}}, 1100);
+  heal();
+  EXPECT_EQ(std::ranges::count(machines[0]->log().all<Chat>(), di.id(), &Entry::author), 1000);
+  expect_missed_also_after_a_restart(false);
+}
+
 // All who have just come through the chair's door are its gossip partners.
 TEST_F(Flood, OfNewcomersKeepsNoPageOfALockAtTheChair) {
   Machine& ada = add();

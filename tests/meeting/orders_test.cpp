@@ -63,6 +63,37 @@ TEST_F(WrongDate, InLettersThatWaitedWhileAChairSleptDoesNotMakeItsOrderLose) {
   expect_everywhere(mal, Standing::removed);
 }
 
+// Ada's machine is suspended for a minute, which only its wall clock shows. Meanwhile Bo admits Mal, and all
+// go.
+class Suspended : public WrongDate {
+ protected:
+  void SetUp() override {
+    gather(ada, bo, cy, di, mal);
+    order(ada, Verb::appoint, bo);
+    ada.asleep = true;
+    pass(1s);
+    for (Laptop* each : {&bo, &cy, &di, &mal}) stop(*each);
+    bo.ahead_ms = cy.ahead_ms = 60'000;
+    append_record(bo.disk, key, signed_by(bo, today() + 50'000, Certificate{mal.id, "Mal", today() + kDay}));
+  }
+  void wake_and_expect_a_removal_to_win() {
+    ada.run->meeting.set_date(now, today() + 60'000);
+    ada.asleep = false;
+    pass(8s);
+    order(ada, Verb::remove, mal);
+    gather(bo, cy);
+    pass(30s);
+    expect_everywhere(mal, Standing::removed);
+  }
+};
+
+TEST_F(Suspended, AChairDoesNotDateItsOrdersBeforeThat) {
+  ada.socket.clear();
+  wake_and_expect_a_removal_to_win();
+}
+
+TEST_F(Suspended, NorByTheLettersThatWaitedMeanwhile) { wake_and_expect_a_removal_to_win(); }
+
 TEST_F(WrongDate, OfAChairWhoIsAloneDoesNotMakeItsOrderLose) {
   meet_without_ada(0);
   order(bo, Verb::admit, mal);
