@@ -6,11 +6,13 @@ namespace tidemesh::meeting {
 namespace {
 
 constexpr double kShareOfUplink = 0.04;
+constexpr double kHurriedShare = 0.2;  // at 4%, a line of 600 kbit/s took over 2 s to catch up after a cut
 constexpr Rate kLeastPace = Rate::from_kbps(16);
 constexpr Rate kMostPace = Rate::from_kbps(1000);  // a newcomer's downlink takes this beside its media
 // A burst holds the uplink for 4 ms. Even the weakest member can pass an order to all its partners at once.
 constexpr Duration kBurst = 100ms;
 constexpr double kLeastBurstBytes = 4000;
+constexpr Duration kAMoment = 50ms;
 // By priority.
 constexpr std::array<Duration, 3> kLongestQueue{1s, 1s, 500ms};
 constexpr double kLeastQueueBytes = 8000;
@@ -25,7 +27,8 @@ static_assert(kMaxLetterBytes >= kMaxChatBytes + kMaxLabelBytes + 128, "the long
 }  // namespace
 
 Rate Outbox::pace() const {
-  return std::clamp(mesh_.self().strength * kShareOfUplink, kLeastPace, kMostPace);
+  return std::clamp(mesh_.self().strength * (hurried_ ? kHurriedShare : kShareOfUplink), kLeastPace,
+                    kMostPace);
 }
 
 void Outbox::send(Peer to, const Message& message, Priority priority) {
@@ -54,10 +57,18 @@ void Outbox::send_order(Peer to, const Entry& order, Urgency urgency) {
   fetched_.add(to, order, urgency, kMostOrdersFetched);
 }
 
+bool Outbox::is_backed_up() const {
+  return static_cast<double>(queues_[0].bytes) > std::max(credit_bytes_, 0.0) + pace().bytes_in(kAMoment);
+}
+
 bool Outbox::has_history_for(Peer peer) const { return contains(queues_.back().items, peer, &Item::to); }
 
-void Outbox::forget(Peer peer) {
+void Outbox::forget_orders_for(Peer peer) {
   for (OwedOrders* orders : {&urgent_, &certificates_, &fetched_}) orders->forget(peer);
+}
+
+void Outbox::forget(Peer peer) {
+  forget_orders_for(peer);
   for (Queue& queue : queues_) {
     std::erase_if(queue.items, [&](const Item& item) { return item.to == peer; });
     queue.bytes = 0;

@@ -33,8 +33,14 @@ class Outbox {
     return urgent_.has_any_for(peer) || certificates_.has_any_for(peer);
   }
   bool is_talking() const { return is_waiting(Lane::talk); }
+  // More talk waits than can leave in a moment.
+  bool is_backed_up() const;
   bool has_history_for(Peer peer) const;
+  // That member has been seen to have all the orders that this node has.
+  void forget_orders_for(Peer peer);
   void forget(Peer peer);
+  // While the node is back from an absence and has yet to catch up. No media uses its uplink then.
+  void set_hurried(bool hurried) { hurried_ = hurried; }
 
   // Hands the mesh what the pace allows.
   void flush(Instant now);
@@ -67,6 +73,7 @@ class Outbox {
   std::array<double, kSharingLanes> lead_bytes_{};  // how far each is ahead of its share
   double credit_bytes_ = 0;
   Instant filled_at_;
+  bool hurried_ = false;
 };
 
 }  // namespace tidemesh::meeting

@@ -189,7 +189,13 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   parting_.note(now, from, theirs);
   if (!theirs.caught_up) show_recorders(now, from, theirs);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
-  if (theirs.question != 0)
+  const bool has_same_orders = theirs.hashes[0] == log_.hash(Section::orders);
+  if (has_same_orders) outbox_.forget_orders_for(from);
+  // When a cut heals, all who meet again ask each other at once. On a thin line that would keep back for
+  // seconds the talk of those who are catching up, and serve nobody meanwhile. The rest will ask again.
+  const bool can_wait = outbox_.is_backed_up() && theirs.caught_up &&
+                        (has_same_orders || !catch_up_.done()) && theirs.question != Parting::kDoYouStay;
+  if (theirs.question != 0 && !can_wait)
     summarise(now, from, {.is_answer = true, .answers = declines ? 0 : theirs.question});
   for (size_t place = 0; place < kSections; ++place) {
     const Range all{static_cast<Section>(place)};
@@ -340,6 +346,7 @@ void Replicator::compare_with(Instant now, Peer peer, bool with_visits) {
 // No chat is pushed to a partner until it is known to have the same orders.
 void Replicator::ask_new_partners(Instant now) {
   for (const Peer partner : mesh_.partners(now)) {
+    if (outbox_.is_backed_up()) return;
     if (freshness_.has_same_orders(partner) || now < contact(partner).asked_at + kCompareEvery) continue;
     contact(partner).asked_at = now;
     compare_with(now, partner, false);
@@ -362,6 +369,7 @@ void Replicator::tick(Instant now, Date today, bool admitted) {
   admitted_ = admitted;
   freshness_.tick(now, today, admitted);
   const bool in_full = admitted && catch_up_.done();
+  outbox_.set_hurried(has_been_in_step(Section::orders) && !catch_up_.done());
   // A question that waited in the queue would be out of date when it left.
   if (admitted && !outbox_.is_talking()) {
     for (const Peer peer : catch_up_.take_due(now, mesh_, kAskedAtOnce)) compare_with(now, peer, false);

@@ -1,1 +1,2 @@
 known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemoveSomebody)
+known_cpp_bug(thin-side-of-a-cut sim AHealedPartition NorIfOneSideHasOnlyVeryThinLines)

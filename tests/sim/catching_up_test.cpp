@@ -222,6 +222,56 @@ TEST_P(CatchingUp, WhenAPartitionHealsSomebodyWhoWasRemovedGetsNoChatFromTheSide
   EXPECT_THAT(call.peers[outcast].chat, testing::IsEmpty());
 }
 
+// Both sides of a partition have a chair, who gives orders. Returns the longest that any node then served
+// nobody although it had the removal.
+Duration stall_after_healing(uint64_t seed, int island_kbps) {
+  const Scenario healing =
+      parse_scenario(
+          fmt::format(
+              "name = 'catching-up'\nseed = {}\nduration_s = 18\nwarmup_s = 4\n[network]\nloss = 0.02\n"
+              "regions = ['a', 'b', 'c']\nrtt_ms = [[10, 60, 90], [60, 10, 120], [90, 120, 10]]\n",
+              seed) +
+          group("main", 3) + group("more", 17, 5000) + group("island", 10, island_kbps) +
+          event(7, "cut", "'island'", 8))
+          .value();
+  ChairedCall call{healing};
+  std::vector<PeerIndex> island = in_group(call, "island");
+  const PeerIndex outcast = island.back();
+  island.pop_back();
+  call.act(5s, call.organiser(), {Verb::appoint}, island[0]);
+  call.act(8s, seed % 2 ? call.organiser() : island[0], {Verb::remove}, outcast);
+  for (const PeerIndex chair : {call.organiser(), island[0]}) {
+    call.act(chair == island[0] ? 9s : 9300ms, chair, {.verb = Verb::title, .text = std::to_string(chair)});
+    call.act(chair == island[0] ? 9300ms : 9s, chair, {Verb::mute}, island[chair == island[0] ? 1 : 2]);
+  }
+  std::map<PeerIndex, Duration> stalls;
+  for (PeerIndex peer = 0; peer < call.peers.size(); ++peer) {
+    every_so_often(call, peer, 15s, 18s, [&, peer](Duration, Node& node, Instant reading) {
+      const Meeting& meeting = node.meeting();
+      if (meeting.standing(reading) == Standing::catching_up &&
+          standing_of(meeting.log(), call.peers[outcast].id, 0) == Standing::removed)
+        stalls[peer] += 20ms;
+    });
+  }
+  call.run();
+  Duration longest{};
+  for (const auto& [peer, stall] : stalls) longest = std::max(longest, stall);
+  return longest;
+}
+
+// The rest of the 2 s in which a call must recover is for the links, the orders and the streams.
+constexpr double kLongestStallS = 1.2;
+
+TEST(AHealedPartition, KeepsNobodyWhoHasTheOrdersFromServingForLong) {
+  for (uint64_t seed = 305; seed < 311; ++seed)
+    EXPECT_LT(to_seconds(stall_after_healing(seed, 1000)), kLongestStallS) << seed;
+}
+
+TEST(AHealedPartition, DISABLED_NorIfOneSideHasOnlyVeryThinLines) {
+  for (uint64_t seed = 401; seed < 431; ++seed)
+    ASSERT_LT(to_seconds(stall_after_healing(seed, 600)), kLongestStallS) << seed;
+}
+
 TEST_P(CatchingUp, SomebodyWhoWasRemovedTakesNoChatFromAMemberWhoSendsItAllTheSame) {
   ChairedCall call{scenario(GetParam(), 9, group("outcast", 1))};
   const PeerIndex outcast = in_group(call, "outcast").front();
