@@ -33,6 +33,8 @@ constexpr double kRoomAtRest = 1.2;
 // that of the worst off.
 constexpr double kStep = 1.16;
 constexpr double kNoisyStep = 1.3;
+// Nobody reports a limit far past the ceiling, so a step to there shows only in part.
+constexpr double kStepToCeiling = 1.1;
 // Routes that settle save less than this, so more shows a change that gave no other sign.
 constexpr double kUnexplainedRoom = 1.7;
 // A limit this far past the ceiling leaves no doubt that full rate fits.
@@ -150,7 +152,8 @@ Duration Target::room_must_last(Instant now) const {
 
 // The worst limit jumps about as viewers move, so a step in that alone must outlast their moves.
 bool Target::has_stepped_up() const {
-  return limits_.step_up(&Sample::typical) > kStep || limits_.step_up(&Sample::own) > kNoisyStep ||
+  const double step = limits_.at_least(&Sample::typical, kRound) > range_.max ? kStepToCeiling : kStep;
+  return limits_.step_up(&Sample::typical) > step || limits_.step_up(&Sample::own) > kNoisyStep ||
          limits_.lasting_rise(&Sample::worst) > kNoisyStep;
 }
 
@@ -163,7 +166,7 @@ bool Target::has_room(Instant now) const {
   // A step shows after a round, and would have faded before the room of a doubted limit had lasted.
   const bool stepped = now - stepped_at_ <= room_must_last(now) - kRound;
   if (!stepped && !settles(now)) return false;
-  return load_ratio(lately, rate()) > (settles(now) ? kRoom : kRoomAtRest) || full_rate_fits(now);
+  return load_ratio(lately, rate()) > (follows(now) ? kRoom : kRoomAtRest) || full_rate_fits(now);
 }
 
 bool Target::full_rate_fits(Instant now) const {

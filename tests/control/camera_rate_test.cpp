@@ -116,6 +116,21 @@ TEST_F(Camera, TakesRoomThatCreepsUpBehindAnOverloadBeforeItComesToRest) {
   for (const double limit : {180, 190, 200, 210}) EXPECT_THAT(run(10s, kbps(limit)), ElementsAre());
 }
 
+TEST_F(Camera, DoesNotLeapForALittleRoomJustBeforeItComesToRest) {
+  run(30s, std::nullopt);
+  run(6s, kbps(263));
+  for (const double limit : {280, 300, 315, 324, 324, 324})
+    EXPECT_THAT(run(500ms, kbps(limit)), ElementsAre());
+}
+
+TEST_F(Camera, SeesAStepPastItsCeilingThoughMostOfItGoesUnreported) {
+  double limit = 280;
+  run(12s, kbps(limit));
+  while (limit < 375) run(1s, kbps(limit *= 1.02));
+  run(1500ms, std::nullopt);
+  EXPECT_EQ(camera_.target().kbps(), 400);
+}
+
 TEST_F(Camera, IsNotLeftFarBelowALimitThatHasComeBackByDegrees) {
   double limit = 110;
   run(12s, kbps(limit));

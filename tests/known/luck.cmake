@@ -10,8 +10,8 @@ foreach(scenario quick/many-bottlenecks outages/slow-viewer)
 endforeach()
 
 # These pass as they stand, and are ordinary tests too. Here each is shaken so that it misses.
-known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*BROKEN promise 3"
-  env TIDEMESH_SHAKE_US=-20 ${sim} scenarios/quick/long-loop.toml)
+known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness|settle_s))"
+  env TIDEMESH_SHAKE_US=20 ${sim} scenarios/quick/long-loop.toml)
 known_bug(shaken/upload-first sometimes "(?s)^(?!.*BROKEN promise [12]).*(slow recovery|unsteady rate)"
   env TIDEMESH_SHAKE_US=30 ${sim} scenarios/lines/upload-first.toml)
 known_bug(shaken/swallowers sometimes "(?s)^(?!.*wrong_or_late).*served_pairs from 11 to 30 s was 0.9"
