@@ -24,7 +24,7 @@ or more, a node that keeps within R sees exactly the same whether or not the lin
 The proof does not cover shallower buckets, but a busy node overfills those too: one of 0.64 s by 32%, though not one of 0.32 s.
 
 ## Still open
-- A node that restarts behind a line of 300 kbit/s, with a cap of 10 Mbit/s, overruns it with its handshakes alone (`known.limits/restart-on-a-trickle`). Pacing every join for so thin a line was not tried.
+- A node that restarts behind a line of 300 kbit/s, with a cap of 10 Mbit/s, overruns it with its handshakes alone if it [remembers nothing](bug-line-forgotten.md) (`known.limits/new-on-a-trickle`). Pacing every join for so thin a line was not tried.
 - Loss with no queue takes 2 s to count, and jitter hides the queue of a shallow buffer, so the first measurement can come too late (`known.limits/jittery-policer`). In the model of a policer, a second may hold a tenth too much.
 - A member of a site can take the LAN for its line, by probing a colleague before it knows any.
 - When many lines fall to 502 kbit/s as a meeting starts, one node still offers twice that for a second, 10 s later (`known.limits/own-queue`). That was not traced.

@@ -51,6 +51,7 @@ class Machine {
     Invitation invitation;
     Bytes log;
     std::optional<Address> nat;
+    std::optional<Rate> uplink;
   };
   struct Process {
     Process(NodeConfig config, Instant now)

@@ -111,4 +111,10 @@ struct Status {
   bool others_microphone = false;
 };
 
+// What the next run should take the uplink to carry. A cap that is believed refutes a lower figure.
+inline std::optional<Rate> uplink_to_remember(const Status& status, std::optional<Rate> known) {
+  if (status.line.up) return status.line.up;
+  return known < status.cap ? std::nullopt : known;
+}
+
 }  // namespace tidemesh

@@ -35,11 +35,11 @@ std::optional<Rate> KnownLines::uplink(const std::string& network) const {
   return found == lines_.end() ? std::nullopt : std::optional{found->second};
 }
 
-bool KnownLines::note(const std::string& network, Rate uplink) {
+bool KnownLines::note(const std::string& network, std::optional<Rate> uplink) {
   const std::optional<Rate> known = this->uplink(network);
-  if (known && std::abs(uplink / *known - 1) < kWorthStoring) return false;
+  if (known && uplink ? std::abs(*uplink / *known - 1) < kWorthStoring : known == uplink) return false;
   std::erase_if(lines_, [&](const auto& line) { return line.first == network; });
-  lines_.emplace(lines_.begin(), network, std::min(uplink, Prober::kFastest));
+  if (uplink) lines_.emplace(lines_.begin(), network, std::min(*uplink, Prober::kFastest));
   lines_.resize(std::min(lines_.size(), kMostNetworks));
   return true;
 }

@@ -20,8 +20,8 @@ class KnownLines {
   explicit KnownLines(const std::string& text);
 
   std::optional<Rate> uplink(const std::string& network) const;
-  // Whether that is news enough to store.
-  bool note(const std::string& network, Rate uplink);
+  // Whether that is news enough to store. With no figure, the network is forgotten.
+  bool note(const std::string& network, std::optional<Rate> uplink);
   std::string to_text() const;
 
  private:

@@ -60,7 +60,8 @@ void MeetingKeeper::look_around(Instant now, const Status& status, const std::ve
   if (std::exchange(nat_, node_.nat()) != nat_)
     chores_.push_back([this, nat = nat_] { folder_.save_nat(nat); });
   if (now < doors_at_) return;
-  if (status.line.up && lines_.note(name_network(own), *status.line.up))
+  const std::string network = name_network(own);
+  if (lines_.note(network, uplink_to_remember(status, lines_.uplink(network))))
     chores_.push_back([this, lines = lines_] { folder_.save_lines(lines); });
   Invitation fresh = node_.way_back(kStoredDoors);
   std::erase_if(fresh.doors, [&](const Address& door) { return contains(own, door); });

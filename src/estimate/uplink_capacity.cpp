@@ -27,6 +27,8 @@ constexpr double kShareBesideOthers = 0.25;
 UplinkCapacity::UplinkCapacity(std::optional<Rate> cap, std::optional<Rate> remembered, uint64_t seed)
     : line_(kUplink, remembered.value_or(kModestStart)), prober_(seed) {
   set_cap(cap);
+  // The line has already shown this cap to be too high, and a restart is no news about it.
+  if (cap_ && remembered && *remembered < *cap_) line_.adopt(*remembered);
 }
 
 void UplinkCapacity::set_cap(std::optional<Rate> cap) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/status.h"
+
 namespace tidemesh {
 namespace {
 
@@ -15,6 +17,20 @@ TEST(KnownLines, EachNetworkKeepsItsOwnFigure) {
   EXPECT_EQ(again.uplink("home"), Rate::from_kbps(20'000));
   EXPECT_EQ(again.uplink("hotel"), Rate::from_kbps(900));
   EXPECT_FALSE(again.uplink("office"));
+}
+
+TEST(KnownLines, ALowFigureIsForgottenOnceAHigherCapIsBelieved) {
+  KnownLines lines{"home 300\n"};
+  const auto note = [&](std::optional<Rate> cap) {
+    Status status;
+    status.cap = cap;
+    return lines.note("home", uplink_to_remember(status, lines.uplink("home")));
+  };
+  EXPECT_FALSE(note(std::nullopt));
+  EXPECT_FALSE(note(Rate::from_kbps(200)));
+  EXPECT_TRUE(note(Rate::from_kbps(10'000)));
+  EXPECT_EQ(lines.to_text(), "");
+  EXPECT_FALSE(note(Rate::from_kbps(10'000))) << "not worth a write";
 }
 
 TEST(KnownLines, DamagedRowsAreLeftOut) {

@@ -9,7 +9,7 @@ set(floors_limits/full-source on_time=0.7 worst_pair=0.3)
 set(floors_limits/rationed on_time=0.8 worst_pair=0.5)
 set(floors_limits/charge on_time=0.97 worst_pair=0.4)
 set(floors_limits/starved on_time=0.7 worst_pair=0.3)
-set(floors_limits/restart-on-a-trickle on_time=0.85 rate_kbps=100)  # no pair has 300 frames
+set(floors_limits/new-on-a-trickle on_time=0.85 rate_kbps=100)  # no pair has 300 frames
 function(known_breach scenario symptom)
   set(floors ${usual_floors})
   if(DEFINED floors_${scenario})
@@ -33,7 +33,7 @@ if(cores GREATER_EQUAL 16)
   set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 12)
 endif()
 
-known_breach(limits/restart-on-a-trickle "4, over cap" --threads 1)
+known_breach(limits/new-on-a-trickle "4, over cap" --threads 1)
 known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/jittery-policer.toml --threads 1)
 known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"

@@ -1,0 +1,15 @@
+# A node that restarted believed its cap again, and overran a line that it had measured
+
+**How it showed.** In `limits/restart-on-a-trickle` a node with a cap of 10 Mbit/s had found its line to carry 300 kbit/s. After a restart it offered twice that for three seconds.
+
+**Cause.** The state folder held the line's rate, but a cap overrode it. The simulator's disk did not hold it at all.
+
+**Fix.** A remembered rate under the cap counts as measured, and probes look for more at once. It is forgotten when a higher cap is believed. The simulator's disk keeps it by the daemon's rule.
+
+**Tests.** `limits/restart-on-a-trickle`, which holds on seeds 1 to 5, `UplinkCapacity.ACapIsNotBelievedAgain*` and `KnownLines.ALowFigureIsForgotten*`.
+
+**Cost.** If the line has come back meanwhile, the camera reaches its ceiling one or two seconds later. No format changed.
+
+**Still open.** With an empty disk there is nothing to go by: `known.limits/new-on-a-trickle`.
+
+**Found by** the fixer of [overrun lines](bug-overrun-lines.md).
