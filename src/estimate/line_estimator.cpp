@@ -180,8 +180,11 @@ LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optiona
     if (reading->queued > limit(*reading)) return cut(now, *reading, loss);
     if (now < drain_->empty_by + kLossLasts) return Event::none;
     if (1 - loss > (1 - drain_->loss) * kLessLoss) return cut(now, *reading, loss);
+    // Small datagrams slip into a buffer that large ones find full, so the first cut can fall far short.
+    if (loss >= kHeavyLoss && !std::exchange(drain_->cut_twice, true)) return cut(now, *reading, loss);
     monitor_.accept_loss(loss);
-    return end_drain(now, Verdict::other);
+    // No later loss could show that verdict wrong, so after a heavy one only a probe restores the estimate.
+    return end_drain(now, loss < kHeavyLoss ? Verdict::other : Verdict::own);
   }
 
   if (!has_some_queue(*reading)) return end_drain(now, Verdict::own);

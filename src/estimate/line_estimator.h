@@ -69,6 +69,7 @@ class LineEstimator {
   struct Drain {
     Duration queued;  // at the latest cut
     bool only_loss = false;
+    bool cut_twice = false;  // for a loss that the first cut did not lessen
     double loss = 0;
     Instant cut_at;
     Instant empty_by;  // if the queue is this node's own

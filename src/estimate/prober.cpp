@@ -106,6 +106,7 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
   round_->most = cap;
   round_->left = mark_of(now, line);
   ++round_->probes;
+  probed_.add(now, static_cast<size_t>(bytes));
   line.expect_queue(now, std::min(line.rate().time_for(round_->bytes), kUsualSpread));
   return sizes_of(padding, round_->bytes);
 }
@@ -143,6 +144,10 @@ bool Prober::has_room(Instant now, const LineEstimator& line, double bytes, bool
     return true;
   }
   return round_->overfills = leeway_.take(now) || !has_looked_;
+}
+
+Rate Prober::load(Instant now, const LineEstimator& line) const {
+  return line.passed().rate(now - 1s, now) - probed_.rate(now - 1s, now);
 }
 
 bool Prober::has_fallen(const LineEstimator& line) const {
@@ -291,7 +296,7 @@ bool Prober::lengthen(const Dispersion& seen, double sent_bytes, const LineEstim
 bool Prober::follow_overflow(Instant now, double passed, double sent_bytes, bool flat, LineEstimator& line,
                              std::optional<Rate> cap) {
   // A bucket that is always empty, with no queue behind it, is a policer that the node's own load overruns.
-  const bool busy = line.passed().rate(now - 1s, now) > line.rate() * 0.5;
+  const bool busy = load(now, line) > line.rate() * 0.5;
   if (busy && passed < most_passed_ / kNearlyEmpty && line.queue() < kShortestSpread) {
     const RateSample less{line.rate() * kStepDown, kErrorOfARefill};
     return round_->queued == 1 || (report(now, less, line, cap) && report(now, less, line, cap));

@@ -69,6 +69,8 @@ class Prober {
   void weigh_cut(Instant at, const LineEstimator& line);
   bool fits_cap(Instant now, const LineEstimator& line, double bytes, Rate cap) const;
   bool has_room(Instant now, const LineEstimator& line, double bytes, bool capped);
+  // What the node has sent in the last second, probes aside.
+  Rate load(Instant now, const LineEstimator& line) const;
   bool has_fallen(const LineEstimator& line) const;
   bool has_bucket() const;
   bool has_been_better(const LineEstimator& line) const;
@@ -92,6 +94,7 @@ class Prober {
   Instant growth_check_at_ = kLongAgo;
   Bucket bucket_;
   Leeway leeway_;
+  ByteLog probed_;
   Rate reserved_;
   Duration spread_{};            // that the last measurement needed to stand out from the jitter
   Rate best_;                    // the highest estimate so far, or a cap that was borne out

@@ -116,6 +116,20 @@ TEST(UplinkCapacity, HeavyLossThatSendingLessDoesNotCureCostsOnlyAMoment) {
   EXPECT_EQ(model.run(10s).least_capacity.kbps(), 75'000);
 }
 
+TEST(UplinkCapacity, ProbesRestoreWhatALossOfHalfHasCut) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(mbps(20), 30, seed);
+    model.link = mbps(20);
+    model.demand = mbps(5);
+    model.run(3s);
+    model.loss = 0.5;
+    model.run(15s);
+    model.loss = 0.02;
+    model.run(5s);
+    EXPECT_GT(model.run(10s).least_capacity, mbps(15)) << seed;
+  }
+}
+
 TEST(UplinkCapacity, ASlowerLastMileIsNotCongestion) {
   UplinkModel model(mbps(75), 100);
   model.run(3s);
@@ -245,6 +259,18 @@ TEST(UplinkCapacity, APolicerThatDropsWithoutQueueingIsFoundByRealTraffic) {
   }
 }
 
+TEST(UplinkCapacity, AnIdleNodeDoesNotTakeItsOwnProbesForALoadThatAPolicerHasPassed) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(std::nullopt, 10, seed);
+    model.link = mbps(2.7);
+    model.burst_bytes = 200'000;
+    model.buffer = 0ms;
+    model.demand = mbps(0.3);
+    model.run(10s);
+    EXPECT_LT(model.run(60s).most_capacity / model.link, 1.2) << seed;
+  }
+}
+
 TEST(LineEstimator, ProbesThatDisagreeRaiseItToTheLowerOfTwo) {
   LineEstimator line({DelaySample::Direction::out, 14ms, 60ms, 0ms}, mbps(3));
   EXPECT_FALSE(line.on_probe(Instant{}, {mbps(150), 0.01}));
@@ -256,6 +282,10 @@ TEST(LineEstimator, ProbesThatDisagreeRaiseItToTheLowerOfTwo) {
 TEST(UplinkCapacity, ARememberedLineIsUsedAtOnce) {
   EXPECT_EQ(UplinkCapacity(std::nullopt, mbps(20), 1).capacity(), mbps(17));
   EXPECT_EQ(UplinkCapacity(mbps(5), mbps(20), 1).capacity(), mbps(5));
+}
+
+TEST(UplinkCapacity, ACapIsNotBelievedAgainAboveWhatTheLineIsRememberedToCarry) {
+  EXPECT_LT(UplinkCapacity(mbps(10), mbps(0.3), 1).pace(), mbps(0.3));
 }
 
 TEST(UplinkCapacity, StallsNeverCutTheEstimate) {
