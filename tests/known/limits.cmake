@@ -42,3 +42,7 @@ known_bug(limits/quick-restarts sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKE
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/quick-restarts.toml --threads 1)
 set(floors_limits/failover-when-full on_time=0.93 rate_kbps=250)  # no pair has 300 frames
 known_breach(limits/failover-when-full "3" --threads 1)
+
+# See journal/bug-full-size-misses.md.
+known_bug(limits/cold-start always "(?s)^(?!.*BROKEN promise).*MISSED join_s from 0 to 8 s was [01]\\."
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/cold-start.toml --threads 1)
