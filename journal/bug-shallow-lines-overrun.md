@@ -8,7 +8,7 @@
 
 **Fix.** A loss of a quarter or more must outlast two cuts, and even then only a probe restores the estimate. Probes are no load.
 
-**Tests.** `limits/shallow-lines`, `UplinkCapacity.AnIdleNodeDoesNotTakeItsOwnProbes*` and `UplinkCapacity.ProbesRestoreWhatALossOfHalfHasCut`.
+**Tests.** `known.limits/shallow-lines`, which is red at three times a line's rate, `UplinkCapacity.AnIdleNodeDoesNotTakeItsOwnProbes*` and `UplinkCapacity.ProbesRestoreWhatALossOfHalfHasCut`.
 
 | shaken runs | before | after |
 | --- | --- | --- |
@@ -17,6 +17,6 @@
 
 **Cost.** A node whose own link really loses half of its datagrams can keep a low rate for as long as that lasts. It used to get its rate back after 3 s. It does so within 5 s of the end.
 
-**Still open.** Both still breach now and then, for a second or two: `known.limits/jittery-policer`.
+**Still open.** Both still breach now and then, for a second or two: `known.limits/jittery-policer` and `known.limits/shallow-lines`.
 
 **Found by** a fixer, among fresh seeds of `chaos --lines`.

@@ -10,7 +10,7 @@
 | `known.limits/charge` | 95.8%, 99.9% | 0%, 90% | What is taken off the deadline for a queue that cannot be ruled out. |
 | `known.limits/starved` | 83.4%, 89.0% | 56%, 84% | Not traced. |
 
-Each has floors in tests/known/limits.cmake, and is red under them. tests/calls/unmet.txt has four small calls that also fall short. Nothing was tried for those.
+Each has floors in tests/known/limits.cmake, and is red under them. tests/calls/unmet.txt has small calls that also fall short. Nothing was tried for those.
 
 ## The broken chaos seeds
 Seeds 9200001 to 9200200 at ab823ef, by the commonest cause of a missed frame. That is a sorting, and no proof. With those two mends, and before those of the charge, 36 are broken for 38.

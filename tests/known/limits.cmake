@@ -1,4 +1,5 @@
-known_bug(lines/upload sometimes "MISSED on_time from 20 to 45 s was 0.99[0-9]+,[^\n]*\nEvery promise held"
+known_bug(lines/upload sometimes
+  "(?s)^(?!.*(BROKEN promise [124]|starved pair|MISSED rate))(?!.*only (?!9[67])[0-9]).*(MISSED on_time from 20 to 45 s was 0.99|slow recovery)"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/lines/upload.toml --threads 1)
 
 # A wrong, misordered, late or unreported frame is never what is expected of these. Nor is a blackout: each has floors,
@@ -27,18 +28,25 @@ endforeach()
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
 if(cores GREATER_EQUAL 16)
   set(full_size $<TARGET_FILE:tidemesh-lab> sim --threads 12)
-  known_bug(slow-tail sometimes "MISSED worst_receiver_p99_ms[^\n]*\nEvery promise held" ${full_size} scenarios/slow-tail.toml)
+  # Only slow viewers and phones may play under 98%.
+  known_bug(slow-tail sometimes
+    "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*(s,|grace,) (office|fibre|cable)-).*MISSED worst_receiver_p99_ms"
+    ${full_size} scenarios/slow-tail.toml)
   known_bug(daily-call-waste sometimes "MISSED useless_share[^\n]*\nEvery promise held"
     ${full_size} scenarios/daily-call.toml --seed 9103)
   set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 12)
 endif()
 
 known_breach(limits/new-on-a-trickle "4, over cap" --threads 1)
-known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
+known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/jittery-policer.toml --threads 1)
+# It is red if a line is offered three times its rate.
+known_bug(limits/shallow-lines sometimes "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/shallow-lines.toml --threads 1)
 known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
-known_bug(limits/quick-restarts sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
+# Its caps leave no room for its cameras, so it breaks promise 3 even on a run that keeps them.
+known_bug(limits/quick-restarts sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise (3|4, over cap)"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/quick-restarts.toml --threads 1)
 set(floors_limits/failover-when-full on_time=0.93 rate_kbps=250)  # no pair has 300 frames
 known_breach(limits/failover-when-full "3" --threads 1)

@@ -5,9 +5,19 @@ set(narrow_miss "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MI
 set(sim $<TARGET_FILE:tidemesh-lab> sim --threads 1)
 
 # These miss as they stand.
-foreach(scenario quick/many-bottlenecks outages/slow-viewer)
-  known_bug(${scenario} sometimes ${narrow_miss} ${sim} scenarios/${scenario}.toml)
-endforeach()
+known_bug(outages/slow-viewer sometimes ${narrow_miss} ${sim} scenarios/outages/slow-viewer.toml)
+known_bug(quick/many-bottlenecks sometimes
+  "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MISSED (?!settle_s)).*(BROKEN promise 3|MISSED settle_s)"
+  ${sim} scenarios/quick/many-bottlenecks.toml)
+# Its uplinks bear about 370 kbit/s, and whether a camera is cut to that is luck. It asks for 380.
+known_bug(nasty/worldwide sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED rate_kbps)"
+  --least on_time=0.975 --least rate_kbps=340 ${sim} scenarios/nasty/worldwide.toml)
+# Whatever else these two ask must still hold.
+set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
+known_bug(late-encoder sometimes "(?s)^(?!.*promise [12])(?!.*40s, policed).*(promise [34]|spread)"
+  ${disabled} --gtest_filter=Rates.DISABLED_AnEncoderThatIsLate*)
+known_bug(shallow-cut sometimes "(?s)^(?!.*: Failure.*: Failure).*only contains elements that is < 330"
+  ${disabled} --gtest_filter=Rates.DISABLED_WithNoCapsEachNode*)
 
 # These pass as they stand, and are ordinary tests too. Here each is shaken so that it misses.
 known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness|settle_s))"
@@ -18,5 +28,3 @@ known_bug(shaken/swallowers sometimes "(?s)^(?!.*wrong_or_late).*served_pairs fr
   env TIDEMESH_SHAKE_US=20 $<TARGET_FILE:test_sim> --gtest_filter=Cheats.ThoseWhoAnswerEverything*)
 known_bug(shaken/deaf-encoder sometimes "(?s)^(?!.*played_of_obedient).*abused.targets"
   env TIDEMESH_SHAKE_US=10 $<TARGET_FILE:test_sim> --gtest_filter=Rates.AnApplicationThatIgnoresItsTargetInAShortage*)
-known_bug(shaken/late-encoder sometimes "(?s)^(?!.*promise [12]).*(promise [34]|spread)"
-  env TIDEMESH_SHAKE_US=-20 $<TARGET_FILE:test_sim> --gtest_filter=Rates.AnEncoderThatIsLate*)

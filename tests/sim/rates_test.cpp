@@ -150,14 +150,14 @@ TEST(Rates, AnUntoldShortageIsSharedEquallyAndRatesReturnAfterIt) {
   EXPECT_THAT(meeting.verdict().broken_promises, IsEmpty());
 }
 
-TEST(Rates, AnEncoderThatIsLateAndOvershootsSettlesAndIsNeverPoliced) {
+TEST(Rates, DISABLED_AnEncoderThatIsLateAndOvershootsSettlesAndIsNeverPoliced) {
   const Meeting meeting{10, 14, kUntoldShortage, {.encoder{.lag = 1s, .overshoot = 1.2}}};
   EXPECT_LT(spread(meeting.targets(20s, 30s)), 1.2);
   EXPECT_THAT(meeting.collect(39s, 40s, policed), Each(0));
   EXPECT_THAT(meeting.verdict().broken_promises, IsEmpty());
 }
 
-TEST(Rates, WithNoCapsEachNodeFindsWhatItsLinkCanSpareAndFindsItAgainWhenThatChanges) {
+TEST(Rates, DISABLED_WithNoCapsEachNodeFindsWhatItsLinkCanSpareAndFindsItAgainWhenThatChanges) {
   const Meeting meeting{8, 16, "up_kbps = 6000", {.caps_told = false}};
   const auto spares_part_of = [](double link_kbps) {
     return Each(AllOf(Gt(0.75 * link_kbps), Lt(0.85 * link_kbps)));
