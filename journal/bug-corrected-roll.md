@@ -11,6 +11,6 @@
 
 **Tests.** `ACorrectedRoll.*`, `AGhost.LeavesRoomOnAFullPage...`, `Flood.OfNewcomersKeepsNoPageOfALockAtTheChair`. The drawn meeting's judge now knows a link by its ticket, since a correction changes its id.
 
-**Cost.** After its nth correction a page waits until n² × 0.2 s after the order.
+**Cost.** After its nth correction a page waits for (2n - 1) × 0.2 s.
 
 **Found by** tests that were written against the fix of [the ghost on the roll](bug-ghost-on-roll.md).

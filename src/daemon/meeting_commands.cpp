@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "client/client.h"
 #include "daemon/answer.h"
@@ -102,6 +103,16 @@ Result<> wait_until_spread(Client& client, bool warn_if_alone) {
   return {};
 }
 
+// A node that has only just started, or woken, needs a moment before it can close the door.
+Result<Json> act_patiently(Client& client, const Json& action) {
+  for (const Instant until = host_now() + kCatchUpPatience;; std::this_thread::sleep_for(50ms)) {
+    Result<Json> outcome = act(client, action);
+    if (outcome || action["do"] != "door" || host_now() >= until ||
+        !outcome.error().message.starts_with(meeting::Meeting::kStillLearning))
+      return outcome;
+  }
+}
+
 // Prints what the action gives, if anything.
 Result<> act_and_print(const Path& socket, const Json& action) {
   // Both list those who have been in.
@@ -109,7 +120,7 @@ Result<> act_and_print(const Path& socket, const Json& action) {
       (action["do"] == "new_link" || action["do"] == "dismiss") && !action.contains("now");
   return follow_meeting(socket, needs_visits ? "attendance_complete" : nullptr)
       .and_then([&](Following following) {
-        return act(following.client, action).and_then([&](const Json& outcome) -> Result<> {
+        return act_patiently(following.client, action).and_then([&](const Json& outcome) -> Result<> {
           for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
           const Result<> written = flush_output();
           const Json& verb = action["do"];

@@ -102,6 +102,8 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   if (action.verb == Verb::lower_hand) stamp = std::max(*stamp, log_.next_stamp(Section::signals, at.today));
   if (!orders_.take(at.now)) return fail("you are giving orders too fast; wait a moment");
 
+  const std::optional<Unheard> unheard = ghosts_.unheard(action, common_date_.from(log_, at.today),
+                                                         replicator_.freshness().knows_who_came(at.now));
   const uint64_t before = log_.version();
   const bool is_alone = mesh_.linked().empty();
   // A stamp that had to follow a wrong date only counts, and does not tell the time either.
@@ -119,7 +121,7 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
     if (is_dated && log_.version() != before)
       write(at,
             Dating{entry.id, at.today, after, is_alone ? Dating::State::unshared : Dating::State::shared});
-    ghosts_.watch(at.now, entry, doubts);
+    ghosts_.watch(at.now, entry, doubts, unheard);
     if (given_alone_) given_alone_->push_back(entry);
   }
   if (log_.version() == before)
@@ -231,7 +233,8 @@ void Author::finish_dismissals(Moment at, const Present& present) {
 }
 
 void Author::correct_rolls(Moment at) {
-  for (Entry& page : ghosts_.take_corrections(at.now)) {
+  const bool has_all_visits = replicator_.freshness().is_complete(Section::visits);
+  for (Entry& page : ghosts_.take_corrections(at.now, at.today, has_all_visits)) {
     if (!log_.is_chair(identity_.id())) return;
     // It is the same order, given at the same time, and the latest page speaks for it.
     std::optional<Dating> dating;

@@ -45,6 +45,7 @@ class Author {
 
   // A chair signs for the orders that it has. Call often.
   void keep_tally(Moment at, bool caught_up);
+  Ghosts& ghosts() { return ghosts_; }
   // For those on or off its latest rolls by a guess that has proved wrong. Call as often as keep_lookout().
   void correct_rolls(Moment at);
 

@@ -11,6 +11,7 @@ constexpr std::array kAwaited{Section::orders, Section::chat, Section::visits};
 // A node has a turn ten times a second. What it misses in a shorter pause is still in its socket.
 constexpr Duration kShortestPause = 1500ms;
 constexpr Duration kSocketDrainsIn = 1s;
+constexpr Duration kLearnsWhoCameIn = 30s;  // as a newcomer does
 constexpr Duration kAskHistoryEvery = 200ms;
 // To ask every link at that pace would take many seconds.
 constexpr size_t kEnoughForHistory = 6;
@@ -191,9 +192,16 @@ bool Freshness::may_have_waited(Instant now, const Summary& theirs) const {
   return now < woke_at_ + kSocketDrainsIn && theirs.answers != question();
 }
 
+bool Freshness::is_lately_back(Instant now) const { return now < back_at_ + kLearnsWhoCameIn; }
+
+bool Freshness::knows_who_came(Instant now) const {
+  return is_in_touch() && is_complete(Section::visits) && !is_lately_back(now) && !orders_.is_newcomer(now);
+}
+
 void Freshness::resume(Instant now) {
   if (links_ == 0) return;
   ++absences_;
+  back_at_ = now;
   agreed_.clear();
   orders_shown_.clear();
   told_news_from_.reset();

@@ -42,6 +42,11 @@ class Freshness {
   // It has caught up with the orders, and would hear of another.
   bool is_in_touch() const { return orders_.done() && !cut_off_; }
 
+  // It has come back from a pause or a cut so lately that it may still be learning who came meanwhile.
+  bool is_lately_back(Instant now) const;
+  // It is in touch, and has had time to learn of all whom its links know of.
+  bool knows_who_came(Instant now) const;
+
   // For chat and visits: it has caught up, and has all of that section too.
   bool is_complete(Section section) const { return orders_.done() && catch_up(section).done(); }
   // It may have been complete, but more has come within its reach since, and is on its way.
@@ -89,6 +94,7 @@ class Freshness {
   uint64_t absences_ = 0;
   Instant awake_at_;
   Instant woke_at_ = kLongAgo;
+  Instant back_at_ = kLongAgo;
   size_t links_ = 0;  // the most that it has had at once
   bool cut_off_ = false;
   Instant ask_history_at_ = kLongAgo;

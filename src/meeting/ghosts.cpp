@@ -1,5 +1,6 @@
 #include "meeting/ghosts.h"
 
+#include "meeting/admission.h"
 #include "meeting/attendance.h"
 #include "meeting/stamps.h"
 
@@ -11,11 +12,9 @@ constexpr Duration kVisitComesWithin = 3s;
 // By then the mesh has given up any ghost.
 constexpr Duration kWatchedFor = 3min;
 
-// How long after the roll a page may be signed again, if it has been that many times already.
-constexpr Duration due_after(Stamp corrections) {
-  return static_cast<int>(corrections * corrections) * 200ms;
-}
-static_assert(due_after(kRoomForCorrections - 1) > kWatchedFor);
+// Before a page is signed again, if it has been that many times already. So its stamps last for minutes.
+constexpr Duration pause_after(Stamp corrections) { return static_cast<int>(2 * corrections - 1) * 200ms; }
+static_assert(pause_after(kRoomForCorrections / 2) * static_cast<int>(kRoomForCorrections - 1) > kWatchedFor);
 
 bool is_listed_in(const std::vector<Body>& pages, const Key& meeting, const PeerId& id) {
   return std::ranges::any_of(pages, [&](const Body& page) {
@@ -54,13 +53,51 @@ std::vector<Ghosts::Doubt> Ghosts::doubts(Situation at, const Action& action, In
   return doubts;
 }
 
-void Ghosts::watch(Instant now, const Entry& page, std::vector<Doubt> doubts) {
-  if (page.as<Door>() || page.as<NewLink>())
-    watched_[page.body.index()] = {std::move(doubts), {}, roll_of(page.body)->pages, page.stamp, now};
+std::optional<Unheard> Ghosts::unheard(const Action& action, Date today, bool knows_who_came) const {
+  if (!has_roll(action) || action.verb == Action::Verb::dismiss) return std::nullopt;
+  // Whoever has come since the door was first closed was never in.
+  if (action.verb == Action::Verb::door && door_mode(log_) != DoorMode::open) {
+    const auto earlier = watched_.find(kTopic<Door>);
+    const bool is_own = earlier != watched_.end() && !is_overruled(kTopic<Door>, earlier->second);
+    return is_own ? earlier->second.unheard : std::nullopt;
+  }
+  Unheard unheard{log_, mesh_, today};
+  if (action.verb == Action::Verb::new_link) unheard.set_link(current_ticket(log_));
+  if (knows_who_came) unheard.note_linked_heard();
+  return unheard;
+}
+
+void Ghosts::watch(Instant now, const Entry& page, std::vector<Doubt> doubts,
+                   const std::optional<Unheard>& unheard) {
+  if (!page.as<Door>() && !page.as<NewLink>()) return;
+  watched_.erase(page.body.index());
+  watched_.emplace(page.body.index(),
+                   Watched{std::move(doubts), unheard, roll_of(page.body)->pages, page.stamp, now});
+}
+
+// A chair who is out of touch replaces the link only if it insists, and has been told the cost.
+OpenRoll Ghosts::open_roll() const {
+  const auto door = watched_.find(kTopic<Door>);
+  if (door == watched_.end() || !door->second.unheard || door->second.unheard->is_settled()) return {};
+  return {door->second.stamp, door->second.unheard->given()};
+}
+
+void Ghosts::restore(Instant now, const OpenRoll& roll) {
+  const auto pages = log_.all<Door>();
+  if (roll == OpenRoll{} || pages.empty()) return;
+  const uint64_t count = (*std::ranges::max_element(pages, {}, &Entry::order)).as<Door>()->roll.pages;
+  watched_.emplace(kTopic<Door>, Watched{{}, Unheard{log_, mesh_, roll.given}, count, roll.stamp, now});
+}
+
+bool Ghosts::is_overruled(size_t topic, const Watched& watched) const {
+  return std::ranges::any_of(log_.between({topic}, {topic + 1}), [&](const Entry& page) {
+    return page.stamp >= watched.stamp + (page.author == mesh_.self().id ? kRoomForCorrections : 0);
+  });
 }
 
 // Nothing while that is not known yet. Only a run that is alive, and has been admitted, writes its visit.
 std::optional<bool> Ghosts::is_real(const Doubt& doubt) const {
+  if (doubt.is_proved) return true;
   if (const Entry* visit = visit_of(doubt.id, doubt.run); visit && visit->id != doubt.visit) return true;
   if (!doubt.on_roll) return std::nullopt;
   // It may have been restarted.
@@ -69,40 +106,67 @@ std::optional<bool> Ghosts::is_real(const Doubt& doubt) const {
   return witness_.merely_listed_since(mesh_.origin_of(member->run)) ? std::nullopt : std::optional{true};
 }
 
-std::vector<Entry> Ghosts::take_corrections(Instant now) {
-  std::erase_if(watched_, [&](const auto& each) {
-    return each.second.doubts.empty() || now > each.second.since + kWatchedFor;
-  });
+std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_all_visits) {
   std::vector<Entry> corrections;
   for (auto& [topic, watched] : watched_) {
-    std::map<uint64_t, std::vector<Doubt>> wrong;  // by page
-    std::erase_if(watched.doubts, [&](const Doubt& doubt) {
-      const uint64_t number = RollPage::page_of(fingerprint_of(doubt.id), watched.pages);
-      const auto last = watched.corrected.find(number);
-      if (last != watched.corrected.end() && now < watched.since + due_after(last->second - watched.stamp))
-        return false;
-      const std::optional<bool> real = is_real(doubt);
-      if (real && *real != doubt.on_roll) wrong[number].push_back(doubt);
-      return real.has_value();
-    });
-    for (const auto& [number, doubts] : wrong) {
-      Stamp& stamp = watched.corrected.try_emplace(number, watched.stamp).first->second;
-      const Entry* page = log_.find({topic, {}, watched.pages + number});
-      const bool is_overruled =
-          std::ranges::any_of(log_.between({topic}, {topic + 1}), [&](const Entry& other) {
-            return other.stamp >= watched.stamp && other.author != mesh_.self().id;
-          });
-      if (!page || page->stamp != stamp || is_overruled) continue;
-      Entry& correction = corrections.emplace_back(Entry{page->author, ++stamp, page->body});
-      std::vector<Fingerprint>& listed = roll_of(correction.body)->listed;
-      for (const Doubt& doubt : doubts) {
-        const Fingerprint name = veil_of(log_.key(), fingerprint_of(doubt.id));
-        std::erase(listed, name);
-        if (!doubt.on_roll && listed.size() < RollPage::kMostListed) listed.push_back(name);
+    if (now > watched.since + kWatchedFor) std::erase_if(watched.doubts, std::not_fn(&Doubt::is_proved));
+    if (is_overruled(topic, watched)) continue;
+    if (watched.unheard) {
+      for (const PeerId& id : watched.unheard->take(now, today, has_all_visits)) {
+        std::erase_if(watched.doubts, [&](const Doubt& doubt) { return doubt.id == id; });
+        watched.doubts.push_back({.id = id, .is_proved = true});
       }
     }
+    std::ranges::move(correct(now, topic, watched), std::back_inserter(corrections));
   }
   return corrections;
+}
+
+std::vector<Entry> Ghosts::correct(Instant now, size_t topic, Watched& watched) {
+  const auto page_at = [&](uint64_t number) {
+    const Entry* page = log_.find({topic, {}, watched.pages + number});
+    return page && page->stamp >= watched.stamp ? page : nullptr;
+  };
+  std::map<uint64_t, Entry> changed;  // by page
+  bool overflows = false;
+  std::erase_if(watched.doubts, [&](const Doubt& doubt) {
+    const uint64_t number = RollPage::page_of(fingerprint_of(doubt.id), watched.pages);
+    const std::optional<bool> real = is_real(doubt);
+    if (!real || (watched.due_at.contains(number) && now < watched.due_at.at(number))) return false;
+    const Entry* page = page_at(number);
+    if (!page || *real == roll_of(page->body)->lists(log_.key(), fingerprint_of(doubt.id))) return true;
+    const bool is_full = roll_of(page->body)->listed.size() == RollPage::kMostListed;
+    if (*real && is_full && watched.pages == RollPage::kMostPages) return true;
+    std::vector<Fingerprint>& listed = roll_of(changed.try_emplace(number, *page).first->second.body)->listed;
+    const Fingerprint name = veil_of(log_.key(), fingerprint_of(doubt.id));
+    std::erase(listed, name);
+    if (*real) listed.push_back(name);
+    overflows |= listed.size() > RollPage::kMostListed;
+    return true;
+  });
+
+  std::vector<Entry> pages;
+  if (overflows) {
+    // The whole roll is laid out again, on more pages.
+    Entry whole = changed.begin()->second;
+    std::vector<Fingerprint> names;
+    for (uint64_t number = 0; number < watched.pages; ++number) {
+      const Entry* page = changed.contains(number) ? &changed.at(number) : page_at(number);
+      if (!page) return {};
+      whole.stamp = std::max(whole.stamp, page->stamp);
+      std::ranges::copy(roll_of(page->body)->listed, std::back_inserter(names));
+    }
+    for (RollPage& page : make_roll(names, true)) *roll_of(pages.emplace_back(whole).body) = std::move(page);
+  } else {
+    std::ranges::move(changed | std::views::values, std::back_inserter(pages));
+  }
+  for (Entry& page : pages) ++page.stamp;
+  std::erase_if(pages, [&](const Entry& page) { return page.stamp >= watched.stamp + kRoomForCorrections; });
+  for (const Entry& page : pages) {
+    watched.pages = roll_of(page.body)->pages;
+    watched.due_at[roll_of(page.body)->page] = now + pause_after(page.stamp - watched.stamp);
+  }
+  return pages;
 }
 
 }  // namespace tidemesh::meeting

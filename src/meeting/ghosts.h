@@ -1,13 +1,16 @@
 #pragma once
 
 #include "meeting/orders.h"
+#include "meeting/saved.h"
+#include "meeting/unheard.h"
 #include "meeting/witness.h"
 
 namespace tidemesh::meeting {
 
 // Keeps off this chair's rolls those who are only listed, by an old announcement from a laptop that woke or
 // from a cheat. For its first seconds an honest newcomer looks just the same, and a lock cannot wait. So a
-// doubt is settled by the best guess, and the page is signed again if that proves wrong.
+// doubt is settled by the best guess, and the page is signed again if that proves wrong. So it is for those
+// who were in, and of whom the chair hears late.
 class Ghosts {
  public:
   Ghosts(const Log& log, const Mesh& mesh, const Witness& witness)
@@ -18,23 +21,34 @@ class Ghosts {
     RunTag run{};
     EntryId visit = 0;  // of that run, as it was then
     bool on_roll = false;
+    bool is_proved = false;  // to have been in
   };
   // About those present who would be on that action's roll only because they are listed. This node last had
   // the same visits as another at `in_step_at`.
   std::vector<Doubt> doubts(Situation at, const Action& action, Instant in_step_at) const;
+  // Those whom that action, which is about to be carried out, may wrongly shut out.
+  std::optional<Unheard> unheard(const Action& action, Date today, bool knows_who_came) const;
   // This node has just signed that page, and others like it.
-  void watch(Instant now, const Entry& page, std::vector<Doubt> doubts);
+  void watch(Instant now, const Entry& page, std::vector<Doubt> doubts,
+             const std::optional<Unheard>& unheard);
+  // What has to outlast a restart.
+  OpenRoll open_roll() const;
+  void restore(Instant now, const OpenRoll& roll);
   // The pages to sign again, with their stamps.
-  std::vector<Entry> take_corrections(Instant now);
+  std::vector<Entry> take_corrections(Instant now, Date today, bool has_all_visits);
 
  private:
   struct Watched {
     std::vector<Doubt> doubts;
-    std::map<uint64_t, Stamp> corrected;  // by page
+    std::optional<Unheard> unheard;
     uint64_t pages = 1;
     Stamp stamp = 0;
     Instant since = kLongAgo;
+    std::map<uint64_t, Instant> due_at{};  // by page, once it has been corrected
   };
+
+  bool is_overruled(size_t topic, const Watched& watched) const;
+  std::vector<Entry> correct(Instant now, size_t topic, Watched& watched);
 
   const Entry* visit_of(const PeerId& id, RunTag run) const;
   std::optional<bool> is_real(const Doubt& doubt) const;

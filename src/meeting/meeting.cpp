@@ -56,7 +56,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now) {
-  custody_.restore(load_records(config.saved, log_));
+  custody_.restore(load_records(config.saved, log_, &saved_roll_));
+  if (saved_roll_) author_.ghosts().restore(now, *saved_roll_);
   taken_at_ = log_.version();
   note_accepted_removals();
   if (config.organiser_key && is_behind(secret_, *config.organiser_key))
@@ -391,10 +392,11 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
   // Nor does the link wait for the visits of a crowd that is pouring in by the old one.
   const bool is_learning =
       (catch_up_.is_newcomer(now) && !replicator_.has_been_in_step(Section::visits)) ||
-      (action.verb == Action::Verb::new_link && !replicator_.freshness().is_complete(Section::visits));
+      ((action.verb == Action::Verb::new_link || replicator_.freshness().is_lately_back(now)) &&
+       !replicator_.freshness().is_complete(Section::visits));
   if (needs_roll && log_.is_chair(mesh_.self().id) && !mesh_.linked().empty() && is_learning &&
       !action.at_once) {
-    return fail("this node is still learning who has come; try again in a moment{}",
+    return fail("{}; try again in a moment{}", kStillLearning,
                 action.verb == Action::Verb::new_link
                     ? ", or use `tidemesh chair new-link --now` and admit any who then have to wait"
                     : "");
@@ -542,6 +544,9 @@ Meeting::Unsaved Meeting::unsaved_orders() const {
 Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   Unsaved unsaved{.version = log_.version()};
   taken_at_ = log_.version() + custody_.version();
+  if (const OpenRoll roll = author_.ghosts().open_roll();
+      roll != saved_roll_.value_or(OpenRoll{}) || (everything && saved_roll_))
+    append_record(unsaved.records, log_.key(), *(saved_roll_ = roll));
   std::vector<EntryId> sent = custody_.take_sent();
   const std::vector<const Entry*> entries = take_entries_to_save(log_, everything);
   if (std::ranges::any_of(entries, [](const Entry* entry) { return entry->as<Visit>() != nullptr; }))

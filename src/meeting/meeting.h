@@ -62,6 +62,8 @@ class Meeting {
 
   // For the application.
 
+  // How a refusal begins that only asks for a little patience.
+  static constexpr std::string_view kStillLearning = "this node is still learning who has come";
   // Returns the id of a chat message, and zero for anything else.
   Result<EntryId> act(Instant now, const Action& action);
   // Any kind but a hand, which a chair can lower too and so is an action.
@@ -161,6 +163,7 @@ class Meeting {
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then
+  std::optional<OpenRoll> saved_roll_;
   GuestList guests_;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;

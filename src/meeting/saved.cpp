@@ -12,6 +12,11 @@ void fields(Coder& code, M& m) {
   code(Fixed{m.id});
 }
 
+template <typename Coder, Is<OpenRoll> M>
+void fields(Coder& code, M& m) {
+  code(m.stamp, m.given);
+}
+
 namespace {
 
 uint64_t checksum_of(const Key& meeting, ByteView body) {
@@ -107,7 +112,7 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
   return entries;
 }
 
-std::set<EntryId> load_records(ByteView file, Log& log) {
+std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll) {
   std::set<EntryId> sent;
   std::vector<Entry> bounded;
   Coverage chat, visits;
@@ -134,6 +139,7 @@ std::set<EntryId> load_records(ByteView file, Log& log) {
       if (is_mark(record, Mark::had_all_visits)) visits.note_calm();
       if (is_mark(record, Mark::had_chat_but_for_a_rush)) chat.note_complete();
       if (is_mark(record, Mark::had_visits_but_for_a_rush)) visits.note_complete();
+      if (const auto* roll = std::get_if<OpenRoll>(&record); roll && open_roll) *open_roll = *roll;
     }
     if (!file.empty()) file = file.subspan(1);
   }

@@ -20,14 +20,23 @@ enum class Mark : uint8_t {
   had_visits_but_for_a_rush,
 };
 
-using Record = std::variant<Entry, WasSent, Mark>;
+// This chair closed the door by that order, and may have yet to hear of some who were in at that date. The
+// last such record counts, and one of zeros says that there is none.
+struct OpenRoll {
+  Stamp stamp = 0;
+  Date given = 0;
+
+  bool operator==(const OpenRoll&) const = default;
+};
+
+using Record = std::variant<Entry, WasSent, Mark, OpenRoll>;
 
 void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.
 std::vector<const Entry*> take_entries_to_save(Log& log, bool everything);
 // Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
 // which were checked before.
-std::set<EntryId> load_records(ByteView file, Log& log);
+std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll = nullptr);
 // Those whose visits a program saved that wrote no sightings.
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
 // Their signatures are not checked.

@@ -1,2 +1,3 @@
 known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemoveSomebody)
 known_cpp_bug(thin-side-of-a-cut sim AHealedPartition NorIfOneSideHasOnlyVeryThinLines)
+known_cpp_bug(lock-on-strangers meeting UnseenMembers StayInThoughTheChairKnowsNoneOfThem)

@@ -112,6 +112,132 @@ TEST_F(Doors, OneWhoHasJustRemovedAllTheOthersNeedNotInsist) {
   order(ada, {Verb::new_link});
 }
 
+// Di and Mal come where Ada cannot see them, and Mal crashes.
+class UnseenMembers : public Doors {
+ protected:
+  void SetUp() override { pass(60s); }
+  void let_them_come() {
+    for (Laptop* each : {&bo, &di, &mal, &late}) each->side = 1;
+    pass(40s);
+    gather(di, mal);
+    pass(5s);
+    stop(mal);
+    pass(5s);
+  }
+  // Whoever comes after the order stays out.
+  void expect_them_in_once_healed(Standing of_stranger) {
+    pass(1s);
+    gather(late);
+    late.side = 0;
+    heal();
+    pass(30s);
+    for (const Laptop* member : {&bo, &di, &mal}) expect_everywhere(*member, Standing::admitted);
+    EXPECT_EQ(di.run->meeting.standing(now), Standing::admitted);
+    expect_everywhere(late, of_stranger);
+    expect_same_orders(ada, bo, cy, di);
+  }
+  void backdate(Laptop& liar, const Laptop& author, const Laptop& stranger) {
+    const Date then = today() - kHour;
+    push(liar, signed_by(stranger, today(), Visit{RunTag{1}, "", then}));
+    push(liar, signed_by(author, today(), Sighting{then, {fingerprint_of(stranger.id)}}));
+    pass(5s);
+  }
+  Laptop& late = laptop("Eve");
+};
+
+TEST_F(UnseenMembers, StayInWhenAChairWhoIsCutOffLocksTheDoor) {
+  cy.side = 1;
+  let_them_come();
+  order(ada, kLock);
+  expect_them_in_once_healed(Standing::locked_out);
+}
+
+TEST_F(UnseenMembers, AlsoIfItLocksTwiceAndIsRestarted) {
+  cy.side = 1;
+  let_them_come();
+  order(ada, kLock);
+  order(ada, kLock);
+  for (const bool compacted : {false, true}) {
+    if (compacted) ada.disk = ada.run->meeting.take_unsaved(true).records;
+    stop(ada);
+    gather(ada);
+  }
+  expect_them_in_once_healed(Standing::locked_out);
+}
+
+TEST_F(UnseenMembers, AlsoIfItHasCompany) {
+  let_them_come();
+  order(ada, kLock);
+  expect_them_in_once_healed(Standing::locked_out);
+}
+
+TEST_F(UnseenMembers, AlsoIfItReplacesTheLink) {
+  let_them_come();
+  order(ada, {Verb::new_link});
+  expect_them_in_once_healed(Standing::waiting);
+}
+
+TEST_F(UnseenMembers, AlsoIfThePageIsFull) {
+  for (uint64_t number = 0; number < RollPage::kMostListed - 3; ++number) {
+    for (const Entry& entry :
+         {entry_by(stranger(number), 0, Visit{RunTag{1}, "", today()}),
+          entry_by(ada.id, number, Sighting{today(), {fingerprint_of(stranger(number))}})}) {
+      for (const Laptop* each : {&ada, &bo, &cy}) offer(const_cast<Log&>(each->log()), entry);
+    }
+  }
+  let_them_come();
+  order(ada, kLock);
+  ASSERT_EQ(std::ranges::distance(ada.log().all<Door>()), 1);
+  expect_them_in_once_healed(Standing::locked_out);
+  for (uint64_t number = 0; number < RollPage::kMostListed - 3; ++number)
+    EXPECT_EQ(bo.run->meeting.standing(stranger(number)), Standing::admitted);
+}
+
+TEST_F(UnseenMembers, AreNotPutOutForAMomentByAChairWhoHasJustWoken) {
+  cy.side = 1;
+  ada.asleep = true;
+  let_them_come();
+  // So that the visits take a while to fetch.
+  for (uint32_t run = 1; run <= 300; ++run) {
+    const Entry visit = signed_by(bo, today() - kHour, Visit{RunTag{run}, "Bo", today() - kHour});
+    for (const Laptop* each : {&bo, &cy, &di}) offer(const_cast<Log&>(each->log()), visit);
+  }
+  for (Laptop* each : {&bo, &cy, &di, &mal}) each->side = 0;
+  ada.asleep = false;
+  bool locked = false;
+  pass(20s, [&] {
+    locked = locked || act(ada, kLock);
+    ASSERT_EQ(standing(mal, bo), Standing::admitted);
+    ASSERT_EQ(standing(di, bo), Standing::admitted);
+  });
+  EXPECT_TRUE(locked);
+}
+
+TEST_F(UnseenMembers, DISABLED_StayInThoughTheChairKnowsNoneOfThem) {
+  cy.side = 1;
+  let_them_come();
+  for (Laptop* each : {&bo, &cy}) stop(*each);
+  order(ada, kLock);
+  heal();
+  pass(30s);
+  expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(UnseenMembers, CannotBeMadeUpAfterwardsByAMemberWhoHasBeenHeard) {
+  bo.side = 1;
+  pass(10s);
+  order(ada, kLock);
+  backdate(cy, cy, late);
+  backdate(cy, late, late);
+  heal();
+  pass(4min);
+  backdate(bo, bo, late);
+  stop(ada);
+  gather(ada);
+  pass(10s);
+  expect_everywhere(late, Standing::locked_out);
+}
+
 TEST_F(Doors, WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain) {
   gather(di, mal);
   order(ada, Verb::appoint, bo);

@@ -1,0 +1,19 @@
+# A chair that had just woken, or was cut off, locked the door on members who were in
+
+**How it showed.** Eight people joined while the chair's laptop slept, or was cut off. It locked the door, and some or all of them were put out until a chair admitted each.
+
+**Cause.** The door waited for the visits only after a start, and not after a pause or a cut. A chair with no link cannot wait at all. And nothing corrected a roll for somebody whom the chair had not listed.
+
+**Fix.** For 30 s after a pause or a cut the door waits for the visits, and the command waits with it. And the chair's node adds to its roll, of a door or a link, whoever it later learns was in at the time (`unheard.cpp`).
+That takes the member's own visit and another's sighting, both dated before the order. A node that has not yet been in touch since it closed the door notes that on its disk.
+
+**Tests.** `UnseenMembers.*`.
+
+**Cost.** Those beyond a cut are out for a second or two as it heals. A changed node that the chair had not heard can date a sighting back, for three minutes. It could have planted that key before the lock too. There is a new kind of record on the disk.
+
+**Limits.** Somebody has to bring the evidence, and nothing is taken from those who are shut out. So if all who were beyond the cut are strangers to the chair, it has to admit one of them (`known.lock-on-strangers`).
+Somebody whose clock is ahead, or whose witnesses' clocks are, seems to have come after the order. And a chair that had company forgets after a restart that there may be others.
+
+**Not taken.** Refusing the door to a chair who is alone: that is how most calls begin.
+
+**Found by** a tester of the core.

@@ -1,0 +1,82 @@
+#include "meeting/unheard.h"
+
+#include "meeting/admission.h"
+#include "meeting/attendance.h"
+#include "meeting/orders.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+constexpr Duration kReviewEvery = 1s;
+// A member who is beyond a cut stays listed for less than this.
+constexpr Duration kHeardAfter = 3min;
+// A newcomer who has no link to a reporter is in its second report.
+constexpr Date kSightedWithin = 5000;
+
+}  // namespace
+
+void Unheard::set_link(std::optional<PeerId> replaced) {
+  is_link_ = true;
+  replaced_ = replaced;
+}
+
+void Unheard::note_linked_heard() {
+  heard_.insert(mesh_.self().id);
+  for (const Peer peer : mesh_.linked()) heard_.insert(mesh_.member(peer).id);
+}
+
+void Unheard::follow_members(Instant now, bool has_all_visits) {
+  std::map<PeerId, Instant> earlier = std::exchange(listed_since_, {});
+  if (!has_all_visits) return;
+  const auto follow = [&](const PeerId& id) {
+    if (heard_.contains(id)) return;
+    const Instant since = listed_since_[id] = earlier.try_emplace(id, now).first->second;
+    if (now >= since + kHeardAfter) heard_.insert(id);
+  };
+  follow(mesh_.self().id);
+  for (const Peer peer : mesh_.members()) follow(mesh_.member(peer).id);
+}
+
+// Those whom the order shuts out, though by their own word they were in.
+std::map<Fingerprint, PeerId> Unheard::claimants() const {
+  std::map<Fingerprint, PeerId> claimants;
+  const Goodbyes goodbyes{log_, given_};
+  std::optional<PeerId> last;
+  for (const Entry& visit : log_.all<Visit>()) {
+    const Date arrived = visit.as<Visit>()->arrived;
+    if (visit.author == last || arrived > given_) continue;
+    if (!is_link_ && (arrived + kLongestMeeting < given_ || goodbyes.end(visit))) continue;
+    last = visit.author;
+    const Ticket* ticket = log_.find<Ticket>(visit.author);
+    if ((replaced_ && (!ticket || ticket->key != replaced_)) || log_.is_removed(visit.author)) continue;
+    if (!(is_link_ ? passes_link : passes_door)(log_, visit.author, kLatestDate))
+      claimants.emplace(fingerprint_of(visit.author), visit.author);
+  }
+  return claimants;
+}
+
+std::vector<PeerId> Unheard::take(Instant now, Date today, bool has_all_visits) {
+  if (now < review_at_) return {};
+  review_at_ = now + kReviewEvery;
+  follow_members(now, has_all_visits);
+  const uint64_t hash = log_.hash(Section::orders) + log_.hash(Section::signals) + log_.hash(Section::visits);
+  if (std::exchange(reviewed_, hash) == hash) return {};
+
+  std::map<Fingerprint, PeerId> unproved = claimants();
+  std::vector<PeerId> proved;
+  for (const Entry& entry : log_.all<Sighting>()) {
+    if (unproved.empty()) break;
+    const Sighting& sighting = *entry.as<Sighting>();
+    const bool is_of_then = sighting.time <= given_ + kSightedWithin &&
+                            (is_link_ || sighting.time + kSightingLasts + kLongestMeeting >= given_);
+    if (!is_of_then || heard_.contains(entry.author) ||
+        standing_of(log_, entry.author, today) != Standing::admitted)
+      continue;
+    for (const Fingerprint& member : sighting.listed) {
+      if (const auto claimant = unproved.extract(member)) proved.push_back(claimant.mapped());
+    }
+  }
+  return proved;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "meeting/log.h"
+#include "mesh/mesh.h"
+
+namespace tidemesh::meeting {
+
+// Finds those who were in before this chair closed the door or replaced the link, and of whom it hears only
+// afterwards: it was asleep or alone, or they were beyond a cut.
+//
+// A sighting can be dated back. So a member's word counts only until this node has had time to hear it out.
+class Unheard {
+ public:
+  Unheard(const Log& log, const Mesh& mesh, Date given) : log_(log), mesh_(mesh), given_(given) {}
+
+  // For a new link. It replaced the one with that ticket, or else the first.
+  void set_link(std::optional<PeerId> replaced);
+  // This node has all that those who are linked to it have.
+  void note_linked_heard();
+  // Call often. Those who belong on the roll, and are not on it.
+  std::vector<PeerId> take(Instant now, Date today, bool has_all_visits);
+
+  Date given() const { return given_; }
+  // Since the order, this node has been in touch for long enough to hear out all who were there.
+  bool is_settled() const { return heard_.contains(mesh_.self().id); }
+
+ private:
+  void follow_members(Instant now, bool has_all_visits);
+  std::map<Fingerprint, PeerId> claimants() const;
+
+  const Log& log_;
+  const Mesh& mesh_;
+  Date given_;
+  bool is_link_ = false;
+  std::optional<PeerId> replaced_;
+  std::set<PeerId> heard_;
+  std::map<PeerId, Instant> listed_since_;
+  Instant review_at_ = kLongAgo;
+  uint64_t reviewed_ = 0;  // the hash of the log then
+};
+
+}  // namespace tidemesh::meeting
