@@ -8,6 +8,8 @@
 
 **Tests.** `Doors.AnOrganiserWhoIsCutOffNeitherDismissesNorReplacesTheLinkUnlessItInsists`, `.NorDoesOneWhoseDiskShowsNobodyElse`. `Rolls.ThoseOfAnOlderLogStillCountAndPassIntoTheNext` now insists, since its chair is alone.
 
-**Cost.** A chair who is the last one in needs `--now`, and so does one who has restarted before anybody came. [A host of guests alone](bug-guests-only-link.md) does not.
+**Cost.** A chair needs `--now` if its last companion has crashed, or if it has restarted before anybody came. [A host of guests alone](bug-guests-only-link.md) does not.
+
+**Tried against the fix.** At first it also refused a chair who had seen everybody leave, or had removed them. That chair is now taken to be in touch, until it sleeps. If its line fails after that, it cannot tell.
 
 **Found by** a tester of the core, and the old disk by a tester of the operator's tools.

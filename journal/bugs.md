@@ -32,6 +32,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [new-link-strands](bug-new-link-strands.md): A chair who was first in, and replaced the link, sent members to the waiting room.
 - [organiser-alone](bug-organiser-alone.md): An organiser who stayed alone could neither replace a leaked link nor dismiss a deputy.
 - [lock-strands](bug-lock-strands.md): A chair that had just woken, or was cut off, locked the door on members who were in.
+- [upgrade-strands](bug-upgrade-strands.md): After an upgrade, a new link stranded those who had come while the chair was away.
+- [unknown-witness](bug-unknown-witness.md): A removal is lost at its chair's dismissal, if only members whom the organiser has never heard of hold it (open).
 - [relock-admits](bug-relock-admits.md): Closing the door a second time let in somebody whom the first order had shut out.
 - [left-but-on-roll](bug-left-but-on-roll.md): Somebody who had left passed a lock, if their node had crashed earlier that day.
 - [cut-off-organiser](bug-cut-off-organiser.md): An organiser who was cut off, or had an old disk, dismissed and replaced the link as if with `--now`.

@@ -62,9 +62,7 @@ class Author {
   void leave(Moment at);
   // Writes down who has been seen in. Call often, but only while this node knows who is admitted.
   void keep_lookout(Moment at, bool last = false);
-  void note_older_visitors(const std::set<PeerId>& visitors) {
-    lookout_.start(log_, identity_.id(), visitors);
-  }
+  void note_older_visitors(const std::set<PeerId>& visitors) { lookout_.start(log_, visitors); }
 
   // The key must be this meeting's. Its holder becomes a chair, unless it has been dismissed and `insist` is
   // not set.

@@ -180,6 +180,7 @@ void Freshness::notice_absence(Instant now) {
   const size_t links = mesh_.linked().size();
   if ((paused && links_ > 0 && !cut_off_) || (cut_off_ && links > 0)) resume(now);
   cut_off_ = links_ > 0 && links == 0;
+  lost_touch_ = cut_off_ && (lost_touch_ || paused || !mesh_.members().empty());
   links_ = std::max(links_, links);
 }
 

@@ -39,8 +39,8 @@ class Freshness {
   bool may_have_waited(Instant now, const Summary& theirs) const;
   // It has had links, and has none now.
   bool is_cut_off() const { return cut_off_; }
-  // It has caught up with the orders, and would hear of another.
-  bool is_in_touch() const { return orders_.done() && !cut_off_; }
+  // It has caught up with the orders, and would hear of another: it has a link, or has seen everybody go.
+  bool is_in_touch() const { return orders_.done() && !lost_touch_; }
 
   // It has come back from a pause or a cut so lately that it may still be learning who came meanwhile.
   bool is_lately_back(Instant now) const;
@@ -97,6 +97,7 @@ class Freshness {
   Instant back_at_ = kLongAgo;
   size_t links_ = 0;  // the most that it has had at once
   bool cut_off_ = false;
+  bool lost_touch_ = false;  // while cut off, it has listed somebody or been paused
   Instant ask_history_at_ = kLongAgo;
 };
 

@@ -219,7 +219,7 @@ void Meeting::handle_timeout(Instant now) {
       if (standing(now) == Standing::admitted) {
         author_.note_acquaintances(at, present());
         author_.deny_departure(at);
-        if (serves_members()) author_.finish_dismissals(at, present());
+        if (replicator_.freshness().is_in_touch()) author_.finish_dismissals(at, present());
         if (catch_up_.done()) author_.settle_clashes(at);
       }
       log_.tidy();
@@ -273,7 +273,7 @@ void Meeting::keep_removals(Instant now) {
 
 // A payload can pass on a link that is not up yet, and so before the node has noticed that it is back.
 bool Meeting::serves_members() const {
-  return own_standing_ == Standing::admitted && replicator_.freshness().is_in_touch();
+  return own_standing_ == Standing::admitted && catch_up_.done() && !replicator_.freshness().is_cut_off();
 }
 
 void Meeting::review_serving(Instant now) {

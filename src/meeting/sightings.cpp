@@ -68,8 +68,7 @@ std::set<Fingerprint> discredited(const Log& log, const Seen& seen) {
 }
 
 // An older log has no sightings, and its visits are all there is to go by.
-void Lookout::start(const Log& log, const PeerId& self, const std::set<PeerId>& visitors) {
-  if (!log.is_chair(self)) return;
+void Lookout::start(const Log& log, const std::set<PeerId>& visitors) {
   for (const Entry& visit : log.all<Visit>()) {
     if (visitors.contains(visit.author)) note(visit.author, false);
   }

@@ -22,7 +22,7 @@ std::set<Fingerprint> discredited(const Log& log, const Seen& seen);
 class Lookout {
  public:
   // Once, with the log as the disk had it, and those whose visits an older program had saved.
-  void start(const Log& log, const PeerId& self, const std::set<PeerId>& visitors);
+  void start(const Log& log, const std::set<PeerId>& visitors);
   // Call often, but only while this node knows who is admitted.
   void look(const Mesh& mesh);
   // What this node should add to the log now.

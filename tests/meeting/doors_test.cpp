@@ -106,10 +106,36 @@ TEST_F(Doors, NorDoesOneWhoseDiskShowsNobodyElse) {
   expect_everywhere(cy, Standing::admitted);
 }
 
-TEST_F(Doors, OneWhoHasJustRemovedAllTheOthersNeedNotInsist) {
-  for (const Laptop* each : {&bo, &cy}) order(ada, Verb::remove, *each);
+TEST_F(Doors, OneWhoHasSeenAllTheOthersGoNeedNotInsistUntilItHasSlept) {
+  leave(cy);
+  order(ada, Verb::remove, bo);
   pass(20s);
   order(ada, {Verb::new_link});
+  now += 1h;
+  EXPECT_FALSE(act(ada, {Verb::new_link}));
+}
+
+TEST_F(Doors, AVisitThatOnlyAMembersOlderLogHoldsStillCounts) {
+  stop_all();
+  bo.disk.clear();
+  append_record(bo.disk, key, signed_by(di, today() - kDay, Visit{RunTag{1}, "Di", today() - kDay}));
+  gather(ada, bo);
+  pass(5s);
+  order(ada, {Verb::new_link});
+  expect_everywhere(di, Standing::admitted);
+}
+
+// Di might be a key of Bo's own: see journal/bug-unknown-witness.md.
+TEST_F(Doors, DISABLED_ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt) {
+  order(ada, Verb::appoint, bo);
+  for (Laptop* each : {&ada, &cy}) stop(*each);
+  gather(di, mal);
+  order(bo, Verb::remove, mal);
+  stop_all();
+  gather(ada, cy);
+  order(ada, Verb::dismiss, bo);
+  gather(di, bo);
+  expect_everywhere(mal, Standing::removed);
 }
 
 // Di and Mal come where Ada cannot see them, and Mal crashes.
