@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kWatchEvery = 500ms;
 constexpr Duration kSweepEvery = 2s;
 // Longer than the cuts and pauses that a call rides out. It doubles for a member that refutes a suspicion,
-// because then only the path between the two is at fault.
+// because then only the path between the two is at fault, and starts afresh once that path works.
 constexpr Duration kPatience = 10s;
 constexpr Duration kMostPatience = 320s;
 // Nobody watches the successor of a silent member, so this node takes that over.
@@ -36,19 +36,21 @@ void Vigil::handle_timeout(Instant now) {
 void Vigil::watch_successors(Instant now) {
   const Directory::ByRun& ring = directory_.by_run();
   auto next = ring.upper_bound(own_run_);
-  size_t watched = 0;
-  for (size_t step = 0; step < ring.size() && watched < kMaxSuccessors; ++step, ++next) {
+  // An outsider watches nobody, so the walk goes on past it.
+  size_t members_left = kMaxSuccessors, outsiders_left = kMaxSuccessors;
+  for (size_t step = 0; step < ring.size() && members_left > 0; ++step, ++next) {
     if (next == ring.end()) next = ring.begin();
     const Peer peer = next->second;
     const Directory::Entry& entry = directory_.entry(peer);
-    if (!entry.is_living()) continue;
-    ++watched;
+    size_t& left = links_.is_outsider(peer) ? outsiders_left : members_left;
+    if (!entry.is_living() || left == 0) continue;
+    --left;
     if (!dialer_.could_link(peer) || links_.is_shunned(now, peer)) {
       watch(now, peer, has_living_anchor(entry.announcement.member));
       continue;
     }
     dialer_.want_partner(now, peer);
-    if (watch(now, peer, links_.view(peer).up) < kTakeOverAfter) return;
+    if (watch(now, peer, links_.view(peer).up) < kTakeOverAfter) left = 0;
   }
 }
 
@@ -76,6 +78,7 @@ Duration Vigil::watch(Instant now, Peer peer, bool alive) {
   Watched& watched = watched_.try_emplace(peer, Watched{now, now, kPatience}).first->second;
   // Silence counts only while it was listened for: this node may itself have been paused.
   if (alive || now > watched.watched_at + 2 * kSweepEvery) watched.alive_at = now;
+  if (alive) watched.patience = kPatience;
   watched.watched_at = now;
   if (now > watched.alive_at + watched.patience) {
     gossip_.suspect(now, peer);

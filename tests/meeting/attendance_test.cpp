@@ -33,6 +33,31 @@ class Attendance : public Gathering {
   }
 };
 
+TEST_F(Attendance, ThoseWhoWaitAtTheDoorHideNobodysCrash) {
+  gather(6);
+  ASSERT_TRUE(act(machines[0], {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));
+  gather(14);
+  Date crashed = 0;
+  for (const size_t member : {2, 3, 4, 5}) crashed = crash(machines[member]);
+  run_for(45s);
+  EXPECT_EQ(machines[0].run->mesh.members().size(), 1u);
+  for (const size_t member : {2, 3, 4, 5})
+    EXPECT_THAT(left(machines[member], machines[0]), soon_after(crashed));
+}
+
+TEST_F(Attendance, ACrashShowsNoLaterForOutagesThatItsMemberCameBackFrom) {
+  gather(4);
+  for (const Duration outage : {13s, 23s}) {
+    machines[2].asleep = true;
+    run_for(outage);
+    machines[2].asleep = false;
+    run_for(8s);
+  }
+  crash(machines[2]);
+  run_for(30s);
+  EXPECT_EQ(machines[0].run->mesh.members().size(), 2u);
+}
+
 TEST_F(Attendance, SomebodyWhoRestartsAtOnceIsSeenToHaveLeft) {
   gather(3);
   const Date crashed = crash(machines[1]);
