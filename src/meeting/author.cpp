@@ -126,8 +126,23 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   }
   if (log_.version() == before)
     return fail("the meeting takes no more such orders; dismiss the chair who has flooded it");
-  if (action.verb == Verb::new_link) ticket_ = ticket;
+  if (action.verb == Verb::new_link) take_ticket(ticket);
   return {};
+}
+
+void Author::take_ticket(const Seed& ticket) {
+  if (ticket_ && !contains(other_tickets_, *ticket_)) other_tickets_.push_back(*ticket_);
+  ticket_ = ticket;
+}
+
+void Author::follow_link() {
+  if (std::exchange(link_followed_, current_ticket(log_)) == link_followed_ || !link_followed_) return;
+  const auto is_current = [&](const Seed& ticket) { return Identity{ticket}.id() == link_followed_; };
+  if (ticket_ && is_current(*ticket_)) return;
+  const auto found = std::ranges::find_if(other_tickets_, is_current);
+  if (found == other_tickets_.end()) return;
+  take_ticket(Seed{*found});
+  own_ticket_.reset();
 }
 
 // What it has now learnt was there before. If that bears a time which has yet to come, a clock was wrong, and

@@ -10,11 +10,12 @@ namespace tidemesh::meeting {
 // Writes this node's own entries: what its user says and orders, and what it has to say about itself.
 class Author {
  public:
-  Author(const Seed& identity, std::optional<Seed> ticket, const Log& log, const Mesh& mesh,
-         Replicator& replicator, const Witness& witness)
+  Author(const Seed& identity, std::optional<Seed> ticket, std::vector<Seed> other_tickets, const Log& log,
+         const Mesh& mesh, Replicator& replicator, const Witness& witness)
       : seed_(identity),
         identity_(identity),
         ticket_(ticket),
+        other_tickets_(std::move(other_tickets)),
         log_(log),
         mesh_(mesh),
         replicator_(replicator),
@@ -69,6 +70,8 @@ class Author {
   void take_organiser_key(Moment at, const Seed& key, bool insist);
   void forget_organiser_key() { organiser_key_.reset(); }
   const std::optional<Seed>& organiser_key() const { return organiser_key_; }
+  // Takes up the ticket of the link that is in force, if it has ever had that.
+  void follow_link();
   const std::optional<Seed>& ticket() const { return ticket_; }
 
  private:
@@ -85,6 +88,7 @@ class Author {
   Result<> write_hand(Moment at, bool up);
   // With a stamp that beats all rivals. Returns the id of its first page, or nothing.
   std::optional<EntryId> give_again(Moment at, const std::vector<Entry>& pages, Date given);
+  void take_ticket(const Seed& ticket);
   void share_datings(Moment at);
   void renew_hostings(Moment at);
   void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);
@@ -92,6 +96,8 @@ class Author {
   Seed seed_;
   Identity identity_;
   std::optional<Seed> ticket_;
+  std::vector<Seed> other_tickets_;
+  std::optional<PeerId> link_followed_;
   std::optional<Seed> organiser_key_;
   const Log& log_;
   const Mesh& mesh_;

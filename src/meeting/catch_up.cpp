@@ -81,6 +81,12 @@ void CatchUp::resume(Instant now, size_t links) {
   done_ = false;
 }
 
+void CatchUp::search_again(Instant now) {
+  if (done_) return;
+  started_at_ = now;
+  search_until_ = now + kSearch;
+}
+
 void CatchUp::follow_links(Instant now, std::span<const Peer> linked) {
   if (done_) return;
   for (auto& [peer, asked] : asked_) asked.linked = false;

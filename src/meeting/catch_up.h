@@ -45,6 +45,8 @@ class CatchUp {
   void forget(Peer peer) { asked_.erase(peer); }
   // This node has been out of touch, and starts again. It had that many links before.
   void resume(Instant now, size_t links);
+  // It has yet to meet anybody, and was not running for a while.
+  void search_again(Instant now);
   void follow_links(Instant now, std::span<const Peer> linked);
   // The linked members whose turn it is to be asked, or asked again.
   std::vector<Peer> take_due(Instant now, const Mesh& mesh, size_t at_once);

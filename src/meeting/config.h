@@ -13,7 +13,8 @@ struct Config {
   uint64_t date = 1;  // by the wall clock, in milliseconds since 1970
   Bytes saved;        // all that take_unsaved() gave in earlier runs, or any part of it
   std::optional<Seed> organiser_key;
-  std::string title;  // for a chair to give the meeting, if it is not empty
+  std::string title;                  // for a chair to give the meeting, if that turns out to have none
+  std::vector<Seed> earlier_tickets;  // of other links that this node has had: the invitation may be older
 };
 
 }  // namespace tidemesh::meeting

@@ -18,6 +18,12 @@ void Custody::add(Instant now, EntryId message) {
   ask_at_ = std::min(ask_at_, now + gap_);
 }
 
+void Custody::note(const MeshEvent& event) {
+  if (event.kind == MeshEvent::Kind::gone) arrived_as_.erase(event.peer);
+  if (event.kind != MeshEvent::Kind::gone && !arrived_as_.contains(event.peer))
+    arrived_as_[event.peer] = ++arrivals_;
+}
+
 void Custody::handle(Peer from, const AskReceipts& ask) {
   Receipts receipts{ask.ids};
   std::erase_if(receipts.ids, [&](EntryId id) {
@@ -28,9 +34,14 @@ void Custody::handle(Peer from, const AskReceipts& ask) {
 
 void Custody::handle(Peer from, const Receipts& receipts) {
   if (mesh_.member(from).id == mesh_.self().id) return;
+  note({MeshEvent::Kind::announced, from});  // its letter may have overtaken that news
   for (const EntryId id : receipts.ids) {
     const auto found = holders_.find(id);
-    if (found == holders_.end() || !found->second.insert(mesh_.member(from).id).second) continue;
+    if (found == holders_.end() || !found->second.try_emplace(mesh_.member(from).id, arrivals_).second)
+      continue;
+    // It may be an earlier holder that has lost its disk. So those who answered before it came are asked
+    // again.
+    std::erase_if(found->second, [&](const auto& holder) { return holder.second < arrived_as_[from]; });
     ++version_;
     gap_ = kFirstGap;
     if (found->second.size() < kCopies) continue;

@@ -20,6 +20,7 @@ class Custody {
   // Those that were sent in earlier runs.
   void restore(std::set<EntryId> sent) { sent_ = std::move(sent); }
   void add(Instant now, EntryId message);
+  void note(const MeshEvent& event);
   void handle(Peer from, const AskReceipts& ask);
   void handle(Peer from, const Receipts& receipts);
   void handle(Instant now, Peer from, PassedOn message);
@@ -41,7 +42,10 @@ class Custody {
   const Mesh& mesh_;
   Outbox& outbox_;
   Random random_;
-  std::map<EntryId, std::set<PeerId>> holders_;  // of those that are not safe yet
+  uint64_t arrivals_ = 0;
+  std::map<Peer, uint64_t> arrived_as_;  // by that count
+  // Of those that are not safe yet, each with the count of arrivals at its receipt.
+  std::map<EntryId, std::map<PeerId, uint64_t>> holders_;
   std::set<EntryId> sent_;
   std::vector<EntryId> newly_sent_;
   uint64_t reviewed_chat_ = 0;  // its hash

@@ -44,14 +44,20 @@ bool all_muted(const Log& log) {
 }
 
 bool is_muted(const Log& log, const PeerId& id) {
-  const Entry* order = later_order<Mute>(log, id);
-  const Mute* mute = order ? order->as<Mute>() : nullptr;
-  return mute && mute->on && !(mute->who == kEverybody && log.is_chair(id));
+  // Muting everybody passes a chair by: it neither mutes one, nor lets one speak again.
+  const Entry* order =
+      all_muted(log) && log.is_chair(id) ? log.find({kTopic<Mute>, id}) : later_order<Mute>(log, id);
+  return order && order->as<Mute>()->on;
 }
 
 Place place_of(const Log& log, const PeerId& id) {
-  const CameraOrder* order = log.find<CameraOrder>(id);
-  return order ? order->place : Place::line;
+  const Entry* order = log.find({kTopic<CameraOrder>, id});
+  if (!order) return Place::line;
+  // A later spotlight lifts a bar, but only for as long as it lasts.
+  const Place place = order->as<CameraOrder>()->place;
+  const bool is_lifted = place == Place::barred && spotlight(log) == id &&
+                         log.find({kTopic<Spotlight>})->order() > order->order();
+  return is_lifted ? Place::line : place;
 }
 
 std::optional<PeerId> spotlight(const Log& log) {

@@ -10,6 +10,7 @@ namespace {
 constexpr std::array kAwaited{Section::orders, Section::chat, Section::visits};
 // A node has a turn ten times a second. What it misses in a shorter pause is still in its socket.
 constexpr Duration kShortestPause = 1500ms;
+constexpr Duration kLongestTurn = 500ms;  // a node that runs has five in that time
 constexpr Duration kSocketDrainsIn = 1s;
 constexpr Duration kLearnsWhoCameIn = 30s;  // as a newcomer does
 constexpr Duration kAskHistoryEvery = 200ms;
@@ -28,7 +29,8 @@ Freshness::Freshness(const Log& log, const Mesh& mesh, CatchUp& orders, Instant 
       orders_(orders),
       chat_(orders.done(), now, kEnoughForHistory),
       visits_(orders.done(), now, kEnoughForHistory),
-      awake_at_(now) {}
+      awake_at_(now),
+      ran_at_(now) {}
 
 const CatchUp& Freshness::catch_up(Section section) const {
   return section == Section::chat ? chat_ : section == Section::visits ? visits_ : orders_;
@@ -177,6 +179,7 @@ void Freshness::forget(Peer peer) {
 void Freshness::notice_absence(Instant now) {
   const bool paused = now - std::exchange(awake_at_, now) > kShortestPause;
   if (paused) woke_at_ = now;
+  review_search(now);
   const size_t links = mesh_.linked().size();
   if ((paused && links_ > 0 && !cut_off_) || (cut_off_ && links > 0)) resume(now);
   cut_off_ = links_ > 0 && links == 0;
@@ -199,6 +202,16 @@ bool Freshness::knows_who_came(Instant now) const {
   return is_in_touch() && is_complete(Section::visits) && !is_lately_back(now) && !orders_.is_newcomer(now);
 }
 
+// It knocks at no door while it does not run. A slow disk can take up all of the search before its first
+// turn.
+void Freshness::review_search(Instant now) {
+  const Instant before = std::exchange(ran_at_, now);
+  for (const Section section : kAwaited) {
+    const Duration allowed = catch_up(section).has_searched(before) ? kShortestPause : kLongestTurn;
+    if (links_ == 0 && now - before > allowed) catch_up(section).search_again(now);
+  }
+}
+
 void Freshness::resume(Instant now) {
   if (links_ == 0) return;
   ++absences_;
@@ -211,6 +224,7 @@ void Freshness::resume(Instant now) {
 }
 
 void Freshness::tick(Instant now, Date today, bool admitted) {
+  review_search(now);
   std::erase_if(agreed_, [&](Peer peer) { return !mesh_.link(peer).up; });
   std::erase_if(differences_, [&](const auto& each) {
     const auto [peer, section] = each.first;

@@ -72,6 +72,7 @@ class Freshness {
   Difference* difference(Peer peer, Section section);
   bool has_same_history(Section section, const Summary& theirs) const;
   void resume(Instant now);
+  void review_search(Instant now);
   void remember_hashes();
   void review_proofs();
 
@@ -93,6 +94,7 @@ class Freshness {
 
   uint64_t absences_ = 0;
   Instant awake_at_;
+  Instant ran_at_;
   Instant woke_at_ = kLongAgo;
   Instant back_at_ = kLongAgo;
   size_t links_ = 0;  // the most that it has had at once

@@ -49,7 +49,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       custody_(log_, mesh, outbox_),
       order_custody_(log_, mesh, outbox_),
       witness_(log_, mesh, now),
-      author_(identity, invitation.ticket, log_, mesh, replicator_, witness_),
+      author_(identity, invitation.ticket, std::move(config.earlier_tickets), log_, mesh, replicator_,
+              witness_),
       date_set_at_(now),
       date_set_(config.date),
       today_(config.date),
@@ -63,11 +64,17 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
   if (config.organiser_key && is_behind(secret_, *config.organiser_key))
     author_.take_organiser_key(moment(now), *config.organiser_key, false);
   if (log_.all<Sighting>().empty()) author_.note_older_visitors(older_visitors(config.saved, log_.key()));
-  const Title* title = log_.find<Title>();
-  if (!config.title.empty() && (!title || title->text != config.title))
-    author_.give_orders(moment(now), present(), {}, {.verb = Action::Verb::title, .text = config.title});
+  title_to_give_ = std::move(config.title);
   review_admission(now);
+  give_title(now);
   follow_log(now);
+}
+
+void Meeting::give_title(Instant now) {
+  if (title_to_give_.empty() || standing(now) == Standing::catching_up) return;
+  const std::string title = std::exchange(title_to_give_, {});
+  if (!log_.find<Title>())
+    author_.give_orders(moment(now), present(), {}, {.verb = Action::Verb::title, .text = title});
 }
 
 Author::Moment Meeting::moment(Instant now) {
@@ -177,6 +184,7 @@ void Meeting::handle_letters(Instant now) {
 void Meeting::handle(Instant now, const MeshEvent& event) {
   ++changes_;
   cameras_stale_ = true;
+  custody_.note(event);
   order_custody_.note(event);
   if (event.kind != MeshEvent::Kind::gone) return replicator_.welcome(event.peer);
   outbox_.forget(event.peer);
@@ -205,6 +213,7 @@ void Meeting::handle_timeout(Instant now) {
     replicator_.tick(now, at.today, own_standing_ == Standing::admitted);
     custody_.tick(now);
     order_custody_.tick(now);
+    give_title(now);
     // A guest who finds nobody has not attended.
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
@@ -237,6 +246,7 @@ void Meeting::follow_log(Instant now) {
   if (catch_up_.done()) author_.note_caught_up(moment(now));
   const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
   const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
+  if (ordered) author_.follow_link();
   if (ordered || (signalled && !log_.all<NewLink>().empty())) review_admission(now);
   if (signalled) review_guests(now);
   cameras_stale_ |= signalled;

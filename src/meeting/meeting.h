@@ -122,6 +122,7 @@ class Meeting {
   Present outside() const;
   bool may_lack_news() const;
   bool is_there(const Entry& entry) const;
+  void give_title(Instant now);
   void follow_log(Instant now);
   bool can_witness(Instant now) const;
   void note_accepted_removals();
@@ -146,6 +147,7 @@ class Meeting {
   OrderCustody order_custody_;
   Witness witness_;
   Author author_;
+  std::string title_to_give_;
 
   Instant date_set_at_;
   Date date_set_;

@@ -205,11 +205,22 @@ Orders dismiss(const Situation& at, const Named& person) {
   return pages;
 }
 
+// A chair who was muted by name is let speak by name, as muting everybody again would bring that order back.
+Orders unmute(const Log& log, const PeerId& who) {
+  std::vector<Body> orders{Mute{who, false}};
+  for (const Entry& order : log.all<Mute>()) {
+    const Mute& mute = *order.as<Mute>();
+    if (who == kEverybody && mute.on && log.is_chair(mute.who)) orders.push_back(Mute{mute.who, false});
+  }
+  return orders;
+}
+
 Orders about(const Situation& at, const Action& action, const Named& person) {
   switch (action.verb) {
     case Verb::mute:
+      return one(Mute{person.id, true});
     case Verb::unmute:
-      return one(Mute{person.id, action.verb == Verb::mute});
+      return unmute(at.log, person.id);
     case Verb::lower_hand:
       return one(LowerHand{person.id});
     case Verb::admit:
@@ -219,8 +230,6 @@ Orders about(const Situation& at, const Action& action, const Named& person) {
   }
   switch (action.verb) {
     case Verb::spotlight:
-      if (place_of(at.log, person.id) == Place::barred)
-        return std::vector<Body>{CameraOrder{person.id, Place::line}, Spotlight{person.id}};
       return one(Spotlight{person.id});
     case Verb::camera:
       return one(CameraOrder{person.id, action.place});

@@ -1,5 +1,7 @@
 #include "meeting/saved.h"
 
+#include <utility>
+
 #include <algorithm>
 
 #include "base/datagram.h"
@@ -161,6 +163,21 @@ std::set<PeerId> older_visitors(ByteView file, const Key& meeting) {
     return !is_mark(record, Mark::keeps_sightings);
   });
   return visitors;
+}
+
+size_t damaged_bytes(ByteView file, const Key& meeting) {
+  constexpr size_t kLongestRecord = 1500;
+  const size_t size = file.size();
+  size_t damaged = 0, at_end = 0;
+  while (!file.empty()) {
+    if (take_record(file, meeting)) {
+      damaged += std::exchange(at_end, 0);
+    } else {
+      file = file.subspan(1);
+      ++at_end;
+    }
+  }
+  return damaged + (at_end > kLongestRecord || at_end == size ? at_end : 0);
 }
 
 void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {

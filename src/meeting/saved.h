@@ -39,6 +39,8 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything);
 std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll = nullptr);
 // Those whose visits a program saved that wrote no sightings.
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
+// Those that belong to no whole record. A last one that may still be being written does not count.
+size_t damaged_bytes(ByteView file, const Key& meeting);
 // Their signatures are not checked.
 void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);
 void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);

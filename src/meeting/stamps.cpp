@@ -12,6 +12,12 @@ std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
     if (rival) rivals.push_back(rival);
   };
   const bool has_order_for_all = subject.topic == kTopic<Mute> || subject.topic == kTopic<LowerHand>;
+  const auto is_bar = [](const CameraOrder* order) { return order && order->place == Place::barred; };
+  if (const Spotlight* light = draft.as<Spotlight>(); light && is_bar(log.find<CameraOrder>(light->who)))
+    add(log.find({kTopic<CameraOrder>, light->who}));
+  if (const Spotlight* light = log.find<Spotlight>();
+      light && light->who == subject.who && is_bar(draft.as<CameraOrder>()))
+    add(log.find({kTopic<Spotlight>}));
   if (draft.as<Appointment>() || draft.as<Dismissal>()) {
     add(log.find({kTopic<Appointment>, subject.who}));
     add(log.dismissal_of(subject.who));

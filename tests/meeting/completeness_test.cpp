@@ -35,6 +35,23 @@ TEST_F(Completeness, NorDoesANodeThatHasNothingTakeThatSilenceForAnAnswer) {
   EXPECT_EQ(bo->standing(now), Standing::catching_up);
 }
 
+TEST_F(Completeness, ANodeThatWasSlowToStartHasYetToLookForTheOthers) {
+  Machine &ada = add(), &bo = add();
+  for (const Duration slow : {Duration{1400ms}, Duration{3s}}) {
+    start(ada);
+    ada.asleep = true;
+    run_for(slow);
+    ada.asleep = false;
+    ada.out_of_reach = &bo;
+    ada->notice_absence(now);
+    run_for(1s);
+    EXPECT_EQ(ada->standing(now), Standing::catching_up);
+    ada.out_of_reach = nullptr;
+    run_for(3s);
+    EXPECT_EQ(ada->standing(now), Standing::admitted);
+  }
+}
+
 TEST_F(Completeness, NorDoesOneThatIsKeptWaiting) {
   Machine& ada = add();
   ASSERT_TRUE(act(ada, {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));

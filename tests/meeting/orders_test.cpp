@@ -9,6 +9,37 @@ using testing::HasSubstr;
 
 constexpr int64_t kMonth = 30 * static_cast<int64_t>(kDay);
 
+using Muting = Room;
+
+TEST_F(Muting, EverybodyLeavesAChairAsItWas) {
+  gather(ada, bo, cy);
+  order(ada, Verb::appoint, bo);
+  order(ada, Verb::mute, bo);
+  order(ada, {.verb = Verb::mute, .all = true});
+  EXPECT_TRUE(is_muted(cy.log(), bo.id));
+  EXPECT_FALSE(is_muted(cy.log(), ada.id));
+  order(ada, {.verb = Verb::unmute, .all = true});
+  EXPECT_FALSE(is_muted(cy.log(), bo.id));
+  order(ada, {.verb = Verb::mute, .all = true});
+  EXPECT_FALSE(is_muted(cy.log(), bo.id));
+  EXPECT_TRUE(is_muted(cy.log(), cy.id));
+}
+
+using Spotlighting = Room;
+
+TEST_F(Spotlighting, LiftsAnEarlierBarOnlyWhileItLasts) {
+  gather(ada, bo, cy);
+  const Action bar{.verb = Verb::camera, .who = bo.id.to_string(), .place = Place::barred};
+  order(ada, bar);
+  order(ada, Verb::spotlight, bo);
+  EXPECT_EQ(place_of(cy.log(), bo.id), Place::line);
+  order(ada, Verb::spotlight, cy);
+  EXPECT_EQ(place_of(cy.log(), bo.id), Place::barred);
+  ASSERT_TRUE(act(ada, {Verb::spotlight, bo.id.to_string()}));
+  order(ada, bar);
+  EXPECT_EQ(place_of(cy.log(), bo.id), Place::barred);
+}
+
 class WrongDate : public Room {
  protected:
   // Bo has been appointed, and chairs a call that Ada misses.

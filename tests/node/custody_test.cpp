@@ -176,6 +176,31 @@ TEST(Sent, IsNotSaidOfAMessageThatItsAuthorHasFetchedBackUntilThreeHaveIt) {
   }
 }
 
+TEST(Sent, CountsNoDiskTwiceWhenItsMemberComesBackWithoutIt) {
+  for (const size_t members : {2u, 3u}) {
+    Gathering call{members};
+    ASSERT_TRUE(call[0].meeting().act(call.now, {.text = "The bridge is down"}));
+    for (int lives = 0; lives < 3; ++lives) {
+      call.run_for(5s);
+      call.machines[1].disk.clear();
+      ++call.machines[1].identity;
+      call.start(1);
+    }
+    call.run_for(60s);
+    EXPECT_EQ(state_of_only_message(call[0]), meeting::ChatState::delivered) << members;
+  }
+}
+
+TEST(Sent, IsSaidOnceEnoughHaveJoined) {
+  Gathering call{4};
+  call.machines[3].node.reset();
+  ASSERT_TRUE(call[0].meeting().act(call.now, {.text = "The bridge is down"}));
+  call.run_for(5s);
+  call.start(3);
+  call.run_for(8s);
+  EXPECT_EQ(state_of_only_message(call[0]), meeting::ChatState::sent);
+}
+
 TEST(Sent, IsNotSaidOfAGuestsMessageAtItsNextHostUntilThreeHaveIt) {
   for (const auto& [members, state] :
        {std::pair{2u, meeting::ChatState::delivered}, {4u, meeting::ChatState::sent}}) {

@@ -15,6 +15,7 @@ class Gathering {
   struct Machine {
     std::optional<Node> node;
     Bytes disk;
+    uint8_t identity = 1;  // one of its own, whichever it is
     bool disk_works = true;
     bool deaf = false;                  // nothing reaches it
     bool walled = false;                // nothing reaches it from another that is
@@ -30,7 +31,7 @@ class Gathering {
     Invitation invitation{kSecret, 150ms};
     for (size_t i = 0; i < machines.size(); ++i) invitation.doors.push_back(address_of(i));
     machines[index].node.emplace(
-        NodeConfig{.identity = {static_cast<uint8_t>(index), 1},
+        NodeConfig{.identity = {static_cast<uint8_t>(index), machines[index].identity},
                    .entropy = Seed{++runs_, 2},
                    .invitation = invitation,
                    .cap = Rate::from_kbps(20'000),

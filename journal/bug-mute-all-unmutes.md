@@ -1,0 +1,13 @@
+# A chair who had been muted by name was heard again after `mute --all`
+
+**How it showed.** A chair muted a deputy, and then muted everybody. The deputy was no longer muted, and another member played 100 of its 100 frames of speech.
+
+**Cause.** The later order, about everybody, hid the one about that member, and then spared it as a chair.
+
+**Fix.** An order to mute everybody passes a chair by, so its own order stands. `unmute --all` also lets such chairs speak by name, or the next `mute --all` would mute them again.
+
+**Tests.** `Muting.EverybodyLeavesAChairAsItWas`.
+
+**Cost.** Somebody who was muted by name, let speak by `unmute --all` and only then appointed is muted by the next `mute --all`. They can unmute themselves.
+
+**Found by** a tester of the core, with real processes.
