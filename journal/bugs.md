@@ -65,6 +65,22 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [late-recording-sign](bug-late-recording-sign.md): A latecomer took part for seconds before it was shown that somebody records.
 - [recorder-asleep](bug-recorder-asleep.md): After a sleep the recorder encoded all of it as silence before it saved anything more.
 - [removal-behind-a-crowd](bug-removal-behind-a-crowd.md): A removal waited behind a crowd's questions at a thin door.
+- [mute-all-unmutes](bug-mute-all-unmutes.md): A chair who had been muted by name was heard again after `mute --all`.
+- [spotlight-erases-bar](bug-spotlight-erases-bar.md): A spotlight erased the bar on a camera for good.
+- [receipts-of-lost-disks](bug-receipts-of-lost-disks.md): A message was *Sent* with one other copy.
+- [replaced-link-given-out](bug-replaced-link-given-out.md): A node that came back gave out a link that had been replaced.
+- [restart-undoes-title](bug-restart-undoes-title.md): Starting the host again undid a confirmed title.
+- [newest-link-lost](bug-newest-link-lost.md): Joining by an older link lost the key of the newest.
+- [new-link-before-disk](bug-new-link-before-disk.md): On a slow disk `new-link` was confirmed before its key was saved.
+- [outsider-hides-crash](bug-outsider-hides-crash.md): While anybody waited at the door, a member who crashed could stay listed for good.
+- [patience-inherited](bug-patience-inherited.md): After outages that a member came back from, its crash showed late.
+- [slow-start-skips-search](bug-slow-start-skips-search.md): A node that was slow to start answered from its old disk.
+- [chat-alters-words](bug-chat-alters-words.md): `tidemesh chat` changed a message and said that it was sent.
+- [leave-on-a-slow-disk](bug-leave-on-a-slow-disk.md): On a slow disk `leave` reported a failure, and on a hung one Ctrl-C did nothing.
+- [host-without-key](bug-host-without-key.md): Without its key's file, `host` founded another meeting of the same name.
+- [invitation-without-its-maker](bug-invitation-without-its-maker.md): A member who was first in made a link that named only the absent.
+- [name-looks-vouched](bug-name-looks-vouched.md): A name could look vouched for in `tidemesh chair`.
+- [damage-untold](bug-damage-untold.md): A damaged `meeting` file stopped `join`, and a destroyed log was never mentioned.
 
 ## Security
 

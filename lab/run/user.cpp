@@ -137,6 +137,9 @@ void User::note(const api::Notice& notice, Duration since) {
     settle_oldest(published->number);
   } else if (const auto* refused = get_if<api::Refused>(&notice)) {
     if (refused->request == api::type_of(api::Publish{})) settle_oldest(std::nullopt);
+    if (refused->request == api::type_of(api::GetInvitation{}) &&
+        refused->reason.find("catching up") != std::string::npos)
+      ask_for_invitation();
   } else if (const auto* target = get_if<TargetRate>(&notice); target && filming_) {
     notes_.targets.push_back({now, target->rate});
     performer_->set_target(now, target->rate);

@@ -26,6 +26,7 @@ bool is_utf8(std::string_view text) {
   }
   return true;
 }
+constexpr Duration kInvitationPatience = 4s;  // the client library waits for five
 
 }  // namespace
 
@@ -55,7 +56,7 @@ void ApiSession::handle_message(ByteView message) {
   });
   if (!greeted_) return end(type, done.error().message);
   if (!done) reply(api::Refused{type, done.error().message});
-  if (output_.size() > kMaxOutputBytes || answers_.size() > kMaxWaitingAnswers)
+  if (output_.size() > kMaxOutputBytes || answers_.size() + invitations_asked_at_.size() > kMaxWaitingAnswers)
     end(type, "too many answers are unread");
 }
 
@@ -162,8 +163,20 @@ Result<> ApiSession::handle(api::GetMembers) { return reply(api::Members{hub_.no
 Result<> ApiSession::handle(api::GetStatus) { return reply(hub_.status_for(*this)); }
 
 Result<> ApiSession::handle(api::GetInvitation) {
-  return hub_.invitation().and_then(
-      [this](std::string text) { return reply(api::InvitationText{std::move(text)}); });
+  invitations_asked_at_.push_back(hub_.host().now());
+  give_invitations();
+  return {};
+}
+
+// Until the node has caught up it cannot tell whether its link has been replaced.
+void ApiSession::give_invitations() {
+  for (; !invitations_asked_at_.empty() && !ended_; invitations_asked_at_.pop_front()) {
+    const Result<> caught_up = hub_.check_caught_up();
+    if (!caught_up && hub_.host().now() < invitations_asked_at_.front() + kInvitationPatience) return;
+    const Result<std::string> link = caught_up.and_then([this] { return hub_.invitation(); });
+    if (link) reply(api::InvitationText{*link});
+    if (!link) reply(api::Refused{api::type_of(api::GetInvitation{}), link.error().message});
+  }
 }
 
 Result<> ApiSession::handle(api::GetClock) {
@@ -250,6 +263,7 @@ bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 void ApiSession::flush() {
   release_frames();
   give_answers();
+  give_invitations();
   if (follower_ && !ended_ && !stalled()) {
     for (const api::Notice& notice : follower_->poll(hub_.host().now(), hub_.node().meeting())) reply(notice);
   }

@@ -73,6 +73,7 @@ class ApiSession {
   void release_all_frames();
   void release_oldest_frame();
   void give_answers();
+  void give_invitations();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
   void pass_on(const auto& news);
@@ -91,6 +92,7 @@ class ApiSession {
   Rate thumbnail_;
   std::optional<MeetingFollower> follower_;
   std::deque<Answer> answers_;  // to its actions, in order
+  std::deque<Instant> invitations_asked_at_;
   HeldFrames held_;
   bool asked_to_leave_ = false;
 

@@ -1,4 +1,5 @@
 #include "daemon/command_line.h"
+#include "base/algorithms.h"
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -24,6 +25,20 @@ constexpr const char* kInvitationVariable = "TIDEMESH_INVITATION";
 CLI::Option* add_path(CLI::App& command, const char* flag, std::filesystem::path& path,
                       const std::string& help) {
   return command.add_option(flag, path, help)->option_text("PATH");
+}
+
+// The last first, as CLI11 wants them. It would take `[a,b]` in a message for a list, and `++` for its end.
+std::vector<std::string> arguments_to_parse(int argc, char** argv) {
+  std::vector<std::string> arguments;
+  for (int place = argc - 1; place > 0; --place) {
+    const std::string word = argv[place];
+    const bool is_path =
+        contains(std::array<std::string_view, 3>{"--state", "--socket", "--config"}, argv[place - 1]);
+    const bool needs_mark =
+        argv[1] == std::string_view{"chat"} && !is_path && (word.starts_with('[') || word == "++");
+    arguments.push_back(needs_mark ? kLiteralMark + word : word);
+  }
+  return arguments;
 }
 
 // Also takes the whole `tidemesh join ...` line, as pasted from a message.
@@ -88,7 +103,7 @@ class CommandLine {
 
   int run(int argc, char** argv) {
     try {
-      argc == 1 && kStartsByDoubleClick ? app_.parse("start") : app_.parse(argc, argv);
+      argc == 1 && kStartsByDoubleClick ? app_.parse("start") : app_.parse(arguments_to_parse(argc, argv));
       if (app_.get_subcommands().empty()) throw CLI::CallForHelp{};
       apply_config_file(chosen_commands());
     } catch (const CLI::Success& done) {

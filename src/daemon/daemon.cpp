@@ -23,6 +23,7 @@ namespace {
 
 constexpr Duration kChoreGap = 1s;
 constexpr Duration kKnockPatience = 10s;
+constexpr Duration kDiskPatience = 3s;  // so that two quick Ctrl-Cs lose nothing on a disk that works
 
 // Everything around a running node: its clients, its addresses, its state folder and its user's terminal.
 class Daemon {
@@ -68,6 +69,7 @@ class Daemon {
     loop_.run([this](Instant now) {
       if (keeper_->tend(now)) loop_.turn_soon();  // for the answers that waited
       find_doors(now);
+      invite();
     });
     const Result<> left = finish();
     loop_.hub().report_leaving(left);
@@ -80,7 +82,8 @@ class Daemon {
 
  private:
   Result<> finish() {
-    const Result<> saved = keeper_->finish(host_now());
+    finishing_since_ = host_now();
+    const Result<> saved = keeper_->finish(host_now(), [this] { wait_for_disk(); });
     const Result<> held = loop_.node().check_orders_held();
     if (!saved) {
       return fail("left the meeting, but {}, so what is new on this node is lost{}", saved.error().message,
@@ -89,6 +92,21 @@ class Daemon {
     if (held) return {};
     return fail("left the meeting, but {}; they are saved here, so run `tidemesh join` to pass them on",
                 held.error().message);
+  }
+
+  // Clients still hear that the node is alive, and its user can still stop it.
+  void wait_for_disk() {
+    io_.restart();
+    io_.run_one_for(100ms);
+    loop_.hub().flush();
+    if (host_now() < *finishing_since_ + kDiskPatience) return;
+    if (stops_ + loop_.hub().was_asked_to_leave() >= 2) {
+      spdlog::error("stopped before the disk had answered, so what is new on this node may be lost");
+      let_last_words_be_read();
+      std::_Exit(1);  // anything else would wait for the write
+    }
+    if (!std::exchange(told_of_disk_, true))
+      spdlog::info("waiting for the disk; another Ctrl-C stops at once");
   }
 
   Result<> serve_page() {
@@ -118,8 +136,10 @@ class Daemon {
   }
 
   void map_port() {
-    if (!options_.port_mapping || !options_.advertise.empty() || !could_use_mapping(addresses_))
+    if (!options_.port_mapping || !options_.advertise.empty() || !could_use_mapping(addresses_)) {
+      knows_addresses_ = true;
       return invite();
+    }
     mapper_.emplace(bound_.port, [this](std::optional<PortMapping> mapping) {
       asio::post(io_, [this, mapping] {
         if (mapping && !mapping_)
@@ -127,18 +147,24 @@ class Daemon {
                        mapping->protocol);
         mapping_ = mapping;
         refresh_addresses();
+        knows_addresses_ = true;
         invite();
       });
     });
   }
 
-  // Once, as soon as the founder's addresses are known.
+  // Once, as soon as the founder's addresses are known, and whether its link has been replaced.
   void invite() {
-    if (!options_.hosts || std::exchange(invited_, true)) return;
+    if (!options_.hosts || invited_ || !knows_addresses_ || !loop_.hub().check_caught_up()) return;
+    invited_ = true;
     const Result<std::string> link = loop_.hub().invitation();
-    const char* opening = is_new_ ? "The meeting has started. Others join it with"
-                                  : "Back in the meeting (`--new` starts another). Its link still holds; "
-                                    "here it is with today's addresses";
+    link_shown_ = link.has_value();
+    const std::string opening =
+        is_new_ ? "The meeting has started. Others join it with"
+                : fmt::format(
+                      "Back in the meeting (`--new` starts another). Its link still holds{}; "
+                      "here it is with today's addresses",
+                      loop_.hub().status().links > 0 ? "" : ", as far as this node knows");
     show(link ? fmt::format("{}:\n\n  tidemesh join {}\n\nAnyone who has that line can join, so pass it on "
                             "privately.\n",
                             opening, *link)
@@ -163,6 +189,7 @@ class Daemon {
   }
 
   void do_chores() {
+    if (finishing_since_) return;
     const Status status = loop_.hub().status();
     refresh_addresses();
     std::vector<Address> own = addresses_;
@@ -171,6 +198,10 @@ class Daemon {
     loop_.node().meeting().set_date(host_now(), wall_clock());
     alone_ = status.links == 0;
     report_standing();
+    if (link_shown_ && !loop_.node().meeting().has_current_link()) {
+      link_shown_ = false;
+      spdlog::warn("a chair has replaced the link that was printed above; ask them for the new one");
+    }
     report_progress(status);
     chores_.expires_after(kChoreGap);
     chores_.async_wait([this](ErrorCode) { do_chores(); });
@@ -202,7 +233,10 @@ class Daemon {
   const Invitation invitation_;
   const bool is_new_;
   asio::io_context io_{1};
-  StopRequests stop_requests_{io_, [this] { loop_.leave(); }};
+  StopRequests stop_requests_{io_, [this] {
+                                ++stops_;
+                                loop_.leave();
+                              }};
   asio::steady_timer chores_{io_};
   StateFolder folder_;
   const Address bound_;
@@ -217,8 +251,13 @@ class Daemon {
 
   std::string standing_;  // why this node is not admitted
   bool alone_ = true;
+  bool knows_addresses_ = false;
   bool invited_ = false;
+  bool link_shown_ = false;
   bool joined_ = false;
+  int stops_ = 0;  // that were asked for by Ctrl-C or the like
+  std::optional<Instant> finishing_since_;
+  bool told_of_disk_ = false;
   Instant complain_at_ = host_now() + kKnockPatience;
 };
 

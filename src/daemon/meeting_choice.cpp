@@ -9,9 +9,13 @@ namespace {
 using Known = StateFolder::KnownMeeting;
 
 // Nothing if this folder has never hosted one.
-Result<std::optional<Invitation>> hosted_before(const NodeOptions& options, std::vector<Known> known) {
+Result<std::optional<Known>> hosted_before(const NodeOptions& options, std::vector<Known> known) {
+  // A title may also name a meeting whose key is elsewhere, but those that were hosted here come first.
+  std::ranges::stable_partition(known, &Known::hosted);
   std::erase_if(known, [&](const Known& each) {
-    return !each.hosted || (options.invitation && each.invitation.secret != options.invitation->secret);
+    const bool is_named = !options.title.empty() && each.title == options.title;
+    return !(each.hosted || is_named) ||
+           (options.invitation && each.invitation.secret != options.invitation->secret);
   });
   if (options.new_meeting || known.empty()) return std::nullopt;
   auto found = std::ranges::find(known, options.title, &Known::title);
@@ -32,12 +36,15 @@ Result<std::optional<Invitation>> hosted_before(const NodeOptions& options, std:
         "the meeting that this node hosts began without --prove-deadline, which cannot change; add --new for "
         "another");
   }
-  return found->invitation;
+  return *found;
 }
 
 Result<Invitation> to_join(const NodeOptions& options, const StateFolder& folder) {
-  if (!options.invitation && options.title.empty()) return folder.load_meeting();
-  for (const Known& known : StateFolder::known_meetings(options.state)) {
+  const std::vector<Known> all = StateFolder::known_meetings(options.state);
+  // If its own file is damaged, the latest meeting is still the one whose .link was written last.
+  if (!options.invitation && options.title.empty())
+    return folder.has_meeting() && !all.empty() ? all.front().invitation : folder.load_meeting();
+  for (const Known& known : all) {
     if (!options.invitation && known.title == options.title) return known.invitation;
     if (options.invitation && known.invitation.secret == options.invitation->secret)
       return with_doors_of(*options.invitation, known.invitation);
@@ -48,6 +55,7 @@ Result<Invitation> to_join(const NodeOptions& options, const StateFolder& folder
 
 ChosenMeeting recall(Invitation invitation, StateFolder& folder) {
   meeting::Config config{wall_clock(), folder.load_log(invitation), folder.load_organiser_key(invitation)};
+  config.earlier_tickets = folder.load_tickets(invitation);
   return {std::move(invitation), std::move(config)};
 }
 
@@ -69,9 +77,10 @@ Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& fo
       return recall(std::move(invitation), folder);
     });
   return hosted_before(options, StateFolder::known_meetings(options.state))
-      .map([&](std::optional<Invitation> earlier) {
-        ChosenMeeting chosen = earlier ? recall(std::move(*earlier), folder) : found(options);
-        chosen.config.title = options.title;
+      .map([&](std::optional<Known> earlier) {
+        ChosenMeeting chosen = earlier ? recall(std::move(earlier->invitation), folder) : found(options);
+        // A title that chose the meeting is no order to rename it.
+        if (!earlier || earlier->title.empty()) chosen.config.title = options.title;
         const Invitation& old = chosen.invitation;
         chosen.invitation = with_doors_of({.secret = old.secret,
                                            .deadline = old.deadline,

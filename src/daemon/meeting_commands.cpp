@@ -215,6 +215,8 @@ Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
 Result<> print_saved_chat(const Path& state, bool as_json) {
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
   if (known.empty()) return fail("{} holds no meeting", state.string());
+  if (const Result<> whole = StateFolder::check_log(state, known.front().invitation); !whole)
+    fmt::print(stderr, "Some messages may be missing: {}.\n", whole.error().message);
   return StateFolder::read_chat(state, known.front().invitation, [&](const meeting::Entry& message) {
     print_message(Json::parse(saved_message_to_json(message)), as_json);
   });
@@ -358,6 +360,7 @@ void add_chat(const AddCommand& add, NodePaths paths) {
   CLI::App& chat =
       add(nullptr, "chat", "Send a message and wait until it is safe, or print the chat", [flags, paths] {
         if (flags->saved) return print_saved_chat(paths.state, flags->json);
+        for (std::string& word : flags->words) std::erase(word, kLiteralMark);
         return flags->words.empty() ? print_chat(paths, flags->follow, flags->json)
                                     : say(paths.socket, CLI::detail::join(flags->words, " "));
       });

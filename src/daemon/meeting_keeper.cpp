@@ -48,15 +48,13 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
   if (organiser_key_) folder_.save_organiser_key(stored_, organiser_key_);
   folder_.save_meeting(stored_);
   owing_ = folder_.owes();
+  note_title();
 }
 
 void MeetingKeeper::look_around(Instant now, const Status& status, const std::vector<Address>& own) {
   if (chores_.size() > 16) return;  // the disk has hung
   if (std::exchange(name_, status.name) != name_)
     chores_.push_back([this, name = name_] { folder_.save_name(name); });
-  const meeting::Title* title = node_.meeting().log().find<meeting::Title>();
-  if (title && std::exchange(title_, title->text) != title_)
-    chores_.push_back([this, meeting = stored_, text = title_] { folder_.save_title(meeting, text); });
   if (std::exchange(nat_, node_.nat()) != nat_)
     chores_.push_back([this, nat = nat_] { folder_.save_nat(nat); });
   if (now < doors_at_) return;
@@ -66,12 +64,19 @@ void MeetingKeeper::look_around(Instant now, const Status& status, const std::ve
   Invitation fresh = node_.way_back(kStoredDoors);
   std::erase_if(fresh.doors, [&](const Address& door) { return contains(own, door); });
   if (fresh.doors.empty()) return;
+  fresh.ticket.reset();  // a new one goes with the order's own write, which may leave these chores out
 
   // Old doors stay while there is room: a node that is cut off knows few, and must not forget the rest.
   stored_ = with_doors_of(std::move(fresh), stored_);
   chores_.push_back([this, meeting = stored_] { folder_.save_meeting(meeting); });
   doors_at_ = now + doors_gap_;
   doors_gap_ = std::min(doors_gap_ * 2, kLongestDoorsGap);
+}
+
+void MeetingKeeper::note_title() {
+  const meeting::Title* title = node_.meeting().log().find<meeting::Title>();
+  if (title && std::exchange(title_, title->text) != title_)
+    chores_.push_back([this, meeting = stored_, text = title_] { folder_.save_title(meeting, text); });
 }
 
 bool MeetingKeeper::tend(Instant now) {
@@ -82,12 +87,16 @@ bool MeetingKeeper::tend(Instant now) {
   return ended;
 }
 
-Result<> MeetingKeeper::finish(Instant now) {
-  if (writing_.valid()) take_outcome(now);
+Result<> MeetingKeeper::finish(Instant now, const std::function<void()>& wait) {
+  const auto await_write = [&] {
+    while (!written_) wait();
+    take_outcome(now);
+  };
+  if (writing_.valid()) await_write();
   wanted_ = 0;       // no chore may be left
   cramped_ = false;  // nor any message, as there will be no more
   start_writing(now);
-  take_outcome(now);
+  await_write();
   return outcome_;
 }
 
@@ -113,6 +122,7 @@ void MeetingKeeper::start_writing(Instant now) {
         [this, stored = stored_, key = organiser_key_] { folder_.save_organiser_key(stored, key); });
   if (std::exchange(stored_.ticket, meeting.ticket()) != stored_.ticket)
     chores_.push_back([this, stored = stored_] { folder_.save_meeting(stored); });
+  note_title();  // --title chooses by it as soon as the order is confirmed
   pressing_hash_ = pressing_hash(meeting);
   written_at_ = now;
   // On a slow disk, doors and names must not hold up an answer. Chores keep their order, so all go or none.

@@ -27,8 +27,8 @@ class MeetingKeeper {
   bool tend(Instant now);
   // Call about once a second. `own` are this node's addresses, which are no use to it as doors.
   void look_around(Instant now, const Status& status, const std::vector<Address>& own);
-  // Waits until everything is on the disk.
-  Result<> finish(Instant now);
+  // Waits until everything is on the disk, by calling `wait`, which should return soon after `wake`.
+  Result<> finish(Instant now, const std::function<void()>& wait);
 
   // Writes are numbered. This hurries the next, which will hold all that the node has now.
   uint64_t ask_for_write() { return wanted_ = begun_ + 1; }
@@ -46,6 +46,7 @@ class MeetingKeeper {
     bool cramped = false;
   };
 
+  void note_title();
   bool has_work(Instant now) const;
   void start_writing(Instant now);
   void take_outcome(Instant now);

@@ -20,9 +20,10 @@ std::string describe_person(const Json& person) {
   for (const auto& [key, value] : person.items()) {
     if (value == true) notes.push_back(spaced(key));
   }
-  const std::string name = person["name"];
-  return fmt::format("  {:.8}  {}\n", person["id"].get<std::string>(),
-                     notes.empty() ? name : fmt::format("{:<24}  {}", name, fmt::join(notes, ", ")));
+  // The name comes last, since its owner can make it look like anything.
+  if (notes.empty()) notes.emplace_back("-");
+  return fmt::format("  {:.8}  {:<16}  {}\n", person["id"].get<std::string>(),
+                     fmt::to_string(fmt::join(notes, ", ")), person["name"].get<std::string>());
 }
 
 // `list` holds people, or their ids.

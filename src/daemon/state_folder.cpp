@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/algorithms.h"
@@ -17,6 +18,7 @@ namespace tidemesh {
 namespace {
 
 constexpr size_t kMaxFileBytes = 16 * 1024;
+constexpr size_t kMostTickets = 32;
 constexpr std::string_view kForgotten = "forgotten";  // in place of the organiser's key
 constexpr std::string_view kKeyPrefix = "tidemesh-organiser1_";
 
@@ -66,6 +68,13 @@ Records read_records(const std::filesystem::path& path) {
   const bool is_whole =
       std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(log.data()), std::ssize(log)).good();
   return {std::move(log), is_whole};
+}
+
+Result<> check_records(const std::filesystem::path& path, ByteView log, const Invitation& meeting) {
+  const size_t damaged = meeting::damaged_bytes(log, meeting::Log{meeting.secret}.key());
+  if (damaged == 0) return {};
+  return fail("{} of the {} bytes of {} are damaged, or were cut short by a crash", damaged, log.size(),
+              path.string());
 }
 
 }  // namespace
@@ -148,8 +157,9 @@ std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::fi
     const auto secret = [](const KnownMeeting& each) { return each.invitation.secret; };
     if (!meeting || contains(known, meeting->secret, secret)) continue;
     const std::string stem = stem_of(*meeting);
-    known.push_back({*meeting, printable(folder.read(stem + ".title").value_or("")),
-                     folder.read(stem + ".key") || folder.read(stem + ".key.damaged")});
+    known.push_back(
+        {*meeting, printable(folder.read(stem + ".title").value_or("")),
+         folder.read(stem + ".key") || folder.read(stem + ".key.damaged") || folder.read(stem + ".hosted")});
   }
   return known;
 }
@@ -176,8 +186,28 @@ void StateFolder::save_meeting(const Invitation& meeting) {
   // Fresh doors only make it quicker to come back.
   const bool same_link = stored && stored->secret == meeting.secret && stored->ticket == meeting.ticket;
   const Need need = same_link ? Need::handy : Need::vital;
+  std::vector<std::string> displaced;
+  for (const Seed& ticket : load_tickets(meeting)) {
+    if (ticket != meeting.ticket && displaced.size() < kMostTickets)
+      displaced.push_back(secret_to_line(ticket));
+  }
+  const std::string lines = fmt::to_string(fmt::join(displaced, "\n"));
+  if (!displaced.empty() && read(stem_of(meeting) + ".tickets") != lines)
+    write(stem_of(meeting) + ".tickets", lines, need);
   write(stem_of(meeting) + ".link", meeting.to_string(), need);
   write("meeting", meeting.to_string(), need);
+}
+
+std::vector<Seed> StateFolder::load_tickets(const Invitation& meeting) const {
+  std::vector<Seed> tickets;
+  const Result<Invitation> stored = Invitation::parse(read(stem_of(meeting) + ".link").value_or(""));
+  if (stored && stored->ticket) tickets.push_back(*stored->ticket);
+  std::istringstream lines{read(stem_of(meeting) + ".tickets").value_or("")};
+  for (std::string line; std::getline(lines, line);) {
+    const std::optional<Seed> ticket = secret_from_line(line);
+    if (ticket && !contains(tickets, *ticket)) tickets.push_back(*ticket);
+  }
+  return tickets;
 }
 
 void StateFolder::save_title(const Invitation& meeting, const std::string& title) {
@@ -192,13 +222,23 @@ void StateFolder::save_organiser_key(const Invitation& meeting, const std::optio
   const std::string name = stem_of(meeting) + ".key";
   const std::string line = key ? secret_to_line(*key) : std::string{kForgotten};
   if (read(name) != line) write(name, line, Need::vital);
+  // Its user may move the key to a safer place, and `host` must still go back to this meeting.
+  if (const std::string mark = stem_of(meeting) + ".hosted"; !read(mark)) write(mark, "yes", Need::handy);
 }
 
 Bytes StateFolder::load_log(const Invitation& meeting) const {
   const std::filesystem::path path = path_ / (stem_of(meeting) + ".log");
   // Other members will be told that all of it is safe here.
   folder_.sync(path.filename().string());
-  return read_records(path).bytes;
+  Bytes log = read_records(path).bytes;
+  if (const Result<> whole = check_records(path, log, meeting); !whole)
+    spdlog::warn("{}; the call goes on, and other members' copies make up for it", whole.error().message);
+  return log;
+}
+
+Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitation& meeting) {
+  const std::filesystem::path log = path / (stem_of(meeting) + ".log");
+  return check_records(log, read_records(log).bytes, meeting);
 }
 
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {

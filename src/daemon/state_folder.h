@@ -56,10 +56,14 @@ class StateFolder {
   // The latest first. Needs no lock.
   static std::vector<KnownMeeting> known_meetings(const std::filesystem::path& path);
 
+  bool has_meeting() const { return read("meeting").has_value(); }  // whole or not
   // The latest.
   Result<Invitation> load_meeting() const;
   // Waits for the disk. A different meeting that was stored is kept as `meeting.previous`.
   void save_meeting(const Invitation& meeting);
+  // Of the meeting's links that have been stored here, the latest first. A newer link may have been stored
+  // before an older one, and its maker may have the only copy.
+  std::vector<Seed> load_tickets(const Invitation& meeting) const;
   void save_title(const Invitation& meeting, const std::string& title);
   std::optional<Seed> load_organiser_key(const Invitation& meeting);
   void save_organiser_key(const Invitation& meeting, const std::optional<Seed>& key);
@@ -67,6 +71,8 @@ class StateFolder {
   // A log that has grown by this much is put aside, and begun afresh with what the node still holds.
   static constexpr size_t kLongestLogBytes = 32 << 20;
   Bytes load_log(const Invitation& meeting) const;
+  // Says how much of the log cannot be read, if any. Needs no lock.
+  static Result<> check_log(const std::filesystem::path& path, const Invitation& meeting);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
   // Old chat is never cut, so a flood would fill the disk. It has come so near that the rest is for orders.

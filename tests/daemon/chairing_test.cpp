@@ -51,6 +51,14 @@ void stop(RunningNode& node, int signal) {
   node.wait();
 }
 
+// It will come back at another port, so it must know where the others are.
+bool has_stored_doors(const RunningNode& node) {
+  return eventually([&] {
+    const Result<Invitation> stored = Invitation::parse(read_file(node.state() + "/meeting"));
+    return stored && stored->doors.size() >= 2;
+  });
+}
+
 class ChairingTest : public testing::Test {
  protected:
   RunningNode join(const std::string& name, const std::string& by) const {
@@ -206,8 +214,9 @@ TEST_F(ChairingTest, ANewLinkStopsSomebodyWhoWasRemovedAndStrandsNobodyElse) {
   EXPECT_TRUE(comes_to(disguised, "standing", "waiting"));
   const RunningNode di = join("Di", new_link);
   const RunningNode back{"tidemesh join " + link + kLocal, cy.state()};
+  EXPECT_TRUE(comes_to(back, "standing", "admitted"));  // until then it cannot tell who is in
   EXPECT_TRUE(eventually([&] { return person(back, di)["name"] == "Di"; }));
-  EXPECT_EQ(state_of(back)["people"].size(), 3u);
+  EXPECT_EQ(state_of(back)["people"].size(), 3u) << state_of(back)["people"];
   EXPECT_THAT(tell(back, "invite").err, HasSubstr("replaced the link"));
   Client viewer = back.connect();
   viewer.send(Watch{.all_others = true});
@@ -252,6 +261,57 @@ TEST_F(ChairingTest, AttendanceListsEveryVisitAndIsSafeInASpreadsheet) {
       << tell(cy, "attendance").out;
 }
 
+TEST_F(ChairingTest, AHostWhoComesBackGivesOutNoLinkThatWasReplacedMeanwhile) {
+  ASSERT_TRUE(obeys(ada, "chair appoint Bo"));
+  ASSERT_TRUE(eventually([&] { return person(bo, bo).contains("chair"); }));
+  ASSERT_TRUE(has_stored_doors(ada));
+  stop(ada, SIGINT);
+  ASSERT_TRUE(obeys(bo, "chair new-link --now"));
+  for (const RunningNode* node : {&bo, &cy}) node->signal(SIGSTOP);
+  const RunningNode back{"tidemesh host" + kLocal, ada.state()};
+  Client client = back.connect();
+  client.send(api::GetInvitation{});
+  const bool is_waiting = state_of(back)["standing"] == "catching_up";
+  const std::string printed = back.out();
+  // On a busy machine it may already have given up looking for the others.
+  const bool still_waits = state_of(back)["standing"] == "catching_up";
+  for (const RunningNode* node : {&bo, &cy}) node->signal(SIGCONT);
+  if (is_waiting && still_waits) EXPECT_THAT(printed, testing::Not(HasSubstr("tidemesh join")));
+  EXPECT_TRUE(eventually([&] { return testing::Value(back.out() + back.err(), HasSubstr("has replaced")); }));
+  if (!testing::Value(back.out(), HasSubstr("as far as this node knows")))
+    EXPECT_FALSE(client.ask<api::InvitationText>(api::GetInvitation{}, kPatience));
+}
+
+TEST_F(ChairingTest, JoiningAgainByAnOlderLinkDoesNotLoseTheNewest) {
+  ASSERT_TRUE(obeys(ada, "chair appoint Bo"));
+  const std::string second = word_from(ada, "chair new-link");
+  ASSERT_TRUE(eventually([&] { return tell(bo, "invite").exit_code == 1; }));
+  const std::optional<Seed> newest = Invitation::parse(word_from(bo, "chair new-link")).value().ticket;
+  stop(bo, SIGKILL);
+  for (const std::string& by : {second, std::string{}}) {
+    const RunningNode back = join("Bo", by);
+    ASSERT_TRUE(comes_to(back, "standing", "admitted"));
+    EXPECT_EQ(Invitation::parse(word_from(back, "invite")).value().ticket, newest);
+  }
+}
+
+TEST_F(ChairingTest, TheTitleThatChoosesAMeetingDoesNotUndoAnotherChairsOrder) {
+  ASSERT_TRUE(obeys(ada, "chair appoint Bo"));
+  ASSERT_TRUE(eventually([&] { return person(bo, bo).contains("chair"); }));
+  ASSERT_TRUE(has_stored_doors(ada));
+  stop(ada, SIGINT);
+  ASSERT_TRUE(obeys(bo, "chair title Flood"));
+  ASSERT_EQ(run("rm " + ada.state() + "/meeting-*.log").exit_code, 0);
+  const RunningNode back{"tidemesh host --title Storm" + kLocal, ada.state()};
+  EXPECT_TRUE(comes_to(back, "title", "Flood"));
+}
+
+TEST_F(ChairingTest, ATitleThatWasConfirmedChoosesTheMeetingAfterACrash) {
+  ASSERT_TRUE(obeys(ada, "chair title Flood"));
+  stop(ada, SIGKILL);
+  EXPECT_THAT(tell(ada, "meetings").out, HasSubstr("Flood"));
+}
+
 TEST(StandingMeeting, HostGoesBackToItUnlessAskedForANewOne) {
   const ScratchFolder folder;
   const auto secret_after = [&](const std::string& flags) {
@@ -268,6 +328,49 @@ TEST(StandingMeeting, HostGoesBackToItUnlessAskedForANewOne) {
   EXPECT_EQ(run("tidemesh meetings --state " + folder / "host").out,
             "Daily  (hosted here)\nWeekly  (hosted here)\n");
   EXPECT_THAT(run(kHost + " --title Dialy --state " + folder / "host" + kLocal).err, HasSubstr("add --new"));
+}
+
+TEST_F(ChairingTest, AMemberWhoIsFirstInCanInvite) {
+  for (RunningNode* node : {&ada, &bo, &cy}) stop(*node, SIGINT);
+  const RunningNode early{"tidemesh join" + kLocal, bo.state()};
+  ASSERT_TRUE(comes_to(early, "standing", "admitted"));
+  EXPECT_TRUE(join("Di", early.invitation()).comes_to_know(2));
+}
+
+TEST_F(ChairingTest, NoNameLooksLikeAVouchedOne) {
+  const RunningNode stranger = join("Mal", link);
+  Client client = stranger.connect();
+  client.send(api::SetName{"Ada                       chair"});
+  ASSERT_TRUE(client.ask<api::ClockReading>(api::GetClock{}, kPatience));
+  const std::string id = stranger.status().id.to_string().substr(0, 8);
+  EXPECT_TRUE(eventually(
+      [&] { return testing::Value(tell(bo, "chair").out, testing::ContainsRegex(id + "  - +Ada +chair")); }));
+}
+
+TEST(StandingMeeting, HostGoesBackToItWithoutItsKey) {
+  const ScratchFolder folder;
+  const auto secret_after = [&](const std::string& flags) {
+    const RunningNode host{kHost + flags + kLocal, folder / "host"};
+    EXPECT_TRUE(eventually([&] { return tell(host, "meetings").out.find("no title") == std::string::npos; }));
+    return Invitation::parse(host.invitation())->secret;
+  };
+  const Seed first = secret_after(" --title Daily");
+  ASSERT_EQ(run("rm " + folder / "host/meeting-*.key").exit_code, 0);
+  EXPECT_EQ(secret_after(""), first);
+  ASSERT_EQ(run("rm " + folder / "host/meeting-*.hosted").exit_code, 0);
+  EXPECT_EQ(secret_after(" --title Daily"), first);
+}
+
+TEST_F(ChairingTest, AMessageKeepsItsWordsWhateverTheyLookLike) {
+  for (const auto& [words, text] :
+       {std::pair{"'[Goma] beds: 1,200 [confirmed]'", "[Goma] beds: 1,200 [confirmed]"},
+        {"'[]'", "[]"},
+        {"traffic ++ '[a,b]' ++", "traffic ++ [a,b] ++"},
+        {"please leave status", "please leave status"},
+        {"-- -5 --json", "-5 --json"}}) {
+    ASSERT_EQ(run(fmt::format("tidemesh chat --state {} {}", bo.state(), words)).exit_code, 0) << words;
+    EXPECT_THAT(tell(bo, "chat").out, testing::EndsWith(fmt::format(" {}\n", text)));
+  }
 }
 
 TEST(StandingMeeting, ALinkWithANameWorksAfterEverybodyHasStoppedAndMoved) {

@@ -1,4 +1,5 @@
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "daemon/namespaces.h"
 #include "daemon/state_folder.h"
@@ -44,6 +45,62 @@ Bytes records_of_messages(const Invitation& meeting, size_t count, const std::st
                            meeting::Entry::sign(author, key, number + 1, meeting::Chat{1, "", text}));
   }
   return records;
+}
+
+std::string on_slow_disk(const std::string& setting, const std::string& command) {
+  return fmt::format("env {} LD_PRELOAD={} ASAN_OPTIONS=verify_asan_link_order=0 {}", setting,
+                     TIDEMESH_SLOW_DISK, command);
+}
+
+TEST(SlowDisk, ANewLinkIsNotConfirmedBeforeItsKeyIsSaved) {
+  const ScratchFolder folder;
+  const std::string stuck = folder / "stuck";
+  const RunningNode host{on_slow_disk("STUCK_WHILE=" + stuck + " SYNC_MS=100", kHost + kLocal),
+                         folder / "host"};
+  const RunningNode member{"tidemesh join " + host.invitation() + kLocal, folder / "member"};
+  write_file(stuck, "");
+  ASSERT_TRUE(has_met(host, 2));
+  Client chair = host.connect();
+  chair.send(api::Act{R"({"do":"say","text":"this write is under way"})"});
+  chair.send(api::Act{R"({"do":"new_link","now":true})"});
+  ASSERT_TRUE(chair.ask<api::ClockReading>(api::GetClock{}, kPatience));
+  std::this_thread::sleep_for(4s);  // the doors are refreshed meanwhile
+  std::filesystem::remove(stuck);
+  std::string link;
+  ASSERT_TRUE(eventually([&] {
+    const std::optional<api::Notice> notice = chair.wait(10ms).value();
+    if (const auto* done = notice ? std::get_if<api::Done>(&*notice) : nullptr)
+      link = Json::parse(done->json).value("link", "");
+    return !link.empty();
+  }));
+  host.signal(SIGKILL);
+  EXPECT_EQ(StateFolder::known_meetings(host.state()).front().invitation.ticket,
+            Invitation::parse(link).value().ticket);
+}
+
+TEST(SlowDisk, ANodeThatWaitsForItAsItLeavesStillAnswersAndCanBeStopped) {
+  const ScratchFolder folder;
+  RunningNode host{on_slow_disk("STUCK_WHILE=" + folder / "stuck", kHost + kLocal), folder / "host"};
+  ASSERT_TRUE(host.connect().ask_while_alive<api::Done>(api::Act{R"({"do":"say","text":"hello"})"}));
+  write_file(folder / "stuck", "");
+  host.signal(SIGINT);
+  ASSERT_TRUE(eventually([&] { return host.err().find("waiting for the disk") != std::string::npos; }));
+  EXPECT_TRUE(host.connect().ask<api::ClockReading>(api::GetClock{}, kPatience));
+  EXPECT_EQ(stop(host, SIGINT), 1);
+  EXPECT_THAT(host.err(), HasSubstr("may be lost"));
+}
+
+TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  RunningNode member{"tidemesh join " + host.invitation() + kLocal, folder / "member"};
+  ASSERT_TRUE(has_met(member, 2));
+  stop(member, SIGINT);
+  ASSERT_EQ(run("cd " + member.state() + "; echo x >meeting; yes | head -c 900 >$(ls *.log)").exit_code, 0);
+  EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("900 of the 900 bytes"));
+  const RunningNode back{"tidemesh join" + kLocal, member.state()};
+  EXPECT_TRUE(has_met(back, 2));
+  EXPECT_THAT(back.err(), HasSubstr("900 of the 900 bytes"));
 }
 
 class SmallDisk : public testing::Test {

@@ -105,6 +105,9 @@ TEST(StateFolder, KeepsEveryMessageHoweverOftenTheLogStartsAgain) {
 }
 
 TEST(StateFolder, KeepsThePreviousLogsMessagesThroughAMomentWhenNoFileCanBeOpened) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizers open a pipe to check a pointer, and report a fault if they cannot";
+#endif
   const ScratchFolder scratch;
   StateFolder folder = StateFolder::open(scratch / "state").value();
   const Invitation link = meeting_with(1);

@@ -1,0 +1,13 @@
+# Joining by an older link lost the key of the newest
+
+**How it showed.** A deputy replaced the link, and later started with the line that it had first joined by. From then on nobody could invite.
+
+**Cause.** The link on the command line always replaced the stored one, which was the only copy.
+
+**Fix.** The keys of the last 32 links are kept in `meeting-ID.tickets`. The node uses whichever is in force.
+
+**Tests.** `ChairingTest.JoiningAgainByAnOlderLinkDoesNotLoseTheNewest`.
+
+**Cost.** One more file in the state folder.
+
+**Found by** a tester of the core, with real processes.
