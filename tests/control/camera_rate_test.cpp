@@ -126,7 +126,7 @@ TEST_F(Camera, DoesNotLeapForALittleRoomJustBeforeItComesToRest) {
 TEST_F(Camera, SeesAStepPastItsCeilingThoughMostOfItGoesUnreported) {
   double limit = 280;
   run(12s, kbps(limit));
-  while (limit < 375) run(1s, kbps(limit *= 1.02));
+  while (limit < 390) run(1s, kbps(limit *= 1.02));
   run(1500ms, std::nullopt);
   EXPECT_EQ(camera_.target().kbps(), 400);
 }

@@ -265,9 +265,10 @@ TEST(UplinkCapacity, AnIdleNodeDoesNotTakeItsOwnProbesForALoadThatAPolicerHasPas
     model.link = mbps(2.7);
     model.burst_bytes = 200'000;
     model.buffer = 0ms;
-    model.demand = mbps(0.3);
+    model.jitter = 20ms;
+    model.demand = mbps(2.7 * 0.1);
     model.run(10s);
-    EXPECT_LT(model.run(60s).most_capacity / model.link, 1.2) << seed;
+    EXPECT_LT(model.run(30s).most_capacity / model.link, 0.9) << seed;
   }
 }
 
