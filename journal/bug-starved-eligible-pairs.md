@@ -26,6 +26,8 @@ Seeds 9200001 to 9200200 at ab823ef, by the commonest cause of a missed frame. T
 | A cap | 1 | 9200007 |
 
 ## Tried, and not kept
+- A source fills 71% of its uplink, not 85%. In three runs the worst pair of `limits/full-source` played 80 to 86%, for 64 to 82%. But none of 14 broken seeds was mended, two lost 8 to 13% more frames, and rates fell by up to a fifth.
+- A source's own queue lowers its limit. That was worse: `limits/full-source` played 86 to 87% on time, for 90 to 93%.
 - Direct copies first to subscribers that are within 62% of the deadline: 345 starved pairs for 266, on 24 broken seeds.
 - A full distributor sends only key frames to a lone viewer who is too late anyway, and drops sooner what a viewer's doubt makes late.
   `limits/full-source` was better on three seeds of four, but 14 broken seeds had 59 starved pairs for 41.
