@@ -12,6 +12,7 @@ Two more ways were found by reading. 60 made-up keys that fall on a member's pag
 **Limits.** Somebody whom only the flooder has reported has no more credit than the keys that it makes up. That can be so while the other reporter has crashed and is still listed. The next in line then reports them, unless it stops first (`Flood.HidesNoNewcomer...`).
 
 **Still open.** `known.sightings-stall`. On a busy machine, 64,000 made-up names took 61 ms of the node's thread whenever credits were reckoned, and 179 ms for any order. Sorted look-ups made the first 23 ms, and only orders that need the sightings now follow them.
-A lock still takes 189 ms. To end it, the sightings would have to be followed a part in each turn, which has not been tried.
+A lock still took 189 ms. The names now go in a flat table with a secret hash (`fingerprint_map.h`), and a roll is ranked by credit only if a page is full. Credits take 3 to 6 ms, and a lock 6 to 8 (`Rolls.MadeUpSightingsDoNotMakeALockSlow`).
+That misses the test's 1 ms, and a flooder who also fills a page still makes the chair veil every name. To end it, the sightings would have to be followed a part in each turn, which has not been tried.
 
 **Found by** a reviewer who attacked the fix of [the new link that stranded members](bug-new-link-strands.md).

@@ -1,6 +1,7 @@
 #include "meeting/credit.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "meeting/log.h"
 
@@ -29,44 +30,46 @@ std::vector<const Entry*> sightings_by(const Log& log, const PeerId& id, size_t 
 }  // namespace
 
 Credits follow_sightings(const Log& log, Credits credits, const TakeSighting& take) {
-  std::map<Fingerprint, PeerId> unheard;
+  FingerprintMap<const PeerId*> unheard;  // null once it has been heard
   size_t names = 0;
   for (const Entry& entry : log.all<Sighting>()) {
-    unheard.emplace_hint(unheard.end(), fingerprint_of(entry.author), entry.author);
+    unheard[fingerprint_of(entry.author)] = &entry.author;
     names += entry.as<Sighting>()->listed.size();
   }
+  credits.reserve(credits.size() + std::min(names, kMostFollowed));
   // The chairs come first, so that all whom they have seen have their credit before any is divided.
   std::set<std::tuple<bool, Credit, Fingerprint>, std::greater<>> due;
   const auto queue = [&](const Fingerprint& member, Credit credit) {
-    if (const auto found = unheard.find(member); found != unheard.end())
-      due.emplace(log.find<Appointment>(found->second) != nullptr, credit, member);
+    if (const auto found = unheard.find(member); found != unheard.end() && found->second)
+      due.emplace(log.find<Appointment>(*found->second) != nullptr, credit, member);
   };
   for (const auto& [member, credit] : credits) queue(member, credit);
 
+  std::vector<bool> is_counted;  // by place in the credits, for the author at hand
   for (size_t followed = 0; !due.empty() && followed < kMostFollowed;) {
     const auto [has_chaired, credit, member] = due.extract(due.begin()).value();
-    const auto author = unheard.extract(member);
-    if (!author || log.is_removed(author.mapped())) continue;
+    const PeerId* author = std::exchange(unheard[member], nullptr);
+    if (!author || log.is_removed(*author)) continue;
     const size_t most =
         has_chaired || names <= kMostFollowed ? names : kFollowedForFullCredit * credit / kFullCredit;
-    std::vector<Fingerprint> listed;
-    for (const Entry* entry : sightings_by(log, author.mapped(), most)) {
+    std::vector<size_t> lesser;
+    for (const Entry* entry : sightings_by(log, *author, most)) {
       const Sighting& sighting = *entry->as<Sighting>();
       if (take) take(entry->author, sighting);
       if (!has_chaired) followed += sighting.listed.size();
-      listed.insert(listed.end(), sighting.listed.begin(), sighting.listed.end());
-    }
-    std::ranges::sort(listed);
-    listed.erase(std::ranges::unique(listed).begin(), listed.end());
-    std::vector<Credits::iterator> lesser;
-    for (auto next = credits.begin(); const Fingerprint& seen : listed) {
-      const auto own = credits.try_emplace(next, seen);
-      if (own->second < credit) lesser.push_back(own);
-      next = std::next(own);
+      is_counted.resize(credits.size() + sighting.listed.size());
+      for (const Fingerprint& seen : sighting.listed) {
+        const size_t place = credits.place_of(seen);
+        if (is_counted[place] || credits.item(place).second >= credit) continue;
+        is_counted[place] = true;
+        lesser.push_back(place);
+      }
     }
     const Credit share = has_chaired ? credit : std::max<Credit>(credit / (lesser.size() + 1), 1);
-    for (const Credits::iterator& own : lesser) {
-      if (own->second < share) queue(own->first, own->second = share);
+    for (const size_t place : lesser) {
+      is_counted[place] = false;
+      auto& [seen, own] = credits.item(place);
+      if (own < share) queue(seen, own = share);
     }
   }
   return credits;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "meeting/entry.h"
+#include "meeting/fingerprint_map.h"
 
 // How far a key is known to be somebody. Keys cost nothing, and so does a member's word that it has seen
 // them. So those whom only a member has seen divide that member's credit: making up more gains it nothing.
@@ -19,7 +19,7 @@ inline constexpr Credit kCreditOfListed = kFullCredit / 1024;
 // It may have been a flooder, so its entries get only the room that nobody else wants.
 inline constexpr Credit kCreditOfRemoved = 1;
 
-using Credits = std::map<Fingerprint, Credit>;
+using Credits = FingerprintMap<Credit>;
 using TakeSighting = std::function<void(const PeerId& author, const Sighting&)>;
 
 // Follows the sightings from those who have credit to begin with, the most credited first, and hands `take`

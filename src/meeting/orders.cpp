@@ -43,21 +43,29 @@ std::vector<Fingerprint> members_of(const Situation& at,
   return members;
 }
 
+bool is_full(const RollPage& page) { return page.listed.size() == RollPage::kMostListed; }
+
 // The names must be veiled. A flooder can make up keys that all fall on one page, so those with the most
 // credit come first. One whom nobody has seen is on an earlier roll, or has only just come.
 std::vector<RollPage> roll_by_credit(const Situation& at, std::vector<Fingerprint> names) {
-  Credits credits;
-  for (const auto& [member, sight] : at.seen) credits[veil_of(at.log.key(), member)] = sight.credit;
-  for (const Fingerprint& name : names) credits.try_emplace(name, kFullCredit / 2);
-  std::ranges::stable_sort(names, std::greater{}, [&](const Fingerprint& name) { return credits[name]; });
   // Whoever is taken for a ghost may have to be added, and a page that is full has no room for that.
   std::set<Fingerprint> doubted;
   for (const PeerId& id : at.ghosts) {
     const Fingerprint name = veil_of(at.log.key(), fingerprint_of(id));
     if (!contains(names, name)) doubted.insert(name);
   }
+  const std::ptrdiff_t undoubted = std::ssize(names);
   names.insert(names.end(), doubted.begin(), doubted.end());
   std::vector<RollPage> roll = make_roll(names, true);
+  // It takes long to veil all who have been seen, and only a page that is full leaves anybody off.
+  if (roll.size() == RollPage::kMostPages && std::ranges::any_of(roll, is_full)) {
+    Credits credits;
+    for (const Fingerprint& name : names) credits[name] = kFullCredit / 2;
+    for (const auto& [member, sight] : at.seen) credits[veil_of(at.log.key(), member)] = sight.credit;
+    std::ranges::stable_sort(names.begin(), names.begin() + undoubted, std::greater{},
+                             [&](const Fingerprint& name) { return credits.at(name); });
+    roll = make_roll(names, true);
+  }
   for (RollPage& page : roll)
     std::erase_if(page.listed, [&](const Fingerprint& name) { return doubted.contains(name); });
   return roll;

@@ -46,9 +46,8 @@ std::optional<Recall> RecallTimer::take_due(Instant now, const Log& log) {
   Credits credits = log.credits();
   for (const Entry& entry : log.between({kTopic<Chat>}, {kTopic<Departure> + 1}))
     has_strangers_ = has_strangers_ || credit_in(credits, entry) == 0;
-  const auto members = std::views::keys;
-  if (!has_room && (!has_strangers_ || std::ranges::includes(credits_ | members, credits | members)))
-    return std::nullopt;
+  const auto was_known = [&](const Credits::Item& each) { return credits_.contains(each.first); };
+  if (!has_room && (!has_strangers_ || std::ranges::all_of(credits, was_known))) return std::nullopt;
   removals_ = log.removals_hash();
   began_at_ = now;
   credits_ = credits;

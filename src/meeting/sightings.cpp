@@ -45,10 +45,15 @@ Seen seen_in(const Log& log, const Present& present, Date today) {
   Seen seen;
   const Credits credits =
       follow_sightings(log, first_credits(log, present, today), [&](const PeerId&, const Sighting& sighting) {
-        for (const Fingerprint& member : sighting.listed)
-          seen[member].time = std::max(seen[member].time, sighting.time);
+        for (const Fingerprint& member : sighting.listed) {
+          Sight& sight = seen[member];
+          sight.time = std::max(sight.time, sighting.time);
+        }
       });
-  for (auto& [member, sight] : seen) sight.credit = credits.at(member);
+  for (size_t place = 0; place < seen.size(); ++place) {
+    auto& [member, sight] = seen.item(place);
+    sight.credit = credits.at(member);
+  }
   return seen;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/fingerprint_map.h"
 #include "meeting/floor.h"
 #include "mesh/mesh.h"
 
@@ -13,7 +14,7 @@ struct Sight {
   Date time = 0;
   Credit credit = 0;
 };
-using Seen = std::map<Fingerprint, Sight>;
+using Seen = FingerprintMap<Sight>;
 Seen seen_in(const Log& log, const Present& present, Date today);
 // Visitors whom no chair knows, and for whom there is only word that does not count, or no longer does.
 std::set<Fingerprint> discredited(const Log& log, const Seen& seen);

@@ -273,6 +273,14 @@ TEST_F(GoodCertificate, IsNotEndedByOneMemberWhoseClockIsAhead) {
   EXPECT_TRUE(is_honoured_at_cy());
 }
 
+// Cy's clock reads the same as in the next test, and it is told the same. But here a year has really passed.
+TEST_F(GoodCertificate, IsEndedByMostOfTheRegularsWhenTheyAreRight) {
+  now += 360 * 24h;
+  cy.ahead_ms = -12 * kMonth;
+  gather(bo, mal, cy);
+  EXPECT_FALSE(is_honoured_at_cy());
+}
+
 // Cy cannot tell that from two who are right while its own clock is slow.
 TEST_F(GoodCertificate, DISABLED_NorByMostOfTheRegulars) {
   bo.ahead_ms = mal.ahead_ms = 12 * kMonth;
@@ -701,6 +709,34 @@ TEST(Sightings, DISABLED_MadeUpOnesHoldUpNoFrame) {
   const std::clock_t before = std::clock();
   std::ignore = log.credits();
   EXPECT_LT(std::clock() - before, CLOCKS_PER_SEC / 1000);
+}
+
+// The yardstick is a tree of those names, so a slow or busy machine makes no difference. A lock took nine
+// times as long as that, and now takes a third.
+TEST_F(Rolls, MadeUpSightingsDoNotMakeALockSlow) {
+  gather(ada, bo);
+  std::vector<Fingerprint> names;
+  for (uint64_t number = 0; number < 1000; ++number) {
+    Sighting sighting{kToday};
+    for (Random random{number}; sighting.listed.size() < RollPage::kMostListed;)
+      std::ranges::generate(sighting.listed.emplace_back(), std::ref(random));
+    names.insert(names.end(), sighting.listed.begin(), sighting.listed.end());
+    offer(const_cast<Log&>(ada.log()), entry_by(bo.id, 2, sighting));
+  }
+  const auto least_time_for = [](const auto& work) {
+    std::clock_t least = std::numeric_limits<std::clock_t>::max();
+    for (int tries = 0; tries < 5; ++tries) {
+      const std::clock_t before = std::clock();
+      work();
+      least = std::min(least, std::clock() - before);
+    }
+    return least;
+  };
+  const std::clock_t tree =
+      least_time_for([&] { EXPECT_EQ(std::set(names.begin(), names.end()).size(), names.size()); });
+  const std::clock_t lock = least_time_for(
+      [&] { EXPECT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::locked, .at_once = true})); });
+  EXPECT_LE(lock, 2 * tree);
 }
 
 TEST_F(Rolls, AVisitDatedAheadPassesNoLockOnALaterDay) {
