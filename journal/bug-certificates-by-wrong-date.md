@@ -14,7 +14,7 @@
 Tests: `ExpiredCertificate.NorIf...`, `WrongDate.OfAHolderThatKnowsBetter...`. Cost: most of the regulars that a node hears can together make certificates lapse early there, until a chair comes.
 
 **What cannot be known.** A node whose clock is slow, alone with a holder who lies by as much, receives exactly what it would have received on that earlier day, when it had to let the holder in. No rule can tell the two apart (`known.slow-clock-and-liar`).
-Nor can a node tell most regulars being ahead from itself being slow (`known.outvoted-date`). One member alone moves nothing (`GoodCertificate.*`).
+Nor can a node tell most regulars being ahead from itself being slow (`known.outvoted-date`): in `GoodCertificate.IsEndedByMostOfTheRegularsWhenTheyAreRight` its clock reads the same and it hears the same dates, and the certificate really has expired. Of the two errors it takes the one that lets nobody in. One member alone moves nothing (`GoodCertificate.*`).
 One whose clock is ahead, with no chair there, errs on the safe side, and shuts holders out.
 
 **Found by** a reviewer who attacked the fix of [the wrong date](bug-wrong-date-beats-later-order.md).

@@ -17,4 +17,9 @@ It does so for visits too, and when somebody becomes known: on seed 914043 a vis
 Messages by a removed member get only the room that is left, since it may be the flooder (`Log.WhatARemovedMemberWrote...`). At first they got none, and any flood pushed them out for good.
 `known.flood-stays-in-sight`: the latest 8,192 are kept whoever wrote them, so a flood stays in sight after its author's removal. Nothing shows who carried it in, and to hide the keys that only a removed member saw would hide real people's confirmed messages too.
 
+**Why no rule mends these two.** A host with 100 real guests, who each write ten messages, leaves the same entries as a flooder with 100 made-up guests, since only the host sees a guest. Both may be removed.
+A node that drops the flood therefore drops confirmed messages, which is worse. `Flood.IsNotWhatTheChatOfARemovedHostsGuests...` and the known test have the same input, and ask for opposite results. Only a chair can tell them apart, and an order to delete messages would be a new feature.
+Likewise 40 keys that come in and write 500 messages each leave the same entries as 40 people. With one more author that is over the 16,384 that a node holds, so some must go, and nothing says whose. To favour chairs would pass the known test, and help nobody else.
+No bounded memory mends that. To hand latecomers what only the disks have could, and has not been tried.
+
 **Found by** a reviewer who attacked the fix of [the flood that jammed the store](bug-flood-jams-store.md).

@@ -151,6 +151,15 @@ TEST_F(Flood, DISABLED_IsOutOfSightOnceItsAuthorIsRemoved) {
   EXPECT_TRUE(ada->log().all<Chat>().empty());
 }
 
+// The log is the same as above, but these are the real guests of a host who is removed for something else.
+TEST_F(Flood, IsNotWhatTheChatOfARemovedHostsGuestsIsTakenFor) {
+  Machine &ada = add(), &host = add();
+  flood_by_keys_of(host, 100, 10, Chat{});
+  ASSERT_TRUE(act(ada, {Verb::remove, host.id().to_string()}));
+  run_for(5s);
+  EXPECT_EQ(ada->log().by_id(Section::chat).size(), 1000u);
+}
+
 TEST_F(Flood, HidesNoNewcomerWhoCameJustAfterTheOtherReporterCrashed) {
   Machine& ada = add();
   std::vector<Machine*> members{&add(), &add(), &add()};

@@ -185,6 +185,21 @@ TEST(Log, WhatARemovedMemberWroteTakesNoRoomFromAnybodyElse) {
   }
 }
 
+TEST(Log, NorDoesWhatWasSparedForItBeforeItsRemoval) {
+  Log log = founded_log();
+  for (uint64_t key = 0; key < 16; ++key)
+    offer(log, entry_by(kAda.id(), 1, Certificate{stranger(key), "", kToday + kDay}));
+  for (Stamp at = 0; at < kChatCapacity; ++at) {
+    offer(log, entry_by(stranger(8 + at % 8), kDay + at, Chat{}));
+    offer(log, entry_by(stranger(1000 + at), 2 * kDay + at, Chat{}));
+  }
+  for (uint64_t key = 8; key < 16; ++key) offer(log, entry_by(kAda.id(), 2, Removal{stranger(key)}));
+  log.tidy();
+  for (Stamp at = 0; at < kChatCapacity; ++at) offer(log, entry_by(stranger(at % 8), at, Chat{}));
+  for (uint64_t key = 0; key < 16; ++key)
+    EXPECT_EQ(std::ranges::count(log.all<Chat>(), stranger(key), &Entry::author), key < 8 ? 1024 : 0) << key;
+}
+
 TEST(Log, ThoseWhoAreThereShareTheRoomEvenlyAndEveryOrderOfArrivalEndsTheSame) {
   std::vector<Entry> entries;
   for (Stamp at = 0; at < 100; ++at) entries.push_back(entry_by(kBo.id(), at, Chat{}));
