@@ -11,6 +11,9 @@ Before that it looks just like an honest newcomer, and in a rush the visits lag,
 
 **Cost.** A newcomer with no link to the chair, who has been catching up for over 3 s when the door closes, has not been in and is not on the roll.
 
-**Limits.** A ghost that was put on stays until the mesh gives it up, and for good if the chair's node stops before that (`known.ghost-outlasts-chair`): only that node knows whom it had doubted. To save its doubts has not been tried, and would not help if it stays away. A dismissal's list of witnesses is not corrected.
+**A chair whose node stopped** forgot whom it had doubted, and the ghost stayed on the roll for good. Its doubts now go on its disk ahead of the roll. The next run takes them up once it has company and all the visits, also on a later day.
+Tests: `AFreshGhost.IsStruckOffThoughTheChairsNodeIsRestarted`, `.AndSoItIsOnALaterDay`, and against striking off a real newcomer, `AGhost.IsNotWhatARestartedChair...`. It costs a new kind of record on the disk, which an older program skips as damaged.
+
+**Limits.** A ghost that was put on stays until the mesh gives it up, or until the chair's node is back (`known.ghost-outlasts-chair`). Only a chair can change a roll. Members who struck off whom they had not seen would each end with another roll. A dismissal's list of witnesses is not corrected.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

@@ -88,9 +88,8 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
                       Identity{ticket}.id(),
                       std::move(seen),
                       replicator_.freshness().is_in_touch()};
-  const std::vector<Ghosts::Doubt> doubts =
-      ghosts_.doubts(situation, action, replicator_.visits_in_step_at());
-  for (const Ghosts::Doubt& doubt : doubts) {
+  const std::vector<Doubt> doubts = ghosts_.doubts(situation, action, replicator_.visits_in_step_at());
+  for (const Doubt& doubt : doubts) {
     if (!doubt.on_roll) situation.ghosts.insert(doubt.id);
   }
   Result<std::vector<Body>> orders = draft_orders(situation, action);

@@ -30,7 +30,7 @@ const Entry* Ghosts::visit_of(const PeerId& id, RunTag run) const {
   return log_.find({kTopic<Visit>, id, static_cast<uint32_t>(run)});
 }
 
-std::vector<Ghosts::Doubt> Ghosts::doubts(Situation at, const Action& action, Instant in_step_at) const {
+std::vector<Doubt> Ghosts::doubts(Situation at, const Action& action, Instant in_step_at) const {
   if (!has_roll(action)) return {};
   std::map<std::pair<PeerId, RunTag>, Attendee> visits;
   for (const Attendee& each : attendance(log_, {}, at.today)) visits[{each.id, each.run}] = each;
@@ -89,6 +89,28 @@ void Ghosts::restore(Instant now, const OpenRoll& roll) {
   watched_.emplace(kTopic<Door>, Watched{{}, Unheard{log_, mesh_, roll.given}, count, roll.stamp, now});
 }
 
+std::vector<SavedDoubt> Ghosts::open_doubts() const {
+  std::vector<SavedDoubt> doubts;
+  for (const auto& [topic, watched] : watched_) {
+    for (const Doubt& doubt : watched.doubts)
+      doubts.push_back({doubt, topic == kTopic<NewLink>, watched.stamp});
+  }
+  return doubts;
+}
+
+void Ghosts::restore(const std::vector<SavedDoubt>& doubts) {
+  for (const auto& [doubt, of_link, stamp] : doubts) {
+    const size_t topic = of_link ? kTopic<NewLink> : kTopic<Door>;
+    const auto pages = log_.between({topic}, {topic + 1});
+    if (pages.empty()) continue;
+    const uint64_t count = roll_of((*std::ranges::max_element(pages, {}, &Entry::order)).body)->pages;
+    Watched& watched = watched_.try_emplace(topic, Watched{{}, std::nullopt, count, stamp}).first->second;
+    if (watched.stamp != stamp) continue;
+    watched.doubts.push_back(doubt);
+    watched.since = kNever;
+  }
+}
+
 bool Ghosts::is_overruled(size_t topic, const Watched& watched) const {
   return std::ranges::any_of(log_.between({topic}, {topic + 1}), [&](const Entry& page) {
     return page.stamp >= watched.stamp + (page.author == mesh_.self().id ? kRoomForCorrections : 0);
@@ -109,7 +131,10 @@ std::optional<bool> Ghosts::is_real(const Doubt& doubt) const {
 std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_all_visits) {
   std::vector<Entry> corrections;
   for (auto& [topic, watched] : watched_) {
-    if (now > watched.since + kWatchedFor) std::erase_if(watched.doubts, std::not_fn(&Doubt::is_proved));
+    // A node that has only just started would take all whom it has yet to hear of for ghosts.
+    if (watched.since == kNever && has_all_visits && !mesh_.linked().empty())
+      watched.since = now + kVisitComesWithin;
+    if (now - kWatchedFor > watched.since) std::erase_if(watched.doubts, std::not_fn(&Doubt::is_proved));
     if (is_overruled(topic, watched)) continue;
     if (watched.unheard) {
       for (const PeerId& id : watched.unheard->take(now, today, has_all_visits)) {
@@ -132,6 +157,7 @@ std::vector<Entry> Ghosts::correct(Instant now, size_t topic, Watched& watched) 
   std::erase_if(watched.doubts, [&](const Doubt& doubt) {
     const uint64_t number = RollPage::page_of(fingerprint_of(doubt.id), watched.pages);
     const std::optional<bool> real = is_real(doubt);
+    if (real == false && now < watched.since) return false;
     if (!real || (watched.due_at.contains(number) && now < watched.due_at.at(number))) return false;
     const Entry* page = page_at(number);
     if (!page || *real == roll_of(page->body)->lists(log_.key(), fingerprint_of(doubt.id))) return true;

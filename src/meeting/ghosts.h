@@ -16,13 +16,6 @@ class Ghosts {
   Ghosts(const Log& log, const Mesh& mesh, const Witness& witness)
       : log_(log), mesh_(mesh), witness_(witness) {}
 
-  struct Doubt {
-    PeerId id;
-    RunTag run{};
-    EntryId visit = 0;  // of that run, as it was then
-    bool on_roll = false;
-    bool is_proved = false;  // to have been in
-  };
   // About those present who would be on that action's roll only because they are listed. This node last had
   // the same visits as another at `in_step_at`.
   std::vector<Doubt> doubts(Situation at, const Action& action, Instant in_step_at) const;
@@ -34,6 +27,8 @@ class Ghosts {
   // What has to outlast a restart.
   OpenRoll open_roll() const;
   void restore(Instant now, const OpenRoll& roll);
+  std::vector<SavedDoubt> open_doubts() const;
+  void restore(const std::vector<SavedDoubt>& doubts);
   // The pages to sign again, with their stamps.
   std::vector<Entry> take_corrections(Instant now, Date today, bool has_all_visits);
 
@@ -43,7 +38,7 @@ class Ghosts {
     std::optional<Unheard> unheard;
     uint64_t pages = 1;
     Stamp stamp = 0;
-    Instant since = kLongAgo;
+    Instant since = kLongAgo;              // for doubts from the disk, since this run could settle them
     std::map<uint64_t, Instant> due_at{};  // by page, once it has been corrected
   };
 

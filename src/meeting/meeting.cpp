@@ -57,8 +57,9 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now) {
-  custody_.restore(load_records(config.saved, log_, &saved_roll_));
+  custody_.restore(load_records(config.saved, log_, &saved_roll_, &saved_doubts_));
   if (saved_roll_) author_.ghosts().restore(now, *saved_roll_);
+  author_.ghosts().restore(saved_doubts_);
   taken_at_ = log_.version();
   note_accepted_removals();
   if (config.organiser_key && is_behind(secret_, *config.organiser_key))
@@ -557,6 +558,12 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   if (const OpenRoll roll = author_.ghosts().open_roll();
       roll != saved_roll_.value_or(OpenRoll{}) || (everything && saved_roll_))
     append_record(unsaved.records, log_.key(), *(saved_roll_ = roll));
+  if (std::vector<SavedDoubt> doubts = author_.ghosts().open_doubts();
+      doubts != saved_doubts_ || everything) {
+    saved_doubts_ = std::move(doubts);
+    append_record(unsaved.records, log_.key(), Mark::doubts_follow);
+    for (const SavedDoubt& doubt : saved_doubts_) append_record(unsaved.records, log_.key(), doubt);
+  }
   std::vector<EntryId> sent = custody_.take_sent();
   const std::vector<const Entry*> entries = take_entries_to_save(log_, everything);
   if (std::ranges::any_of(entries, [](const Entry* entry) { return entry->as<Visit>() != nullptr; }))

@@ -19,6 +19,11 @@ void fields(Coder& code, M& m) {
   code(m.stamp, m.given);
 }
 
+template <typename Coder, Is<SavedDoubt> M>
+void fields(Coder& code, M& m) {
+  code(m.doubt.id, m.doubt.run, Fixed{m.doubt.visit}, m.doubt.on_roll, m.doubt.is_proved, m.of_link, m.stamp);
+}
+
 namespace {
 
 uint64_t checksum_of(const Key& meeting, ByteView body) {
@@ -114,7 +119,8 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
   return entries;
 }
 
-std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll) {
+std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll,
+                               std::vector<SavedDoubt>* doubts) {
   std::set<EntryId> sent;
   std::vector<Entry> bounded;
   Coverage chat, visits;
@@ -142,6 +148,8 @@ std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>*
       if (is_mark(record, Mark::had_chat_but_for_a_rush)) chat.note_complete();
       if (is_mark(record, Mark::had_visits_but_for_a_rush)) visits.note_complete();
       if (const auto* roll = std::get_if<OpenRoll>(&record); roll && open_roll) *open_roll = *roll;
+      if (doubts && is_mark(record, Mark::doubts_follow)) doubts->clear();
+      if (const auto* doubt = std::get_if<SavedDoubt>(&record); doubt && doubts) doubts->push_back(*doubt);
     }
     if (!file.empty()) file = file.subspan(1);
   }

@@ -18,6 +18,7 @@ enum class Mark : uint8_t {
   had_all_visits,
   had_chat_but_for_a_rush,  // the same, but for one that is not over, or may have left a gap
   had_visits_but_for_a_rush,
+  doubts_follow,  // in the place of all earlier ones
 };
 
 // This chair closed the door by that order, and may have yet to hear of some who were in at that date. The
@@ -29,14 +30,33 @@ struct OpenRoll {
   bool operator==(const OpenRoll&) const = default;
 };
 
-using Record = std::variant<Entry, WasSent, Mark, OpenRoll>;
+// A chair has guessed whether this run is really there, for a roll. See ghosts.h.
+struct Doubt {
+  PeerId id;
+  RunTag run{};
+  EntryId visit = 0;  // of that run, as it was then
+  bool on_roll = false;
+  bool is_proved = false;  // to have been in
+
+  bool operator==(const Doubt&) const = default;
+};
+struct SavedDoubt {
+  Doubt doubt;
+  bool of_link = false;  // or else of the door
+  Stamp stamp = 0;       // of that order
+
+  bool operator==(const SavedDoubt&) const = default;
+};
+
+using Record = std::variant<Entry, WasSent, Mark, OpenRoll, SavedDoubt>;
 
 void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.
 std::vector<const Entry*> take_entries_to_save(Log& log, bool everything);
 // Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
 // which were checked before.
-std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll = nullptr);
+std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll = nullptr,
+                               std::vector<SavedDoubt>* doubts = nullptr);
 // Those whose visits a program saved that wrote no sightings.
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
 // Those that belong to no whole record. A last one that may still be being written does not count.

@@ -239,12 +239,54 @@ struct AFreshGhost : Attendance {
   }
 };
 
-TEST_F(AFreshGhost, DISABLED_IsStruckOffThoughTheChairsNodeIsRestarted) {
+TEST_F(AFreshGhost, IsStruckOffThoughTheChairsNodeIsRestarted) {
   Machine &chair = machines[0], &other = machines[1], &eve = machines[3];
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
   start(chair);
   run_for(120s);
   EXPECT_EQ(other->standing(eve.id()), Standing::locked_out);
+}
+
+TEST_F(AFreshGhost, AndSoItIsOnALaterDay) {
+  Machine &chair = machines[0], &other = machines[1], &laptop = machines[2], &eve = machines[3];
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  chair.disk = chair->take_unsaved(true).records;
+  for (Machine* each : {&chair, &other, &laptop}) crash(*each);
+  now += 24h;
+  start(chair);
+  run_for(240s);
+  start(other);
+  run_for(15s);
+  EXPECT_EQ(other->standing(eve.id()), Standing::locked_out);
+  EXPECT_EQ(other->standing(laptop.id()), Standing::admitted);
+}
+
+// Only the chair's node knows whom it had doubted.
+TEST_F(AFreshGhost, DISABLED_IsStruckOffThoughTheChairStaysAway) {
+  Machine &chair = machines[0], &other = machines[1], &eve = machines[3];
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  crash(chair);
+  run_for(120s);
+  EXPECT_EQ(other->standing(eve.id()), Standing::locked_out);
+}
+
+// It has no link to the chair, and is put on the roll before its visit has come.
+TEST_F(AGhost, IsNotWhatARestartedChairTakesANewcomerForWhoHasSinceLeft) {
+  gather(2);
+  Machine &chair = machines[0], &other = machines[1], &newcomer = machines.emplace_back(2);
+  newcomer.mute = true;
+  newcomer.out_of_reach = &chair;
+  start(newcomer);
+  for (int step = 0; step < 100 && !chair.run->mesh.find(newcomer.id()); ++step) run_for(100ms);
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  crash(chair);
+  newcomer.mute = false;
+  run_for(10s);
+  crash(newcomer);
+  run_for(60s);
+  start(chair);
+  run_for(120s);
+  EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
 }
 
 TEST_F(AFreshGhost, IsStruckOffOnceItHasGone) {
