@@ -13,6 +13,8 @@ CI plays seeds 1 to 24: 0.4 s each, and 2 s under the sanitizers. `TIDEMESH_DRAW
 
 **What it found.** [Removals that were lost or renewed](bug-countersignature-not-saved.md), and [dismissals that were not told](bug-dismissal-not-told.md), each in under 1% of seeds. With those mended, seeds 1 to 1,000 passed, and so did 1,000 fresh ones from 7,000,001. So did 1,000 more from 8,000,001, after the later changes to leaving and catching up.
 
+On seed 6101034 the judge was wrong. An organiser had a deputy's lock, as its chair had corrected it, and the judge took that for an order which the dismissal had not heard of. It now knows corrected doors, as it did links.
+
 **With one fix taken out,** of seeds 1 to 100:
 
 | taken out | seeds that fail |

@@ -208,11 +208,17 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     note(std::move(item), entries);
   }
 
-  // Its chair has signed that page of a link's roll again. No two links have the same ticket.
+  // Its chair has signed that page of a roll again. No two links have the same ticket. A door that is
+  // corrected keeps its mode and nearly its stamp, and is no order that a user gave.
   bool has_it_corrected(size_t member, const Trace& trace) {
-    const NewLink* link = trace.last.as<NewLink>();
-    const Entry* page = link ? at(member).log().find(trace.last.subject()) : nullptr;
-    return page && page->author == trace.last.author && page->as<NewLink>()->ticket == link->ticket;
+    const Entry& given = trace.last;
+    const Entry* page = at(member).log().find(given.subject());
+    if (!page || page->author != given.author) return false;
+    if (const NewLink* link = given.as<NewLink>()) return page->as<NewLink>()->ticket == link->ticket;
+    return given.as<Door>() && page->as<Door>()->mode == given.as<Door>()->mode &&
+           page->stamp > given.stamp && page->stamp < given.stamp + kRoomForCorrections &&
+           std::ranges::none_of(
+               traces_, [&](const Trace& each) { return std::ranges::count(each.ids, page->id) > 0; });
   }
 
   // So many orders that a dismissal takes several pages.
