@@ -48,10 +48,16 @@ bool OpenCheck::is_shut_out(Instant now, Peer peer) const {
   return address_.is_outside(address) && contacts_.is_quiet(now, address);
 }
 
+ptrdiff_t OpenCheck::count_witnesses(Instant now) const {
+  return std::ranges::count_if(directory_.members(), [&](Peer peer) { return is_shut_out(now, peer); });
+}
+
 bool OpenCheck::has_many_witnesses(Instant now) const {
-  const std::span<const Peer> members = directory_.members();
-  return 2 * std::ranges::count_if(members, [&](Peer peer) { return is_shut_out(now, peer); }) >
-         std::ssize(members);
+  return 2 * count_witnesses(now) > std::ssize(directory_.members());
+}
+
+bool OpenCheck::has_hardly_any_witnesses(Instant now) const {
+  return count_witnesses(now) < static_cast<ptrdiff_t>(kWitnesses);
 }
 
 void OpenCheck::choose_witnesses(Instant now) {

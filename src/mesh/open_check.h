@@ -25,11 +25,14 @@ class OpenCheck {
   int failures() const { return static_cast<int>(refuters_.size()); }
   // Most members would do as one.
   bool has_many_witnesses(Instant now) const;
+  // Too few for one check.
+  bool has_hardly_any_witnesses(Instant now) const;
 
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_at_; }
 
  private:
+  ptrdiff_t count_witnesses(Instant now) const;
   bool is_shut_out(Instant now, Peer peer) const;
   void choose_witnesses(Instant now);
   void rest(Instant now, Duration pause);

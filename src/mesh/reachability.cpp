@@ -154,7 +154,7 @@ void Reachability::follow_dial_backs(Instant now) {
   if (verdict == DialBacks::Verdict::shut_out && filter_ == Reach::open) refute_open();
   if (verdict == DialBacks::Verdict::shut_out && filter_ == Reach::unknown) set_cone();
   if (verdict == DialBacks::Verdict::arrived && filter_ != Reach::open && may_be_open &&
-      !open_check_.has_many_witnesses(now))
+      open_check_.has_hardly_any_witnesses(now))
     set_open(now);
   dial_backs_.set_wanted(now, (filter_ != Reach::cone || may_be_open) && !address_.is_symmetric());
 }

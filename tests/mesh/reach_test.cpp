@@ -142,6 +142,16 @@ TEST(ForwardedPort, IsFoundOpenOnceTheOldHolesHaveClosed) {
   EXPECT_EQ(network[door].mesh->self().reach, Reach::open);
 }
 
+TEST(ForwardedPort, IsFoundOpenInALargerMeetingToo) {
+  Network network;
+  const size_t door = network.add({});
+  network[door].earlier_nat = network[door].address;
+  network.start(door);
+  for (int member = 0; member < 40; ++member) network.add({.nat = member < 8 ? Reach::open : Reach::cone});
+  network.run_for(7min);
+  EXPECT_EQ(network[door].mesh->self().reach, Reach::open);
+}
+
 TEST(ForwardedPort, LetsEverybodyInAndIsFoundOpenByALaterNewcomer) {
   Network network;
   const size_t door = network.add({});
