@@ -10,6 +10,7 @@ namespace tidemesh {
 class Allowance {
  public:
   bool has(Instant now) const { return spent_until_ <= now; }
+  Instant next() const { return spent_until_; }
   void spend(Instant now, Duration cost, Duration depth = 1s) {
     spent_until_ = std::max(spent_until_, now - depth) + cost;
   }

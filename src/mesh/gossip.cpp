@@ -164,7 +164,9 @@ void Gossip::learn(Instant now, Peer from, Announcement announcement) {
     ++counters_.bad_messages;
     return;
   }
-  if (before) changes.spend(now, OwnAnnouncement::kAtOnceSpacing);
+  if (before)
+    changes.spend(now, OwnAnnouncement::kLastingSpacing,
+                  OwnAnnouncement::kLastingSpacing * OwnAnnouncement::kBurst);
   if (announcement.member.id == self_.member().id) {
     self_.succeed({run, announcement.version});
     return directory_.bury(now, {std::move(announcement)});

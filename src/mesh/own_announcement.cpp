@@ -8,6 +8,7 @@ namespace tidemesh {
 namespace {
 
 // Every announcement costs every member a signature check, so each kind of change waits for the last one.
+constexpr Duration kAtOnceSpacing = 50ms;
 constexpr Duration kPromptSpacing = 400ms;
 constexpr Duration kLeisurelySpacing = 10s;
 // An earlier run may have announced again after the version that this one got to see.
@@ -109,11 +110,12 @@ void OwnAnnouncement::succeed(Rumour earlier) {
 
 Instant OwnAnnouncement::next_wake() const {
   if (haste_ == Haste::none || draft_.stage == Announcement::Stage::arriving) return kNever;
-  if (haste_ == Haste::at_once) return published_at_ + kAtOnceSpacing;
+  if (haste_ == Haste::at_once) return std::max(published_at_ + kAtOnceSpacing, changes_.next());
   return published_at_ + (haste_ == Haste::prompt ? kPromptSpacing : kLeisurelySpacing);
 }
 
 void OwnAnnouncement::publish(Instant now) {
+  changes_.spend(now, kLastingSpacing, kLastingSpacing * kBurst / 2);
   draft_.version += count_of(draft_.version) < kMaxVersion;
   announced_ = draft_;
   announced_.sign(identity_, meeting_);

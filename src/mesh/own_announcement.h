@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/allowance.h"
 #include "mesh/directory.h"
 
 namespace tidemesh {
@@ -7,8 +8,11 @@ namespace tidemesh {
 // What this node says about itself, and when it says it anew.
 class OwnAnnouncement {
  public:
-  // No honest member announces itself more often.
-  static constexpr Duration kAtOnceSpacing = 50ms;
+  // No honest member announces itself more often, once it has made a burst of changes. Passing that many on
+  // takes under 1% of an uplink.
+  static constexpr Duration kLastingSpacing = 150ms;
+  // Others take this many at once. A member keeps to half, as its changes may bunch up on the way.
+  static constexpr int kBurst = 20;
 
   // With a proof, the run is the one that it earns.
   OwnAnnouncement(const Seed& identity, RunTag run, const Seed& meeting_secret, std::string name,
@@ -56,6 +60,7 @@ class OwnAnnouncement {
   std::vector<Rumour> earlier_;  // those that the draft names
   Haste haste_ = Haste::none;
   Instant published_at_ = kLongAgo;
+  Allowance changes_;
 };
 
 }  // namespace tidemesh

@@ -235,8 +235,18 @@ TEST_F(HostileMember, AnnouncingItselfWithoutEndCostsTheOthersLittle) {
       say(1, liar().self.announced());
     }
   };
-  // As much as an honest member may cause: 20 a second, to each of about 15 partners.
-  EXPECT_LT(share_of_upload_in(1, 3s, flicker), 0.02);
+  EXPECT_LT(share_of_upload_in(1, 3s, flicker), 0.01);
+}
+
+TEST_F(HostileMember, AnHonestOneThatKeepsChangingIsStillUpToDateEverywhere) {
+  bool on = false;
+  every(20ms, 10s, [&] { network[7].mesh->set_tracks(network.clock(7), on = !on, false); });
+  network[7].mesh->set_tracks(network.clock(7), true, true);
+  network.run_for(700ms);
+  for (size_t host = 0; host < kMembers; ++host) {
+    if (host == 7) continue;
+    EXPECT_TRUE(network[host].mesh->member(*network.peer(host, 7)).microphone) << host;
+  }
 }
 
 TEST_F(HostileMember, ItsWordAloneChangesNobodysAddress) {
