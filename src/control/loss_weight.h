@@ -25,6 +25,7 @@ class LossWeight {
       ++frames_;
       return;
     }
+    if (run > kLongestRun) frames_ = kSettlingFrames - kStragglers;
     const int counted = missed || run > kLongestRun ? 0 : run;
     share_missed_ =
         std::min(share_missed_ + (counted - share_missed_) / memory_frames_, usual_share_ + kShareAtMost);
@@ -52,6 +53,8 @@ class LossWeight {
   static constexpr int kLongestRun = 3;
   // Routes and clocks are still settling, and misses then say nothing of the next.
   static constexpr int kSettlingFrames = 120;
+  // Nor do those of a camera's first second after an outage.
+  static constexpr int kStragglers = 30;
 
   double memory_frames_ = kMemoryFrames;
   double usual_share_ = 0;

@@ -114,6 +114,12 @@ TEST_F(APair, WeighsNoMoreForAnOutage) {
   EXPECT_EQ(weight.value(), 1);
 }
 
+TEST_F(APair, WeighsNoMoreForAnOutagesStragglers) {
+  for (int frame = 0; frame < 60; ++frame) weight.add(frame % 30 >= 10);
+  for (int frame = 0; frame < 24; ++frame) weight.add(frame == 12);
+  EXPECT_EQ(weight.value(), 1);
+}
+
 TEST_F(APair, WeighsNoMoreForWhatItMissedBeforeRatesWereCut) {
   play(10s, 3);
   weight.forget_misses();

@@ -1,5 +1,6 @@
 #include "route/subscriptions.h"
 
+#include "control/loss_weight.h"
 #include "route/rig.h"
 
 namespace tidemesh::test {
@@ -49,6 +50,23 @@ TEST_F(ANewUpstreamBehindAQueue, IsTakenWithAllItsDoubtIfThereIsNoOther) {
   const ClockOffset clock = stream.clock.at(now()).value();
   EXPECT_GE(clock.uncertainty, std::chrono::abs(network.clock(0) - network.clock(1) - clock.offset));
   EXPECT_GT(clock.uncertainty, 100ms);
+}
+
+// A late processor misses frames that no parity could save, and parity makes it later.
+using AViewerThatMissesFrames = ANewUpstreamBehindAQueue;
+
+TEST_F(AViewerThatMissesFrames, DoesNotAskALateProcessorForMoreParity) {
+  network[0].up_queue = 0ms;
+  network.run_for(5s);
+  stream.watched = true;
+  stream.loss_weight = LossWeight::kMost;
+  const auto weight_asked = [&] {
+    subscriptions.renew(now(), stream);
+    return std::get<Subscribe>(context->outbox.back().message).loss_weight;
+  };
+  EXPECT_GT(weight_asked(), 10);
+  context->cpu_pressure = 1;
+  EXPECT_LT(weight_asked(), 2);
 }
 
 }  // namespace
