@@ -39,7 +39,7 @@ harness holds packets after it. The twins are not exact: the lab's peers start o
   datagrams to one thread of the switch.
 - **The LAN goes through the switch.** Letting site-mates use loopback directly would have been free, but cuts and stalls would have missed it.
 - **Real lines have dice of their own**, in the cast and in `chaos --lines`. Old seeds draw as they did.
-- **A line that a transfer fills counts in the floor in either direction.** That is the lenient reading. A viewer whose uplink is full cannot ask for repair in time.
+- **A line that a transfer fills counts in the floor in either direction.** That is the lenient reading, and was [later given up](bug-lenient-judge.md). A viewer whose uplink is full cannot ask for repair in time.
 
 ## Waking as the daemon does
 

@@ -37,17 +37,17 @@ class Retrial {
     const std::vector<Playback> playbacks = check_playback(record_, evidence_.feeds, receiver, left_);
     for (const Track track : {Track::video, Track::speech}) {
       FrameSeries series{record_.scenario.duration};
-      for (size_t index = 0; index < playbacks.size(); ++index) {
+      for (uint32_t index = 0; index < playbacks.size(); ++index) {
         const Feed& feed = evidence_.feeds.all()[index];
-        if (feed.medium() != track || feed.source == receiver) continue;
-        const Pair pair{evidence_, feed, receiver, playbacks[index]};
+        if (feed.track != track || feed.source == receiver) continue;
+        const Pair pair{evidence_, index, receiver, playbacks};
         Tally promised;
         for (const ScoredFrame& frame : pair.frames()) {
           refuted_ |= frame.delay && is_stranded(feed, receiver, frame.at);
           if (!frame.standing->eligible) continue;
           const Tally one{frame.delay || forgive(feed, receiver, frame.at), 1};
           series.add(frame.at, one);
-          by_feed_[index].add(frame.at, one);
+          by_feed_[frame.feed].add(frame.at, one);
           if (!frame.in_grace) promised += one;
         }
         starved_pairs_ += promised.starved();

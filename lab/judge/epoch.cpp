@@ -28,6 +28,8 @@ bool nats_allow(Nat a, Nat b) {
   return (a != Nat::symmetric && b != Nat::symmetric) || a == Nat::none || b == Nat::none;
 }
 
+Duration standing_queue(const LinkSpec& relay) { return std::max(queue_up(relay), queue_down(relay)); }
+
 // What relaying through a peer costs: delay first, then loss.
 std::pair<Duration, double> transit(const LinkSpec& link) {
   return {2 * link.access + link.asymmetry + standing_queue(link), link.loss};
@@ -54,8 +56,17 @@ RateRange watched_rates(const Cast& cast, const WatchChange& watch, const Counts
 
 struct Budget {
   Rate upload;
-  Rate needed;
-  bool suffices() const { return upload >= needed * rules::kUploadMargin; }
+  Rate for_members;
+  Rate for_guests;
+
+  // What guests watch excuses nothing that a member misses.
+  bool suffices(const PeerSpec& viewer) const {
+    return upload >= (for_members + (viewer.guest ? for_guests : Rate{})) * rules::kUploadMargin;
+  }
+  void add_need(const PeerSpec& viewer, Rate rate) {
+    Rate& needed = viewer.guest ? for_guests : for_members;
+    needed = needed + rate;
+  }
 };
 
 }  // namespace
@@ -168,18 +179,19 @@ void Epoch::find_capacity(const Timeline& timeline) {
     for (const PeerIndex sharer : line)
       seats_[sharer].has_capacity = link(peer).down >= (video.max + speech) * rules::kDownlinkMargin;
 
-    const Rate upload = link(peer).has_bulk() || cast.peers[peer].guest ? Rate{} : link(peer).up;
+    const PeerSpec& spec = cast.peers[peer];
+    const Rate upload = link(peer).bulk_up > 0 || spec.guest ? Rate{} : link(peer).up;
     Budget& all = everyone[*island];
-    all = {all.upload + upload, all.needed + video.min};
+    all.upload = all.upload + upload;
+    all.add_need(spec, video.min);
     Budget& open = open_for_symmetric[*island];
-    if (cast.peers[peer].nat == Nat::none) open.upload = open.upload + upload;
-    if (cast.peers[peer].nat == Nat::symmetric || cast.peers[peer].guest)
-      open.needed = open.needed + video.min;
+    if (spec.nat == Nat::none) open.upload = open.upload + upload;
+    if (spec.nat == Nat::symmetric || spec.guest) open.add_need(spec, video.min);
   }
   for (PeerIndex peer = 0; peer < seats_.size(); ++peer) {
     const auto island = island_of(peer);
-    seats_[peer].has_capacity &=
-        island && everyone[*island].suffices() && open_for_symmetric[*island].suffices();
+    seats_[peer].has_capacity &= island && everyone[*island].suffices(cast.peers[peer]) &&
+                                 open_for_symmetric[*island].suffices(cast.peers[peer]);
   }
 }
 

@@ -14,8 +14,9 @@ struct Path {
   bool on_lan = false;
 };
 
-// What a file transfer adds to the time across a line.
-inline Duration standing_queue(const LinkSpec& link) { return link.has_bulk() ? link.buffer : Duration{}; }
+// What a file transfer adds to the time up a line, and down it. One that runs the other way adds nothing.
+inline Duration queue_up(const LinkSpec& link) { return link.bulk_up > 0 ? link.buffer : Duration{}; }
+inline Duration queue_down(const LinkSpec& link) { return link.bulk_down > 0 ? link.buffer : Duration{}; }
 
 // The network during a stretch of time in which nothing about it changes.
 //

@@ -6,6 +6,8 @@ namespace tidemesh::lab {
 
 Feeds::Feeds(const Record& record) {
   for (CameraIndex camera = 0; camera < record.cast.cameras.size(); ++camera) {
+    const size_t video = feeds_.size();
+    static_assert(kTracks.front() == Track::video);
     for (const Track track : kTracks) {
       if (track == Track::speech && !record.cast.cameras[camera].talking) continue;
       if (track == Track::thumbnail && record.cast.cameras[camera].thumbnail == Rate{}) continue;
@@ -19,6 +21,7 @@ Feeds::Feeds(const Record& record) {
         }
         feed.frames.push_back(frame);
       }
+      if (track == Track::thumbnail) feeds_[video].thumbnail = static_cast<uint32_t>(feeds_.size());
       feeds_.push_back(std::move(feed));
     }
   }

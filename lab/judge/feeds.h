@@ -13,9 +13,7 @@ struct Feed {
   PeerIndex source = 0;
   Track track = Track::video;
   std::vector<SentFrame> frames;
-
-  // A receiver's thumbnails are scored with its video.
-  Track medium() const { return track == Track::speech ? Track::speech : Track::video; }
+  std::optional<uint32_t> thumbnail;  // the feed of a video's other size
 };
 
 // Everything that was sent, and a way to find a frame by the name that a receiver gives it.

@@ -14,28 +14,63 @@ const T* advance_to(std::span<const T>& rest, Duration at, SpanOf span_of) {
 
 }  // namespace
 
-Pair::Pair(const Evidence& evidence, const Feed& feed, PeerIndex receiver, const Playback& playback)
-    : evidence_(evidence), feed_(feed), receiver_(receiver), playback_(playback) {
-  const Spans scored = evidence.standings.scored(feed.camera, receiver, feed.track);
-  std::span<const Standing> standings = evidence.standings.of(feed.camera, receiver);
-  for (const Standing& standing : standings) {
+Pair::Pair(const Evidence& evidence, uint32_t feed, PeerIndex receiver, std::span<const Playback> playbacks)
+    : evidence_(evidence), feeds_{feed}, receiver_(receiver), playbacks_(playbacks) {
+  const Spans scored = evidence.standings.scored(source().camera, receiver, source().track);
+  for (const Standing& standing : evidence.standings.of(source().camera, receiver)) {
     if (standing.eligible) eligible_.push_back(standing.span);
   }
   eligible_ = intersection(merged(std::move(eligible_)), scored);
 
+  if (!source().thumbnail) {
+    add_frames(feed, scored);
+    return;
+  }
+  feeds_.push_back(*source().thumbnail);
+  const Spans small = thumbnail_due();
+  add_frames(feeds_[0], without(scored, small));
+  add_frames(feeds_[1], intersection(scored, small));
+  std::ranges::stable_sort(frames_, {}, &ScoredFrame::at);
+}
+
+// After a change of size the old one is due until the new one plays, and for no longer than a new watch has.
+Spans Pair::thumbnail_due() const {
+  const PeerLog& log = evidence_.record.peers[receiver_];
+  const Duration deadline = evidence_.record.scenario.deadline;
+  const auto takes_over = [&](uint32_t index, Duration change) {
+    const Span wait{change - deadline, change + rules::kAfterWatching};
+    for (const SentFrame& sent : during(feed(index).frames, wait)) {
+      if (playbacks_[index][&sent - feed(index).frames.data()] >= change) return sent.at;
+    }
+    return wait.to;
+  };
+  const Spans large = watched_spans(log, source().source, Track::video);
+  std::vector<Span> due;
+  for (Span span : watched_spans(log, source().source, Track::thumbnail)) {
+    if (span_at(large, span.from - 1us)) span.from = takes_over(feeds_[1], span.from);
+    if (span_at(large, span.to)) span.to = takes_over(feeds_[0], span.to);
+    if (span.from < span.to) due.push_back(span);
+  }
+  return merged(std::move(due));
+}
+
+void Pair::add_frames(uint32_t index, const Spans& scored) {
+  const std::vector<SentFrame>& all = feed(index).frames;
+  std::span<const Standing> standings = evidence_.standings.of(source().camera, receiver_);
   std::span<const Span> scoring = scored;
-  std::span<const Span> grace = evidence.timeline.grace;
+  std::span<const Span> grace = evidence_.timeline.grace;
   bool watchable = false;
-  if (!scored.empty()) frames_.reserve(feed.frames.size());
-  for (uint32_t place = 0; place < feed.frames.size() && !scoring.empty(); ++place) {
-    const SentFrame& sent = feed.frames[place];
-    const auto played = playback[place];
-    const bool follows_on = watchable && sent.stream == feed.frames[place - 1].stream;
+  if (!scored.empty()) frames_.reserve(frames_.size() + all.size());
+  for (uint32_t place = 0; place < all.size() && !scoring.empty(); ++place) {
+    const SentFrame& sent = all[place];
+    const auto played = playbacks_[index][place];
+    const bool follows_on = watchable && sent.stream == all[place - 1].stream;
     watchable = played && (sent.key || follows_on);
     if (!advance_to(scoring, sent.at, std::identity{})) continue;
     frames_.push_back({.at = sent.at,
                        .delay = played ? std::optional{*played - sent.at} : std::nullopt,
                        .standing = advance_to(standings, sent.at, &Standing::span),
+                       .feed = index,
                        .place = place,
                        .in_grace = advance_to(grace, sent.at, std::identity{}) != nullptr,
                        .watchable = watchable});
@@ -43,11 +78,17 @@ Pair::Pair(const Evidence& evidence, const Feed& feed, PeerIndex receiver, const
 }
 
 Tally Pair::promised(Span window) const {
-  Tally tally;
+  std::array<Tally, 2> sizes;
   for (const ScoredFrame& frame : during(frames_, window)) {
-    if (frame.standing->eligible && !frame.in_grace) tally.add(frame.delay.has_value());
+    if (frame.standing->eligible && !frame.in_grace)
+      sizes[frame.feed != feeds_[0]].add(frame.delay.has_value());
   }
-  return tally;
+  Tally worst = sizes[0];
+  worst += sizes[1];
+  for (const Tally size : sizes) {
+    if (size.all >= rules::kLeastFrames && size.share() < worst.share()) worst = size;
+  }
+  return worst;
 }
 
 bool Pair::served(Span window) const {
@@ -56,24 +97,25 @@ bool Pair::served(Span window) const {
   Tally bytes;
   for (const ScoredFrame& frame : frames) {
     count.add(frame.delay.has_value());
-    bytes.add(frame.delay.has_value(), feed_.frames[frame.place].bytes);
+    bytes.add(frame.delay.has_value(), sent(frame).bytes);
   }
   if (frames.empty() || !count.reaches(rules::kOnTimePercent) || !bytes.reaches(rules::kServedBytesPercent)) {
     return false;
   }
-  if (feed_.track == Track::thumbnail) return true;  // it has only one rate
   // "A mean target" may be the source's over the window, or over this pair's part of it. Both must do.
   const Targets& targets = evidence_.targets;
   return std::ranges::all_of(
       std::array{window, Span{frames.front().at, frames.back().at + 1us}}, [&](Span span) {
-        return targets.mean_kbps(feed_.camera, span) >= targets.full_rate_kbps(feed_.camera);
+        return targets.mean_kbps(source().camera, span) >= targets.full_rate_kbps(source().camera);
       });
 }
 
 uint64_t Pair::played_bytes(Span window) const {
   uint64_t bytes = 0;
-  for (const SentFrame& sent : during(feed_.frames, window)) {
-    if (playback_[&sent - feed_.frames.data()]) bytes += sent.bytes;
+  for (const uint32_t index : feeds_) {
+    for (const SentFrame& sent : during(feed(index).frames, window)) {
+      if (playbacks_[index][&sent - feed(index).frames.data()]) bytes += sent.bytes;
+    }
   }
   return bytes;
 }
@@ -83,12 +125,15 @@ std::optional<Duration> Pair::longest_freeze(Span window) const {
   for (const Span& stretch : intersection(eligible_, {window})) {
     Duration since = stretch.from;
     const Span captured{stretch.from - evidence_.record.scenario.deadline, stretch.to};
-    for (const SentFrame& sent : during(feed_.frames, captured)) {
-      const auto played = playback_[&sent - feed_.frames.data()];
-      if (!played || !stretch.contains(*played)) continue;
-      keep_highest(longest, {*played - since});
-      since = *played;
+    std::vector<Duration> times;
+    for (const uint32_t index : feeds_) {
+      for (const SentFrame& sent : during(feed(index).frames, captured)) {
+        const auto played = playbacks_[index][&sent - feed(index).frames.data()];
+        if (played && stretch.contains(*played)) times.push_back(*played);
+      }
     }
+    std::ranges::sort(times);
+    for (const Duration played : times) keep_highest(longest, {played - std::exchange(since, played)});
     keep_highest(longest, {stretch.to - since});
   }
   return longest;
@@ -96,7 +141,7 @@ std::optional<Duration> Pair::longest_freeze(Span window) const {
 
 void Pair::add_to(WindowScore& score, Span window) const {
   const auto frames = during(frames_, window);
-  if (feed_.track == Track::speech) {
+  if (source().track == Track::speech) {
     for (const ScoredFrame& frame : frames) {
       if (frame.standing->eligible) score.speech.add(frame.delay.has_value());
     }
@@ -117,19 +162,20 @@ void Pair::add_to(WindowScore& score, Span window) const {
   }
   keep_highest(score.freeze, longest_freeze(window));
   score.played_bytes += played_bytes(window);
-  if (feed_.track == Track::video) add_switches(score, window);
+  if (source().thumbnail) add_switches(score, window);
 }
 
 void Pair::add_switches(WindowScore& score, Span window) const {
   const PeerLog& log = evidence_.record.peers[receiver_];
-  const Spans small = watched_spans(log, feed_.source, Track::thumbnail);
-  for (const Span& large : watched_spans(log, feed_.source, Track::video)) {
+  const Spans small = watched_spans(log, source().source, Track::thumbnail);
+  for (const Span& large : watched_spans(log, source().source, Track::video)) {
     const Span* scored = span_at(eligible_, large.from + rules::kAfterWatching);
     if (!scored || !window.contains(large.from) || !span_at(small, large.from - 1us)) continue;
-    Duration shown_at = scored->to;
-    for (const SentFrame& sent :
-         during(feed_.frames, {large.from - evidence_.record.scenario.deadline, scored->to})) {
-      const auto played = playback_[&sent - feed_.frames.data()];
+    const Duration deadline = evidence_.record.scenario.deadline;
+    Duration shown_at = std::min(scored->to, large.to - deadline);
+    if (shown_at <= large.from + rules::kAfterWatching) continue;
+    for (const SentFrame& sent : during(source().frames, {large.from - deadline, shown_at})) {
+      const auto played = playbacks_[feeds_[0]][&sent - source().frames.data()];
       if (sent.key && played >= large.from) shown_at = std::min(shown_at, *played);
     }
     score.switches.push_back(shown_at - large.from);

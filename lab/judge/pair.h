@@ -10,31 +10,39 @@ struct ScoredFrame {
   Duration at{};                  // of capture
   std::optional<Duration> delay;  // nothing if it was missed
   const Standing* standing = nullptr;
+  uint32_t feed = 0;
   uint32_t place = 0;  // in its feed
   bool in_grace = false;
   bool watchable = false;
 };
 
-// One feed at one receiver, frame by frame.
+// A source's speech, or its camera in whichever size is watched, at one receiver, frame by frame.
 class Pair {
  public:
-  Pair(const Evidence& evidence, const Feed& feed, PeerIndex receiver, const Playback& playback);
+  // `feed` is the speech or the video. There is a playback for every feed.
+  Pair(const Evidence& evidence, uint32_t feed, PeerIndex receiver, std::span<const Playback> playbacks);
 
   const std::vector<ScoredFrame>& frames() const { return frames_; }
-  // Eligible frames outside grace: those that promise 3 is about.
+  // Eligible frames outside grace: those that promise 3 is about. All of them, or those of one size if they
+  // are enough to be judged and fared worse.
   Tally promised(Span window) const;
   bool served(Span window) const;
   void add_to(WindowScore& score, Span window) const;
+  const SentFrame& sent(const ScoredFrame& frame) const { return feed(frame.feed).frames[frame.place]; }
 
  private:
+  const Feed& feed(uint32_t index) const { return evidence_.feeds.all()[index]; }
+  const Feed& source() const { return feed(feeds_.front()); }
+  Spans thumbnail_due() const;
+  void add_frames(uint32_t index, const Spans& scored);
   uint64_t played_bytes(Span window) const;
   void add_switches(WindowScore& score, Span window) const;
   std::optional<Duration> longest_freeze(Span window) const;
 
   const Evidence& evidence_;
-  const Feed& feed_;
+  std::vector<uint32_t> feeds_;  // a thumbnail comes second
   PeerIndex receiver_;
-  const Playback& playback_;
+  std::span<const Playback> playbacks_;
   Spans eligible_;  // and scored
   std::vector<ScoredFrame> frames_;
 };

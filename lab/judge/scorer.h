@@ -29,7 +29,7 @@ class Scorer {
   const Recovery& recovery() const { return recovery_; }
 
  private:
-  void check_on_time(const Feed& feed, PeerIndex receiver, const Pair& pair);
+  void check_on_time(PeerIndex receiver, const Pair& pair);
   void add_breakdowns(const Feed& feed, PeerIndex receiver, const Pair& pair);
   std::optional<Duration> join_time(PeerIndex receiver, Span run,
                                     const std::vector<Playback>& playbacks) const;

@@ -40,8 +40,8 @@ std::vector<std::vector<Standing>> standings_of(const Camera& camera, const Reco
       const LinkSpec& out = epoch->link(camera.peer);
       const LinkSpec& in = epoch->link(receiver);
       const Duration on_lines = path->on_lan ? kLanRate.time_for(largest_frame)
-                                             : out.up.time_for(largest_frame) + standing_queue(out) +
-                                                   in.down.time_for(largest_frame) + standing_queue(in);
+                                             : out.up.time_for(largest_frame) + queue_up(out) +
+                                                   in.down.time_for(largest_frame) + queue_down(in);
       const Duration floor = path->delay + on_lines + longest_hold(record.cast.peers[camera.peer]) +
                              longest_hold(record.cast.peers[receiver]);
       const bool eligible = floor <= highest_floor && epoch->has_capacity(receiver) &&
@@ -80,7 +80,10 @@ Spans Standings::scored(CameraIndex camera, PeerIndex receiver, Track track) con
   require(record_.peers[receiver].runs, rules::kAfterStart, deadline);
   require(record_.peers[source].cameras, rules::kAfterWatching, 0s);
   if (track != Track::speech) {
-    require(watched_spans(record_.peers[receiver], source, track), rules::kAfterWatching, deadline);
+    Spans watched = watched_spans(record_.peers[receiver], source, Track::video);
+    std::ranges::copy(watched_spans(record_.peers[receiver], source, Track::thumbnail),
+                      std::back_inserter(watched));
+    require(merged(std::move(watched)), rules::kAfterWatching, deadline);
   }
   return spans;
 }

@@ -21,7 +21,7 @@ class Standings {
   const std::vector<Standing>& of(CameraIndex camera, PeerIndex receiver) const {
     return by_camera_[camera][receiver];
   }
-  // When a frame handed to the source is scored at the receiver.
+  // When a frame handed to the source is scored at the receiver. A change of size breaks no watch.
   Spans scored(CameraIndex camera, PeerIndex receiver, Track track) const;
 
  private:

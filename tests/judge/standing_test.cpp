@@ -147,6 +147,30 @@ TEST_F(APair, TheFloorCountsStallsHiccupsAndTheQueueOfATransfer) {
   EXPECT_FALSE(first().eligible);
 }
 
+TEST_F(APair, ATransferThatRunsTheOtherWayExcusesNothing) {
+  const Duration quiet = first().floor;
+  receiver().link.bulk_up = 1;
+  record.cast.peers[source()].link.bulk_down = 1;
+  EXPECT_EQ(first().floor, quiet);
+  EXPECT_TRUE(first().eligible);
+}
+
+TEST_F(APair, OnlyAnUploadTakesALinesSupplyAway) {
+  for (PeerSpec& peer : record.cast.peers) peer.link.up = Rate::from_kbps(540);
+  record.cast.peers[9].link.bulk_down = 1;
+  EXPECT_TRUE(first().eligible);
+  record.cast.peers[9].link.bulk_up = 1;
+  EXPECT_FALSE(first().eligible);
+}
+
+TEST_F(APair, WhatGuestsWatchExcusesNothingAtAMember) {
+  for (const PeerIndex peer : {0, 1, 2}) record.cast.peers[peer].link.up = Rate::from_kbps(540);
+  receiver().nat = Nat::symmetric;
+  for (const PeerIndex peer : {7, 8, 9}) record.cast.peers[peer].guest = true;
+  EXPECT_TRUE(first().eligible);
+  EXPECT_FALSE((Evidence{record, 1}.standings.of(0, 9).at(0).eligible));
+}
+
 TEST_F(APair, ASitesLineCountsOnceAsSupplyAndAsNeed) {
   record.cast.sites = {{3, 4, 5, 6, 7, 8, 9}};
   for (PeerSpec& peer : record.cast.peers) peer.link.up = Rate::from_kbps(450);
