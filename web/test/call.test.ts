@@ -4,6 +4,9 @@ import { ADA, BEN, browserOf, joinAs } from "./harness/browser";
 import { type DemoNode, startDemo, statusOf } from "./harness/nodes";
 import { hears, sees } from "./harness/senses";
 import { eventually } from "./harness/patience";
+import { jsonMessage, Tap } from "./harness/tap";
+
+const STATUS = 10;
 
 const mediaReceived = async (node: DemoNode) => (await statusOf(node)).counters.media_bytes_received!;
 
@@ -25,12 +28,19 @@ test("two browsers see and hear each other through relays at 2% loss, and carry 
     "--speakers 0 --guests 2 --strict-nat --offices 3 --loss 0.02 --deadline-ms 2000",
   );
   const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
+  // Ada's node is made to say that every stream takes 64 ms.
+  (await Tap.on(ada)).toPage = (message, notice) => {
+    if (notice?.type !== "status") return message;
+    const status = JSON.parse(message.subarray(1).toString());
+    for (const stream of status.streams) stream.delay_ms = 64;
+    return jsonMessage(STATUS, status);
+  };
   await Promise.all([joinAs(ada, demo.pages[0], ADA.name), joinAs(ben, demo.pages[1]!, BEN.name)]);
   const converse = () => Promise.all([sees(ada, BEN), hears(ada, BEN), sees(ben, ADA), hears(ben, ADA)]);
   await converse();
 
   await ada.keyboard.press("h");
-  await ada.getByText(/Mouth to ear \d+ ms, of which \d+ ms in the network/).waitFor();
+  await ada.getByText(/Mouth to ear \d+ ms, of which 64 ms in the network/).waitFor();
   await ada.keyboard.press("Escape");
 
   // Until one is left, so that no relay which the call began with can be what saves it.

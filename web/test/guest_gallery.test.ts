@@ -1,5 +1,5 @@
 // Guests watch 40 cameras at 2% loss. The cameras are slight and the deadline is long, so that a small machine can
-// keep it: bench/guests.ts has the same at 400 kbit/s and 150 ms. Run it with ./isolated.
+// keep it: deadline.test.ts has a few at 400 kbit/s and 150 ms, and bench/guests.ts has forty. Run it with ./isolated.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -13,6 +13,8 @@ import { eventually } from "./harness/patience";
 
 const DEADLINE_MS = 2000;
 const FRAMES = 50;
+// So few frames cannot show 98% for each camera, as deadline.test.ts does. They do show one that is dark.
+const LEAST_OF_EACH = 0.9;
 // Every frame was still played when a host waited for a core for three quarters of the time.
 const STARVED_ABOVE = 0.75;
 
@@ -29,6 +31,8 @@ function spoilFrames(): void {
     },
   });
 }
+
+const isEnough = ({ mean, worst }: { mean: number; worst: number }) => mean >= 0.98 && worst >= LEAST_OF_EACH;
 
 test("forty cameras", async (t) => {
   await spoilNetwork(t, LOSE_2_PERCENT);
@@ -51,18 +55,18 @@ test("forty cameras", async (t) => {
       to,
     );
     assert.deepEqual({ wrong, misordered, late }, { wrong: 0, misordered: 0, late: 0 });
-    return shares.reduce((sum, share) => sum + share) / shares.length;
+    return { mean: shares.reduce((sum, share) => sum + share) / shares.length, worst: Math.min(...shares) };
   }
 
   /** The first window counts, unless it was bad and a host was starved in it: that one judges only the machine. */
-  async function firstValidShare(page: Page): Promise<number> {
+  async function firstValidShare(page: Page) {
     const waits = () => offices.map(({ child }) => waitedForCoreMs(child));
     const { share } = await eventually("the machine has time for the nodes", async () => {
       const [from, before] = [performance.now(), waits()];
       const share = await judge(page);
       const waited = Math.max(...waits().map((ms, i) => ms - before[i]!)) / (performance.now() - from);
-      t.diagnostic(`${share} were played, and a host had no core for ${waited.toFixed(2)} of the time`);
-      return share >= 0.98 || waited <= STARVED_ABOVE ? { share } : null;
+      t.diagnostic(`${JSON.stringify(share)} were played, and a host had no core for ${waited.toFixed(2)} of the time`);
+      return isEnough(share) || waited <= STARVED_ABOVE ? { share } : null;
     });
     return share;
   }
@@ -73,9 +77,9 @@ test("forty cameras", async (t) => {
       async (t) => {
         const page = await watchGallery(t, browser, link);
         const share = await firstValidShare(page);
-        assert(share >= 0.98, `only ${share} were played`);
+        assert(isEnough(share), `only ${JSON.stringify(share)} were played`);
         await page.evaluate(spoilFrames);
-        assert((await judge(page)) < 0.95);
+        assert((await judge(page)).mean < 0.95);
       },
     );
 
@@ -92,6 +96,6 @@ test("forty cameras", async (t) => {
     const second = await hostOtherThan(first).finally(() => first.child.kill("SIGCONT"));
     await stop(second.child, "SIGKILL");
     await hostOtherThan(second);
-    await eventually("it plays them all again", async () => (await judge(page)) >= 0.98);
+    await eventually("it plays them all again", async () => isEnough(await judge(page)));
   });
 });

@@ -51,7 +51,7 @@ export async function shoot(size: string, fps: number, kbps: number): Promise<Fo
 }
 
 /** A frame as a page gave it to a player: which camera and frame it claims to be, a hash, and the time. */
-type Sighting = [camera: number, number: number, hash: number, at: number];
+type Sighting = [camera: number, number: number, hash: number, at: number, decoded: boolean];
 
 declare global {
   interface Window {
@@ -62,14 +62,23 @@ declare global {
 /** Runs in the page, before its own script. */
 export function installWitness(): void {
   window.sightings = [];
+  const sightingOf = new WeakMap<EncodedVideoChunk, Sighting>();
+  const decode = VideoDecoder.prototype.decode;
+  VideoDecoder.prototype.decode = function (chunk) {
+    sightingOf.get(chunk)![4] = true;
+    decode.call(this, chunk);
+  };
   window.EncodedVideoChunk = new Proxy(EncodedVideoChunk, {
     construct(Chunk, [init]) {
       const data: Uint8Array = init.data;
       const label = new DataView(data.buffer, data.byteOffset + data.length - 8);
       let hash = 0;
       for (let i = 0; i < data.length; i++) hash = (Math.imul(hash, 31) + data[i]!) | 0;
-      window.sightings.push([label.getUint32(0), label.getUint32(4), hash, Date.now()]);
-      return new Chunk(init);
+      const sighting: Sighting = [label.getUint32(0), label.getUint32(4), hash, Date.now(), false];
+      const chunk = new Chunk(init);
+      window.sightings.push(sighting);
+      sightingOf.set(chunk, sighting);
+      return chunk;
     },
   });
 }
@@ -137,16 +146,18 @@ export class Cameras {
   judge(sightings: Sighting[], deadlineMs: number, from: number[], to: number[]) {
     const verdict = { wrong: 0, misordered: 0, late: 0, delaysMs: [] as number[] };
     const [last, played] = [from.map(() => -1), from.map(() => 0)];
-    for (const [camera, number, hash, at] of sightings) {
+    for (const [camera, number, hash, at, decoded] of sightings) {
       const sent = this.sent[camera]?.[number];
       if (!sent || sent.data.reduce((sum, byte) => (Math.imul(sum, 31) + byte) | 0, 0) !== hash) {
         verdict.wrong++;
         continue;
       }
       verdict.misordered += Number(number <= last[camera]!);
-      verdict.late += Number(at - sent.at > deadlineMs);
+      // A player's last look at the clock comes after the sighting. What it then drops is missed, not late.
+      const overdue = at - sent.at > deadlineMs;
+      verdict.late += Number(overdue && decoded);
       last[camera] = number;
-      if (number < from[camera]! || number >= to[camera]!) continue;
+      if (overdue || number < from[camera]! || number >= to[camera]!) continue;
       played[camera]!++;
       verdict.delaysMs.push(at - sent.at);
     }

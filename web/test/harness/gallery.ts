@@ -9,15 +9,19 @@ import { eventually, type Owner } from "./patience";
 
 export const CAMERAS = 40;
 
-export async function startGallery(owner: Owner, footage: Reels, deadlineMs: number) {
+export async function startGallery(owner: Owner, footage: Reels, deadlineMs: number, count = CAMERAS) {
   const founder = await startMember(owner, "Office 1", "host", "--deadline-ms", String(deadlineMs));
   const join = async (name: string, ...flags: string[]) =>
     startMember(owner, name, "join", await invitationOf(founder), ...flags);
   const offices: MemberNode[] = [founder, await join("Office 2"), await join("Office 3")];
   const link = guestLink(await invitationOf(founder));
   const cameras = new Cameras(footage);
-  for (let i = 1; i <= CAMERAS; i++) await cameras.add(owner, await join(`Camera ${i}`, "--guests", "0"));
-  return { offices, cameras, link };
+  const sources: MemberNode[] = [];
+  for (let i = 1; i <= count; i++) {
+    sources.push(await join(`Camera ${i}`, "--guests", "0"));
+    await cameras.add(owner, sources.at(-1)!);
+  }
+  return { offices, sources, cameras, link };
 }
 
 /** Joins, and waits until every camera has a picture. Only what Playwright and Puppeteer share is used. */
@@ -25,6 +29,7 @@ export async function watchGallery(
   owner: Owner,
   browser: "chromium" | "firefox",
   link: string,
+  count = CAMERAS,
 ): Promise<Page> {
   const page =
     browser === "chromium"
@@ -37,13 +42,7 @@ export async function watchGallery(
   await page.waitForSelector("#lobby:not([hidden]) #name");
   await page.type("#name", browser);
   await page.click("#join .primary");
-  const seen = new Set<string | null>();
-  await eventually("every camera has been seen", async () => {
-    const live = await page.$$eval('.tile[data-picture="live"] .tile-name', (names) =>
-      names.map((name) => name.textContent),
-    );
-    for (const name of live) seen.add(name);
-    return seen.size >= CAMERAS;
-  });
+  const live = () => page.evaluate(() => document.querySelectorAll('.tile[data-picture="live"]').length);
+  await eventually("every camera is seen at once", async () => (await live()) >= count);
   return page;
 }
