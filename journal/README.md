@@ -121,12 +121,13 @@ All the other entries follow, by subject.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
 - [simulated-guests](simulated-guests.md): how many guests a call bears, and five faults that cost them half of their pairs.
 - [real-lab](real-lab.md): the same scenarios on real processes.
-- [real-runs](real-runs.md): every large real run, the bad ones too.
+- [real-runs](real-runs.md): the large real runs up to 1148763, the bad ones too. Later ones did worse.
 - [unseen-meetings](unseen-meetings.md): meetings that nobody tuned for.
 - [chaos](chaos.md): meetings and accidents drawn at random, and the faults that they found.
 - [starved-pairs](starved-pairs.md): eight faults of design that showed once the accidents were taken out.
 - [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
+- [eased-tests](eased-tests.md): what became of each test that was eased, and each promise that was narrowed.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
 - [drawn-meetings](drawn-meetings.md): orders, chat and visits among faults, drawn from a seed.
 - [promises-check](promises-check.md): the last check of every promise with real processes, row by row.

@@ -9,7 +9,7 @@ without knowing what it holds: between them, a frame's symbols and one spare. No
 their full rate.
 
 ## The figures
-Commit **82620ae**, which this entry calls the tag. Simulated, seed 1, each scenario at its full length.
+Commit **82620ae**. Simulated, seed 1, each scenario at its full length.
 
 | | daily-call | shared-relays | slow-tail |
 | --- | --- | --- | --- |
@@ -38,7 +38,7 @@ Promises 1 and 2 hold, and no cap is breached. Promise 3 is broken in all three.
 
 ## Making it as good as it can be
 A weak rival proves nothing. These are runs of the daily call cut to 17 s (2 s scored, 1.3 million frames), each with one
-setting changed from the first row. They were made shortly before the tagged commit, which still has those settings as `--tune textbook.…`.
+setting changed from the first row. They were made shortly before that commit, which still has those settings as `--tune textbook.…`.
 
 | change | served | on time | p50 ms | upload per useful | kept |
 | --- | --- | --- | --- | --- | --- |
@@ -61,13 +61,13 @@ Two guesses were wrong:
   a slow one. On call-200, adding requests took upload per useful byte from 1.74 to 2.37, and on-time from 89% to 78%.
   (That was before parents learned to ignore a request that crossed its symbol: see [servers.md](servers.md).)
 
-After the tag, a test with crashed relays showed receivers stuck with parents whose early combinations all repeated each other.
+After that commit, a test with crashed relays showed receivers stuck with parents whose early combinations all repeated each other.
 Since 86facd1 a receiver takes three different parents and drops one that repeats. In the 17 s run that gives 50.0% served and
 91.2% on time; four parents give 45.5% and 89.8%.
 
-## The tag's own design
+## That commit's own design
 
-The tag also holds an early Tidemesh, with the first fixes against [overload](overload.md) already in, and that is the `baseline` row in
+That commit also holds an early Tidemesh, with the first fixes against [overload](overload.md) already in, and that is the `baseline` row in
 [the results](../docs/results/README.md). On the daily call it plays *more* frames on time than the last version before [guardians](guardians.md) did: 99.982% against 99.968%. It also breaks promise 3,
 wastes 5.3% against 4.7%, and has a worst receiver of 137 ms against 135. In between, parity had been cut back to fit under 5%, and clocks made to claim less, after
 that version was seen to play late frames. We did not work out how much of the difference is due to each.

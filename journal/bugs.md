@@ -117,6 +117,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [guest-camera](bug-guest-camera.md): A guest's camera was not held to 1 Mbit/s.
 - [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.
 - [roll-shown](bug-roll-shown.md): Somebody who was shut out could read the ids of those who were in.
+- [endless-announcements](bug-endless-announcements.md): One member that kept announcing itself took 1.7% of everybody's uplink.
 
 ## Late or wrong frames
 
@@ -178,6 +179,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [one-viewers-key-frames](bug-one-viewers-key-frames.md): One viewer could force 22 key frames a minute, not 18.
 - [starved-eligible-pairs](bug-starved-eligible-pairs.md): Pairs that have the capacity play under 98%.
 - [full-size-misses](bug-full-size-misses.md): Three agreed scenarios fall short, and real runs miss on timing.
+- [stragglers](bug-stragglers.md): The last misses of an outage bought parity for ten seconds.
+- [behind-eased-tests](bug-behind-eased-tests.md): Tests that had been eased hid breaches of promises 3 and 4.
 - [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.
 
 ## The tests
@@ -186,3 +189,4 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [gallery-starved](bug-gallery-starved.md): The test of a guest's forty cameras blamed the page for a starved machine.
 - [starved-run](bug-starved-run.md): A real run whose nodes starved for a core counted as valid.
 - [absent-figure-passes](bug-absent-figure-passes.md): A limit on `switch_s` was met by a run in which nobody switched.
+- [lenient-judge](bug-lenient-judge.md): The judge excused transfers, changes of size and guests more than was agreed.

@@ -49,10 +49,15 @@ TEST(Chaos, TheMarginIsThatOfTheMostLopsidedLastMileWhateverTheRealOne) {
 
 class ChaosSeed : public testing::TestWithParam<uint64_t> {};
 
-TEST_P(ChaosSeed, PlaysNothingWrongLateOrOutOfOrder) {
+// These break promise 3 or 4. tests/known/eased.cmake plays them for that.
+const std::set<uint64_t> kKnownBugs{2, 25, 20051, 60335, 70109, 700007};
+
+TEST_P(ChaosSeed, KeepsThePromises) {
   const Trial trial = try_scenario(draw_scenario(GetParam()));
   EXPECT_FALSE(trial.wrong_or_late) << testing::PrintToString(trial.broken_promises);
   EXPECT_FALSE(trial.could_be_late()) << trial.margin->where;
+  if (kKnownBugs.contains(GetParam())) return;
+  EXPECT_THAT(trial.broken_promises, testing::IsEmpty());
 }
 
 // The first small ones, everyday and harsh: large ones would take minutes under the sanitizers.

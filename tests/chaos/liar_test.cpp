@@ -23,11 +23,13 @@ constexpr Duration kLiesAfter = 8s;
 
 class Liar : public Overlay {
  public:
-  Liar(const DeliveryContext& context, Instant now) : Overlay(context, now), lies_from_(now + kLiesAfter) {}
+  Liar(const DeliveryContext& context, Instant now, std::optional<Track> only)
+      : Overlay(context, now), lies_from_(now + kLiesAfter), only_(only) {}
 
   void handle_payload(Instant now, Instant arrived, Peer from, ByteView payload) override {
     Bytes spoilt{payload.begin(), payload.end()};
-    if (const std::optional<Forward> order = forward_in(payload); order && now >= lies_from_) {
+    const std::optional<Forward> order = forward_in(payload);
+    if (order && now >= lies_from_ && (!only_ || only_ == track_of(order->symbol.frame.stream))) {
       // It keeps the true symbol for itself, or it would be the first to break off with its distributor.
       Overlay::handle_payload(now, arrived, from, order->symbol_record);
       spoilt[order->symbol.payload.data() - payload.data()] ^= 0x55;
@@ -46,10 +48,13 @@ class Liar : public Overlay {
   }
 
   const Instant lies_from_;
+  const std::optional<Track> only_;
 };
 
+template <Track... only>
 std::unique_ptr<Delivery> honest_or_liar(const DeliveryContext& context, Instant now) {
-  if (context.mesh.self().name.starts_with("liar")) return std::make_unique<Liar>(context, now);
+  if (context.mesh.self().name.starts_with("liar"))
+    return std::make_unique<Liar>(context, now, std::optional<Track>{only...});
   return std::make_unique<Overlay>(context, now);
 }
 
@@ -71,7 +76,7 @@ TEST_P(ARelayThatCorruptsSymbols, GetsNoWrongFramePlayedAndIsDropped) {
   Scenario scenario = parse_scenario(kCall).value();
   scenario.seed = GetParam();
   Record record{scenario, draw_cast(scenario).value()};
-  simulate(record, {.design = honest_or_liar});
+  simulate(record, {.design = honest_or_liar<>});
   const Verdict verdict = judge(record, 1);
 
   EXPECT_FALSE(verdict.wrong_or_late);
@@ -82,6 +87,21 @@ TEST_P(ARelayThatCorruptsSymbols, GetsNoWrongFramePlayedAndIsDropped) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ARelayThatCorruptsSymbols, testing::Values(1, 2, 3, 4));
+
+TEST(ARelayThatCorruptsOnlySpeech, IsDroppedToo) {
+  std::string call{kCall};
+  call.replace(call.find("talking = 1"), 11, "talking = 4");
+  const Scenario scenario = parse_scenario(call).value();
+  Record record{scenario, draw_cast(scenario).value()};
+  simulate(record, {.design = honest_or_liar<Track::speech>});
+  const Verdict verdict = judge(record, 1);
+
+  EXPECT_GT(frames_spoilt_by(record, 20s), 0u);
+  EXPECT_EQ(frames_spoilt_by(record, 30s), frames_spoilt_by(record, 20s));
+  EXPECT_GT(verdict.figures["speech_on_time"], 0.99);
+  EXPECT_FALSE(verdict.wrong_or_late);
+  EXPECT_THAT(verdict.broken_promises, testing::Each(testing::HasSubstr("liar")));
+}
 
 }  // namespace
 }  // namespace tidemesh::lab

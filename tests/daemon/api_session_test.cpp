@@ -116,6 +116,22 @@ TEST_F(SessionTest, AThumbnailGoesWithItsCamera) {
   EXPECT_TRUE(publishes());
 }
 
+TEST_F(SessionTest, AnotherClientCanNeitherStopAThumbnailNorPublishToIt) {
+  Application page{hub}, other{hub};
+  const auto publishes = [&](Application& client) {
+    client.send(api::Publish{Track::thumbnail, {}, now, kData});
+    return client.read_only<api::Published>().size() == 1;
+  };
+  page.send(api::SetThumbnail{kUsualThumbnailRate});
+  page.send(api::SetCamera{kRange});
+  other.send(api::SetThumbnail{kUsualThumbnailRate});
+  EXPECT_FALSE(publishes(other));
+  other.send(api::SetThumbnail{});
+  other.send(api::SetCamera{kRange});
+  other.send(api::SetCamera{});
+  EXPECT_TRUE(publishes(page));
+}
+
 TEST_F(SessionTest, OnlyAClientThatWatchesItsOwnNodeByIdGetsWhatIsPublishedThere) {
   Application page{hub}, recorder{hub}, second_tab{hub};
   page.send(Watch{{node.id()}});

@@ -10,10 +10,10 @@ known_bug(quick/many-bottlenecks sometimes
   "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MISSED (?!settle_s)).*(BROKEN promise 3|MISSED settle_s)"
   ${sim} scenarios/quick/many-bottlenecks.toml)
 # Its uplinks bear about 370 kbit/s, and whether a camera is cut to that is luck. It asks for 380.
-known_bug(nasty/worldwide sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED rate_kbps)"
-  --least on_time=0.975 --least rate_kbps=340 ${sim} scenarios/nasty/worldwide.toml)
 known_bug(quick/gallery sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!download_kbps[^\n]* was 33[0-4])).*MISSED download_kbps"
   ${sim} scenarios/quick/gallery.toml)
+known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*(BROKEN promise 3|MISSED rate_kbps)"
+  --least on_time=0.975 --least rate_kbps=340 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
 # Whatever else these two ask must still hold.
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
 known_bug(late-encoder sometimes "(?s)^(?!.*promise [12])(?!.*40s, policed).*(promise [34]|spread)"

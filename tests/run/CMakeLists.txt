@@ -3,5 +3,5 @@ foreach(story SmallCall Starved Accidents SlewedClocks Interrupted NodeDies BadI
   set_tests_properties(run.${story} PROPERTIES
     LABELS optimised-only SKIP_RETURN_CODE 77 ENVIRONMENT TIDEMESH_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
-# Alone, so that the other tests do not make the host too slow for its timing to count.
-set_tests_properties(run.SmallCall PROPERTIES RUN_SERIAL ON)
+# Alone, so that the other tests do not make the host too slow for their timing to count.
+set_tests_properties(run.SmallCall run.Accidents PROPERTIES RUN_SERIAL ON)

@@ -45,6 +45,14 @@ class Story(unittest.TestCase):
             self.assertEqual(report["figures"][figure], 0, figure)
         return report
 
+    def expect_all_held(self, report):
+        """Call it last. A run that was too slow for its timing to count is not a pass."""
+        if not report["valid"]:
+            self.assertEqual(report["exit_code"], 3)
+            self.skipTest("the host was too slow, so only promises 1 and 2 were judged")
+        self.assertEqual(report["broken_promises"] + report["missed_expectations"], [])
+        self.assertEqual(report["exit_code"], 0)
+
     def nodes(self):
         """The processes whose state folders are this story's."""
         found = []
@@ -65,11 +73,11 @@ class Story(unittest.TestCase):
 class SmallCall(Story):
     def test_it_passes_or_says_that_the_host_was_too_slow(self):
         report = self.report_of(self.start(HERE.parents[1] / "scenarios/small-call.toml"))
-        self.assertEqual(report["exit_code"], 0 if report["valid"] else 3)
         self.assertEqual(report["valid"], report["figures"]["lab_lag_ms"] <= 10)
         for figure in ("on_time", "cores_per_peer", "max_cores", "max_rss_mb"):
             self.assertGreater(report["figures"][figure], 0, figure)
         self.assertEqual(self.nodes() + list(self.scratch.iterdir()), [])
+        self.expect_all_held(report)
 
 
 class Starved(Story):
@@ -87,15 +95,19 @@ class Starved(Story):
 
 
 class Accidents(Story):
-    def test_no_accident_makes_a_frame_wrong_or_late_and_everyone_comes_back(self):
+    def test_no_accident_breaks_a_promise_and_everyone_comes_back(self):
         record = self.folder / "record"
-        self.report_of(self.start(self.with_accidents(), "--record", record))
+        report = self.report_of(self.start(self.with_accidents(), "--record", record))
         host = json.loads((record / "host-0.json").read_text())
         self.assertEqual(len({fault["kind"] for fault in host["faults"]}), 8)
         self.assertEqual(host["deaths"], [])
         for played in record.glob("*.played"):
             last_at_us = int.from_bytes(played.read_bytes()[-24:-16], "little")
             self.assertGreater(last_at_us, 20e6, played.name)
+        self.expect_all_held(report)
+
+    def test_nor_in_virtual_time_where_the_host_cannot_be_too_slow(self):
+        subprocess.run([LAB, "sim", self.with_accidents(), "--threads", "1"], check=True)
 
 
 class SlewedClocks(Story):
@@ -212,4 +224,5 @@ def move_into_own_network():
 if __name__ == "__main__":
     if "SeveralHosts" in "".join(sys.argv) and "OWN_NETWORK" not in os.environ:
         move_into_own_network()
-    unittest.main()
+    result = unittest.main(exit=False, verbosity=2).result
+    sys.exit(1 if not result.wasSuccessful() else SKIPPED if result.skipped else 0)

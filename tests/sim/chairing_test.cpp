@@ -250,6 +250,28 @@ TEST_P(ChairingSeed, ANodeWithAnOldOrEmptyDiskServesNobodyWhoWasRemoved) {
   }
 }
 
+// Both are deaf, so they are kept apart.
+TEST_P(ChairingSeed, ANodeWithAnOldOrEmptyDiskHeedsARemovalAndAMuteTogether) {
+  for (const char* disk : {"disk = 'old'", "disk = 'empty'"}) {
+    const std::string more =
+        event(13, "crash", "group = 'flaky'", 1, disk) +
+        event(9, "cut", "group = 'main'", 10, "from = { group = 'island', role = 'source' }");
+    ChairedCall call{small_call(GetParam(), 19, more)};
+    const PeerIndex outcast = call.record.cast.doors.back();
+    const PeerIndex talker = in_group(call, "island", true).front();
+    call.deafen(9s, outcast);
+    call.deafen(9s, talker);
+    call.act(10s, call.organiser(), {Verb::remove}, outcast);
+    call.act(10s, call.organiser(), {Verb::mute}, talker);
+    call.run();
+    for (const PeerIndex returned : in_group(call, "flaky", true)) {
+      EXPECT_EQ(call.frames(returned, outcast, Track::video, 14s, 19s), 0u) << disk;
+      EXPECT_EQ(call.frames(talker, returned, Track::speech, 14s, 19s), 0u) << disk;
+      EXPECT_GT(call.frames(returned, call.organiser(), Track::video, 17s, 19s), 0u) << disk;
+    }
+  }
+}
+
 TEST_P(ChairingSeed, NorWhenForASecondOnlyTheOneWhoWasRemovedAnswers) {
   const std::string more =
       "[[group]]\nname = 'lone'\ncount = 1\nup_kbps = 20000\ndown_kbps = 50000\naccess_ms = 1\nnat = "

@@ -91,6 +91,7 @@ TEST(Cheats, ThoseWhoAnswerEverythingAndDeliverNothingAreSoonLeft) {
     simulate(record, {});
     const Verdict verdict = judge(record, 1);
     EXPECT_FALSE(verdict.wrong_or_late) << how;
+    EXPECT_EQ(verdict.broken_promises, std::vector<std::string>{}) << how;
     EXPECT_EQ(verdict.missed_expectations, std::vector<std::string>{}) << how;
   }
 }

@@ -22,7 +22,7 @@ group = [
 camera = [{{ who = {{ group = "honest", count = 4 }}, talking = 1 }}]
 event = [{{ at_s = 9, do = "cheat", how = "{}", who = {{ group = "cheat" }} }}]
 expect = [
-  {{ at_least = {{ on_time = 0.995, speech_on_time = 0.995, rate_kbps = 395 }} }},
+  {{ at_least = {{ on_time = 0.998, speech_on_time = 0.998, rate_kbps = 395 }} }},
   {{ from_s = 11, at_least = {{ on_time = 0.999, speech_on_time = 0.999 }} }},
 ]
 )";

@@ -141,6 +141,31 @@ TEST(Shortage, EachStreamCrossesANarrowBridgeOnceAndTheyShareIt) {
   EXPECT_THAT(call.verdict.missed_expectations, IsEmpty());
 }
 
+std::string bridged_but(std::initializer_list<std::pair<std::string_view, std::string_view>> changes) {
+  std::string call{kBridged};
+  for (const auto& [from, to] : changes) call.replace(call.find(from), from.size(), to);
+  return call;
+}
+
+TEST(Shortage, SoTheyDoAThinBridge) {
+  const Scenario scenario = parse_scenario(bridged_but({{"count = 7", "count = 4"},
+                                                        {"count = 5", "count = 2"},
+                                                        {"up_kbps = 12000", "up_kbps = 6000"},
+                                                        {"up_kbps = 5000", "up_kbps = 2750"}}))
+                                .value();
+  const Played call{scenario};
+  EXPECT_EQ(call.total_kbps(19s), 6 * 400);
+  EXPECT_GT(call.total_kbps(25s), 0.6 * 2750);
+  EXPECT_THAT(call.verdict.missed_expectations, IsEmpty());
+}
+
+TEST(Shortage, AndOneThatIsAllThatIsLeftWhilePeopleAreStillJoining) {
+  const Played call{parse_scenario(bridged_but({{"at_s = 7", "at_s = 5"}})).value()};
+  EXPECT_EQ(call.total_kbps(19s), 12 * 400);
+  EXPECT_GT(call.total_kbps(25s), 0.6 * 5000);
+  EXPECT_THAT(call.verdict.missed_expectations, IsEmpty());
+}
+
 constexpr std::string_view kBegged = R"(
 name = "begged"
 duration_s = 24

@@ -1,0 +1,51 @@
+# What became of the tests that were eased
+
+A review of b8965d0 found 20 tests that had been eased, dropped or skipped (E), five promises that had been narrowed (N1 to N5), and nine limits that the documents
+had gained after a run failed (N6 to N14). A test that begins with `known.` is expected to fail, and is among the README's known issues.
+
+| # | what was eased | what became of it | test |
+| --- | --- | --- | --- |
+| E1 | a target that is still after 10 s, and ignores a wander | Back, and mended. | `Camera.IsStillWithinTenSeconds…`, `AtRestIgnoresAPrice…` |
+| E2 | an undoing is followed in 1 s; no price moves a target for 28 s | The first is back, and mended. The second would forbid answering an untold shortage, which promise 3 needs. | `Camera.FollowsAnUndoingWithinASecond` |
+| E3 | full rate at the start with 1.5 times the upload | Back, and mended. | `StartingRate.IsTheCeilingWith…` |
+| E4 | `Goal`, `OneUplink`, `HeededPrice`, two of `Camera` | Their mechanism is gone, and what they promised is tested on the new one. Three [fail](bug-needless-cuts.md). A single viewer may no longer cut a camera, and room that has crept up is not taken after 30 s, which broke promise 4. | `OneUplink.*`, `Camera.FollowsALastingChange…`, `IsUnmovedByAChange…`, `LeavesRoomThatHasCreptUp…`, `Shortage.*`; `known.rush-of-repairs`, `known.hopeless-minority`, `known.wandering-uplink` |
+| E5 | no more parity for a late processor, or for an outage's stragglers | Back on the new rule. The second failed, and is [mended](bug-stragglers.md). | `AViewerThatMissesFrames.*`, `APair.WeighsNoMoreForAnOutagesStragglers` |
+| E6 | `gallery-thin` switches in 0.5 s | Back, and holds at 0.37 s. That run [misses other limits](bug-behind-eased-tests.md), and is too long for `./dev test`. | `gallery-thin`; `known.quick/gallery-thin` |
+| E7 | four scenarios were skipped, whatever they broke | They still fall short, with their limits untouched. Each is now red if it breaks another promise than is listed, or promise 3 by more, or, but for the last, if it passes. The third runs 6 s longer: nobody had switched in it, so its limit on that could not be met. The last has a floor of 340 kbit/s, not 380. | `known.quick/churn`, `quick/slow-tail`, `quick/gallery-guests`, `nasty/worldwide` |
+| E8 | `lines/cold` was in no run | Played, with all of `lines/`, and mended. | `call.lines/cold` |
+| E9 | a relay that spoils speech is found out | The rule of two refusals is gone. The outcome is tested, and holds. | `ARelayThatCorruptsOnlySpeech.*` |
+| E10 | 99.8% on time under forgery; a flood costs 1% | Both back. The second failed, and is [mended](bug-endless-announcements.md). | `Forgery.*`, `HostileMember.AnnouncingItself…` |
+| E11 | an uncapped node's share of its line | Held to the 85% that was asked for since, in place of 90%. The old 80% was the old design's share. The first test misses on another count. | `known.shallow-cut`, `UplinkCapacity.WithNoCap…` |
+| E12 | a removal and a mute in one run | Back beside the two halves, and holds. The two deaf members are cut apart, or one would serve the other. Three seeds, as 30 were only a trial. | `ChairingSeed.…HeedsARemovalAndAMuteTogether` |
+| E13 | *Health* shows "64 ms" | Back, and holds. | `page.call` |
+| E14 | speech goes on when there is no room | Back, and [fails](bug-speech-with-no-room.md). | `known.speech-with-no-room` |
+| E15 | thin uplinks in `narrow-crossing` and `many-bottlenecks` | Back beside the newer ones, the second at half size. Both fail on some runs. | `known.limits/spread-crossing`, `known.limits/thin-bottlenecks` |
+| E16 | 5 Mbit/s of download with a pin | Back, and holds at 4,980 kbit/s. That run is too long for `./dev test`. | `gallery-pins`; `known.quick/gallery`, which is just over its own limit on some runs |
+| E17 | all 40 tiles are live at once | Back, and holds. | `page.guest_gallery` |
+| E18 | another client's `set_thumbnail` is refused | It may now come before `set_camera`, so it is not refused. It changes nothing for the camera's client. | `SessionTest.AnotherClientCanNeither…`, `AThumbnailGoesWithItsCamera` |
+| E19 | 18 key frames a minute; `Batch`; two of `Camera` | Back. The first is [mended](bug-one-viewers-key-frames.md), and the second fails. | `KeyFrames.OneViewerAsking…`, `Camera.FollowsALargeFall…`, `ReturnsToItsCeiling…`; `known.long-batches` |
+| E20 | bridges of 2 to 3.5 Mbit/s; a cut at 5 s | Each is now a test of one meeting, and holds. The drawn crossings of `bench/` are unchanged. | `Shortage.SoTheyDoAThinBridge`, `AndOneThatIsAllThatIsLeft…` |
+| N1 | promise 2 excepted still queues | The exception is gone. What is still late is a bug. | `chaos.*`; `known.lopsided-and-wrong-clocks` |
+| N2 | a transfer excused both directions | [Only its own](bug-lenient-judge.md). One scenario now fails. | `APair.ATransferThatRunsTheOtherWay…`, `DownloadsThatCameFirst.*`; `known.lines/download-first` |
+| N3 | each size was a pair of its own | One pair, with nothing unscored at a change. | `TwoSizes.*` |
+| N4 | guests made members ineligible | They no longer do. | `APair.WhatGuestsWatch…` |
+| N5 | no switch met a limit on `switch_s` | [It misses it](bug-absent-figure-passes.md). | `Figures.ALimitOnSwitching…` |
+| N6 | promise 4 excepted a link that shrinks untold | The exception is gone. Mended [in part](bug-overrun-lines.md). | `call.caps/*`; `known.limits/own-queue`, `known.chaos/700007` |
+| N7 | creeping room broke steadiness once | The exception is gone. Mended [in part](bug-restless-target.md). | `call.limits/untold-shrink`; `known.limits/restless` |
+| N8 | rates rest up to a third low | Still so, and said in docs/rates.md. It breaks none of the four promises. | `Camera.IsNotLeftFarBelow…` bounds it |
+| N9 | mostly walled meetings starve; loss of a half stops a camera | Both are [open bugs](bug-behind-eased-tests.md) now, and not limits. | `call.nasty/mostly-walled`; `known.limits/half-lost`, `known.limits/rationed`, `known.walled-unsteady` |
+| N10 | a camera on 1 Mbit/s misses 2% | Its eligible pairs are held to 98%, and play over 99%. | `call.nasty/one-megabit` |
+| N11 | a policer is overrun by a fifth; 85% is 87% | The first is a bug, and now a tenth. The second is mended. | `UplinkCapacity.WithNoCapNoSecond…`; `known.limits/jittery-policer` |
+| N12 | the worst off may be 30% short, not 13% | Not restored: the band is 21%, and 30% at the ceiling. | `known.nasty/worldwide` |
+| N13 | a resting target is still | Promised again, and mended but for limits that move far by themselves. | `Camera.AtRestIgnores…`; `known.wandering-uplink` |
+| N14 | thin relays need 2 to 3 times the upload | Full rate is promised, and [missed](bug-needless-cuts.md). | `known.limits/thin-relays` |
+
+Some tests had been too weak from the start.
+
+| test | it now also asks |
+| --- | --- |
+| `ChaosSeed` | for promises 3 and 4. Six of its 17 seeds [break one](bug-behind-eased-tests.md): `known.chaos/*`. |
+| `Cheats.ThoseWhoAnswerEverything…` | that no promise is broken |
+| `page.guest_gallery` | for 90% of each camera, beside 98% of all. It has only 50 frames of each. |
+| `page.deadline`, which is new | that a member's page and a guest's play 98% of each camera at 150 ms, and nothing late when they or their nodes stall. The other tests of the page keep their 2,000 ms. |
+| `run.SmallCall`, `run.Accidents` | for all four promises. A run that is not valid is listed as skipped, and never passes. The accidents are simulated too. |
