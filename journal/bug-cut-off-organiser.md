@@ -6,10 +6,11 @@
 
 **Fix.** Both orders are refused during a cut, and after a start that has found nobody. A half dismissal is not finished during a cut either.
 
-**Tests.** `Doors.AnOrganiserWhoIsCutOffNeitherDismissesNorReplacesTheLinkUnlessItInsists`, `.NorDoesOneWhoseDiskShowsNobodyElse`. `Rolls.ThoseOfAnOlderLogStillCountAndPassIntoTheNext` now insists, since its chair is alone.
+**Tests.** `Doors.AnOrganiserWhoIsCutOffNeitherDismissesNorReplacesTheLinkUnlessItInsists`, `.NorDoesOneWhoseDiskShowsNobodyElse`. `Rolls.ThoseOfAnOlderLogStillCountAndPassIntoTheNext` now insists, since its chair is alone. The drawn meetings check it too.
 
 **Cost.** A chair needs `--now` if its last companion has crashed, or if it has restarted before anybody came. [A host of guests alone](bug-guests-only-link.md) does not.
 
 **Tried against the fix.** At first it also refused a chair who had seen everybody leave, or had removed them. That chair is now taken to be in touch, until it sleeps. If its line fails after that, it cannot tell.
+Drawn seed 608 then found a chair with an old disk that had the orders, and was cut off before any visit came. It is refused too now.
 
 **Found by** a tester of the core, and the old disk by a tester of the operator's tools.

@@ -7,7 +7,7 @@
 **Fix.** For 30 s after a pause or a cut the door waits for the visits, and the command waits with it. And the chair's node adds to its roll, of a door or a link, whoever it later learns was in at the time (`unheard.cpp`).
 That takes the member's own visit and another's sighting, both dated before the order. A node that has not yet been in touch since it closed the door notes that on its disk.
 
-**Tests.** `UnseenMembers.*`.
+**Tests.** `UnseenMembers.*`. The drawn meetings' judge now knows a door's page that has been corrected, as it did a link's.
 
 **Cost.** Those beyond a cut are out for a second or two as it heals. A changed node that the chair had not heard can date a sighting back, for three minutes. It could have planted that key before the lock too. There is a new kind of record on the disk.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A door's roll leaves off all whom the door shuts out at that moment, and a link's all whom the link does. Each goes by its own kind alone, so that yesterday's visitor stays on the link's roll while the door is locked.
 
-**Tests.** `Doors.ASecondLockDoesNotLetInWhomTheFirstShutOut`, `.NorDoesASecondNewLink`.
+**Tests.** `Doors.ASecondLockDoesNotLetInWhomTheFirstShutOut`, `.NorDoesASecondNewLink`. The drawn meetings check that closing lets nobody in.
 
 **Cost.** A second lock no longer lets in those whom the first had stranded by mistake.
 

@@ -6,9 +6,11 @@
 
 **Fix.** The organiser's node signs the dismissal's pages again, stamped just before the new appointment. The rules of the log are as they were, so old logs mean what they meant.
 
-**Tests.** `Doors.WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain`.
+**Tests.** `Doors.WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain`. The drawn meetings check it too, where the clocks are right.
 
 **Cost.** An organiser who is alone cannot appoint a former chair. If two holders of the key each appoint that chair, across a cut, the later one undoes the chair's orders in between, as a dismissal across a cut does.
+
+**Limits.** An order that is dated after the new appointment, by a clock that was ahead, still returns (`known.void-order-dated-ahead`). To mend that, each order would have to name its appointment. That has not been tried.
 
 **Not taken.** `Appointment::since` would also void the orders that stand, wherever the appointment arrives before the dismissal.
 

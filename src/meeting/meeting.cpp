@@ -139,7 +139,7 @@ bool Meeting::may_lack_news() const {
   for (const Entry& hosting : log_.all<Hosting>()) {
     if (hosting.author == mesh_.self().id) guests.insert(hosting.as<Hosting>()->pass.who);
   }
-  if (guests.empty() && !catch_up_.done()) return true;
+  if (guests.empty()) return true;
   return std::ranges::any_of(log_.all<Visit>(), [&](const Entry& visit) {
     return visit.author != mesh_.self().id && !guests.contains(visit.author) &&
            standing(visit.author) != Standing::removed;

@@ -106,6 +106,16 @@ TEST_F(Doors, NorDoesOneWhoseDiskShowsNobodyElse) {
   expect_everywhere(cy, Standing::admitted);
 }
 
+TEST_F(Doors, NorOneWhoHasLostItsLineBeforeAnyVisitHadCome) {
+  stop(ada);
+  ada.disk.clear();
+  start(ada);
+  while (!ada.run->mesh.is_serving()) pass(step);
+  ada.side = 1;
+  pass(5s);
+  EXPECT_FALSE(act(ada, {Verb::new_link}));
+}
+
 TEST_F(Doors, OneWhoHasSeenAllTheOthersGoNeedNotInsistUntilItHasSlept) {
   leave(cy);
   order(ada, Verb::remove, bo);
@@ -223,6 +233,7 @@ TEST_F(UnseenMembers, AreNotPutOutForAMomentByAChairWhoHasJustWoken) {
   cy.side = 1;
   ada.asleep = true;
   let_them_come();
+  pass(60s);
   // So that the visits take a while to fetch.
   for (uint32_t run = 1; run <= 300; ++run) {
     const Entry visit = signed_by(bo, today() - kHour, Visit{RunTag{run}, "Bo", today() - kHour});
@@ -285,6 +296,23 @@ TEST_F(Doors, WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain) {
   EXPECT_TRUE(is_muted(cy.log(), di.id));
   EXPECT_EQ(cy.run->meeting.view(now).title, "Back");
   expect_same_orders(ada, bo, cy, di);
+}
+
+TEST_F(Doors, DISABLED_AlsoIfItsClockWasAhead) {
+  order(ada, Verb::appoint, bo);
+  order(ada, kLock);
+  stop_all();
+  bo.ahead_ms = cy.ahead_ms = static_cast<int64_t>(kDay);
+  gather(ada);
+  order(ada, {.verb = Verb::dismiss, .who = bo.id.to_string(), .at_once = true});
+  stop(ada);
+  gather(bo, cy);
+  order(bo, {.verb = Verb::door, .door = DoorMode::open});
+  stop(cy);
+  gather(ada);
+  order(ada, Verb::appoint, bo);
+  gather(cy);
+  EXPECT_EQ(door_mode(ada.log()), DoorMode::locked);
 }
 
 }  // namespace

@@ -178,16 +178,22 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     const bool names_somebody = verb != Verb::title && verb != Verb::door && verb != Verb::new_link;
     // Certificates are to outlast the error of every clock, since a node that hears no chair judges them by
     // its own.
-    const Result<EntryId> done = act(at(by), {.verb = verb,
-                                              .who = names_somebody ? at(about).id.to_string() : "",
-                                              .text = fmt::format("#{}", history_.items.size()),
-                                              .days = 366,
-                                              .door = static_cast<DoorMode>(random_.below(3)),
-                                              .at_once = random_.chance(0.3)});
+    const history::Members admitted = admitted_at(by);
+    const Action action{.verb = verb,
+                        .who = names_somebody ? at(about).id.to_string() : "",
+                        .text = fmt::format("#{}", history_.items.size()),
+                        .days = 366,
+                        .door = static_cast<DoorMode>(random_.below(3)),
+                        .at_once = random_.chance(0.3)};
+    const Result<EntryId> done = act(at(by), action);
     if (!done) return tell(by, "is refused: " + done.error().message);
 
     item.needs_no_chair = verb == Verb::appoint || verb == Verb::dismiss;
     if (verb == Verb::dismiss) item.dismisses = about;
+    if (verb == Verb::appoint) item.appoints = about;
+    item.needs_news = (verb == Verb::dismiss || verb == Verb::new_link) && !action.at_once &&
+                      !at(by).run->mesh.members().empty();
+    if (has_roll(action) && verb != Verb::dismiss) item.let_in = admitted_at(by) & ~admitted;
     item.subject = verb == Verb::title                           ? "title"
                    : verb == Verb::door                          ? "door"
                    : verb == Verb::new_link                      ? "link"
@@ -206,6 +212,13 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     std::ranges::sort(entries, {}, &Entry::subject);
     seats_[by].spreading.emplace_back(history_.items.size(), meeting(by).order_custody().begin_wait(now));
     note(std::move(item), entries);
+  }
+
+  history::Members admitted_at(size_t member) {
+    history::Members admitted;
+    for (size_t other = 0; other < kMembers; ++other)
+      admitted[other] = meeting(member).standing(at(other).id) == Standing::admitted;
+    return admitted;
   }
 
   // Its chair has signed that page of a roll again. No two links have the same ticket. A door that is
@@ -556,10 +569,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     const Log& log = at(member).log();
     own.complete =
         meeting(member).is_complete(Section::chat, now) && meeting(member).is_complete(Section::visits, now);
-    for (size_t other = 0; other < kMembers; ++other) {
-      own.admits[other] = meeting(member).standing(at(other).id) == Standing::admitted;
-      own.chairs[other] = log.is_chair(at(other).id);
-    }
+    own.admits = admitted_at(member);
+    for (size_t other = 0; other < kMembers; ++other) own.chairs[other] = log.is_chair(at(other).id);
     std::map<std::pair<Stamp, EntryId>, std::string> chat;
     for (const Entry& message : log.all<Chat>()) chat[message.order()] = message.as<Chat>()->text;
     for (const auto& [order, text] : chat) own.chat.push_back(text);

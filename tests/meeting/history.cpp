@@ -23,6 +23,7 @@ class Checker {
     if (!history_.with_all_in[0].admits.all()) report("the organiser cannot let everybody in");
     check_copies();
     check_orders();
+    check_chairs_care();
     check_kept(history_.at_the_end[0]);
     check_kept(history_.with_all_in[0]);
     for (size_t server = 0; server < kMembers; ++server) check_serving(server);
@@ -56,6 +57,25 @@ class Checker {
     for (const Item& item : items_) {
       if (item.copies_then < item.copies_promised)
         report("{} was called safe with {} copies", describe(item), item.copies_then);
+    }
+  }
+
+  bool has_been_cut_off(size_t member, size_t at) const {
+    for (size_t then = at - kGlancesToTell; then < at; ++then) {
+      const auto& all = history_.glances[then];
+      if (std::ranges::count_if(all, [&](const Glance& each) {
+            return each.awake && each.side == all[member].side;
+          }) > all[member].awake)
+        return false;
+    }
+    return true;
+  }
+
+  void check_chairs_care() {
+    for (const Item& item : items_) {
+      if (item.let_in.any()) report("{} let in {}", describe(item), item.let_in.to_string());
+      if (item.needs_news && has_been_cut_off(item.by, static_cast<size_t>(item.at_ms / kGlanceMs)))
+        report("{} was taken from a chair who was cut off", describe(item));
     }
   }
 
@@ -93,10 +113,25 @@ class Checker {
     return order.confirmed && survives(order, end) && (heard_of || witnesses.any());
   }
 
+  // Whoever has appointed its author since did so later, and knew of the dismissal.
+  bool predates_appointments(const Item& order) const {
+    for (size_t number = 0; number < items_.size(); ++number) {
+      const Item& each = items_[number];
+      if (each.appoints != order.by || order.knew.contains(number)) continue;
+      const bool knew = std::ranges::any_of(each.knew, [&](size_t known) {
+        return items_[known].dismisses == order.by && !order.knew.contains(known);
+      });
+      if (!knew || !each.dated_right || !order.dated_right || each.at_ms <= order.at_ms + kGlanceMs)
+        return false;
+    }
+    return true;
+  }
+
   bool must_not_count(size_t number) const {
     const Item& order = items_[number];
     const Answers& end = history_.at_the_end[0];
-    if (order.is_removal() || order.needs_no_chair || end.chairs[order.by]) return false;
+    if (order.is_removal() || order.needs_no_chair || (end.chairs[order.by] && !predates_appointments(order)))
+      return false;
     const std::vector<const Item*> dismissals = dismissals_over(order);
     return !dismissals.empty() && std::ranges::all_of(dismissals, [&](const Item* dismissal) {
       return dismissal->confirmed && survives(*dismissal, end) && !dismissal->knew.contains(number);

@@ -38,6 +38,10 @@ struct Item {
   bool dated_right = false;  // no wrong clock can have had a say in its date
   bool needs_no_chair = false;
   std::optional<size_t> dismisses;
+  std::optional<size_t> appoints;
+  // It is a dismissal or a new link whose user did not insist, given while its node listed members.
+  bool needs_news = false;
+  Members let_in;     // at its own node, by an order that closes the door or replaces the link
   Members knew_of;    // those who were in its node's attendance
   Members obeyed_by;  // for some seconds, while they took its author for a chair
 
