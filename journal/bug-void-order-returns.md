@@ -8,7 +8,7 @@
 
 **Tests.** `Doors.WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain`. The drawn meetings check it too, where the clocks are right.
 
-**Cost.** An organiser who is alone cannot appoint a former chair. If two holders of the key each appoint that chair, across a cut, the later one undoes the chair's orders in between, as a dismissal across a cut does.
+**Cost.** An organiser who is alone cannot appoint a former chair. If two holders of the key each appoint that chair, across a cut, the later one undoes the chair's orders in between, as a dismissal across a cut does (`known.appointed-twice`).
 
 **Limits.** An order that is dated after the new appointment, by a clock that was ahead, still returns (`known.void-order-dated-ahead`). To mend that, each order would have to name its appointment. That has not been tried.
 

@@ -315,5 +315,18 @@ TEST_F(Doors, DISABLED_AlsoIfItsClockWasAhead) {
   EXPECT_EQ(door_mode(ada.log()), DoorMode::locked);
 }
 
+TEST_F(Doors, DISABLED_TwoHoldersOfTheKeyWhoBothAppointItAgainUndoNothing) {
+  gather(di);
+  ASSERT_TRUE(di.run->meeting.import_organiser_key(now, kOrganiserKey));
+  order(ada, Verb::appoint, bo);
+  order(ada, Verb::dismiss, bo);
+  di.side = cy.side = 1;
+  order(ada, Verb::appoint, bo);
+  order(bo, kLock);
+  order(di, Verb::appoint, bo);
+  heal();
+  EXPECT_EQ(door_mode(cy.log()), DoorMode::locked);
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting
