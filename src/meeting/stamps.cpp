@@ -12,7 +12,7 @@ std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
     if (rival) rivals.push_back(rival);
   };
   const bool has_order_for_all = subject.topic == kTopic<Mute> || subject.topic == kTopic<LowerHand>;
-  const auto is_bar = [](const CameraOrder* order) { return order && order->place == Place::barred; };
+  const auto is_bar = [](const CameraOrder* camera) { return camera && camera->place == Place::barred; };
   if (const Spotlight* light = draft.as<Spotlight>(); light && is_bar(log.find<CameraOrder>(light->who)))
     add(log.find({kTopic<CameraOrder>, light->who}));
   if (const Spotlight* light = log.find<Spotlight>();

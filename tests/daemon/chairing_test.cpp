@@ -276,10 +276,13 @@ TEST_F(ChairingTest, AHostWhoComesBackGivesOutNoLinkThatWasReplacedMeanwhile) {
   // On a busy machine it may already have given up looking for the others.
   const bool still_waits = state_of(back)["standing"] == "catching_up";
   for (const RunningNode* node : {&bo, &cy}) node->signal(SIGCONT);
-  if (is_waiting && still_waits) EXPECT_THAT(printed, testing::Not(HasSubstr("tidemesh join")));
+  if (is_waiting && still_waits) {
+    EXPECT_THAT(printed, testing::Not(HasSubstr("tidemesh join")));
+  }
   EXPECT_TRUE(eventually([&] { return testing::Value(back.out() + back.err(), HasSubstr("has replaced")); }));
-  if (!testing::Value(back.out(), HasSubstr("as far as this node knows")))
+  if (!testing::Value(back.out(), HasSubstr("as far as this node knows"))) {
     EXPECT_FALSE(client.ask<api::InvitationText>(api::GetInvitation{}, kPatience));
+  }
 }
 
 TEST_F(ChairingTest, JoiningAgainByAnOlderLinkDoesNotLoseTheNewest) {
