@@ -174,6 +174,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [drowned-in-parity](bug-drowned-in-parity.md): An uplink that was full went on adding parity.
 - [swallowers-return](bug-swallowers-return.md): Members who swallowed their work got all of it back when their verdicts lapsed.
 - [phones-after-a-shortage](bug-phones-after-a-shortage.md): Phones played under 98% just after an untold shortage.
+- [lifted-cap](bug-lifted-cap.md): A node whose low cap was lifted stayed at that rate for minutes.
 - [needless-cuts](bug-needless-cuts.md): Rates are cut where full rate might fit.
 - [speech-with-no-room](bug-speech-with-no-room.md): Speech loses frames when a meeting has no room for its cameras.
 - [one-viewers-key-frames](bug-one-viewers-key-frames.md): One viewer could force 22 key frames a minute, not 18.

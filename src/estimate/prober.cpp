@@ -85,6 +85,12 @@ bool is_vague(const LineEstimator& line) { return line.error() > kWantedError / 
 }  // namespace
 
 std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::optional<Rate> cap) {
+  if (std::exchange(cap_lifted_, false)) {
+    leeway_.open(now);
+    leeway_.lengthen();
+    round_.reset();
+    growth_check_at_ = now;
+  }
   if (line.is_draining()) {
     bucket_.on_empty(mark_of(now, line));
     return {};

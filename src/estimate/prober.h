@@ -28,6 +28,8 @@ class Prober {
     leeway_.open(now);
     leeway_.lengthen();
   }
+  // The cap has hidden what the line carries, so there is time again to find that.
+  void on_cap_lifted() { cap_lifted_ = true; }
   // What the node's own speech and camera need.
   void reserve(Rate own) { reserved_ = own; }
 
@@ -101,6 +103,7 @@ class Prober {
   std::optional<Rate> settled_;  // the estimate that a change is measured from
   double most_passed_ = 0;       // of any one probe, since the latest cut
   bool has_looked_ = false;
+  bool cap_lifted_ = false;  // until the next poll
   bool has_been_cut_ = false;
   Instant cut_at_ = kNever;  // until the drain is over
   Instant raised_at_ = kLongAgo;

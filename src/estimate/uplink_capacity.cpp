@@ -35,7 +35,13 @@ void UplinkCapacity::set_cap(std::optional<Rate> cap) {
   if (cap) cap = std::max(*cap, kLeastCap);
   if (cap == cap_) return;
   // A new cap is news about the line, and is believed like the first.
-  if (cap || !line_.is_measured()) line_.assume(cap ? *cap : std::min(*cap_, kModestStart));
+  if (cap) {
+    line_.assume(*cap);
+  } else if (!line_.is_measured() || line_.rate() >= *cap_) {
+    // Nothing could be learnt of the line beyond the cap, so it is looked at as at a start.
+    if (!line_.is_measured() || line_.rate() < kModestStart) line_.assume(kModestStart);
+    prober_.on_cap_lifted();
+  }
   cap_ = cap;
   in_doubt_ = false;
 }

@@ -324,6 +324,25 @@ TEST(UplinkCapacity, ATransferGetsMostOfTheLineAndTheCameraKeepsItsShare) {
   }
 }
 
+TEST(UplinkCapacity, WhenALowCapIsLiftedTheLineIsFoundWithinSeconds) {
+  for (const double link : {1, 20, 1000}) {
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      UplinkModel model(mbps(3), 1, seed);
+      model.link = mbps(link);
+      model.follows_capacity = true;
+      model.demand = mbps(0.5);
+      model.run(12s);
+      model.uplink().set_cap(mbps(0.1));
+      model.run(5s);
+      model.uplink().set_cap(std::nullopt);
+      model.run(10s);
+      const UplinkModel::Outcome outcome = model.run(2s);
+      EXPECT_GT(outcome.least_capacity, std::min(model.link, mbps(300)) * 0.6) << link << ' ' << seed;
+      EXPECT_LT(outcome.most_capacity, model.link) << link << ' ' << seed;
+    }
+  }
+}
+
 TEST(UplinkCapacity, ALowerCapHoldsAtOnce) {
   UplinkModel model(mbps(75), 100);
   model.run(2s);
