@@ -27,6 +27,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [silent-member](bug-silent-member.md): A member who kept its link and said nothing held a node in `catching_up` for ever.
 - [outwaited](bug-outwaited.md): A timer ended the wait for orders that a member really had.
 - [one-receipt](bug-one-receipt.md): One member's lie could confirm that an order was safe.
+- [refusal-out-of-turn](bug-refusal-out-of-turn.md): A malformed frame was refused ahead of frames that were held.
 - [backlog-stamped-fresh](bug-backlog-stamped-fresh.md): A feed's frames that had waited behind a held one were stamped as fresh.
 - [guest-says-it-twice](bug-guest-says-it-twice.md): A guest could be led to send a message twice.
 - [new-link-strands](bug-new-link-strands.md): A chair who was first in, and replaced the link, sent members to the waiting room.
@@ -133,6 +134,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [slewed-clock](bug-slewed-clock.md): Frames were played late while a time daemon slewed a clock.
 - [publish-clock](bug-publish-clock.md): `tidemesh publish` dated frames by a clock of its own.
 - [old-sps](bug-old-sps.md): `publish --h264` gave a new sender the last one's parameters.
+- [refused-screen](bug-refused-screen.md): A screen share that the node refused hid a camera, and blanked every recording.
 - [old-screen](bug-old-screen.md): A new screen share began with the last picture of the one before.
 - [script-not-fetched](bug-script-not-fetched.md): A microphone or a screen that was turned on while the node was down showed as on, and sent nothing.
 - [own-gap](bug-own-gap.md): A client that watched its own node was not told of skipped frames.

@@ -55,9 +55,22 @@ void ApiSession::handle_message(ByteView message) {
     return std::visit([this](const auto& which) { return handle(which); }, request);
   });
   if (!greeted_) return end(type, done.error().message);
-  if (!done) reply(api::Refused{type, done.error().message});
+  if (!done) refuse(type, done.error());
   if (output_.size() > kMaxOutputBytes || answers_.size() + invitations_asked_at_.size() > kMaxWaitingAnswers)
     end(type, "too many answers are unread");
+}
+
+// Frames and actions are answered in order, even those that cannot be read.
+void ApiSession::refuse(api::RequestType type, const Error& why) {
+  if (type == api::type_of(api::Publish{}) && !held_.empty()) {
+    held_.add(hub_.host().now(), tl::unexpected{why});
+    release_frames();
+  } else if (type == api::type_of(api::Act{})) {
+    answers_.emplace_back(tl::unexpected{why});
+    give_answers();
+  } else {
+    reply(api::Refused{type, why.message});
+  }
 }
 
 Result<> ApiSession::handle(const api::Hello& request) {
@@ -101,9 +114,10 @@ void ApiSession::release_all_frames() {
 }
 
 void ApiSession::release_oldest_frame() {
-  held_.release_oldest([this](const api::Publish& request, Instant arrived) {
-    if (const Result<> done = publish(request, arrived); !done)
-      reply(api::Refused{api::type_of(request), done.error().message});
+  held_.release_oldest([this](const Result<api::Publish>& request, Instant arrived) {
+    const Result<> done =
+        request.and_then([&](const api::Publish& frame) { return publish(frame, arrived); });
+    if (!done) reply(api::Refused{api::type_of(api::Publish{}), done.error().message});
   });
   hub_.host().on_request();
 }

@@ -49,6 +49,7 @@ class ApiSession {
 
  private:
   void handle_message(ByteView message);
+  void refuse(api::RequestType type, const Error& why);
   Result<> handle(const api::Hello& request);
   Result<> handle(const api::SetCamera& request);
   Result<> handle(const api::SetMicrophone& request);

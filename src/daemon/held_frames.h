@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/result.h"
 #include "client/messages.h"
 
 namespace tidemesh {
@@ -17,16 +18,18 @@ class HeldFrames {
            (now >= frames_.front().since + kLongest || bytes_ > kMostBytes || frames_.size() > kMostFrames);
   }
 
-  void add(Instant now, const api::Publish& request) {
-    frames_.push_back({now, request, {request.data.begin(), request.data.end()}});
-    bytes_ += request.data.size();
+  // A malformed one waits its turn too.
+  void add(Instant now, const Result<api::Publish>& request) {
+    const ByteView data = request ? request->data : ByteView{};
+    frames_.push_back({now, request, {data.begin(), data.end()}});
+    bytes_ += data.size();
   }
 
   void release_oldest(const auto& take) {
     Frame frame = std::move(frames_.front());
     frames_.pop_front();
     bytes_ -= frame.data.size();
-    frame.request.data = frame.data;
+    if (frame.request) frame.request->data = frame.data;
     take(frame.request, frame.since);
   }
 
@@ -37,7 +40,7 @@ class HeldFrames {
 
   struct Frame {
     Instant since;
-    api::Publish request;
+    Result<api::Publish> request;
     Bytes data;
   };
 

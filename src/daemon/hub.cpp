@@ -59,6 +59,7 @@ void Hub::remove(ApiSession& session) {
 Result<> Hub::set_camera(ApiSession& session, std::optional<RateRange> range) {
   const bool was_off = !publishers_[slot(Track::video)];
   return claim(session, Track::video, range.has_value()).map([&] {
+    for (const auto& [kind, holders] : flags_) signal_flag(kind);
     if (range) node_.set_thumbnail(host_.now(), session.thumbnail());
     node_.set_camera(host_.now(), range);
     // The node tells only of changes, and this client may not have heard the last one.
@@ -172,9 +173,19 @@ Answer Hub::act(ApiSession& session, const FlagRequest& request) {
     std::set<const ApiSession*>& holders = flags_[kind];
     if (on) holders.insert(&session);
     if (!on) holders.erase(&session);
-    node_.meeting().set_signal(host_.now(), kind, !holders.empty());
+    signal_flag(kind);
   }
   return Answer{done_json()};
+}
+
+// Only the client that publishes the video knows what is in it.
+void Hub::signal_flag(meeting::Signal::Kind kind) {
+  using Kind = meeting::Signal::Kind;
+  const std::set<const ApiSession*>& holders = flags_.at(kind);
+  const ApiSession* publisher = publishers_[slot(Track::video)];
+  const bool is_publishers = publisher && (kind == Kind::screen || kind == Kind::screen_only);
+  node_.meeting().set_signal(host_.now(), kind,
+                             is_publishers ? holders.contains(publisher) : !holders.empty());
 }
 
 Answer Hub::act(ApiSession&, const OrganiserKeyRequest& request) {

@@ -66,6 +66,7 @@ class Hub {
 
  private:
   Result<> claim(ApiSession& session, Track track, bool on);
+  void signal_flag(meeting::Signal::Kind kind);
   Answer once_saved(Answer::Outcome outcome, const char* unsaved);
 
   Node& node_;

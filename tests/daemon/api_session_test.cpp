@@ -221,6 +221,34 @@ TEST_F(SessionTest, ATrackHasOnePublisherUntilThatClientGoesAway) {
   EXPECT_EQ(second.read_only<api::Published>().at(0).stream, node.own_stream(Track::video));
 }
 
+TEST_F(SessionTest, AScreenCountsForNothingWhileAnotherClientHoldsTheVideo) {
+  const Seed organiser{3};
+  Node own{{.identity = {1},
+            .entropy = Seed{2},
+            .invitation = {meeting::secret_of(organiser), 150ms},
+            .meeting = {.organiser_key = organiser}},
+           now};
+  Hub own_hub{own, {.now = [this] { return now; }, .on_request = [] {}, .leave = [] {}}};
+  const auto shares = [&] {
+    for (const Instant end = now + 15s; now < end; now += 10ms) own.handle_timeout(now);
+    Application viewer{own_hub};
+    viewer.send(api::FollowMeeting{});
+    viewer.session.flush();
+    return viewer.read_only<api::MeetingState>().at(0).json.find("screen") != std::string::npos;
+  };
+  Application feed{own_hub}, page{own_hub};
+  feed.send(api::SetCamera{kRange});
+  page.send(api::Act{R"({"do":"screen","only":true})"});
+  page.send(api::SetCamera{kRange});
+  EXPECT_FALSE(shares());
+  feed.send(api::SetCamera{});
+  page.send(api::SetCamera{kRange});
+  EXPECT_TRUE(shares());
+  page.send(api::SetCamera{});
+  feed.send(api::SetCamera{kRange});
+  EXPECT_FALSE(shares());
+}
+
 TEST_F(SessionTest, OnlyTheCamerasPublisherIsAskedForKeyFrames) {
   Application camera{hub}, microphone{hub};
   camera.send(api::SetCamera{kRange});

@@ -90,6 +90,23 @@ TEST_F(PausedSpeaker, AFrameIsJudgedByWhetherItsTrackWasOnWhenItCame) {
   EXPECT_EQ(next_answer(speaker), std::nullopt);
 }
 
+TEST_F(PausedSpeaker, AMalformedFrameIsRefusedInItsTurn) {
+  host.signal(SIGSTOP);
+  speak();
+  speaker.publish(Track::speech, {.layer = 9}, Bytes(40)).value();
+  member.signal(SIGCONT);
+  ASSERT_TRUE(speaker.ask<api::ClockReading>(api::GetClock{}, 30s));
+  host.signal(SIGCONT);
+  std::vector<bool> malformed;
+  while (malformed.size() < 2) {
+    const api::Notice notice = speaker.wait(kPatience).value().value();
+    if (std::holds_alternative<api::Published>(notice)) malformed.push_back(false);
+    if (const auto* refused = std::get_if<api::Refused>(&notice))
+      malformed.push_back(refused->reason.find("layer") != std::string::npos);
+  }
+  EXPECT_EQ(malformed, (std::vector{false, true}));
+}
+
 TEST_F(PausedSpeaker, AFrameThatIsHeldIsAnsweredWhenItsClientStopsSending) {
   host.signal(SIGSTOP);
   speak();
