@@ -28,6 +28,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [outwaited](bug-outwaited.md): A timer ended the wait for orders that a member really had.
 - [one-receipt](bug-one-receipt.md): One member's lie could confirm that an order was safe.
 - [refusal-out-of-turn](bug-refusal-out-of-turn.md): A malformed frame was refused ahead of frames that were held.
+- [ask-one-behind](bug-ask-one-behind.md): After a time-out, the client library gave each request the answer to the one before.
 - [backlog-stamped-fresh](bug-backlog-stamped-fresh.md): A feed's frames that had waited behind a held one were stamped as fresh.
 - [guest-says-it-twice](bug-guest-says-it-twice.md): A guest could be led to send a message twice.
 - [new-link-strands](bug-new-link-strands.md): A chair who was first in, and replaced the link, sent members to the waiting room.

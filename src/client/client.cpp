@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include <algorithm>
+#include <array>
 
 #include "platform/sockets.h"
 
@@ -14,6 +15,29 @@ constexpr Duration kProbeGap = 1s;
 
 tl::unexpected<Error> node_gone() {
   return fail("the node has stopped; start it again with `tidemesh join`");
+}
+
+struct Exchange {
+  api::RequestType request;
+  size_t answer_index;
+};
+
+template <typename Request, typename Answer>
+Exchange exchange_of() {
+  return {api::type_of(Request{}), api::Notice{Answer{}}.index()};
+}
+
+// The requests that each get one answer or refusal, in order. A leave's `done` follows those of all actions.
+std::span<const Exchange> exchanges() {
+  static const std::array all{exchange_of<api::Publish, api::Published>(),
+                              exchange_of<api::GetMembers, api::Members>(),
+                              exchange_of<api::GetStatus, Status>(),
+                              exchange_of<api::GetInvitation, api::InvitationText>(),
+                              exchange_of<api::GetClock, api::ClockReading>(),
+                              exchange_of<api::GetAttendance, api::Attendance>(),
+                              exchange_of<api::Act, api::Done>(),
+                              exchange_of<api::Leave, api::Done>()};
+  return all;
 }
 
 }  // namespace
@@ -46,6 +70,8 @@ Result<> Client::send(const api::Request& request) {
     return fail("the node is not reading; see whether it is paused");
   }
   api::encode(request, unsent_);
+  if (std::ranges::count(exchanges(), api::type_of(request), &Exchange::request))
+    ++owed_[api::type_of(request)];
   return flush();
 }
 
@@ -86,9 +112,22 @@ Result<> Client::pump() {
 std::optional<api::Notice> Client::decode_next() {
   while (const std::optional<ByteView> message = received_.next()) {
     // A newer node may know notices that this library does not.
-    if (Result<api::Notice> notice = api::decode_notice(*message)) return std::move(*notice);
+    Result<api::Notice> notice = api::decode_notice(*message);
+    if (!notice) continue;
+    count_answer(*notice);
+    return std::move(*notice);
   }
   return std::nullopt;
+}
+
+void Client::count_answer(const api::Notice& notice) {
+  const auto* refused = std::get_if<api::Refused>(&notice);
+  for (const auto& [request, answer_index] : exchanges()) {
+    if ((refused ? refused->request != request : notice.index() != answer_index) || owed_[request] == 0)
+      continue;
+    --owed_[request];
+    return;
+  }
 }
 
 std::optional<api::Notice> Client::next() {
@@ -121,14 +160,17 @@ Result<std::optional<api::Notice>> Client::wait(Duration patience) {
 
 Result<api::Notice> Client::ask_for(size_t answer_index, const api::Request& request, Duration patience,
                                     Waiting waiting) {
+  const api::RequestType type = api::type_of(request);
   Result<> alive = send(request);
+  // Earlier requests, which were only sent or whose askers gave up, have their answers first.
+  const auto is_its_turn = [&] { return owed_[type] == 0; };
   Instant probe_at = waiting == Waiting::in_silence ? clock_() + kProbeGap : kNever;
   for (Instant until = clock_() + patience; alive; alive = pump_when_ready(std::min(until, probe_at))) {
     while (std::optional<api::Notice> notice = decode_next()) {
-      if (notice->index() == answer_index) return std::move(*notice);
+      if (notice->index() == answer_index && is_its_turn()) return std::move(*notice);
       const auto* refused = std::get_if<api::Refused>(&*notice);
       if (refused &&
-          (refused->request == api::type_of(request) || refused->request == api::type_of(api::Hello{}))) {
+          ((refused->request == type && is_its_turn()) || refused->request == api::type_of(api::Hello{}))) {
         return fail("{}", refused->reason);
       }
       if (waiting == Waiting::in_silence && std::holds_alternative<api::ClockReading>(*notice)) {

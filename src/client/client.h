@@ -3,6 +3,7 @@
 #include <deque>
 #include <filesystem>
 #include <functional>
+#include <map>
 
 #include "client/codec.h"
 #include "platform/clock.h"
@@ -46,7 +47,8 @@ class Client {
 
   // The next notice, or nothing if `patience` runs out first.
   Result<std::optional<api::Notice>> wait(Duration patience);
-  // Sends a request and waits for its answer, as in ask<Status>(api::GetStatus{}). Other notices are kept.
+  // Sends a request and waits for its answer, as in ask<Status>(api::GetStatus{}). Other notices are kept,
+  // and so are the answers to earlier requests. One that has timed out may still be carried out.
   template <typename Answer>
   Result<Answer> ask(const api::Request& request, Duration patience = 5s) {
     return ask_for(api::Notice{Answer{}}.index(), request, patience, Waiting::in_all).map(take<Answer>);
@@ -68,6 +70,7 @@ class Client {
   Result<api::Notice> ask_for(size_t answer_index, const api::Request& request, Duration patience,
                               Waiting waiting);
   std::optional<api::Notice> decode_next();
+  void count_answer(const api::Notice& notice);
   Result<> flush();
   Result<> pump_when_ready(Instant until);
 
@@ -75,7 +78,8 @@ class Client {
   Clock clock_;
   Bytes unsent_;
   api::Splitter received_{api::kMaxNoticeBytes};
-  std::deque<api::Notice> kept_;  // passed over by ask(); bounded by its patience
+  std::deque<api::Notice> kept_;             // passed over by ask(); bounded by its patience
+  std::map<api::RequestType, size_t> owed_;  // answers that have yet to be read
 };
 
 }  // namespace tidemesh

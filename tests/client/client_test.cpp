@@ -66,6 +66,29 @@ TEST_F(ClientTest, ARefusedQuestionIsAnError) {
   EXPECT_EQ(client->ask<Status>(api::GetStatus{}).error().message, "not now");
 }
 
+TEST_F(ClientTest, AQuestionIsNeverGivenTheAnswerToAnEarlierOne) {
+  const api::Act act{"{}"};
+  ASSERT_FALSE(client->ask<api::Done>(act, 0s));
+  node_says(api::Done{"late"});
+  node_says(api::Refused{api::type_of(act), "second"});
+  const Result<api::Done> second = client->ask<api::Done>(act);
+  ASSERT_FALSE(second);
+  EXPECT_EQ(second.error().message, "second");
+
+  // Nor to one that was only sent. Those answers come as notices.
+  ASSERT_TRUE(client->send(act));
+  node_says(api::Refused{api::type_of(act), "third"});
+  node_says(api::Done{"fourth"});
+  EXPECT_EQ(client->ask<api::Done>(act).value().json, "fourth");
+  EXPECT_EQ(std::get<api::Done>(client->next().value()).json, "late");
+  EXPECT_EQ(std::get<api::Refused>(client->next().value()).reason, "third");
+
+  ASSERT_TRUE(client->send(act));
+  node_says(api::Done{"fifth"});
+  node_says(api::Refused{api::type_of(api::Leave{}), "unsaved"});
+  EXPECT_FALSE(client->ask<api::Done>(api::Leave{}));
+}
+
 TEST_F(ClientTest, PublishingToAStalledNodeFailsRatherThanBlocksOrGrows) {
   const Bytes data(kMaxFrameBytes);
   int taken = 0;
