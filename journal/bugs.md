@@ -136,6 +136,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [publish-clock](bug-publish-clock.md): `tidemesh publish` dated frames by a clock of its own.
 - [old-sps](bug-old-sps.md): `publish --h264` gave a new sender the last one's parameters.
 - [refused-screen](bug-refused-screen.md): A screen share that the node refused hid a camera, and blanked every recording.
+- [sound-lags-for-good](bug-sound-lags-for-good.md): After a feed had stalled once, a recording's sound stayed seconds behind its picture.
+- [feed-dated-early](bug-feed-dated-early.md): After a stall of under a second, a feed's frames were dated that much too early.
+- [own-speech](bug-own-speech.md): `watch --speech` at the node that sent the speech waited for ever.
 - [old-screen](bug-old-screen.md): A new screen share began with the last picture of the one before.
 - [script-not-fetched](bug-script-not-fetched.md): A microphone or a screen that was turned on while the node was down showed as on, and sent nothing.
 - [own-gap](bug-own-gap.md): A client that watched its own node was not told of skipped frames.

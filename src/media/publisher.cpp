@@ -25,13 +25,14 @@ void Publisher::publish(Track track, const FeedFrame& frame) {
   Labeller& labeller = labellers_.at(track);
   const Instant now = client_.now();
   const Instant handed_at = backed_up_since_.value_or(now);
-  const std::optional<FrameInfo> info = labeller.label(frame, handed_at);
+  std::optional<FrameInfo> info = labeller.label(frame, now);
   if (!info) {
     stuck_since_ = stuck_since_.value_or(now);
     if (now - *stuck_since_ > kKeyFramePatience) warn("waiting for a key frame; send one every 2 s (-g 60)");
     return;
   }
   if (info->key) stuck_since_.reset();
+  info->capture_lead = std::max(info->capture_lead - (now - handed_at), Duration{});
   // The next frame's label depends on the answer, which takes well under a millisecond unless
   // the node is catching up.
   const Result<api::Published> published =

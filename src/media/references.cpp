@@ -1,12 +1,13 @@
 #include "media/references.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidemesh::media {
 namespace {
 
 constexpr Duration kMaxCaptureLead = 1s;
-constexpr Duration kDriftPerFrame = 10us;  // lets the feed's clock be 300 ppm slow at 30 frames a second
+constexpr Duration kOriginWindow = 2s;  // longer than the gap between two bursts that can be spaced out
 constexpr size_t kRememberedFrames = 256;
 
 }  // namespace
@@ -31,8 +32,15 @@ std::optional<FrameInfo> Labeller::label(const FeedFrame& frame, Instant now) {
 // Programs hand frames over in bursts. How much later than the promptest each came restores their spacing.
 Duration Labeller::capture_lead(Duration feed_time, Instant now) {
   const Instant origin = now - feed_time;
-  feed_origin_ = std::min(feed_origin_ + kDriftPerFrame, origin);
-  if (origin - feed_origin_ > kMaxCaptureLead) feed_origin_ = origin;  // it stalled, or began again
+  // Only recent frames count. The feed's clock may be slow, or may have stood still for a moment.
+  if (now >= window_began_ + kOriginWindow) {
+    window_began_ = now;
+    feed_origin_ = std::exchange(window_origin_, origin);
+  }
+  window_origin_ = std::min(window_origin_, origin);
+  feed_origin_ = std::min(feed_origin_, origin);
+  // It stalled, or began again.
+  if (origin - feed_origin_ > kMaxCaptureLead) feed_origin_ = window_origin_ = origin;
   return origin - feed_origin_;
 }
 

@@ -24,6 +24,8 @@ class Labeller {
   Codec codec_;
   std::optional<uint16_t> since_reference_;  // frames; nothing while waiting for a key frame
   Instant feed_origin_ = kLongAgo;           // when the feed's clock read zero, going by its promptest frames
+  Instant window_origin_ = kLongAgo;         // the same, going only by those of the present window
+  Instant window_began_ = kLongAgo;
 };
 
 // Lets a video frame through only if all that it needs went through before it.

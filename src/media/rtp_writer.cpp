@@ -15,7 +15,9 @@ constexpr Duration kSpeechJitter = 15ms;
 }  // namespace
 
 std::vector<Bytes> RtpWriter::write(ByteView frame, Instant captured) {
-  time_ = place(frame, captured - origin_);
+  const Duration due = captured - origin_;
+  if (format_.track == Track::speech && !lag_.keeps(due, next_time_ - due)) return {};
+  time_ = place(frame, due);
   std::vector<Bytes> datagrams = format_.pack(frame);
   for (Bytes& datagram : datagrams) {
     payload_bytes_ += static_cast<uint32_t>(datagram.size());

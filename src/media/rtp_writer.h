@@ -4,6 +4,7 @@
 
 #include "media/format.h"
 #include "media/rtp.h"
+#include "media/speech_lag.h"
 
 namespace tidemesh::media {
 
@@ -13,6 +14,7 @@ class RtpWriter {
   // Timestamps count from `origin`, which tracks that belong together must share.
   RtpWriter(const Format& format, Instant origin) : format_(format), origin_(origin) {}
 
+  // Nothing for speech that has to be left out, to keep the rest in step with the picture.
   std::vector<Bytes> write(ByteView frame, Instant captured);
   // RTCP for the frame last written.
   Bytes report() const;
@@ -26,6 +28,7 @@ class RtpWriter {
   Instant origin_;
   Duration time_{};       // of the frame last written
   Duration next_time_{};  // the earliest that the next may have
+  SpeechLag lag_;
   uint32_t packets_ = 0;
   uint32_t payload_bytes_ = 0;
 };

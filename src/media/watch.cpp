@@ -59,6 +59,10 @@ class Watcher {
     while (true) {
       const Result<std::optional<api::Notice>> notice = client_.wait(1s);
       if (!notice) return tl::unexpected{notice.error()};
+      // A node hands over its own speech only to a watch that names it.
+      const auto* welcome = *notice ? std::get_if<api::Welcome>(&**notice) : nullptr;
+      if (welcome && welcome->id == source_)
+        client_.send(Watch{{source_}});  // a failure shows at the next wait
       const auto* frame = *notice ? std::get_if<api::Frame>(&**notice) : nullptr;
       if (!frame || frame->source != source_ || is_screen(*frame)) continue;
       const Result<Sink::Outcome> outcome = pass_on(*frame);

@@ -147,6 +147,12 @@ class Vp8AndOpus(Meeting):
         self.assert_same_vp8("recording.mkv")
         self.assert_same_speech("recording.mkv")
 
+    def test_speech_can_be_watched_at_the_node_that_sends_it(self):
+        self.send("send-vp8")
+        self.start("Drone", "tidemesh watch Drone --speech 6006 > own.sdp")
+        path = self.folder / "own.sdp"
+        self.wait_for(lambda: path.exists() and "m=audio" in path.read_text())
+
 
 class Thumbnail(Meeting):
     def test_it_reaches_a_small_tile_and_the_video_is_unchanged(self):

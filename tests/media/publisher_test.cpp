@@ -42,5 +42,38 @@ TEST(Publisher, FramesThatCameWhileTheNodeKeptOneWaitingAreNotStampedAsFresh) {
   EXPECT_EQ(handed_at(), now);
 }
 
+TEST(Publisher, FramesAreDatedRightlyAfterTheNodeHasKeptOneWaiting) {
+  int ends[2];
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);
+  const Fd node{ends[1]};
+  const Instant start{100s};
+  Instant now = start;
+  Duration each_reading = 100ms;
+  Client client{Fd{ends[0]}, [&] { return std::exchange(now, now + each_reading); }};
+  Publisher publisher{client};
+  ASSERT_TRUE(publisher.turn_on(Track::speech, Codec::opus, {}));
+  const auto captured_at = [&](Duration time) {
+    Bytes bytes;
+    api::encode(api::Published{}, bytes);
+    EXPECT_EQ(write(node.get(), bytes.data(), bytes.size()), std::ssize(bytes));
+    publisher.publish(Track::speech, {Bytes(40), Role::standalone, time});
+    bytes.resize(1000);
+    bytes.resize(static_cast<size_t>(read(node.get(), bytes.data(), bytes.size())));
+    api::Splitter requests{api::kMaxRequestBytes};
+    requests.append(bytes);
+    api::Request last;
+    while (const auto message = requests.next()) last = api::decode_request(*message).value();
+    return std::get<api::Publish>(last).handed_at - std::get<api::Publish>(last).info.capture_lead;
+  };
+
+  captured_at(0ms);
+  each_reading = {};
+  now = start + 700ms;
+  for (Duration time = 20ms; time <= 700ms; time += 20ms) captured_at(time);
+  ASSERT_TRUE(publisher.wait({}, host_now() + 1s));
+  now = start + 720ms;
+  EXPECT_NEAR(to_ms(captured_at(720ms) - start), 720, 1);
+}
+
 }  // namespace
 }  // namespace tidemesh::media

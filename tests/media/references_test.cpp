@@ -58,5 +58,15 @@ TEST(References, FramesHandedOverInABurstKeepTheirSpacing) {
   EXPECT_NEAR(lead_ms(60ms, 9s), 0, 0.1);  // the feed stalled
 }
 
+TEST(References, AFeedThatGoesOnAfterAShortBreakIsSoonDatedRightlyAgain) {
+  Labeller labeller{Codec::opus};
+  Duration lead{};
+  for (Duration time{}; time < 10s; time += 20ms) {
+    const Instant now{time + (time > 3s ? 700ms : 0ms)};
+    lead = labeller.label({.role = Role::standalone, .time = time}, now)->capture_lead;
+  }
+  EXPECT_LT(lead, 1ms);
+}
+
 }  // namespace
 }  // namespace tidemesh::media

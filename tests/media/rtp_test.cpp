@@ -101,6 +101,21 @@ TEST(Rtp, SpeechStaysGaplessThroughJitterButKeepsASilence) {
   EXPECT_THAT(timestamps, testing::ElementsAre(0, 960, 1920, 48'000));
 }
 
+TEST(Rtp, SpeechIsBackInStepSoonAfterABurst) {
+  for (const int burst : {15, 150}) {
+    RtpWriter writer{kOpus, Instant{}};
+    for (int packet = 0; packet < burst; ++packet) writer.write(opus_20ms(), Instant{});
+    for (Duration at = 20ms; at < 2s; at += 20ms) writer.write(opus_20ms(), Instant{at});
+    EXPECT_NEAR(parse_rtp(writer.write(opus_20ms(), Instant{2s}).at(0))->timestamp, 96'000, 2400) << burst;
+  }
+}
+
+TEST(Rtp, SpeechThatAlwaysComesInBatchesIsAllKept) {
+  RtpWriter writer{kOpus, Instant{}};
+  for (int packet = 0; packet < 300; ++packet)
+    ASSERT_EQ(writer.write(opus_20ms(), Instant{packet / 15 * 300ms}).size(), 1) << packet;
+}
+
 std::string complaint(Pipe pipe, const Bytes& frame) {
   for (int i = 0; i < 20; ++i) pipe.pass(frame);
   return pipe.error;
