@@ -11,7 +11,7 @@ namespace tidemesh::recorder {
 inline Instant captured_at(const PlayFrame& frame) { return frame.sent_at - frame.info.capture_lead; }
 
 // Why some of what a member sent is not in the recording.
-enum class Loss { too_slow, undecodable, stalled_disk };
+enum class Loss { too_slow, undecodable, stalled_disk, burst, no_tile };
 
 // One member's video stream, decoded on a thread of its own. A few bytes can take seconds to decode, so
 // nothing here ever has to wait for that. A stream that falls behind keeps its last picture.
@@ -24,7 +24,6 @@ class Feed {
   void add(PlayFrame frame) { waiting_.push_back(std::move(frame)); }
   // Where the camera or the screen is to go, if anywhere.
   void show(bool screen, std::optional<Box> box) { wanted_[screen].box = box; }
-  bool is_shown() const { return wanted_[false].box || wanted_[true].box; }
   // Begins to decode what was captured up to then. False if there is no need, or if it is still busy.
   bool advance(Instant to);
   // True once it is not busy.

@@ -8,9 +8,9 @@ constexpr size_t kRoomBytes = 64 << 20;
 
 }  // namespace
 
-void Handover::put(Scene scene) {
+void Handover::put(Scene scene, Instant from) {
   const std::lock_guard lock{mutex_};
-  scene_ = std::move(scene);
+  scene_ = {std::move(scene), from};
 }
 
 // No source may hold more than is left, so that those who send too much always leave room for the others.
@@ -37,12 +37,12 @@ std::set<PeerId> Handover::take_key_frames_wanted() {
 void Handover::exchange_with(Recording& recording) {
   std::unique_lock lock{mutex_};
   for (const PeerId& source : recording.take_key_frames_wanted()) key_frames_wanted_.insert(source);
-  std::optional<Scene> scene = std::exchange(scene_, std::nullopt);
+  auto scene = std::exchange(scene_, std::nullopt);
   std::vector<PlayFrame> frames = std::exchange(frames_, {});
   const std::set<PeerId> dropped = std::exchange(dropped_, {});
   video_ = speech_ = {};
   lock.unlock();
-  if (scene) recording.set_scene(std::move(*scene));
+  if (scene) recording.set_scene(std::move(scene->first), scene->second);
   for (const PeerId& source : dropped) recording.note_loss(source, Loss::stalled_disk);
   for (PlayFrame& frame : frames) recording.add(std::move(frame));
 }

@@ -10,7 +10,7 @@ namespace tidemesh::recorder {
 // Between the thread that reads the node, which must never be late, and the one that encodes and writes.
 class Handover {
  public:
-  void put(Scene scene);
+  void put(Scene scene, Instant from);
   // False if it is dropped, behind a disk that has stalled.
   bool put(PlayFrame frame);
   std::set<PeerId> take_key_frames_wanted();
@@ -24,7 +24,7 @@ class Handover {
   };
 
   std::mutex mutex_;
-  std::optional<Scene> scene_;
+  std::optional<std::pair<Scene, Instant>> scene_;
   std::vector<PlayFrame> frames_;
   Room video_, speech_;
   std::set<PeerId> key_frames_wanted_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace tidemesh::recorder {
 namespace {
@@ -13,15 +14,21 @@ constexpr int kPicturesPerSecond = 1s / MovieFile::kPictureInterval;
 // A player can seek to any of these.
 constexpr int kPicturesPerKey = 4 * kPicturesPerSecond;
 constexpr int kSoundBitsPerSecond = 80'000;
+// A quarter of an hour of a large grid. With more than this in hand, the recording waits for its disk.
+constexpr size_t kMostUnwrittenBytes = 256 << 20;
 
-int write_all(void* file, uint8_t* bytes, int count) {
-  for (int written = 0; written < count;) {
-    const ssize_t more =
-        write(static_cast<Fd*>(file)->get(), bytes + written, static_cast<size_t>(count - written));
-    if (more < 0 && errno != EINTR) return AVERROR(errno);
-    written += static_cast<int>(std::max<ssize_t>(more, 0));
-  }
+int append(void* unwritten, uint8_t* bytes, int count) {
+  Writer{*static_cast<Bytes*>(unwritten)}.bytes({bytes, static_cast<size_t>(count)});
   return count;
+}
+
+int write_all(int file, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t more = write(file, bytes.data(), bytes.size());
+    if (more < 0 && errno != EINTR) return AVERROR(errno);
+    bytes = bytes.subspan(static_cast<size_t>(std::max<ssize_t>(more, 0)));
+  }
+  return 0;
 }
 
 // Calls `open` with options in the form "key=value:key=value".
@@ -35,8 +42,8 @@ int with_options(const char* text, auto open) {
 
 }  // namespace
 
-Result<std::unique_ptr<MovieFile>> MovieFile::create(const std::filesystem::path& path, Box size) {
-  std::unique_ptr<MovieFile> movie{new MovieFile{path}};
+Result<std::unique_ptr<MovieFile>> MovieFile::create(const std::filesystem::path& path, Box size, Disk disk) {
+  std::unique_ptr<MovieFile> movie{new MovieFile{path, std::move(disk)}};
   return movie->open_encoders(size).and_then([&] { return movie->begin(); }).map([&] {
     return std::move(movie);
   });
@@ -75,8 +82,8 @@ Result<> MovieFile::begin() {
   const std::filesystem::path folder = path_.has_parent_path() ? path_.parent_path() : ".";
   fsync(Fd{open(folder.c_str(), O_RDONLY | O_CLOEXEC)}.get());
 
-  io_.reset(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kIoBytes)), kIoBytes, true, &file_, nullptr,
-                               write_all, nullptr));
+  io_.reset(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kIoBytes)), kIoBytes, true, &unwritten_,
+                               nullptr, append, nullptr));
   format_.reset(avformat_alloc_context());
   format_->oformat = av_guess_format("mp4", nullptr, nullptr);
   format_->pb = io_.get();
@@ -121,18 +128,40 @@ Result<> MovieFile::encode(AVCodecContext& encoder, const AVFrame* frame) {
 }
 
 Result<> MovieFile::save() {
-  const int status = av_write_frame(format_.get(), nullptr);
-  avio_flush(io_.get());
-  if (status < 0 || io_->error < 0) return check(std::min(status, io_->error));
-  return check(fdatasync(file_.get()) < 0 ? AVERROR(errno) : 0);
+  const auto is_busy_after = [&](Duration wait) {
+    return writing_.valid() && writing_.wait_for(wait) == std::future_status::timeout;
+  };
+  return end_fragment().and_then([&]() -> Result<> {
+    if (is_busy_after(0s) && unwritten_.size() < kMostUnwrittenBytes) return {};
+    return begin_writing().and_then(
+        [&] { return is_busy_after(disk_.patience) ? Result<>{} : end_writing(); });
+  });
 }
 
 Result<> MovieFile::finish() {
   return encode(*video_, nullptr)
       .and_then([&] { return encode(*sound_, nullptr); })
-      .and_then([&] { return save(); })
-      .and_then([&] { return check(av_write_trailer(format_.get())); });
+      .and_then([&] { return end_fragment(); })
+      .and_then([&] { return check(av_write_trailer(format_.get())); })
+      .and_then([&] { return begin_writing(); })
+      .and_then([&] { return end_writing(); });
 }
+
+Result<> MovieFile::end_fragment() { return check(av_write_frame(format_.get(), nullptr)); }
+
+// If there is no thread to be had, end_writing() does the work.
+Result<> MovieFile::begin_writing() {
+  avio_flush(io_.get());
+  return end_writing().map([&] {
+    writing_ =
+        std::async(std::launch::async | std::launch::deferred, [this, bytes = std::exchange(unwritten_, {})] {
+          if (const int status = write_all(file_.get(), bytes); status < 0) return status;
+          return disk_.sync(file_.get()) < 0 ? AVERROR(errno) : 0;
+        });
+  });
+}
+
+Result<> MovieFile::end_writing() { return check(writing_.valid() ? writing_.get() : 0); }
 
 Result<> MovieFile::check(int status) const {
   if (status >= 0) return {};

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <filesystem>
+#include <functional>
+#include <future>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -8,6 +12,11 @@
 #include "recorder/picture.h"
 
 namespace tidemesh::recorder {
+
+struct Disk {
+  Duration patience = 1h;  // how long saving waits for it, in real time
+  std::function<int(int)> sync = fdatasync;
+};
 
 // H.264 and AAC in a fragmented MP4. Such a file needs no index at its end, so it plays up to its last
 // fragment however its writer died.
@@ -17,24 +26,33 @@ class MovieFile {
   static constexpr Duration kPictureInterval = 40ms;
 
   // Never replaces a file.
-  static Result<std::unique_ptr<MovieFile>> create(const std::filesystem::path& path, Box size);
+  static Result<std::unique_ptr<MovieFile>> create(const std::filesystem::path& path, Box size,
+                                                   Disk disk = {});
 
   // Times must rise.
   Result<> add_picture(const Picture& picture, Duration at);
   Result<> add_sound(std::span<const float, kSamplesPerRun> samples);
-  // Ends a fragment, and returns once all of the file is on the disk.
+  // Ends a fragment, which another thread writes. What a slow disk is not ready for is kept for the next
+  // time.
   Result<> save();
+  // Returns once all of the file is on the disk.
   Result<> finish();
 
  private:
-  explicit MovieFile(std::filesystem::path path) : path_(std::move(path)) {}
+  MovieFile(std::filesystem::path path, Disk disk) : path_(std::move(path)), disk_(std::move(disk)) {}
   Result<> open_encoders(Box size);
   Result<> begin();
   Result<> encode(AVCodecContext& encoder, const AVFrame* frame);
+  Result<> end_fragment();
+  Result<> begin_writing();
+  Result<> end_writing();
   Result<> check(int status) const;
 
   std::filesystem::path path_;
+  Disk disk_;
   Fd file_;
+  Bytes unwritten_;
+  std::future<int> writing_;  // gives an AVERROR, or zero
   Av<AVCodecContext> video_;
   Av<AVCodecContext> sound_;
   Av<AVIOContext> io_;

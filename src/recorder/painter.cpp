@@ -7,6 +7,13 @@ namespace tidemesh::recorder {
 
 Painter::Painted Painter::paint(const std::vector<PlayFrame>& frames, const Views& wanted) {
   bool whole = true;
+  // What somebody has stopped sharing must not show again when they next share.
+  if (wanted[true].box) {
+    ended_share_.reset();
+  } else if (views_[true].box) {
+    ended_share_ = screen_.share();
+    screen_.clear();
+  }
   for (const PlayFrame& frame : frames) {
     if (broken_off_) break;
     whole &= media::is_screen(frame) ? decode_screen(frame) : decode_camera(frame);
@@ -37,8 +44,8 @@ bool Painter::decode_camera(const PlayFrame& frame) {
 
 bool Painter::decode_screen(const PlayFrame& frame) {
   const std::optional<media::ScreenFrame> patches = media::read_screen_frame(frame.data);
-  if (!patches) return true;
-  screen_.paint(*patches);
+  if (!patches || patches->share == ended_share_) return true;
+  screen_.paint(*patches, frame.sent_at);
   views_[true].picture.reset();
   return screen_.whole();
 }

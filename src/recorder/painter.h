@@ -42,6 +42,7 @@ class Painter {
   std::optional<Decoder> decoder_;
   Av<AVFrame> camera_;
   ScreenCopy screen_;
+  std::optional<uint16_t> ended_share_;  // its last frames may come after the news of its end
   std::array<Scaler, 2> scalers_;
   Views views_;
 };

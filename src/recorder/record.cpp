@@ -39,6 +39,7 @@ class Listener {
       for (const PeerId& source : handover_.take_key_frames_wanted())
         client_.send(api::RequestKeyFrame{source});
     }
+    if (screen_.is_stalled(api_now()) != widened_) choose_scene();
     return client_.wait(10 * kTurn).map([this](std::optional<api::Notice> notice) {
       if (notice) std::visit([this](auto& which) { handle(std::move(which)); }, *notice);
     });
@@ -48,23 +49,41 @@ class Listener {
   void handle(api::Welcome welcome) { self_ = welcome.id; }
   void handle(api::Frame frame) {
     frame.sent_at = std::min(frame.sent_at, frame.read_at);  // whatever its source claims
+    if (media::is_screen(frame)) screen_.on_screen_frame(frame.read_at, frame.source);
     handover_.put(std::move(frame));
   }
-  void handle(const api::MeetingState& state) {
-    Scene scene = scene_of(state.json, grid_).value_or(Scene{.title = "Not in the meeting"});
+  void handle(api::MeetingState state) {
+    meeting_ = std::move(state.json);
+    choose_scene();
+  }
+  void handle(const auto&) {}
+
+  // A screen that has stalled keeps only a tile among the cameras.
+  void choose_scene() {
+    const Instant now = api_now();
+    const auto read = [&](bool grid) {
+      return scene_of(meeting_, grid).value_or(Scene{.title = "Not in the meeting"});
+    };
+    Scene scene = read(grid_);
+    screen_.follow(now, scene);
+    widened_ = screen_.is_stalled(now);
+    if (widened_) scene = read(true);
     // Watching its own node brings what this user says and shows.
     Watch watch{{self_}};
     for (const Scene::Subject& subject : scene.subjects) watch.cameras.push_back(subject.id);
-    handover_.put(std::move(scene));
+    const bool is_first = watch_.cameras.empty();
+    handover_.put(std::move(scene), is_first ? kLongAgo : now);
     if (std::exchange(watch_, watch) != watch) client_.send(watch);  // a failure shows at the next wait
   }
-  void handle(const auto&) {}
 
   Client& client_;
   Handover& handover_;
   bool grid_;
   PeerId self_;
   Watch watch_;
+  std::string meeting_;
+  ScreenWatch screen_;
+  bool widened_ = false;
   Instant asked_at_ = kLongAgo;
 };
 
@@ -77,7 +96,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   if (const auto told = client->ask<api::Done>(api::Act{R"({"do":"record"})"}); !told)
     return tl::unexpected{told.error()};
   const Box size{0, 0, options.height * 16 / 9, options.height};
-  const Result<std::unique_ptr<MovieFile>> file = MovieFile::create(options.file, size);
+  const Result<std::unique_ptr<MovieFile>> file = MovieFile::create(options.file, size, {.patience = 0s});
   if (!file) return tl::unexpected{file.error()};
   client->send(api::FollowMeeting{});
   fmt::print("Recording to {}. Everybody in the meeting can see that. Ctrl-C ends it.\n",

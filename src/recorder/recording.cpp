@@ -18,23 +18,44 @@ constexpr size_t kMaxWarnings = 4096;
 // A gap with nothing to record that is longer than this is cut to the second figure.
 constexpr Duration kLongestGap = 1min;
 constexpr Duration kCutGap = 2s;
+constexpr Duration kGapWorthTelling = kCutGap + Recording::kLag;
 
 int64_t samples_in(Duration time) { return time.count() * kSampleRate / 1'000'000; }
 
 const char* words_for(Loss loss) {
   if (loss == Loss::too_slow) return "this machine cannot decode their video in time";
   if (loss == Loss::undecodable) return "their camera's pictures are damaged, or need too much memory";
+  if (loss == Loss::no_tile) return "there are more cameras and screens than the picture has tiles";
+  if (loss == Loss::burst) return "more of their speech came at once than there is time for";
   return "the disk or the encoder has stalled";
 }
 
 }  // namespace
 
-void Recording::set_scene(Scene scene) {
-  scene_ = std::move(scene);
+// Its feeds are made at once, to take the frames that come before the movie has got that far.
+void Recording::set_scene(Scene scene, Instant from) {
+  for (const Scene::Subject& subject : scene.subjects) {
+    if (feeds_.size() < kMaxFeeds) feeds_.try_emplace(subject.id);
+  }
+  coming_.emplace_back(from, std::move(scene));
+}
+
+void Recording::follow_scenes(Instant to) {
+  if (coming_.empty() || coming_.front().first > to) return;
+  for (; !coming_.empty() && coming_.front().first <= to; coming_.pop_front())
+    scene_ = std::move(coming_.front().second);
   tiles_ = arrange(scene_.subjects.size(), size_);
   for (auto& [id, feed] : feeds_) {
     for (const bool screen : {false, true}) feed.show(screen, std::nullopt);
   }
+  std::set<PeerId> wanted;
+  for (const Scene::Subject& subject : scene_.subjects) wanted.insert(subject.id);
+  for (const auto& [from, scene] : coming_) {
+    for (const Scene::Subject& subject : scene.subjects) wanted.insert(subject.id);
+  }
+  // One that is busy stays, or a member would get a new thread whenever it turned its camera on.
+  for (auto at = feeds_.begin(); at != feeds_.end();)
+    at = !wanted.contains(at->first) && at->second.wait_until({}) ? feeds_.erase(at) : std::next(at);
   for (size_t at = 0; at < tiles_.size(); ++at) {
     const auto& [id, screen] = scene_.subjects[at];
     if (feeds_.contains(id) || feeds_.size() < kMaxFeeds) {
@@ -43,9 +64,7 @@ void Recording::set_scene(Scene scene) {
       note_loss(id, Loss::too_slow);
     }
   }
-  // One that is busy stays, or a member would get a new thread whenever it turned its camera on.
-  for (auto at = feeds_.begin(); at != feeds_.end();)
-    at = !at->second.is_shown() && at->second.wait_until({}) ? feeds_.erase(at) : std::next(at);
+  for (const PeerId& id : scene_.left_out) note_loss(id, Loss::no_tile);
 }
 
 void Recording::add(PlayFrame frame) {
@@ -53,7 +72,8 @@ void Recording::add(PlayFrame frame) {
     if (const auto feed = feeds_.find(frame.source); feed != feeds_.end()) feed->second.add(std::move(frame));
   } else if (frame.info.codec == Codec::opus) {
     cut_gap_before(captured_at(frame));
-    sound_.add(frame.source, samples_in(captured_at(frame) - start_), frame.data);
+    if (!sound_.add(frame.source, samples_in(captured_at(frame) - start_), frame.data))
+      note_loss(frame.source, Loss::burst);
   }
 }
 
@@ -71,6 +91,10 @@ Result<> Recording::advance(Instant now) {
   cut_gap_before(now);
   const Duration time = now - kLag - start_;
   if (time < next_picture_) return {};
+  if (const Duration gap = time - next_picture_; gap > kGapWorthTelling && !std::exchange(told_of_gap_, true))
+    warnings_.push_back(fmt::format("the file has {:.0f} s without a picture: {}", to_seconds(gap),
+                                    words_for(Loss::stalled_disk)));
+  follow_scenes(start_ + time);
   decode(start_ + time);
   // Some players want the first picture at the very beginning.
   Result<> done = file_.add_picture(draw(), next_picture_ == 0s ? 0s : time);

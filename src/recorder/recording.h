@@ -21,7 +21,8 @@ class Recording {
   Recording(MovieFile& file, Box size, Instant start, Duration patience = 1h)
       : file_(file), size_(size), start_(start), patience_(patience) {}
 
-  void set_scene(Scene scene);
+  // For what is captured from then on.
+  void set_scene(Scene scene, Instant from = kLongAgo);
   void add(PlayFrame frame);
   // If it is called late, pictures are left out. Sound never is, but a minute or more with no call and no
   // sound is cut short.
@@ -36,6 +37,7 @@ class Recording {
 
  private:
   void cut_gap_before(Instant next);
+  void follow_scenes(Instant to);
   void decode(Instant to);
   Picture draw();
   void label(Picture& canvas, const std::string& text, Box tile, bool at_top);
@@ -45,7 +47,8 @@ class Recording {
   Instant start_;
   Duration patience_;
   Scene scene_;
-  std::vector<Box> tiles_;  // of its subjects
+  std::deque<std::pair<Instant, Scene>> coming_;  // those of the last kLag
+  std::vector<Box> tiles_;                        // of its subjects
   SoundMix sound_;
   std::map<PeerId, Feed> feeds_;
   std::map<std::pair<std::string, int>, Picture> labels_;  // by their text and their tile's width
@@ -53,6 +56,7 @@ class Recording {
   std::vector<std::string> warnings_;
   Duration next_picture_{};
   Duration saved_{};
+  bool told_of_gap_ = false;
 };
 
 }  // namespace tidemesh::recorder

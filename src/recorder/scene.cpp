@@ -2,12 +2,17 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 namespace tidemesh::recorder {
 namespace {
 
 constexpr size_t kMaxTiles = 49;
 constexpr int kGapPx = 4;
+// A screen is repeated for as long as it is shared. The page calls it stalled after as long.
+constexpr Duration kStalledAfter = 3s;
+// Longer than that, so that a screen which only trickles in does not come and go.
+constexpr Duration kBackAfter = 4s;
 
 Scene read_scene(const nlohmann::json& meeting, bool grid) {
   Scene scene{.title = meeting.value("title", "")};
@@ -30,7 +35,8 @@ Scene read_scene(const nlohmann::json& meeting, bool grid) {
   }
   scene.subjects = std::move(screens);
   scene.subjects.insert(scene.subjects.end(), cameras.begin(), cameras.end());
-  scene.subjects.resize(std::min(scene.subjects.size(), kMaxTiles));
+  for (; scene.subjects.size() > kMaxTiles; scene.subjects.pop_back())
+    scene.left_out.push_back(scene.subjects.back().id);
   return scene;
 }
 
@@ -44,6 +50,23 @@ std::optional<Scene> scene_of(std::string_view meeting_json, bool grid) {
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
+}
+
+void ScreenWatch::follow(Instant now, const Scene& scene) {
+  const bool alone = scene.subjects.size() == 1 && scene.subjects[0].screen;
+  const std::optional<PeerId> sharer = alone ? std::optional{scene.subjects[0].id} : std::nullopt;
+  if (std::exchange(sharer_, sharer) == sharer) return;
+  came_at_ = now;
+  stalled_at_ = kLongAgo;
+}
+
+void ScreenWatch::on_screen_frame(Instant now, const PeerId& source) {
+  if (source != sharer_) return;
+  if (now - std::exchange(came_at_, now) > kStalledAfter) stalled_at_ = now;
+}
+
+bool ScreenWatch::is_stalled(Instant now) const {
+  return sharer_ && (now - came_at_ > kStalledAfter || now - stalled_at_ < kBackAfter);
 }
 
 std::vector<Box> arrange(size_t count, Box within) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "recorder/picture.h"
 
 namespace tidemesh::recorder {
@@ -21,11 +22,26 @@ struct Scene {
   std::string title;
   std::map<PeerId, std::string> names;  // of everybody
   std::vector<Subject> subjects;
+  std::vector<PeerId> left_out;  // for want of tiles
 };
 
 // From the local API's `meeting` notice: a shared screen, or else the spotlight, or else all cameras.
 // With `grid`, all of them at once. Nothing if this node is not admitted, or the notice makes no sense.
 std::optional<Scene> scene_of(std::string_view meeting_json, bool grid);
+
+// Notices when a screen that fills the picture has stopped coming, as when its sharer's node has died.
+class ScreenWatch {
+ public:
+  // With the scene that the meeting calls for.
+  void follow(Instant now, const Scene& scene);
+  void on_screen_frame(Instant now, const PeerId& source);
+  bool is_stalled(Instant now) const;
+
+ private:
+  std::optional<PeerId> sharer_;
+  Instant came_at_ = kLongAgo;
+  Instant stalled_at_ = kLongAgo;
+};
 
 // The largest boxes of 16:9 that `count` tiles can have, about the middle of the picture.
 std::vector<Box> arrange(size_t count, Box within);

@@ -1,6 +1,7 @@
 #include "recorder/screen_copy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidemesh::recorder {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 using media::kScreenBlockPx;
 
 constexpr uint8_t kBlank = 52;
+// Versions are counted in one byte. This is well short of the time in which one could come round.
+constexpr Duration kForgetAfter = 15s;
 
 Box box_of(int column, int row) {
   return {column * kScreenBlockPx, row * kScreenBlockPx, kScreenBlockPx, kScreenBlockPx};
@@ -15,9 +18,10 @@ Box box_of(int column, int row) {
 
 }  // namespace
 
-void ScreenCopy::paint(const media::ScreenFrame& frame) {
+void ScreenCopy::paint(const media::ScreenFrame& frame, Instant sent_at) {
   const Box whole{0, 0, frame.width, frame.height};
-  if (!picture_ || picture_->box() != whole || share_ != frame.share) {
+  const bool is_old = sent_at - std::exchange(painted_at_, sent_at) > kForgetAfter;
+  if (!picture_ || picture_->box() != whole || share_ != frame.share || is_old) {
     picture_.emplace(frame.width, frame.height).fill(whole, kBlank);
     held_.assign(frame.versions.size(), std::nullopt);
     share_ = frame.share;

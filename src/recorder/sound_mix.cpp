@@ -8,8 +8,6 @@ namespace {
 
 // Packets are joined end to end while their capture times agree this well, which a lost one upsets.
 constexpr int64_t kSameBreath = kSampleRate * 15 / 1000;
-// A source that sends more sound than there is time for loses the excess, before it is decoded.
-constexpr int64_t kMostBehind = kSampleRate / 2;
 constexpr int64_t kUsualPacket = kSampleRate / 50;
 constexpr int64_t kForgetAfter = 10 * kSampleRate;
 constexpr float kAudible = 0.02f;
@@ -17,17 +15,21 @@ constexpr float kAudible = 0.02f;
 constexpr float kCeiling = 0.7f;
 constexpr float kReleasePerSample = 1 / (0.2f * kSampleRate);
 
+Duration time_of(int64_t samples) { return Duration{samples * 1'000'000 / kSampleRate}; }
+
 }  // namespace
 
-void SoundMix::add(const PeerId& source, int64_t place, ByteView packet) {
+bool SoundMix::add(const PeerId& source, int64_t place, ByteView packet) {
   Voice& voice = voices_[source];
   const int64_t wanted = std::max(place, taken_);
   const int64_t start = voice.end >= taken_ && wanted < voice.end + kSameBreath ? voice.end : wanted;
-  if (std::max(start, voice.damaged_until) > wanted + kMostBehind) return;
+  // A source that sends more sound than there is time for loses the excess, before it is decoded.
+  const Duration lag = time_of(std::max(start, voice.damaged_until) - wanted);
+  if (!voice.lag.keeps(time_of(wanted), lag)) return lag <= media::SpeechLag::kMost;
   const Av<AVFrame> sound = voice.decoder.decode(packet);
   if (!sound || sound->format != AV_SAMPLE_FMT_FLTP) {
     voice.damaged_until = std::max(voice.damaged_until, wanted) + kUsualPacket;
-    return;
+    return true;
   }
   voice.end = start + sound->nb_samples;
   ahead_.resize(std::max(ahead_.size(), static_cast<size_t>(voice.end - taken_)));
@@ -37,6 +39,7 @@ void SoundMix::add(const PeerId& source, int64_t place, ByteView packet) {
     if (std::abs(sample) > kAudible) voice.loud_until = voice.end;
     *to++ += std::isfinite(sample) ? sample : 0;
   }
+  return true;
 }
 
 void SoundMix::take(std::span<float> out) {

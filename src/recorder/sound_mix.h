@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/frame.h"
+#include "media/speech_lag.h"
 #include "recorder/av.h"
 
 namespace tidemesh::recorder {
@@ -12,7 +13,8 @@ namespace tidemesh::recorder {
 class SoundMix {
  public:
   // A packet of Opus. One that comes too late for its place is played at once, and those after it follow on.
-  void add(const PeerId& source, int64_t place, ByteView packet);
+  // False if it is left out as part of a long burst.
+  bool add(const PeerId& source, int64_t place, ByteView packet);
   // The next samples, turned down wherever they would clip.
   void take(std::span<float> out);
 
@@ -28,6 +30,7 @@ class SoundMix {
     int64_t end = 0;
     int64_t damaged_until = 0;  // packets that give no sound count as time too
     std::optional<int64_t> loud_until;
+    media::SpeechLag lag;
   };
 
   std::map<PeerId, Voice> voices_;

@@ -146,6 +146,14 @@ class RecordingTest : public testing::Test {
   void show(const PeerId& source, uint8_t level) {
     send(source, Track::video, {.key = true, .codec = Codec::vp8}, grey("libvpx", level));
   }
+  // A screen of two blocks, with a patch for one of them.
+  void patch(uint8_t sharing, uint8_t column, uint8_t level) {
+    const Bytes webp = grey("libwebp", level);
+    Bytes data{'T', 'M', 'S', '1', sharing, 0, 0, 1, 128, 0, 1, 1, 1, column, 0, 1, 1};
+    Writer{data}.u16(static_cast<uint16_t>(webp.size()));
+    Writer{data}.bytes(webp);
+    send(kAda, Track::video, {}, data);
+  }
   void run_for(Duration time, const std::map<PeerId, Tone*>& voices = {}) {
     for (const Instant end = now + time; now < end; now += 20ms) {
       for (const auto& [id, tone] : voices)
@@ -260,6 +268,101 @@ TEST_F(RecordingTest, ABlockOfAScreenWhoseChangeWasMissedIsBlankAndIsAskedFor) {
   EXPECT_NEAR(movie.grey_at(500ms, 480, 180), 200, 4);
   EXPECT_NEAR(movie.grey_at(1500ms, 160, 180), 200, 4);
   EXPECT_LT(movie.grey_at(1500ms, 480, 180), 60);
+}
+
+TEST_F(RecordingTest, ANewSharingNeverBeginsWithThePictureOfTheLast) {
+  recording.set_scene({.subjects = {{kAda, true}}});
+  patch(1, 0, 200);
+  run_for(1s);
+  recording.set_scene({.subjects = {{kAda}}});
+  patch(1, 0, 200);  // it comes after the news that the sharing has ended
+  run_for(1s);
+  recording.set_scene({.subjects = {{kAda, true}}});
+  run_for(1s);
+  patch(2, 0, 120);
+  run_for(1s);
+  const Movie movie = finish();
+  EXPECT_NEAR(movie.grey_at(300ms, 160, 180), 200, 4);
+  for (Duration at = 1100ms; at < 2900ms; at += 100ms) EXPECT_LT(movie.grey_at(at, 160, 180), 60);
+  EXPECT_NEAR(movie.grey_at(3200ms, 160, 180), 120, 4);
+}
+
+// The left block has changed 256 times meanwhile.
+TEST_F(RecordingTest, AScreenIsForgottenBeforeItsVersionsCanComeRound) {
+  recording.set_scene({.subjects = {{kAda, true}}});
+  patch(1, 0, 200);
+  run_for(1s);
+  now += 30s;
+  patch(1, 1, 120);
+  run_for(1s);
+  const Movie movie = finish();
+  EXPECT_LT(movie.grey_at(31'500ms, 160, 180), 60);
+  EXPECT_NEAR(movie.grey_at(31'500ms, 480, 180), 120, 4);
+}
+
+TEST_F(RecordingTest, AVoiceIsBackInStepSoonAfterABurstAndWhatWasLeftOutIsTold) {
+  Tone low{500, 0.3f}, high{1200, 0.3f};
+  for (int packet = 0; packet < 100; ++packet)
+    send(kAda, Track::speech, {.codec = Codec::opus}, low.next_packet());
+  run_for(2s, {{kAda, &low}});
+  run_for(1s, {{kAda, &high}});
+  EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(HasSubstr("speech")));
+  EXPECT_NEAR(finish().level_at(2120ms, 1200), 0.3, 0.05);
+}
+
+TEST_F(RecordingTest, ASceneBeginsWithWhatWasCapturedAsItBegan) {
+  recording.set_scene({.subjects = {{kAda}}});
+  show(kAda, 100);
+  run_for(1s);
+  recording.set_scene({.subjects = {{kBo}}}, now);
+  show(kBo, 200);
+  run_for(1s);
+  const Movie movie = finish();
+  EXPECT_NEAR(movie.grey_at(900ms, 320, 180), 100, 4);
+  EXPECT_NEAR(movie.grey_at(1080ms, 320, 180), 200, 4);
+}
+
+TEST_F(RecordingTest, GoesOnWhileItsDiskHangsAndLosesNothing) {
+  std::filesystem::remove(path);
+  std::promise<void> over;
+  const std::shared_future<void> hang = over.get_future();
+  std::atomic<bool> was_waited_for = false;
+  const auto sync = [&](int) {
+    if (!was_waited_for) was_waited_for = hang.wait_for(60s) == std::future_status::timeout;
+    return 0;
+  };
+  const auto slow = MovieFile::create(path, kSize, {0s, sync}).value();
+  Recording onto_slow{*slow, kSize, kStart};
+  for (; now < kStart + 3s; now += 20ms) ASSERT_TRUE(onto_slow.advance(now));
+  over.set_value();
+  ASSERT_TRUE(onto_slow.finish(now));
+  EXPECT_FALSE(was_waited_for);
+  EXPECT_GE(play(path).pictures.size(), 74);
+}
+
+TEST_F(RecordingTest, ADiskThatFailsEndsIt) {
+  std::filesystem::remove(path);
+  const auto broken = MovieFile::create(path, kSize, {0s, [](int) { return errno = EIO, -1; }}).value();
+  EXPECT_THAT(Recording(*broken, kSize, kStart).finish(now + 1s).error().message, HasSubstr("cannot write"));
+}
+
+TEST_F(RecordingTest, SaysForWhomTheGridHasNoTile) {
+  std::string people;
+  for (uint8_t number = 10; number < 60; ++number) {
+    people += fmt::format(R"({}{{"id":"{}","name":"No. {}","camera":true}})", people.empty() ? "" : ",",
+                          PeerId{{number}}.to_string(), number);
+  }
+  recording.set_scene(
+      scene_of(R"({"standing":"admitted","spotlight":null,"people":[)" + people + "]}", true).value());
+  run_for(600ms);
+  EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(testing::ContainsRegex("No. 59.*tiles")));
+}
+
+TEST_F(RecordingTest, SaysSoIfItHasLeftOutSecondsOfPictures) {
+  run_for(1s);
+  now += 5s;
+  run_for(1s);
+  EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(HasSubstr("5 s without a picture")));
 }
 
 TEST_F(RecordingTest, RubbishFromAMemberSpoilsNothing) {
@@ -397,6 +500,25 @@ TEST(SoundMix, DoesNotDecodeMoreOfAVoiceThanThereIsTimeFor) {
 
 TEST_F(RecordingTest, NeverReplacesAFile) {
   EXPECT_THAT(MovieFile::create(path, kSize).error().message, HasSubstr("exists"));
+}
+
+TEST(ScreenWatch, AScreenThatStopsComingIsStalledUntilItHasComeSteadilyAgain) {
+  ScreenWatch watch;
+  Instant now = kStart;
+  const auto stalled_after = [&](Duration time, const PeerId& sender) {
+    for (const Instant end = now + time; now < end; now += 100ms) {
+      watch.follow(now, {.subjects = {{kAda, true}}});
+      watch.on_screen_frame(now, sender);
+    }
+    return watch.is_stalled(now);
+  };
+  EXPECT_FALSE(stalled_after(10s, kAda));
+  EXPECT_FALSE(stalled_after(2s, kBo));
+  EXPECT_TRUE(stalled_after(2s, kBo));
+  EXPECT_TRUE(stalled_after(1s, kAda));
+  EXPECT_FALSE(stalled_after(4s, kAda));
+  watch.follow(now, {.subjects = {{kAda}}});
+  EXPECT_FALSE(watch.is_stalled(now + 1min));
 }
 
 TEST(Scene, IsAScreenOrElseTheSpotlightOrElseAllCameras) {
