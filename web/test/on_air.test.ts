@@ -9,15 +9,16 @@ import { open } from "./harness/chairing";
 import { scratchFolder, startNode, stop, tidemesh } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { installSlides } from "./harness/slides";
-import { Tap } from "./harness/tap";
+import { jsonMessage, Tap } from "./harness/tap";
 
 const GET_CLOCK = 12;
 
-const passANight = (page: Page) =>
-  page.evaluate(() => {
+const pass = (page: Page, ms: number) =>
+  page.evaluate((ms) => {
     const now = Date.now;
-    Date.now = () => now() + 12 * 3600_000;
-  });
+    Date.now = () => now() + ms;
+  }, ms);
+const passANight = (page: Page) => pass(page, 12 * 3600_000);
 
 test("a tab that is left on the air", async (t) => {
   const state = scratchFolder();
@@ -82,6 +83,31 @@ test("a tab that is left on the air", async (t) => {
     await button(ada, "Unmute").waitFor();
     await button(ada, "Start camera").waitFor();
     await button(ada, "Share screen").waitFor();
+  });
+
+  await t.test("nor after a minute in which its node was cut off, though it may wait alone", async () => {
+    await goOnAir();
+    let links = 0;
+    let told = 0;
+    tap.toPage = (message, notice) => {
+      if (notice?.type !== "status") return message;
+      told++;
+      return jsonMessage(message[0]!, { ...JSON.parse(message.subarray(1).toString()), links });
+    };
+    const aWhile = async (before = told) => eventually("it is in touch", () => told > before + 3);
+    async function passOverAMinute() {
+      for (let step = 0; step < 3; step++) await aWhile().then(() => pass(ada, 25_000));
+      await aWhile();
+    }
+    await passOverAMinute();
+    assert.ok(await button(ada, "Stop camera").isVisible());
+    links = 1;
+    await aWhile();
+    links = 0;
+    await passOverAMinute();
+    await ada.getByText("has turned your camera, microphone and screen off").waitFor();
+    await button(ada, "Start camera").waitFor();
+    tap.toPage = (message) => message;
   });
 
   await t.test("nor when the browser has kept it for the Back button", async () => {

@@ -1,6 +1,6 @@
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
-import type { OwnFrame } from "../node/model";
+import type { OwnFrame, Status } from "../node/model";
 import { ScreenSender } from "../screen/sender";
 import { Signal } from "../signal";
 import { Sitting } from "../sitting";
@@ -32,6 +32,11 @@ export class OwnMedia {
   private onAir = false;
   private announced = { showing: false, audible: false, sharing: false };
   private retry = 0;
+  private hasGuests = false;
+  /** Since all was last off. */
+  private hadCompany = false;
+  /** The node answers, but is out of the meeting. */
+  private cutOff = false;
 
   constructor(private readonly node: Connection) {
     this.camera.changed.listen(() => this.followCamera());
@@ -42,7 +47,9 @@ export class OwnMedia {
       this.video?.requestKeyFrame(size);
       if (size === "video") this.sharing?.repeat();
     });
-    node.heard.listen(() => this.sitting.renew());
+    node.meeting.listen(({ people }) => (this.hasGuests = people.some(({ guest }) => guest)));
+    node.status.listen((status) => this.followCompany(status));
+    node.heard.listen(() => (this.cutOff ? this.sitting.check() : this.sitting.renew()));
     setInterval(() => (this.anyWanted ? this.sitting.check() : this.sitting.renew()), CHECK_MS);
     // Another tab or tool holds a track. It may let go at any time.
     node.trackRefused.listen(() => {
@@ -84,6 +91,13 @@ export class OwnMedia {
 
   private turnAllOff(): void {
     for (const input of [this.camera, this.microphone, this.screen]) void input.turn(false);
+  }
+
+  /** A host may wait alone for the others. One that has lost them cannot tell a cut from their leaving. */
+  private followCompany({ joined, links }: Status): void {
+    const hasCompany = links > 0 || this.hasGuests;
+    this.hadCompany = hasCompany || (this.hadCompany && this.anyWanted);
+    this.cutOff = !joined || (this.hadCompany && !hasCompany);
   }
 
   private endSitting(): void {
