@@ -31,6 +31,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [ask-one-behind](bug-ask-one-behind.md): After a time-out, the client library gave each request the answer to the one before.
 - [slow-disk-drops-pictures](bug-slow-disk-drops-pictures.md): A recording dropped its pictures while it waited for the disk.
 - [recording-lacks-cameras](bug-recording-lacks-cameras.md): A recording left cameras out and said nothing.
+- [guests-hand-rises](bug-guests-hand-rises.md): A guest's hand that a chair had lowered went up again.
+- [guests-signal-dropped](bug-guests-signal-dropped.md): A guest's signal that came too fast was lost.
 - [backlog-stamped-fresh](bug-backlog-stamped-fresh.md): A feed's frames that had waited behind a held one were stamped as fresh.
 - [guest-says-it-twice](bug-guest-says-it-twice.md): A guest could be led to send a message twice.
 - [new-link-strands](bug-new-link-strands.md): A chair who was first in, and replaced the link, sent members to the waiting room.
@@ -143,6 +145,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [feed-dated-early](bug-feed-dated-early.md): After a stall of under a second, a feed's frames were dated that much too early.
 - [own-speech](bug-own-speech.md): `watch --speech` at the node that sent the speech waited for ever.
 - [old-screen-recorded](bug-old-screen-recorded.md): A recording began a new screen share with the last picture of the one before.
+- [guest-misses-uncounted](bug-guest-misses-uncounted.md): A guest did not count the frames of a long gap as missed.
 - [old-screen](bug-old-screen.md): A new screen share began with the last picture of the one before.
 - [script-not-fetched](bug-script-not-fetched.md): A microphone or a screen that was turned on while the node was down showed as on, and sent nothing.
 - [own-gap](bug-own-gap.md): A client that watched its own node was not told of skipped frames.

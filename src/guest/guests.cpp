@@ -231,11 +231,22 @@ void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry)
   if (!guest.is_here() || entry.author != guest.hosting->pass.who) return;
   const bool is_chat = entry.as<meeting::Chat>();
   if (is_chat && guest.receipts.is_full()) return;
+  // A page says each signal once, and gets no answer. So the last of each kind waits until it can be taken.
+  if (const meeting::Signal* signal = entry.as<meeting::Signal>()) {
+    const meeting::Signal::Kind kind = signal->kind;
+    guest.signals.insert_or_assign(kind, std::move(entry));
+    return submit_signals(now, guest);
+  }
   const meeting::EntryId message = entry.id;
   const Result<> done = afford(now, guest.work) ? meeting_.submit(now, std::move(entry))
                                                 : fail("you are sending too fast; wait a moment");
   if (is_chat) guest.receipts.add(now, message, done);
   give_receipts(now, id, guest);
+}
+
+void Guests::submit_signals(Instant now, Guest& guest) {
+  while (!guest.signals.empty() && guest.is_here() && afford(now, guest.work))
+    (void)meeting_.submit(now, std::move(guest.signals.extract(guest.signals.begin()).mapped()));
 }
 
 void Guests::give_receipts(Instant now, GuestId id, Guest& guest) {
@@ -351,6 +362,7 @@ void Guests::handle_timeout(Instant now) {
       dismiss(now, id, guest, Answer::Verdict::displaced);
     if (!meeting_.is_admitted() || needs_another_run(now, guest))
       dismiss(now, id, guest, Answer::Verdict::no_room);
+    submit_signals(now, guest);
     give_receipts(now, id, guest);
     if (guest.is_owed_doors && may_know_doors(guest)) send_greeting(id, guest);
     if (guest.is_here()) follow_tracks(now, id, guest);

@@ -97,6 +97,7 @@ class Guests {
     Instant arrived_at = kLongAgo;
     std::vector<RunTag> present_at_arrival{};  // of the members, in order
     OwedReceipts receipts;
+    std::map<meeting::Signal::Kind, meeting::Entry> signals;  // that came too fast
 
     std::optional<Watch> watch;
     Downlink downlink;
@@ -133,6 +134,7 @@ class Guests {
   void see_off(Instant now, Guest& guest);
   void dismiss(Instant now, GuestId id, Guest& guest, Answer::Verdict why);
   void submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry);
+  void submit_signals(Instant now, Guest& guest);
   void give_receipts(Instant now, GuestId id, Guest& guest);
   void publish(Instant now, Guest& guest, const Publish& published);
   bool may_send(const Guest& guest, Track track) const;

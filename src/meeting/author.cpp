@@ -97,8 +97,10 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   const Identity signer{for_organiser ? *organiser_key_ : seed_};
   Result<Stamp> stamp = stamp_for(log_, signer.id(), *orders, common_date_.from(log_, at.today));
   if (!stamp) return tl::unexpected{stamp.error()};
-  // A hand may have gone up by a clock that is ahead of this one.
-  if (action.verb == Verb::lower_hand) stamp = std::max(*stamp, log_.next_stamp(Section::signals, at.today));
+  // A hand may have gone up by a clock that is ahead of this one. And a guest that has yet to hear of this
+  // order signs its hand again at each new host, with the next stamp.
+  if (action.verb == Verb::lower_hand)
+    stamp = std::max(*stamp, log_.next_stamp(Section::signals, at.today) + kRoomForCorrections);
   if (!orders_.take(at.now)) return fail("you are giving orders too fast; wait a moment");
 
   const std::optional<Unheard> unheard = ghosts_.unheard(action, common_date_.from(log_, at.today),

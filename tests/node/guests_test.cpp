@@ -65,6 +65,35 @@ TEST_F(Guests, AreSentOnAtOnceByAHostThatLeavesOrIsRemoved) {
   for (const Guest& guest : guests) EXPECT_EQ(guest.verdict, Verdict::no_room);
 }
 
+TEST_F(Guests, TheLastOfTooManySignalsHolds) {
+  using meeting::Signal;
+  Guest& guest = add(1);
+  run_for(1s);
+  for (int turn = 0; turn < 100; ++turn)
+    guest.send(now, guest.entry(now, Signal{Signal::Kind::hand, guest.pass.run, true}));
+  guest.send(now, guest.entry(now, Signal{Signal::Kind::hand, guest.pass.run, false}));
+  run_for(2s);
+  EXPECT_TRUE(chair().meeting().view(now).hands.empty());
+}
+
+// The page signs a raised hand again at each new host, with the next stamp.
+TEST_F(Guests, AHandThatWasLoweredStaysDownWhenItIsRestatedAfterAFastClock) {
+  using meeting::Signal;
+  Guest& guest = add(1);
+  run_for(1s);
+  const auto raise = [&](meeting::Stamp stamp) {
+    guest.send(now, guest::Submit{meeting::Entry::sign(guest.identity, chair().meeting().log().key(), stamp,
+                                                       Signal{Signal::Kind::hand, guest.pass.run, true})});
+    run_for(1s);
+    return !chair().meeting().view(now).hands.empty();
+  };
+  meeting::Stamp stamp = guest.host->meeting().next_stamp(now) + 3'600'000;
+  ASSERT_TRUE(raise(stamp));
+  order(Verb::lower_hand, guest);
+  for (int move = 0; move < 20; ++move) ASSERT_FALSE(raise(++stamp)) << move;
+  EXPECT_TRUE(raise(guest.host->meeting().next_stamp(now)));
+}
+
 TEST_F(Guests, CannotIgnoreAChair) {
   Guest& guest = add(1, true);
   run_for(2s);

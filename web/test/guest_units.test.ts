@@ -3,8 +3,10 @@
 import assert from "node:assert/strict";
 import { createHash, webcrypto } from "node:crypto";
 import { test } from "node:test";
+import { Author } from "../src/guest/author";
 import { Inbox } from "../src/guest/inbox";
 import { deriveKey, Identity } from "../src/guest/keys";
+import type { Line } from "../src/guest/line";
 import type { SealedFrame } from "../src/guest/messages";
 import { readOrder } from "../src/guest/orders";
 import { FrameSeal } from "../src/guest/seal";
@@ -87,6 +89,17 @@ test("whatever its host does, a guest plays only what the source has signed, and
   // From the run before.
   await offer(0, 3, 201);
   assert.deepEqual(played, [1, 2, 3]);
+
+  const missedAfterGap = async (expected: boolean, number: number) => {
+    const before = inbox.statusOf(ada.id, "video", now).framesMissed;
+    inbox.expectOnly(expected ? [{ source: ada.id, track: "video" }] : []);
+    now += 3000;
+    // The frame before it is past its time, so nothing is waited for.
+    await offer(4, number, 50, { run: 6 });
+    return inbox.statusOf(ada.id, "video", now).framesMissed - before;
+  };
+  assert.equal(await missedAfterGap(false, 91), 0, "a stream that was not watched");
+  assert.equal(await missedAfterGap(true, 182), 90, "a line that was cut");
 });
 
 const SOME = (): FakeNode[] => [
@@ -96,6 +109,33 @@ const SOME = (): FakeNode[] => [
   { rttMs: 5, priceMs: Infinity },
   { rttMs: 40, priceMs: 10 },
 ];
+
+test("a guest raises its hand again at a new host, unless it has seen a chair lower it", async () => {
+  const secret = createHash("sha256").digest();
+  const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
+  const identity = await Identity.of(secret);
+  const author = new Author(identity, invitation, "Ben");
+  /** Besides its pass and its visit. */
+  async function signalsAtNewHost() {
+    const sent: Uint8Array[] = [];
+    const greeting = { host: identity.id, hostRun: 1, run: 2 };
+    const send = (message: Uint8Array) => sent.push(message);
+    author.arrive({ greeting, fingerprint: secret, stamp: 0, send } as unknown as Line);
+    author.followHand(false);
+    author.restate();
+    await author["queue"];
+    return sent.length - 2;
+  }
+  author.setSignal("hand", true);
+  assert.equal(await signalsAtNewHost(), 1);
+  author.followHand(true);
+  assert.equal(await signalsAtNewHost(), 1);
+  author.followHand(true);
+  author.followHand(false);
+  assert.equal(await signalsAtNewHost(), 0);
+  author.setSignal("hand", true);
+  assert.equal(await signalsAtNewHost(), 1);
+});
 
 test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {
   const nodes = SOME();

@@ -27,6 +27,8 @@ export class Author {
   private arrived = 0;
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
+  /** What the meeting has shown of its hand, since that was last signed. */
+  private hand: "unseen" | "up" | "lowered" = "unseen";
 
   constructor(
     private readonly identity: Identity,
@@ -38,7 +40,11 @@ export class Author {
 
   /** Asks a node to take it in, or its host to change its name. */
   arrive(line: Line): void {
-    if (line !== this.line) this.arrived = Date.now();
+    if (line !== this.line) {
+      this.arrived = Date.now();
+      // It is down at a new host until it is restated.
+      if (this.hand === "up") this.hand = "unseen";
+    }
     this.line = line;
     const { host, hostRun, run } = line.greeting!;
     const pass = concat([
@@ -67,10 +73,17 @@ export class Author {
 
   /** Says all again at a new host. A raised hand or a camera keeps its place in the line. */
   restate(): void {
+    if (this.hand === "lowered") this.signals.delete("hand");
+    this.hand = "unseen";
     for (const [kind, signal] of this.signals)
       if (signal.on)
         this.writeSignal(kind, true, (signal.stamp = signal.stamp ? signal.stamp + 1 : this.nextStamp()));
     this.noteVisit();
+  }
+
+  followHand(isUp: boolean): void {
+    if (isUp) this.hand = "up";
+    else if (this.hand === "up") this.hand = "lowered";
   }
 
   noteVisit(): void {
@@ -88,6 +101,7 @@ export class Author {
   setSignal(kind: SignalKind, on: boolean): void {
     // A hand may have been lowered by a chair meanwhile.
     if (kind !== "hand" && on === (this.signals.get(kind)?.on ?? false)) return;
+    if (kind === "hand") this.hand = "unseen";
     const stamp = this.line ? this.nextStamp() : 0;
     this.signals.set(kind, { on, stamp });
     this.writeSignal(kind, on, stamp);

@@ -2,7 +2,16 @@ import { recall, remember } from "../memory";
 import { toHex, utf8 } from "../node/bytes";
 import { Connection } from "../node/connection";
 import { type Notice, request, RequestType, streamOf } from "../node/messages";
-import type { Action, Member, OwnFrame, RateRange, Status, Track, Watched } from "../node/model";
+import type {
+  Action,
+  MeetingState,
+  Member,
+  OwnFrame,
+  RateRange,
+  Status,
+  Track,
+  Watched,
+} from "../node/model";
 import { Author } from "./author";
 import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
@@ -134,7 +143,7 @@ export class GuestConnection extends Connection {
   protected override handle(notice: Notice): void {
     if (notice.type === "status") return void (this.hostsStatus = notice.status);
     if (notice.type === "members") this.everybody = notice.members;
-    if (notice.type === "meeting") this.followStanding(notice.state.standing === "admitted");
+    if (notice.type === "meeting") this.followState(notice.state);
     for (const { from, state, order } of notice.type === "chat" ? notice.messages : [])
       if (from === this.identity.id && state === "sent")
         this.unsent.forget(parseInt(order.slice(0, -16), 16));
@@ -195,7 +204,9 @@ export class GuestConnection extends Connection {
     this.opened.raise();
   }
 
-  private followStanding(admitted: boolean): void {
+  private followState({ standing, hands }: MeetingState): void {
+    const admitted = standing === "admitted";
+    if (admitted) this.author.followHand(hands.includes(this.identity.id));
     if (admitted && !this.admitted) {
       this.author.restate();
       this.unsent.repeatAll();
@@ -218,6 +229,7 @@ export class GuestConnection extends Connection {
       for (const stream of [...speech, ...video]) stream.deadlineRestsOn = "host";
       return source === id ? [] : [...speech, ...video];
     });
+    this.inbox.expectOnly(streams.filter(({ state }) => state !== "shed"));
     const line = this.connected ? this.hosts.host : null;
     this.status.raise({
       id,

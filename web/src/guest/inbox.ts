@@ -19,6 +19,8 @@ interface Run {
   /** Every frame of an earlier run was sent before this. */
   firstAt: number;
   cameAt: number;
+  /** It has gone unwatched or been shed since then. */
+  excused: boolean;
   playedAt: number;
   delayMs: number;
   timer: number;
@@ -66,7 +68,8 @@ export class Inbox {
     const playBy = sentAt + Math.min(lasts, deadlineMs);
     const run = this.runFor(source, stream, playBy - deadlineMs, now.page);
     if (!run) return;
-    if (now.page - run.cameAt > RECENT_MS) run.sequencer.resumeAt(number);
+    if (run.excused && now.page - run.cameAt > RECENT_MS) run.sequencer.resumeAt(number);
+    run.excused = false;
     run.cameAt = now.page;
     run.delayMs += (now.page - sentAt - run.delayMs) / (run.delayMs ? 16 : 1);
     run.sequencer.offer(
@@ -75,6 +78,12 @@ export class Inbox {
       now.page,
     );
     this.wakeFor(run);
+  }
+
+  /** Call it a few times a second, with the streams that should be coming. Gaps in others are no misses. */
+  expectOnly(streams: { source: PeerId; track: Track }[]): void {
+    const expected = new Set(streams.map(({ source, track }) => keyOf(source, track)));
+    for (const [key, run] of this.runs) run.excused ||= !expected.has(key);
   }
 
   statusOf(source: PeerId, track: Track, now: number): StreamStatus {
@@ -112,6 +121,7 @@ export class Inbox {
       sequencer,
       firstAt: now,
       cameAt: now,
+      excused: false,
       playedAt: -Infinity,
       delayMs: 0,
       timer: 0,
