@@ -27,7 +27,7 @@ The proof does not cover shallower buckets, but a busy node overfills those too:
 - A node that restarts behind a line of 300 kbit/s, with a cap of 10 Mbit/s, overruns it with its handshakes alone if it [remembers nothing](bug-line-forgotten.md) (`known.limits/new-on-a-trickle`). Pacing every join for so thin a line was not tried.
 - Loss with no queue takes 2 s to count, and jitter hides the queue of a shallow buffer, so the first measurement can come too late (`known.limits/jittery-policer`). In the model of a policer, a second may hold a tenth too much.
 - A member of a site can take the LAN for its line, by probing a colleague before it knows any.
-- When many lines fall to 502 kbit/s as a meeting starts, one node still offers twice that for a second, 10 s later (`known.limits/own-queue`). That was not traced.
+- When many lines fall to 502 kbit/s as a meeting starts, one node can still offer up to twice that, 10 s later (`known.limits/own-queue`). [Its largest cause](bug-own-queue-shared.md) is mended.
 
 **Tried.** Only bounding the probes ended `bucket` and `stays-low`, but not the breaches among drawn meetings. Forbidding such probes left a camera off for good.
 Letting any probe that passed too quickly go on without a budget overfilled buckets whose depth had been underrated.

@@ -113,8 +113,12 @@ Rate LineEstimator::delivered(Instant now, const QueueReading& reading, double l
 
 LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rate most) {
   const double loss = monitor_.excess_loss(drained_at_);
-  lossy_since_ = loss > (is_shared(now) ? kHeavyLoss : 0) ? std::min(lossy_since_, now) : kNever;
-  const bool lasting_loss = now - lossy_since_ >= kLossLasts;
+  const bool lossy = loss > (is_shared(now) ? kHeavyLoss : 0);
+  if (lossy) lossy_at_ = now;
+  // The reports of a full line come in bursts, and the lulls between them must not renew a wrong verdict.
+  const bool lull = is_shared(now) && now < lossy_at_ + kLossLasts;
+  lossy_since_ = lossy ? std::min(lossy_since_, now) : lull ? lossy_since_ : kNever;
+  const bool lasting_loss = lossy && now - lossy_since_ >= kLossLasts;
   // A full buffer looks just like a longer path until its losses show.
   if (loss >= kHeavyLoss) reading.queued += std::exchange(base_, {});
   // One bad moment shows in the samples for as long as they are kept, so loss alone must outlast that.
@@ -188,11 +192,12 @@ LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optiona
   }
 
   if (!has_some_queue(*reading)) return end_drain(now, Verdict::own);
-  if (!fresh || (reading->growth < kFalling && !overdue)) return Event::none;
   const double loss = monitor_.excess_loss(drain_->cut_at);
+  drain_->loss = std::max(drain_->loss, loss);
+  if (!fresh || (reading->growth < kFalling && !overdue)) return Event::none;
   const bool load_fell = passed_.rate(reading->from, reading->to) < belief_.rate * (1 - kErrorOfACut);
   // Losses are reported late, so those that led to the cut still count.
-  if (std::max(loss, drain_->loss) >= kHeavyLoss || !load_fell) return cut(now, *reading, loss);
+  if (drain_->loss >= kHeavyLoss || !load_fell) return cut(now, *reading, loss);
   // Sending less has not helped.
   share(now);
   step_ = is_flat(*reading, drain_->queued) ? std::optional{drain_->queued} : std::nullopt;

@@ -104,6 +104,7 @@ class LineEstimator {
   Duration backlog_{};          // that a burst or a stall has left
   Instant backlog_until_ = kLongAgo;
   Instant lossy_since_ = kNever;
+  Instant lossy_at_ = kLongAgo;
   Instant shared_until_ = kLongAgo;
   Backoff shared_for_{3s, 24s};  // a loss-based flow lets the queue empty for a while after each loss
 };

@@ -43,8 +43,9 @@ known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROK
 # It is red if a line is offered three times its rate.
 known_bug(limits/shallow-lines sometimes "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/shallow-lines.toml --threads 1)
-known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4, over cap"
-  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
+# This one too. It is shaken so that it shows.
+known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
+  env TIDEMESH_SHAKE_US=10 $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
 # Its caps leave no room for its cameras, so it breaks promise 3 even on a run that keeps them.
 known_bug(limits/quick-restarts sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise (3|4, over cap)"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/quick-restarts.toml --threads 1)
