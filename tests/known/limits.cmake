@@ -56,6 +56,6 @@ known_breach(limits/failover-when-full "3" --threads 1)
 known_bug(limits/cold-start always "(?s)^(?!.*BROKEN promise).*MISSED join_s from 0 to 8 s was [01]\\."
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/cold-start.toml --threads 1)
 # The simulator does not show this one. It needs root and a dozen idle cores, so it runs only with TIDEMESH_QUIET_CORES=1.
-known_bug(thin-bursty sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|exited) [0-9]+ over).*drift [0-9]+ over"
+known_bug(thin-bursty sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|exited) [0-9]+ over).*(drift|lag_ms) [0-9.]+ over"
   sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/outside/check.py \"$0\" thin-bursty || exit 77"
   $<TARGET_FILE:tidemesh>)
