@@ -20,7 +20,8 @@ def check_starts(record, verdicts):
         before = [row for row in of_kind(rows, "welcome") if row[0] < at]
         after = [row for row in of_kind(rows, "welcome") if row[0] > at]
         if before and after:
-            same = before[-1][1] == after[0][1]
+            # The backup is from its first run, and it may have had another identity since.
+            same = before[0 if disk == "old" else -1][1] == after[0][1]
             verdicts["identity"].expect(same == (disk in ("own", "old")), f"{where}: same identity is {same}")
     streams = [stream for rows in record.clients.values() for _, stream, number, _ in of_kind(rows, "published")
                if number == 0]
