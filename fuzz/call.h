@@ -178,7 +178,7 @@ class Call {
     std::vector<Message> messages{guard,
                                   Cover{guard.seats},
                                   Seek{guard.seats},
-                                  Quiet{guard.seats},
+                                  Quiet{{{guard.seats.front(), 1}}},
                                   Flowing{guard.seats},
                                   Ways{.streams = {{.stream = guard.seats[0]}}}};
     for (const StreamId stream : guard.seats) {

@@ -1,6 +1,6 @@
 # A gateway withheld streams for good by saying that their sources had paused
 
-It still can for a few seconds (`known.false-pause`), and for longer if it lets a few frames through (`known.dripping-gateway`).
+It still can for about a second (`known.false-pause`).
 
 **How it showed.** The lab's `hush` cheat passes on no media, and repeats the frame number that it had. With the three busiest of 50 members doing so, 68% of frames were on time, and their viewers stayed for all of the 20 s.
 
@@ -13,11 +13,30 @@ If two are, and still nothing comes, it takes the stream elsewhere. In the same 
 
 **Cost.** Two new records. While any stream that comes by a gateway is quiet, a viewer sends up to six datagrams a second, with four bytes for each such stream. Two members who lie together can move a viewer's paused streams to another gateway.
 
-**Still open.** A gateway that owns to having frames is left in half a second, and this one is not. It is avoided only for the streams that it was caught at, so 11% of pairs still fell short of 98% in the last 10 s. And if it is the only way out of its source, nobody can contradict it.
-Both would need the source to sign that it has paused, several times a second, and each viewer to check that for each quiet stream. That has not been tried.
-
 **Attacked.** Two members who answered that every stream was flowing, through 15 s of silence, cost no speech when it resumed, among 12 members or 50.
-But a gateway that lets one frame in 20 through (the lab's `drip`) is seldom quiet for a second: 88% of frames were on time over the whole call, and the worst pair played 22%.
-Asking sooner would only change how many it lets through. A viewer would have to hold the share of numbered frames that it gets against what others get, without blaming a gateway for its own line. That has not been tried.
+But a gateway that let one frame in 20 through (the lab's `drip`) was seldom quiet for a second, and kept its viewers. So did one that said it was not getting the stream (`deny`): a viewer waited for that without end.
+
+**Second fix.** A viewer goes by the frames that pass their signatures, and not by symbols or by what the gateway says.
+- It asks 80 ms after a frame was due, and names the frame. Only somebody with four later ones contradicts the gateway, so a real pause costs no route.
+- It also asks while the signed numbers show that over one frame in twenty keeps failing to come (`src/route/shortfall.h`). Then only somebody who gets nearly all counts. It does not if its own line or processor is short, if four gateways have let it down already, or across a cut, where witnesses on the source's side drove viewers from honest gateways.
+- It asks after 2 s if the gateway says that it lacks the stream. Its own outages do not count: at first a node that woke left all its gateways.
+- The source is asked too, if it is linked. Its word is enough when nothing comes, so a gateway that everybody uses can be contradicted.
+- It leaves at once, as it does a dead gateway, with all of that one's quiet streams. For 30 s it moves no stream there.
+
+| three cheats among 50, seeds 1 and 2 | on time before | after | longest freeze before | after |
+| --- | --- | --- | --- | --- |
+| `hush` | 93% | 99.3% | 9 s | 0.8 s |
+| `drip` | 86 and 91% | 99.2% | 9 s | 0.7 s |
+| `skim`, which keeps back a quarter | | 99.0% | | 0.6 s |
+| `deny` | | 95% | | 3.4 s |
+
+**Its tests.** `Cheats.SoIsOne*`, `APause`, `AShortfall`. The test of `hush` now asks for 99%, not 95%.
+
+**Its cost.** `quiet` has a frame number for each stream, which earlier programs refuse. A pause costs each viewer up to eight more rounds of small datagrams, and one a second at length.
+A source can get one honest gateway passed over for 30 s, and two liars four. In overloaded meetings honest gateways are left too, which helped as often as it harmed: CHAOS
+
+**Still open.** A gateway that owns to having frames is left in half a second, and these take up to twice that, or longer if the next is a cheat too. Witnesses are few when most viewers share the gateway.
+One that keeps back under one frame in twenty is not told from a lossy path. Nor is one that keeps back some from everybody, or that claims an overload and is left only by its price.
+Signed keep-alives from the source would need no witness, but would cost every viewer several signature checks a second for each silent microphone. They were not tried.
 
 **Found by** earlier work on the project. The review of b8965d0 listed it as known.

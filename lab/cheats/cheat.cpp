@@ -35,6 +35,7 @@ std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, In
       {"frameup", make_frameup}, {"amplify", make_amplify}, {"swallow", make_swallow},
       {"beg", make_beg},         {"boast", make_boast},     {"glut", make_glut},
       {"hush", make_hush},       {"flatter", make_flatter}, {"drip", make_drip},
+      {"skim", make_skim},       {"deny", make_deny},
   };
   return makers.at(how)(node, now);
 }

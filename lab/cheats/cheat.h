@@ -75,6 +75,8 @@ std::unique_ptr<Cheat> make_amplify(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_swallow(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_hush(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_drip(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_skim(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_deny(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_glut(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_flatter(Node::Insides node, Instant now);
 

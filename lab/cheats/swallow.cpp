@@ -33,18 +33,30 @@ class Hush : public Swallow {
   std::map<StreamId, FrameNumber> paused_at_;
 };
 
-// Hushes, but lets one frame in so many through, so that no stream is quiet for long.
+// Swallows, and says that it is not getting the streams itself.
+class Deny : public Swallow {
+ public:
+  using Swallow::Swallow;
+
+ private:
+  using Swallow::pass;
+  bool pass(Instant, Peer, Message& message) override {
+    if (auto* feed = std::get_if<Feed>(&message)) feed->live = false;
+    return true;
+  }
+};
+
+// Hushes, but lets some frames through, so that no stream is quiet for long.
+template <FrameNumber kPassed, FrameNumber kOf>
 class Drip : public Hush {
  public:
   using Hush::Hush;
 
  private:
-  static constexpr FrameNumber kOneIn = 20;
-
   using Hush::pass;
   bool pass(Instant now, Peer to, const MediaRecord& record, MutableBytes as_written) override {
     const auto* symbol = std::get_if<Symbol>(&record);
-    return (symbol && symbol->frame.number % kOneIn == 0) || Hush::pass(now, to, record, as_written);
+    return (symbol && symbol->frame.number % kOf < kPassed) || Hush::pass(now, to, record, as_written);
   }
 };
 
@@ -87,7 +99,15 @@ std::unique_ptr<Cheat> make_boast(Node::Insides node, Instant now) {
 }
 
 std::unique_ptr<Cheat> make_drip(Node::Insides node, Instant now) {
-  return std::make_unique<Drip>(node, now);
+  return std::make_unique<Drip<1, 20>>(node, now);
+}
+
+std::unique_ptr<Cheat> make_skim(Node::Insides node, Instant now) {
+  return std::make_unique<Drip<3, 4>>(node, now);
+}
+
+std::unique_ptr<Cheat> make_deny(Node::Insides node, Instant now) {
+  return std::make_unique<Deny>(node, now);
 }
 
 std::unique_ptr<Cheat> make_hush(Node::Insides node, Instant now) {

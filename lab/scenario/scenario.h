@@ -140,8 +140,8 @@ struct Flood {
 };
 // They are played in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
-    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow",
-    "boast", "beg",   "glut",        "hush",    "drip",    "flatter",
+    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast",
+    "beg",   "glut",  "hush",        "drip",    "flatter", "skim",    "deny",
 };
 struct TurnCheat {
   std::string how;  // one of those

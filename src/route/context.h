@@ -26,6 +26,13 @@ inline double reserved_for(double crossing_load) {
   return std::min(kTimes * crossing_load, kMostLoad);
 }
 
+// An upstream that was left for keeping back a stream that others were getting.
+struct Withholder {
+  Peer peer;
+  Peer source;
+  Instant until;
+};
+
 // What the parts of the router share.
 struct RouteContext {
   // A queue up to this long does not count as distance.
@@ -72,12 +79,16 @@ struct RouteContext {
   float usual_stalls = 0;            // of the steadier among its neighbours
   std::vector<Peer> convicted;       // by Trust: relays that are believed in nobody's name, and given no work
   bool subscribes_by_key = false;    // ever since it first struck an upstream
-  std::optional<Peer> site_gateway;  // nothing if it is this node
+  std::vector<Withholder> withholders;  // by SecondOpinions
+  std::optional<Peer> site_gateway;     // nothing if it is this node
   std::vector<Letter> outbox;
 
   void send(Peer to, Message message, Duration may_wait = {}) {
     outbox.push_back({to, std::move(message), may_wait});
   }
+
+  // No stream is moved to such a one, unless there is no other way to its source.
+  bool has_withheld(Peer peer) const { return contains(withholders, peer, &Withholder::peer); }
 
   float priced_load() const { return static_cast<float>(uplink.load * load_scale); }
   bool leaving() const { return departing; }

@@ -131,7 +131,7 @@ std::optional<Gateways::Incumbent> Gateways::incumbent(const StreamRoute& stream
   for (const auto& [peer, heard] : adverts_) {
     const auto entry = std::ranges::find(heard.advert.streams, stream.id, &Advert::Entry::stream);
     if (entry == heard.advert.streams.end() || !entry->gateway || !usable(stream, peer) ||
-        stream.subscriber(peer))
+        stream.subscriber(peer) || context_.has_withheld(peer))
       continue;
     const double ms =
         to_ms(context_.distance(peer)) - kMsPerDoublingOfDependents * std::log2(1 + entry->dependents);

@@ -22,8 +22,8 @@ constexpr uint64_t kMaxKbps = 100'000'000;
 template <typename Record, typename Kind>
 concept Is = std::same_as<std::remove_const_t<Record>, Kind>;
 template <typename T>
-concept Part =
-    Is<T, Ways::Entry> || Is<T, Advert::Entry> || Is<T, Sibling> || Is<T, Quote> || Is<T, RateReport>;
+concept Part = Is<T, Ways::Entry> || Is<T, Quiet::Entry> || Is<T, Advert::Entry> || Is<T, Sibling> ||
+    Is<T, Quote> || Is<T, RateReport>;
 
 void each(auto& code, auto&... values) { (code(values), ...); }
 
@@ -31,6 +31,7 @@ void fields(auto& code, Is<Advert::Entry> auto& m) {
   each(code, m.stream, m.dependents, m.age, m.overhead, m.gateway);
 }
 void fields(auto& code, Is<Ways::Entry> auto& m) { each(code, m.stream, m.length, m.dependents, m.crossed); }
+void fields(auto& code, Is<Quiet::Entry> auto& m) { each(code, m.stream, m.next_frame); }
 void fields(auto& code, Is<Sibling> auto& m) { each(code, m.run, m.hop); }
 void fields(auto& code, Is<Quote> auto& m) {
   each(code, m.run, m.age, m.load, m.relays_load, m.overhead, m.trunk_price, m.gateway);

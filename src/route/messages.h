@@ -213,9 +213,13 @@ struct SubscribeByKey {
 };
 
 inline constexpr size_t kMaxQuiet = 64;
-// To any member: nothing of these is reaching me. Are you getting them?
+// To any member: these are not reaching me as they should. Are you getting them?
 struct Quiet {
-  std::vector<StreamId> streams;
+  struct Entry {
+    StreamId stream{};
+    FrameNumber next_frame = 0;  // nothing has come from this one on; zero if some frames do come
+  };
+  std::vector<Entry> streams;
 };
 // Its answer, if it is getting any.
 struct Flowing {

@@ -130,7 +130,7 @@ std::optional<Move> PathChoice::new_gateway(const StreamRoute& stream) const {
 bool PathChoice::is_candidate(const StreamRoute& stream, Peer peer) const {
   const Mesh& mesh = context_.mesh;
   return !stream.takes_from(peer) && !stream.subscriber(peer) && !stream.avoids(peer) &&
-         mesh.could_link(peer) &&
+         mesh.could_link(peer) && !context_.has_withheld(peer) &&
          (mesh.link(peer).up ? gateways_.usable(peer) : mesh.likely_rtt(peer).has_value());
 }
 

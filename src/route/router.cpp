@@ -235,7 +235,6 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
     guardians_.review(now);
     wards_.review(now);
     trust_.review(now);
-    second_opinions_.review(now);
     if (std::exchange(audience_grew_, false) || half) pool_.recruit(now);
   }
   if (quarter_.due(now)) renew(now, half);
@@ -248,6 +247,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
 void Router::follow_up(Instant now) {
   if (!may_choose(now)) return;
   watchdog_.check(now);
+  second_opinions_.review(now);
   for (StreamRoute& stream : context_.streams) {
     if (!stream.own()) subscriptions_.follow_up(now, stream);
     audience_.tell_if_changed(now, stream);

@@ -1,82 +1,201 @@
 #include "route/second_opinions.h"
 
+#include <utility>
+
 namespace tidemesh {
 namespace {
 
-// By then the Watchdog has dealt with an upstream that has failed, or owns to having frames.
-constexpr Duration kQuietAfter = 1s;
+// Beyond the time between two frames. By then the Watchdog has asked after the upstream itself.
+constexpr Duration kQuietAfter = 80ms;
+// For a stream that has yet to begin, or of which only some layers are due.
+constexpr Duration kSurelyQuietAfter = 1s;
+// An upstream that says it lacks the stream has tried every way to get it by then.
+constexpr Duration kFetchedWithin = 2s;
+// What is missed while this node or the link is down says nothing of the upstream. Two renewals, and a
+// margin.
+constexpr Duration kOutOfTouchAfter = 1200ms;
+constexpr Duration kFrozenAfter = 250ms;
+constexpr Duration kLateMargin = 25ms;
+// On a line that loses more, frames are missed whoever sends them.
+constexpr float kMostUsualLoss = 0.1f;
+
 constexpr Duration kAskEvery = 500ms;
+// A stream that has only just failed is asked about sooner: several times in a row, but once a second at
+// length.
+constexpr Duration kHastyAskEvery = 50ms;
+constexpr Duration kCostOfHaste = 1s;
+constexpr int kMostHastyAsks = 8;
 constexpr size_t kAskedAtOnce = 3;
+constexpr size_t kMostAwaited = 16;
+
 // The longest gap between the frames of a slow camera.
 constexpr Duration kFlowingWithin = 250ms;
+// The last few frames before a pause may just have been lost.
+constexpr FrameNumber kLeastAhead = 4;
 constexpr Duration kAvoidedFor = 30s;
+// Time to find another upstream. If there is none, this one is better than nothing.
+constexpr Duration kDisbelievedFor = 1500ms;
+// Liars can get an honest gateway accused, and must not leave this node with none to turn to.
+constexpr size_t kMostWithholders = 4;
 
 }  // namespace
 
-// One that owns to being late or overloaded loses its viewers by its price.
-bool SecondOpinions::is_quiet(Instant now, const StreamRoute& stream) const {
-  if (!stream.upstream || !stream.upstream->live() || stream.layers_needed() == 0) return false;
+// One that owns to being late or overloaded loses its viewers by its price. And no other would do better if
+// this node is the one that is short of room.
+bool SecondOpinions::is_excused(const StreamRoute& stream) const {
+  const Feed& feed = stream.upstream->feed;
+  const LinkView& link = context_.mesh.link(stream.upstream->peer);
+  const Duration age = feed.age + link.rtt - link.base_rtt / 2;
+  return feed.quote.load > 1 || age + stream.uncertainty >= context_.deadline;
+}
+
+SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& stream) const {
+  if (!stream.upstream || stream.layers_needed() == 0) return Lack::none;
   const Upstream& upstream = *stream.upstream;
-  const Duration age = upstream.feed.age + context_.mesh.link(upstream.peer).rtt / 2;
-  return upstream.peer != stream.source && !stream.avoids(upstream.peer) && upstream.feed.quote.load <= 1 &&
-         age + stream.uncertainty < context_.deadline &&
-         now > std::max(stream.pushed_at, upstream.live_since) + kQuietAfter;
+  if (upstream.peer == stream.source || stream.avoids(upstream.peer) ||
+      context_.mesh.is_on_site(upstream.peer))
+    return Lack::none;
+  // Across a cut, what others get on the source's side says little.
+  const bool excused = upstream.live() ? is_excused(stream) : context_.cut_off;
+  if (!excused && !upstream.trunk &&
+      now > std::max({stream.done_at, upstream.since, upstream.out_of_touch_at}) + kFetchedWithin)
+    return Lack::all;
+  if (excused || !upstream.live()) return Lack::none;
+
+  const Duration quiet_for = now - std::max({stream.done_at, upstream.live_since, upstream.out_of_touch_at});
+  if (quiet_for > kSurelyQuietAfter) return Lack::all;
+  const bool has_room =
+      !context_.cut_off && upstream.feed.quote.relays_load <= 1 && context_.usual_loss < kMostUsualLoss &&
+      context_.mesh.downlink_strain() < RouteContext::kStrainTo && context_.cpu_pressure == 0 &&
+      stream.age + stream.uncertainty + kLateMargin < context_.deadline;
+  if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
+  // If one upstream after another has let it down, it is this node that is at fault.
+  if (upstream.shortfall.is_grave() && context_.withholders.size() < kMostWithholders) return Lack::some;
+  // One that does not answer, or owns to having frames, is the Watchdog's.
+  const bool claims_pause = upstream.answered_at > stream.done_at + stream.frame_interval &&
+                            upstream.feed.next_frame <= stream.next_frame;
+  const Duration patience = stream.frame_interval + kQuietAfter + context_.failures.allowance(now);
+  return claims_pause && quiet_for > patience ? Lack::all : Lack::none;
 }
 
 void SecondOpinions::review(Instant now) {
-  std::vector<StreamId> quiet;
+  std::erase_if(context_.withholders, [&](const Withholder& each) { return each.until < now; });
+  const bool was_frozen = now - kFrozenAfter > std::exchange(reviewed_at_, now);
+  std::vector<Quiet::Entry> lacking;
+  Duration interval = kAskEvery;
   for (StreamRoute& stream : context_.streams) {
     if (!stream.upstream) continue;
     Upstream& upstream = *stream.upstream;
-    if (!is_quiet(now, stream)) {
-      upstream.contradicted_by.reset();
-      upstream.belied_at = kNever;
-    } else if (now - 2 * context_.deadline > upstream.belied_at) {
-      // If the source had only just resumed, its frames would be here by now.
-      stream.avoided.push_back({upstream.peer, now + kAvoidedFor});
-    } else {
-      quiet.push_back(stream.id);
+    if (was_frozen || now - context_.mesh.link(upstream.peer).confirmed_at > kOutOfTouchAfter)
+      upstream.out_of_touch_at = now;
+    const Lack lack = lack_of(now, stream);
+    if (lack == Lack::none) {
+      upstream.inquiry = {};
+      continue;
+    }
+    Upstream::Inquiry& inquiry = upstream.inquiry;
+    inquiry.since = std::min(inquiry.since, now);
+    // If the source had only just resumed, its frames would be here within a deadline. And the fault may lie
+    // further up, so those who are nearer to the source go first.
+    const auto others_above = std::max<int64_t>(std::ssize(upstream.feed.path) - 1, 0);
+    if (now - context_.deadline * (1 + 2 * others_above) > inquiry.belied_at) {
+      accuse(now, stream);
+      leave(now, stream);
+    } else if (upstream.live() && !upstream.trunk && context_.has_withheld(upstream.peer)) {
+      leave(now, stream);
+    } else if (inquiry.belied_at == kNever) {
+      lacking.push_back({stream.id, lack == Lack::all ? stream.next_frame : 0});
+      interval = std::min(interval, std::max((now - inquiry.since) / 3, kHastyAskEvery));
     }
   }
-  if (!quiet.empty() && now >= ask_at_) ask(now, std::move(quiet));
+  if (lacking.empty() || now < asked_at_ + interval) return;
+  if (now < asked_at_ + kAskEvery) {
+    if (!haste_.has(now) || context_.uplink.load > 1) return;
+    haste_.spend(now, kCostOfHaste, kCostOfHaste * kMostHastyAsks);
+  }
+  ask(now, std::move(lacking));
 }
 
-// Any of its links, since the nearest have the same upstreams as this node.
-void SecondOpinions::ask(Instant now, std::vector<StreamId> streams) {
-  ask_at_ = now + kAskEvery;
-  const std::span<const Peer> peers = context_.mesh.linked();
+void SecondOpinions::leave(Instant now, StreamRoute& stream) {
+  Upstream& upstream = *stream.upstream;
+  stream.avoided.push_back(
+      {upstream.peer, now + (upstream.live() ? kAvoidedFor : StreamRoute::Avoided::kUsualTime)});
+  upstream.live_since = kNever;
+  upstream.disbelieved_until = now + kDisbelievedFor;
+  upstream.shortfall = {};
+}
+
+// A source can starve an honest gateway and so get it accused. Each therefore names only one at a time.
+void SecondOpinions::accuse(Instant now, const StreamRoute& stream) {
+  const Upstream& upstream = *stream.upstream;
+  std::vector<Withholder>& all = context_.withholders;
+  std::erase_if(all, [&](const Withholder& each) {
+    return each.source == stream.source || each.peer == upstream.peer;
+  });
+  if (all.size() == kMostWithholders) all.erase(all.begin());
+  all.push_back({upstream.peer, *stream.source, now + kAvoidedFor});
+}
+
+// Any of its links, since the nearest have the same upstreams as this node. They may all be behind one
+// gateway, so a source that is linked is asked too: on a trunk always, and otherwise only at first.
+void SecondOpinions::ask(Instant now, std::vector<Quiet::Entry> streams) {
+  asked_at_ = now;
   std::ranges::rotate(streams, streams.begin() + static_cast<ptrdiff_t>(scramble(turn_) % streams.size()));
   streams.resize(std::min(streams.size(), kMaxQuiet));
-  asked_.clear();
-  for (size_t i = 0; i < kAskedAtOnce && !peers.empty(); ++i) {
-    const Peer peer = peers[scramble(++turn_) % peers.size()];
-    if (contains(asked_, peer)) continue;
+  const std::span<const Peer> peers = context_.mesh.linked();
+  std::vector<Peer> witnesses;
+  for (size_t i = 0; i < kAskedAtOnce && !peers.empty(); ++i)
+    witnesses.push_back(peers[scramble(++turn_) % peers.size()]);
+  for (const Quiet::Entry& entry : streams) {
+    const StreamRoute& stream = *context_.streams.find(entry.stream);
+    const bool is_due = stream.on_trunk() || now < stream.upstream->inquiry.since + kAskEvery;
+    if (is_due && witnesses.size() < 2 * kAskedAtOnce && context_.mesh.link(*stream.source).up)
+      witnesses.push_back(*stream.source);
+  }
+  sort_unique(witnesses);
+  for (const Peer peer : witnesses) {
+    if (asked_.size() == kMostAwaited) asked_.pop_front();
     asked_.push_back(peer);
     context_.send(peer, Quiet{streams});
   }
 }
 
+bool SecondOpinions::is_flowing(Instant now, const StreamRoute& stream, FrameNumber from) const {
+  const bool has_all = stream.upstream && stream.upstream->shortfall.is_slight();
+  const bool does_better = stream.own() ? context_.uplink.load <= 1 : from > 0 || has_all;
+  return does_better && now < stream.done_at + kFlowingWithin &&
+         stream.next_frame >= uint64_t{from} + kLeastAhead;
+}
+
 void SecondOpinions::handle_quiet(Instant now, Peer from, const Quiet& quiet) {
   Flowing flowing;
-  for (const StreamId id : quiet.streams) {
-    const StreamRoute* stream = context_.streams.find(id);
-    if (stream && now < stream->pushed_at + kFlowingWithin) flowing.streams.push_back(id);
+  for (const Quiet::Entry& entry : quiet.streams) {
+    const StreamRoute* stream = context_.streams.find(entry.stream);
+    if (stream && is_flowing(now, *stream, entry.next_frame)) flowing.streams.push_back(entry.stream);
   }
   if (!flowing.streams.empty()) context_.send(from, std::move(flowing));
 }
 
-// It takes two, or one member could drive others from their upstreams at every pause.
+// It takes two, or one member could drive others from their upstreams at every pause. A source can do that
+// only to its own viewers, but it cannot know how much of what it sends is to be had.
 void SecondOpinions::handle_flowing(Instant now, Peer from, const Flowing& flowing) {
-  if (std::erase(asked_, from) == 0) return;
+  if (!contains(asked_, from)) return;
   const RunTag witness = context_.mesh.member(from).run;
   for (const StreamId id : flowing.streams) {
     StreamRoute* stream = context_.streams.find(id);
-    if (!stream || !is_quiet(now, *stream)) continue;
-    Upstream& upstream = *stream->upstream;
-    if (upstream.contradicted_by.value_or(witness) != witness)
-      upstream.belied_at = std::min(upstream.belied_at, now);
-    upstream.contradicted_by = witness;
+    const Lack lack = stream ? lack_of(now, *stream) : Lack::none;
+    const bool is_source = stream && from == stream->source;
+    if (lack == Lack::none || (is_source && lack != Lack::all)) continue;
+    Upstream::Inquiry& inquiry = stream->upstream->inquiry;
+    if (is_source || inquiry.contradicted_by.value_or(witness) != witness)
+      inquiry.belied_at = std::min(inquiry.belied_at, now);
+    inquiry.contradicted_by = witness;
   }
+}
+
+void SecondOpinions::forget(Peer peer) {
+  std::erase(asked_, peer);
+  std::erase_if(context_.withholders, [&](const Withholder& each) { return each.peer == peer; });
 }
 
 }  // namespace tidemesh

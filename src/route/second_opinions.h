@@ -1,28 +1,39 @@
 #pragma once
 
+#include <deque>
+
+#include "mesh/allowance.h"
 #include "route/context.h"
 
 namespace tidemesh {
 
-// Only its upstream says that a quiet stream has paused, and that may be a lie. So this node asks others
-// whether they are getting it, and leaves an upstream that sends nothing of what two of them are.
+// Only its upstream says that a quiet stream has paused or is not to be had, or that the frames which it
+// skips never reached it, and that may be a lie. So this node asks others whether they are getting the
+// stream, and leaves an upstream that keeps back what two of them get, or what the source says that it sends.
 class SecondOpinions {
  public:
   explicit SecondOpinions(RouteContext& context) : context_(context) {}
 
   void handle_quiet(Instant now, Peer from, const Quiet& quiet);
   void handle_flowing(Instant now, Peer from, const Flowing& flowing);
-  // Call ten times a second.
+  // Call every few tens of milliseconds.
   void review(Instant now);
-  void forget(Peer peer) { std::erase(asked_, peer); }
+  void forget(Peer peer);
 
  private:
-  bool is_quiet(Instant now, const StreamRoute& stream) const;
-  void ask(Instant now, std::vector<StreamId> streams);
+  enum class Lack : uint8_t { none, some, all };
+  Lack lack_of(Instant now, const StreamRoute& stream) const;
+  bool is_excused(const StreamRoute& stream) const;
+  bool is_flowing(Instant now, const StreamRoute& stream, FrameNumber from) const;
+  void accuse(Instant now, const StreamRoute& stream);
+  void leave(Instant now, StreamRoute& stream);
+  void ask(Instant now, std::vector<Quiet::Entry> streams);
 
   RouteContext& context_;
-  std::vector<Peer> asked_;
-  Instant ask_at_ = kLongAgo;
+  std::deque<Peer> asked_;  // the latest
+  Instant reviewed_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
+  Allowance haste_;
   size_t turn_ = 0;
 };
 

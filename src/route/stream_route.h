@@ -9,6 +9,7 @@
 #include "control/price.h"
 #include "control/target.h"
 #include "route/messages.h"
+#include "route/shortfall.h"
 #include "route/source_clock.h"
 
 namespace tidemesh {
@@ -116,13 +117,20 @@ struct Upstream {
   // Kept up to date by the relay layer.
   Instant delivered_at = kLongAgo;  // when a symbol last came in its name
   FrameNumber next_frame = 0;       // after the newest of those
+  Shortfall shortfall;
   // By the Watchdog.
   FrameNumber owed_from = 0;  // the frames that it has said it has, and that have not come
   FrameNumber owed_to = 0;
   Instant owed_at = kLongAgo;  // when it said so
   // By SecondOpinions.
-  std::optional<RunTag> contradicted_by;  // who gets the stream, of which this one sends nothing
-  Instant belied_at = kNever;             // when a second one said so
+  struct Inquiry {
+    Instant since = kNever;
+    std::optional<RunTag> contradicted_by;  // who gets what this one does not send
+    Instant belied_at = kNever;             // when a second one said so
+  };
+  Inquiry inquiry;
+  Instant out_of_touch_at = kLongAgo;
+  Instant disbelieved_until = kLongAgo;
 
   bool live() const { return live_since != kNever; }
 };
@@ -199,7 +207,8 @@ struct StreamRoute {
   Instant first_symbol_at = kNever;
   Instant pushed_at = kLongAgo;  // when a symbol last came unasked
   FrameNumber next_frame = 0;    // after the newest that is done
-  Duration newest_age{};         // of that one, when it was
+  Instant done_at = kLongAgo;    // when that one was
+  Duration newest_age{};         // and how old
   Duration frame_interval = 33ms;
   Duration age{};          // of a typical frame when it is complete here
   float loss_weight = 1;   // of this node as a viewer

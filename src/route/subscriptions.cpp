@@ -69,7 +69,8 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
       stream->age + (feed.clock + link.clock).uncertainty + SourceClock::kUsualMargin > context_.deadline &&
       link.clock.uncertainty > SourceClock::kMostLastingUncertainty;
   const bool believed =
-      from == stream->source || !context_.failures.has_failed(now, from, FailureDetector::Duty::deliver);
+      from == stream->source || (now >= upstream->disbelieved_until &&
+                                 !context_.failures.has_failed(now, from, FailureDetector::Duty::deliver));
   if (feed.live && !loops && !blind && link.up && believed) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;

@@ -282,8 +282,10 @@ bool UpstreamChoice::named_successor(const StreamRoute& stream) const {
 std::optional<Peer> UpstreamChoice::standby_of_upstream(const StreamRoute& stream) const {
   if (!stream.upstream || stream.upstream->trunk) return std::nullopt;
   const std::optional<Peer> standby = context_.mesh.find(stream.upstream->feed.standby);
-  return standby && gateways_.usable(stream, *standby) && !stream.subscriber(*standby) ? standby
-                                                                                       : std::nullopt;
+  return standby && gateways_.usable(stream, *standby) && !stream.subscriber(*standby) &&
+                 !context_.has_withheld(*standby)
+             ? standby
+             : std::nullopt;
 }
 
 void UpstreamChoice::seek_source(Instant now, StreamRoute& stream) {

@@ -32,7 +32,9 @@ class Watchdog {
   // It also answers about as soon as it used to, as a gateway must.
   bool prompt(Peer peer) const { return delivers(peer) && !slow_.contains(peer); }
   // And it is not on trial, so streams may be made to depend on it.
-  bool sound(Peer peer) const { return prompt(peer) && !context_.failures.is_on_trial(checked_at_, peer); }
+  bool sound(Peer peer) const {
+    return prompt(peer) && !context_.failures.is_on_trial(checked_at_, peer) && !context_.has_withheld(peer);
+  }
 
   void forget(Peer peer) {
     doubts_.erase(peer);

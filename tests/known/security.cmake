@@ -1,4 +1,3 @@
 known_cpp_bug(false-pause sim Cheats AGatewayThatSaysItsSourcesHavePausedIsSoonLeft)
-known_cpp_bug(dripping-gateway sim Cheats SoIsOneThatLetsAFewFramesThrough)
 known_bug(squatter-reload always "the overheard token opens the page" web/run test/squatter_reload.test.ts)
 set_tests_properties(known.squatter-reload PROPERTIES FIXTURES_REQUIRED npm PROCESSORS 2)

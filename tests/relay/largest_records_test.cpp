@@ -55,7 +55,7 @@ std::vector<Message> largest_routing_records(StreamId stream) {
       Barred{kRun},
       Decline{kRun},
       Seek{many(stream)},
-      Quiet{many(stream)},
+      Quiet{many(Quiet::Entry{stream, UINT32_MAX})},
       Flowing{many(stream)},
       Ways{kFast, kHuge, many(Ways::Entry{stream, kLong, UINT16_MAX, true})},
   };

@@ -12,6 +12,7 @@ struct APause : Rig {
   // These say that they are getting it, whether they were asked or not.
   void wait(Duration time, std::initializer_list<size_t> witnesses) {
     for (const Instant end = now() + time; now() < end; network.run_for(100ms)) {
+      for (const size_t host : {2, 3}) context->mesh.probe(now(), peer(host));
       opinions.review(now());
       for (const size_t host : witnesses) opinions.handle_flowing(now(), peer(host), {{stream.id}});
     }
@@ -33,11 +34,67 @@ TEST_F(APause, IsNotBelievedAgainstTwoWhoAreGettingTheStream) {
 
 TEST_F(APause, ThatEndsAMomentSoonerForOthersIsHeldAgainstNobody) {
   wait(2s, {});
-  while (stream.upstream->belied_at == kNever && now() < stream.upstream->since + 10s) wait(100ms, {3, 4, 5});
-  ASSERT_NE(stream.upstream->belied_at, kNever);
-  stream.pushed_at = now();
+  while (stream.upstream->inquiry.belied_at == kNever && now() < stream.upstream->since + 10s)
+    wait(100ms, {3, 4, 5});
+  ASSERT_NE(stream.upstream->inquiry.belied_at, kNever);
+  stream.done_at = now();
   wait(5s, {});
   EXPECT_FALSE(stream.avoids(peer(2)));
+}
+
+TEST_F(APause, IsNotBelievedAgainstTheSourceItself) {
+  wait(10s, {1});
+  EXPECT_TRUE(stream.avoids(peer(2)));
+}
+
+TEST_F(APause, ThatIsFalseCostsTheGatewayItsOtherQuietStreamsAndNoneThatFlows) {
+  StreamRoute& quiet = route(3, Track::speech);
+  StreamRoute& flowing = route(4, Track::speech);
+  quiet.upstream = flowing.upstream = stream.upstream;
+  flowing.done_at = now() + 1min;
+  wait(10s, {3, 4});
+  EXPECT_TRUE(quiet.avoids(peer(2)));
+  EXPECT_FALSE(flowing.avoids(peer(2)));
+}
+
+TEST_F(APause, LetsOneSourceAccuseOnlyOneGatewayAtATime) {
+  for (const size_t gateway : {2, 3}) {
+    stream.upstream = Upstream{.peer = peer(gateway), .since = now(), .live_since = now()};
+    wait(10s, {1});
+    EXPECT_TRUE(context->has_withheld(peer(gateway)));
+  }
+  EXPECT_FALSE(context->has_withheld(peer(2)));
+}
+
+TEST_F(APause, IsContradictedOnlyByThoseWhoHaveSeveralLaterFrames) {
+  stream.done_at = now();
+  stream.next_frame = 100;
+  opinions.handle_quiet(now(), peer(3), {{{stream.id, 98}}});
+  EXPECT_TRUE(context->outbox.empty());
+  opinions.handle_quiet(now(), peer(3), {{{stream.id, 90}}});
+  EXPECT_EQ(context->outbox.size(), 1u);
+}
+
+TEST_F(APause, OfThisNodeItselfIsHeldAgainstNobody) {
+  wait(200ms, {});
+  network.run_for(6s);
+  wait(800ms, {1, 3, 4});
+  EXPECT_FALSE(stream.avoids(peer(2)));
+}
+
+TEST(AShortfall, IsGraveOnlyIfFramesKeepFailingToCome) {
+  const auto ever_grave = [](auto comes) {
+    Shortfall shortfall;
+    FrameNumber next = 0;
+    for (FrameNumber number = 0; number < 3000; ++number) {
+      if (comes(number)) shortfall.add(number, std::exchange(next, number + 1));
+      if (shortfall.is_grave()) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(ever_grave([](FrameNumber number) { return number % 30 != 0; }));
+  EXPECT_FALSE(ever_grave([](FrameNumber number) { return number < 100 || number > 400; }));
+  EXPECT_TRUE(ever_grave([](FrameNumber number) { return number % 10 != 0; }));
 }
 
 }  // namespace

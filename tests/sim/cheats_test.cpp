@@ -99,7 +99,7 @@ TEST(Cheats, ThoseWhoAnswerEverythingAndDeliverNothingAreSoonLeft) {
 // Viewers who stay get two thirds of their frames.
 void expect_gateways_are_left(std::string_view how) {
   std::string call{kRelayedCall.substr(0, kRelayedCall.find("[[expect]]"))};
-  call += "[[expect]]\nfrom_s = 16\nat_least = { on_time = 0.95, speech_on_time = 0.95 }\n";
+  call += "[[expect]]\nfrom_s = 16\nat_least = { on_time = 0.99, speech_on_time = 0.99 }\n";
   call += kRelayedCall.substr(kRelayedCall.find("[[event]]"));
   const Scenario scenario = parse_scenario(fmt::format("{}how = '{}'", call, how)).value();
   Record record{scenario, draw_cast(scenario).value()};
@@ -109,7 +109,11 @@ void expect_gateways_are_left(std::string_view how) {
 
 TEST(Cheats, AGatewayThatSaysItsSourcesHavePausedIsLeft) { expect_gateways_are_left("hush"); }
 
-TEST(Cheats, DISABLED_SoIsOneThatLetsAFewFramesThrough) { expect_gateways_are_left("drip"); }
+TEST(Cheats, SoIsOneThatLetsAFewFramesThrough) { expect_gateways_are_left("drip"); }
+
+TEST(Cheats, SoIsOneThatKeepsBackAQuarter) { expect_gateways_are_left("skim"); }
+
+TEST(Cheats, SoIsOneThatSaysItIsNotGettingTheStreams) { expect_gateways_are_left("deny"); }
 
 // As soon as one that owns to having their frames.
 TEST(Cheats, DISABLED_AGatewayThatSaysItsSourcesHavePausedIsSoonLeft) {
