@@ -18,4 +18,10 @@ An open tab is mended: `page.squatter`. A reload is open: `known.squatter-reload
 - The node could ask the system which user is at the other end. That would shut out forwarded ports and collectors of metrics, and would not stop the squatter's page, which runs in the owner's browser.
 - A new token at every start would end bookmarks and reloads after a restart, which is how a tab follows an upgrade or another meeting.
 
+**Why no fix keeps the page's promises.** The page's address is promised to outlast a restart, as a bookmark and for a reload. So one request, made by the owner's browser with nothing asked of the owner, must open the next run.
+The squatter is sent that very request, and its answer runs in the same browser under the same origin, where it can repeat the request later. The node sees the same user, headers and storage either way.
+Only an address that dies with its run would do, and then the owner must fetch a new one after each restart.
+
+A tab that is still loading as its node stops has the same hole, since it has already asked for its scripts. `page.squatter` failed once on a busy machine, most likely for that reason. It now lets the tab notice that the node has gone before the port is taken.
+
 **Found by** earlier work on the project. The review of b8965d0 listed it as known.
