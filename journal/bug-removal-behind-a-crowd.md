@@ -11,6 +11,8 @@ With no [lapsing of claims](bug-crowd-at-a-thin-door.md) it was 4 of 12, so that
 
 **Cost.** A question whose answer was dropped is asked again.
 
-**Still open.** That one run, which was not traced: `known.removal-at-overrun-doors`. Sending the organiser's removal to all its links, and not only its partners, changed nothing.
+**That one run** had a like cause. Two of 28 more runs took over 3 s. In the one that was traced, a newcomer began to serve 2 s after the removal, without it: older answers had still waited in the mesh's own queue. It then needed over a second to fetch the removal, by a comparison of several letters.
+Now a barrier recalls those letters from the mesh too. And for 10 s a node pushes its latest four removals again to whoever serves and shows other orders. That alone took the run from 3.3 to 2.7 s. With both, the two runs take 0.2 and 0.7 s.
+The tests are `ACrowdAtOverrunDoors.*`. The cost is up to four small letters a second to each such member. Sending the organiser's removal to all its links had changed nothing.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

@@ -48,9 +48,16 @@ void Outbox::send(Peer to, const Message& message, Priority priority) {
 
 void Outbox::push_order(Peer to, const Entry& order, bool own) {
   // A summary that still waits would tell a newcomer that it lacks nothing. Whoever asked will ask again.
-  if (urgency_of(order) == Urgency::barrier) queues_[static_cast<size_t>(Priority::order)] = {};
+  if (urgency_of(order) == Urgency::barrier) {
+    queues_[static_cast<size_t>(Priority::order)] = {};
+    mesh_.recall_letters();
+  }
   (urgency_of(order) == Urgency::bulk ? certificates_ : urgent_)
       .add(to, order, urgency_of(order), own ? SIZE_MAX : kMostOrdersPassedOn);
+}
+
+void Outbox::repeat_order(Peer to, const Entry& order) {
+  urgent_.add(to, order, urgency_of(order), kMostOrdersPassedOn);
 }
 
 void Outbox::send_order(Peer to, const Entry& order, Urgency urgency) {
@@ -135,7 +142,7 @@ void Outbox::flush(Instant now) {
     if (item.bytes.empty()) continue;
     charge(*lane, static_cast<double>(item.bytes.size() + kHeaderBytes));
     counters_.meeting_bytes_sent += item.bytes.size() + kHeaderBytes;
-    mesh_.post(item.to, std::move(item.bytes), *lane == Lane::urgent);
+    mesh_.post(item.to, std::move(item.bytes), *lane == Lane::urgent, *lane == Lane::talk);
   }
 }
 

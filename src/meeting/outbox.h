@@ -27,6 +27,8 @@ class Outbox {
   void send(Peer to, const Message& message, Priority priority);
   // For orders, which must be in the log by the next flush. This node's own are never dropped.
   void push_order(Peer to, const Entry& order, bool own);
+  // Pushes it again, ahead of all else.
+  void repeat_order(Peer to, const Entry& order);
   void send_order(Peer to, const Entry& order, Urgency urgency);
   bool has_orders_for(Peer peer) const { return fetched_.has_any_for(peer); }
   bool has_pushes_for(Peer peer) const {

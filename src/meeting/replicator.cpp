@@ -25,6 +25,8 @@ constexpr Duration kExplainEvery = 3s;  // a dismissal can be many pages
 constexpr Duration kNewsSpacing = 150ms;
 constexpr int kNewsBurst = 40;
 constexpr Duration kOrdersSpreadIn = 3s;
+constexpr Duration kRemovalsRepeatedFor = 10s;
+constexpr size_t kMostRepeated = 4;
 constexpr Duration kShowTallyEvery = 2s;  // it is twice as long as the summary
 // One lights the sign, but a newcomer may have yet to hear of its author.
 constexpr size_t kMostRecordersShown = 4;
@@ -76,6 +78,10 @@ void Replicator::publish(Instant now, Date today, Entry entry) {
 
 void Replicator::add(Instant now, Entry entry) {
   if (entry.section() == Section::orders && urgency_of(entry) == Urgency::barrier) barrier_at_ = now;
+  if (entry.as<Removal>() && catch_up_.done()) {
+    if (fresh_removals_.size() == kMostRepeated) fresh_removals_.pop_front();
+    fresh_removals_.push_back({entry.id, now});
+  }
   for (Entry& order : log_.add(std::move(entry))) voided_.push_back(std::move(order));
 }
 
@@ -188,6 +194,7 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
   parting_.note(now, from, theirs);
   if (!theirs.caught_up) show_recorders(now, from, theirs);
+  if (theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders)) repeat_removals(now, from);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
   const bool has_same_orders = theirs.hashes[0] == log_.hash(Section::orders);
   if (has_same_orders) outbox_.forget_orders_for(from);
@@ -226,6 +233,19 @@ void Replicator::show_recorders(Instant now, Peer to, const Summary& theirs) {
     if (!recorder || !signal_of(log_, *recorder, Signal::Kind::recording)) continue;
     outbox_.send(to, Pushed{entry}, Priority::order);
     if (++shown == kMostRecordersShown) return;
+  }
+}
+
+// It is serving, and may have missed the push. A comparison takes several letters, and at an overrun door
+// each of them waits or is dropped.
+void Replicator::repeat_removals(Instant now, Peer to) {
+  if (now < contact(to).repeated_at + kCompareEvery / 2) return;
+  contact(to).repeated_at = now;
+  const Log::ById& orders = log_.by_id(Section::orders);
+  for (const auto& [id, came_at] : fresh_removals_) {
+    const auto removal = orders.find(id);
+    if (removal != orders.end() && now < came_at + kRemovalsRepeatedFor)
+      outbox_.repeat_order(to, *removal->second);
   }
 }
 

@@ -42,6 +42,7 @@ class Replicator {
     Allowance work;  // the share of this node's time that its messages may take
     Instant turned_away_at = kLongAgo;
     Instant told_grounds_at = kLongAgo;
+    Instant repeated_at = kLongAgo;
     Instant explained_at = kLongAgo;
     Instant asked_at = kLongAgo;  // whether it has the same orders
     Instant shown_tally_at = kLongAgo;
@@ -61,6 +62,7 @@ class Replicator {
   void handle(Instant now, Date today, Peer from, const Summary& theirs);
   void weigh_tally(Instant now, Peer from, Entry tally);
   const Entry* take_tally_for(Instant now, Peer peer);
+  void repeat_removals(Instant now, Peer to);
   void open_orders(Peer with, uint64_t it_has);
   void handle(Peer from, const Branches& theirs);
   void handle(Peer from, const Listing& theirs);
@@ -88,8 +90,9 @@ class Replicator {
   Instant visits_in_step_at_ = kLongAgo;
   std::vector<Entry> voided_;
 
-  Date today_ = 0;                 // at the last tick
-  Instant barrier_at_ = kLongAgo;  // when the last such order came
+  Date today_ = 0;                                          // at the last tick
+  std::deque<std::pair<EntryId, Instant>> fresh_removals_;  // and when each came
+  Instant barrier_at_ = kLongAgo;                           // when the last such order came
   Instant compare_at_;
   uint64_t rounds_ = 0;
   size_t next_branch_;                 // of the orders, while it fetches them

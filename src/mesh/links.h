@@ -65,7 +65,8 @@ class Links {
   void expect_to_seal(Peer peer);
 
   // These do nothing without keys.
-  void send(Peer to, const MeshMessage& message, bool urgent = false);
+  void send(Peer to, const MeshMessage& message, bool urgent = false, bool perishable = false);
+  void drop_perishable() { outbox_.drop_perishable(); }
   void gossip(Peer to, const Bytes& message);
   void probe(Peer peer);
   void check_path(Instant now, Peer peer, const Address& candidate);

@@ -96,8 +96,10 @@ void Links::seal(Instant now, Peer to, Session::Contents contents, Datagram& out
   out.to = link.path.address();
 }
 
-void Links::send(Peer to, const MeshMessage& message, bool urgent) {
-  if (find(to)) outbox_.push_pressing({.to = to, .body = encode(message), .is_urgent = urgent});
+void Links::send(Peer to, const MeshMessage& message, bool urgent, bool perishable) {
+  if (find(to))
+    outbox_.push_pressing(
+        {.to = to, .body = encode(message), .is_urgent = urgent, .is_perishable = perishable});
 }
 
 void Links::gossip(Peer to, const Bytes& message) {

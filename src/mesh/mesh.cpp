@@ -289,9 +289,11 @@ std::span<const Peer> Mesh::outsiders() const { return parts_->gate.outsiders();
 bool Mesh::is_outsider(Peer peer) const { return parts_->gate.is_outsider(peer); }
 uint64_t Mesh::outsider_changes() const { return parts_->gate.changes(); }
 
-void Mesh::post(Peer to, Bytes letter, bool urgent) {
-  parts_->links.send(to, MeetingLetter{std::move(letter)}, urgent);
+void Mesh::post(Peer to, Bytes letter, bool urgent, bool perishable) {
+  parts_->links.send(to, MeetingLetter{std::move(letter)}, urgent, perishable);
 }
+
+void Mesh::recall_letters() { parts_->links.drop_perishable(); }
 
 std::optional<Mesh::Letter> Mesh::poll_letter() {
   while (!parts_->letters.empty()) {

@@ -186,7 +186,9 @@ class Mesh {
     Bytes bytes;
   };
   // An urgent one waits behind nothing else that the mesh has for its links.
-  void post(Peer to, Bytes letter, bool urgent = false);
+  void post(Peer to, Bytes letter, bool urgent = false, bool perishable = false);
+  // Drops the perishable letters that have yet to leave.
+  void recall_letters();
   std::optional<Letter> poll_letter();
   bool has_link(Peer peer) const;
   // The linked members that this node gossips with. Together they join up the whole meeting.

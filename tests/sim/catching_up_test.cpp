@@ -156,8 +156,14 @@ TEST_P(CatchingUp, ACrowdAtThinDoorsHearsOfARemovalThatIsGivenAsItComesIn) {
     EXPECT_LT(served_unawares(GetParam(), 20, 1500, removed_at, 10), 2s);
 }
 
-TEST(ACrowdAtOverrunDoors, DISABLED_HearsOfARemovalWithinTwoSeconds) {
+TEST(ACrowdAtOverrunDoors, HearsOfARemovalWithinTwoSeconds) {
   for (uint64_t seed = 1; seed <= 6; ++seed) ASSERT_LT(served_unawares(seed, 60, 600, 8s, 14), 2s) << seed;
+}
+
+// Here answers that were written before the removal still wait in the mesh's queue, or a push is missed.
+TEST(ACrowdAtOverrunDoors, IsNotLetInByAnswersFromBeforeARemoval) {
+  EXPECT_LT(served_unawares(18, 60, 600, 10s, 14), 2s);
+  EXPECT_LT(served_unawares(37, 60, 600, 8s, 14), 2s);
 }
 
 TEST_P(CatchingUp, AChairsRollOfSixHundredGoesOutWholeAtOnce) {
