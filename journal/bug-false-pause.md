@@ -34,7 +34,7 @@ But a gateway that let one frame in 20 through (the lab's `drip`) was seldom qui
 
 **Its cost.** `quiet` has a frame number for each stream, which earlier programs refuse. A pause costs each viewer up to eight more rounds of small datagrams, and one a second at length.
 A source can get one honest gateway passed over for 30 s, and two liars four. In overloaded meetings honest gateways are left too, which helped about as often as it harmed.
-Of 60 fresh chaos seeds, 47 held before and 47 with a first version. Of 30 more with this one, one more held and none fewer. A few that were broken already played up to 3% less or more, and one 16% less, which shaking shows to be its luck.
+Of 60 fresh chaos seeds, 47 held before and 47 with a first version. Of 40 more with this one, 32 held both before and after. A few harsh ones played up to 3% less or more, and one 16% less, which shaking shows to be its luck.
 
 **Still open.** A gateway that owns to having frames is left in half a second, and these take up to twice that, or longer if the next is a cheat too. Witnesses are few when most viewers share the gateway.
 One that keeps back under one frame in twenty is not told from a lossy path. Nor is one that keeps back some from everybody, or that claims an overload and is left only by its price.

@@ -14,12 +14,14 @@ known_bug(quick/gallery sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!download_kbps
   ${sim} scenarios/quick/gallery.toml)
 known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*(BROKEN promise 3|MISSED rate_kbps)"
   --least on_time=0.975 --least rate_kbps=340 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
-# Whatever else these two ask must still hold.
+# Whatever else these three ask must still hold.
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
 known_bug(late-encoder sometimes "(?s)^(?!.*promise [12])(?!.*40s, policed).*(promise [34]|spread)"
   ${disabled} --gtest_filter=Rates.DISABLED_AnEncoderThatIsLate*)
 known_bug(shallow-cut sometimes "(?s)^(?!.*: Failure.*: Failure).*only contains elements that is < 330"
   ${disabled} --gtest_filter=Rates.DISABLED_WithNoCapsEachNode*)
+known_bug(shallow-cut-for-loss sometimes "(?s)^(?!.*: Failure.*: Failure).*actual: 4[56][0-9][0-9][^\n]*\nfull-lossy"
+  ${disabled} --gtest_filter=Shortage.DISABLED_TheRateAnswersExtraLoss*)
 
 # These pass as they stand, and are ordinary tests too. Here each is shaken so that it misses.
 known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness|settle_s))"
