@@ -22,6 +22,8 @@ An open tab is mended: `page.squatter`. A reload is open: `known.squatter-reload
 The squatter is sent that very request, and its answer runs in the same browser under the same origin, where it can repeat the request later. The node sees the same user, headers and storage either way.
 Only an address that dies with its run would do, and then the owner must fetch a new one after each restart.
 
-A tab that is still loading as its node stops has the same hole, since it has already asked for its scripts. `page.squatter` failed once on a busy machine, most likely for that reason. It now lets the tab notice that the node has gone before the port is taken.
+A tab that is still loading as its node stops has the same hole, since it has already asked for its scripts.
+
+`page.squatter` was red although no token had leaked: it tries what it overheard as a token, and the node answered `/proof?` with anything after it. Now a challenge must be hexadecimal.
 
 **Found by** earlier work on the project. The review of b8965d0 listed it as known.

@@ -42,7 +42,9 @@ std::optional<std::string> answer_challenge(const PageRequest& request, std::str
   constexpr std::string_view kPrefix = "/proof?";
   if (!request.target.starts_with(kPrefix) || !is_loopback(request.host) || !is_own_origin(request))
     return std::nullopt;
-  const std::string text = fmt::format("tidemesh 1 page {} {}", port, request.target.substr(kPrefix.size()));
+  const auto challenge = request.target.substr(kPrefix.size());
+  if (challenge.find_first_not_of("0123456789abcdef") != std::string_view::npos) return std::nullopt;
+  const std::string text = fmt::format("tidemesh 1 page {} {}", port, challenge);
   crypto_auth_hmacsha256_state state;
   std::array<uint8_t, crypto_auth_hmacsha256_BYTES> mac;
   crypto_auth_hmacsha256_init(&state, reinterpret_cast<const uint8_t*>(token.data()), token.size());

@@ -12,8 +12,6 @@ test("whoever takes a stopped node's port learns nothing from an open tab that o
   const tab = await browserOf(t, ADA);
   await tab.goto(page);
   await stop(child);
-  // What a tab that is still loading has already asked for is `known.squatter-reload`.
-  await tab.getByText("Tidemesh is not running").first().waitFor({ state: "attached" });
 
   const squatter = createServer().listen(Number(new URL(page).port), "127.0.0.1");
   t.after(() => squatter.close());
