@@ -10,6 +10,4 @@
 
 **Cost.** Somebody whom all the others have left has their devices turned off after a minute. A node cannot tell that from a cut.
 
-**Beside it.** A chair may mute and unmute somebody during a shorter break. Their microphone is then still on. That is left so: they turned it on, their page has shown it on throughout, and no order turned it on.
-
 **Found by** a tester of the clients.

@@ -94,6 +94,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [mimic](bug-mimic.md): A member's frames were played in another's name.
 - [impostor](bug-impostor.md): `watch ID` gave whoever had taken that id for a name.
 - [on-air-after-outage](bug-on-air-after-outage.md): After a long outage of the network, a camera and microphone went back on the air.
+- [unmuted-while-away](bug-unmuted-while-away.md): A microphone that was muted and unmuted during a break came back on.
 - [on-air-unasked](bug-on-air-unasked.md): A tab put its camera, microphone and screen on the air unasked.
 - [hidden-namesake](bug-hidden-namesake.md): `appoint NAME` could make an unseen stranger a chair.
 - [roll-holds-strangers](bug-roll-holds-strangers.md): A key that had never been in passed a new link and the lock.

@@ -197,6 +197,8 @@ std::string view_to_json(const View& view) {
               {"attendance_trimmed", view.attendance_trimmed}});
   if (view.chat_missed) state["chat_missed"] = true;
   if (view.attendance_missed) state["attendance_missed"] = true;
+  if (view.unmuting) state["unmuting"] = message_id(*view.unmuting);
+  if (view.unbarring) state["unbarring"] = message_id(*view.unbarring);
   if (!view.unsure_orders.empty()) state["unsure_orders"] = view.unsure_orders;
   return dump(state);
 }

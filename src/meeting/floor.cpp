@@ -50,6 +50,16 @@ bool is_muted(const Log& log, const PeerId& id) {
   return order && order->as<Mute>()->on;
 }
 
+const Entry* unmuting_of(const Log& log, const PeerId& id) {
+  const Entry* order = log.is_chair(id) ? log.find({kTopic<Mute>, id}) : later_order<Mute>(log, id);
+  return order && !order->as<Mute>()->on ? order : nullptr;
+}
+
+const Entry* unbarring_of(const Log& log, const PeerId& id) {
+  const Entry* order = log.find({kTopic<CameraOrder>, id});
+  return order && order->as<CameraOrder>()->place == Place::line ? order : nullptr;
+}
+
 Place place_of(const Log& log, const PeerId& id) {
   const Entry* order = log.find({kTopic<CameraOrder>, id});
   if (!order) return Place::line;

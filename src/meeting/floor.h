@@ -17,6 +17,9 @@ const Entry* lowering_of(const Log& log, const PeerId& id);
 
 bool all_muted(const Log& log);
 bool is_muted(const Log& log, const PeerId& id);
+// The latest order on this member's microphone, or camera, if it is one that ends a ban. Otherwise null.
+const Entry* unmuting_of(const Log& log, const PeerId& id);
+const Entry* unbarring_of(const Log& log, const PeerId& id);
 Place place_of(const Log& log, const PeerId& id);
 std::optional<PeerId> spotlight(const Log& log);
 

@@ -512,6 +512,8 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.chat_missed = log_.may_have_gap(Section::chat);
   view.attendance_missed = log_.may_have_gap(Section::visits);
   if (!guest && log_.is_chair(viewer.id)) view.unsure_orders = unsure_orders(log_);
+  if (const Entry* order = unmuting_of(log_, viewer.id)) view.unmuting = order->id;
+  if (const Entry* order = unbarring_of(log_, viewer.id)) view.unbarring = order->id;
   if (guest && !inside) view.removed.clear();
   view.organiser = !guest && organiser_key().has_value();
   for (Person& person : view.people) {

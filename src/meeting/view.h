@@ -39,6 +39,8 @@ struct View {
   std::vector<PeerId> line;
   std::vector<PeerId> recording;
   std::vector<std::string> unsure_orders;  // only for a chair
+  std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
+  std::optional<EntryId> unbarring;
   bool chat_complete = false;
   bool attendance_complete = false;
   bool chat_trimmed = false;

@@ -28,6 +28,11 @@ const UNKNOWN: MeetingState = {
   attendanceTrimmed: false,
 };
 
+// The page hears from its node or host at least twice a second.
+const SILENT_AFTER_MS = 1500;
+// The first state after a break tells what happened during it, if it comes this soon.
+const AFTER_BREAK_MS = 5000;
+
 const byName = new Intl.Collator(undefined, { numeric: true }).compare;
 
 /** Whether somebody takes part at this node, which may instead be there only to relay. */
@@ -65,6 +70,10 @@ export class Meeting {
   audioOnly = recall("audioOnly") ?? false;
   /** When a chair last gave the user leave to speak. */
   unmutedAt = -Infinity;
+  private heardAt = -Infinity;
+  /** When a break ended of which no state has told yet, and the last state from before it. */
+  private awayAt = -Infinity;
+  private lastSure = UNKNOWN;
   private members: Member[] = [];
   private byId = new Map<PeerId, Person>();
 
@@ -79,6 +88,12 @@ export class Meeting {
     });
     node.chat.listen(() => this.changed.raise());
     node.closed.listen(() => this.changed.raise());
+    node.heard.listen(() => {
+      const now = performance.now();
+      if (now - this.heardAt > SILENT_AFTER_MS) this.awayAt = now;
+      this.heardAt = now;
+    });
+    node.opened.listen(() => (this.awayAt = performance.now()));
     node.opened.listen(() => this.introduce());
     node.members.listen((members) => this.merge(members, this.state));
     node.meeting.listen((state) => this.follow(state));
@@ -177,7 +192,8 @@ export class Meeting {
   }
 
   private follow(state: MeetingState): void {
-    const wasMuted = this.self?.muted;
+    const missed = this.missedOrders(state);
+    const wasMuted = this.self?.muted || missed.mute;
     this.merge(this.members, state);
     if (wasMuted && this.self && !this.self.muted) this.unmutedAt = performance.now();
     // What a chair has stopped stays off, so that a chair who relents cannot turn it on.
@@ -185,10 +201,21 @@ export class Meeting {
     const { microphone, camera, screen } = this.own;
     const out = this.joined && this.keptOut;
     const stopped = [
-      ...(out || self?.muted ? [microphone] : []),
-      ...(out || self?.cameraBarred ? [camera, screen] : []),
+      ...(out || self?.muted || missed.mute ? [microphone] : []),
+      ...(out || self?.cameraBarred || missed.camera ? [camera, screen] : []),
     ];
     if (this.joined) for (const input of stopped) if (input.wanted) void input.turn(false);
+  }
+
+  /** Only the latest order is kept. If one came during a break, a chair may have stopped a device before it. */
+  private missedOrders(state: MeetingState): { mute: boolean; camera: boolean } {
+    const before = this.lastSure;
+    const wasAway = this.state.standing === "catching_up" || performance.now() - this.awayAt < AFTER_BREAK_MS;
+    if (state.standing === "catching_up") return { mute: false, camera: false };
+    [this.lastSure, this.awayAt] = [state, -Infinity];
+    const isNew = (order: "unmuting" | "unbarring") =>
+      wasAway && before !== UNKNOWN && state[order] !== undefined && state[order] !== before[order];
+    return { mute: isNew("unmuting"), camera: isNew("unbarring") };
   }
 
   private merge(members: Member[], state: MeetingState): void {

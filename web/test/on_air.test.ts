@@ -110,6 +110,33 @@ test("a tab that is left on the air", async (t) => {
     tap.toPage = (message) => message;
   });
 
+  await t.test("nor when a chair has stopped its devices, and relented, while it was cut off", async () => {
+    await goOnAir();
+    const chair = (...order: string[]) => tidemesh(state, "chair", ...order);
+    let latest: Buffer | undefined;
+    tap.toPage = (message, notice) => (notice?.type === "meeting" ? ((latest = message), null) : message);
+    const stateAfter = (title: string) =>
+      chair("title", title).then(() =>
+        eventually("it is told", () => (latest?.includes(title) ? latest : undefined)),
+      );
+    const before = await stateAfter("Before");
+    tap.tell(
+      jsonMessage(before[0]!, { ...JSON.parse(before.subarray(1).toString()), standing: "catching_up" }),
+    );
+    await chair("mute", ADA.name);
+    await chair("unmute", ADA.name);
+    await chair("camera", ADA.name, "barred");
+    await chair("camera", ADA.name, "line");
+    const after = await stateAfter("After");
+    assert.ok((await button(ada, "Mute").isVisible()) && (await button(ada, "Stop camera").isVisible()));
+    tap.toPage = (message) => message;
+    tap.tell(after);
+    await ada.getByText("A chair says that you may speak").waitFor();
+    await button(ada, "Unmute").waitFor();
+    await button(ada, "Start camera").waitFor();
+    await button(ada, "Share screen").waitFor();
+  });
+
   await t.test("nor when the browser has kept it for the Back button", async () => {
     await goOnAir();
     // Whether a real visit elsewhere would keep it is the browser's choice.

@@ -80,9 +80,12 @@ export interface MeetingState {
   hands: PeerId[];
   line: PeerId[];
   recording: PeerId[];
-  /** The node has all of these that it knows how to get. */
   /** What two chairs gave orders on, when nobody can tell which came first. */
   unsureOrders?: string[];
+  /** The ids of the orders in force that have allowed the user's microphone, and camera, again. */
+  unmuting?: string;
+  unbarring?: string;
+  /** The node has all of these that it knows how to get. */
   chatComplete: boolean;
   attendanceComplete: boolean;
   /** There has been more than a node holds, so older messages may be missing. */
