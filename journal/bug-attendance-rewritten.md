@@ -16,7 +16,7 @@ too, the next two by key stand in after 10 and 20 s, with the time at which they
 
 **Limits.** The time is by the witness's own clock.
 
-**Not taken.** A new row after a long silence: the attendance promises one row for each visit, and a member who came back has not left.
+**Not taken.** A new row after a long silence: the attendance promises one row for each visit, and a member who came back has not left. That has since got a bound of 5 minutes: see [sleeper-attends-all-days](bug-sleeper-attends-all-days.md).
 
 **Tried against the fix.** Three members who are consecutive by key crashed: it held. With six, the times were 30 to 38 s late, so a departure is now dated by when the mesh first missed the member, which also ends the longer delay for speakers.
 With the first three witnesses asleep for 6 s, nobody wrote a time, so everybody who saw it now stands in, in turn. `Attendance.ThoseWhoCrashTogether...`, `.SomebodyWhoseFirstWitnessesAllSlept...`.

@@ -65,6 +65,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [guest-churn-puts-out-guests](bug-guest-churn-puts-out-guests.md): Somebody who was locked out could put out a host's guests by coming 1,100 times.
 - [attendance-rewritten](bug-attendance-rewritten.md): The attendance gave times of leaving that nobody had seen, and lacked some that were seen.
 - [ghosts](bug-ghosts.md): Somebody who left yesterday was recorded as leaving today.
+- [sleeper-attends-all-days](bug-sleeper-attends-all-days.md): A laptop that slept between calls was shown as present on the days that it missed.
+- [removed-time-counted](bug-removed-time-counted.md): The attendance counted the time that somebody spent removed.
+- [guest-never-leaves](bug-guest-never-leaves.md): A guest whose host crashed stayed in the attendance for ever.
+- [old-visit-off-the-roll](bug-old-visit-off-the-roll.md): A lock shut out a relay that had run for over 12 hours and had just crashed.
 - [visit-never-spreads](bug-visit-never-spreads.md): A visit could be in nobody's attendance, if its member had a thin line and the chat was busy.
 - [unreadable-previous-log](bug-unreadable-previous-log.md): An old log that could not be opened for a moment was deleted, with its only copies of messages.
 - [windows-files](bug-windows-files.md): On Windows a log was replaced though it could not be kept, and a key that another program held was read as empty.

@@ -7,6 +7,16 @@
 namespace tidemesh::meeting {
 namespace {
 
+// The owner's own word counts only if nobody saw it go. It may have been slow to learn that it was shut out.
+Date end_by(auto&& departures, const Entry& visit) {
+  std::pair<bool, Date> latest;
+  for (const Entry* each : departures) {
+    if (ends(*each, visit))
+      latest = std::max(latest, {each->author != visit.author, each->as<Departure>()->time});
+  }
+  return latest.second;
+}
+
 std::vector<Attendee> attendees_of(auto&& visits, auto&& departures, const Present& present) {
   // A member that was cut off for a while may have been seen to go more than once.
   std::multimap<std::pair<PeerId, RunTag>, const Entry*> seen_to_go;
@@ -17,13 +27,11 @@ std::vector<Attendee> attendees_of(auto&& visits, auto&& departures, const Prese
   std::vector<Attendee> attendees;
   for (const Entry& entry : visits) {
     const Visit& visit = *entry.as<Visit>();
-    Date left = visit.left;
-    for (auto [each, end] = seen_to_go.equal_range({entry.author, visit.run}); each != end; ++each) {
-      if (!visit.left && ends(*each->second, entry))
-        left = std::max(left, each->second->as<Departure>()->time);
-    }
+    const auto [first, end] = seen_to_go.equal_range({entry.author, visit.run});
+    const Date left =
+        visit.left ? visit.left : end_by(std::ranges::subrange{first, end} | std::views::values, entry);
     attendees.push_back({entry.author, visit.run, visit.name, false, visit.arrived,
-                         left ? std::max(left, visit.arrived) : 0, visit.left != 0});
+                         left ? std::max(left, visit.arrived) : 0, visit.left != 0, entry.stamp});
   }
   std::ranges::stable_sort(attendees, {}, &Attendee::arrived);
   return attendees;
@@ -41,12 +49,24 @@ std::vector<Attendee> attendance(const Log& log, const Present& present, Date to
   return attendees;
 }
 
+std::vector<Attendee> one_row_each(std::vector<Attendee> attendees) {
+  std::map<std::pair<PeerId, Date>, std::pair<Stamp, RunTag>> last;
+  for (const Attendee& each : attendees) {
+    auto& known = last[{each.id, each.arrived}];
+    known = std::max(known, {each.stamp, each.run});
+  }
+  std::erase_if(attendees, [&](const Attendee& each) {
+    return last[{each.id, each.arrived}].second != each.run;
+  });
+  return attendees;
+}
+
 std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved) {
   const auto all = [&](size_t topic) {
     return std::ranges::subrange{saved.lower_bound({topic}), saved.lower_bound({topic + 1})} |
            std::views::values;
   };
-  return attendees_of(all(kTopic<Visit>), all(kTopic<Departure>), {});
+  return one_row_each(attendees_of(all(kTopic<Visit>), all(kTopic<Departure>), {}));
 }
 
 Goodbyes::Goodbyes(const Log& log, Date by) : by_(by) {
@@ -70,6 +90,10 @@ bool Goodbyes::end(const Entry& entry) const {
 bool ends(const Entry& departure, const Entry& visit) {
   return departure.as<Departure>()->who == visit.author &&
          departure.as<Departure>()->run == visit.as<Visit>()->run && departure.stamp > visit.stamp;
+}
+
+Date end_of(const Log& log, const Entry& visit) {
+  return end_by(log.all<Departure>() | std::views::transform([](const Entry& each) { return &each; }), visit);
 }
 
 size_t rank_as_witness(const PeerId& self, const PeerId& gone, const Present& present) {

@@ -4,7 +4,7 @@
 
 namespace tidemesh::meeting {
 
-// One run of one member's node.
+// One visit, in one run of one member's node.
 struct Attendee {
   PeerId id;
   RunTag run{};
@@ -13,11 +13,14 @@ struct Attendee {
   Date arrived = 0;
   Date left = 0;  // zero if it is still there, or nobody saw it go
   bool said_goodbye = false;
+  Stamp stamp = 0;  // of its owner's last word
 };
 
 // In the order of their arrival.
 std::vector<Attendee> attendance(const Log& log, const Present& present, Date today);
-// The same from a disk's visits and departures, the latest about each subject. No name is vouched for.
+// A guest has a new run at each host, and keeps its time of arrival. The last of them stands for all.
+std::vector<Attendee> one_row_each(std::vector<Attendee> attendees);
+// Both, from a disk's visits and departures, the latest about each subject. No name is vouched for.
 std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved);
 
 // Whether its author had said goodbye by that date: to that visit, or else to one that followed it.
@@ -34,6 +37,8 @@ class Goodbyes {
 // Whether that departure is of that visit, and later than its owner's last word. One who was given up, and
 // came back, writes its visit again.
 bool ends(const Entry& departure, const Entry& visit);
+// When it ended by the departures, or zero.
+Date end_of(const Log& log, const Entry& visit);
 
 // How many of those present come before `self` as witnesses that this member has gone: the next by key is
 // first.

@@ -294,10 +294,51 @@ void Author::restate(Moment at, bool admitted) {
         own_news_.take(at.now))
       write(at, Signal{kind, self.run, on});
   }
-  if (arrived_ == 0) arrived_ = at.today;
-  const Visit* visit = log_.find<Visit>(self.id, static_cast<uint32_t>(self.run));
-  if ((!visit || visit->name != self.name) && own_news_.take(at.now))
-    write(at, Visit{self.run, self.name, arrived_});
+  if (stay_.arrived() == 0 || stay_.has_ended()) begin_visit(at, at.today);
+  const Visit* visit = own_visit() ? own_visit()->as<Visit>() : nullptr;
+  if ((!visit || visit->name != self.name || visit->arrived != stay_.arrived()) && own_news_.take(at.now))
+    write(at, Visit{self.run, self.name, stay_.arrived()});
+}
+
+const Entry* Author::own_visit() const {
+  return log_.find({kTopic<Visit>, identity_.id(), static_cast<uint32_t>(mesh_.self().run)});
+}
+
+// The log holds one visit for each run, so the one that has ended moves to a run that is made up for it.
+void Author::begin_visit(Moment at, Date arrived) {
+  if (const Entry* last = stay_.has_ended() ? own_visit() : nullptr) {
+    Visit visit = *last->as<Visit>();
+    visit.run = RunTag{static_cast<uint32_t>(last->id)};
+    const Date left = end_of(log_, *last);
+    last_visit_ = {*last, visit.run};
+    write(at, visit);
+    if (left != 0) write(at, Departure{identity_.id(), visit.run, left});
+  }
+  stay_.begin(arrived);
+}
+
+// The witnesses name this run, and their word may come only after the visit has moved.
+void Author::correct_last_visit(Moment at) {
+  if (!last_visit_) return;
+  const Date before = last_visit_->seen_to_go;
+  for (const Entry& each : log_.all<Departure>()) {
+    const Date time = each.as<Departure>()->time;
+    if (each.author != identity_.id() && ends(each, last_visit_->entry) && time < stay_.arrived())
+      last_visit_->seen_to_go = std::max(last_visit_->seen_to_go, time);
+  }
+  if (last_visit_->seen_to_go != before)
+    write(at, Departure{identity_.id(), last_visit_->moved_to, last_visit_->seen_to_go});
+}
+
+void Author::note_absence(Moment at, bool is_shut_out) {
+  stay_.look_around(at.now, at.today, mesh_.linked().empty(), is_shut_out);
+  record_own_departure(at);
+}
+
+// That is no goodbye, so it keeps its place on a roll like one who has crashed.
+void Author::record_own_departure(Moment at) {
+  if (const std::optional<Date> left = stay_.take_end(); left && !left_)
+    write(at, Departure{identity_.id(), mesh_.self().run, *left});
 }
 
 void Author::host(Moment at, const Hosting& guest) {
@@ -337,15 +378,18 @@ void Author::note_acquaintances(Moment at, const Present& present) {
 }
 
 void Author::deny_departure(Moment at) {
-  const Entry* visit = log_.find({kTopic<Visit>, identity_.id(), static_cast<uint32_t>(mesh_.self().run)});
-  if (visit && !left_ &&
-      std::ranges::any_of(log_.all<Departure>(), [&](const Entry& each) { return ends(each, *visit); }))
-    write(at, visit->body);
+  correct_last_visit(at);
+  const Date missed_at = own_visit() && !left_ && !stay_.has_ended() ? end_of(log_, *own_visit()) : 0;
+  if (missed_at == 0) return;
+  if (const std::optional<Date> back = stay_.note_given_up(missed_at)) begin_visit(at, *back);
+  if (!stay_.has_ended()) write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived()});
 }
 
 void Author::leave(Moment at) {
-  if (std::exchange(left_, true) || arrived_ == 0) return;
-  write(at, Visit{mesh_.self().run, mesh_.self().name, arrived_, at.today});
+  stay_.settle();
+  record_own_departure(at);
+  if (std::exchange(left_, true) || stay_.arrived() == 0 || stay_.has_ended()) return;
+  write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), at.today});
 }
 
 void Author::take_organiser_key(Moment at, const Seed& key, bool insist) {

@@ -4,6 +4,7 @@
 #include "meeting/ghosts.h"
 #include "meeting/replicator.h"
 #include "meeting/stamps.h"
+#include "meeting/stay.h"
 
 namespace tidemesh::meeting {
 
@@ -58,7 +59,9 @@ class Author {
   // Only a chair's word counts.
   void note_acquaintances(Moment at, const Present& present);
   void witness(Moment at, const Departure& departure) { write(at, departure); }
-  // If a witness has given this run up, says that it is still here.
+  // Ends its visit if it has long been asleep, or is shut out. Call often, and before restate().
+  void note_absence(Moment at, bool is_shut_out);
+  // If a witness has given this run up, says that it is still here, or that it is back.
   void deny_departure(Moment at);
   void leave(Moment at);
   // Writes down who has been seen in. Call often, but only while this node knows who is admitted.
@@ -91,6 +94,10 @@ class Author {
   void take_ticket(const Seed& ticket);
   void share_datings(Moment at);
   void renew_hostings(Moment at);
+  const Entry* own_visit() const;
+  void record_own_departure(Moment at);
+  void begin_visit(Moment at, Date arrived);
+  void correct_last_visit(Moment at);
   void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);
 
   Seed seed_;
@@ -119,7 +126,13 @@ class Author {
   Lookout lookout_;
   Instant report_at_ = kLongAgo;
   std::optional<Ticket> own_ticket_;
-  Date arrived_ = 0;
+  Stay stay_;
+  struct LastVisit {
+    Entry entry;  // as it was under this run
+    RunTag moved_to{};
+    Date seen_to_go = 0;
+  };
+  std::optional<LastVisit> last_visit_;
   bool left_ = false;
   Limit chat_{20, 500ms};
   Limit orders_{100, 50ms};

@@ -215,6 +215,7 @@ void Meeting::handle_timeout(Instant now) {
     custody_.tick(now);
     order_custody_.tick(now);
     give_title(now);
+    author_.note_absence(at, !is_admitted());
     // A guest who finds nobody has not attended.
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
@@ -313,16 +314,16 @@ void Meeting::review_guests(Instant now) {
   const auto runs = guests_.holders | std::views::keys;
   mesh_.reserve_runs(now, {runs.begin(), runs.end()}, {guests_.owned.begin(), guests_.owned.end()});
   if (std::ranges::equal(guests_.admitted, mesh_.guests(), is_same_guest)) return;
+  witness_.look_around(now);
+  witness_.see_guests_go(now, moment(now).today, guests_.admitted);
   mesh_.set_guests(guests_.admitted);
+  record_departures(now);
   floor_changed_ = cameras_stale_ = true;
   ++changes_;
 }
 
 void Meeting::host(Instant now, const Hosting& guest) {
   author_.host(moment(now), guest);
-  witness_.look_around(now);
-  if (guest.stage == Hosting::Stage::gone) witness_.see_own_guest_go(now, today_, guest.pass);
-  record_departures(now);
   follow_log(now);
   review_cameras();
 }
@@ -386,6 +387,7 @@ tl::unexpected<Error> Meeting::why_silenced(Track own) const {
 
 void Meeting::leave(Instant now) {
   if (standing(now) == Standing::admitted) author_.keep_lookout(moment(now), true);
+  author_.note_absence(moment(now), !is_admitted());
   author_.leave(moment(now));
   follow_log(now);
 }
@@ -541,7 +543,7 @@ bool Meeting::is_on_a_disk(EntryId message) const {
 }
 
 std::vector<Attendee> Meeting::attendance() const {
-  return meeting::attendance(log_, present(), certificate_date());
+  return one_row_each(meeting::attendance(log_, present(), certificate_date()));
 }
 
 void Meeting::recall(Instant now, Entry message) {

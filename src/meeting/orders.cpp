@@ -84,7 +84,10 @@ Orders set_door(const Situation& at, DoorMode mode) {
   const Goodbyes goodbyes{at.log, kLatestDate};
   // Somebody who is shut out may have been seen in, by members who had yet to hear of that.
   const auto meant_to_stay = [&](const Attendee& each, const Sight& sight) {
-    const Date last_in = std::max(each.arrived, each.left <= at.today + kHour ? each.left : 0);
+    // If nobody saw it go, it stayed for as long as it was seen.
+    const Date last_in = std::max(each.arrived, each.left == 0                  ? sight.time
+                                                : each.left <= at.today + kHour ? each.left
+                                                                                : 0);
     return std::min(last_in, sight.time + kSightingLasts) >= since &&
            !goodbyes.end(*at.log.find({kTopic<Visit>, each.id, static_cast<uint32_t>(each.run)})) &&
            passes_door(at.log, each.id, at.today);

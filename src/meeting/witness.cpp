@@ -1,6 +1,8 @@
 #include "meeting/witness.h"
 
+#include "base/algorithms.h"
 #include "meeting/attendance.h"
+#include "meeting/stay.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -11,6 +13,8 @@ constexpr Duration kLongestLapse = 4s;
 constexpr Duration kDoubtLasts = 2min;
 // And a host the guests who did.
 constexpr Duration kDoubtAboutGuestsLasts = 30s;
+// No guest waits as long for its host.
+constexpr Duration kGuestsGoWithin = 15s;
 // Any number of those before it may have crashed too, or slept. So everybody who saw it stands in, in turn.
 constexpr Duration kStandInAfter = 10s;
 // Witnesses of one departure are this close. An older word is of an earlier absence.
@@ -25,7 +29,8 @@ constexpr int kBurst = 20;
 
 void Witness::look_around(Instant now) {
   note_listings(now);
-  if (now > std::exchange(awake_at_, now) + kLongestLapse) woke_at_ = now;
+  if (now > awake_at_ + kLongestLapse) std::tie(slept_at_, woke_at_) = std::pair{awake_at_, now};
+  awake_at_ = now;
   // With nobody listed there is nobody to be wrong about.
   if (!mesh_.linked().empty() || mesh_.members().empty()) {
     if (now > std::exchange(in_company_at_, now) + kLongestLapse) out_of_touch_at_ = now;
@@ -43,6 +48,8 @@ void Witness::note_listings(Instant now) {
     Listing& listing = listings_[index(peer)];
     const RunTag run = mesh_.member(peer).run;
     if (listing.run != run) listing = {run, now};
+    listing.has_answered |=
+        mesh_.link(peer).confirmed_at > listing.since || now > listing.since + kDoubtLasts;
     listing.is_real |= mesh_.link(peer).up || now > listing.since + kDoubtLasts;
   }
 }
@@ -56,14 +63,16 @@ std::optional<Instant> Witness::merely_listed_since(RunTag node) const {
 }
 
 // An old announcement, from a laptop that wakes or from a cheat, lists a run that ended long ago until the
-// mesh gives it up again. That is not when it left.
+// mesh gives it up again. So does a chair who admits one that has died at the door. That is not when it left.
 bool Witness::may_be_ghost(Date today, const Member& gone) {
   const auto listing = std::ranges::find(listings_, gone.run, &Listing::run);
-  if (listing != listings_.end() && std::exchange(*listing, {}).is_real) return false;
+  const Listing listed = listing == listings_.end() ? Listing{} : std::exchange(*listing, {});
   const Entry* visit = log_.find({kTopic<Visit>, gone.id, static_cast<uint32_t>(gone.run)});
   if (!visit) return false;
-  return visit->as<Visit>()->arrived + kForgottenAfter < today ||
-         std::ranges::any_of(log_.all<Departure>(), [&](const Entry& other) { return ends(other, *visit); });
+  const Date left = end_of(log_, *visit);
+  if (left == 0) return !listed.is_real && visit->as<Visit>()->arrived + kForgottenAfter < today;
+  // One who is back after long begins another visit, unless it goes again too soon.
+  return !listed.has_answered || left + kLongestAbsence < today;
 }
 
 void Witness::see_go(Instant now, Date missed_at, const Member& gone) {
@@ -83,10 +92,20 @@ size_t Witness::rank_for(const PeerId& gone) const {
   return rank_as_witness(mesh_.self().id, gone, nodes);
 }
 
-void Witness::see_own_guest_go(Instant now, Date today, const Pass& pass) {
-  // Anybody at the door can come and go, and has no visit.
-  if (now > woke_at_ + kDoubtAboutGuestsLasts && log_.find<Visit>(pass.who, static_cast<uint32_t>(pass.run)))
-    note(now, {{pass.who, pass.run, today}});
+void Witness::see_guests_go(Instant now, Date today, const std::vector<GuestMember>& staying) {
+  const bool went_unseen = now <= woke_at_ + kDoubtAboutGuestsLasts && woke_at_ > slept_at_ + kGuestsGoWithin;
+  const Date last_seen =
+      today - (went_unseen ? std::min(today, static_cast<Date>((now - slept_at_) / 1ms)) : 0);
+  for (const GuestMember& guest : mesh_.guests()) {
+    if (std::ranges::binary_search(staying, guest.run, {}, &GuestMember::run)) continue;
+    if (guest.host == mesh_.self().run) {
+      note(now, {{guest.id, guest.run, last_seen}});
+    } else if (now > out_of_touch_at_ + kDoubtAboutGuestsLasts &&
+               contains(staying, guest.id, &GuestMember::id)) {
+      // It has turned to another host, and the last may never say so.
+      note(now + kStandInAfter, {{guest.id, guest.run, today}, guest.id, 1});
+    }
+  }
 }
 
 void Witness::note(Instant due, const Seen& seen) {

@@ -15,7 +15,8 @@ class Witness {
   void look_around(Instant now);
   // A node has gone, and its guests with it.
   void see_go(Instant now, Date missed_at, const Member& gone);
-  void see_own_guest_go(Instant now, Date today, const Pass& pass);
+  // Only these are going to stay on the mesh's list.
+  void see_guests_go(Instant now, Date today, const std::vector<GuestMember>& staying);
   // One that is due to be written.
   std::optional<Departure> poll(Instant now);
   // Nothing for this node's own run, and for one that has had a link here or has outlasted any ghost.
@@ -31,7 +32,8 @@ class Witness {
   struct Listing {
     RunTag run{};
     Instant since = kLongAgo;
-    bool is_real = false;  // it has had a link here, or has outlasted any ghost
+    bool is_real = false;       // it has had a link here, or has outlasted any ghost
+    bool has_answered = false;  // or has outlasted any ghost. A link stays up for a while without that.
   };
 
   void note_listings(Instant now);
@@ -44,6 +46,7 @@ class Witness {
   const Mesh& mesh_;
   Instant awake_at_;
   Instant in_company_at_;
+  Instant slept_at_ = kLongAgo;
   Instant woke_at_ = kLongAgo;
   Instant out_of_touch_at_ = kLongAgo;  // when it was last asleep or alone
   std::set<RunTag> heard_since_;

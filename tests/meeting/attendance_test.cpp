@@ -80,6 +80,129 @@ TEST_F(Attendance, SomebodyWhoWasGivenUpAndCameBackHasNotLeft) {
   EXPECT_EQ(left(bo, ada), 0u);
 }
 
+// Bo's node runs on while he is away.
+struct AnAbsence : Attendance {
+  void SetUp() override { gather(3); }
+  std::vector<Attendee> rows(Machine& according_to) {
+    std::vector<Attendee> all = according_to->attendance();
+    std::erase_if(all, [&](const Attendee& each) { return each.id != machines[1].id(); });
+    return all;
+  }
+  Date go(const std::function<void()>& away) {
+    const Date went = today();
+    away();
+    run_for(45s);
+    const Date seen = left(machines[1], machines[0]);
+    EXPECT_THAT(seen, soon_after(went));
+    return seen;
+  }
+  Date sleep() {
+    return go([&] { machines[1].asleep = true; });
+  }
+  Date remove() {
+    return go([&] { order(Action::Verb::remove); });
+  }
+  void order(Action::Verb verb) {
+    ASSERT_TRUE(act(machines[0], {.verb = verb, .who = machines[1].id().to_string(), .text = "Bo"}));
+  }
+  void pass_days() {
+    for (const size_t each : {0, 2}) crash(machines[each]);
+    now += 48h;
+    for (const size_t each : {0, 2}) start(machines[each]);
+    run_for(10s);
+  }
+  void expect_two_visits(const auto& first_ended) {
+    const Date back = today();
+    run_for(40s);
+    for (Machine& each : machines) {
+      const std::vector<Attendee> all = rows(each);
+      ASSERT_EQ(all.size(), 2u);
+      EXPECT_THAT(all[0].left, first_ended);
+      EXPECT_THAT(all[1].arrived, AllOf(Ge(back - 1000), Le(back + 30'000)));
+      EXPECT_EQ(all[1].left, 0u);
+    }
+  }
+};
+
+TEST_F(AnAbsence, OfDaysInASleepEndsAVisit) {
+  const Date went = sleep();
+  pass_days();
+  machines[1].asleep = false;
+  expect_two_visits(went);
+  const Date crashed = crash(machines[1]);
+  run_for(45s);
+  EXPECT_EQ(rows(machines[0]).front().left, went);
+  EXPECT_THAT(rows(machines[0]).back().left, soon_after(crashed));
+}
+
+TEST_F(AnAbsence, ThatNobodySawEndsAVisitToo) {
+  const Date went = today();
+  machines[1].asleep = true;
+  pass_days();
+  machines[1].asleep = false;
+  expect_two_visits(AllOf(Ge(went - 1000), Le(went)));
+}
+
+TEST_F(AnAbsence, IsNotUndoneByStoppingTheNodeAsItWakes) {
+  const Date went = sleep();
+  pass_days();
+  machines[1].asleep = false;
+  machines[1]->leave(now);
+  run_for(1s);
+  crash(machines[1]);
+  run_for(1s);
+  start(machines[1]);
+  run_for(10s);
+  EXPECT_EQ(left(machines[1], machines[0]), went);
+}
+
+TEST_F(AnAbsence, ThatOnlyTheDateShowsEndsAVisit) {
+  const Date went = sleep();
+  machines[1].asleep = false;
+  machines[1]->set_date(now, today() + kDay);
+  run_for(40s);
+  ASSERT_EQ(rows(machines[0]).size(), 2u);
+  EXPECT_EQ(rows(machines[0]).front().left, went);
+}
+
+TEST_F(AnAbsence, IsNotWhatAClockThatIsSetMakes) {
+  run_for(10s);
+  machines[1]->set_date(now, today() + kDay);
+  run_for(40s);
+  EXPECT_EQ(rows(machines[0]).size(), 1u);
+}
+
+TEST_F(AnAbsence, BehindALongCutEndsAVisit) {
+  const Date went = go([&] { machines[1].side = 1; });
+  run_for(6min);
+  machines[1].side = 0;
+  expect_two_visits(went);
+}
+
+TEST_F(AnAbsence, ByARemovalEndsAVisit) {
+  const Date went = remove();
+  order(Action::Verb::admit);
+  expect_two_visits(went);
+}
+
+TEST_F(AnAbsence, ByARemovalDoesNotBeginOnlyWhenTheNodeIsStopped) {
+  const Date went = remove();
+  machines[1]->leave(now);
+  run_for(1s);
+  crash(machines[1]);
+  order(Action::Verb::admit);
+  start(machines[1]);
+  expect_two_visits(went);
+}
+
+TEST_F(AnAbsence, ByARemovalDoesNotBeginOnlyWhenTheNodeIsKilled) {
+  const Date went = remove();
+  crash(machines[1]);
+  order(Action::Verb::admit);
+  start(machines[1]);
+  expect_two_visits(went);
+}
+
 TEST_F(Attendance, ALaptopThatWakesAloneWitnessesNothing) {
   gather(4);
   Machine &gone = *by_key()[0], &witness = *by_key()[1], &sleeper = *by_key()[3];
@@ -164,6 +287,20 @@ TEST_F(Attendance, AStandInDoesNotGiveTheTimeOfAnAbsenceThatHasEnded) {
   for (Machine& each : machines) crash(each);
   start(*all[2]);
   EXPECT_EQ(left(*all[0], *all[2]), 0u);
+}
+
+TEST_F(Attendance, ARelayThatHasRunForDaysAndCrashedUnseenIsOnTheDoorsRoll) {
+  gather(3);
+  Machine &chair = machines[0], &relay = machines[1], &other = machines[2];
+  run_for(10s);
+  for (Machine& each : machines) each->set_date(now, today() + (each.clock_ahead = 2 * kDay));
+  run_for(40s);
+  for (Machine& each : machines) crash(each);
+  for (Machine* each : {&chair, &other}) start(*each);
+  run_for(40s);
+  ASSERT_EQ(left(relay, chair), 0u);
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  EXPECT_EQ(chair->standing(relay.id()), Standing::admitted);
 }
 
 // The nodes of a gathering have measured no upload, so the log gets the least pace that there is.

@@ -8,6 +8,10 @@ import { ask } from "./messages";
 import type { Invitation } from "./invitation";
 
 const MAX_NAME_BYTES = 64;
+/** A guest who finds another host sooner has not left. */
+const LONGEST_ABSENCE_MS = 60_000;
+/** The pages of a roll do not all come at once. */
+const SHUT_OUT_AFTER_MS = 5000;
 const [SIGNAL, TICKET, CHAT, VISIT] = [12, 13, 14, 15];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
@@ -25,6 +29,7 @@ export class Author {
   private line: Line | null = null;
   private stamp = 0;
   private arrived = 0;
+  private shutOut = 0;
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
   /** What the meeting has shown of its hand, since that was last signed. */
@@ -41,7 +46,7 @@ export class Author {
   /** Asks a node to take it in, or its host to change its name. */
   arrive(line: Line): void {
     if (line !== this.line) {
-      this.arrived = Date.now();
+      if (this.line && Date.now() - this.line.heardDate > LONGEST_ABSENCE_MS) this.arrived = this.shutOut = 0;
       // It is down at a new host until it is restated.
       if (this.hand === "up") this.hand = "unseen";
     }
@@ -86,16 +91,20 @@ export class Author {
     else if (this.hand === "up") this.hand = "lowered";
   }
 
+  noteShutOut(): void {
+    if (this.arrived) this.shutOut ||= Date.now();
+  }
+
   noteVisit(): void {
-    if (this.line)
-      this.submit(
-        this.nextStamp(),
-        u8(VISIT),
-        u32(this.line.greeting!.run),
-        label(this.name),
-        varint(this.arrived),
-        varint(0),
-      );
+    if (!this.line) return;
+    const write = (run: number, left: number) =>
+      this.submit(this.nextStamp(), u8(VISIT), u32(run), label(this.name), varint(this.arrived), varint(left));
+    // The log holds one visit for each run, so the one that has ended moves to a run that is made up for it.
+    const hasEnded = this.shutOut !== 0 && Date.now() - this.shutOut > SHUT_OUT_AFTER_MS;
+    if (hasEnded) write(crypto.getRandomValues(new Uint32Array(1))[0]!, this.shutOut);
+    if (hasEnded || !this.arrived) this.arrived = Date.now();
+    this.shutOut = 0;
+    write(this.line.greeting!.run, 0);
   }
 
   setSignal(kind: SignalKind, on: boolean): void {

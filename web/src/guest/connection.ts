@@ -207,6 +207,7 @@ export class GuestConnection extends Connection {
   private followState({ standing, hands }: MeetingState): void {
     const admitted = standing === "admitted";
     if (admitted) this.author.followHand(hands.includes(this.identity.id));
+    else if (standing !== "catching_up") this.author.noteShutOut();
     if (admitted && !this.admitted) {
       this.author.restate();
       this.unsent.repeatAll();

@@ -70,6 +70,8 @@ export class Line {
   readonly orders: Order[] = [];
   /** When it last answered. What comes unasked does not show that the way there works. */
   heardAt = this.dialledAt;
+  /** The same by the wall clock, which also runs while a phone sleeps. */
+  heardDate = Date.now();
   /** Pings sent since then. */
   unanswered = 0;
   rttMs = Infinity;
@@ -199,7 +201,7 @@ export class Line {
 
   private take(told: Told | null): void {
     if (told?.type === "greeting" || told?.type === "pong")
-      [this.heardAt, this.unanswered] = [performance.now(), 0];
+      [this.heardAt, this.heardDate, this.unanswered] = [performance.now(), Date.now(), 0];
     if (told?.type === "company") this.company = told.company;
     if (told?.type === "proof") void this.check(told.signature);
     if (told?.type === "ground") this.takeGround(told.ground);

@@ -1,0 +1,15 @@
+# The attendance counted the time that somebody spent removed
+
+**How it showed.** A member was removed, and its node ran for 45 s more. Once it had been admitted again, its old row said that it had left 45 s later than it had said before.
+
+**Cause.** A node said goodbye as it stopped, whatever its standing, and the owner's word beats a witness's. If it was killed instead, `admit` listed the dead run while its link still seemed up, and its going
+was witnessed a second time. If it ran on and was admitted, it denied its departure.
+
+**Fix.** Being shut out for over 5 s ends a visit, as [a long sleep](bug-sleeper-attends-all-days.md) does, and no goodbye follows. A run that has been seen to go is seen to go again only if it has answered since it was listed.
+A guest's host writes its departure when it is shut out, and the page begins a new visit if it is admitted again.
+
+**Tests.** `AnAbsence.ByARemoval*`, `AGuestsVisit.EndsWhenItIsRemoved`. The page's new visit has no test.
+
+**Cost.** None beyond that of the long sleep.
+
+**Found by** a tester of the chairs' orders.

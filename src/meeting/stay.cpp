@@ -1,0 +1,60 @@
+#include "meeting/stay.h"
+
+#include <utility>
+
+namespace tidemesh::meeting {
+namespace {
+
+// The pages of a roll do not all come at once, and it may be corrected.
+constexpr Duration kShutOutAfter = 5s;
+constexpr Duration kLongestLapse = 4s;
+// On some systems only the date shows a sleep. But then the links fail too, as they do not when it is set.
+constexpr Duration kSleepShowsWithin = 30s;
+
+}  // namespace
+
+void Stay::look_around(Instant now, Date today, bool is_alone, bool is_shut_out) {
+  const Moment at{now, today};
+  const Moment last = std::exchange(looked_, at).value_or(at);
+  if (is_alone || now > last.now + kLongestLapse) disturbed_at_ = now;
+  if (today > last.today + kLongestAbsence) leap_ = {now, last.today};
+  if (leap_ && now > leap_->now + kSleepShowsWithin) leap_.reset();
+  if (leap_ && disturbed_at_ + kLongestLapse >= leap_->now) settle();
+
+  if (is_shut_out && !shut_out_) shut_out_ = at;
+  if (is_shut_out && now >= shut_out_->now + kShutOutAfter) end(shut_out_->today);
+  if (!is_shut_out) shut_out_.reset();
+
+  if (is_alone && !alone_) alone_ = at;
+  if (!is_alone && alone_ && today > alone_->today + kLongestAbsence) found_company_ = today;
+  if (!is_alone) alone_.reset();
+}
+
+std::optional<Date> Stay::note_given_up(Date missed_at) {
+  if (leap_) settle();
+  // To be alone is not to be away, unless the meeting went on elsewhere.
+  if (has_ended_ || missed_at < arrived_ || missed_at + kLongestAbsence >= found_company_)
+    return std::nullopt;
+  has_ended_ = true;
+  return found_company_;
+}
+
+void Stay::settle() {
+  if (shut_out_) end(shut_out_->today);
+  if (leap_) end(std::exchange(leap_, std::nullopt)->today);
+}
+
+void Stay::end(Date date) {
+  if (arrived_ != 0 && !std::exchange(has_ended_, true)) untold_end_ = date;
+}
+
+std::optional<Date> Stay::take_end() { return std::exchange(untold_end_, std::nullopt); }
+
+void Stay::begin(Date today) {
+  arrived_ = today;
+  has_ended_ = false;
+  leap_.reset();
+  found_company_ = 0;
+}
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "meeting/entry.h"
+
+namespace tidemesh::meeting {
+
+// Whoever is back sooner has not left.
+inline constexpr Date kLongestAbsence = 5 * 60'000;
+
+// When this node's own visit began, and whether it has ended though the node runs on: it has slept or been
+// cut off for long, or has been shut out. If it comes back after that, it pays another visit.
+class Stay {
+ public:
+  // Call several times a second.
+  void look_around(Instant now, Date today, bool is_alone, bool is_shut_out);
+  // A witness says that it left at that date. Returns when it came back, if that is another visit.
+  std::optional<Date> note_given_up(Date missed_at);
+  // The node stops, so nothing more will show whether it has slept.
+  void settle();
+  // When it ended, once.
+  std::optional<Date> take_end();
+
+  bool has_ended() const { return has_ended_; }
+  void begin(Date today);
+  // Zero before the first visit.
+  Date arrived() const { return arrived_; }
+
+ private:
+  struct Moment {
+    Instant now;
+    Date today;
+  };
+
+  void end(Date date);
+
+  Date arrived_ = 0;
+  bool has_ended_ = false;
+  std::optional<Date> untold_end_;
+  std::optional<Moment> looked_;
+  std::optional<Moment> leap_;  // when its date leapt, and from what
+  std::optional<Moment> shut_out_;
+  std::optional<Moment> alone_;
+  Instant disturbed_at_ = kLongAgo;  // when it last stood still, or had no link
+  Date found_company_ = 0;           // after it had long had none
+};
+
+}  // namespace tidemesh::meeting

@@ -1,0 +1,71 @@
+#include <gmock/gmock.h>
+
+#include "node/guests_rig.h"
+
+namespace tidemesh::test {
+namespace {
+
+using meeting::Attendee;
+using meeting::Date;
+
+struct AGuestsVisit : Guests {
+  void visit(Date arrived) {
+    run_for(1s);
+    guest.send(now, guest.entry(now, meeting::Visit{guest.pass.run, "Visitor", arrived}));
+    run_for(1s);
+  }
+  void close_tab() {
+    guest.host->guests().disconnect(now, guest.id);
+    run_for(2s);
+  }
+  std::vector<Attendee> rows() {
+    std::vector<Attendee> all = chair().meeting().attendance();
+    std::erase_if(all, [&](const Attendee& each) { return each.id != guest.identity.id(); });
+    return all;
+  }
+
+  Guest& guest = add(1);
+};
+
+TEST_F(AGuestsVisit, IsOneRowThoughItsHostCrashes) {
+  visit(1000);
+  nodes[1].reset();
+  arrive(guest, 2);
+  visit(1000);
+  ASSERT_EQ(rows().size(), 1u);
+  EXPECT_EQ(rows().front().left, 0u);
+  close_tab();
+  EXPECT_NE(rows().front().left, 0u);
+}
+
+TEST_F(AGuestsVisit, EndsWhenItsHostCrashesAndThePageIsLoadedAgain) {
+  visit(1000);
+  nodes[1].reset();
+  arrive(guest, 2);
+  visit(7000);
+  run_for(25s);
+  ASSERT_EQ(rows().size(), 2u);
+  EXPECT_NE(rows().front().left, 0u);
+  EXPECT_EQ(rows().back().left, 0u);
+}
+
+TEST_F(AGuestsVisit, EndsThoughItsHostHasJustBeenPaused) {
+  visit(1000);
+  now += 5s;
+  run_for(2s);
+  close_tab();
+  EXPECT_NE(rows().at(0).left, 0u);
+}
+
+TEST_F(AGuestsVisit, EndsWhenItIsRemoved) {
+  visit(1000);
+  order(Verb::remove, guest);
+  const Date removed = rows().at(0).left;
+  EXPECT_NE(removed, 0u);
+  run_for(2s);
+  close_tab();
+  EXPECT_EQ(rows().at(0).left, removed);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
