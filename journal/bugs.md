@@ -69,6 +69,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [removed-time-counted](bug-removed-time-counted.md): The attendance counted the time that somebody spent removed.
 - [guest-never-leaves](bug-guest-never-leaves.md): A guest whose host crashed stayed in the attendance for ever.
 - [old-visit-off-the-roll](bug-old-visit-off-the-roll.md): A lock shut out a relay that had run for over 12 hours and had just crashed.
+- [going-back-unlocks](bug-going-back-unlocks.md): Going back to an older program undid the lock, the new link and a dismissal.
+- [unreadable-is-not-damaged](bug-unreadable-is-not-damaged.md): One failed read made a node somebody else for good.
+- [no-room-to-start-again](bug-no-room-to-start-again.md): A long log on a nearly full disk took no more orders.
+- [stale-page-address](bug-stale-page-address.md): `tidemesh start` opened the page of an earlier run.
 - [visit-never-spreads](bug-visit-never-spreads.md): A visit could be in nobody's attendance, if its member had a thin line and the chat was busy.
 - [unreadable-previous-log](bug-unreadable-previous-log.md): An old log that could not be opened for a moment was deleted, with its only copies of messages.
 - [windows-files](bug-windows-files.md): On Windows a log was replaced though it could not be kept, and a key that another program held was read as empty.

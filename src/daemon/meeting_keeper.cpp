@@ -15,6 +15,12 @@ constexpr Duration kLeisurelyGap = 2s;
 // After a failure the whole log is written, so even somebody who waits cannot ask for that at will.
 constexpr Duration kRetryGap = 200ms;
 
+// Older programs cannot read a roll. They would open the door, take the old link, and obey a dismissed chair.
+bool has_rolls(const meeting::Log& log) {
+  return !log.all<meeting::Door>().empty() || !log.all<meeting::NewLink>().empty() ||
+         !log.all<meeting::Dismissal>().empty();
+}
+
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
   return meeting.log().hash(meeting::Section::orders) + meeting.log().hash(meeting::Section::chat);
 }
@@ -133,14 +139,17 @@ void MeetingKeeper::start_writing(Instant now) {
   // After a failure nothing is known of what reached the disk, so all of it is appended again.
   const bool orders_only = cramped_ && !failed_;
   const bool afresh = !orders_only && log_bytes_ > fresh_log_bytes_ + StateFolder::kLongestLogBytes;
+  meeting::Meeting::Unsaved news = orders_only ? meeting.unsaved_orders() : meeting.take_unsaved(failed_);
   writing_ = std::async(
       std::launch::async,
-      [this, afresh, orders_only, stored = stored_, chores = std::move(due),
-       unsaved = orders_only ? meeting.unsaved_orders() : meeting.take_unsaved(afresh || failed_)] {
+      [this, afresh, orders_only, stored = stored_, chores = std::move(due), unsaved = std::move(news),
+       all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt,
+       rolls = has_rolls(meeting.log())] {
+        if (rolls) folder_.bar_older_programs();
         for (const auto& chore : chores) chore();
         const Written written{unsaved.version,
                               folder_.save_owed(),
-                              folder_.save_log(stored, unsaved.records, afresh),
+                              save_log(stored, unsaved.records, all),
                               folder_.owes(),
                               afresh,
                               orders_only,
@@ -149,6 +158,15 @@ void MeetingKeeper::start_writing(Instant now) {
         wake_();
         return written;
       });
+}
+
+// A disk that has no room to begin the log afresh may still have some for what is new.
+Result<size_t> MeetingKeeper::save_log(const Invitation& stored, const Bytes& news,
+                                       const std::optional<Bytes>& all) {
+  if (all) {
+    if (const Result<size_t> size = folder_.save_log(stored, *all, true)) return size;
+  }
+  return folder_.save_log(stored, news, false);
 }
 
 void MeetingKeeper::take_outcome(Instant now) {

@@ -40,13 +40,14 @@ class MeetingKeeper {
     uint64_t version = 0;
     Result<> files;
     Result<size_t> log_bytes;
-    bool owing = false;  // some small file is still to be written
-    bool afresh = false;
+    bool owing = false;   // some small file is still to be written
+    bool afresh = false;  // that was tried
     bool orders_only = false;
     bool cramped = false;
   };
 
   void note_title();
+  Result<size_t> save_log(const Invitation& stored, const Bytes& news, const std::optional<Bytes>& all);
   bool has_work(Instant now) const;
   void start_writing(Instant now);
   void take_outcome(Instant now);

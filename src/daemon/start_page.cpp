@@ -17,7 +17,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr const char* kAddressFile = "page-address";
 constexpr size_t kMaxAddressBytes = 256;
 
 void open_page(const std::string& url, const char* words) {
@@ -97,7 +96,7 @@ class StartPage {
     std::exchange(reply_, nullptr)(url);
     io_.poll();
     server_.reset();
-    Folder::look_at(flags_.state).replace(kAddressFile, url, "");
+    Folder::look_at(flags_.state).replace(StateFolder::kPageAddressFile, url, "");
   }
 
   const NodeOptions& flags_;
@@ -112,7 +111,9 @@ class StartPage {
 
 Result<> run_from_start_page(const NodeOptions& options) {
   if (!Client::connect(options.socket)) return StartPage{options}.run();
-  const std::optional<std::string> url = Folder::look_at(options.state).read(kAddressFile, kMaxAddressBytes);
+  const std::optional<std::string> url = Folder::look_at(options.state)
+                                             .read(StateFolder::kPageAddressFile, kMaxAddressBytes)
+                                             .value_or(std::nullopt);
   if (!url || !url->starts_with("http://127.0.0.1:"))
     return fail(
         "a node is running already; open the address that it printed, or stop it with `tidemesh leave`");

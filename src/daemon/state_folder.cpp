@@ -54,6 +54,16 @@ bool lock(Folder& folder) {
   return false;
 }
 
+// The process may be out of descriptors for a moment, or a network drive out of reach.
+template <typename Read>
+auto patiently(const Read& read, const auto& has_succeeded) {
+  for (int tries = 1;; ++tries) {
+    auto outcome = read();
+    if (has_succeeded(outcome) || tries == 20) return outcome;
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 struct Records {
   Bytes bytes;  // zeros where they could not be read
   bool is_whole;
@@ -114,20 +124,30 @@ Result<StateFolder> StateFolder::open(const std::filesystem::path& path) {
     return fail("another node is using {}; stop it with `tidemesh leave`, or give this one its own --state",
                 path.string());
   }
+  folder->remove(kPageAddressFile);
   return StateFolder{path, std::move(*folder)};
 }
 
 std::string StateFolder::page_token() { return to_hex(secret("page-token", Need::handy)).substr(0, 32); }
 
 Seed StateFolder::secret(const std::string& name, Need need) {
-  if (const std::optional<Seed> stored = load_secret(name, "with a new one")) return *stored;
-  const Seed made = fresh_seed();
-  write(name, secret_to_line(made), need);
-  return made;
+  if (secrets_.contains(name)) return secrets_.at(name);
+  std::string file = name;
+  Result<std::optional<Seed>> stored = load_secret(file, "with a new one");
+  if (!stored) stored = load_secret(file += ".spare", "with a new one");
+  const Seed seed = stored.value_or(std::nullopt).value_or(fresh_seed());
+  if (stored && !*stored) write(file, secret_to_line(seed), need);
+  return secrets_[name] = seed;
 }
 
-std::optional<Seed> StateFolder::load_secret(const std::string& name, const char* consequence) {
-  const std::optional<std::string> line = read(name);
+Result<std::optional<Seed>> StateFolder::load_secret(const std::string& name, const char* consequence) {
+  const Result<std::optional<std::string>> text = try_read(name);
+  if (!text) {
+    spdlog::warn("{} cannot be read ({}); it is left for the next start, and the call goes on {}",
+                 (path_ / name).string(), text.error().message, consequence);
+    return tl::unexpected{text.error()};
+  }
+  const std::optional<std::string>& line = *text;
   const std::optional<Seed> stored = line ? secret_from_line(*line) : std::nullopt;
   if (stored || !line || *line == kForgotten) return stored;
   spdlog::warn("{} is damaged; it is kept as {}.damaged, and the call goes on {}", (path_ / name).string(),
@@ -178,7 +198,7 @@ Result<Invitation> StateFolder::load_meeting() const {
 void StateFolder::save_meeting(const Invitation& meeting) {
   const Result<Invitation> stored = load_meeting();
   if (stored && stored->secret != meeting.secret) put_aside("meeting", ".previous");
-  if (!stored && read("meeting")) {
+  if (!stored && try_read("meeting").value_or(std::nullopt)) {
     spdlog::warn("{} is damaged; it is kept as meeting.damaged, and the call goes on",
                  (path_ / "meeting").string());
     put_aside("meeting", ".damaged");
@@ -215,7 +235,8 @@ void StateFolder::save_title(const Invitation& meeting, const std::string& title
 }
 
 std::optional<Seed> StateFolder::load_organiser_key(const Invitation& meeting) {
-  return load_secret(stem_of(meeting) + ".key", "without it; `tidemesh chair import-key` takes a backup");
+  return load_secret(stem_of(meeting) + ".key", "without it; `tidemesh chair import-key` takes a backup")
+      .value_or(std::nullopt);
 }
 
 void StateFolder::save_organiser_key(const Invitation& meeting, const std::optional<Seed>& key) {
@@ -230,7 +251,7 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
   const std::filesystem::path path = path_ / (stem_of(meeting) + ".log");
   // Other members will be told that all of it is safe here.
   folder_.sync(path.filename().string());
-  Bytes log = read_records(path).bytes;
+  Bytes log = patiently([&] { return read_records(path); }, std::mem_fn(&Records::is_whole)).bytes;
   if (const Result<> whole = check_records(path, log, meeting); !whole)
     spdlog::warn("{}; the call goes on, and other members' copies make up for it", whole.error().message);
   return log;
@@ -387,13 +408,20 @@ Result<> StateFolder::save_owed() {
   return outcome;
 }
 
-// Nothing if there is no such file. One that cannot be read counts as empty, and so as damaged.
-std::optional<std::string> StateFolder::read(const std::string& name) const {
+// Nothing if there is no such file.
+Result<std::optional<std::string>> StateFolder::try_read(const std::string& name) const {
   const auto owed = owed_.find(name);
-  std::optional<std::string> text =
-      owed != owed_.end() ? owed->second.contents : folder_.read(name, kMaxFileBytes);
-  if (text && text->ends_with('\n')) text->pop_back();
+  Result<std::optional<std::string>> text =
+      owed != owed_.end() ? std::optional{owed->second.contents}
+                          : patiently([&] { return folder_.read(name, kMaxFileBytes); },
+                                      [](const auto& outcome) { return outcome.has_value(); });
+  if (text && *text && (*text)->ends_with('\n')) (*text)->pop_back();
   return text;
+}
+
+// One that cannot be read counts as empty.
+std::optional<std::string> StateFolder::read(const std::string& name) const {
+  return try_read(name).value_or("");
 }
 
 void StateFolder::store(const std::string& name, File file) {

@@ -33,7 +33,11 @@ class StateFolder {
   // Fails if the folder is not this user's to write, or another node has it.
   static Result<StateFolder> open(const std::filesystem::path& path);
 
-  // Each is made and stored if it is missing. A damaged one is first put aside.
+  // Of the node that is running, if it was started from the start page.
+  static constexpr const char* kPageAddressFile = "page-address";
+
+  // Each is made and stored if it is missing. A damaged one is first put aside. One that cannot be read is
+  // left as it is, and a spare stands in.
   Seed identity() { return secret("identity", Need::vital); }
   std::string page_token();
 
@@ -75,6 +79,8 @@ class StateFolder {
   static Result<> check_log(const std::filesystem::path& path, const Invitation& meeting);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
+  // Call before saving orders that they would skip, and so undo.
+  void bar_older_programs() { folder_.bar_older_programs(); }
   // Old chat is never cut, so a flood would fill the disk. It has come so near that the rest is for orders.
   bool is_cramped(const Invitation& meeting) const;
   // Gives each message that the folder has, once, and roughly in order. Needs no lock.
@@ -108,7 +114,8 @@ class StateFolder {
   static Result<> read_logs(const std::filesystem::path& path, const Invitation& meeting,
                             const std::function<bool(ByteView)>& take);
   Seed secret(const std::string& name, Need need);
-  std::optional<Seed> load_secret(const std::string& name, const char* consequence);
+  Result<std::optional<Seed>> load_secret(const std::string& name, const char* consequence);
+  Result<std::optional<std::string>> try_read(const std::string& name) const;
   std::optional<std::string> read(const std::string& name) const;
   void write(const std::string& name, const std::string& line, Need need) {
     store(name, {line + "\n", need});
@@ -121,8 +128,9 @@ class StateFolder {
   void put_aside(const std::string& name, const std::string& suffix);
 
   std::filesystem::path path_;
-  Folder folder_;                     // holds the lock
-  std::map<std::string, File> owed_;  // by name
+  Folder folder_;                        // holds the lock
+  std::map<std::string, File> owed_;     // by name
+  std::map<std::string, Seed> secrets_;  // each stays the same for the whole run
   bool warned_of_failure_ = false;
 };
 

@@ -23,8 +23,8 @@ class Folder {
   // locks, we do without.
   bool try_lock();
 
-  // Nothing if there is no such file. One that cannot be read counts as empty.
-  std::optional<std::string> read(const std::string& name, size_t most) const;
+  // Nothing if there is no such file.
+  Result<std::optional<std::string>> read(const std::string& name, size_t most) const;
   // Whole or not at all, whenever the process or the power dies. With `keep_as`, the file that it replaces
   // stays under that name.
   bool replace(const std::string& name, std::string_view contents, const std::string& keep_as);
@@ -34,6 +34,9 @@ class Folder {
   // For a file that a process may have died in writing: what can be read of it is then on the disk too.
   void sync(const std::string& name) const;
   void rename(const std::string& name, const std::string& to);
+  void remove(const std::string& name);
+  // Older programs refuse a folder that has the sticky bit. Does nothing where there is no such thing.
+  void bar_older_programs();
   const std::string& why_not() const { return why_not_; }
 
  private:

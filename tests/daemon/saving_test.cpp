@@ -222,6 +222,26 @@ TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainMovesItsOldChatOnlyOnce) {
   EXPECT_EQ(run("grep -ao ancient /run/disk/node/*.log.chat").out, "ancient\n");
 }
 
+TEST_F(SmallDisk, ALogThatHasNoRoomToStartAgainStillTakesOrders) {
+  ASSERT_EQ(run("mount -o remount,size=36m /run/disk").exit_code, 0);
+  const Invitation link = Invitation::parse(RunningNode{kHost + kLocal, state}.invitation()).value();
+  {
+    StateFolder own = StateFolder::open(state).value();
+    ASSERT_TRUE(own.save_log(link, Bytes(StateFolder::kLongestLogBytes), false));
+    ASSERT_TRUE(own.save_log(link, records_of_messages(link, 2800, std::string(900, 'x')), false));
+  }
+  const RunningNode host{kHost + kLocal, state};
+  for (const char* title : {"Calm", "Wind", "Storm"})
+    EXPECT_EQ(tell(host, fmt::format("chair title {}", title)).exit_code, 0);
+  EXPECT_EQ(run("grep -a Storm /run/disk/node/*.log").exit_code, 0);
+}
+
+TEST_F(SmallDisk, ThatIsReadOnlyIsRefusedInPlainWords) {
+  std::ignore = RunningNode{kHost + kLocal, state}.invitation();
+  ASSERT_EQ(run("mount -o remount,ro /run/disk").exit_code, 0);
+  expect_complaint(run(kHost + kLocal + " --state " + state), "Read-only file system");
+}
+
 TEST_F(SmallDisk, ALogThatCannotBePutAsideIsNotReplaced) {
   StateFolder own = StateFolder::open(state).value();
   const Invitation link{Seed{1}};

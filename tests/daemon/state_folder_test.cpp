@@ -130,6 +130,56 @@ TEST(StateFolder, KeepsThePreviousLogsMessagesThroughAMomentWhenNoFileCanBeOpene
   EXPECT_TRUE(StateFolder::has_message(scratch / "state", link, [](meeting::EntryId) { return true; }));
 }
 
+TEST(StateFolder, KeepsTheIdentityAndTheKeyThatItCannotReadForAWhile) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  const Invitation link = meeting_with(1);
+  const Seed own = StateFolder::open(path)->identity();
+  StateFolder::open(path)->save_organiser_key(link, Seed{9});
+  // A link to itself can be renamed, but not read, even by root.
+  std::vector<fs::path> files{fs::directory_iterator{path}, {}};
+  for (const fs::path& file : files) {
+    fs::rename(file, scratch / file.filename().string());
+    fs::create_symlink(file, file);
+  }
+  const Seed spare = StateFolder::open(path)->identity();
+  EXPECT_EQ(StateFolder::open(path)->identity(), spare);
+  EXPECT_FALSE(StateFolder::open(path)->load_organiser_key(link));
+
+  for (const fs::path& file : files) {
+    ASSERT_TRUE(fs::is_symlink(file)) << file;
+    fs::rename(scratch / file.filename().string(), file);
+  }
+  EXPECT_EQ(StateFolder::open(path)->identity(), own);
+  EXPECT_EQ(StateFolder::open(path)->load_organiser_key(link), Seed{9});
+}
+
+// They take a folder with the sticky bit for a shared one.
+TEST(StateFolder, IsBarredToOlderProgramsOnceTheyWouldUndoAnOrder) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  {
+    const RunningNode host{kHost + kLocal, path};
+    ASSERT_EQ(run("tidemesh chair door locked --state " + path).exit_code, 0);
+    EXPECT_EQ(fs::status(path).permissions(), fs::perms{01700});
+  }
+  EXPECT_TRUE(eventually([&] { return StateFolder::open(path).has_value(); }));
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms{01700});
+  fs::permissions(path, fs::perms{01777});
+  EXPECT_FALSE(StateFolder::open(path));
+}
+
+TEST(StateFolder, GivesOutNoAddressOfAnEarlierRunsPage) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  fs::create_directory(path);
+  write_file(path + "/page-address", "http://127.0.0.1:1/#stale");
+  const RunningNode host{kHost + kLocal, path};
+  const Outcome second = run("tidemesh start --state " + path);
+  EXPECT_EQ(second.exit_code, 1);
+  EXPECT_THAT(second.err, HasSubstr("a node is running already"));
+}
+
 TEST(StateFolder, APreviousLogThatCanNeverBeReadIsKeptAndStopsNoSaving) {
   const ScratchFolder scratch;
   StateFolder folder = StateFolder::open(scratch / "state").value();

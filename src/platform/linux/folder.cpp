@@ -72,8 +72,10 @@ Result<Folder> Folder::make(const std::filesystem::path& path) {
   if (!fd || fstat(fd.get(), &about) != 0 || access(path.c_str(), W_OK | X_OK) != 0)
     return fail("{}", errno_text());
   // Root could, but must not, make a folder such as /tmp private.
-  if (about.st_uid != geteuid() || (about.st_mode & S_ISVTX)) return fail("other users own it or share it");
-  if (fchmod(fd.get(), 0700) != 0) return fail("{}", errno_text());
+  const mode_t sticky = about.st_mode & S_ISVTX;
+  if (about.st_uid != geteuid() || (sticky && (about.st_mode & (S_IWGRP | S_IWOTH))))
+    return fail("other users own it or share it");
+  if (fchmod(fd.get(), sticky | 0700) != 0) return fail("{}", errno_text());
   return folder;
 }
 
@@ -94,11 +96,13 @@ bool Folder::make_if_missing() {
 
 bool Folder::try_lock() { return flock(handle_->get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK; }
 
-std::optional<std::string> Folder::read(const std::string& name, size_t most) const {
+Result<std::optional<std::string>> Folder::read(const std::string& name, size_t most) const {
   const Fd file{openat(handle_->get(), name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
   if (!*handle_ || (!file && errno == ENOENT)) return std::nullopt;
   std::string text(most, '\0');
-  text.resize(static_cast<size_t>(std::max<ssize_t>(::read(file.get(), text.data(), text.size()), 0)));
+  const ssize_t count = file ? ::read(file.get(), text.data(), text.size()) : -1;
+  if (count < 0 && errno != EISDIR) return fail("{}", errno_text());
+  text.resize(static_cast<size_t>(std::max<ssize_t>(count, 0)));
   return text;
 }
 
@@ -117,6 +121,7 @@ bool Folder::replace(const std::string& name, std::string_view contents, const s
   }
   if (note(drafted && renameat(folder, draft.c_str(), folder, name.c_str()) == 0 && sync_folder(folder)))
     return true;
+  handle_->names_unsynced = true;
   unlinkat(folder, draft.c_str(), 0);  // it would hold space that other files need
   return false;
 }
@@ -147,6 +152,15 @@ void Folder::sync(const std::string& name) const {
 
 void Folder::rename(const std::string& name, const std::string& to) {
   renameat(handle_->get(), name.c_str(), handle_->get(), to.c_str());
+}
+
+void Folder::remove(const std::string& name) { unlinkat(handle_->get(), name.c_str(), 0); }
+
+void Folder::bar_older_programs() {
+  struct stat about;
+  if (fstat(handle_->get(), &about) == 0 && !(about.st_mode & S_ISVTX) &&
+      fchmod(handle_->get(), S_ISVTX | 0700) == 0)
+    handle_->names_unsynced = true;
 }
 
 bool Folder::note(bool saved) {

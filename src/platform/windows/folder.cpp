@@ -36,7 +36,7 @@ bool move_file(const std::filesystem::path& from, const std::filesystem::path& t
   }
 }
 
-// A key that cannot be read is taken for damaged and replaced, so a scanner or a backup is waited for.
+// A scanner or a backup is waited for.
 OwnedHandle open_to_read(const std::filesystem::path& path) {
   for (int tries = 1;; ++tries) {
     OwnedHandle file = open_file(path, GENERIC_READ, OPEN_EXISTING);
@@ -120,13 +120,14 @@ bool Folder::try_lock() {
   return handle_->lock || GetLastError() != ERROR_SHARING_VIOLATION;
 }
 
-std::optional<std::string> Folder::read(const std::string& name, size_t most) const {
+Result<std::optional<std::string>> Folder::read(const std::string& name, size_t most) const {
   const OwnedHandle file = open_to_read(handle_->path / name);
   if (!file && (GetLastError() == ERROR_FILE_NOT_FOUND || GetLastError() == ERROR_PATH_NOT_FOUND))
     return std::nullopt;
   std::string text(most, '\0');
   DWORD size = 0;
-  if (file) ReadFile(file.get(), text.data(), text.size(), &size, nullptr);
+  if (!file || !ReadFile(file.get(), text.data(), text.size(), &size, nullptr))
+    return fail("{}", errno_text());
   text.resize(size);
   return text;
 }
@@ -163,6 +164,10 @@ void Folder::sync(const std::string& name) const {
 void Folder::rename(const std::string& name, const std::string& to) {
   move_file(handle_->path / name, handle_->path / to);
 }
+
+void Folder::remove(const std::string& name) { DeleteFileW((handle_->path / name).c_str()); }
+
+void Folder::bar_older_programs() {}
 
 bool Folder::note(bool saved) {
   if (!saved) why_not_ = errno_text();

@@ -1,0 +1,15 @@
+# One failed read made a node somebody else for good
+
+**How it showed.** If `identity` or a `.key` could not be read as the node started, it was renamed to `.damaged`. The node came back as a new member, or without the organiser's key, at every later start too.
+
+**Cause.** `Folder::read` gave an empty text for any error, and an empty secret is a damaged one.
+
+**Fix.** It reports the error. The state folder tries for 2 s, for the log too. A file that still cannot be read is left as it is. `identity.spare` stands in, so that a bad sector does not make a new member at each start.
+
+**Test.** `StateFolder.KeepsTheIdentityAndTheKeyThatItCannotReadForAWhile`.
+
+**Cost.** Each read of such a file takes 2 s.
+
+**Also tried.** A start on a read-only disk is refused in one plain line, and changes nothing. That is no bug: the node could not make its socket there. `SmallDisk.ThatIsReadOnlyIsRefusedInPlainWords`.
+
+**Found by** a tester of the operator's tools, while reading the code.
