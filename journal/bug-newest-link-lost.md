@@ -10,4 +10,6 @@
 
 **Cost.** One more file in the state folder.
 
+**What the fix broke.** A tester of it found that a member who joined by a newer link, and was first in, went by its old log and gave out the old one. The node now changes links only once it has caught up, or has been turned away. Until then `invite` refuses. `ChairingTest.AMemberWhoIsFirstInByANewerLinkDoesNotGiveOutItsOldOne`
+
 **Found by** a tester of the core, with real processes.

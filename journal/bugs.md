@@ -95,6 +95,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [invitation-without-its-maker](bug-invitation-without-its-maker.md): A member who was first in made a link that named only the absent.
 - [name-looks-vouched](bug-name-looks-vouched.md): A name could look vouched for in `tidemesh chair`.
 - [damage-untold](bug-damage-untold.md): A damaged `meeting` file stopped `join`, and a destroyed log was never mentioned.
+- [crashed-waiters-stay](bug-crashed-waiters-stay.md): People who crashed in the waiting room stayed listed as waiting.
+- [no-reporter-beyond-a-cut](bug-no-reporter-beyond-a-cut.md): A lock in a partition put out those who had joined beyond it, if both chairs were on one side.
 
 ## Security
 

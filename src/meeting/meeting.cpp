@@ -248,7 +248,8 @@ void Meeting::follow_log(Instant now) {
   if (catch_up_.done()) author_.note_caught_up(moment(now));
   const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
   const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
-  if (ordered) author_.follow_link();
+  // By an old log, a link that its user has just been given would pass for one that is not in force.
+  if (catch_up_.done() || own_standing_ != Standing::admitted) author_.follow_link();
   if (ordered || (signalled && !log_.all<NewLink>().empty())) review_admission(now);
   if (signalled) review_guests(now);
   cameras_stale_ |= signalled;

@@ -108,6 +108,7 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
   }
   last_members_ = std::move(members);
   note(mesh.self().id, false);
+  const bool is_beyond_a_cut = has_lost_reporters(log, mesh, today);
   if (unreported_.empty() || !log.organiser()) return {};
 
   std::map<Fingerprint, std::set<PeerId>> lately_by;
@@ -118,7 +119,7 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
     }
   };
   const Credits credits = follow_sightings(log, first_credits(log, {}, today), note_reporter);
-  const bool reports_all = is_reporter(log, mesh, credits, today);
+  const bool reports_all = is_beyond_a_cut || is_reporter(log, mesh, credits, today);
   const auto own_rank = rank_of(log, credits, mesh.self().id, today);
   // A reporter takes no absentee's word for its own, or one member could speak for both with a made-up key.
   const auto stands_in = [&](const PeerId& author) {
@@ -140,6 +141,28 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
     return true;
   });
   return sightings;
+}
+
+// Reporters who are beyond a cut stay listed for a while, and a chair there may close the door meanwhile. So
+// a node that has just lost its link to one steps in, once a whole round has brought no sighting.
+bool Lookout::has_lost_reporters(const Log& log, const Mesh& mesh, Date today) {
+  constexpr Date kListedBeyondACut = 90'000;
+  uint64_t sum = 0;
+  std::set<PeerId> reporters;
+  for (const Entry& sighting : log.all<Sighting>()) {
+    sum += sighting.id;
+    reporters.insert(sighting.author);
+  }
+  bool has_lost_link = false;
+  for (const Peer peer : mesh.members()) {
+    const PeerId& id = mesh.member(peer).id;
+    if (mesh.link(peer).up && reporters.contains(id)) linked_at_[id] = today;
+    has_lost_link |= !mesh.link(peer).up && linked_at_.contains(id);
+  }
+  std::erase_if(linked_at_, [&](const auto& each) { return today - each.second > kListedBeyondACut; });
+  const bool has_waited =
+      std::exchange(waited_at_, unreported_.empty() ? std::nullopt : std::optional{sum}) == sum;
+  return has_lost_link && has_waited;
 }
 
 void Lookout::add_to(Seen& seen, Date today) const {

@@ -33,11 +33,14 @@ class Lookout {
 
  private:
   void note(const PeerId& id, bool own_guest);
+  bool has_lost_reporters(const Log& log, const Mesh& mesh, Date today);
 
   std::map<Fingerprint, bool> unreported_;  // true for a guest of this node
   std::set<Fingerprint> reported_;          // by this node or enough others
   Date reported_since_ = 0;
   std::set<PeerId> last_members_;
+  std::map<PeerId, Date> linked_at_;   // of those who have written sightings: when last
+  std::optional<uint64_t> waited_at_;  // the sum of the sightings' ids, if some were unreported last time
 };
 
 // Somebody who stays is reported again this often.

@@ -67,6 +67,10 @@ void Vigil::sweep(Instant now) {
       if (!links_.address(peer)) dead.push_back(peer);
     } else if (member.reach == Reach::symmetric && std::ranges::count(member.anchors, own_run_) > 0) {
       watch(now, peer, up);
+    } else if (links_.is_outsider(peer) && (up || watched_.contains(peer))) {
+      // It is told of no members, so only those whom it has reached can tell whether it is still there.
+      dialer_.want(now, peer);
+      watch(now, peer, up);
     }
   }
   for (const Peer peer : dead) directory_.remove(now, peer);

@@ -298,6 +298,22 @@ TEST_F(ChairingTest, JoiningAgainByAnOlderLinkDoesNotLoseTheNewest) {
   }
 }
 
+TEST_F(ChairingTest, AMemberWhoIsFirstInByANewerLinkDoesNotGiveOutItsOldOne) {
+  const std::string second = word_from(ada, "chair new-link");
+  ASSERT_TRUE(eventually([&] { return tell(bo, "invite").exit_code == 1; }));
+  stop(bo, SIGINT);
+  {
+    RunningNode back = join("Bo", second);
+    ASSERT_TRUE(eventually([&] { return tell(back, "invite").exit_code == 0; }));
+    stop(back, SIGINT);
+  }
+  const std::string third = word_from(ada, "chair new-link");
+  for (RunningNode* node : {&ada, &cy}) stop(*node, SIGINT);
+  const RunningNode early = join("Bo", third);
+  ASSERT_TRUE(comes_to(early, "standing", "admitted"));
+  EXPECT_EQ(tell(early, "invite").exit_code, 1);
+}
+
 TEST_F(ChairingTest, TheTitleThatChoosesAMeetingDoesNotUndoAnotherChairsOrder) {
   ASSERT_TRUE(obeys(ada, "chair appoint Bo"));
   ASSERT_TRUE(eventually([&] { return person(bo, bo).contains("chair"); }));

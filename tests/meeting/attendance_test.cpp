@@ -45,6 +45,17 @@ TEST_F(Attendance, ThoseWhoWaitAtTheDoorHideNobodysCrash) {
     EXPECT_THAT(left(machines[member], machines[0]), soon_after(crashed));
 }
 
+TEST_F(Attendance, ThoseWhoCrashAtTheDoorNoLongerWaitThere) {
+  gather(2);
+  ASSERT_TRUE(act(machines[0], {.verb = Action::Verb::door, .door = DoorMode::waiting_room}));
+  gather(14);
+  for (size_t waiter = 2; waiter < 14; waiter += 2) crash(machines[waiter]);
+  run_for(40s);
+  EXPECT_EQ(machines[0].run->mesh.outsiders().size(), 6u);
+  run_for(3min);
+  EXPECT_EQ(machines[0].run->mesh.outsiders().size(), 6u);
+}
+
 TEST_F(Attendance, ACrashShowsNoLaterForOutagesThatItsMemberCameBackFrom) {
   gather(4);
   for (const Duration outage : {13s, 23s}) {

@@ -207,6 +207,19 @@ TEST_F(UnseenMembers, AlsoIfItHasCompany) {
   expect_them_in_once_healed(Standing::locked_out);
 }
 
+TEST_F(UnseenMembers, AlsoIfAllWhoReportWereOnItsSideAndAreStillListed) {
+  order(ada, Verb::appoint, bo);
+  pass(10s);
+  for (Laptop* each : {&cy, &di, &mal, &late}) each->side = 1;
+  pass(2s);
+  gather(di, mal);
+  pass(2s);
+  order(ada, kLock);
+  pass(1s);
+  heal();
+  for (const Laptop* member : {&di, &mal}) expect_everywhere(*member, Standing::admitted);
+}
+
 TEST_F(UnseenMembers, AlsoIfItReplacesTheLink) {
   let_them_come();
   order(ada, {Verb::new_link});
