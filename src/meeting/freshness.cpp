@@ -59,6 +59,7 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
   const bool is_recent = absences_ == 0 || theirs.answers == question();
   orders_.set_blank(!log_.organiser());
   remember_hashes();
+  if (theirs.hashes[place_of(Section::visits)] == log_.hash(Section::visits)) same_visits_.insert(from);
   // An old summary makes nobody a witness, but its claim is met like any other.
   if (!orders_.done()) orders_shown_[from] = theirs.hashes[place_of(Section::orders)];
   for (const Section section : kAwaited) {
@@ -163,6 +164,7 @@ void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool push
 
 void Freshness::forget(Peer peer) {
   agreed_.erase(peer);
+  same_visits_.erase(peer);
   // The mesh gives a member up by a timer too.
   if (auto proof = proofs_.extract(peer); proof && left_proofs_.size() < kMostLeftProofs)
     left_proofs_.insert_or_assign(mesh_.member(peer).id, std::move(proof.mapped()));
@@ -217,6 +219,7 @@ void Freshness::resume(Instant now) {
   ++absences_;
   back_at_ = now;
   agreed_.clear();
+  same_visits_.clear();
   orders_shown_.clear();
   told_news_from_.reset();
   same_history_.clear();
@@ -225,7 +228,8 @@ void Freshness::resume(Instant now) {
 
 void Freshness::tick(Instant now, Date today, bool admitted) {
   review_search(now);
-  std::erase_if(agreed_, [&](Peer peer) { return !mesh_.link(peer).up; });
+  for (std::set<Peer>* peers : {&agreed_, &same_visits_})
+    std::erase_if(*peers, [&](Peer peer) { return !mesh_.link(peer).up; });
   std::erase_if(differences_, [&](const auto& each) {
     const auto [peer, section] = each.first;
     return !mesh_.link(peer).up ||

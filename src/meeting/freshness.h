@@ -63,6 +63,8 @@ class Freshness {
   // Since its link came up, that member has been seen to have the same orders. Until then it may not know
   // that it is shut out, or that those are to whom it would pass things on.
   bool has_same_orders(Peer peer) const { return orders_.done() && agreed_.contains(peer); }
+  // The same of the visits, and so of whom it has seen.
+  bool has_had_same_visits(Peer peer) const { return same_visits_.contains(peer); }
   // For Summary::question. An answer that was on its way before an absence says nothing of the present.
   uint64_t question() const { return absences_ + 1; }
 
@@ -88,6 +90,7 @@ class Freshness {
   std::optional<Stamp> told_news_from_;                    // when it last caught up with the orders
   std::map<std::pair<Peer, Section>, bool> same_history_;  // by each member's latest answer
   std::set<Peer> agreed_;
+  std::set<Peer> same_visits_;
   Tallies tallies_{log_};
   std::map<Peer, Entry> proofs_;         // of orders that this node still lacks, by who has shown them
   std::map<PeerId, Entry> left_proofs_;  // the same from those who have gone, if they prove a barrier

@@ -53,7 +53,8 @@ std::vector<Doubt> Ghosts::doubts(Situation at, const Action& action, Instant in
   return doubts;
 }
 
-std::optional<Unheard> Ghosts::unheard(const Action& action, Date today, bool knows_who_came) const {
+std::optional<Unheard> Ghosts::unheard(const Action& action, Instant now, Date today,
+                                       const Freshness& freshness) const {
   if (!has_roll(action) || action.verb == Action::Verb::dismiss) return std::nullopt;
   // Whoever has come since the door was first closed was never in.
   if (action.verb == Action::Verb::door && door_mode(log_) != DoorMode::open) {
@@ -63,7 +64,7 @@ std::optional<Unheard> Ghosts::unheard(const Action& action, Date today, bool kn
   }
   Unheard unheard{log_, mesh_, today};
   if (action.verb == Action::Verb::new_link) unheard.set_link(current_ticket(log_));
-  if (knows_who_came) unheard.note_linked_heard();
+  if (freshness.knows_who_came(now)) unheard.note_linked_heard(freshness);
   return unheard;
 }
 
@@ -108,6 +109,7 @@ void Ghosts::restore(const std::vector<SavedDoubt>& doubts) {
     if (watched.stamp != stamp) continue;
     watched.doubts.push_back(doubt);
     watched.since = kNever;
+    watched.is_restored = true;
   }
 }
 
@@ -118,13 +120,13 @@ bool Ghosts::is_overruled(size_t topic, const Watched& watched) const {
 }
 
 // Nothing while that is not known yet. Only a run that is alive, and has been admitted, writes its visit.
-std::optional<bool> Ghosts::is_real(const Doubt& doubt) const {
+std::optional<bool> Ghosts::is_real(const Doubt& doubt, bool is_restored) const {
   if (doubt.is_proved) return true;
   if (const Entry* visit = visit_of(doubt.id, doubt.run); visit && visit->id != doubt.visit) return true;
   if (!doubt.on_roll) return std::nullopt;
-  // It may have been restarted.
+  // It may have been restarted. But after a gap in the watch, another run may have begun at any time.
   const Member* member = mesh_.participant(doubt.id);
-  if (!member) return false;
+  if (!member || (is_restored && member->run != doubt.run)) return false;
   return witness_.merely_listed_since(mesh_.origin_of(member->run)) ? std::nullopt : std::optional{true};
 }
 
@@ -156,7 +158,7 @@ std::vector<Entry> Ghosts::correct(Instant now, size_t topic, Watched& watched) 
   bool overflows = false;
   std::erase_if(watched.doubts, [&](const Doubt& doubt) {
     const uint64_t number = RollPage::page_of(fingerprint_of(doubt.id), watched.pages);
-    const std::optional<bool> real = is_real(doubt);
+    const std::optional<bool> real = is_real(doubt, watched.is_restored);
     if (real == false && now < watched.since) return false;
     if (!real || (watched.due_at.contains(number) && now < watched.due_at.at(number))) return false;
     const Entry* page = page_at(number);

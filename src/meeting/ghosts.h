@@ -20,7 +20,8 @@ class Ghosts {
   // the same visits as another at `in_step_at`.
   std::vector<Doubt> doubts(Situation at, const Action& action, Instant in_step_at) const;
   // Those whom that action, which is about to be carried out, may wrongly shut out.
-  std::optional<Unheard> unheard(const Action& action, Date today, bool knows_who_came) const;
+  std::optional<Unheard> unheard(const Action& action, Instant now, Date today,
+                                 const Freshness& freshness) const;
   // This node has just signed that page, and others like it.
   void watch(Instant now, const Entry& page, std::vector<Doubt> doubts,
              const std::optional<Unheard>& unheard);
@@ -40,13 +41,14 @@ class Ghosts {
     Stamp stamp = 0;
     Instant since = kLongAgo;              // for doubts from the disk, since this run could settle them
     std::map<uint64_t, Instant> due_at{};  // by page, once it has been corrected
+    bool is_restored = false;
   };
 
   bool is_overruled(size_t topic, const Watched& watched) const;
   std::vector<Entry> correct(Instant now, size_t topic, Watched& watched);
 
   const Entry* visit_of(const PeerId& id, RunTag run) const;
-  std::optional<bool> is_real(const Doubt& doubt) const;
+  std::optional<bool> is_real(const Doubt& doubt, bool is_restored) const;
 
   const Log& log_;
   const Mesh& mesh_;

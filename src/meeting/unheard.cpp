@@ -20,9 +20,11 @@ void Unheard::set_link(std::optional<PeerId> replaced) {
   replaced_ = replaced;
 }
 
-void Unheard::note_linked_heard() {
+void Unheard::note_linked_heard(const Freshness& freshness) {
   heard_.insert(mesh_.self().id);
-  for (const Peer peer : mesh_.linked()) heard_.insert(mesh_.member(peer).id);
+  for (const Peer peer : mesh_.linked()) {
+    if (freshness.has_had_same_visits(peer)) heard_.insert(mesh_.member(peer).id);
+  }
 }
 
 void Unheard::follow_members(Instant now, bool has_all_visits) {

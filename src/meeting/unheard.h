@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/freshness.h"
 #include "meeting/log.h"
 #include "mesh/mesh.h"
 
@@ -15,8 +16,8 @@ class Unheard {
 
   // For a new link. It replaced the one with that ticket, or else the first.
   void set_link(std::optional<PeerId> replaced);
-  // This node has all that those who are linked to it have.
-  void note_linked_heard();
+  // This node has all that those who are linked to it have, unless the link has only just come up.
+  void note_linked_heard(const Freshness& freshness);
   // Call often. Those who belong on the roll, and are not on it.
   std::vector<PeerId> take(Instant now, Date today, bool has_all_visits);
 

@@ -409,6 +409,17 @@ TEST_F(AFreshGhost, AndSoItIsOnALaterDay) {
   EXPECT_EQ(other->standing(laptop.id()), Standing::admitted);
 }
 
+TEST_F(AFreshGhost, AndSoItIsIfItsOwnerIsTheFirstToComeBack) {
+  Machine &chair = machines[0], &other = machines[1], &laptop = machines[2], &eve = machines[3];
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  for (Machine* each : {&chair, &other, &laptop}) crash(*each);
+  for (Machine* each : {&chair, &eve, &other}) {
+    start(*each);
+    run_for(10s);
+  }
+  EXPECT_EQ(other->standing(eve.id()), Standing::locked_out);
+}
+
 // Only the chair's node knows whom it had doubted.
 TEST_F(AFreshGhost, DISABLED_IsStruckOffThoughTheChairStaysAway) {
   Machine &chair = machines[0], &other = machines[1], &eve = machines[3];
@@ -463,6 +474,24 @@ TEST_F(AGhost, IsNotWhatANewcomerIsTakenForOnceItsVisitHasCome) {
   offer(const_cast<Log&>(chair->log()), entry_by(newcomer.id(), 0, visit));
   run_for(1s);
   EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
+}
+
+TEST_F(Attendance, ALockJustAsACutHealsPutsOutNobodyWhoCameBeyondIt) {
+  gather(3);
+  Machine &chair = machines[0], &deputy = machines[2], &newcomer = machines.emplace_back(3);
+  ASSERT_TRUE(act(chair, {Action::Verb::appoint, deputy.id().to_string()}));
+  run_for(40s);
+  deputy.side = newcomer.side = 1;
+  run_for(3s);
+  start(newcomer);
+  run_for(15s);
+  newcomer.asleep = true;
+  run_for(60s);
+  deputy.side = 0;
+  while (chair.run->mesh.linked().size() < 2) run_for(5ms);
+  ASSERT_TRUE(chair->act(now, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  run_for(20s);
+  EXPECT_EQ(chair->standing(newcomer.id()), Standing::admitted);
 }
 
 // The chair takes two newcomers for ghosts, and learns better while it is cut off from its deputy.
