@@ -12,6 +12,6 @@ Any member can cause a rush, so this verdict is not for good. It ends with the f
 
 **Cost.** Two more marks on the disk, which older programs pass over. A node that was there, and fell far behind a flood, now exits 1 too.
 
-**Limits.** Exit 0 after a rush says nothing of messages by keys that nobody has seen, or by members who have been removed. A rush that a second cut breaks off for over 20 s, at a node that keeps some company, is counted in parts (`known.gap-in-two-rushes`).
+**Limits.** Exit 0 after a rush says nothing of messages by keys that nobody has seen, or by members who have been removed. A rush that a second cut breaks off for over 20 s, at a node that keeps some company, [was counted in parts](bug-gap-in-two-rushes.md).
 
 **Found by** a reader of the code. Its fixer reproduced it.

@@ -58,6 +58,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [flood-taken-for-older-log](bug-flood-taken-for-older-log.md): A chair that had saved only a flood of visits vouched for all of it.
 - [part-with-exit-0](bug-part-with-exit-0.md): `chat` and `attendance` printed a part of a long meeting, and exited 0.
 - [gap-beyond-a-cut](bug-gap-beyond-a-cut.md): What was pushed out beyond a cut left a gap in `chat`, with exit 0.
+- [gap-in-two-rushes](bug-gap-in-two-rushes.md): A fetch that a second cut broke off hid a gap in `chat`.
 - [stall-after-healing](bug-stall-after-healing.md): After a partition healed, a node that had all the orders served nobody for 2 s.
 - [corrected-roll](bug-corrected-roll.md): A corrected roll could beat a later order, or leave a newcomer out, and a lock's last pages left the chair late.
 - [ghost-on-roll](bug-ghost-on-roll.md): Somebody who was absent, or had only ever waited, got on a roll.

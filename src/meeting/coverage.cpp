@@ -18,21 +18,53 @@ bool is_history(const Entry& entry) { return entry.as<Chat>() || entry.as<Visit>
 void Coverage::note(const Entry& entry) {
   if (!is_history(entry)) return;
   const Source source{entry.author, entry.body.index()};
-  rushed_count_ += rushed_[source].insert(entry.id).second;
+  Rush& rush = rushed_[source];
+  const size_t before = rush.ids.size();
+  if (const auto ended = ended_.find(source); ended != ended_.end() && entry.stamp < ended->second.newest) {
+    rush.ids.merge(ended->second.ids);
+    rush.newest = std::max(rush.newest, ended->second.newest);
+    ended_.erase(ended);
+  }
+  rush.ids.insert(entry.id);
+  rush.newest = std::max(rush.newest, entry.stamp);
+  rushed_count_ += rush.ids.size() - before;
   took_too_much_ = took_too_much_ || ++taken_ >= capacity_of(entry.section()) ||
                    ++counts_[source] >= Log::kMostOfOneAuthor;
 }
 
 void Coverage::release(const Entry& entry) {
-  const auto found = rushed_.find({entry.author, entry.body.index()});
-  if (found == rushed_.end()) return;
-  rushed_count_ -= found->second.erase(entry.id);
-  if (found->second.empty()) rushed_.erase(found);
+  const auto take_from = [&](std::map<Source, Rush>& rushes) -> size_t {
+    const auto found = rushes.find({entry.author, entry.body.index()});
+    if (found == rushes.end()) return 0;
+    const size_t taken = found->second.ids.erase(entry.id);
+    if (found->second.ids.empty()) rushes.erase(found);
+    return taken;
+  };
+  rushed_count_ -= take_from(rushed_);
+  take_from(ended_);
 }
 
 void Coverage::keep_only(const std::function<bool(EntryId)>& is_held) {
-  for (auto& [source, ids] : rushed_) rushed_count_ -= std::erase_if(ids, std::not_fn(is_held));
-  std::erase_if(rushed_, [](const auto& each) { return each.second.empty(); });
+  for (auto& [source, rush] : rushed_) rushed_count_ -= std::erase_if(rush.ids, std::not_fn(is_held));
+  for (auto& [source, rush] : ended_) std::erase_if(rush.ids, std::not_fn(is_held));
+  for (auto* rushes : {&rushed_, &ended_})
+    std::erase_if(*rushes, [](const auto& each) { return each.second.ids.empty(); });
+}
+
+void Coverage::note_calm() {
+  note_complete();
+  rushed_.clear();
+  rushed_count_ = 0;
+}
+
+void Coverage::note_lull() {
+  for (auto& [source, rush] : rushed_) ended_[source] = std::move(rush);
+  note_calm();
+}
+
+bool Coverage::is_of_ended_rush(const Entry& entry) const {
+  const auto found = ended_.find({entry.author, entry.body.index()});
+  return found != ended_.end() && found->second.ids.contains(entry.id);
 }
 
 void Coverage::note_complete() {
@@ -48,7 +80,7 @@ bool Coverage::has_rushed_a_section(Section section) const {
 bool Coverage::has_rushed_a_share(const IsAtBound& is_at_bound) const {
   return is_most(rushed_count_, Log::kMostOfOneAuthor) && std::ranges::any_of(rushed_, [&](const auto& each) {
            const auto& [author, topic] = each.first;
-           return is_most(each.second.size(), Log::kMostOfOneAuthor) && is_at_bound(author, topic);
+           return is_most(each.second.ids.size(), Log::kMostOfOneAuthor) && is_at_bound(author, topic);
          });
 }
 

@@ -15,7 +15,6 @@ constexpr Duration kExpiryCheckEvery = 5s;
 constexpr Duration kRollCallEvery = 3s;
 // On some systems only the wall clock runs while the machine sleeps.
 constexpr Date kShortestSleep = 2000;
-constexpr size_t kLeastRush = 64;  // more entries than a lone node and its guests write between two saves
 
 Result<> check_standing(Standing standing) {
   switch (standing) {
@@ -31,6 +30,10 @@ Result<> check_standing(Standing standing) {
       break;
   }
   return fail("a chair has removed you from this meeting");
+}
+
+Mark end_of_rush(Section section) {
+  return section == Section::chat ? Mark::chat_rush_ended : Mark::visits_rush_ended;
 }
 
 }  // namespace
@@ -295,9 +298,16 @@ void Meeting::review_serving(Instant now) {
   floor_changed_ |= changed;
   changes_ += changed;
   const std::array complete{is_complete(Section::chat, now), is_complete(Section::visits, now)};
-  changes_ += std::exchange(shown_complete_, complete) != complete;
   const Freshness& freshness = replicator_.freshness();
-  in_a_rush_ = {freshness.is_in_a_rush(Section::chat, now), freshness.is_in_a_rush(Section::visits, now)};
+  const std::array rushes{freshness.is_in_a_rush(Section::chat, now),
+                          freshness.is_in_a_rush(Section::visits, now)};
+  for (const Section section : {Section::chat, Section::visits}) {
+    const size_t place = section == Section::visits;
+    mark_is_due_ |= complete[place] && !rushes[place] && (in_a_rush_[place] || !shown_complete_[place]) &&
+                    log_.coverage(section).rushed() > Coverage::kLeastRush;
+  }
+  changes_ += std::exchange(shown_complete_, complete) != complete;
+  in_a_rush_ = rushes;
 }
 
 void Meeting::review_admission(Instant now) {
@@ -560,6 +570,7 @@ Meeting::Unsaved Meeting::unsaved_orders() const {
 Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   Unsaved unsaved{.version = log_.version()};
   taken_at_ = log_.version() + custody_.version();
+  mark_is_due_ = false;
   if (const OpenRoll roll = author_.ghosts().open_roll();
       roll != saved_roll_.value_or(OpenRoll{}) || (everything && saved_roll_))
     append_record(unsaved.records, log_.key(), *(saved_roll_ = roll));
@@ -573,15 +584,24 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   const std::vector<const Entry*> entries = take_entries_to_save(log_, everything);
   if (std::ranges::any_of(entries, [](const Entry* entry) { return entry->as<Visit>() != nullptr; }))
     append_record(unsaved.records, log_.key(), Mark::keeps_sightings);
+  // A fresh file keeps the entries of a rush that has ended apart, between two marks.
+  std::map<Section, std::vector<const Entry*>> rushes;
   for (const Entry* entry : entries) {
-    append_record(unsaved.records, log_.key(), *entry);
+    if (everything && log_.coverage(entry->section()).is_of_ended_rush(*entry))
+      rushes[entry->section()].push_back(entry);
+    else
+      append_record(unsaved.records, log_.key(), *entry);
     if (everything && entry->as<Chat>() && custody_.state_of(entry->id) == ChatState::sent)
       sent.push_back(entry->id);
   }
   for (const EntryId id : sent) append_record(unsaved.records, log_.key(), WasSent{id});
   for (const Section section : {Section::chat, Section::visits}) {
-    if (const std::optional<Mark> mark = take_mark(section, everything))
-      append_record(unsaved.records, log_.key(), *mark);
+    const std::optional<Mark> mark = take_mark(section, everything);
+    const bool sets_apart =
+        rushes.contains(section) && (mark == Mark::had_all_chat || mark == Mark::had_all_visits);
+    if (sets_apart) append_record(unsaved.records, log_.key(), *mark);
+    for (const Entry* entry : rushes[section]) append_record(unsaved.records, log_.key(), *entry);
+    if (mark) append_record(unsaved.records, log_.key(), sets_apart ? end_of_rush(section) : *mark);
   }
   return unsaved;
 }
@@ -591,9 +611,14 @@ std::optional<Mark> Meeting::take_mark(Section section, bool everything) {
   Coverage& coverage = log_.coverage(section);
   if (!shown_complete_[!of_chat] || coverage.took_too_much()) return std::nullopt;
   // One that is alone may have been cut off in the middle of a rush.
-  const bool may_go_on = in_a_rush_[!of_chat] || (mesh_.linked().empty() && coverage.rushed() > kLeastRush);
+  const bool was_a_rush = coverage.rushed() > Coverage::kLeastRush;
+  const bool may_go_on = in_a_rush_[!of_chat] || (mesh_.linked().empty() && was_a_rush);
   const bool is_calm = !may_go_on && !log_.may_have_gap(section);
   if (!everything && !coverage.has_news() && !(is_calm && coverage.rushed() > 0)) return std::nullopt;
+  if (!everything && is_calm && was_a_rush) {
+    coverage.note_lull();
+    return end_of_rush(section);
+  }
   // While writes fail, what the log lets go of reaches no disk.
   if (!everything) is_calm ? coverage.note_calm() : coverage.note_complete();
   if (is_calm) return of_chat ? Mark::had_all_chat : Mark::had_all_visits;

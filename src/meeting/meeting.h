@@ -102,7 +102,7 @@ class Meeting {
     Bytes records;  // to append to those that Config::saved will be given
     uint64_t version = 0;
   };
-  bool has_unsaved() const { return log_.version() + custody_.version() != taken_at_; }
+  bool has_unsaved() const { return log_.version() + custody_.version() != taken_at_ || mark_is_due_; }
   // With `everything`, the records can replace all earlier ones.
   Unsaved take_unsaved(bool everything = false);
   // For a disk that has room for nothing else. They are given again until they are confirmed.
@@ -162,6 +162,7 @@ class Meeting {
   Standing shown_standing_ = Standing::catching_up;
   std::array<bool, 2> shown_complete_{};  // chat and visits
   std::array<bool, 2> in_a_rush_{};
+  bool mark_is_due_ = false;                   // a rush may have ended, and must not add up with the next
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then

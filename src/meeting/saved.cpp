@@ -145,6 +145,8 @@ std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>*
       if (const auto* was_sent = std::get_if<WasSent>(&record)) sent.insert(was_sent->id);
       if (is_mark(record, Mark::had_all_chat)) chat.note_calm();
       if (is_mark(record, Mark::had_all_visits)) visits.note_calm();
+      if (is_mark(record, Mark::chat_rush_ended)) chat.note_lull();
+      if (is_mark(record, Mark::visits_rush_ended)) visits.note_lull();
       if (is_mark(record, Mark::had_chat_but_for_a_rush)) chat.note_complete();
       if (is_mark(record, Mark::had_visits_but_for_a_rush)) visits.note_complete();
       if (const auto* roll = std::get_if<OpenRoll>(&record); roll && open_roll) *open_roll = *roll;

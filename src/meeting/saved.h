@@ -18,7 +18,9 @@ enum class Mark : uint8_t {
   had_all_visits,
   had_chat_but_for_a_rush,  // the same, but for one that is not over, or may have left a gap
   had_visits_but_for_a_rush,
-  doubts_follow,  // in the place of all earlier ones
+  doubts_follow,    // in the place of all earlier ones
+  chat_rush_ended,  // as had_all_chat, and those since the last such mark came in a rush
+  visits_rush_ended,
 };
 
 // This chair closed the door by that order, and may have yet to hear of some who were in at that date. The

@@ -244,15 +244,50 @@ TEST_F(FloodBeyondACut, ByOneMemberIsKnownToHaveLeftAGapUntilThatMemberIsRemoved
   expect_missed_also_after_a_restart(false);
 }
 
-TEST_F(FloodBeyondACut, DISABLED_IsKnownToHaveLeftAGapThoughASecondCutBreaksOffItsFetching) {
+class FloodBeyondTwoCuts : public FloodBeyondACut {
+ protected:
+  void break_off_at(size_t fetched) {
+    machines[2].side = machines[3].side = 0;
+    while (machines[0]->log().by_id(Section::chat).size() < fetched) run_for(5ms);
+    machines[2].side = machines[3].side = 1;
+    run_for(60s);
+    ASSERT_TRUE(say(machines[0], "Where are they?"));
+    run_for(1s);
+  }
+  void restart(bool compacts) {
+    if (compacts) machines[0].disk = machines[0]->take_unsaved(true).records;
+    start(machines[0]);
+    machines[0].run->mesh.set_strength(now, Rate::from_kbps(25'000));
+    run_for(30s);
+  }
+};
+
+TEST_F(FloodBeyondTwoCuts, IsKnownToHaveLeftAGapThoughTheSecondBreaksOffItsFetching) {
   write(di, 1100);
-  machines[2].side = machines[3].side = 0;
-  while (machines[0]->log().by_id(Section::chat).size() < 500) run_for(5ms);
-  machines[2].side = machines[3].side = 1;
-  run_for(60s);
-  ASSERT_TRUE(say(machines[0], "Where are they?"));
+  break_off_at(500);
   heal();
   expect_missed_also_after_a_restart(true);
+}
+
+TEST_F(FloodBeyondTwoCuts, AlsoIfTheNodeRestartsInBetween) {
+  write(di, 1100);
+  break_off_at(300);
+  restart(false);
+  break_off_at(600);
+  restart(true);
+  heal();
+  expect_missed_also_after_a_restart(true);
+}
+
+TEST_F(FloodBeyondTwoCuts, LeavesNoneIfEachPartWasFetchedWhole) {
+  for (int part = 0; part < 3; ++part) {
+    machines[2].side = machines[3].side = 1;
+    run_for(10s);
+    write(di, 600);
+    heal();
+    if (part == 1) restart(true);
+  }
+  expect_missed_also_after_a_restart(false);
 }
 
 // Only Di has seen the guest, and so it has no more credit than the keys that Di makes up.
