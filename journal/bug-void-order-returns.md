@@ -4,13 +4,15 @@
 
 **Cause.** After a new appointment all orders count that are stamped after the dismissal, also those from before the appointment.
 
-**Fix.** The organiser's node signs the dismissal's pages again, stamped just before the new appointment. The rules of the log are as they were, so old logs mean what they meant.
+**Fix.** Each order names the appointment under which it was given: its term. After a dismissal, only orders of a later term count again. Guests check the same.
+An order and an appointment that both have none go by the order's stamp, so old logs mean what they meant.
 
-**Tests.** `Doors.WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain`. The drawn meetings check it too, where the clocks are right.
+**What failed.** At first the organiser's node signed the dismissal again, just before the new appointment. An order by a clock that was ahead still returned. And that [undid orders](bug-appointed-twice.md) which should stand.
 
-**Cost.** An organiser who is alone cannot appoint a former chair. If two holders of the key each appoint that chair, across a cut, the later one undoes the chair's orders in between, as a dismissal across a cut does (`known.appointed-twice`).
+**Tests.** `Doors.WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain` and the tests after it, and `guest_slander.test.ts` for guests. The drawn meetings check it too, whatever that chair's clock says.
 
-**Limits.** An order that is dated after the new appointment, by a clock that was ahead, still returns (`known.void-order-dated-ahead`). To mend that, each order would have to name its appointment. That has not been tried.
+**Cost.** A change of format: 7 more bytes in an appointment and in a deputy's order. Older programs cannot read those, so all members must upgrade together.
+What a chair orders before it has heard of its dismissal is void, even if it has been appointed again by then.
 
 **Not taken.** `Appointment::since` would also void the orders that stand, wherever the appointment arrives before the dismissal.
 

@@ -56,7 +56,7 @@ std::optional<Entry> sign(ByteView words, const Log& log) {
   Reader in{padded};
   const Entry entry = Entry::read(in);
   if (!in.ok()) return std::nullopt;
-  return Entry::sign(Identity{kAttacker}, log.key(), entry.stamp, entry.body);
+  return Entry::sign(Identity{kAttacker}, log.key(), entry.stamp, entry.body, entry.term);
 }
 
 }  // namespace

@@ -37,7 +37,15 @@ std::optional<EntryId> Author::write(Moment at, Body body, Stamp earliest) {
 }
 
 void Author::write_as(const Identity& signer, Moment at, Stamp stamp, Body body) {
-  replicator_.publish(at.now, at.today, Entry::sign(signer, log_.key(), stamp, std::move(body)));
+  const Stamp term = term_for(log_, signer.id(), body, stamp);
+  replicator_.publish(at.now, at.today, Entry::sign(signer, log_.key(), stamp, std::move(body), term));
+}
+
+// It keeps its term, or it would outlast a dismissal that makes the order void.
+EntryId Author::sign_again(Moment at, const Entry& order, Stamp stamp) {
+  const Entry entry = Entry::sign(identity_, log_.key(), stamp, order.body, order.term);
+  replicator_.publish(at.now, at.today, entry);
+  return entry.id;
 }
 
 Result<EntryId> Author::say(Moment at, const std::string& text) {
@@ -81,13 +89,8 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   // Made-up sightings can make that slow, and no frame moves meanwhile.
   Seen seen = has_roll(action) || action.verb == Verb::appoint ? seen_in(log_, present, today) : Seen{};
   lookout_.add_to(seen, today);
-  Situation situation{log_,
-                      std::move(present),
-                      std::move(outside),
-                      today,
-                      Identity{ticket}.id(),
-                      std::move(seen),
-                      replicator_.freshness().is_in_touch()};
+  Situation situation{log_,  std::move(present),    std::move(outside),
+                      today, Identity{ticket}.id(), std::move(seen)};
   const std::vector<Doubt> doubts = ghosts_.doubts(situation, action, replicator_.visits_in_step_at());
   for (const Doubt& doubt : doubts) {
     if (!doubt.on_roll) situation.ghosts.insert(doubt.id);
@@ -115,9 +118,8 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   for (Body& order : *orders) {
     const Stamp after = latest_rival_known(log_, identity_.id(), order);
     const bool is_dated = needs_dating && (!is_one_order || &order == &orders->front());
-    // An appointment comes after the dismissal that it renews.
-    if (orders->size() > 1 && std::holds_alternative<Appointment>(order)) ++*stamp;
-    const Entry entry = Entry::sign(signer, log_.key(), *stamp, std::move(order));
+    const Stamp term = term_for(log_, signer.id(), order, *stamp);
+    const Entry entry = Entry::sign(signer, log_.key(), *stamp, std::move(order), term);
     replicator_.publish(at.now, at.today, entry);
     if (is_dated && log_.version() != before)
       write(at,
@@ -159,7 +161,7 @@ void Author::note_caught_up(Moment at) {
     if (!has_lost || order.author != identity_.id()) continue;
     if (const Result<Stamp> stamp =
             stamp_for(log_, order.author, {order.body}, common_date_.from(log_, at.today)))
-      write_as(identity_, at, *stamp, order.body);
+      sign_again(at, order, *stamp);
   }
   if (!mesh_.linked().empty()) share_datings(at);
 }
@@ -190,7 +192,7 @@ std::optional<EntryId> Author::give_again(Moment at, const std::vector<Entry>& p
   if (pages.empty() || !log_.is_chair(identity_.id())) return std::nullopt;
   const Result<Stamp> stamp = stamp_for(log_, identity_.id(), {pages.front().body}, given);
   if (!stamp) return std::nullopt;
-  for (const Entry& page : pages) write_as(identity_, at, *stamp, page.body);
+  for (const Entry& page : pages) sign_again(at, page, *stamp);
   return log_.find(pages.front().subject())->id;
 }
 
@@ -258,9 +260,8 @@ void Author::correct_rolls(Moment at) {
       const Dating* own = log_.find<Dating>(identity_.id(), earlier->id);
       if (own && earlier->stamp + 1 >= page.stamp) dating = *own;
     }
-    const Entry entry = Entry::sign(identity_, log_.key(), page.stamp, std::move(page.body));
-    replicator_.publish(at.now, at.today, entry);
-    if (dating) write(at, Dating{entry.id, dating->given, dating->after, dating->state});
+    const EntryId id = sign_again(at, page, page.stamp);
+    if (dating) write(at, Dating{id, dating->given, dating->after, dating->state});
   }
 }
 
@@ -399,7 +400,9 @@ void Author::take_organiser_key(Moment at, const Seed& key, bool insist) {
   if (log_.is_chair(identity_.id()) || (log_.find<Appointment>(identity_.id()) && !insist)) return;
   const Appointment appointment = appointment_of(log_, identity_.id());
   // Unless it insists, its stamp is the earliest that will do: a dismissal that it has yet to hear of wins.
-  write_as(organiser, at, insist ? stamp_for(log_, organiser.id(), {appointment}, at.today).value_or(1) : 1,
+  write_as(organiser, at,
+           insist ? stamp_for(log_, organiser.id(), {appointment}, at.today).value_or(kFirstAppointment)
+                  : kFirstAppointment,
            appointment);
 }
 

@@ -99,6 +99,7 @@ class Author {
   void begin_visit(Moment at, Date arrived);
   void correct_last_visit(Moment at);
   void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);
+  EntryId sign_again(Moment at, const Entry& order, Stamp stamp);
 
   Seed seed_;
   Identity identity_;

@@ -13,6 +13,13 @@ namespace {
 constexpr size_t kOverruledOfOneAuthor = 2;
 constexpr size_t kMostOverruled = 16'384;
 
+// Whether it was given under an appointment that followed that dismissal. Only in older logs does its date
+// decide that.
+bool is_of_later_term(const Entry& order, const Entry& appointment, const Entry& dismissal) {
+  const Stamp term = order.term != 0 || appointment.term != 0 ? order.term : order.stamp;
+  return std::min(appointment.stamp, term) > dismissal.stamp;
+}
+
 }  // namespace
 
 std::optional<PeerId> Log::organiser() const {
@@ -38,6 +45,12 @@ bool Log::is_chair(const PeerId& id) const {
   return !dismissal || dismissal->stamp < appointment->stamp;
 }
 
+bool Log::predates_dismissal(const Entry& order) const {
+  const Entry* appointment = find({kTopic<Appointment>, order.author});
+  const Entry* dismissal = dismissal_of(order.author);
+  return dismissal && !(appointment && is_of_later_term(order, *appointment, *dismissal));
+}
+
 bool Log::may_say(const Entry& entry) const {
   if (const auto* founding = entry.as<Founding>()) return is_behind(secret_, entry.author, *founding);
   if (const auto* dismissal = entry.as<Dismissal>()) {
@@ -55,7 +68,7 @@ bool Log::is_void(const Entry& order, const Entry& appointment) const {
   const auto whole = dismissed_.find(order.author);
   if (whole == dismissed_.end()) return false;
   const Entry& first = *find(whole->second);
-  if (std::min(appointment.stamp, order.stamp) > first.stamp) return false;
+  if (is_of_later_term(order, appointment, first)) return false;
 
   const auto is_named = [&](const Fingerprint& name) {
     const uint64_t pages = first.as<Dismissal>()->roll.pages;

@@ -151,9 +151,7 @@ std::vector<Clash> clashes_of(const Log& log, const PeerId& chair, const CommonD
         verdict && verdict->state == Dating::State::shared)
       continue;
     const std::optional<Loser> own = loser_to(log, chair, *winner, dating, today, own_date);
-    if (!own) continue;
-    if (const Entry* dismissal = log.dismissal_of(chair); dismissal && dismissal->stamp >= own->order->stamp)
-      continue;
+    if (!own || log.predates_dismissal(*own->order)) continue;
 
     // By this node's clock. One that has been put right since makes it lie in the future too.
     const int64_t given =

@@ -43,6 +43,8 @@ namespace {
 
 // Added to the stamp on the wire when a countersignature follows the entry.
 constexpr uint64_t kCountersigned = 2 * kLatestStamp;
+// In the place of the type: a term follows, and then the type.
+constexpr uint8_t kTermFollows = 255;
 
 bool is_label(const std::string& text) { return text.size() <= kMaxLabelBytes && is_plain_text(text); }
 
@@ -80,10 +82,16 @@ bool in_range(const Body& body) {
       body);
 }
 
+void write_term_and_body(Writer& out, const Entry& entry) {
+  if (entry.term != 0) Packer{out}(kTermFollows, entry.term);
+  Packer{out}(entry.body);
+}
+
 Bytes signed_part(const Entry& entry, const Key& meeting) {
   Bytes bytes;
   Writer out{bytes};
-  Packer{out}(meeting, entry.author, entry.stamp, entry.body);
+  Packer{out}(meeting, entry.author, entry.stamp);
+  write_term_and_body(out, entry);
   return bytes;
 }
 
@@ -124,9 +132,10 @@ Pass Pass::read(Reader& in) {
   return pass;
 }
 
-Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body body) {
+Entry Entry::sign(const Identity& author, const Key& meeting, Stamp stamp, Body body, Stamp term) {
   if (RollPage* roll = roll_of(body)) roll->veil(meeting);
   Entry entry{author.id(), std::min(stamp, kLatestStamp), std::move(body)};
+  entry.term = std::min(term, kLatestStamp);
   entry.signature = author.sign(signed_part(entry, meeting));
   entry.id = id_of(entry);
   return entry;
@@ -140,7 +149,8 @@ void Entry::countersign(const Identity& member, const Key& meeting) {
 Fingerprint Entry::fingerprint() const { return mac_of({}, signed_part(*this, {})); }
 
 bool Entry::is_in_range() const {
-  return stamp <= kLatestStamp && in_range(body) && (!witness || as<Removal>());
+  return std::max(stamp, term) <= kLatestStamp && (term == 0 || section() == Section::orders) &&
+         in_range(body) && (!witness || as<Removal>());
 }
 
 bool Entry::is_authentic(const Key& meeting) const {
@@ -153,13 +163,21 @@ bool Entry::is_authentic(const Key& meeting) const {
 }
 
 void Entry::write(Writer& out) const {
-  Packer{out}(author, witness ? stamp | kCountersigned : stamp, body, signature);
+  Packer{out}(author, witness ? stamp | kCountersigned : stamp);
+  write_term_and_body(out, *this);
+  Packer{out}(signature);
   if (witness) Packer{out}(witness->by, witness->signature);
 }
 
 Entry Entry::read(Reader& in) {
   Entry entry;
-  Unpacker{in}(entry.author, entry.stamp, entry.body, entry.signature);
+  Unpacker{in}(entry.author, entry.stamp);
+  if (!in.empty() && in.rest().front() == kTermFollows) {
+    in.u8();
+    entry.term = in.varint();
+    if (entry.term == 0) in.reject();
+  }
+  Unpacker{in}(entry.body, entry.signature);
   if (entry.stamp & kCountersigned) {
     entry.stamp &= ~kCountersigned;
     Countersignature& witness = entry.witness.emplace();

@@ -225,9 +225,12 @@ struct Entry {
   EntryId id = 0;  // not sent
   // Only on a removal. It is no part of the id, so one member's is as good as another's.
   std::optional<Countersignature> witness{};
+  // Only on an order: the stamp of the appointment under which it was given. An appointment has its own.
+  // Zero in older logs, and for the first appointment of one who holds the organiser's key.
+  Stamp term = 0;
 
   // `meeting` keeps an entry from being carried to another meeting. A roll is veiled.
-  static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body);
+  static Entry sign(const Identity& author, const Key& meeting, Stamp stamp, Body body, Stamp term = 0);
   void countersign(const Identity& member, const Key& meeting);
   // Twice as long as the id, which is short enough for an author to give two of its entries the same.
   Fingerprint fingerprint() const;

@@ -90,6 +90,8 @@ class Log {
   const Entry* dismissal_of(const PeerId& id) const;
   // The latest dismissal of that member has pages missing, so it has made nothing void yet.
   bool is_half_dismissed(const PeerId& id) const;
+  // Its author has been dismissed from the term in which it gave it. It may stand all the same.
+  bool predates_dismissal(const Entry& order) const;
   // Orders that have given way, and count again if a dismissal voids the one that they gave way to.
   std::vector<const Entry*> overruled() const;
   // For a stale order from this node's own disk.

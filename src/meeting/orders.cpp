@@ -145,19 +145,7 @@ Orders appoint(const Situation& at, const Named& person) {
   if (at.log.is_chair(person.id)) return fail("{} is already a chair", person.name);
   if (standing_of(at.log, person.id, at.today) == Standing::removed)
     return fail("{} has been removed; admit them first", person.name);
-  // What it has ordered since its dismissal may lie on some disk, and would count again. So the dismissal is
-  // first renewed, word for word.
-  std::vector<Body> orders;
-  if (at.log.dismissal_of(person.id) && !at.log.is_half_dismissed(person.id)) {
-    if (!at.is_in_touch)
-      return fail(
-          "{} has chaired before, and this node has not heard what happened while it was away; try again "
-          "once another member has come",
-          person.name);
-    for (const Entry& page : at.log.pages_about(person.id)) orders.push_back(page.body);
-  }
-  orders.push_back(appointment_of(at.log, person.id));
-  return orders;
+  return one(appointment_of(at.log, person.id));
 }
 
 // By the pages that are here of the dismissal to which this page belongs.

@@ -14,7 +14,6 @@ struct Situation {
   Date today;
   PeerId next_ticket;  // for a new link
   Seen seen;
-  bool is_in_touch = true;    // it would have heard of any order
   std::set<PeerId> ghosts{};  // of those present, who are taken to be absent
 };
 

@@ -30,6 +30,14 @@ std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
   return rivals;
 }
 
+Stamp term_for(const Log& log, const PeerId& signer, const Body& order, Stamp stamp) {
+  const Entry* appointment = log.find({kTopic<Appointment>, signer});
+  const Stamp term = std::holds_alternative<Appointment>(order) ? stamp
+                     : appointment                              ? appointment->stamp
+                                                                : 0;
+  return term > kFirstAppointment ? term : 0;
+}
+
 Result<Stamp> stamp_for(const Log& log, const PeerId& chair, const std::vector<Body>& orders, Date today) {
   Stamp stamp = today;
   if (const Entry* dismissal = log.dismissal_of(chair)) stamp = std::max(stamp, dismissal->stamp + 1);

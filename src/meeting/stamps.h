@@ -17,6 +17,11 @@ inline bool is_wild(Stamp stamp, Date today) { return stamp > kWildStamp + today
 // leaves this much room, so that no such correction overtakes it.
 inline constexpr Stamp kRoomForCorrections = 32;
 
+// That of the appointment which a holder of the organiser's key gives itself unasked.
+inline constexpr Stamp kFirstAppointment = 1;
+// For an order that `signer` gives now, with that stamp. See Entry::term.
+Stamp term_for(const Log& log, const PeerId& signer, const Body& order, Stamp stamp);
+
 // The orders in the log that this one has to come after in order to have its full effect.
 std::vector<const Entry*> rivals_of(const Log& log, const Body& order);
 // One stamp for all the orders of one action by that chair: its date, or just after the latest rival.

@@ -55,6 +55,12 @@ TEST(Grounds, AreTheBytesThatThePageIsTestedWith) {
       << fmt::format("{:02x} {:02x}", fmt::join(secret_of(Seed{1}), ""), fmt::join(all, ""));
 }
 
+TEST(Grounds, SoAreThoseOfAnOrderWithATerm) {
+  const Entry order = Entry::sign(Identity{Seed{2}}, Log{secret_of(Seed{1})}.key(), 2000, Removal{}, 1500);
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(order.fingerprint(), "")), "2c7ed02bc863b813bd72a9eccec51170")
+      << fmt::format("{:02x}", fmt::join(encode(Ground{order}), ""));
+}
+
 class Evidence : public testing::Test {
  protected:
   Evidence() {

@@ -2,4 +2,3 @@ known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemo
 known_cpp_bug(thin-side-of-a-cut sim AHealedPartition NorIfOneSideHasOnlyVeryThinLines)
 known_cpp_bug(lock-on-strangers meeting UnseenMembers StayInThoughTheChairKnowsNoneOfThem)
 known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt)
-known_cpp_bug(appointed-twice meeting Doors TwoHoldersOfTheKeyWhoBothAppointItAgainUndoNothing)

@@ -4,4 +4,3 @@ known_cpp_bug(passed-wrong-date meeting LoneOrders TheLaterWinsThoughTheWrongDat
 known_cpp_bug(slow-clock-and-liar meeting ExpiredCertificate NorIfItsHolderLiesAndNobodyElseIsThere)
 known_cpp_bug(outvoted-date meeting GoodCertificate NorByMostOfTheRegulars)
 known_cpp_bug(last-stamp meeting WrongClock NorIfNoChairIsThere)
-known_cpp_bug(void-order-dated-ahead meeting Doors AlsoIfItsClockWasAhead)

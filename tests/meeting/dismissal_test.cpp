@@ -399,7 +399,7 @@ TEST_F(FalseWitness, WhoStaysAwayCanSendTheVeryBytesThatATrueOneMustBeBelievedFo
   expect_everywhere(cy, Standing::removed);
 
   const Entry& kept = *ada.log().find({kTopic<Certificate>, cy.id});
-  Entry made_afterwards = signed_by(bo, kept.stamp, Removal{cy.id, cy.name});
+  Entry made_afterwards = Entry::sign(Identity{bo.seed}, key, kept.stamp, Removal{cy.id, cy.name}, kept.term);
   made_afterwards.countersign(Identity{mal.seed}, key);
   EXPECT_EQ(encode(Pushed{made_afterwards}), encode(Pushed{kept}));
 }

@@ -311,7 +311,7 @@ TEST_F(Doors, WhatADismissedChairOrderedStaysVoidWhenItIsAppointedAgain) {
   expect_same_orders(ada, bo, cy, di);
 }
 
-TEST_F(Doors, DISABLED_AlsoIfItsClockWasAhead) {
+TEST_F(Doors, AlsoIfItsClockWasAhead) {
   order(ada, Verb::appoint, bo);
   order(ada, kLock);
   stop_all();
@@ -328,7 +328,34 @@ TEST_F(Doors, DISABLED_AlsoIfItsClockWasAhead) {
   EXPECT_EQ(door_mode(ada.log()), DoorMode::locked);
 }
 
-TEST_F(Doors, DISABLED_TwoHoldersOfTheKeyWhoBothAppointItAgainUndoNothing) {
+TEST_F(Doors, AnOrganiserWhoIsAloneAppointsAFormerChairWhoseOrdersOfAnOlderLogStayVoid) {
+  order(ada, Verb::appoint, bo);
+  order(ada, Verb::dismiss, bo);
+  stop_all();
+  gather(ada);
+  order(ada, Verb::appoint, bo);
+  gather(bo, cy);
+  push(bo, signed_by(bo, today() + kHour, Title{"Void"}));
+  order(bo, kLock);
+  pass(5s);
+  EXPECT_NE(cy.run->meeting.view(now).title, "Void");
+  EXPECT_EQ(door_mode(cy.log()), DoorMode::locked);
+}
+
+TEST_F(Doors, InAnOlderLogTheOrdersOfAChairWhoWasAppointedAgainStand) {
+  order(ada, Verb::appoint, bo);
+  order(ada, Verb::dismiss, bo);
+  stop_all();
+  append_record(cy.disk, key, Entry::sign(kOrganiser, key, today() + 1, Appointment{bo.id}));
+  append_record(cy.disk, key, signed_by(bo, today() + 2, Title{"Back"}));
+  gather(ada, bo, cy);
+  order(bo, kLock);
+  pass(5s);
+  EXPECT_EQ(ada.run->meeting.view(now).title, "Back");
+  EXPECT_EQ(door_mode(ada.log()), DoorMode::locked);
+}
+
+TEST_F(Doors, TwoHoldersOfTheKeyWhoBothAppointItAgainUndoNothing) {
   gather(di);
   ASSERT_TRUE(di.run->meeting.import_organiser_key(now, kOrganiserKey));
   order(ada, Verb::appoint, bo);

@@ -121,8 +121,7 @@ class Checker {
       const bool knew = std::ranges::any_of(each.knew, [&](size_t known) {
         return items_[known].dismisses == order.by && !order.knew.contains(known);
       });
-      if (!knew || !each.dated_right || !order.dated_right || each.at_ms <= order.at_ms + kGlanceMs)
-        return false;
+      if (!knew || !each.dated_right || each.at_ms <= order.at_ms + kGlanceMs) return false;
     }
     return true;
   }

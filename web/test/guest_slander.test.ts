@@ -101,6 +101,22 @@ test("a dismissed chair can neither let itself in nor put another out, but what 
   assert(isOut(ADA, ...all, { ...late, witness: keyOf(9) }));
 });
 
+test("of a chair who is appointed again, only the orders of the new term count", () => {
+  const appoint = (): Order => {
+    const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
+    return { ...appointment, term: appointment.stamp };
+  };
+  const first = appoint();
+  const dismissal = order({ kind: "dismissal", who: MAL, roll: roll() });
+  const [second, third] = [appoint(), appoint()];
+  const removal = order({ kind: "removal", who: ADA }, MAL);
+  assert.deepEqual(
+    [0, first.term, second.term].map((term) => isOut(ADA, first, dismissal, third, { ...removal, term })),
+    [false, false, true],
+  );
+  assert(isOut(ADA, dismissal, { ...third, term: 0 }, removal), "as in an older log");
+});
+
 test("no witness bears out a dismissed chair's removal that is dated beyond any clock", () => {
   const appointment = order({ kind: "appointment", who: MAL, chair: true, since: 0 });
   const dismissal = order({ kind: "dismissal", who: MAL, roll: roll(EVE) });
@@ -150,8 +166,9 @@ test("the latest door and link count, but for those on their rolls or with the l
   assert(isOut(EVE, link, order({ kind: "ticket", ticket: keyOf(6) }, EVE)));
 });
 
+const secret = fromHex("04fd099e2b3f8bf51a1c6005ee2d3ca22a9221a15fb3d3ab11532a2e0e02d760");
+
 async function judgeGrounds(file: string, mac: string): Promise<void> {
-  const secret = fromHex("04fd099e2b3f8bf51a1c6005ee2d3ca22a9221a15fb3d3ab11532a2e0e02d760");
   const all = fromHex(readFileSync(file, "utf8").replace(/\s/g, ""));
   assert.equal(toHex(macOf(secret, all)), mac);
   const orders: Order[] = [];
@@ -178,3 +195,12 @@ test("the page reads what a node sends, judges it as the node does, and takes no
 
 test("so it does with the rolls of an older log, which are not veiled", () =>
   judgeGrounds("test/grounds_unveiled.hex", "20ec24ed2ff87e81d267a9d6ecafb316"));
+
+test("and it reads an order's term", async () => {
+  const ground = fromHex(readFileSync("test/ground_with_term.hex", "utf8").replace(/\s/g, ""));
+  const { kind, stamp, term, fingerprint } = (await readOrder(ground.subarray(1) as Bytes, secret))!;
+  assert.deepEqual(
+    [kind, stamp, term, fingerprint],
+    ["removal", 2000, 1500, "2c7ed02bc863b813bd72a9eccec51170"],
+  );
+});

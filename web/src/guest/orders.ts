@@ -11,6 +11,8 @@ const FINGERPRINT_BYTES = 16;
 const VEILED = 1024;
 // No clock is this far ahead: see src/meeting/stamps.h.
 const WILD_STAMP = 2 ** 51;
+// In the place of the type: see src/meeting/entry.cpp.
+const TERM_FOLLOWS = 255;
 
 /** One page of a list of fingerprints. It speaks for all that fall on it. */
 export interface Roll {
@@ -32,7 +34,14 @@ export type Body =
   | { kind: "ticket"; ticket: PeerId };
 
 /** Its signatures have been checked, but not whether its author may say it. */
-export type Order = Body & { author: PeerId; stamp: number; fingerprint: string; witness?: PeerId };
+export type Order = Body & {
+  author: PeerId;
+  stamp: number;
+  /** The stamp of the appointment under which it was given, or zero. */
+  term: number;
+  fingerprint: string;
+  witness?: PeerId;
+};
 
 const entryKey = (secret: Uint8Array) => deriveKey(secret, "tidemesh 1 entry");
 
@@ -54,8 +63,13 @@ function readRoll(from: Reader, secret: Uint8Array): Roll {
   return roll;
 }
 
-async function readBody(from: Reader, author: PeerId, secret: Uint8Array): Promise<Body | null> {
-  switch (from.u8()) {
+async function readBody(
+  type: number,
+  from: Reader,
+  author: PeerId,
+  secret: Uint8Array,
+): Promise<Body | null> {
+  switch (type) {
     case 0: {
       const founded = deriveKey(from.bytes(32), `tidemesh 1 meeting of ${author}`);
       // The last eight bytes of the secret may be the mark of a meeting that proves its deadline.
@@ -95,16 +109,25 @@ export async function readOrder(ground: Bytes, secret: Uint8Array): Promise<Orde
   const [signed, signature] = [entry.subarray(0, -SIGNATURE_BYTES), entry.subarray(-SIGNATURE_BYTES)];
   const from = new Reader(signed);
   const [author, stamp] = [from.id(), from.varint()];
+  const first = from.u8();
+  const [term, type] = first === TERM_FOLLOWS ? [from.varint(), from.u8()] : [0, first];
   const key = entryKey(secret);
   const authentic =
     (await isSignedBy(author, signature, key, signed)) &&
     (!witness ||
       (await isSignedBy(witness.id, witness.signature, deriveKey(key, "tidemesh 1 witness"), signed)));
-  const body = authentic && (await readBody(from, author, secret));
+  const body = authentic && (await readBody(type, from, author, secret));
   if (!body) return null;
   const nothing = new Uint8Array(32);
   const fingerprint = toHex(macOf(nothing, concat([nothing, signed])));
-  return { ...body, author, stamp, fingerprint, witness: body.kind === "removal" ? witness?.id : undefined };
+  return {
+    ...body,
+    author,
+    stamp,
+    term,
+    fingerprint,
+    witness: body.kind === "removal" ? witness?.id : undefined,
+  };
 }
 
 const fingerprintOf = (id: PeerId) => id.slice(0, 2 * FINGERPRINT_BYTES);
@@ -204,10 +227,12 @@ export class Orders {
   }
 
   /** Whether its author chaired when it gave it, by the organiser's word. */
-  private isChairs({ author, stamp, fingerprint, witness }: Order): boolean {
+  private isChairs({ author, stamp, term, fingerprint, witness }: Order): boolean {
     const { appointment, dismissal } = this.terms.get(author) ?? {};
     if (!appointment?.chair || stamp <= appointment.since) return false;
-    if (!dismissal || Math.min(appointment.stamp, stamp) > dismissal.stamp) return true;
+    // Only in older logs does its date decide.
+    const givenUnder = term || appointment.term ? term : stamp;
+    if (!dismissal || Math.min(appointment.stamp, givenUnder) > dismissal.stamp) return true;
     const isNamed = (name: string) => {
       const roll = dismissal.pages.get(pageOf(name, dismissal.pages.size));
       return !!roll && lists(roll, name);

@@ -26,6 +26,7 @@ export const order = (body: Body, author = ORGANISER): Order => ({
   ...body,
   author,
   stamp: ++made,
+  term: 0,
   fingerprint: made.toString(16).padStart(32, "0"),
 });
 export const FOUNDING = order({ kind: "founding" });
