@@ -4,7 +4,7 @@
 
 **Cause.** Nothing fell back on the copy, and nothing counted the bytes that were skipped.
 
-**Fix.** `join` takes the link that was written last. The node and `chat --saved` say how many bytes of the log are damaged.
+**Fix.** `join` takes the link that was written last. The node and `chat --saved` say how many bytes of the log are damaged. At first a short stretch at its end was not counted, which a tester of this fix found.
 
 **Tests.** `DamagedFiles.AreToldOfAndDoNotKeepAMemberOut`.
 

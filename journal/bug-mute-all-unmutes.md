@@ -4,10 +4,10 @@
 
 **Cause.** The later order, about everybody, hid the one about that member, and then spared it as a chair.
 
-**Fix.** An order to mute everybody passes a chair by, so its own order stands. `unmute --all` also lets such chairs speak by name, or the next `mute --all` would mute them again.
+**Fix.** An order to mute everybody passes a chair by, so its own order stands. If `unmute --all` had overruled that order, `mute --all` takes it back by name.
 
-**Tests.** `Muting.EverybodyLeavesAChairAsItWas`.
+**Tests.** `Muting.*`.
 
-**Cost.** Somebody who was muted by name, let speak by `unmute --all` and only then appointed is muted by the next `mute --all`. They can unmute themselves.
+**Cost.** Somebody who was once muted by name, and is appointed while all are muted, may stay muted. They can unmute themselves.
 
 **Found by** a tester of the core, with real processes.

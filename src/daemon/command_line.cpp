@@ -32,7 +32,9 @@ std::vector<std::string> arguments_to_parse(int argc, char** argv) {
   std::vector<std::string> arguments;
   for (int place = argc - 1; place > 0; --place) {
     const std::string word = argv[place];
+    const bool follows_flags = contains(std::span{argv, static_cast<size_t>(place)}, std::string_view{"--"});
     const bool is_path =
+        !follows_flags &&
         contains(std::array<std::string_view, 3>{"--state", "--socket", "--config"}, argv[place - 1]);
     const bool needs_mark =
         argv[1] == std::string_view{"chat"} && !is_path && (word.starts_with('[') || word == "++");

@@ -259,7 +259,11 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
 
 Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitation& meeting) {
   const std::filesystem::path log = path / (stem_of(meeting) + ".log");
-  return check_records(log, read_records(log).bytes, meeting);
+  // A running node may be in the middle of a write.
+  return check_records(log, read_records(log).bytes, meeting).or_else([&](const Error&) {
+    std::this_thread::sleep_for(100ms);
+    return check_records(log, read_records(log).bytes, meeting);
+  });
 }
 
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {

@@ -61,12 +61,19 @@ bool CommonDate::has_a_chair(const Log& log, int64_t ahead_ms) const {
   });
 }
 
+bool CommonDate::is_in_by_a_chairs_date(const Log& log, const PeerId& member, Date theirs, Date own) const {
+  return theirs < own && certificate_of(log, member, theirs) &&
+         has_a_chair(log, -static_cast<int64_t>(own - theirs));
+}
+
 int64_t CommonDate::error(const Log& log, Date own, int64_t leaning) const {
   if (all_agree()) return 0;
   std::vector<int64_t> ahead{0};
   std::vector<int64_t> known{0};
   for (const Reading& each : readings_) {
-    if (standing_of(log, each.member, own) == Standing::admitted) ahead.push_back(each.ahead_ms);
+    if (standing_of(log, each.member, own) == Standing::admitted ||
+        is_in_by_a_chairs_date(log, each.member, moved(own, each.ahead_ms), own))
+      ahead.push_back(each.ahead_ms);
     if (is_known(log, each.member, own)) known.push_back(each.ahead_ms);
   }
   int64_t error = middle_of(std::move(ahead), leaning);

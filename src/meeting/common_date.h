@@ -30,6 +30,9 @@ class CommonDate {
   // By which certificates expire: the same if a chair has that date too. Else the regulars can only make it
   // later, which lets nobody in.
   Date for_certificates(const Log& log, Date own) const;
+  // That member's certificate holds by its date, which a chair has too. It has a vote even if this node's
+  // clock is so far ahead that it takes that certificate for expired.
+  bool is_in_by_a_chairs_date(const Log& log, const PeerId& member, Date theirs, Date own) const;
   // By its own date that member's certificate has expired, and nobody else bears out this node's.
   bool has_given_up(const Log& log, const PeerId& holder) const;
   // From this node's date to the one that limits stamps. Without a chair the members can only make it

@@ -116,7 +116,9 @@ void Meeting::note_date(Instant now, Peer from, const Summary& summary) {
   const Date theirs = summary.date;
   const PeerId& id = mesh_.member(from).id;
   CommonDate& dates = author_.common_date();
-  if (!mesh_.is_outsider(from)) dates.note(log_, id, theirs, moment(now).today);
+  const Date own = moment(now).today;
+  if (!mesh_.is_outsider(from) || dates.is_in_by_a_chairs_date(log_, id, theirs, own))
+    dates.note(log_, id, theirs, own);
   const bool is_news = dates.note_holder(log_, id, theirs);
   if (is_news && (standing(id) == Standing::admitted) == mesh_.is_outsider(from)) review_admission(now);
 }

@@ -204,12 +204,13 @@ Orders dismiss(const Situation& at, const Named& person) {
   return pages;
 }
 
-// A chair who was muted by name is let speak by name, as muting everybody again would bring that order back.
-Orders unmute(const Log& log, const PeerId& who) {
-  std::vector<Body> orders{Mute{who, false}};
+// Muting everybody leaves a chair to its own order. So one that has since been overruled is taken back.
+Orders mute(const Log& log, const PeerId& who) {
+  std::vector<Body> orders{Mute{who, true}};
   for (const Entry& order : log.all<Mute>()) {
-    const Mute& mute = *order.as<Mute>();
-    if (who == kEverybody && mute.on && log.is_chair(mute.who)) orders.push_back(Mute{mute.who, false});
+    const Mute& own = *order.as<Mute>();
+    if (who == kEverybody && own.on && log.is_chair(own.who) && !is_muted(log, own.who))
+      orders.push_back(Mute{own.who, false});
   }
   return orders;
 }
@@ -217,9 +218,9 @@ Orders unmute(const Log& log, const PeerId& who) {
 Orders about(const Situation& at, const Action& action, const Named& person) {
   switch (action.verb) {
     case Verb::mute:
-      return one(Mute{person.id, true});
+      return mute(at.log, person.id);
     case Verb::unmute:
-      return unmute(at.log, person.id);
+      return one(Mute{person.id, false});
     case Verb::lower_hand:
       return one(LowerHand{person.id});
     case Verb::admit:

@@ -1,7 +1,5 @@
 #include "meeting/saved.h"
 
-#include <utility>
-
 #include <algorithm>
 
 #include "base/datagram.h"
@@ -176,18 +174,13 @@ std::set<PeerId> older_visitors(ByteView file, const Key& meeting) {
 }
 
 size_t damaged_bytes(ByteView file, const Key& meeting) {
-  constexpr size_t kLongestRecord = 1500;
-  const size_t size = file.size();
-  size_t damaged = 0, at_end = 0;
+  size_t damaged = 0;
   while (!file.empty()) {
-    if (take_record(file, meeting)) {
-      damaged += std::exchange(at_end, 0);
-    } else {
-      file = file.subspan(1);
-      ++at_end;
-    }
+    if (take_record(file, meeting)) continue;
+    file = file.subspan(1);
+    ++damaged;
   }
-  return damaged + (at_end > kLongestRecord || at_end == size ? at_end : 0);
+  return damaged;
 }
 
 void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {

@@ -61,7 +61,7 @@ std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>*
                                std::vector<SavedDoubt>* doubts = nullptr);
 // Those whose visits a program saved that wrote no sightings.
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
-// Those that belong to no whole record. A last one that may still be being written does not count.
+// Those that belong to no whole record.
 size_t damaged_bytes(ByteView file, const Key& meeting);
 // Their signatures are not checked.
 void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);

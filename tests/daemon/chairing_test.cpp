@@ -386,7 +386,7 @@ TEST_F(ChairingTest, AMessageKeepsItsWordsWhateverTheyLookLike) {
         {"'[]'", "[]"},
         {"traffic ++ '[a,b]' ++", "traffic ++ [a,b] ++"},
         {"please leave status", "please leave status"},
-        {"-- -5 --json", "-5 --json"}}) {
+        {"-- -5 --state '[a,b]'", "-5 --state [a,b]"}}) {
     ASSERT_EQ(run(fmt::format("tidemesh chat --state {} {}", bo.state(), words)).exit_code, 0) << words;
     EXPECT_THAT(tell(bo, "chat").out, testing::EndsWith(fmt::format(" {}\n", text)));
   }

@@ -96,6 +96,8 @@ TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
   RunningNode member{"tidemesh join " + host.invitation() + kLocal, folder / "member"};
   ASSERT_TRUE(has_met(member, 2));
   stop(member, SIGINT);
+  ASSERT_EQ(run("cd " + member.state() + "; truncate -s -1 *.log").exit_code, 0);
+  EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("are damaged"));
   ASSERT_EQ(run("cd " + member.state() + "; echo x >meeting; yes | head -c 900 >$(ls *.log)").exit_code, 0);
   EXPECT_THAT(tell(member, "chat --saved").err, HasSubstr("900 of the 900 bytes"));
   const RunningNode back{"tidemesh join" + kLocal, member.state()};

@@ -25,6 +25,15 @@ TEST_F(Muting, EverybodyLeavesAChairAsItWas) {
   EXPECT_TRUE(is_muted(cy.log(), cy.id));
 }
 
+TEST_F(Muting, NorBringsBackWhatWasOrderedBeforeItChaired) {
+  gather(ada, bo, cy);
+  order(ada, Verb::mute, bo);
+  order(ada, {.verb = Verb::unmute, .all = true});
+  order(ada, Verb::appoint, bo);
+  order(ada, {.verb = Verb::mute, .all = true});
+  EXPECT_FALSE(is_muted(cy.log(), bo.id));
+}
+
 using Spotlighting = Room;
 
 TEST_F(Spotlighting, LiftsAnEarlierBarOnlyWhileItLasts) {

@@ -61,6 +61,23 @@ TEST_F(WrongClock, AHandStaysUpWhenAnEarlierRunsLaterStampComesAcrossACut) {
   EXPECT_THAT(ada->view(now).hands, ElementsAre(bo.id()));
 }
 
+TEST_F(WrongClock, ThatIsAheadExpiresNobodyWhereAllCameThroughTheWaitingRoom) {
+  Machine& ada = add();
+  ASSERT_TRUE(act(ada, {.verb = Verb::door, .door = DoorMode::waiting_room}));
+  for (int count = 0; count < 3; ++count) add();
+  ASSERT_TRUE(act(ada, {.verb = Verb::admit, .all = true}));
+  run_for(10s);
+  Machine& bo = machines[1];
+  bo.clock_ahead = 2 * kMonth;
+  for (const bool restarts : {false, true}) {
+    if (restarts) start(bo);
+    bo->set_date(now, today() + 2 * kMonth);
+    run_for(40s);
+    EXPECT_EQ(bo->standing(now), Standing::admitted) << restarts;
+    EXPECT_EQ(bo.run->mesh.members().size(), 3u) << restarts;
+  }
+}
+
 TEST_F(WrongClock, ACheatCannotMakeItHoldUpItsOwnersMessages) {
   Machine &ada = add(), &bo = add(2 * kHour);
   const Stamp last_allowed = kLatestDate + today() + 2 * kHour;
