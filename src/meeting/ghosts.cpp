@@ -76,18 +76,49 @@ void Ghosts::watch(Instant now, const Entry& page, std::vector<Doubt> doubts,
                    Watched{std::move(doubts), unheard, roll_of(page.body)->pages, page.stamp, now});
 }
 
-// A chair who is out of touch replaces the link only if it insists, and has been told the cost.
-OpenRoll Ghosts::open_roll() const {
-  const auto door = watched_.find(kTopic<Door>);
-  if (door == watched_.end() || !door->second.unheard || door->second.unheard->is_settled()) return {};
-  return {door->second.stamp, door->second.unheard->given()};
+OpenRoll Ghosts::open_roll(size_t topic) const {
+  const auto order = watched_.find(topic);
+  if (order == watched_.end() || !order->second.unheard || order->second.unheard->is_settled()) return {};
+  return {order->second.stamp, order->second.unheard->given()};
 }
 
-void Ghosts::restore(Instant now, const OpenRoll& roll) {
-  const auto pages = log_.all<Door>();
-  if (roll == OpenRoll{} || pages.empty()) return;
-  const uint64_t count = (*std::ranges::max_element(pages, {}, &Entry::order)).as<Door>()->roll.pages;
-  watched_.emplace(kTopic<Door>, Watched{{}, Unheard{log_, mesh_, roll.given}, count, roll.stamp, now});
+OpenLink Ghosts::open_link() const {
+  const OpenRoll roll = open_roll(kTopic<NewLink>);
+  if (roll == OpenRoll{}) return {};
+  return {roll, watched_.at(kTopic<NewLink>).unheard->replaced().value_or(PeerId{})};
+}
+
+std::vector<HeardOut> Ghosts::heard_out() const {
+  std::vector<HeardOut> heard;
+  for (const auto& [topic, watched] : watched_) {
+    if (open_roll(topic) == OpenRoll{}) continue;
+    for (const PeerId& id : watched.unheard->heard()) heard.push_back({watched.unheard->given(), id});
+  }
+  return heard;
+}
+
+void Ghosts::restore(Instant now, const SavedRolls& saved) {
+  const auto unheard_since = [&](Date given) {
+    Unheard unheard{log_, mesh_, given};
+    for (const HeardOut& each : saved.heard) {
+      if (each.given == given) unheard.note_heard(each.id);
+    }
+    return unheard;
+  };
+  if (saved.door) restore(now, kTopic<Door>, saved.door->stamp, unheard_since(saved.door->given));
+  if (saved.link) {
+    Unheard unheard = unheard_since(saved.link->roll.given);
+    unheard.set_link(saved.link->replaced == PeerId{} ? std::nullopt : std::optional{saved.link->replaced});
+    restore(now, kTopic<NewLink>, saved.link->roll.stamp, unheard);
+  }
+  restore(saved.doubts);
+}
+
+void Ghosts::restore(Instant now, size_t topic, Stamp stamp, const Unheard& unheard) {
+  const auto pages = log_.between({topic}, {topic + 1});
+  if (stamp == 0 || pages.empty()) return;
+  const uint64_t count = roll_of((*std::ranges::max_element(pages, {}, &Entry::order)).body)->pages;
+  watched_.emplace(topic, Watched{{}, unheard, count, stamp, now});
 }
 
 std::vector<SavedDoubt> Ghosts::open_doubts() const {

@@ -26,10 +26,11 @@ class Ghosts {
   void watch(Instant now, const Entry& page, std::vector<Doubt> doubts,
              const std::optional<Unheard>& unheard);
   // What has to outlast a restart.
-  OpenRoll open_roll() const;
-  void restore(Instant now, const OpenRoll& roll);
+  OpenRoll open_roll() const { return open_roll(kTopic<Door>); }
+  OpenLink open_link() const;
+  std::vector<HeardOut> heard_out() const;
   std::vector<SavedDoubt> open_doubts() const;
-  void restore(const std::vector<SavedDoubt>& doubts);
+  void restore(Instant now, const SavedRolls& saved);
   // The pages to sign again, with their stamps.
   std::vector<Entry> take_corrections(Instant now, Date today, bool has_all_visits);
 
@@ -44,6 +45,9 @@ class Ghosts {
     bool is_restored = false;
   };
 
+  OpenRoll open_roll(size_t topic) const;
+  void restore(Instant now, size_t topic, Stamp stamp, const Unheard& unheard);
+  void restore(const std::vector<SavedDoubt>& doubts);
   bool is_overruled(size_t topic, const Watched& watched) const;
   std::vector<Entry> correct(Instant now, size_t topic, Watched& watched);
 

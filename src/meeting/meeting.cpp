@@ -60,9 +60,8 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now) {
-  custody_.restore(load_records(config.saved, log_, &saved_roll_, &saved_doubts_));
-  if (saved_roll_) author_.ghosts().restore(now, *saved_roll_);
-  author_.ghosts().restore(saved_doubts_);
+  custody_.restore(load_records(config.saved, log_, &saved_rolls_));
+  author_.ghosts().restore(now, saved_rolls_);
   taken_at_ = log_.version();
   note_accepted_removals();
   if (config.organiser_key && is_behind(secret_, *config.organiser_key))
@@ -573,14 +572,21 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   Unsaved unsaved{.version = log_.version()};
   taken_at_ = log_.version() + custody_.version();
   mark_is_due_ = false;
+  for (const HeardOut& heard : author_.ghosts().heard_out()) {
+    if (saved_rolls_.heard.insert(heard).second || everything)
+      append_record(unsaved.records, log_.key(), heard);
+  }
   if (const OpenRoll roll = author_.ghosts().open_roll();
-      roll != saved_roll_.value_or(OpenRoll{}) || (everything && saved_roll_))
-    append_record(unsaved.records, log_.key(), *(saved_roll_ = roll));
+      roll != saved_rolls_.door.value_or(OpenRoll{}) || (everything && saved_rolls_.door))
+    append_record(unsaved.records, log_.key(), *(saved_rolls_.door = roll));
+  if (const OpenLink link = author_.ghosts().open_link();
+      link != saved_rolls_.link.value_or(OpenLink{}) || (everything && saved_rolls_.link))
+    append_record(unsaved.records, log_.key(), *(saved_rolls_.link = link));
   if (std::vector<SavedDoubt> doubts = author_.ghosts().open_doubts();
-      doubts != saved_doubts_ || everything) {
-    saved_doubts_ = std::move(doubts);
+      doubts != saved_rolls_.doubts || everything) {
+    saved_rolls_.doubts = std::move(doubts);
     append_record(unsaved.records, log_.key(), Mark::doubts_follow);
-    for (const SavedDoubt& doubt : saved_doubts_) append_record(unsaved.records, log_.key(), doubt);
+    for (const SavedDoubt& doubt : saved_rolls_.doubts) append_record(unsaved.records, log_.key(), doubt);
   }
   std::vector<EntryId> sent = custody_.take_sent();
   const std::vector<const Entry*> entries = take_entries_to_save(log_, everything);

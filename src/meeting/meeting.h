@@ -166,8 +166,7 @@ class Meeting {
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then
-  std::optional<OpenRoll> saved_roll_;
-  std::vector<SavedDoubt> saved_doubts_;
+  SavedRolls saved_rolls_;
   GuestList guests_;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;

@@ -17,6 +17,16 @@ void fields(Coder& code, M& m) {
   code(m.stamp, m.given);
 }
 
+template <typename Coder, Is<OpenLink> M>
+void fields(Coder& code, M& m) {
+  code(m.roll, m.replaced);
+}
+
+template <typename Coder, Is<HeardOut> M>
+void fields(Coder& code, M& m) {
+  code(m.given, m.id);
+}
+
 template <typename Coder, Is<SavedDoubt> M>
 void fields(Coder& code, M& m) {
   code(m.doubt.id, m.doubt.run, Fixed{m.doubt.visit}, m.doubt.on_roll, m.doubt.is_proved, m.of_link, m.stamp);
@@ -117,8 +127,7 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
   return entries;
 }
 
-std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll,
-                               std::vector<SavedDoubt>* doubts) {
+std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls) {
   std::set<EntryId> sent;
   std::vector<Entry> bounded;
   Coverage chat, visits;
@@ -147,9 +156,12 @@ std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>*
       if (is_mark(record, Mark::visits_rush_ended)) visits.note_lull();
       if (is_mark(record, Mark::had_chat_but_for_a_rush)) chat.note_complete();
       if (is_mark(record, Mark::had_visits_but_for_a_rush)) visits.note_complete();
-      if (const auto* roll = std::get_if<OpenRoll>(&record); roll && open_roll) *open_roll = *roll;
-      if (doubts && is_mark(record, Mark::doubts_follow)) doubts->clear();
-      if (const auto* doubt = std::get_if<SavedDoubt>(&record); doubt && doubts) doubts->push_back(*doubt);
+      if (!rolls) continue;
+      if (const auto* door = std::get_if<OpenRoll>(&record)) rolls->door = *door;
+      if (const auto* link = std::get_if<OpenLink>(&record)) rolls->link = *link;
+      if (const auto* heard = std::get_if<HeardOut>(&record)) rolls->heard.insert(*heard);
+      if (is_mark(record, Mark::doubts_follow)) rolls->doubts.clear();
+      if (const auto* doubt = std::get_if<SavedDoubt>(&record)) rolls->doubts.push_back(*doubt);
     }
     if (!file.empty()) file = file.subspan(1);
   }

@@ -32,6 +32,22 @@ struct OpenRoll {
   bool operator==(const OpenRoll&) const = default;
 };
 
+// The same for a new link.
+struct OpenLink {
+  OpenRoll roll;
+  PeerId replaced;  // the ticket of the link before, or zeros
+
+  bool operator==(const OpenLink&) const = default;
+};
+
+// For the order that was given then, this member's word no longer counts. See unheard.h.
+struct HeardOut {
+  Date given = 0;
+  PeerId id;
+
+  auto operator<=>(const HeardOut&) const = default;
+};
+
 // A chair has guessed whether this run is really there, for a roll. See ghosts.h.
 struct Doubt {
   PeerId id;
@@ -50,15 +66,22 @@ struct SavedDoubt {
   bool operator==(const SavedDoubt&) const = default;
 };
 
-using Record = std::variant<Entry, WasSent, Mark, OpenRoll, SavedDoubt>;
+using Record = std::variant<Entry, WasSent, Mark, OpenRoll, SavedDoubt, OpenLink, HeardOut>;
+
+// What a disk says of the rolls that this chair may yet have to correct.
+struct SavedRolls {
+  std::optional<OpenRoll> door;
+  std::optional<OpenLink> link;
+  std::vector<SavedDoubt> doubts;
+  std::set<HeardOut> heard;
+};
 
 void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.
 std::vector<const Entry*> take_entries_to_save(Log& log, bool everything);
 // Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
 // which were checked before.
-std::set<EntryId> load_records(ByteView file, Log& log, std::optional<OpenRoll>* open_roll = nullptr,
-                               std::vector<SavedDoubt>* doubts = nullptr);
+std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls = nullptr);
 // Those whose visits a program saved that wrote no sightings.
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
 // Those that belong to no whole record.

@@ -60,6 +60,7 @@ std::map<Fingerprint, PeerId> Unheard::claimants() const {
 std::vector<PeerId> Unheard::take(Instant now, Date today, bool has_all_visits) {
   if (now < review_at_) return {};
   review_at_ = now + kReviewEvery;
+  is_old_ = today > given_ + kLongestMeeting;
   follow_members(now, has_all_visits);
   const uint64_t hash = log_.hash(Section::orders) + log_.hash(Section::signals) + log_.hash(Section::visits);
   if (std::exchange(reviewed_, hash) == hash) return {};

@@ -21,9 +21,13 @@ class Unheard {
   // Call often. Those who belong on the roll, and are not on it.
   std::vector<PeerId> take(Instant now, Date today, bool has_all_visits);
 
+  void note_heard(const PeerId& id) { heard_.insert(id); }
+  const std::set<PeerId>& heard() const { return heard_; }
   Date given() const { return given_; }
-  // Since the order, this node has been in touch for long enough to hear out all who were there.
-  bool is_settled() const { return heard_.contains(mesh_.self().id); }
+  const std::optional<PeerId>& replaced() const { return replaced_; }
+  // Since the order, this node has been in touch for long enough to hear out all who were there, and no cut
+  // can have lasted.
+  bool is_settled() const { return is_old_ && heard_.contains(mesh_.self().id); }
 
  private:
   void follow_members(Instant now, bool has_all_visits);
@@ -33,6 +37,7 @@ class Unheard {
   const Mesh& mesh_;
   Date given_;
   bool is_link_ = false;
+  bool is_old_ = false;  // the call in which it was given is over
   std::optional<PeerId> replaced_;
   std::set<PeerId> heard_;
   std::map<PeerId, Instant> listed_since_;

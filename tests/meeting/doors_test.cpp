@@ -226,6 +226,25 @@ TEST_F(UnseenMembers, AlsoIfItReplacesTheLink) {
   expect_them_in_once_healed(Standing::waiting);
 }
 
+TEST_F(UnseenMembers, AlsoIfItHasCompanyAndIsRestarted) {
+  let_them_come();
+  order(ada, kLock);
+  stop(ada);
+  gather(ada);
+  expect_them_in_once_healed(Standing::locked_out);
+}
+
+TEST_F(UnseenMembers, AlsoIfItReplacesTheLinkAndIsRestarted) {
+  let_them_come();
+  order(ada, {Verb::new_link});
+  for (const bool compacted : {false, true}) {
+    if (compacted) ada.disk = ada.run->meeting.take_unsaved(true).records;
+    stop(ada);
+    gather(ada);
+  }
+  expect_them_in_once_healed(Standing::waiting);
+}
+
 TEST_F(UnseenMembers, AlsoIfThePageIsFull) {
   for (uint64_t number = 0; number < RollPage::kMostListed - 3; ++number) {
     for (const Entry& entry :
