@@ -102,6 +102,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [crashed-waiters-stay](bug-crashed-waiters-stay.md): People who crashed in the waiting room stayed listed as waiting.
 - [no-reporter-beyond-a-cut](bug-no-reporter-beyond-a-cut.md): A lock in a partition put out those who had joined beyond it, if both chairs were on one side.
 - [all-expired-by-one-clock](bug-all-expired-by-one-clock.md): A member whose clock was ahead put itself and all others out, though it heard a chair.
+- [cut-off-chat-silent](bug-cut-off-chat-silent.md): A node that was cut off printed its chat as if it were whole.
 
 ## Security
 

@@ -505,6 +505,8 @@ bool Meeting::is_complete(Section section, Instant now) const {
   // With nobody to ask, its own disk is all that there is, unless it has never been in the meeting.
   if (!catch_up_.done()) return log_.organiser().has_value();
   const Freshness& freshness = replicator_.freshness();
+  // Those whom it still lists may be talking on beyond a cut.
+  if (freshness.is_cut_off() && !mesh_.members().empty()) return false;
   return freshness.is_complete(section) && !freshness.is_fetching(section, now);
 }
 

@@ -148,6 +148,16 @@ TEST_F(Doors, DISABLED_ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt) {
   expect_everywhere(mal, Standing::removed);
 }
 
+TEST_F(Doors, ANodeThatListsOthersAndReachesNoneDoesNotCallItsRecordWhole) {
+  cy.side = 1;
+  pass(8s);
+  EXPECT_FALSE(cy.run->meeting.view(now).chat_complete);
+  EXPECT_FALSE(cy.run->meeting.view(now).attendance_complete);
+  EXPECT_TRUE(bo.run->meeting.view(now).chat_complete);
+  heal();
+  EXPECT_TRUE(cy.run->meeting.view(now).chat_complete);
+}
+
 // Di and Mal come where Ada cannot see them, and Mal crashes.
 class UnseenMembers : public Doors {
  protected:
