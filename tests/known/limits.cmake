@@ -28,7 +28,7 @@ endforeach()
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
 if(cores GREATER_EQUAL 16)
   set(full_size $<TARGET_FILE:tidemesh-lab> sim --threads 12)
-  # Only slow viewers and phones may play under 98%.
+  # A few pairs may play under 98%, but none under 70%.
   known_bug(slow-tail sometimes
     "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-6]?[0-9]\\.)(?!.*MISSED (served_pairs|on_time|rate_kbps)).*MISSED worst_receiver_p99_ms"
     ${full_size} scenarios/slow-tail.toml)
