@@ -161,7 +161,7 @@ std::optional<bool> Ghosts::is_real(const Doubt& doubt, bool is_restored) const 
   return witness_.merely_listed_since(mesh_.origin_of(member->run)) ? std::nullopt : std::optional{true};
 }
 
-std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_all_visits) {
+std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_all_visits, bool is_cut_off) {
   std::vector<Entry> corrections;
   for (auto& [topic, watched] : watched_) {
     // A node that has only just started would take all whom it has yet to hear of for ghosts.
@@ -175,12 +175,12 @@ std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_al
         watched.doubts.push_back({.id = id, .is_proved = true});
       }
     }
-    std::ranges::move(correct(now, topic, watched), std::back_inserter(corrections));
+    std::ranges::move(correct(now, topic, watched, is_cut_off), std::back_inserter(corrections));
   }
   return corrections;
 }
 
-std::vector<Entry> Ghosts::correct(Instant now, size_t topic, Watched& watched) {
+std::vector<Entry> Ghosts::correct(Instant now, size_t topic, Watched& watched, bool proved_only) {
   const auto page_at = [&](uint64_t number) {
     const Entry* page = log_.find({topic, {}, watched.pages + number});
     return page && page->stamp >= watched.stamp ? page : nullptr;
@@ -188,6 +188,7 @@ std::vector<Entry> Ghosts::correct(Instant now, size_t topic, Watched& watched) 
   std::map<uint64_t, Entry> changed;  // by page
   bool overflows = false;
   std::erase_if(watched.doubts, [&](const Doubt& doubt) {
+    if (proved_only && !doubt.is_proved) return false;
     const uint64_t number = RollPage::page_of(fingerprint_of(doubt.id), watched.pages);
     const std::optional<bool> real = is_real(doubt, watched.is_restored);
     if (real == false && now < watched.since) return false;

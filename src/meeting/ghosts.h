@@ -31,8 +31,9 @@ class Ghosts {
   std::vector<HeardOut> heard_out() const;
   std::vector<SavedDoubt> open_doubts() const;
   void restore(Instant now, const SavedRolls& saved);
-  // The pages to sign again, with their stamps.
-  std::vector<Entry> take_corrections(Instant now, Date today, bool has_all_visits);
+  // The pages to sign again, with their stamps. A node that is cut off only adds those who prove that they
+  // were in.
+  std::vector<Entry> take_corrections(Instant now, Date today, bool has_all_visits, bool is_cut_off);
 
  private:
   struct Watched {
@@ -49,7 +50,7 @@ class Ghosts {
   void restore(Instant now, size_t topic, Stamp stamp, const Unheard& unheard);
   void restore(const std::vector<SavedDoubt>& doubts);
   bool is_overruled(size_t topic, const Watched& watched) const;
-  std::vector<Entry> correct(Instant now, size_t topic, Watched& watched);
+  std::vector<Entry> correct(Instant now, size_t topic, Watched& watched, bool proved_only);
 
   const Entry* visit_of(const PeerId& id, RunTag run) const;
   std::optional<bool> is_real(const Doubt& doubt, bool is_restored) const;

@@ -224,7 +224,7 @@ void Meeting::handle_timeout(Instant now) {
     author_.restate(
         at, standing(now) == Standing::admitted && (catch_up_.done() || log_.is_chair(mesh_.self().id)));
     if (standing(now) == Standing::admitted) author_.keep_lookout(at);
-    if (serves_members()) author_.correct_rolls(at);
+    if (own_standing_ == Standing::admitted && catch_up_.done()) author_.correct_rolls(at);
     if (standing(now) == Standing::admitted) author_.keep_tally(at, catch_up_.done());
     if (can_witness(now)) note_accepted_removals();
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);

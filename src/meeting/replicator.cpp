@@ -4,6 +4,7 @@
 #include "meeting/admission.h"
 #include "meeting/comparison.h"
 #include "meeting/floor.h"
+#include "meeting/unheard.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -20,6 +21,7 @@ constexpr Duration kEntryCost = 1ms;
 constexpr Duration kAnswerCost = 5ms;
 constexpr int kOutsidersPay = 40;
 constexpr Duration kTurnAwayEvery = 250ms;
+constexpr Duration kShowVisitEvery = 3s;
 constexpr Duration kExplainEvery = 3s;  // a dismissal can be many pages
 // A little more than an honest node lets its user send. The rest spreads only by comparisons.
 constexpr Duration kNewsSpacing = 150ms;
@@ -133,6 +135,7 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
                           if (now < told_at + kTurnAwayEvery) return;
                           told_at = now;
                           send_grounds(from, mesh_.self().id);
+                          if (!outsider) show_own_visit(now, today, from);
                         },
                         [&](const auto& m) {
                           if constexpr (requires { m.range; }) {
@@ -148,7 +151,12 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
   const bool outsider = mesh_.is_outsider(from);
   // Orders carry their own authority, and may be just what shows that their bearer is admitted.
   const bool own_ticket = entry.as<Ticket>() && entry.author == mesh_.member(from).id;
-  if (outsider && entry.section() != Section::orders && !own_ticket) return;
+  if (outsider && entry.section() != Section::orders && !own_ticket) {
+    if (entry.section() != Section::visits) return;
+    // To check it takes a pass over all sightings.
+    contact(from).work.spend(now, kEntryCost * kOutsidersPay);
+    if (!shows_unheard_visit(log_, entry, mesh_.member(from).id, today)) return;
+  }
   // It cannot tell yet whether the bearer is in the meeting, or knows that it is not in it itself.
   if (is_private(entry.section()) && !(admitted_ && catch_up_.done())) return;
   if (const Log::Verdict verdict = log_.weigh(entry, today); verdict != Log::Verdict::wanted) {
@@ -325,6 +333,18 @@ void Replicator::welcome(Peer peer) {
 
 void Replicator::send_grounds(Peer to, const PeerId& about) {
   for (const Entry* entry : grounds_for(log_, about)) outbox_.send(to, Fetched{*entry}, Priority::news);
+}
+
+// The chair who has closed the door may not have heard that this node was in. See unheard.h.
+void Replicator::show_own_visit(Instant now, Date today, Peer to) {
+  const PeerId& self = mesh_.self().id;
+  if (admitted_ || log_.is_removed(self) || now < shown_visit_at_ + kShowVisitEvery) return;
+  shown_visit_at_ = now;
+  const auto visits = log_.between({kTopic<Visit>, self}, {kTopic<Visit>, self, UINT64_MAX});
+  const std::vector<const Entry*> sightings = sightings_of(log_, self, today);
+  if (visits.empty() || sightings.empty()) return;
+  outbox_.send(to, Fetched{*sightings[random_.below(sightings.size())]}, Priority::news);
+  outbox_.send(to, Fetched{*std::ranges::max_element(visits, {}, &Entry::order)}, Priority::news);
 }
 
 void Replicator::summarise(Instant now, Peer to, Summary summary) {

@@ -69,6 +69,7 @@ class Replicator {
   void explain_void(Instant now, Peer to, const Entry& order);
   void show_recorders(Instant now, Peer to, const Summary& theirs);
   void send_grounds(Peer to, const PeerId& about);
+  void show_own_visit(Instant now, Date today, Peer to);
   void send(Peer to, const Range& about, const std::vector<Message>& messages);
   void send_order(Peer to, const Entry& order);
   void summarise(Instant now, Peer to, Summary summary);
@@ -93,6 +94,7 @@ class Replicator {
   Date today_ = 0;                                          // at the last tick
   std::deque<std::pair<EntryId, Instant>> fresh_removals_;  // and when each came
   Instant barrier_at_ = kLongAgo;                           // when the last such order came
+  Instant shown_visit_at_ = kLongAgo;
   Instant compare_at_;
   uint64_t rounds_ = 0;
   size_t next_branch_;                 // of the orders, while it fetches them

@@ -1,5 +1,6 @@
 #include "meeting/unheard.h"
 
+#include "base/algorithms.h"
 #include "meeting/admission.h"
 #include "meeting/attendance.h"
 #include "meeting/orders.h"
@@ -13,7 +14,40 @@ constexpr Duration kHeardAfter = 3min;
 // A newcomer who has no link to a reporter is in its second report.
 constexpr Date kSightedWithin = 5000;
 
+bool is_recent(Date time, Date today) { return time + kLongestMeeting + kSightingLasts >= today; }
+
+bool is_recent(const Visit& visit, Date today) {
+  return is_recent(std::max(visit.arrived, visit.left), today);
+}
+
+bool is_sighting_of(const Log& log, const Entry& entry, const PeerId& id, Date today) {
+  const Sighting* sighting = entry.as<Sighting>();
+  return sighting && entry.author != id && is_recent(sighting->time, today) &&
+         contains(sighting->listed, fingerprint_of(id)) &&
+         standing_of(log, entry.author, today) == Standing::admitted;
+}
+
 }  // namespace
+
+std::vector<const Entry*> sightings_of(const Log& log, const PeerId& id, Date today) {
+  std::vector<const Entry*> first;
+  for (const Entry& entry : log.all<Sighting>()) {
+    if (!is_sighting_of(log, entry, id, today)) continue;
+    if (first.empty() || first.back()->author != entry.author) first.push_back(&entry);
+    if (entry.order() < first.back()->order()) first.back() = &entry;
+  }
+  return first;
+}
+
+bool shows_unheard_visit(const Log& log, const Entry& entry, const PeerId& bearer, Date today) {
+  if ((!entry.as<Visit>() && !entry.as<Sighting>()) || log.is_removed(bearer)) return false;
+  if (entry.as<Sighting>()) return is_sighting_of(log, entry, bearer, today);
+  const auto is_of_today = [&](const Entry& visit) { return is_recent(*visit.as<Visit>(), today); };
+  return entry.author == bearer && is_of_today(entry) &&
+         std::ranges::none_of(log.between({kTopic<Visit>, bearer}, {kTopic<Visit>, bearer, UINT64_MAX}),
+                              is_of_today) &&
+         !sightings_of(log, bearer, today).empty();
+}
 
 void Unheard::set_link(std::optional<PeerId> replaced) {
   is_link_ = true;

@@ -1,4 +1,4 @@
 known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemoveSomebody)
 known_cpp_bug(thin-side-of-a-cut sim AHealedPartition NorIfOneSideHasOnlyVeryThinLines)
-known_cpp_bug(lock-on-strangers meeting UnseenMembers StayInThoughTheChairKnowsNoneOfThem)
+known_cpp_bug(lock-on-fast-clocks meeting UnseenMembers AlsoIfTheirClocksAreAhead)
 known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt)

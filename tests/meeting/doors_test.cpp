@@ -292,7 +292,7 @@ TEST_F(UnseenMembers, AreNotPutOutForAMomentByAChairWhoHasJustWoken) {
   EXPECT_TRUE(locked);
 }
 
-TEST_F(UnseenMembers, DISABLED_StayInThoughTheChairKnowsNoneOfThem) {
+TEST_F(UnseenMembers, StayInThoughTheChairKnowsNoneOfThem) {
   cy.side = 1;
   let_them_come();
   for (Laptop* each : {&bo, &cy}) stop(*each);
@@ -300,6 +300,52 @@ TEST_F(UnseenMembers, DISABLED_StayInThoughTheChairKnowsNoneOfThem) {
   heal();
   pass(30s);
   expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(UnseenMembers, AlsoIfThatChairReplacesTheLink) {
+  cy.side = 1;
+  let_them_come();
+  for (Laptop* each : {&bo, &cy}) stop(*each);
+  order(ada, {.verb = Verb::new_link, .at_once = true});
+  heal();
+  pass(30s);
+  expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(UnseenMembers, DISABLED_AlsoIfTheirClocksAreAhead) {
+  di.ahead_ms = static_cast<int64_t>(kHour);
+  let_them_come();
+  order(ada, kLock);
+  expect_them_in_once_healed(Standing::locked_out);
+}
+
+// Cy has seen Di, and has crashed before the lock, so its word counts.
+TEST_F(UnseenMembers, DoNotIncludeOneWhoHadLeftAndMakesUpAnotherVisit) {
+  gather(di);
+  pass(10s);
+  const Entry sighting = signed_by(cy, today(), Sighting{today(), {fingerprint_of(di.id)}});
+  const Entry visit = signed_by(di, today() + kHour, Visit{RunTag{1}, "", today()});
+  leave(di);
+  stop(cy);
+  pass(10s);
+  order(ada, kLock);
+  start(di);
+  for (int tries = 0; tries < 10; ++tries) {
+    pass(2s);
+    for (const Entry& entry : {sighting, visit}) push(di, entry);
+  }
+  EXPECT_TRUE(ada.log().by_id(Section::visits).contains(sighting.id));
+  expect_everywhere(di, Standing::locked_out);
+}
+
+TEST_F(UnseenMembers, NorAStrangerWhoHasOnlyItsOwnWord) {
+  order(ada, kLock);
+  start(late);
+  pass(5s);
+  backdate(late, late, late);
+  backdate(late, mal, late);
+  expect_everywhere(late, Standing::locked_out);
+  EXPECT_FALSE(ada.log().find<Visit>(late.id, 1));
 }
 
 TEST_F(UnseenMembers, CannotBeMadeUpAfterwardsByAMemberWhoHasBeenHeard) {
