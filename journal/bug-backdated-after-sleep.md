@@ -8,10 +8,10 @@ And the [old letters in its socket](bug-dates-in-old-letters.md) were distrusted
 **Fix.** Nothing tells a sleep from a clock that is set forward. So after a jump forward a node forgets the members' dates, as at a start. For a second it then takes dates only from answers to its new question.
 A jump back is always a setting, and is handled as before. Small changes are drift, and no longer add up.
 
-**Tests.** `Suspended.*`.
+The daemon read the date only once a second. It now looks for such a jump in every turn, and before each order or message.
+
+**Tests.** `Suspended.*` and `JustWoken.*`.
 
 **Cost.** A chair whose clock is wrongly set forward while it hears nobody now stamps by that clock, and writes a [dating](bug-wrong-date-beats-later-order.md).
-
-**Limits.** The daemon reads the date once a second, so it can take that long to notice such a sleep.
 
 **Found by** a reader of the code. Its fixer reproduced it.

@@ -42,6 +42,7 @@ void Hub::report_leaving(const Result<>& outcome) {
 bool Hub::was_asked_to_leave() const { return std::ranges::any_of(sessions_, &ApiSession::asked_to_leave); }
 
 Result<> Hub::check_caught_up() {
+  host_.read_date();
   const Instant now = host_.now();
   node_.meeting().notice_absence(now);
   return node_.meeting().check_caught_up(now);
@@ -147,6 +148,7 @@ Answer Hub::once_saved(Answer::Outcome outcome, const char* unsaved) {
 
 Answer Hub::act(ApiSession&, const meeting::Action& action) {
   using Verb = meeting::Action::Verb;
+  host_.read_date();
   // Its user may have been removed, and would be told that a message is on its way which nobody will get.
   if (const Result<> caught_up = node_.meeting().check_caught_up(host_.now()); !caught_up)
     return Answer{tl::unexpected{caught_up.error()}};

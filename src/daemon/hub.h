@@ -23,6 +23,7 @@ class Hub {
     std::function<void()> on_request;  // the node may have something to send, and sessions some output
     std::function<void()> leave;
     std::function<Duration()> api_lead = [] { return Duration{}; };  // of the clients' clock over `now`
+    std::function<void()> read_date = [] {};  // a request can come before the first turn after a sleep
   };
   Hub(Node& node, Host host) : node_(node), host_(std::move(host)), deadline_(node.invitation(0).deadline) {}
 

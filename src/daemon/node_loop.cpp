@@ -28,7 +28,8 @@ NodeLoop::NodeLoop(asio::io_context& io, UdpSocket socket, NodeConfig config, Du
       hub_(node_, {.now = host_now,
                    .on_request = [this] { turn_soon(); },
                    .leave = [this] { leave(); },
-                   .api_lead = api_lead}),
+                   .api_lead = api_lead,
+                   .read_date = [this] { read_wall_clock(); }}),
       guests_(io, socket_.bound(), node_, [this] { turn_soon(); }),
       batch_(batch),
       metronome_(io, [this](Duration late) { on_beat(late); }),
@@ -79,7 +80,9 @@ void NodeLoop::turn() {
 void NodeLoop::read_wall_clock() {
   const Instant before = host_now();
   const auto wall = std::chrono::system_clock::now().time_since_epoch();
-  if (host_now() - before < kOneMoment) node_.set_wall_clock(before, std::chrono::floor<Duration>(wall));
+  if (host_now() - before >= kOneMoment) return;
+  node_.set_wall_clock(before, std::chrono::floor<Duration>(wall));
+  node_.meeting().notice_sleep(before, static_cast<meeting::Date>(std::max<int64_t>(wall / 1ms, 0)));
 }
 
 size_t NodeLoop::receive() {

@@ -98,6 +98,10 @@ void Meeting::set_date(Instant now, Date date) {
   review_certificate_date();
 }
 
+void Meeting::notice_sleep(Instant now, Date date) {
+  if (date > moment(now).today + kShortestSleep) set_date(now, date);
+}
+
 void Meeting::review_certificate_date() {
   certificate_lead_ = author_.common_date().for_certificates(log_, today_) - today_;
 }

@@ -98,6 +98,8 @@ class Meeting {
 
   // The wall clock, which may jump.
   void set_date(Instant now, Date date);
+  // The same, but only after a jump forward. It is cheap enough for every turn and request.
+  void notice_sleep(Instant now, Date date);
   struct Unsaved {
     Bytes records;  // to append to those that Config::saved will be given
     uint64_t version = 0;
