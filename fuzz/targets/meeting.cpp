@@ -129,7 +129,8 @@ std::vector<Bytes> seeds() {
                                                 Departure{victim, {}, kToday},
                                                 Acquaintance{roll.listed},
                                                 Tally{},
-                                                Dating{}}) {
+                                                Dating{},
+                                                LostRemoval{victim}}) {
         const Bytes whole = bytes_of({victim, stamp, body});
         out.u8(signed_entry);
         write_piece(

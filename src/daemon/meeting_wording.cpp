@@ -55,6 +55,11 @@ std::string describe_meeting(const Json& state) {
         "Check     two chairs gave orders on {}, one with a wrong date; give the right one again\n",
         subject.get<std::string>());
   }
+  for (const Json& words : state.value("lost_removals", Json::array())) {
+    text +=
+        fmt::format("Check     a dismissed chair had removed {}; that has lapsed, so remove or admit them\n",
+                    words.get<std::string>());
+  }
   if (!state["spotlight"].is_null())
     text += describe_list("Spotlight", Json::array({state["spotlight"]}), people);
   for (const auto& [heading, key] : {std::pair{"Recording", "recording"},

@@ -4,6 +4,7 @@
 #include "meeting/admission.h"
 #include "meeting/attendance.h"
 #include "meeting/clashes.h"
+#include "meeting/lost_removals.h"
 
 namespace tidemesh::meeting {
 
@@ -229,11 +230,13 @@ void Author::keep_tally(Moment at, bool caught_up) {
 void Author::keep_removal(Moment at, Entry removal) {
   removal.countersign(identity_, log_.key());
   replicator_.publish(at.now, at.today, removal);
-  if (log_.by_id(Section::orders).contains(removal.id) || !log_.is_chair(identity_.id())) return;
+  if (log_.by_id(Section::orders).contains(removal.id)) return;
   // The dismissal does not name this member, or the stamp is wild. A chair can give the order itself.
   // But not with a later stamp, by which it would beat the orders that have overruled it elsewhere.
   const Stamp stamp = std::min(removal.stamp, kWildStamp);
-  if (stamp >= stamp_for(log_, identity_.id(), {}, 0).value()) write_as(identity_, at, stamp, removal.body);
+  if (log_.is_chair(identity_.id()) && stamp >= stamp_for(log_, identity_.id(), {}, 0).value())
+    write_as(identity_, at, stamp, removal.body);
+  if (const std::optional<LostRemoval> loss = loss_of(log_, removal)) write(at, *loss);
 }
 
 void Author::finish_dismissals(Moment at, const Present& present) {

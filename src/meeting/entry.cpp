@@ -35,6 +35,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Acquaintance>) code(m.listed);
   else if constexpr (Is<M, Tally>)        { code(m.authority); for (auto& part : m.parts) code(part.all, part.barriers); }
   else if constexpr (Is<M, Dating>)       code(Fixed{m.order}, m.given, m.after, m.state);
+  else if constexpr (Is<M, LostRemoval>)  code(m.who, Fixed{m.instead});
   else static_assert(sizeof(M) == 0, "list this entry's fields");
   // clang-format on
 }
@@ -189,7 +190,8 @@ Entry Entry::read(Reader& in) {
 }
 
 Section Entry::section() const {
-  if (as<Signal>() || as<Ticket>() || as<Hosting>() || as<Tally>() || as<Dating>()) return Section::signals;
+  if (as<Signal>() || as<Ticket>() || as<Hosting>() || as<Tally>() || as<Dating>() || as<LostRemoval>())
+    return Section::signals;
   if (as<Visit>() || as<Departure>() || as<Sighting>() || as<Acquaintance>()) return Section::visits;
   return as<Chat>() ? Section::chat : Section::orders;
 }
@@ -219,6 +221,9 @@ Subject Entry::subject() const {
                  },
                  [&](const Dating& m) {
                    return Subject{topic, author, m.order};
+                 },
+                 [&](const LostRemoval& m) {
+                   return Subject{topic, author, Reader{m.who.key}.u64() / 2};
                  },
                  [&](const Chat&) {
                    return Subject{topic, author, id};

@@ -163,6 +163,13 @@ struct Dating {
   State state = State::shared;
 };
 
+// A member's word that it had accepted a removal which a dismissal made void, and that its countersignature
+// did not count. It shuts nobody out: the chairs are shown it, and decide.
+struct LostRemoval {
+  PeerId who;
+  EntryId instead = 0;  // the order on that admission which was left, if any. Another one answers this.
+};
+
 // A guest's word that it has come to one run of one node.
 struct Pass {
   PeerId who;
@@ -189,7 +196,7 @@ struct Hosting {
 // An entry's type on the wire is its place in this list. Only ever append.
 using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, NewLink, Mute, LowerHand,
                           Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, Hosting,
-                          Dismissal, Acquaintance, Sighting, Tally, Dating>;
+                          Dismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

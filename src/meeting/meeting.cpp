@@ -5,6 +5,7 @@
 #include "base/algorithms.h"
 #include "base/overloaded.h"
 #include "meeting/clashes.h"
+#include "meeting/lost_removals.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -346,7 +347,8 @@ void Meeting::host(Instant now, const Hosting& guest) {
 
 Result<> Meeting::submit(Instant now, Entry entry) {
   if (entry.section() == Section::orders || entry.as<Departure>() || entry.as<Hosting>() ||
-      entry.as<Sighting>() || entry.as<Acquaintance>() || entry.as<Tally>() || entry.as<Dating>())
+      entry.as<Sighting>() || entry.as<Acquaintance>() || entry.as<Tally>() || entry.as<Dating>() ||
+      entry.as<LostRemoval>())
     return fail("a guest cannot say that; to chair, install Tidemesh");
   if (!entry.is_authentic(log_.key())) return fail("that is not signed by its author");
   if (const Result<> admitted = check_standing(standing(entry.author)); !admitted && !entry.as<Ticket>())
@@ -531,7 +533,10 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.attendance_trimmed = log_.is_trimmed(Section::visits);
   view.chat_missed = log_.may_have_gap(Section::chat);
   view.attendance_missed = log_.may_have_gap(Section::visits);
-  if (!guest && log_.is_chair(viewer.id)) view.unsure_orders = unsure_orders(log_);
+  if (!guest && log_.is_chair(viewer.id)) {
+    view.unsure_orders = unsure_orders(log_);
+    view.lost_removals = lost_removals(log_, certificate_date());
+  }
   if (const Entry* order = unmuting_of(log_, viewer.id)) view.unmuting = order->id;
   if (const Entry* order = unbarring_of(log_, viewer.id)) view.unbarring = order->id;
   if (guest && !inside) view.removed.clear();

@@ -39,6 +39,7 @@ struct View {
   std::vector<PeerId> line;
   std::vector<PeerId> recording;
   std::vector<std::string> unsure_orders;  // only for a chair
+  std::vector<std::string> lost_removals;  // the same
   std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
   std::optional<EntryId> unbarring;
   bool chat_complete = false;

@@ -132,6 +132,8 @@ TEST(CommandLine, AChairIsToldOfOrdersThatAWrongDateLeavesInDoubt) {
   EXPECT_THAT(described(), Not(HasSubstr("two chairs")));
   view.unsure_orders = {"the door"};
   EXPECT_THAT(described(), HasSubstr("two chairs gave orders on the door"));
+  view.lost_removals = {"Mal, says Di"};
+  EXPECT_THAT(described(), HasSubstr("a dismissed chair had removed Mal"));
 }
 
 TEST(CommandLine, AMembersNameCannotSendCommandsToTheTerminal) {

@@ -158,6 +158,25 @@ TEST_F(Doors, ANodeThatListsOthersAndReachesNoneDoesNotCallItsRecordWhole) {
   EXPECT_TRUE(cy.run->meeting.view(now).chat_complete);
 }
 
+TEST_F(Doors, TheChairsAreShownSuchARemovalUntilOneOfThemDecides) {
+  order(ada, Verb::appoint, bo);
+  for (Laptop* each : {&ada, &cy}) stop(*each);
+  gather(di, mal);
+  order(bo, Verb::remove, mal);
+  stop_all();
+  gather(ada, cy);
+  order(ada, Verb::dismiss, bo);
+  gather(di);
+  pass(10s);
+  stop_all();
+  gather(ada, cy);
+  EXPECT_THAT(ada.run->meeting.view(now).lost_removals,
+              testing::ElementsAre(HasSubstr(mal.id.to_string().substr(0, 8))));
+  EXPECT_TRUE(cy.run->meeting.view(now).lost_removals.empty());
+  order(ada, Verb::admit, mal);
+  EXPECT_TRUE(ada.run->meeting.view(now).lost_removals.empty());
+}
+
 // Di and Mal come where Ada cannot see them, and Mal crashes.
 class UnseenMembers : public Doors {
  protected:

@@ -44,9 +44,14 @@ test("the page tells a chair of orders that a wrong date leaves in doubt", async
   const tap = await Tap.on(page);
   tap.toPage = (message, notice) => {
     if (notice?.type !== "meeting") return message;
-    const state = { ...JSON.parse(message.subarray(1).toString()), unsure_orders: ["the door"] };
+    const state = {
+      ...JSON.parse(message.subarray(1).toString()),
+      unsure_orders: ["the door"],
+      lost_removals: ["Mal, says Di"],
+    };
     return Buffer.concat([message.subarray(0, 1), Buffer.from(JSON.stringify(state))]);
   };
   await enter(page, node.page, "Ada");
   await page.locator("#notices").getByText("Two chairs gave orders on the door").waitFor();
+  await page.locator("#notices").getByText("A dismissed chair had removed Mal").waitFor();
 });

@@ -82,10 +82,12 @@ export interface MeetingState {
   recording: PeerId[];
   /** What two chairs gave orders on, when nobody can tell which came first. */
   unsureOrders?: string[];
+  /** Whose removals have lapsed with a dismissal, and who says so. */
+  lostRemovals?: string[];
+  /** The node has all of these that it knows how to get. */
   /** The ids of the orders in force that have allowed the user's microphone, and camera, again. */
   unmuting?: string;
   unbarring?: string;
-  /** The node has all of these that it knows how to get. */
   chatComplete: boolean;
   attendanceComplete: boolean;
   /** There has been more than a node holds, so older messages may be missing. */

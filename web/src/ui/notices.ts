@@ -52,6 +52,10 @@ function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
       );
     for (const subject of state.unsureOrders ?? [])
       warn.push(`Two chairs gave orders on ${subject}, one with a wrong date. Give the right one again.`);
+    for (const words of state.lostRemovals ?? [])
+      warn.push(
+        `A dismissed chair had removed ${words}. That has lapsed: remove them again if it should stand.`,
+      );
     if (state.chair && state.waiting.length > 0 && panels.open !== "people")
       news.push({
         tone: "good",
