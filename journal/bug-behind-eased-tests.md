@@ -6,13 +6,12 @@
 
 | test | how it misses |
 | --- | --- |
-| `known.chaos/700007`, `known.chaos/20051` | Nodes offer up to seven times what a line carries, over 10 s after it shrank untold. In the first, 10% is lost in runs, and the buffers hold 10 ms. |
+| `known.chaos/700007`, `known.chaos/20051` | Nodes offered up to seven times what a line carries, over 10 s after it shrank untold. In the first, 10% is lost in runs, and the buffers hold 10 ms. That one is [traced, and mostly mended](bug-loss-or-overflow.md). The second shows only on some runs. |
 | `known.chaos/70109` | After 38 of 81 have left, with 20 ms of jitter, some pairs play no speech at all, and the meeting 60% of its video. |
 | `known.chaos/60335`, `known.chaos/25`, `known.chaos/2` | Pairs, or a source after a grace, play 86 to 97.5%. |
 | `known.lines/download-first` | The viewers of a camera whose line a download filled before it joined play as little as 69%. The judge had excused them. |
 | `known.limits/spread-crossing` | Of three runs, one passed. In the others the worst phone played 93% and 69% of a camera, and rates moved late. |
 | `known.limits/thin-bottlenecks` | Rates settled in 6.8 s, where 6 are allowed. It passes on some runs. |
-| `known.limits/half-lost` | A camera whose link loses half is cut to a mean of 189 kbit/s. It kept 400 in 15 runs of 15 before heavy loss was believed, to stop [overruns](bug-overrun-lines.md). |
 | `known.walled-unsteady` | Of seeds 2 to 9 of `nasty/mostly-walled`, one has a rate that moves late. None has a pair under 98%. |
 | `known.quick/gallery-thin` | A tile takes 1.3 s to turn sharp, and 91% of pairs are served. |
 | `gallery-thin`, at full size | A switch takes 0.37 s, which holds. But one slow viewer plays 92 and 94% of two thumbnails, and the mean download is 5,255 kbit/s, for 5,000. |

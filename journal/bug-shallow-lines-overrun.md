@@ -15,7 +15,7 @@
 | `limits/jittery-policer`: with a breach, and the worst | 5 of 6, 238% | 1 of 6, 7% |
 | seed 12000109: the worst | 910% | 57% |
 
-**Cost.** A node whose own link really loses half of its datagrams can keep a low rate for as long as that lasts. It used to get its rate back after 3 s. It does so within 5 s of the end.
+**Cost.** A node whose own link really loses half of its datagrams can keep a low rate for as long as that lasts. It used to get its rate back after 3 s. It does so within 5 s of the end. That is [mended for a link that loses both ways](bug-loss-or-overflow.md).
 
 **Still open.** Both still breach now and then, for a second or two: `known.limits/jittery-policer` and `known.limits/shallow-lines`.
 

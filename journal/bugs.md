@@ -200,6 +200,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [line-forgotten](bug-line-forgotten.md): A node that restarted believed its cap again, and overran a line that it had measured.
 - [shallow-lines-overrun](bug-shallow-lines-overrun.md): A thin line with hardly any buffer was overrun tenfold, for good.
 - [own-queue-shared](bug-own-queue-shared.md): A node took its own queue for another's transfer, and overran its line sevenfold.
+- [loss-or-overflow](bug-loss-or-overflow.md): A link that lost half was taken for a full one, and a full one for a link that loses.
+- [deep-bucket-false-cut](bug-deep-bucket-false-cut.md): After a needless cut, the probes that find a line again overfill its deep bucket.
 - [step-past-the-ceiling](bug-step-past-the-ceiling.md): Rates came back late after a shortage, or one camera leapt ahead of the rest.
 - [missed-step](bug-missed-step.md): A camera stays low for good after its limit has stepped up.
 - [restless-target](bug-restless-target.md): A camera's rate does not come to rest.

@@ -39,6 +39,8 @@ bool agree(const RateSample& a, const RateSample& b) {
          kSurprise * std::hypot(std::max(a.error, kLeastError), std::max(b.error, kLeastError));
 }
 
+bool is_less(double loss, double than) { return 1 - loss > (1 - than) * kLessLoss; }
+
 bool is_flat(const QueueReading& reading, Duration earlier) {
   return std::chrono::abs(reading.queued - earlier) <= kFlat + reading.noise;
 }
@@ -58,8 +60,14 @@ void LineEstimator::on_sample(const DelaySample& sample) {
 
 void LineEstimator::assume(Rate rate) {
   belief_ = {rate};
+  guessed_ = false;
   surprise_.reset();
   drain_.reset();
+}
+
+void LineEstimator::guess(Rate rate) {
+  assume(rate);
+  guessed_ = true;
 }
 
 void LineEstimator::expect_queue(Instant at, Duration length) {
@@ -115,8 +123,8 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
   const double loss = monitor_.excess_loss(drained_at_);
   const bool lossy = loss > (is_shared(now) ? kHeavyLoss : 0);
   if (lossy) lossy_at_ = now;
-  // The reports of a full line come in bursts, and the lulls between them must not renew a wrong verdict.
-  const bool lull = is_shared(now) && now < lossy_at_ + kLossLasts;
+  // The reports of a full line come in bursts, and the lulls between them must not start the wait again.
+  const bool lull = now < lossy_at_ + (is_shared(now) ? kLossLasts : kLossLasts / 2);
   lossy_since_ = lossy ? std::min(lossy_since_, now) : lull ? lossy_since_ : kNever;
   const bool lasting_loss = lossy && now - lossy_since_ >= kLossLasts;
   // A full buffer looks just like a longer path until its losses show.
@@ -166,6 +174,7 @@ LineEstimator::Event LineEstimator::cut(Instant now, const QueueReading& reading
   drain_->queued = reading.queued;
   drain_->only_loss = reading.queued <= limit(reading);
   drain_->loss = loss;
+  drain_->worst_loss = std::max(drain_->worst_loss, loss);
   drain_->cut_at = now;
   drain_->empty_by = now + config_.response + 2 * std::min(reading.queued + grown, kLongestQueue);
   return Event::cut;
@@ -183,12 +192,7 @@ LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optiona
     if (loss == 0) return overdue ? end_drain(now, Verdict::own) : Event::none;
     if (reading->queued > limit(*reading)) return cut(now, *reading, loss);
     if (now < drain_->empty_by + kLossLasts) return Event::none;
-    if (1 - loss > (1 - drain_->loss) * kLessLoss) return cut(now, *reading, loss);
-    // Small datagrams slip into a buffer that large ones find full, so the first cut can fall far short.
-    if (loss >= kHeavyLoss && !std::exchange(drain_->cut_twice, true)) return cut(now, *reading, loss);
-    monitor_.accept_loss(loss);
-    // No later loss could show that verdict wrong, so after a heavy one only a probe restores the estimate.
-    return end_drain(now, loss < kHeavyLoss ? Verdict::other : Verdict::own);
+    return weigh_loss(now, *reading, loss);
   }
 
   if (!has_some_queue(*reading)) return end_drain(now, Verdict::own);
@@ -202,6 +206,23 @@ LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optiona
   share(now);
   step_ = is_flat(*reading, drain_->queued) ? std::optional{drain_->queued} : std::nullopt;
   return end_drain(now, Verdict::other);
+}
+
+// Some loss has outlasted a cut.
+LineEstimator::Event LineEstimator::weigh_loss(Instant now, const QueueReading& reading, double loss) {
+  if (is_less(loss, drain_->loss)) return cut(now, reading, loss);
+  // A bad link loses both ways alike, which a full buffer does not. But a guess is nothing to go back to.
+  const double both_ways = std::min(loss, reverse_.excess_loss(drain_->cut_at));
+  if (both_ways >= kHeavyLoss && !is_less(both_ways, loss) && (before_cut_.error > 0 || !guessed_)) {
+    monitor_.accept_loss(both_ways);
+    return end_drain(now, Verdict::other);
+  }
+  // Small datagrams slip into a buffer that large ones find full, so the first cut can fall far short.
+  if ((loss >= kHeavyLoss || cut_for_queue_) && !std::exchange(drain_->cut_twice, true))
+    return cut(now, reading, loss);
+  monitor_.accept_loss(loss);
+  // Later loss might not show that verdict wrong, so after a heavy one only a probe restores the estimate.
+  return end_drain(now, std::max(loss, drain_->worst_loss) < kHeavyLoss ? Verdict::other : Verdict::own);
 }
 
 LineEstimator::Event LineEstimator::end_drain(Instant now, Verdict verdict) {

@@ -46,6 +46,8 @@ class LineEstimator {
   void expect_queue(Instant at, Duration length);
   // Forgets all that was measured.
   void assume(Rate rate);
+  // The same, for a rate that nobody vouches for.
+  void guess(Rate rate);
   // Takes over what another has measured on the same line.
   void adopt(Rate rate);
 
@@ -71,6 +73,7 @@ class LineEstimator {
     bool only_loss = false;
     bool cut_twice = false;  // for a loss that the first cut did not lessen
     double loss = 0;
+    double worst_loss = 0;  // at any of its cuts
     Instant cut_at;
     Instant empty_by;  // if the queue is this node's own
   };
@@ -82,6 +85,7 @@ class LineEstimator {
   Event watch(Instant now, QueueReading reading, Rate most);
   Event cut(Instant now, const QueueReading& reading, double loss);
   Event follow_drain(Instant now, const std::optional<QueueReading>& reading);
+  Event weigh_loss(Instant now, const QueueReading& reading, double loss);
   Event end_drain(Instant now, Verdict verdict);
   void share(Instant now);
 
@@ -91,6 +95,7 @@ class LineEstimator {
   ByteLog passed_;
 
   RateSample belief_;  // with no error while it is only assumed
+  bool guessed_ = false;
   RateSample before_cut_;
   std::optional<RateSample> surprise_;  // which the next probe may bear out
   Instant changed_at_ = kLongAgo;

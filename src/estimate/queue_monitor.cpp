@@ -24,6 +24,9 @@ constexpr double kEnoughDatagrams = 200;
 constexpr double kLeastExcessLoss = 0.06;
 // Losses that come in runs of three spread 2.2 times as wide as independent ones.
 constexpr double kLossDeviations = 8;
+// Beside so much usual loss, an excess shows only in all the samples, and as a share of what used to arrive.
+constexpr double kHighUsualLoss = 0.2;
+constexpr double kLeastShareOfArrivals = 0.2;
 // So many that loss which sending less does cure is cured long before it could come to seem usual.
 constexpr double kUsualLossDatagrams = 20'000;
 
@@ -114,16 +117,19 @@ double QueueMonitor::growth(size_t first, Duration at_least) const {
 }
 
 double QueueMonitor::excess_loss(Instant since) const {
+  const bool high = usual_loss_ > kHighUsualLoss;
   double all = 0, lost = 0;
   for (const Sample& sample : samples_ | std::views::reverse) {
-    if (sample.at < since || (all >= kEnoughDatagrams && sample.at < samples_.back().at - span_)) break;
+    const bool enough = !high && all >= kEnoughDatagrams && sample.at < samples_.back().at - span_;
+    if (sample.at < since || enough) break;
     all += sample.datagrams;
     lost += sample.lost;
   }
   const double expected = usual_loss_ * all;
   const double excess = lost - expected;
-  const double by_chance =
-      std::max(kLeastExcessLoss * all + expected / 2, kLossDeviations * std::sqrt(expected + 0.25));
+  const double drift = std::min(expected / 2, (all - expected) * kLeastShareOfArrivals);
+  const double variance = expected * (high ? 1 - usual_loss_ : 1) + 0.25;
+  const double by_chance = std::max(kLeastExcessLoss * all + drift, kLossDeviations * std::sqrt(variance));
   return excess > by_chance ? excess / (all - expected) : 0;
 }
 

@@ -26,6 +26,7 @@ constexpr double kShareBesideOthers = 0.25;
 
 UplinkCapacity::UplinkCapacity(std::optional<Rate> cap, std::optional<Rate> remembered, uint64_t seed)
     : line_(kUplink, remembered.value_or(kModestStart)), prober_(seed) {
+  if (!remembered) line_.guess(kModestStart);
   set_cap(cap);
   // The line has already shown this cap to be too high, and a restart is no news about it.
   if (cap_ && remembered && *remembered < *cap_) line_.adopt(*remembered);
@@ -39,7 +40,7 @@ void UplinkCapacity::set_cap(std::optional<Rate> cap) {
     line_.assume(*cap);
   } else if (!line_.is_measured() || line_.rate() >= *cap_) {
     // Nothing could be learnt of the line beyond the cap, so it is looked at as at a start.
-    if (!line_.is_measured() || line_.rate() < kModestStart) line_.assume(kModestStart);
+    if (!line_.is_measured() || line_.rate() < kModestStart) line_.guess(kModestStart);
     prober_.on_cap_lifted();
   }
   cap_ = cap;

@@ -116,6 +116,16 @@ TEST(UplinkCapacity, HeavyLossThatSendingLessDoesNotCureCostsOnlyAMoment) {
   EXPECT_EQ(model.run(10s).least_capacity.kbps(), 75'000);
 }
 
+TEST(UplinkCapacity, DISABLED_ALossOfHalfOnTheWayOutAloneCostsOnlyAMoment) {
+  UplinkModel model(mbps(20), 30);
+  model.link = mbps(20);
+  model.demand = mbps(5);
+  model.run(3s);
+  model.loss = 0.5;
+  model.run(6s);
+  EXPECT_GT(model.run(10s).least_capacity, mbps(15));
+}
+
 TEST(UplinkCapacity, ProbesRestoreWhatALossOfHalfHasCut) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     UplinkModel model(mbps(20), 30, seed);
@@ -270,6 +280,73 @@ TEST(UplinkCapacity, AnIdleNodeDoesNotTakeItsOwnProbesForALoadThatAPolicerHasPas
     model.run(10s);
     EXPECT_LT(model.run(30s).most_capacity / model.link, 0.9) << seed;
   }
+}
+
+// An uplink that is told to carry 10 Mbit/s, and is sent 8 or half of a lower estimate. Tests set its losses.
+struct LossyLine {
+  LineEstimator line{{DelaySample::Direction::out, 14ms, 60ms, 0ms}, mbps(10)};
+  Instant now{};
+  int cuts = 0;
+
+  void run(Duration time, int lost_out_of_16, int lost_in_of_16 = 0, Duration queued = {}) {
+    for (const Instant end = now + time; now < end; now += 10ms) {
+      const Rate load = line.is_draining() ? line.rate() * 0.5 : std::min(mbps(8), line.rate());
+      line.on_datagram(now, static_cast<size_t>(load.bytes_in(10ms)));
+      sample(DelaySample::Direction::out, lost_out_of_16, queued);
+      sample(DelaySample::Direction::in, lost_in_of_16, {});
+      cuts += line.update(now, line.rate()) == LineEstimator::Event::cut;
+    }
+  }
+
+  void sample(DelaySample::Direction direction, int lost, Duration queued) {
+    const Peer peer{static_cast<uint16_t>(now.time_since_epoch() / 10ms % 5)};
+    line.on_sample(
+        {direction, peer, now, queued, static_cast<uint16_t>(16 - lost), static_cast<uint16_t>(lost)});
+  }
+};
+
+TEST(LineEstimator, HeavyLossBothWaysThatACutDoesNotLessenIsNoCongestion) {
+  LossyLine path;
+  path.run(5s, 8, 8);
+  EXPECT_EQ(path.cuts, 1);
+  EXPECT_EQ(path.line.rate(), mbps(10));
+}
+
+TEST(LineEstimator, ButAGuessIsNotPutBackAfterIt) {
+  LossyLine path;
+  path.line.guess(mbps(10));
+  path.run(6s, 8, 8);
+  EXPECT_LT(path.line.rate(), mbps(4));
+}
+
+TEST(LineEstimator, AnOverflowStillShowsBesideALossOfHalf) {
+  LossyLine path;
+  path.run(6s, 8, 8);
+  path.run(3s, 12, 8);
+  EXPECT_LT(path.line.rate(), mbps(5));
+}
+
+TEST(LineEstimator, ALossThatACutHasLessenedWasCongestionThoughSomeStays) {
+  LossyLine path;
+  path.run(200ms, 11, 0, 8ms);
+  path.run(4s, 4);
+  EXPECT_LT(path.line.rate(), mbps(4));
+}
+
+TEST(LineEstimator, LossBehindAShortQueueMustOutlastTwoCuts) {
+  LossyLine path;
+  path.run(1500ms, 4, 0, 8ms);
+  EXPECT_EQ(path.cuts, 2);
+  EXPECT_LT(path.line.rate(), mbps(4));
+}
+
+TEST(LineEstimator, LossThatIsReportedInBurstsStillLasts) {
+  LossyLine path;
+  for (int burst = 0; burst < 3; ++burst) {
+    path.run(700ms, 8);
+    path.run(300ms, 0);
+  }
+  EXPECT_GT(path.cuts, 0);
 }
 
 TEST(LineEstimator, ProbesThatDisagreeRaiseItToTheLowerOfTwo) {

@@ -10,8 +10,6 @@ foreach(scenario limits/spread-crossing limits/thin-bottlenecks)
   known_bug(${scenario} sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*(BROKEN promise [34]|MISSED settle_s)"
     --least on_time=0.97 --least worst_pair=0.5 ${sim} scenarios/${scenario}.toml)
 endforeach()
-known_bug(limits/half-lost sometimes "(?s)^(?!.*BROKEN promise [12]).*MISSED rate_kbps" --least rate_kbps=150
-  ${sim} scenarios/limits/half-lost.toml)
 known_bug(walled-unsteady sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*BROKEN promise [34]" --least worst_pair=0.9
   ${sim} scenarios/nasty/mostly-walled.toml --seed 5)
 

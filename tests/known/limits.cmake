@@ -43,6 +43,9 @@ known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROK
 # It is red if a line is offered three times its rate.
 known_bug(limits/shallow-lines sometimes "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/shallow-lines.toml --threads 1)
+known_bug(limits/deep-bucket-false-cut sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*([4-9]|[0-9][0-9])[0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/deep-bucket-false-cut.toml --threads 1)
+known_cpp_bug(half-lost-one-way estimate UplinkCapacity ALossOfHalfOnTheWayOutAloneCostsOnlyAMoment)
 # This one too. It is shaken so that it shows.
 known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
   env TIDEMESH_SHAKE_US=10 $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
