@@ -38,19 +38,18 @@ if(cores GREATER_EQUAL 16)
 endif()
 
 known_breach(limits/new-on-a-trickle "4, over cap" --threads 1)
-known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise 4"
+known_bug(limits/jittery-policer sometimes "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/jittery-policer.toml --threads 1)
 # It is red if a line is offered three times its rate.
 known_bug(limits/shallow-lines sometimes "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/shallow-lines.toml --threads 1)
-known_bug(limits/deep-bucket-false-cut sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*([4-9]|[0-9][0-9])[0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
-  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/deep-bucket-false-cut.toml --threads 1)
-known_cpp_bug(half-lost-one-way estimate UplinkCapacity ALossOfHalfOnTheWayOutAloneCostsOnlyAMoment)
-# This one too. It is shaken so that it shows.
-known_bug(limits/own-queue sometimes "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
-  env TIDEMESH_SHAKE_US=10 $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
+# These too. The second is shaken so that it shows.
+set(brief_overrun "(?s)^(?!.*BROKEN promise [12])(?!.*[2-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap")
+set(own_queue $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/own-queue.toml --duration 17 --threads 1)
+known_bug(limits/own-queue sometimes ${brief_overrun} ${own_queue})
+known_bug(shaken/own-queue sometimes ${brief_overrun} env TIDEMESH_SHAKE_US=10 ${own_queue})
 # Its caps leave no room for its cameras, so it breaks promise 3 even on a run that keeps them.
-known_bug(limits/quick-restarts sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise (3|4, over cap)"
+known_bug(limits/quick-restarts sometimes "(?s)^(?!.*BROKEN promise [12]).*BROKEN promise (3|4, over cap)" --least on_time=0.1
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/quick-restarts.toml --threads 1)
 set(floors_limits/failover-when-full on_time=0.93 rate_kbps=250)  # no pair has 300 frames
 known_breach(limits/failover-when-full "3" --threads 1)
@@ -62,3 +61,7 @@ known_bug(limits/cold-start always "(?s)^(?!.*BROKEN promise).*MISSED join_s fro
 known_bug(thin-bursty sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|exited) [0-9]+ over).*(drift|lag_ms) [0-9.]+ over"
   sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/outside/check.py \"$0\" thin-bursty || exit 77"
   $<TARGET_FILE:tidemesh>)
+
+known_bug(limits/deep-bucket-false-cut sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*([4-9]|[0-9][0-9])[0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/deep-bucket-false-cut.toml --threads 1)
+known_cpp_bug(half-lost-one-way estimate UplinkCapacity ALossOfHalfOnTheWayOutAloneCostsOnlyAMoment)

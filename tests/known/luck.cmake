@@ -7,24 +7,24 @@ set(sim $<TARGET_FILE:tidemesh-lab> sim --threads 1)
 # These miss as they stand.
 known_bug(outages/slow-viewer sometimes ${narrow_miss} ${sim} scenarios/outages/slow-viewer.toml)
 known_bug(quick/many-bottlenecks sometimes
-  "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MISSED (?!settle_s)).*(BROKEN promise 3|MISSED settle_s)"
+  "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MISSED (?!settle_s[^\n]* was [0-9][.,])).*(BROKEN promise 3|MISSED settle_s)"
   ${sim} scenarios/quick/many-bottlenecks.toml)
-# Its uplinks bear about 370 kbit/s, and whether a camera is cut to that is luck. It asks for 380.
 known_bug(quick/gallery sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!download_kbps[^\n]* was 33[0-4])).*MISSED download_kbps"
   ${sim} scenarios/quick/gallery.toml)
+# It asks for 380 kbit/s. Since targets rest, a camera that is cut to 360 or 370 stays there.
 known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*(BROKEN promise 3|MISSED rate_kbps)"
   --least on_time=0.975 --least rate_kbps=340 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
 # Whatever else these three ask must still hold.
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
-known_bug(late-encoder sometimes "(?s)^(?!.*promise [12])(?!.*40s, policed).*(promise [34]|spread)"
+known_bug(late-encoder sometimes "(?s)^(?!.*(promise [12]|over cap))(?!.*only [0-8]?[0-9]\\.)(?!.*40s, policed).*(promise [34]|spread)"
   ${disabled} --gtest_filter=Rates.DISABLED_AnEncoderThatIsLate*)
-known_bug(shallow-cut sometimes "(?s)^(?!.*: Failure.*: Failure).*only contains elements that is < 330"
+known_bug(shallow-cut sometimes "(?s)^(?!.*: Failure.*: Failure)(?!.*Actual:[^\n]* (3[6-9]|4[0-9])[0-9][., ]).*only contains elements that is < 330"
   ${disabled} --gtest_filter=Rates.DISABLED_WithNoCapsEachNode*)
 known_bug(shallow-cut-for-loss sometimes "(?s)^(?!.*: Failure.*: Failure).*actual: 4[56][0-9][0-9][^\n]*\nfull-lossy"
   ${disabled} --gtest_filter=Shortage.DISABLED_TheRateAnswersExtraLoss*)
 
 # These pass as they stand, and are ordinary tests too. Here each is shaken so that it misses.
-known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness|settle_s))"
+known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness[^\n]* was 0\\.8|settle_s[^\n]* was [0-9][.,]))"
   env TIDEMESH_SHAKE_US=20 ${sim} scenarios/quick/long-loop.toml)
 known_bug(shaken/upload-first sometimes "(?s)^(?!.*BROKEN promise [12]).*(slow recovery|unsteady rate)"
   env TIDEMESH_SHAKE_US=30 ${sim} scenarios/lines/upload-first.toml)
