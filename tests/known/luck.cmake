@@ -14,7 +14,7 @@ known_bug(quick/gallery sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!download_kbps
 # It asks for 380 kbit/s. Since targets rest, a camera that is cut to 360 or 370 stays there.
 known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*(BROKEN promise 3|MISSED rate_kbps)"
   --least on_time=0.975 --least rate_kbps=340 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
-# Whatever else these three ask must still hold.
+# Whatever else these four ask must still hold.
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
 known_bug(late-encoder sometimes "(?s)^(?!.*(promise [12]|over cap))(?!.*only [0-8]?[0-9]\\.)(?!.*40s, policed).*(promise [34]|spread)"
   ${disabled} --gtest_filter=Rates.DISABLED_AnEncoderThatIsLate*)
@@ -22,6 +22,8 @@ known_bug(shallow-cut sometimes "(?s)^(?!.*: Failure.*: Failure)(?!.*Actual:[^\n
   ${disabled} --gtest_filter=Rates.DISABLED_WithNoCapsEachNode*)
 known_bug(shallow-cut-for-loss sometimes "(?s)^(?!.*: Failure.*: Failure).*actual: 4[56][0-9][0-9][^\n]*\nfull-lossy"
   ${disabled} --gtest_filter=Shortage.DISABLED_TheRateAnswersExtraLoss*)
+known_bug(thin-bridge sometimes "(?s)^(?!.*: Failure.*: Failure).*actual: 1[3-6][0-9][0-9][0-9.]* vs 1650"
+  ${disabled} --gtest_filter=Shortage.DISABLED_SoTheyDoAThinBridge)
 
 # These pass as they stand, and are ordinary tests too. Here each is shaken so that it misses.
 known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness[^\n]* was 0\\.8|settle_s[^\n]* was [0-9][.,]))"
