@@ -10,6 +10,8 @@
 
 **Cost.** If the line has come back meanwhile, the camera reaches its ceiling one or two seconds later. No format changed.
 
+It then [stuck](bug-remembered-line-sticks.md), which has been mended.
+
 **Still open.** With an empty disk there is nothing to go by: `known.limits/new-on-a-trickle`.
 
 **Found by** the fixer of [overrun lines](bug-overrun-lines.md).

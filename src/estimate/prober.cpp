@@ -195,7 +195,13 @@ void Prober::on_result(Instant now, std::span<const ProbeDatagram> probe, LineEs
   round_->under_way = false;
   round_->ready_at = now;
   const bool goes_on = weigh(now, probe, line, cap);
-  if (!goes_on || round_->queued >= kMostQueues || round_->probes >= kMostProbes) end_round(now, line, cap);
+  if (goes_on && round_->queued < kMostQueues && round_->probes < kMostProbes) return;
+  // Probes that outran a remembered figure have refuted it, even if they could not measure the line.
+  const bool refuted = remembered_ && cap && round_->aim == Aim::measure && round_->flat_from != kNever;
+  end_round(now, line, cap);
+  if (!refuted) return;
+  line.assume(*cap);
+  remembered_ = has_looked_ = false;
 }
 
 bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstimator& line,
@@ -227,6 +233,7 @@ bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstima
     if (round_->aim == Aim::find_bucket) return !seen->overflowed && lengthen(*seen, sent_bytes, line);
   }
   if (bears_out(*seen, line)) {
+    remembered_ = remembered_ && !spread_out;
     if (round_->aim == Aim::check_growth && !seen->overflowed)
       line.on_probe(now, {seen->rate(), kCheckIsVaguer * seen->error_ms / seen->spread_ms});
     return false;
@@ -346,6 +353,7 @@ bool Prober::report(Instant now, RateSample sample, LineEstimator& line, std::op
   if (!line.is_measured() && reaches_cap()) return false;
   const Rate before = line.rate();
   if (!line.on_probe(now, sample)) return true;
+  remembered_ = false;
   if (line.changed_at() != now) return false;
   if (line.rate() > before) {
     raised_at_ = line.is_shared(now) ? kLongAgo : now;
@@ -382,6 +390,7 @@ Duration Prober::dithered(Duration pause) { return from_ms(to_ms(pause) * random
 void Prober::on_cut(Instant now) {
   cut_at_ = std::min(cut_at_, now);
   has_been_cut_ = true;
+  remembered_ = false;
   most_passed_ = 0;
   round_.reset();
   if (raised_at_ != kLongAgo) now - raised_at_ < kProbation ? distrust_.lengthen() : distrust_.reset();

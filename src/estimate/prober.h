@@ -30,6 +30,11 @@ class Prober {
   }
   // The cap has hidden what the line carries, so there is time again to find that.
   void on_cap_lifted() { cap_lifted_ = true; }
+  // The estimate is only an earlier run's, and the line may have come back to the cap since.
+  void on_remembered(Rate cap) {
+    best_ = cap;
+    remembered_ = true;
+  }
   // What the node's own speech and camera need.
   void reserve(Rate own) { reserved_ = own; }
 
@@ -103,6 +108,7 @@ class Prober {
   std::optional<Rate> settled_;  // the estimate that a change is measured from
   double most_passed_ = 0;       // of any one probe, since the latest cut
   bool has_looked_ = false;
+  bool remembered_ = false;  // and nothing in this run has borne the estimate out
   bool cap_lifted_ = false;  // until the next poll
   bool has_been_cut_ = false;
   Instant cut_at_ = kNever;  // until the drain is over

@@ -29,7 +29,10 @@ UplinkCapacity::UplinkCapacity(std::optional<Rate> cap, std::optional<Rate> reme
   if (!remembered) line_.guess(kModestStart);
   set_cap(cap);
   // The line has already shown this cap to be too high, and a restart is no news about it.
-  if (cap_ && remembered && *remembered < *cap_) line_.adopt(*remembered);
+  if (cap_ && remembered && *remembered < *cap_) {
+    line_.adopt(*remembered);
+    prober_.on_remembered(*cap_);
+  }
 }
 
 void UplinkCapacity::set_cap(std::optional<Rate> cap) {

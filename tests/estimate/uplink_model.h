@@ -27,8 +27,8 @@ class UplinkModel {
   bool transfer = false;   // somebody's upload shares the link
   Instant stalled_until{};
 
-  UplinkModel(std::optional<Rate> cap, size_t peers, uint64_t seed = 1)
-      : uplink_(cap, std::nullopt, seed), random_(seed), links_(peers) {}
+  UplinkModel(std::optional<Rate> cap, size_t peers, uint64_t seed = 1, std::optional<Rate> remembered = {})
+      : uplink_(cap, remembered, seed), random_(seed), links_(peers) {}
 
   struct Outcome {
     Rate busiest_second;

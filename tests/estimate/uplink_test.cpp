@@ -366,6 +366,26 @@ TEST(UplinkCapacity, ACapIsNotBelievedAgainAboveWhatTheLineIsRememberedToCarry) 
   EXPECT_LT(UplinkCapacity(mbps(10), mbps(0.3), 1).pace(), mbps(0.3));
 }
 
+TEST(UplinkCapacity, ARememberedThinLineIsLeftBehindHoweverLateTheFirstProbeComes) {
+  for (const double remembered : {0.15, 0.25}) {
+    for (const Duration buffer : {3ms, 5ms, 50ms}) {
+      for (uint64_t seed = 1; seed <= 10; ++seed) {
+        UplinkModel model(mbps(10), 3, seed, mbps(remembered));
+        model.link = mbps(20);
+        model.buffer = buffer;
+        model.burst_bytes = 3000;
+        model.loss = 0;
+        model.jitter = 100us;
+        model.demand = mbps(1.5);
+        model.uplink().on_sent(model.now() - 20s, 100);  // a knock at an old door
+        model.run(8s);
+        EXPECT_GT(model.uplink().capacity().kbps(), 2000)
+            << remembered << " Mbit/s, " << to_ms(buffer) << " ms, seed " << seed;
+      }
+    }
+  }
+}
+
 TEST(UplinkCapacity, StallsNeverCutTheEstimate) {
   for (const double demand : {0.3, 3.0, 14.0}) {
     UplinkModel model(std::nullopt, 30);
