@@ -14,9 +14,9 @@ constexpr Duration kSpeechJitter = 15ms;
 
 }  // namespace
 
-std::vector<Bytes> RtpWriter::write(ByteView frame, Instant captured) {
+std::vector<Bytes> RtpWriter::write(ByteView frame, Instant captured, Instant now) {
   const Duration due = captured - origin_;
-  if (format_.track == Track::speech && !lag_.keeps(due, next_time_ - due)) return {};
+  if (keeps_step_ && !lag_.keeps(due, next_time_ - due, now - origin_)) return {};
   time_ = place(frame, due);
   std::vector<Bytes> datagrams = format_.pack(frame);
   for (Bytes& datagram : datagrams) {

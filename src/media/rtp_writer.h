@@ -12,10 +12,12 @@ namespace tidemesh::media {
 class RtpWriter {
  public:
   // Timestamps count from `origin`, which tracks that belong together must share.
-  RtpWriter(const Format& format, Instant origin) : format_(format), origin_(origin) {}
+  RtpWriter(const Format& format, Instant origin, bool beside_video = true)
+      : format_(format), origin_(origin), keeps_step_(beside_video && format.track == Track::speech) {}
 
   // Nothing for speech that has to be left out, to keep the rest in step with the picture.
-  std::vector<Bytes> write(ByteView frame, Instant captured);
+  std::vector<Bytes> write(ByteView frame, Instant captured, Instant now);
+  std::vector<Bytes> write(ByteView frame, Instant captured) { return write(frame, captured, captured); }
   // RTCP for the frame last written.
   Bytes report() const;
 
@@ -26,9 +28,10 @@ class RtpWriter {
 
   const Format& format_;
   Instant origin_;
+  bool keeps_step_;
   Duration time_{};       // of the frame last written
   Duration next_time_{};  // the earliest that the next may have
-  SpeechLag lag_;
+  SpeechLag lag_{SpeechLag::Burst::backlog};
   uint32_t packets_ = 0;
   uint32_t payload_bytes_ = 0;
 };

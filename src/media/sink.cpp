@@ -7,6 +7,7 @@
 #include "media/ivf.h"
 #include "media/loopback.h"
 #include "media/rtp_writer.h"
+#include "platform/clock.h"
 #include "platform/process.h"
 
 namespace tidemesh::media {
@@ -55,7 +56,7 @@ class RtpSink final : public Sink {
       return fail("the source changed from {} to {}; start watching again", outlet.track.format->name,
                   format.name);
     }
-    return outlet.send(frame, captured, *origin_);
+    return outlet.send(frame, captured, *origin_, outlets_.contains(Track::video));
   }
 
  private:
@@ -65,11 +66,16 @@ class RtpSink final : public Sink {
     LoopbackSocket reports;
     std::optional<RtpWriter> writer;  // once somebody has listened
     Instant reported_at = kLongAgo;
+    bool told_of_cut = false;
 
-    Outcome send(ByteView frame, Instant captured, Instant origin) {
+    Outcome send(ByteView frame, Instant captured, Instant origin, bool beside_video) {
       const bool first = !writer;
-      if (first) writer.emplace(*track.format, origin);
-      const std::vector<Bytes> packets = writer->write(frame, captured);
+      if (first) writer.emplace(*track.format, origin, beside_video);
+      const std::vector<Bytes> packets = writer->write(frame, captured, host_now());
+      if (packets.empty() && track.format->track == Track::speech && !std::exchange(told_of_cut, true))
+        fmt::print(
+            stderr,
+            "tidemesh: speech came in a burst, and some is left out to stay in step with the picture\n");
       // Ahead of the packets, so that even the first can be placed beside the other track's.
       if (captured - reported_at >= kReportInterval && reports.send(writer->report())) reported_at = captured;
       if (std::ranges::all_of(packets, [&](const Bytes& packet) { return media.send(packet); }))

@@ -1,26 +1,49 @@
 #pragma once
 
+#include <optional>
+
 #include "base/time.h"
 
 namespace tidemesh::media {
 
 // Speech is laid end to end, so what comes in a burst pushes all that follows behind its picture. With no
 // pause in the sound that would last for good. This says which packets to leave out, so that it does not.
+//
+// A source that sends only batches is in step again by the start of each, so those are kept whole.
 class SpeechLag {
  public:
-  static constexpr Duration kMost = 500ms;
+  // Until the source has shown how it sends, a burst is taken for one of these.
+  enum class Burst : uint8_t { backlog, batch };
 
-  // For a packet that belongs at that time, and could only go so much later.
-  bool keeps(Duration time, Duration lag) {
+  explicit SpeechLag(Burst first) : batched_(first == Burst::batch) {}
+
+  // For a packet that belongs at that time, and could only go so much later. `came` is by any steady clock.
+  bool keeps(Duration time, Duration lag, Duration came) {
+    if (!came_ || came - *came_ > kBurstLasts) {
+      if (came_) batched_ = *came_ - run_began_ <= kBurstLasts && lag <= kMostBeforeBatch;
+      run_began_ = came;
+    }
+    paced_ = came != run_began_ && came - *came_ >= kLeastPace ? paced_ + 1 : 0;
+    came_ = came;
     if (lag <= kInStep) in_step_at_ = time;
+    if (batched_ && paced_ < 2 && came - run_began_ <= kBurstLasts) return lag <= kLongestBatch;
     return lag <= kMost && time - in_step_at_ <= kPatience;
   }
 
  private:
+  static constexpr Duration kMost = 500ms;
   static constexpr Duration kInStep = 40ms;  // one picture
-  static constexpr Duration kPatience = 1s;  // a source that sends in batches is in step at the start of each
+  static constexpr Duration kPatience = 1s;
+  static constexpr Duration kBurstLasts = 250ms;
+  static constexpr Duration kLeastPace = 15ms;              // of live speech
+  static constexpr Duration kLongestBatch = 10s;            // a segment of HLS
+  static constexpr Duration kMostBeforeBatch = 1s + kMost;  // a feed dates a batch up to a second back
 
   Duration in_step_at_{};
+  std::optional<Duration> came_;  // the latest packet
+  Duration run_began_{};          // of packets with no pause between them
+  int paced_ = 0;                 // packets in a row that came one by one
+  bool batched_;
 };
 
 }  // namespace tidemesh::media

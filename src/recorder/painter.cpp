@@ -18,6 +18,8 @@ Painter::Painted Painter::paint(const std::vector<PlayFrame>& frames, const View
     if (broken_off_) break;
     whole &= media::is_screen(frame) ? decode_screen(frame) : decode_camera(frame);
   }
+  // Nor must a camera's last picture, when it is next shown.
+  if (views_[false].box && !wanted[false].box) camera_.reset();
   for (const bool screen : {false, true}) fit(screen, wanted[screen].box);
   return {views_, !whole, std::exchange(undecodable_, false)};
 }

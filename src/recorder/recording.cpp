@@ -72,7 +72,8 @@ void Recording::add(PlayFrame frame) {
     if (const auto feed = feeds_.find(frame.source); feed != feeds_.end()) feed->second.add(std::move(frame));
   } else if (frame.info.codec == Codec::opus) {
     cut_gap_before(captured_at(frame));
-    if (!sound_.add(frame.source, samples_in(captured_at(frame) - start_), frame.data))
+    if (!sound_.add(frame.source, samples_in(captured_at(frame) - start_), frame.data,
+                    frame.sent_at - start_))
       note_loss(frame.source, Loss::burst);
   }
 }
@@ -92,8 +93,9 @@ Result<> Recording::advance(Instant now) {
   const Duration time = now - kLag - start_;
   if (time < next_picture_) return {};
   if (const Duration gap = time - next_picture_; gap > kGapWorthTelling && !std::exchange(told_of_gap_, true))
-    warnings_.push_back(fmt::format("the file has {:.0f} s without a picture: {}", to_seconds(gap),
-                                    words_for(Loss::stalled_disk)));
+    warnings_.push_back(
+        fmt::format("the file has {:.0f} s without a picture: this program was held up, or {}",
+                    to_seconds(gap), words_for(Loss::stalled_disk)));
   follow_scenes(start_ + time);
   decode(start_ + time);
   // Some players want the first picture at the very beginning.
@@ -130,7 +132,10 @@ void Recording::note_loss(const PeerId& source, Loss loss) {
 
 Result<> Recording::finish(Instant now) {
   Result<> done;
-  for (Duration more{}; done && more <= kLag; more += MovieFile::kPictureInterval) done = advance(now + more);
+  // Speech that came in a batch reaches beyond the present.
+  for (Duration more{}; done && (more <= kLag || sound_.taken() < sound_.end());
+       more += MovieFile::kPictureInterval)
+    done = advance(now + more);
   return done.and_then([&] { return file_.finish(); });
 }
 

@@ -19,13 +19,13 @@ Duration time_of(int64_t samples) { return Duration{samples * 1'000'000 / kSampl
 
 }  // namespace
 
-bool SoundMix::add(const PeerId& source, int64_t place, ByteView packet) {
+bool SoundMix::add(const PeerId& source, int64_t place, ByteView packet, Duration sent) {
   Voice& voice = voices_[source];
   const int64_t wanted = std::max(place, taken_);
   const int64_t start = voice.end >= taken_ && wanted < voice.end + kSameBreath ? voice.end : wanted;
   // A source that sends more sound than there is time for loses the excess, before it is decoded.
   const Duration lag = time_of(std::max(start, voice.damaged_until) - wanted);
-  if (!voice.lag.keeps(time_of(wanted), lag)) return lag <= media::SpeechLag::kMost;
+  if (!voice.lag.keeps(time_of(wanted), lag, sent)) return false;
   const Av<AVFrame> sound = voice.decoder.decode(packet);
   if (!sound || sound->format != AV_SAMPLE_FMT_FLTP) {
     voice.damaged_until = std::max(voice.damaged_until, wanted) + kUsualPacket;

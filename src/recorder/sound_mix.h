@@ -13,8 +13,8 @@ namespace tidemesh::recorder {
 class SoundMix {
  public:
   // A packet of Opus. One that comes too late for its place is played at once, and those after it follow on.
-  // False if it is left out as part of a long burst.
-  bool add(const PeerId& source, int64_t place, ByteView packet);
+  // False if it is left out, to keep the rest in step.
+  bool add(const PeerId& source, int64_t place, ByteView packet, Duration sent);
   // The next samples, turned down wherever they would clip.
   void take(std::span<float> out);
 
@@ -30,7 +30,7 @@ class SoundMix {
     int64_t end = 0;
     int64_t damaged_until = 0;  // packets that give no sound count as time too
     std::optional<int64_t> loud_until;
-    media::SpeechLag lag;
+    media::SpeechLag lag{media::SpeechLag::Burst::batch};
   };
 
   std::map<PeerId, Voice> voices_;

@@ -116,6 +116,20 @@ TEST(Rtp, SpeechThatAlwaysComesInBatchesIsAllKept) {
     ASSERT_EQ(writer.write(opus_20ms(), Instant{packet / 15 * 300ms}).size(), 1) << packet;
 }
 
+TEST(Rtp, SpeechWithNoPictureIsNeverCut) {
+  RtpWriter writer{kOpus, Instant{}, false};
+  for (int packet = 0; packet < 300; ++packet)
+    ASSERT_EQ(writer.write(opus_20ms(), Instant{std::max(packet - 150, 0) * 20ms}).size(), 1) << packet;
+}
+
+TEST(Rtp, LongBatchesBesideAPictureAreKeptOnceTheyAreKnownForThat) {
+  RtpWriter writer{kOpus, Instant{}};
+  for (int packet = 0; packet < 1000; ++packet) {
+    const bool kept = !writer.write(opus_20ms(), Instant{packet / 100 * 2s}).empty();
+    ASSERT_TRUE(kept || packet < 100) << packet;
+  }
+}
+
 std::string complaint(Pipe pipe, const Bytes& frame) {
   for (int i = 0; i < 20; ++i) pipe.pass(frame);
   return pipe.error;

@@ -310,6 +310,29 @@ TEST_F(RecordingTest, AVoiceIsBackInStepSoonAfterABurstAndWhatWasLeftOutIsTold) 
   EXPECT_NEAR(finish().level_at(2120ms, 1200), 0.3, 0.05);
 }
 
+TEST_F(RecordingTest, SpeechThatComesInLongBatchesIsAllKept) {
+  Tone tone{500, 0.3f};
+  for (int batch = 0; batch < 3; ++batch) {
+    for (int packet = 0; packet < 100; ++packet)
+      send(kAda, Track::speech, {.codec = Codec::opus}, tone.next_packet());
+    run_for(batch < 2 ? 2s : 0s);
+  }
+  EXPECT_THAT(recording.take_warnings(), testing::IsEmpty());
+  const Movie movie = finish();
+  for (const Duration at : {1500ms, 3500ms, 5500ms}) EXPECT_NEAR(movie.level_at(at, 500), 0.3, 0.05);
+}
+
+TEST_F(RecordingTest, ACameraThatComesBackDoesNotBeginWithItsOldPicture) {
+  recording.set_scene({.subjects = {{kAda}, {kAda, true}}});
+  show(kAda, 200);
+  run_for(1s);
+  recording.set_scene({.subjects = {{kAda, true}}}, now);
+  run_for(1s);
+  recording.set_scene({.subjects = {{kAda}}}, now);
+  run_for(1s);
+  EXPECT_LT(finish().grey_at(2500ms, 320, 180), 60);
+}
+
 TEST_F(RecordingTest, ASceneBeginsWithWhatWasCapturedAsItBegan) {
   recording.set_scene({.subjects = {{kAda}}});
   show(kAda, 100);
@@ -495,7 +518,7 @@ TEST(SoundMix, DoesNotDecodeMoreOfAVoiceThanThereIsTimeFor) {
   };
   Decoder decoder{AV_CODEC_ID_OPUS};
   SoundMix mix;
-  EXPECT_LT(time_for([&] { mix.add(kAda, 0, packet); }), time_for([&] { decoder.decode(packet); }) / 3);
+  EXPECT_LT(time_for([&] { mix.add(kAda, 0, packet, {}); }), time_for([&] { decoder.decode(packet); }) / 3);
 }
 
 TEST_F(RecordingTest, NeverReplacesAFile) {

@@ -1,0 +1,13 @@
+# `watch` and `record` left out most of the sound that came in batches
+
+**How it showed.** Of 20 s of sound in Ogg pages of 2 s, both kept 4.7 s. `watch` said nothing.
+
+**Cause.** [The bound on lag](bug-sound-lags-for-good.md) took each batch for a backlog, and held even with no picture to be in step with.
+
+**Fix.** `watch` with no video cuts nothing. A burst that follows a burst and a pause is a batch, and is kept whole, up to 10 s. `record` takes a voice's first burst for one too, and ends only when all its sound is written. Both say when they cut.
+
+**Tests.** `Rtp.SpeechWithNoPicture*`, `Rtp.LongBatches*`, `RecordingTest.SpeechThatComesInLongBatches*`.
+
+**Cost.** Batched sound lies up to a batch behind its picture. `watch --video` still cuts the first batch to 0.5 s, since it cannot yet be told from a backlog. `record` now tells of the smallest cut too, such as that after ffmpeg's opening burst.
+
+**Found by** a tester of the media fixes.
