@@ -1,9 +1,10 @@
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
-import type { OwnFrame, Status } from "../node/model";
+import type { OwnFrame } from "../node/model";
 import { ScreenSender } from "../screen/sender";
 import { Signal } from "../signal";
 import { Sitting } from "../sitting";
+import { Company } from "./company";
 import { Input } from "./input";
 import { Layers } from "./layers";
 import { SpeechSender } from "./speech_sender";
@@ -32,9 +33,7 @@ export class OwnMedia {
   private onAir = false;
   private announced = { showing: false, audible: false, sharing: false };
   private retry = 0;
-  private hasGuests = false;
-  /** Since all was last off. */
-  private hadCompany = false;
+  private readonly company = new Company();
   /** The node answers, but is out of the meeting. */
   private cutOff = false;
 
@@ -47,8 +46,11 @@ export class OwnMedia {
       this.video?.requestKeyFrame(size);
       if (size === "video") this.sharing?.repeat();
     });
-    node.meeting.listen(({ people }) => (this.hasGuests = people.some(({ guest }) => guest)));
-    node.status.listen((status) => this.followCompany(status));
+    node.meeting.listen((state) => this.company.follow(state));
+    node.status.listen((status) => {
+      if (!this.anyWanted) this.company.forget();
+      this.cutOff = this.company.isLost(status);
+    });
     node.heard.listen(() => (this.cutOff ? this.sitting.check() : this.sitting.renew()));
     setInterval(() => (this.anyWanted ? this.sitting.check() : this.sitting.renew()), CHECK_MS);
     // Another tab or tool holds a track. It may let go at any time.
@@ -93,16 +95,10 @@ export class OwnMedia {
     for (const input of [this.camera, this.microphone, this.screen]) void input.turn(false);
   }
 
-  /** A host may wait alone for the others. One that has lost them cannot tell a cut from their leaving. */
-  private followCompany({ joined, links }: Status): void {
-    const hasCompany = links > 0 || this.hasGuests;
-    this.hadCompany = hasCompany || (this.hadCompany && this.anyWanted);
-    this.cutOff = !joined || (this.hadCompany && !hasCompany);
-  }
-
   private endSitting(): void {
     if (!this.onAir || !this.anyWanted) return;
     this.turnAllOff();
+    this.company.forget();
     this.lapsed = true;
   }
 

@@ -1,5 +1,6 @@
 // What the page says about the state of things, in words for someone who is not an engineer.
 
+import { hasReachedMeeting } from "../capture/company";
 import { type Meeting, withoutReplaced } from "../meeting";
 import type { PeerId, Status, StreamState } from "../node/model";
 import type { PictureState } from "../play/video_player";
@@ -97,7 +98,8 @@ export function ownVideoTrouble({ own, state, status }: Meeting): string {
   if (place >= 0)
     return `All ${state.places} camera places are taken. You are number ${place + 1} in the line.`;
   if (own.sharing?.failed) return "Your screen is not getting through: this browser cannot encode it.";
-  if (!status.joined) return `Your ${what} is not getting through: Tidemesh has not reached the meeting.`;
+  if (!hasReachedMeeting(status, state.people))
+    return `Your ${what} is not getting through: Tidemesh has not reached the meeting.`;
 
   // The target is the lower of what this uplink and what the viewers' relays can bear.
   const why =
@@ -144,7 +146,7 @@ export function summarise(
   now: number,
 ): { tone: Tone; text: string } {
   if (!node.connected || !status) return { tone: "bad", text: "Not connected" };
-  if (!status.joined) return { tone: "warn", text: "Looking for the meeting…" };
+  if (!hasReachedMeeting(status, people)) return { tone: "warn", text: "Looking for the meeting…" };
   if (status.guest?.cutOff) return { tone: "warn", text: "Cut off from part of the meeting" };
   const off = withoutReplaced(status.streams).filter(({ state }) =>
     ["shed", "too_far", "unreachable"].includes(state),

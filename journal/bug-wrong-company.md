@@ -1,0 +1,13 @@
+# The page misjudged whether anybody else was still in the meeting
+
+**How it showed.** A member whose only company was a guest had his devices turned off after a minute. And somebody who was cut off together with a node that only relayed went back on the air with no click.
+
+**Cause.** [The rule](bug-on-air-after-outage.md) counted links to members, not people.
+
+**Fix.** `web/src/capture/company.ts`. Guests are company at any node. Losing all who have taken part counts as being out, whatever links are left.
+
+**Test.** `page.company`.
+
+**Cost.** Somebody who is left with only nodes that watch or relay, when the last person has gone, has their devices turned off once. People who are cut off together are still in a meeting with each other, and stay on.
+
+**Found by** a tester of the media fixes.

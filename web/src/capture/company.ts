@@ -1,0 +1,35 @@
+import type { MeetingState, PeerId, Standing, Status } from "../node/model";
+
+/** A node that is linked to no member still has a meeting while guests are in it. */
+export const hasReachedMeeting = ({ joined, guest }: Status, people: Standing[]) =>
+  joined || (!guest && people.some((person) => person.guest));
+
+/** Who the user is in the meeting with. A host may wait alone, but nobody can tell a cut from the others' leaving. */
+export class Company {
+  private people: Standing[] = [];
+  private recording: PeerId[] = [];
+  private hadAnybody = false;
+  private hadPersons = false;
+  /** Those still listed who have taken part. A node that only relays may be on this side of a cut. */
+  private persons = new Set<PeerId>();
+
+  follow({ people, recording }: MeetingState): void {
+    [this.people, this.recording] = [people, recording];
+  }
+
+  /** Those who have gone are no longer missed. */
+  forget(): void {
+    this.hadAnybody = this.hadPersons = false;
+  }
+
+  isLost(status: Status): boolean {
+    const others = this.people.filter(({ id }) => id !== status.id);
+    const takesPart = ({ id, present, guest }: Standing) =>
+      present || guest || this.recording.includes(id) || this.persons.has(id);
+    this.persons = new Set(others.filter(takesPart).map(({ id }) => id));
+    const [anybody, persons] = [status.links > 0 || others.some(({ guest }) => guest), this.persons.size > 0];
+    this.hadAnybody ||= anybody;
+    this.hadPersons ||= persons;
+    return !hasReachedMeeting(status, others) || (this.hadAnybody && !anybody) || (this.hadPersons && !persons);
+  }
+}
