@@ -10,6 +10,6 @@
 
 **Cost.** Two more keys in the state. Such an order during a break turns the device off even if nothing was stopped before it.
 
-**Left.** Somebody who is barred and then made a presenter within one break keeps their camera on, as does a new presenter who was never barred. The log cannot tell the two apart.
+**Later.** Somebody who was barred and then made a presenter within one break kept their camera on. The log cannot tell them from a new presenter who was never barred, so now both have it turned off.
 
 **Found by** a tester of the clients, by reading.

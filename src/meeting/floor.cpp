@@ -57,7 +57,7 @@ const Entry* unmuting_of(const Log& log, const PeerId& id) {
 
 const Entry* unbarring_of(const Log& log, const PeerId& id) {
   const Entry* order = log.find({kTopic<CameraOrder>, id});
-  return order && order->as<CameraOrder>()->place == Place::line ? order : nullptr;
+  return order && order->as<CameraOrder>()->place != Place::barred ? order : nullptr;
 }
 
 Place place_of(const Log& log, const PeerId& id) {

@@ -17,7 +17,7 @@ const Entry* lowering_of(const Log& log, const PeerId& id);
 
 bool all_muted(const Log& log);
 bool is_muted(const Log& log, const PeerId& id);
-// The latest order on this member's microphone, or camera, if it is one that ends a ban. Otherwise null.
+// The latest order on this member's microphone, or camera, if it may have ended a ban. Otherwise null.
 const Entry* unmuting_of(const Log& log, const PeerId& id);
 const Entry* unbarring_of(const Log& log, const PeerId& id);
 Place place_of(const Log& log, const PeerId& id);

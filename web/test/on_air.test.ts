@@ -110,7 +110,7 @@ test("a tab that is left on the air", async (t) => {
     tap.toPage = (message) => message;
   });
 
-  await t.test("nor when a chair has stopped its devices, and relented, while it was cut off", async () => {
+  for (const place of ["line", "presenter"]) await t.test(`nor when a chair has stopped its devices, and relented (${place}), while it was cut off`, async () => {
     await goOnAir();
     const chair = (...order: string[]) => tidemesh(state, "chair", ...order);
     let latest: Buffer | undefined;
@@ -126,7 +126,7 @@ test("a tab that is left on the air", async (t) => {
     await chair("mute", ADA.name);
     await chair("unmute", ADA.name);
     await chair("camera", ADA.name, "barred");
-    await chair("camera", ADA.name, "line");
+    await chair("camera", ADA.name, place);
     const after = await stateAfter("After");
     assert.ok((await button(ada, "Mute").isVisible()) && (await button(ada, "Stop camera").isVisible()));
     tap.toPage = (message) => message;
