@@ -298,6 +298,10 @@ void Gossip::suspect(Instant now, Peer peer) {
     spread_rumour(now, directory_.entry(peer).rumour(), std::nullopt);
 }
 
+void Gossip::tell_of_suspicion(Peer outsider) {
+  links_.send(outsider, Have{{directory_.entry(outsider).rumour()}});
+}
+
 void Gossip::handle_timeout(Instant now) {
   if (now >= self_.next_wake()) publish(now);
   if (now >= flush_at_) flush(now);

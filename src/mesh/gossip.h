@@ -44,6 +44,8 @@ class Gossip {
   // news.
   void ask_after(std::span<const Peer> missed);
   void suspect(Instant now, Peer peer);
+  // An outsider gets no gossip, but must be able to refute what is said of itself.
+  void tell_of_suspicion(Peer outsider);
   // Signs and sends this node's own announcement. handle_timeout() does so whenever one is due.
   void publish(Instant now);
 

@@ -60,7 +60,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       seeker(invitation, self.run(), directory, links, greeter, handshakes, secrets.next_u64(), now),
       vetting(self, directory, links, knocker, reachability),
       gossip(self, directory, links, vetting, counters, secrets.next_u64(), now),
-      vigil(self.run(), directory, links, dialer, gossip, now),
+      vigil(self, directory, links, dialer, gossip, now),
       survey(self.run(), directory, links, knocker, dialer, reachability),
       neighbourhood(self, directory, links, dialer, survey, secrets.next_u64(), now),
       load_probe(directory, links, budgets, static_cast<uint32_t>(self.run())) {

@@ -14,6 +14,11 @@ constexpr Duration kMostPatience = 320s;
 // Nobody watches the successor of a silent member, so this node takes that over.
 constexpr Duration kTakeOverAfter = 1500ms;
 constexpr size_t kMaxSuccessors = 12;
+// One of them may be the outsider's door. More would only show it more of the members.
+constexpr size_t kKeepers = 2;
+// An idle link costs 1 kbit/s, so a crowd of outsiders gets a twentieth of a keeper's upload.
+constexpr Rate kUploadForAnOutsider = Rate::from_kbps(20);
+constexpr size_t kOutsidersAlwaysKept = 32;
 // Long enough for a call to have ended and the next to have begun.
 constexpr Duration kLongSleep = 30s;
 constexpr Duration kSuspectsKept = 15s;
@@ -30,12 +35,13 @@ void Vigil::handle_timeout(Instant now) {
   watch_successors(now);
   if (now < sweep_at_) return;
   sweep_at_ = now + kSweepEvery;
+  keep_outsiders(now);
   sweep(now);
 }
 
 void Vigil::watch_successors(Instant now) {
   const Directory::ByRun& ring = directory_.by_run();
-  auto next = ring.upper_bound(own_run_);
+  auto next = ring.upper_bound(self_.run());
   // An outsider watches nobody, so the walk goes on past it.
   size_t members_left = kMaxSuccessors, outsiders_left = kMaxSuccessors;
   for (size_t step = 0; step < ring.size() && members_left > 0; ++step, ++next) {
@@ -54,6 +60,31 @@ void Vigil::watch_successors(Instant now) {
   }
 }
 
+// An outsider knows of no members to turn to, and once its last link has gone no knock gets past its NAT. So
+// the last few members before it on the ring, of those that can, keep a link to it.
+void Vigil::keep_outsiders(Instant now) {
+  const Directory::ByRun& ring = directory_.by_run();
+  auto next = ring.upper_bound(self_.run());
+  size_t room =
+      std::max(kOutsidersAlwaysKept, static_cast<size_t>(self_.member().strength / kUploadForAnOutsider));
+  std::map<Reach, size_t> passed;
+  for (size_t step = 0; step < ring.size() && room > 0 && passed[Reach::open] < kKeepers; ++step, ++next) {
+    if (next == ring.end()) next = ring.begin();
+    const Peer peer = next->second;
+    if (!directory_.entry(peer).is_living()) continue;
+    if (!links_.is_outsider(peer)) {
+      ++passed[directory_.reach(peer)];
+      continue;
+    }
+    size_t nearer = 0;
+    for (const auto& [reach, count] : passed)
+      nearer += reaches_allow_link(reach, directory_.reach(peer)) ? count : 0;
+    if (nearer >= kKeepers || !dialer_.could_link(peer)) continue;
+    dialer_.want(now, peer);
+    --room;
+  }
+}
+
 void Vigil::sweep(Instant now) {
   std::vector<Peer> dead;
   for (const Peer peer : directory_.members()) {
@@ -61,11 +92,12 @@ void Vigil::sweep(Instant now) {
     const Member& member = entry.announcement.member;
     const bool up = links_.view(peer).up;
     if (entry.rumour().suspected) {
+      if (up && links_.is_outsider(peer)) gossip_.tell_of_suspicion(peer);
       if (!up && now > entry.suspected_at + (is_source(member) ? kSuspectedSourcesKept : kSuspectsKept))
         dead.push_back(peer);
     } else if (entry.announcement.stage == Announcement::Stage::arriving) {
       if (!links_.address(peer)) dead.push_back(peer);
-    } else if (member.reach == Reach::symmetric && std::ranges::count(member.anchors, own_run_) > 0) {
+    } else if (member.reach == Reach::symmetric && std::ranges::count(member.anchors, self_.run()) > 0) {
       watch(now, peer, up);
     } else if (links_.is_outsider(peer) && (up || watched_.contains(peer))) {
       // It is told of no members, so only those whom it has reached can tell whether it is still there.
@@ -95,7 +127,7 @@ Duration Vigil::watch(Instant now, Peer peer, bool alive) {
 bool Vigil::has_living_anchor(const Member& member) const {
   return std::ranges::any_of(member.anchors, [&](RunTag run) {
     const std::optional<Peer> anchor = directory_.find(run);
-    return run == own_run_ || (anchor && !directory_.entry(*anchor).rumour().suspected);
+    return run == self_.run() || (anchor && !directory_.entry(*anchor).rumour().suspected);
   });
 }
 

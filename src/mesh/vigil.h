@@ -11,8 +11,9 @@ namespace tidemesh {
 // refutes. This is the slow path: routing goes by its links, and never waits for it.
 class Vigil {
  public:
-  Vigil(RunTag own_run, Directory& directory, const Links& links, Dialer& dialer, Gossip& gossip, Instant now)
-      : own_run_(own_run),
+  Vigil(const OwnAnnouncement& self, Directory& directory, const Links& links, Dialer& dialer, Gossip& gossip,
+        Instant now)
+      : self_(self),
         directory_(directory),
         links_(links),
         dialer_(dialer),
@@ -31,12 +32,13 @@ class Vigil {
   };
 
   void watch_successors(Instant now);
+  void keep_outsiders(Instant now);
   void sweep(Instant now);
   // Returns for how long it has shown no sign of life.
   Duration watch(Instant now, Peer peer, bool alive);
   bool has_living_anchor(const Member& member) const;
 
-  RunTag own_run_;
+  const OwnAnnouncement& self_;
   Directory& directory_;
   const Links& links_;
   Dialer& dialer_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "meeting/meeting.h"
 #include "meeting/rig.h"
@@ -27,6 +28,9 @@ class Gathering : public testing::Test {
     int side = 0;       // of a cut
     int64_t clock_ahead = 0;
     const Machine* out_of_reach = nullptr;
+    const Machine* only_door = nullptr;  // otherwise its link names all others
+    bool firewalled = false;             // it hears only those that it has sent to
+    std::set<Address> sent_to;
 
     Address address() const { return Address::v4(0xc6120001u + number, 7400); }
     PeerId id() const { return Identity{Seed{number, 1}}.id(); }
@@ -47,7 +51,8 @@ class Gathering : public testing::Test {
     Invitation link{.secret = kSecret};
     link.ticket = ticket;
     for (const Machine& other : machines) {
-      if (&other != &machine) link.doors.push_back(other.address());
+      if (machine.only_door ? &other == machine.only_door : &other != &machine)
+        link.doors.push_back(other.address());
     }
     Config config{today() + static_cast<Date>(machine.clock_ahead), machine.disk};
     if (machine.number == 0) config.organiser_key = kOrganiserKey;
@@ -61,6 +66,7 @@ class Gathering : public testing::Test {
         for (Machine& to : machines) {
           if (to.address() != datagram.to || !to.run || to.asleep || to.side != from->side) continue;
           if (to.out_of_reach == from || from->out_of_reach == &to) continue;
+          if (to.firewalled && !to.sent_to.contains(from->address())) continue;
           to.run->mesh.handle_datagram(now, now, from->address(),
                                        MutableBytes{datagram.bytes}.first(datagram.size));
           while (to.mute && to.run->mesh.poll_letter()) {
@@ -94,7 +100,10 @@ class Gathering : public testing::Test {
     while (const std::optional<MeshEvent> event = mesh.poll_event()) machine->handle(now, *event);
     machine->take_change();
     if (!machine.mute && now >= machine->next_wake()) machine->handle_timeout(now);
-    for (Datagram out; mesh.poll_transmit(now, out);) in_flight_.emplace_back(&machine, out);
+    for (Datagram out; mesh.poll_transmit(now, out);) {
+      if (machine.firewalled) machine.sent_to.insert(out.to);
+      in_flight_.emplace_back(&machine, out);
+    }
     if (!machine->has_unsaved()) return;
     const Meeting::Unsaved unsaved = machine->take_unsaved();
     Writer{machine.disk}.bytes(unsaved.records);

@@ -1,0 +1,19 @@
+# Those who waited behind a firewall were stranded when their only door left
+
+**How it showed.** Eight waited behind stateful firewalls, by a link that named one door. That member left. A second chair admitted them all, and 90 s later two to six still waited.
+
+**Cause.** An outsider is told of no members, so it can knock only at its door. A member's knock gets past its firewall only by way of somebody who has a link to it.
+On the ring of runs a member linked only to the first outsider after it, and that member could be the door itself. So half of them had no second link.
+
+**Fix.** The two members before an outsider on the ring, of those that can link to it, keep a link to it (`Vigil::keep_outsiders`). When one goes, the next reaches it by way of the other. It is sent no list and no addresses.
+
+**A sibling.** A member that was cut off for over 10 s suspected the outsiders that it watched. They get no gossip, so they never refuted that, and vanished from the chairs' lists while they still waited.
+Now whoever has a link to an outsider tells it of a suspicion about itself, and of nothing else.
+
+**Tests.** `WaitingBehindFirewalls.*`.
+
+**Cost.** An outsider's node meets three members at first, where it met one or two. Members that come back from a cut link to it too, as they did before: after eight of ten had been cut off in turn, it had met 5 to 9 of them, where it met 5 to 7.
+Each link costs 1 kbit/s. A member seeks no more of them than take a twentieth of its upload, or 32 if that is more, so in a larger crowd some still depend on their door.
+So does somebody whose door goes in their first seconds, or who is behind a symmetric NAT when no other member is open. They need a fresh link.
+
+**Found by** a tester of the meeting's record, with real processes. The sibling was found by its fixer, while reading the code.
