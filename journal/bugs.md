@@ -101,6 +101,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [name-looks-vouched](bug-name-looks-vouched.md): A name could look vouched for in `tidemesh chair`.
 - [damage-untold](bug-damage-untold.md): A damaged `meeting` file stopped `join`, and a destroyed log was never mentioned.
 - [crashed-waiters-stay](bug-crashed-waiters-stay.md): People who crashed in the waiting room stayed listed as waiting.
+- [stranded-waiters](bug-stranded-waiters.md): Those who waited behind a firewall were stranded when their only door left.
 - [no-reporter-beyond-a-cut](bug-no-reporter-beyond-a-cut.md): A lock in a partition put out those who had joined beyond it, if both chairs were on one side.
 - [all-expired-by-one-clock](bug-all-expired-by-one-clock.md): A member whose clock was ahead put itself and all others out, though it heard a chair.
 - [cut-off-chat-silent](bug-cut-off-chat-silent.md): A node that was cut off printed its chat as if it were whole.
@@ -174,6 +175,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 ## Blackouts
 
 - [crowd-at-a-thin-door](bug-crowd-at-a-thin-door.md): A crowd that joined through thin doors saw nothing for 20 s.
+- [slow-after-a-blackout](bug-slow-after-a-blackout.md): When all restart at once, pictures are whole after 4 to 5 s, not 2 (open).
 - [false-open](bug-false-open.md): Members behind NATs passed for open, and never tested that again.
 - [false-dial-backs](bug-false-dial-backs.md): One member could misuse dial-backs to close every door.
 - [moved-with-no-door](bug-moved-with-no-door.md): A member that moves when no open member is left is never found again.

@@ -23,6 +23,7 @@ endfunction()
 foreach(scenario full-source rationed charge starved drowned-in-parity)
   known_breach(limits/${scenario} "3, starved" --threads 1)
 endforeach()
+known_breach(limits/blackout "3, slow recovery: at 14.3" --threads 1)
 
 # At full size, and so only where there are the cores for it.
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
