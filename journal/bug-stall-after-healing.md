@@ -23,7 +23,7 @@ The longest stall in a simulated meeting of 30, by the uplinks of the ten on one
 **Test.** `AHealedPartition.KeepsNobodyWhoHasTheOrders...`.
 
 **A cut in one direction.** Before this fix, `promises/check.py --seed 11101 --episodes partition` showed a node that caught up 2.25 to 2.5 s after the heal. Its cause was not traced.
-With the fix, 40 simulated cuts of that kind, in either direction and with lines of 1,500 kbit/s or more, had everybody serving within 0.8 s.
+With the fix, 40 simulated cuts of that kind, in either direction and with lines of 1,500 kbit/s or more, had everybody serving within 0.8 s. Three runs of that seed with real processes had within 0.6 s.
 
 **Cost.** The larger share, for those moments. On a thin line, chat starts to flow across the healed cut a little later.
 
