@@ -31,6 +31,13 @@ function takeLag(): number {
   return worst;
 }
 
+/** After a loss nothing is decoded until a key frame, whatever its age, so a stall then would show nothing. */
+const allLive = (page: Page) =>
+  eventually(
+    "every camera is live",
+    async () => (await page.locator('.tile[data-picture="live"]').count()) >= CAMERAS,
+  );
+
 test("at 150 ms", async (t) => {
   await spoilNetwork(t, LOSE_2_PERCENT);
   const footage = { video: await shoot("320x180", 30, 400) };
@@ -74,10 +81,12 @@ test("at 150 ms", async (t) => {
 
       await t.test("plays nothing late when the nodes or the page stall", async () => {
         for (const stallMs of [120, 160, 250]) {
+          await allLive(page);
           for (const { child } of offices) child.kill("SIGSTOP");
           await sleep(stallMs);
           for (const { child } of offices) child.kill("SIGCONT");
           await judge(page, 10);
+          await allLive(page);
           await page.evaluate((ms) => {
             for (const until = performance.now() + ms; performance.now() < until; );
           }, stallMs);
