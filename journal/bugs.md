@@ -112,6 +112,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [mimic](bug-mimic.md): A member's frames were played in another's name.
 - [impostor](bug-impostor.md): `watch ID` gave whoever had taken that id for a name.
 - [on-air-after-outage](bug-on-air-after-outage.md): After a long outage of the network, a camera and microphone went back on the air.
+- [wrong-company](bug-wrong-company.md): The page misjudged whether anybody else was still in the meeting.
 - [unmuted-while-away](bug-unmuted-while-away.md): A microphone that was muted and unmuted during a break came back on.
 - [on-air-unasked](bug-on-air-unasked.md): A tab put its camera, microphone and screen on the air unasked.
 - [hidden-namesake](bug-hidden-namesake.md): `appoint NAME` could make an unseen stranger a chair.
@@ -145,6 +146,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [doors](bug-doors.md): Somebody who was locked out was told the members' addresses.
 - [roll-shown](bug-roll-shown.md): Somebody who was shut out could read the ids of those who were in.
 - [endless-announcements](bug-endless-announcements.md): One member that kept announcing itself took 1.7% of everybody's uplink.
+- [shared-allowance](bug-shared-allowance.md): One member's endless announcements held up another's.
 
 ## Late or wrong frames
 
@@ -162,11 +164,13 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [old-sps](bug-old-sps.md): `publish --h264` gave a new sender the last one's parameters.
 - [refused-screen](bug-refused-screen.md): A screen share that the node refused hid a camera, and blanked every recording.
 - [sound-lags-for-good](bug-sound-lags-for-good.md): After a feed had stalled once, a recording's sound stayed seconds behind its picture.
+- [batched-sound-cut](bug-batched-sound-cut.md): `watch` and `record` left out most of the sound that came in batches.
 - [feed-dated-early](bug-feed-dated-early.md): After a stall of under a second, a feed's frames were dated that much too early.
 - [own-speech](bug-own-speech.md): `watch --speech` at the node that sent the speech waited for ever.
 - [old-screen-recorded](bug-old-screen-recorded.md): A recording began a new screen share with the last picture of the one before.
 - [guest-misses-uncounted](bug-guest-misses-uncounted.md): A guest did not count the frames of a long gap as missed.
 - [old-screen](bug-old-screen.md): A new screen share began with the last picture of the one before.
+- [old-camera](bug-old-camera.md): A camera that came back into a recording began with its old picture.
 - [script-not-fetched](bug-script-not-fetched.md): A microphone or a screen that was turned on while the node was down showed as on, and sent nothing.
 - [own-gap](bug-own-gap.md): A client that watched its own node was not told of skipped frames.
 - [numbers-used-up](bug-numbers-used-up.md): Catching up used up frame numbers, so a stream did not count from 0.
@@ -200,6 +204,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [probes-over-the-cap](bug-probes-over-the-cap.md): Long probes took a node over the cap that it was given, around a stall or a restart.
 - [overrun-lines](bug-overrun-lines.md): A line that shrinks untold, or is a token bucket, is overrun.
 - [line-forgotten](bug-line-forgotten.md): A node that restarted believed its cap again, and overran a line that it had measured.
+- [remembered-line-sticks](bug-remembered-line-sticks.md): A thin line that was remembered kept a camera at its floor for good.
 - [shallow-lines-overrun](bug-shallow-lines-overrun.md): A thin line with hardly any buffer was overrun tenfold, for good.
 - [own-queue-shared](bug-own-queue-shared.md): A node took its own queue for another's transfer, and overran its line sevenfold.
 - [loss-or-overflow](bug-loss-or-overflow.md): A link that lost half was taken for a full one, and a full one for a link that loses.

@@ -8,6 +8,7 @@
 namespace tidemesh {
 namespace {
 
+constexpr Duration kBurstOfChanges = OwnAnnouncement::kLastingSpacing * OwnAnnouncement::kBurst;
 using Stage = Announcement::Stage;
 
 constexpr Duration kFlushEvery = 15ms;
@@ -158,15 +159,15 @@ void Gossip::learn(Instant now, Peer from, Announcement announcement) {
   if (before && announcement.exposes(before->announcement)) before = nullptr;
   if (before && before->announcement.version >= announcement.version) return;
   // Every change costs every member a signature check, whichever link it comes by.
-  Allowance& changes = changes_[scramble(static_cast<uint32_t>(run) + salt_) % changes_.size()];
-  if (before && !changes.has(now)) return;
+  const uint64_t key = scramble(static_cast<uint32_t>(run) + salt_);
+  if (const auto changes = changes_.find(key);
+      before && changes != changes_.end() && !changes->second.has(now))
+    return;
   if (announcement.stage == Stage::arriving || !announcement.is_authentic(self_.meeting())) {
     ++counters_.bad_messages;
     return;
   }
-  if (before)
-    changes.spend(now, OwnAnnouncement::kLastingSpacing,
-                  OwnAnnouncement::kLastingSpacing * OwnAnnouncement::kBurst);
+  if (before) changes_[key].spend(now, OwnAnnouncement::kLastingSpacing, kBurstOfChanges);
   if (announcement.member.id == self_.member().id) {
     self_.succeed({run, announcement.version});
     return directory_.bury(now, {std::move(announcement)});
@@ -306,6 +307,7 @@ void Gossip::handle_timeout(Instant now) {
   if (now >= self_.next_wake()) publish(now);
   if (now >= flush_at_) flush(now);
   if (now < compare_at_) return;
+  std::erase_if(changes_, [&](const auto& each) { return each.second.next() + kBurstOfChanges < now; });
   compare_at_ = now + (now < news_at_ + kNewsIsLateFor ? kCompareAfterNews : kCompareEvery);
   std::vector<Peer> peers = partners(now);
   if (self_.is_present() && !has_strong_partner(now)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 
 #include "mesh/own_announcement.h"
 #include "mesh/vetting.h"
@@ -85,7 +86,7 @@ class Gossip {
   Random random_;
   Wishes wishes_;
   uint64_t salt_ = random_();
-  std::array<Allowance, 512> changes_;  // by a hash of the run
+  std::unordered_map<uint64_t, Allowance> changes_;  // of those that have changed lately, by the salted run
   std::vector<News> news_;
   std::vector<RunTag> reserved_;
   std::vector<RunTag> owned_;

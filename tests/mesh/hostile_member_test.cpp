@@ -238,6 +238,32 @@ TEST_F(HostileMember, AnnouncingItselfWithoutEndCostsTheOthersLittle) {
   EXPECT_LT(share_of_upload_in(1, 3s, flicker), 0.01);
 }
 
+TEST_F(HostileMember, ItsEndlessAnnouncementsHoldUpNobodyElses) {
+  std::vector<size_t> honest;
+  for (size_t more = 0; more < kMembers; ++more) network.add({.access = 1ms});
+  for (size_t host = 0; host < network.size(); ++host) {
+    if (host != kLiar) honest.push_back(host);
+  }
+  network[kLiar].wants.insert(honest.begin(), honest.end());
+  network.run_for(12s);
+  bool on = false;
+  const auto flicker = [&] {
+    liar().self.set_tracks(on = !on, false);
+    liar().self.publish(network.clock(kLiar));
+    for (const size_t host : honest) say(host, liar().self.announced());
+  };
+  every(50ms, 5s, flicker);
+  for (const size_t host : honest) network[host].mesh->set_tracks(network.clock(host), true, true);
+  every(50ms, 700ms, flicker);
+  for (const size_t host : honest) {
+    for (const size_t other : honest) {
+      if (host == other) continue;
+      EXPECT_TRUE(network[host].mesh->member(network.peer(host, other).value()).microphone)
+          << host << " " << other;
+    }
+  }
+}
+
 TEST_F(HostileMember, AnHonestOneThatKeepsChangingIsStillUpToDateEverywhere) {
   bool on = false;
   every(20ms, 10s, [&] { network[7].mesh->set_tracks(network.clock(7), on = !on, false); });
