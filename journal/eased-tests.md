@@ -49,3 +49,5 @@ Some tests had been too weak from the start.
 | `page.guest_gallery` | for 90% of each camera, beside 98% of all. It has only 50 frames of each. |
 | `page.deadline`, which is new | that a member's page and a guest's play 98% of each camera at 150 ms, and nothing late when they or their nodes stall. The other tests of the page keep their 2,000 ms. |
 | `run.SmallCall`, `run.Accidents` | for all four promises. A run that is not valid is listed as skipped, and never passes. The accidents are simulated too. |
+
+Later, a tester found that `page.deadline` passed a guest's page with no deadline checks: each stall came while a lost frame kept the cameras from being decoded. It now stalls only while every camera is live, and fails that page.
