@@ -10,4 +10,6 @@
 
 **Cost.** Somebody who is left with only nodes that watch or relay, when the last person has gone, has their devices turned off once. People who are cut off together are still in a meeting with each other, and stay on.
 
+**Still open.** If nobody else has taken part, one node on the same side of a cut passes for the meeting (`known.company-of-nodes`). Going by the share of nodes that are left would turn a speaker off when an audience leaves.
+
 **Found by** a tester of the media fixes.
