@@ -476,6 +476,7 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
 
 void Meeting::set_signal(Instant now, Signal::Kind kind, bool on) {
   author_.set_signal(kind, on);
+  author_.note_absence(moment(now), !is_admitted());
   author_.restate(moment(now), standing(now) == Standing::admitted && catch_up_.done());
   follow_log(now);
   review_cameras();

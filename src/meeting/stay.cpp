@@ -21,8 +21,12 @@ void Stay::look_around(Instant now, Date today, bool is_alone, bool is_shut_out)
   if (leap_ && now > leap_->now + kSleepShowsWithin) leap_.reset();
   if (leap_ && disturbed_at_ + kLongestLapse >= leap_->now) settle();
 
-  if (is_shut_out && !shut_out_) shut_out_ = at;
+  if (is_shut_out && !shut_out_) {
+    shut_out_ = at;
+    was_in_ = !has_ended_;
+  }
   if (is_shut_out && now >= shut_out_->now + kShutOutAfter) end(shut_out_->today);
+  if (!is_shut_out && shut_out_ && was_in_ && today < shut_out_->today + kLongestAbsence) has_ended_ = false;
   if (!is_shut_out) shut_out_.reset();
 
   if (is_alone && !alone_) alone_ = at;

@@ -11,7 +11,7 @@ namespace tidemesh::meeting {
 inline constexpr Date kLongestAbsence = 5 * 60'000;
 
 // When this node's own visit began, and whether it has ended though the node runs on: it has slept or been
-// cut off for long, or has been shut out. If it comes back after that, it pays another visit.
+// cut off for long, or is shut out. If it comes back after long, it pays another visit.
 class Stay {
  public:
   // Call several times a second.
@@ -42,6 +42,7 @@ class Stay {
   std::optional<Moment> looked_;
   std::optional<Moment> leap_;  // when its date leapt, and from what
   std::optional<Moment> shut_out_;
+  bool was_in_ = false;  // until then
   std::optional<Moment> alone_;
   Instant disturbed_at_ = kLongAgo;  // when it last stood still, or had no link
   Date found_company_ = 0;           // after it had long had none

@@ -190,8 +190,19 @@ TEST_F(AnAbsence, BehindALongCutEndsAVisit) {
   expect_two_visits(went);
 }
 
-TEST_F(AnAbsence, ByARemovalEndsAVisit) {
+TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackIsPartOfOneVisit) {
+  remove();
+  order(Action::Verb::admit);
+  run_for(40s);
+  for (Machine& each : machines) {
+    ASSERT_EQ(rows(each).size(), 1u);
+    EXPECT_EQ(rows(each)[0].left, 0u);
+  }
+}
+
+TEST_F(AnAbsence, ByALongRemovalEndsAVisit) {
   const Date went = remove();
+  run_for(5min);
   order(Action::Verb::admit);
   expect_two_visits(went);
 }
