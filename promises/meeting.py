@@ -23,6 +23,7 @@ WIDTH = 64  # kNodes in wan.cpp
 RULES = """table ip wan {
   chain out {
     type filter hook output priority 0;
+    meta mark 1 accept
     udp sport 7401 udp sport set 7400 accept
     udp dport 7400 udp dport set 7401
   }
