@@ -1,6 +1,6 @@
-// A member, or a chair, who sends any letters and signs any entries; and any bytes as a saved log. The honest
-// node must not crash, must take no order from one who does not chair, and must be able to load what it
-// saves.
+// A member, or a chair, who sends any letters and signs any entries; and any bytes or records in a saved log.
+// The honest node must not crash, must take no order from one who does not chair, and must be able to load
+// what it saves.
 
 #include "meeting/meeting.h"
 
@@ -17,7 +17,10 @@ const Seed kAttacker{2};
 constexpr Date kToday = 1'800'000'000'000;
 constexpr Duration kStep = 5ms;
 
-enum Step : uint8_t { letter, signed_entry, saved_log, kSteps };
+enum Step : uint8_t { letter, signed_entry, saved_log, saved_record, kSteps };
+
+// In an input, this stands for the term of the attacker's appointment.
+constexpr Stamp kPresentTerm = 1;
 
 struct Host {
   Host(const Seed& identity, const Invitation& invitation, Config config, Instant now)
@@ -48,6 +51,13 @@ Bytes bytes_of(const Entry& entry) {
   return bytes;
 }
 
+Stamp present_term(const Log& log) {
+  for (const Entry& entry : log.between({kTopic<Appointment>}, {kTopic<Appointment> + 1})) {
+    if (entry.as<Appointment>()->who == Identity{kAttacker}.id()) return entry.stamp;
+  }
+  return 0;
+}
+
 // `words` are a stamp and a body, as in an entry.
 std::optional<Entry> sign(ByteView words, const Log& log) {
   Bytes padded(sizeof(PeerId));
@@ -56,7 +66,24 @@ std::optional<Entry> sign(ByteView words, const Log& log) {
   Reader in{padded};
   const Entry entry = Entry::read(in);
   if (!in.ok()) return std::nullopt;
-  return Entry::sign(Identity{kAttacker}, log.key(), entry.stamp, entry.body, entry.term);
+  return Entry::sign(Identity{kAttacker}, log.key(), entry.stamp, entry.body,
+                     entry.term == kPresentTerm ? present_term(log) : entry.term);
+}
+
+// With a good checksum, which blind changes to a file never have.
+void append_body(Bytes& file, const Key& meeting, ByteView body) {
+  Writer out{file};
+  out.u16(static_cast<uint16_t>(body.size()));
+  out.bytes(body);
+  out.bytes(ByteView{mac_of(meeting, body)}.first(sizeof(uint64_t)));
+}
+
+void restart_with(Bytes file, const Seed& secret, Instant now, Host& other) {
+  Host host{{1}, {secret}, {.date = kToday, .saved = std::move(file), .organiser_key = kOrganiserKey}, now};
+  for (const Duration pause : {5ms, 2000ms, 60'000ms}) host.take_turn(now += pause, other);
+  host.meeting.view(now);
+  host.meeting.attendance();
+  host.meeting.take_unsaved();
 }
 
 }  // namespace
@@ -80,6 +107,7 @@ void run(ByteView input) {
   if (chairs) TM_CHECK(honest.meeting.act(now, {Action::Verb::appoint, attacker_id}));
   const Log& log = honest.meeting.log();
   const uint64_t orders = log.hash(Section::orders);
+  Bytes odd_records;
   for (; !in.empty(); step()) {
     const uint8_t what = in.u8() % kSteps;
     const ByteView piece = read_piece(in);
@@ -87,6 +115,7 @@ void run(ByteView input) {
     if (const auto entry = what == signed_entry ? sign(piece, log) : std::nullopt)
       attacker.mesh.post(target, encode(Message{Pushed{*entry}}));
     if (Log scratch{secret}; what == saved_log) load_records(piece, scratch);
+    if (what == saved_record) append_body(odd_records, log.key(), piece);
   }
   TM_CHECK(chairs || log.hash(Section::orders) == orders);
   TM_CHECK(honest.meeting.view(now).people.front().chair);
@@ -96,9 +125,13 @@ void run(ByteView input) {
   if (chairs) TM_CHECK(honest.meeting.act(now, {Action::Verb::dismiss, attacker_id}));
   TM_CHECK(honest.meeting.act(now, {.verb = Action::Verb::mute, .all = true}) && all_muted(log));
   Log loaded{secret};
-  load_records(honest.meeting.take_unsaved().records, loaded);
+  Bytes file = honest.meeting.take_unsaved().records;
+  load_records(file, loaded);
   for (const Section section : {Section::orders, Section::signals, Section::chat, Section::visits})
     TM_CHECK(loaded.hash(section) == log.hash(section));
+  if (odd_records.empty()) return;
+  Writer{file}.bytes(odd_records);
+  restart_with(std::move(file), secret, now, attacker);
 }
 
 std::vector<Bytes> seeds() {
@@ -106,7 +139,8 @@ std::vector<Bytes> seeds() {
   const RollPage roll{2, 1, {fingerprint_of(victim)}};
   std::vector<Bytes> inputs;
   for (const uint8_t chairs : {0, 1}) {
-    for (const Stamp stamp : {kToday + 5000, kLatestStamp}) {
+    for (const auto& [stamp, term] :
+         {std::pair<Stamp, Stamp>{kToday + 5000, 0}, {kToday + 5000, kPresentTerm}, {kLatestStamp, 0}}) {
       Writer out{inputs.emplace_back(Bytes{chairs})};
       for (const Body& body : std::vector<Body>{Founding{},
                                                 Appointment{victim, false},
@@ -131,7 +165,7 @@ std::vector<Bytes> seeds() {
                                                 Tally{},
                                                 Dating{},
                                                 LostRemoval{victim}}) {
-        const Bytes whole = bytes_of({victim, stamp, body});
+        const Bytes whole = bytes_of({.author = victim, .stamp = stamp, .body = body, .term = term});
         out.u8(signed_entry);
         write_piece(
             out, ByteView{whole}.subspan(sizeof(PeerId), whole.size() - sizeof(PeerId) - sizeof(Signature)));
@@ -145,10 +179,20 @@ std::vector<Bytes> seeds() {
     out.u8(letter);
     write_piece(out, encode(message));
   }
-  Bytes file;
-  append_record(file, Log{secret_of(kOrganiserKey)}.key(), WasSent{1});
-  out.u8(saved_log);
-  write_piece(out, file);
+  const Stamp locked_at = kToday + 5000;
+  const Key key = Log{secret_of(kOrganiserKey)}.key();
+  for (const Record& record : std::vector<Record>{
+           Entry::sign(Identity{Seed{1}}, key, locked_at, Door{DoorMode::locked, RollPage{}}), WasSent{1},
+           Mark::keeps_sightings, Mark::chat_rush_ended, Mark::doubts_follow, OpenRoll{locked_at, kToday},
+           OpenLink{{locked_at, kToday}, victim}, HeardOut{kToday, victim},
+           SavedDoubt{{Identity{kAttacker}.id(), RunTag{1}, 1, true}, false, locked_at}}) {
+    Bytes file;
+    append_record(file, key, record);
+    out.u8(saved_log);
+    write_piece(out, file);
+    out.u8(saved_record);
+    write_piece(out, ByteView{file}.subspan(2, file.size() - 2 - sizeof(uint64_t)));
+  }
   return inputs;
 }
 

@@ -72,6 +72,7 @@ class Meeting {
       case 0:
         return wait(in.u8() * in.u8() * 300us);
       case 1:
+        if (action & 16) return attacker_.greeter.dial_back(any_run(in), address_of(victim), now_);
         return attacker_.greeter.knock(any_run(in), address_of(victim));
       case 2:
       case 3:
@@ -170,6 +171,19 @@ void run(ByteView input) {
   meeting.wait(500ms);
 }
 
-std::vector<Bytes> seeds() { return noise(16, 300); }
+std::vector<Bytes> seeds() {
+  constexpr uint8_t kSay = 12;
+  std::vector<Bytes> inputs = noise(16, 300);
+  Writer out{inputs.emplace_back()};
+  for (const MeshMessage& message : std::vector<MeshMessage>{
+           AskLoad{10ms, Rate::from_kbps(1000)}, Load{.wants_echo = true}, LoadEcho{}, Probing{1s}, Probed{},
+           WallReading{1s}, Runaway{0.01}, DialBack{DialBack::asked}, DialBack{DialBack::sent},
+           DialBack{DialBack::arrived, Instant{1s}}}) {
+    out.u8(kSay);
+    write_piece(out, encode(message));
+    out.bytes(Bytes{0, 50, 50});  // a wait
+  }
+  return inputs;
+}
 
 }  // namespace tidemesh::fuzz

@@ -46,7 +46,10 @@ std::vector<Bytes> seeds() {
   inputs.push_back(encode(Announcement{.member = {.run = RunTag{1}, .name = "a"}, .addresses = {Address{}}}));
   inputs.push_back(encode(Announcement{
       .member = {.run = RunTag{1}}, .version = kEarned, .earlier_runs = {RunTag{2}}, .proof = 1}));
+  inputs.push_back(encode(DialBack{DialBack::arrived, Instant{1s}}));
   inputs.push_back(written(SubscribeByKey{}));
+  inputs.push_back(written(Quiet{{{StreamId{1}, 1}}}));
+  inputs.push_back(written(Flowing{{StreamId{1}}}));
   inputs.push_back(written(Feed{.live = true, .path = {RunTag{1}}}));
   return inputs;
 }
