@@ -7,7 +7,7 @@ under the same run, the visitor was sent all media and the list of members, and 
 
 **Fix.** All that a guest is granted goes through `Mesh::guest(run, key)`. Runs come from a `SecretSource`.
 
-**Tests.** `ClaimedRuns.SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn` and `ClaimedRuns.AGuestsRunDoesNotFollowFromItsHosts`.
+**Tests.** `AnyClaims.SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn` and `ClaimedRuns.AGuestsRunDoesNotFollowFromItsHosts`.
 
 **Cost.** None.
 

@@ -86,7 +86,12 @@ struct EqualClaims : ClaimedRuns {
   EqualClaims() : ClaimedRuns(false) {}
 };
 
-TEST_F(EqualClaims, SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn) {
+struct AnyClaims : ClaimedRuns, testing::WithParamInterface<bool> {
+  AnyClaims() : ClaimedRuns(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Earned, AnyClaims, testing::Bool());
+
+TEST_P(AnyClaims, SomebodyWhoIsLockedOutGetsNothingUnderTheRunOfOneWhoIsIn) {
   Guest& eve = guests.emplace_back(kSecret, 0);
   const guest::Arrive arrival = eve.greet(now, *nodes[1]);
   claim(made_up, eve.pass.run);
@@ -205,7 +210,7 @@ TEST_F(EqualClaims, AGuestAlsoMovesIfTheClaimComesOnlyWithTheNodeThatItMisled) {
   EXPECT_EQ(guest.verdict, Verdict::no_room);
 }
 
-TEST_F(EqualClaims, ButNotIfTheOnlyNewcomerIsTheLiar) {
+TEST_P(AnyClaims, AGuestDoesNotMoveIfTheOnlyNewcomerIsTheLiar) {
   Guest& guest = add(1, true);
   run_for(12s);
   start(kLiar);
@@ -230,7 +235,7 @@ TEST_F(EqualClaims, AGuestMovesIfANewcomerWasToldOfAnotherNodeWithItsRun) {
 }
 
 // The others refuse the made-up node, so its directory never matches theirs.
-TEST_F(EqualClaims, ANodeThatIsKeptFromAgreeingWithAnybodyStillComesToProtectGuests) {
+TEST_P(AnyClaims, ANodeThatIsKeptFromAgreeingWithAnybodyStillComesToProtectGuests) {
   claim(Identity{Seed{3, 98}}, RunTag{12345});
   run_for(2s);
   join_misled(3, RunTag{12345});

@@ -253,14 +253,16 @@ TEST_F(Guests, AreToldWhereTheMembersAreOnlyIfTheyMayComeIn) {
   EXPECT_FALSE(waits.doors.empty());
 }
 
-// What a host would leave out for that guest, were so many more microphones on, once it has measured them.
+// What a host would leave out for that guest, were there so many more like that one, once it has measured
+// them.
 std::vector<std::pair<PeerId, Track>> shed_among_a_crowd(Instant now, const Visitor& guest, uint32_t count,
-                                                         bool silent) {
+                                                         Member each) {
   Mesh& mesh = guest.host->insides().mesh;
   std::vector<GuestMember> crowd;
   for (uint32_t number = 1; number <= count; ++number) {
-    const PeerId id{{static_cast<uint8_t>(number), static_cast<uint8_t>(number >> 8)}};
-    crowd.push_back({{.id = id, .run = RunTag{number}, .microphone = true, .silent = silent}, RunTag{9999}});
+    each.id = PeerId{{static_cast<uint8_t>(number), static_cast<uint8_t>(number >> 8)}};
+    each.run = RunTag{number};
+    crowd.push_back({each, RunTag{9999}});
   }
   std::ranges::copy(mesh.guests(), std::back_inserter(crowd));
   mesh.set_guests(crowd);
@@ -275,7 +277,7 @@ std::vector<std::pair<PeerId, Track>> shed_among_a_crowd(Instant now, const Visi
 TEST_F(Guests, LoseNoCameraOrSpeakerToSilentMicrophones) {
   const Guest& guest = add(1);
   run_for(2s);
-  const auto shed = shed_among_a_crowd(now, guest, 300, true);
+  const auto shed = shed_among_a_crowd(now, guest, 300, {.microphone = true, .silent = true});
   EXPECT_EQ(shed.size(), 46u);
   EXPECT_EQ(std::ranges::count(shed, chair().id(), &std::pair<PeerId, Track>::first), 0);
 }
@@ -283,15 +285,23 @@ TEST_F(Guests, LoseNoCameraOrSpeakerToSilentMicrophones) {
 TEST_F(Guests, AreSentAllOfThreeHundredMicrophonesAndACamera) {
   const Guest& guest = add(1);
   run_for(2s);
-  EXPECT_EQ(shed_among_a_crowd(now, guest, 300, false).size(), 0u);
+  EXPECT_EQ(shed_among_a_crowd(now, guest, 300, {.microphone = true}).size(), 0u);
 }
 
 TEST_F(Guests, AreToldOfTheStreamsThatAreBeyondTheirLimit) {
   const Guest& guest = add(1);
   run_for(2s);
-  const auto shed = shed_among_a_crowd(now, guest, 642, false);
+  const auto shed = shed_among_a_crowd(now, guest, 642, {.microphone = true});
   EXPECT_EQ(shed.size(), 3u);  // the chair's microphone is on too
   EXPECT_EQ(std::ranges::count(shed, Track::speech, &std::pair<PeerId, Track>::second), 3);
+}
+
+TEST_F(Guests, AreToldOfTheCamerasThatAreLeftOut) {
+  const Guest& guest = add(1);
+  run_for(2s);
+  const auto shed = shed_among_a_crowd(now, guest, 258, {.camera = true});
+  EXPECT_GE(shed.size(), 3u);
+  EXPECT_EQ(std::ranges::count(shed, Track::speech, &std::pair<PeerId, Track>::second), 0);
 }
 
 }  // namespace
