@@ -181,6 +181,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [crowd-at-a-thin-door](bug-crowd-at-a-thin-door.md): A crowd that joined through thin doors saw nothing for 20 s.
 - [slow-after-a-blackout](bug-slow-after-a-blackout.md): When all restart at once, pictures are whole after 4 to 5 s, not 2 (open).
 - [false-open](bug-false-open.md): Members behind NATs passed for open, and never tested that again.
+- [false-cone](bug-false-cone.md): In a small meeting, open members who were far apart were taken for cones.
 - [false-dial-backs](bug-false-dial-backs.md): One member could misuse dial-backs to close every door.
 - [moved-with-no-door](bug-moved-with-no-door.md): A member that moves when no open member is left is never found again.
 - [open-behind-long-memory](bug-open-behind-long-memory.md): Behind NATs with a long memory, a false verdict of open lasted.

@@ -34,6 +34,7 @@ class OwnAddress {
   // seen_at() and then the local ones; none until it has been seen.
   std::vector<Address> all() const;
   bool is_symmetric() const { return symmetric_; }
+  bool is_untranslated() const { return seen_at_ && is_local(*seen_at_); }
   bool is_sure(size_t observers) const;
   // Whether a datagram from there has come the way that one from the world at large would.
   bool is_outside(const Address& from) const;

@@ -18,6 +18,7 @@ constexpr int kTestRounds = 3;
 constexpr Duration kTestRoundEvery = 70ms;
 // A greeting that comes later than this still counts, but costs an announcement.
 constexpr Duration kLastRoundLasts = 140ms;
+constexpr Duration kLongestWaitForWitnesses = 1s;
 constexpr Duration kYouth = 2s;
 constexpr Duration kFirstTestPause = 1s;
 constexpr Duration kLookForWitnessesEvery = 20ms;
@@ -251,10 +252,27 @@ bool Reachability::is_linked_to_the_walled() const {
   });
 }
 
+Duration Reachability::longest_round_trip() const {
+  Duration longest{};
+  for (const Peer peer : links_.up()) longest = std::max(longest, links_.view(peer).rtt);
+  return longest;
+}
+
 void Reachability::test_filter(Instant now) {
   // The walled use ports that no earlier run can have sent to.
   if (greeted_in_doubt_ && is_linked_to_the_walled()) set_open(now);
   const bool finished = test_rounds_ == kTestRounds;
+  // A small meeting has no witnesses for a second test. So a node with no NAT, which is most likely open,
+  // waits for far ones, and does not go by those whose greetings could not have counted.
+  if (finished && filter_ == Reach::unknown && address_.is_untranslated() && !witnesses_.empty()) {
+    test_at_ = witnesses_asked_at_ + std::min(2 * longest_round_trip(), kLongestWaitForWitnesses);
+    if (now < test_at_) return;
+    std::erase_if(witnesses_, [&](Peer peer) {
+      return !directory_.is_listed(peer) ||
+             std::ranges::any_of(directory_.entry(peer).announcement.addresses,
+                                 [&](const Address& address) { return contacted_.contains(address); });
+    });
+  }
   // One that was open where it came from gets a second test: its witnesses may have moved along with it.
   const bool failed = finished && !witnesses_.empty() && !proven_open_here_;
   if (failed && (filter_ != Reach::open || (test_pause_ > kFirstTestPause && !is_linked_to_the_walled())))
@@ -272,6 +290,7 @@ void Reachability::test_filter(Instant now) {
   }
   for (const Peer witness : witnesses_) knocker_.knock_by_anchor(directory_.member(witness), test_rounds_);
   ++test_rounds_;
+  witnesses_asked_at_ = now;
   test_at_ = now + (test_rounds_ == kTestRounds ? kLastRoundLasts : kTestRoundEvery);
 }
 

@@ -62,6 +62,7 @@ class Reachability {
   void review_contacts(Instant now);
   void choose_witnesses();
   bool is_linked_to_the_walled() const;
+  Duration longest_round_trip() const;
   void test_filter(Instant now);
 
   RunTag own_run_;
@@ -94,6 +95,7 @@ class Reachability {
   int test_rounds_ = 0;
   Duration test_pause_;
   Instant test_at_;
+  Instant witnesses_asked_at_ = kLongAgo;
 };
 
 }  // namespace tidemesh

@@ -167,6 +167,39 @@ TEST(ForwardedPort, LetsEverybodyInAndIsFoundOpenByALaterNewcomer) {
   EXPECT_EQ(network[door].mesh->self().reach, Reach::open);
 }
 
+void expect_no_cones_far_apart(HostSpec spec) {
+  for (const Duration one_way : {30ms, 60ms, 100ms, 150ms}) {
+    for (const size_t members : {3, 4, 6, 12}) {
+      Network network{members};
+      for (size_t host = 0; host < members; ++host) {
+        spec.access = one_way / 2;
+        network.add(spec);
+        network.invitation.doors.resize(1);
+        network.run_for(1s);
+      }
+      network.run_for(10s);
+      for (size_t host = 0; host < members; ++host) {
+        EXPECT_NE(network[host].mesh->self().reach, Reach::cone)
+            << host << " of " << members << ", " << to_ms(one_way) << " ms apart";
+      }
+    }
+  }
+}
+
+// Here only hosts with IPv6 are seen at their own addresses.
+TEST(OpenMembers, AreNotTakenForConesInASmallMeetingFarApart) { expect_no_cones_far_apart({.ipv6 = true}); }
+
+TEST(OpenMembers, DISABLED_NorAreThoseWithForwardedPorts) { expect_no_cones_far_apart({}); }
+
+TEST(Firewalls, AreFoundInASmallMeetingFarApart) {
+  Network network;
+  for (int door = 0; door < 3; ++door) network.add({.access = 30ms, .ipv6 = true});
+  network.run_for(5s);
+  const size_t host = network.add({.access = 30ms, .nat = Reach::cone, .ipv6 = true});
+  network.run_for(30s);
+  EXPECT_EQ(network[host].mesh->self().reach, Reach::cone);
+}
+
 TEST(Moving, BehindAFirewallThatDropsDialBacksClosesNoDoor) {
   Network network;
   network.loss = 0;
