@@ -36,8 +36,12 @@ But a gateway that let one frame in 20 through (the lab's `drip`) was seldom qui
 A source can get one honest gateway passed over for 30 s, and two liars four. In overloaded meetings honest gateways are left too, which helped about as often as it harmed.
 Of 60 fresh chaos seeds, 47 held before and 47 with a first version. Of 40 more with this one, 32 held both before and after. A few harsh ones played up to 3% less or more, and one 16% less, which shaking shows to be its luck.
 
+**Attacked again.** A gateway that said it was overloaded or late was never asked about, since its price would move its viewers. It did not. With a load of 1.05 (the lab's `plead`), or a late age beside a good quote (`dawdle`), three that skimmed kept viewers to the end: 93% of frames were on time, and some pairs played 5%.
+Now an excuse lasts for 3 s, and a new one counts only after a second without. Both calls then play 99.9% from 6 s after the lies begin (`Cheats.SoIsOneThatSkims*`). The cost is that a gateway which really is overloaded for longer is asked about too, and left if others do better.
+Four sources that sent nothing and said that they did (`starve`) cost the other streams no frame.
+
 **Still open.** A gateway that owns to having frames is left in half a second, and these take up to twice that, or longer if the next is a cheat too. Witnesses are few when most viewers share the gateway.
-One that keeps back under one frame in twenty is not told from a lossy path. Nor is one that keeps back some from everybody, or that claims an overload and is left only by its price.
+One that keeps back under one frame in twenty is not told from a lossy path. Nor is one that keeps back some from everybody.
 Signed keep-alives from the source would need no witness, but would cost every viewer several signature checks a second for each silent microphone. They were not tried.
 
 **Found by** earlier work on the project. The review of b8965d0 listed it as known.

@@ -35,7 +35,8 @@ std::unique_ptr<Cheat> make_cheat(const std::string& how, Node::Insides node, In
       {"frameup", make_frameup}, {"amplify", make_amplify}, {"swallow", make_swallow},
       {"beg", make_beg},         {"boast", make_boast},     {"glut", make_glut},
       {"hush", make_hush},       {"flatter", make_flatter}, {"drip", make_drip},
-      {"skim", make_skim},       {"deny", make_deny},
+      {"skim", make_skim},       {"deny", make_deny},       {"plead", make_plead},
+      {"dawdle", make_dawdle},   {"starve", make_starve},
   };
   return makers.at(how)(node, now);
 }

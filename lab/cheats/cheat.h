@@ -77,6 +77,9 @@ std::unique_ptr<Cheat> make_hush(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_drip(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_skim(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_deny(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_plead(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_dawdle(Node::Insides node, Instant now);
+std::unique_ptr<Cheat> make_starve(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_glut(Node::Insides node, Instant now);
 std::unique_ptr<Cheat> make_flatter(Node::Insides node, Instant now);
 

@@ -52,11 +52,51 @@ class Drip : public Hush {
  public:
   using Hush::Hush;
 
- private:
+ protected:
   using Hush::pass;
   bool pass(Instant now, Peer to, const MediaRecord& record, MutableBytes as_written) override {
     const auto* symbol = std::get_if<Symbol>(&record);
     return (symbol && symbol->frame.number % kOf < kPassed) || Hush::pass(now, to, record, as_written);
+  }
+};
+using Skim = Drip<3, 4>;
+
+// Skims, and says that it is only just overloaded.
+class Plead : public Skim {
+ public:
+  using Skim::Skim;
+
+ private:
+  using Skim::pass;
+  bool pass(Instant now, Peer to, Message& message) override {
+    if (auto* feed = std::get_if<Feed>(&message)) feed->quote.load = 1.05f;
+    return Skim::pass(now, to, message);
+  }
+};
+
+// Skims, and says that frames reach it too late, while it quotes their true age.
+class Dawdle : public Skim {
+ public:
+  using Skim::Skim;
+
+ private:
+  using Skim::pass;
+  bool pass(Instant now, Peer to, Message& message) override {
+    if (auto* feed = std::get_if<Feed>(&message)) feed->age = config().invitation.deadline;
+    return Skim::pass(now, to, message);
+  }
+};
+
+// Sends nothing of its own streams, and tells whoever asks that it does, so that their gateways are blamed.
+class Starve : public Cheat {
+ public:
+  using Cheat::Cheat;
+
+ private:
+  using Cheat::pass;
+  bool pass(Instant, Peer, const MediaRecord& record, MutableBytes) override {
+    const auto* symbol = std::get_if<Symbol>(&record);
+    return !symbol || run_of(symbol->frame.stream) != mesh().self().run;
   }
 };
 
@@ -103,7 +143,19 @@ std::unique_ptr<Cheat> make_drip(Node::Insides node, Instant now) {
 }
 
 std::unique_ptr<Cheat> make_skim(Node::Insides node, Instant now) {
-  return std::make_unique<Drip<3, 4>>(node, now);
+  return std::make_unique<Skim>(node, now);
+}
+
+std::unique_ptr<Cheat> make_plead(Node::Insides node, Instant now) {
+  return std::make_unique<Plead>(node, now);
+}
+
+std::unique_ptr<Cheat> make_dawdle(Node::Insides node, Instant now) {
+  return std::make_unique<Dawdle>(node, now);
+}
+
+std::unique_ptr<Cheat> make_starve(Node::Insides node, Instant now) {
+  return std::make_unique<Starve>(node, now);
 }
 
 std::unique_ptr<Cheat> make_deny(Node::Insides node, Instant now) {

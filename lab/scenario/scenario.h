@@ -140,8 +140,8 @@ struct Flood {
 };
 // They are played in lab/cheats/.
 inline const std::vector<std::string> kWaysToCheat{
-    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast",
-    "beg",   "glut",  "hush",        "drip",    "flatter", "skim",    "deny",
+    "crowd", "forge", "impersonate", "frameup", "amplify", "swallow", "boast",  "beg",    "glut",
+    "hush",  "drip",  "flatter",     "skim",    "deny",    "plead",   "dawdle", "starve",
 };
 struct TurnCheat {
   std::string how;  // one of those

@@ -15,6 +15,9 @@ constexpr Duration kFetchedWithin = 2s;
 // margin.
 constexpr Duration kOutOfTouchAfter = 1200ms;
 constexpr Duration kFrozenAfter = 250ms;
+// A real overload has been met by then, by moves or by a cut.
+constexpr Duration kExcuseLasts = 3s;
+constexpr Duration kExcuseRenewedAfter = 1s;
 constexpr Duration kLateMargin = 25ms;
 // On a line that loses more, frames are missed whoever sends them.
 constexpr float kMostUsualLoss = 0.1f;
@@ -42,11 +45,18 @@ constexpr size_t kMostWithholders = 4;
 
 // One that owns to being late or overloaded loses its viewers by its price. And no other would do better if
 // this node is the one that is short of room.
-bool SecondOpinions::is_excused(const StreamRoute& stream) const {
+bool SecondOpinions::has_excuse(const StreamRoute& stream) const {
   const Feed& feed = stream.upstream->feed;
   const LinkView& link = context_.mesh.link(stream.upstream->peer);
   const Duration age = feed.age + link.rtt - link.base_rtt / 2;
   return feed.quote.load > 1 || age + stream.uncertainty >= context_.deadline;
+}
+
+// But an excuse costs nothing to make, and may be too slight to move anybody.
+bool SecondOpinions::is_excused(Instant now, const StreamRoute& stream) const {
+  const Upstream& upstream = *stream.upstream;
+  const bool is_new = now > upstream.excused_at + kExcuseRenewedAfter;
+  return has_excuse(stream) && (is_new || now < upstream.excused_since + kExcuseLasts);
 }
 
 SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& stream) const {
@@ -56,7 +66,7 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
       context_.mesh.is_on_site(upstream.peer))
     return Lack::none;
   // Across a cut, what others get on the source's side says little.
-  const bool excused = upstream.live() ? is_excused(stream) : context_.cut_off;
+  const bool excused = upstream.live() ? is_excused(now, stream) : context_.cut_off;
   if (!excused && !upstream.trunk &&
       now > std::max({stream.done_at, upstream.since, upstream.out_of_touch_at}) + kFetchedWithin)
     return Lack::all;
@@ -88,6 +98,8 @@ void SecondOpinions::review(Instant now) {
     Upstream& upstream = *stream.upstream;
     if (was_frozen || now - context_.mesh.link(upstream.peer).confirmed_at > kOutOfTouchAfter)
       upstream.out_of_touch_at = now;
+    if (has_excuse(stream) && now > std::exchange(upstream.excused_at, now) + kExcuseRenewedAfter)
+      upstream.excused_since = now;
     const Lack lack = lack_of(now, stream);
     if (lack == Lack::none) {
       upstream.inquiry = {};

@@ -23,7 +23,8 @@ class SecondOpinions {
  private:
   enum class Lack : uint8_t { none, some, all };
   Lack lack_of(Instant now, const StreamRoute& stream) const;
-  bool is_excused(const StreamRoute& stream) const;
+  bool has_excuse(const StreamRoute& stream) const;
+  bool is_excused(Instant now, const StreamRoute& stream) const;
   bool is_flowing(Instant now, const StreamRoute& stream, FrameNumber from) const;
   void accuse(Instant now, const StreamRoute& stream);
   void leave(Instant now, StreamRoute& stream);

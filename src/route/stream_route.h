@@ -129,6 +129,8 @@ struct Upstream {
     Instant belied_at = kNever;             // when a second one said so
   };
   Inquiry inquiry;
+  Instant excused_since = kLongAgo;  // it has said all the while that it is late or overloaded
+  Instant excused_at = kLongAgo;
   Instant out_of_touch_at = kLongAgo;
   Instant disbelieved_until = kLongAgo;
 

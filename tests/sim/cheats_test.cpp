@@ -115,6 +115,10 @@ TEST(Cheats, SoIsOneThatKeepsBackAQuarter) { expect_gateways_are_left("skim"); }
 
 TEST(Cheats, SoIsOneThatSaysItIsNotGettingTheStreams) { expect_gateways_are_left("deny"); }
 
+TEST(Cheats, SoIsOneThatSkimsAndPleadsAnOverload) { expect_gateways_are_left("plead"); }
+
+TEST(Cheats, SoIsOneThatSkimsAndSaysThatFramesReachItLate) { expect_gateways_are_left("dawdle"); }
+
 // As soon as one that owns to having their frames.
 TEST(Cheats, DISABLED_AGatewayThatSaysItsSourcesHavePausedIsSoonLeft) {
   const Scenario scenario = parse_scenario(fmt::format("{}how = 'hush'", kRelayedCall)).value();
