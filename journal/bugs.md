@@ -69,6 +69,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [attendance-rewritten](bug-attendance-rewritten.md): The attendance gave times of leaving that nobody had seen, and lacked some that were seen.
 - [ghosts](bug-ghosts.md): Somebody who left yesterday was recorded as leaving today.
 - [sleeper-attends-all-days](bug-sleeper-attends-all-days.md): A laptop that slept between calls was shown as present on the days that it missed.
+- [half-told-return](bug-half-told-return.md): A member who came back for a moment could lose its first visit, or that visit's end.
 - [removed-time-counted](bug-removed-time-counted.md): The attendance counted the time that somebody spent removed.
 - [guest-never-leaves](bug-guest-never-leaves.md): A guest whose host crashed stayed in the attendance for ever.
 - [old-visit-off-the-roll](bug-old-visit-off-the-roll.md): A lock shut out a relay that had run for over 12 hours and had just crashed.

@@ -31,10 +31,25 @@ std::vector<Attendee> attendees_of(auto&& visits, auto&& departures, const Prese
     const Date left =
         visit.left ? visit.left : end_by(std::ranges::subrange{first, end} | std::views::values, entry);
     attendees.push_back({entry.author, visit.run, visit.name, false, visit.arrived,
-                         left ? std::max(left, visit.arrived) : 0, visit.left != 0, entry.stamp});
+                         left ? std::max(left, visit.arrived) : 0, visit.left != 0, entry.stamp,
+                         visit.ended});
   }
   std::ranges::stable_sort(attendees, {}, &Attendee::arrived);
   return attendees;
+}
+
+void add_ended_visits(std::vector<Attendee>& rows) {
+  std::map<std::pair<PeerId, Date>, size_t> places;
+  for (size_t place = 0; place < rows.size(); ++place) places[{rows[place].id, rows[place].arrived}] = place;
+  for (size_t place = 0, end = rows.size(); place < end; ++place) {
+    if (!rows[place].ended) continue;
+    const Attendee by = rows[place];
+    const auto [found, is_new] = places.try_emplace({by.id, by.ended->arrived}, rows.size());
+    if (is_new) rows.push_back({by.id, {}, by.name, by.vouched, by.ended->arrived});
+    Attendee& row = rows[found->second];
+    if (row.left == 0 && by.ended->left != 0) row.left = std::max(by.ended->left, row.arrived);
+  }
+  std::ranges::stable_sort(rows, {}, &Attendee::arrived);
 }
 
 }  // namespace
@@ -58,6 +73,7 @@ std::vector<Attendee> one_row_each(std::vector<Attendee> attendees) {
   std::erase_if(attendees, [&](const Attendee& each) {
     return last[{each.id, each.arrived}].second != each.run;
   });
+  add_ended_visits(attendees);
   return attendees;
 }
 

@@ -14,11 +14,13 @@ struct Attendee {
   Date left = 0;  // zero if it is still there, or nobody saw it go
   bool said_goodbye = false;
   Stamp stamp = 0;  // of its owner's last word
+  std::optional<Visit::Ended> ended{};
 };
 
 // In the order of their arrival.
 std::vector<Attendee> attendance(const Log& log, const Present& present, Date today);
 // A guest has a new run at each host, and keeps its time of arrival. The last of them stands for all.
+// A visit that is only named as ended by another gets a row too.
 std::vector<Attendee> one_row_each(std::vector<Attendee> attendees);
 // Both, from a disk's visits and departures, the latest about each subject. No name is vouched for.
 std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved);

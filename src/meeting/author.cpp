@@ -302,7 +302,7 @@ void Author::restate(Moment at, bool admitted) {
   if (stay_.arrived() == 0 || stay_.has_ended()) begin_visit(at, at.today);
   const Visit* visit = own_visit() ? own_visit()->as<Visit>() : nullptr;
   if ((!visit || visit->name != self.name || visit->arrived != stay_.arrived()) && own_news_.take(at.now))
-    write(at, Visit{self.run, self.name, stay_.arrived()});
+    write(at, Visit{self.run, self.name, stay_.arrived(), 0, ended_visit_});
 }
 
 const Entry* Author::own_visit() const {
@@ -316,6 +316,7 @@ void Author::begin_visit(Moment at, Date arrived) {
     visit.run = RunTag{static_cast<uint32_t>(last->id)};
     const Date left = end_of(log_, *last);
     last_visit_ = {*last, visit.run};
+    visit.ended = ended_visit_ = Visit::Ended{visit.arrived, left};
     write(at, visit);
     if (left != 0) write(at, Departure{identity_.id(), visit.run, left});
   }
@@ -387,14 +388,15 @@ void Author::deny_departure(Moment at) {
   const Date missed_at = own_visit() && !left_ && !stay_.has_ended() ? end_of(log_, *own_visit()) : 0;
   if (missed_at == 0) return;
   if (const std::optional<Date> back = stay_.note_given_up(missed_at)) begin_visit(at, *back);
-  if (!stay_.has_ended()) write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived()});
+  if (!stay_.has_ended())
+    write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), 0, ended_visit_});
 }
 
 void Author::leave(Moment at) {
   stay_.settle();
   record_own_departure(at);
   if (std::exchange(left_, true) || stay_.arrived() == 0 || stay_.has_ended()) return;
-  write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), at.today});
+  write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), at.today, ended_visit_});
 }
 
 void Author::take_organiser_key(Moment at, const Seed& key, bool insist) {

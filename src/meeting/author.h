@@ -134,6 +134,7 @@ class Author {
     Date seen_to_go = 0;
   };
   std::optional<LastVisit> last_visit_;
+  std::optional<Visit::Ended> ended_visit_;
   bool left_ = false;
   Limit chat_{20, 500ms};
   Limit orders_{100, 50ms};

@@ -28,7 +28,6 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, Signal>)       code(m.kind, m.run, m.on);
   else if constexpr (Is<M, Ticket>)       code(m.key, m.proof);
   else if constexpr (Is<M, Chat>)         code(m.time, m.name, m.text);
-  else if constexpr (Is<M, Visit>)        code(m.run, m.name, m.arrived, m.left);
   else if constexpr (Is<M, Sighting>)     code(m.time, m.listed);
   else if constexpr (Is<M, Departure>)    code(m.who, m.run, m.time);
   else if constexpr (Is<M, Hosting>)      code(m.pass, m.stage, m.camera, m.microphone, m.thumbnail);
@@ -44,6 +43,8 @@ namespace {
 
 // Added to the stamp on the wire when a countersignature follows the entry.
 constexpr uint64_t kCountersigned = 2 * kLatestStamp;
+// Added to a visit's time of arrival on the wire when the times of an ended visit follow it.
+constexpr uint64_t kEndedFollows = kLatestStamp;
 // In the place of the type: a term follows, and then the type.
 constexpr uint8_t kTermFollows = 255;
 
@@ -71,7 +72,11 @@ bool in_range(const Body& body) {
             return m.time <= kLatestDate && is_label(m.name) && m.text.size() <= kMaxChatBytes &&
                    is_plain_text(m.text, true);
           },
-          [](const Visit& m) { return is_label(m.name) && std::max(m.arrived, m.left) <= kLatestDate; },
+          [](const Visit& m) {
+            const Visit::Ended ended = m.ended.value_or(Visit::Ended{});
+            return is_label(m.name) &&
+                   std::max({m.arrived, m.left, ended.arrived, ended.left}) <= kLatestDate;
+          },
           [](const Hosting& m) {
             const auto run = static_cast<uint32_t>(m.pass.run);
             return m.stage <= Hosting::Stage::gone && is_label(m.pass.name) && m.pass.since <= kLatestStamp &&
@@ -117,6 +122,22 @@ RollPage* roll_of(Body& body) {
 }
 
 const RollPage* roll_of(const Body& body) { return roll_of(const_cast<Body&>(body)); }
+
+void Visit::write(Writer& out) const {
+  Packer{out}(run, name, ended ? arrived | kEndedFollows : arrived, left);
+  if (ended) Packer{out}(ended->arrived, ended->left);
+}
+
+Visit Visit::read(Reader& in) {
+  Visit visit;
+  Unpacker{in}(visit.run, visit.name, visit.arrived, visit.left);
+  if (visit.arrived & kEndedFollows) {
+    visit.arrived &= ~kEndedFollows;
+    Ended& ended = visit.ended.emplace(Ended{});
+    Unpacker{in}(ended.arrived, ended.left);
+  }
+  return visit;
+}
 
 Bytes Pass::signed_part(const Key& meeting, const PeerId& host_id) const {
   Bytes bytes;

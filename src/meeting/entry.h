@@ -114,6 +114,16 @@ struct Visit {
   std::string name;
   Date arrived = 0;
   Date left = 0;  // zero until it leaves
+
+  struct Ended {
+    Date arrived = 0;
+    Date left = 0;
+  };
+  // The last visit of this run that has ended. The other entries about that one may never arrive.
+  std::optional<Ended> ended{};
+
+  void write(Writer& out) const;
+  static Visit read(Reader& in);
 };
 // A witness's word for when a visit ended, in case its owner could not say so.
 struct Departure {

@@ -225,6 +225,47 @@ TEST_F(AnAbsence, ByARemovalDoesNotBeginOnlyWhenTheNodeIsKilled) {
   expect_two_visits(went);
 }
 
+// A member who is back writes three entries, and is shut out again before all of them have spread.
+struct AHalfToldReturn : AnAbsence {
+  void SetUp() override {
+    AnAbsence::SetUp();
+    went = remove();
+    run_for(5min);
+    const Log& log = machines[0]->log();
+    for (const Section section : {Section::orders, Section::visits}) {
+      for (const auto& [id, entry] : log.by_id(section)) before.push_back(*entry);
+    }
+    order(Action::Verb::admit);
+    run_for(10s);
+  }
+  // According to a member who has heard of only one of its two visits since.
+  std::vector<Date> times_of_leaving(bool heard_of_the_new_one) {
+    std::map<Subject, Entry> held;
+    for (const Entry& entry : before) held.emplace(entry.subject(), entry);
+    for (const Entry& entry : machines[0]->log().all<Visit>()) {
+      if ((entry.as<Visit>()->run == machines[1].run->mesh.self().run) == heard_of_the_new_one)
+        held.insert_or_assign(entry.subject(), entry);
+    }
+    std::vector<Date> times;
+    for (const Attendee& each : attendance(held)) {
+      if (each.id == machines[1].id()) times.push_back(each.left);
+    }
+    return times;
+  }
+  auto about_then() const { return AllOf(Ge(went - 1000), Le(went + 1000)); }
+
+  Date went = 0;
+  std::vector<Entry> before;
+};
+
+TEST_F(AHalfToldReturn, KeepsTheEndOfTheFirstVisit) {
+  EXPECT_THAT(times_of_leaving(false), testing::ElementsAre(about_then()));
+}
+
+TEST_F(AHalfToldReturn, KeepsTheFirstVisit) {
+  EXPECT_THAT(times_of_leaving(true), testing::ElementsAre(about_then(), 0u));
+}
+
 TEST_F(Attendance, ALaptopThatWakesAloneWitnessesNothing) {
   gather(4);
   Machine &gone = *by_key()[0], &witness = *by_key()[1], &sleeper = *by_key()[3];
