@@ -88,7 +88,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     std::vector<std::pair<size_t, OrderCustody::Wait>> spreading{};
     std::optional<OrderCustody::Wait> leaving{};
     Instant gone_at = kNever;
-    bool has_visited = false;
+    Date arrived = 0;  // on its latest visit
+    Instant heard_at = kLongAgo;
     bool clock_was_wrong = false;
     history::Members served{};
   };
@@ -168,7 +169,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     Item item{Item::Kind::order, by, time_ms()};
     const Log::ById before = at(by).log().by_id(Section::orders);
     for (size_t number = 0; number < traces_.size(); ++number) {
-      if (before.contains(traces_[number].ids.back()) || has_it_corrected(by, traces_[number]))
+      const Trace& trace = traces_[number];
+      if (before.contains(trace.ids.back()) || has_it_corrected(by, trace) || has_it_signed_again(by, trace))
         item.knew.insert(number);
     }
     for (const Attendee& each : meeting(by).attendance()) {
@@ -193,6 +195,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     if (verb == Verb::appoint) item.appoints = about;
     item.needs_news = (verb == Verb::dismiss || verb == Verb::new_link) && !action.at_once &&
                       !at(by).run->mesh.members().empty();
+    item.has_just_heard = seats_[by].heard_at >= now - history::kGlanceMs * 1ms;
     if (has_roll(action) && verb != Verb::dismiss) item.let_in = admitted_at(by) & ~admitted;
     item.subject = verb == Verb::title                           ? "title"
                    : verb == Verb::door                          ? "door"
@@ -221,6 +224,12 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     return admitted;
   }
 
+  history::Members chairs_at(size_t member) {
+    history::Members chairs;
+    for (size_t other = 0; other < kMembers; ++other) chairs[other] = at(member).log().is_chair(at(other).id);
+    return chairs;
+  }
+
   // Its chair has signed that page of a roll again. No two links have the same ticket. A door that is
   // corrected keeps its mode and nearly its stamp, and is no order that a user gave.
   bool has_it_corrected(size_t member, const Trace& trace) {
@@ -229,9 +238,23 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     if (!page || page->author != given.author) return false;
     if (const NewLink* link = given.as<NewLink>()) return page->as<NewLink>()->ticket == link->ticket;
     return given.as<Door>() && page->as<Door>()->mode == given.as<Door>()->mode &&
-           page->stamp > given.stamp && page->stamp < given.stamp + kRoomForCorrections &&
-           std::ranges::none_of(
-               traces_, [&](const Trace& each) { return std::ranges::count(each.ids, page->id) > 0; });
+           page->stamp > given.stamp && page->stamp < given.stamp + kRoomForCorrections && !was_given(*page);
+  }
+
+  // Its chair has put a later stamp on it and changed nothing else, as it had lost to a wrong date.
+  bool has_it_signed_again(size_t member, const Trace& trace) {
+    const Entry& given = trace.last;
+    const Entry* held = at(member).log().find(given.subject());
+    if (given.section() != Section::orders || !held || held->stamp <= given.stamp || was_given(*held))
+      return false;
+    const size_t chair = number_of(given.author);
+    return chair < kMembers &&
+           Entry::sign(Identity{at(chair).seed}, key, held->stamp, given.body, given.term).id == held->id;
+  }
+
+  bool was_given(const Entry& entry) const {
+    return std::ranges::any_of(traces_,
+                               [&](const Trace& each) { return std::ranges::count(each.ids, entry.id) > 0; });
   }
 
   // So many orders that a dismissal takes several pages.
@@ -495,6 +518,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
 
   void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
     if (random_.chance(loss_)) return;
+    if (arrived == now) seats_[number_of(to.id)].heard_at = now;
     const auto secrets = [&] { return to.log().hash(Section::chat) + to.log().hash(Section::visits); };
     const uint64_t before = secrets();
     Room::deliver(from, to, arrived, datagram);
@@ -511,8 +535,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       if (!own.awake) continue;
       Mesh& mesh = at(member).run->mesh;
       own.admitted = mesh.is_serving();
-      for (size_t other = 0; other < kMembers; ++other)
-        own.shuts_out[other] = meeting(member).standing(at(other).id) != Standing::admitted;
+      own.shuts_out = ~admitted_at(member);
+      own.chairs = chairs_at(member);
       for (const Peer peer : mesh.linked()) {
         if (mesh.is_serving()) own.served.set(number_of(mesh.member(peer).id));
       }
@@ -524,8 +548,10 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     const Log& log = at(member).log();
     const RunTag run = at(member).run->mesh.self().run;
     if (const Entry* visit = log.find({kTopic<Visit>, at(member).id, static_cast<uint32_t>(run)});
-        visit && !std::exchange(seats_[member].has_visited, true))
-      note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(at(member).id, run)}, {visit});
+        visit && visit->as<Visit>()->arrived != seats_[member].arrived) {
+      const Date arrived = seats_[member].arrived = visit->as<Visit>()->arrived;
+      note({Item::Kind::visit, member, time_ms(), "visit", name_of_visit(at(member).id, arrived)}, {visit});
+    }
     for (size_t number = 0; number < traces_.size(); ++number) {
       Item& item = history_.items[number];
       Trace& trace = traces_[number];
@@ -543,8 +569,9 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     }
   }
 
-  std::string name_of_visit(const PeerId& id, RunTag run) {
-    return fmt::format("{}/{}", number_of(id), static_cast<uint32_t>(run));
+  // As a user knows it. One run can pay several visits.
+  std::string name_of_visit(const PeerId& id, Date arrived) {
+    return fmt::format("{}/{}", number_of(id), static_cast<int64_t>(arrived - kToday));
   }
 
   std::map<std::string, std::string> orders_at(size_t member) {
@@ -570,13 +597,14 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     own.complete =
         meeting(member).is_complete(Section::chat, now) && meeting(member).is_complete(Section::visits, now);
     own.admits = admitted_at(member);
-    for (size_t other = 0; other < kMembers; ++other) own.chairs[other] = log.is_chair(at(other).id);
+    own.chairs = chairs_at(member);
     std::map<std::pair<Stamp, EntryId>, std::string> chat;
     for (const Entry& message : log.all<Chat>()) chat[message.order()] = message.as<Chat>()->text;
     for (const auto& [order, text] : chat) own.chat.push_back(text);
     for (const Attendee& each : meeting(member).attendance()) {
-      own.visits.push_back(name_of_visit(each.id, each.run));
-      own.attendance.push_back(fmt::format("{} {} {}", own.visits.back(), each.arrived, each.left));
+      own.visits.push_back(name_of_visit(each.id, each.arrived));
+      own.attendance.push_back(
+          fmt::format("{} {} {}", own.visits.back(), static_cast<uint32_t>(each.run), each.left));
     }
     return own;
   }

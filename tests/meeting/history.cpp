@@ -74,7 +74,8 @@ class Checker {
   void check_chairs_care() {
     for (const Item& item : items_) {
       if (item.let_in.any()) report("{} let in {}", describe(item), item.let_in.to_string());
-      if (item.needs_news && has_been_cut_off(item.by, static_cast<size_t>(item.at_ms / kGlanceMs)))
+      if (item.needs_news && !item.has_just_heard &&
+          has_been_cut_off(item.by, static_cast<size_t>(item.at_ms / kGlanceMs)))
         report("{} was taken from a chair who was cut off", describe(item));
     }
   }
@@ -172,6 +173,18 @@ class Checker {
     }
   }
 
+  // A chair has just admitted it. The knower too took that chair for one until then, so its grounds are new.
+  bool has_new_grounds(size_t server, size_t served, size_t at, size_t knower) const {
+    const auto& glances = history_.glances;
+    return std::ranges::any_of(items_, [&](const Item& order) {
+      const auto given = static_cast<size_t>(order.at_ms / kGlanceMs);
+      return order.subject == fmt::format("member {}", served) && !order.is_removal() && given <= at &&
+             given + kGlancesToTell > at && glances[given - 1][knower].chairs[order.by] &&
+             !glances[at + kGlancesToTell][knower].chairs[order.by] &&
+             glances[at - 1][server].chairs[order.by];
+    });
+  }
+
   // A member within its reach has known for long enough, and is not about to learn better from it.
   bool could_have_known(size_t server, size_t served, size_t at, size_t knower) const {
     const auto& glances = history_.glances;
@@ -191,7 +204,7 @@ class Checker {
       if (own.awake && own.side != other.side) return false;
       if (then >= at && (!own.awake || own.run != glances[at][server].run)) return false;
     }
-    return true;
+    return !has_new_grounds(server, served, at, knower);
   }
 
   void check_serving(size_t server) {

@@ -41,9 +41,10 @@ struct Item {
   std::optional<size_t> appoints;
   // It is a dismissal or a new link whose user did not insist, given while its node listed members.
   bool needs_news = false;
-  Members let_in;     // at its own node, by an order that closes the door or replaces the link
-  Members knew_of;    // those who were in its node's attendance
-  Members obeyed_by;  // for some seconds, while they took its author for a chair
+  bool has_just_heard = false;  // from another node, which may have come since the last glance
+  Members let_in;               // at its own node, by an order that closes the door or replaces the link
+  Members knew_of;              // those who were in its node's attendance
+  Members obeyed_by;            // for some seconds, while they took its author for a chair
 
   bool is_removal() const { return value == "removed"; }
 };
@@ -54,6 +55,7 @@ struct Glance {
   int run = 0;
   int side = 0;
   Members shuts_out;
+  Members chairs;
   Members served;  // with media, chat or visits, since the last glance
 };
 
