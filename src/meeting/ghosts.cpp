@@ -170,7 +170,7 @@ std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_al
     if (now - kWatchedFor > watched.since) std::erase_if(watched.doubts, std::not_fn(&Doubt::is_proved));
     if (is_overruled(topic, watched)) continue;
     if (watched.unheard) {
-      for (const PeerId& id : watched.unheard->take(now, today, has_all_visits)) {
+      for (const PeerId& id : watched.unheard->take(now, today, watched.stamp, has_all_visits)) {
         std::erase_if(watched.doubts, [&](const Doubt& doubt) { return doubt.id == id; });
         watched.doubts.push_back({.id = id, .is_proved = true});
       }

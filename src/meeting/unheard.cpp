@@ -74,14 +74,14 @@ void Unheard::follow_members(Instant now, bool has_all_visits) {
 }
 
 // Those whom the order shuts out, though by their own word they were in.
-std::map<Fingerprint, PeerId> Unheard::claimants() const {
+std::map<Fingerprint, PeerId> Unheard::claimants(Date left_by, Date since) const {
   std::map<Fingerprint, PeerId> claimants;
-  const Goodbyes goodbyes{log_, given_};
+  const Goodbyes goodbyes{log_, left_by};
   std::optional<PeerId> last;
   for (const Entry& visit : log_.all<Visit>()) {
     const Date arrived = visit.as<Visit>()->arrived;
     if (visit.author == last || arrived > given_) continue;
-    if (!is_link_ && (arrived + kLongestMeeting < given_ || goodbyes.end(visit))) continue;
+    if (!is_link_ && (arrived < since || goodbyes.end(visit))) continue;
     last = visit.author;
     const Ticket* ticket = log_.find<Ticket>(visit.author);
     if ((replaced_ && (!ticket || ticket->key != replaced_)) || log_.is_removed(visit.author)) continue;
@@ -91,7 +91,7 @@ std::map<Fingerprint, PeerId> Unheard::claimants() const {
   return claimants;
 }
 
-std::vector<PeerId> Unheard::take(Instant now, Date today, bool has_all_visits) {
+std::vector<PeerId> Unheard::take(Instant now, Date today, Stamp latest, bool has_all_visits) {
   if (now < review_at_) return {};
   review_at_ = now + kReviewEvery;
   is_old_ = today > given_ + kLongestMeeting;
@@ -99,13 +99,16 @@ std::vector<PeerId> Unheard::take(Instant now, Date today, bool has_all_visits) 
   const uint64_t hash = log_.hash(Section::orders) + log_.hash(Section::signals) + log_.hash(Section::visits);
   if (std::exchange(reviewed_, hash) == hash) return {};
 
-  std::map<Fingerprint, PeerId> unproved = claimants();
+  // A stamp that had to follow a wrong date can be days ahead.
+  const Date closed = std::max(given_, std::min(latest, today));
+  const Date since = closed - std::min(closed, kLongestMeeting);
+  std::map<Fingerprint, PeerId> unproved = claimants(std::max(given_, latest), since);
   std::vector<PeerId> proved;
   for (const Entry& entry : log_.all<Sighting>()) {
     if (unproved.empty()) break;
     const Sighting& sighting = *entry.as<Sighting>();
-    const bool is_of_then = sighting.time <= given_ + kSightedWithin &&
-                            (is_link_ || sighting.time + kSightingLasts + kLongestMeeting >= given_);
+    const bool is_of_then =
+        sighting.time <= given_ + kSightedWithin && (is_link_ || sighting.time + kSightingLasts >= since);
     if (!is_of_then || heard_.contains(entry.author) ||
         standing_of(log_, entry.author, today) != Standing::admitted)
       continue;

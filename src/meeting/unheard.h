@@ -18,8 +18,9 @@ class Unheard {
   void set_link(std::optional<PeerId> replaced);
   // This node has all that those who are linked to it have, unless the link has only just come up.
   void note_linked_heard(const Freshness& freshness);
-  // Call often. Those who belong on the roll, and are not on it.
-  std::vector<PeerId> take(Instant now, Date today, bool has_all_visits);
+  // Call often. Those who belong on the roll, and are not on it. `latest` is the stamp of the order in
+  // force: a door that is closed again leaves off those who have gone since it was first closed.
+  std::vector<PeerId> take(Instant now, Date today, Stamp latest, bool has_all_visits);
 
   void note_heard(const PeerId& id) { heard_.insert(id); }
   const std::set<PeerId>& heard() const { return heard_; }
@@ -31,7 +32,7 @@ class Unheard {
 
  private:
   void follow_members(Instant now, bool has_all_visits);
-  std::map<Fingerprint, PeerId> claimants() const;
+  std::map<Fingerprint, PeerId> claimants(Date left_by, Date since) const;
 
   const Log& log_;
   const Mesh& mesh_;

@@ -59,6 +59,47 @@ TEST_F(Doors, SomebodyWhoHasLeftStaysOutThoughAnEarlierRunCrashed) {
   expect_everywhere(cy, Standing::locked_out);
 }
 
+// Bo has seen Di, and is never heard out.
+class ClosedTwice : public Doors {
+ protected:
+  void SetUp() override {
+    order(ada, Verb::appoint, bo);
+    gather(di);
+    pass(60s);
+    leave(bo);
+    order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+    pass(3s);
+  }
+  void expect_a_lock_to_keep_di_out() {
+    order(ada, kLock);
+    pass(10s);
+    expect_everywhere(di, Standing::locked_out);
+  }
+};
+
+TEST_F(ClosedTwice, SomebodyWhoHasLeftInBetweenStaysOut) {
+  leave(di);
+  expect_a_lock_to_keep_di_out();
+}
+
+TEST_F(ClosedTwice, AlsoIfTheChairIsRestartedAfterwards) {
+  leave(di);
+  order(ada, kLock);
+  stop(ada);
+  gather(ada);
+  pass(10s);
+  expect_everywhere(di, Standing::locked_out);
+}
+
+TEST_F(ClosedTwice, SoDoesSomebodyWhoCrashedTheDayBefore) {
+  stop_all();
+  now += 24h;
+  gather(ada);
+  start(cy);
+  pass(10s);
+  expect_a_lock_to_keep_di_out();
+}
+
 TEST_F(Doors, SomebodyWhoHasCrashedComesBackThoughAnEarlierRunLeft) {
   leave(cy);
   cy.ahead_ms = -static_cast<int64_t>(kHour);

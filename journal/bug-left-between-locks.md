@@ -1,0 +1,13 @@
+# Somebody who had left came through a lock that followed a waiting room
+
+**How it showed.** A deputy left, and the chair turned on the waiting room. A member left, and the chair locked the door. That member joined again and was let in. So it was after a restart, and a day later.
+
+**Cause.** The chair [corrects its roll](bug-lock-strands.md) for those who were in. A second order took over the date of the first, by which the member had not yet left. The deputy's sighting then proved that it belonged on the roll.
+
+**Fix.** Arrivals and sightings still go by the first order. Goodbyes and the 12 hours go by the stamp of the latest, which is already on the disk.
+
+**Tests.** `ClosedTwice.*`.
+
+**Cost.** None.
+
+**Found by** a tester of the fixes to the meeting's record.
