@@ -177,7 +177,7 @@ struct Dating {
 // did not count. It shuts nobody out: the chairs are shown it, and decide.
 struct LostRemoval {
   PeerId who;
-  EntryId instead = 0;  // the order on that admission which was left, if any. Another one answers this.
+  EntryId instead = 0;  // the order on that admission which was left, if any. A newer one answers this.
 };
 
 // A guest's word that it has come to one run of one node.

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "meeting/admission.h"
-
 namespace tidemesh::meeting {
 namespace {
 
@@ -14,6 +12,14 @@ constexpr size_t kMostShown = 5;  // any member can make them up
 EntryId order_about(const Log& log, const PeerId& who) {
   const Entry* order = log.find({kTopic<Certificate>, who});
   return order ? order->id : 0;
+}
+
+// Its author may never have held an older order that has come back into force. A stamp that is still to come
+// tells nothing, and could not be answered.
+bool is_answered(const Log& log, const Entry& notice, Date today) {
+  const auto& [who, instead] = *notice.as<LostRemoval>();
+  const Entry* order = log.find({kTopic<Certificate>, who});
+  return order && order->id != instead && (order->stamp >= notice.stamp || notice.stamp > today);
 }
 
 std::string describe(const Log& log, const PeerId& id) {
@@ -35,9 +41,9 @@ std::vector<std::string> lost_removals(const Log& log, Date today) {
   std::vector<std::string> words;
   std::set<PeerId> shown;
   for (const Entry& entry : log.all<LostRemoval>()) {
-    const auto& [who, instead] = *entry.as<LostRemoval>();
-    if (order_about(log, who) != instead || log.is_chair(who) || log.is_removed(who) ||
-        standing_of(log, entry.author, today) != Standing::admitted || !shown.insert(who).second)
+    const PeerId& who = entry.as<LostRemoval>()->who;
+    if (is_answered(log, entry, today) || log.is_chair(who) || log.is_removed(who) ||
+        log.is_removed(entry.author) || !shown.insert(who).second)
       continue;
     words.push_back(fmt::format("{}, says {}", describe(log, who), describe(log, entry.author)));
     if (words.size() == kMostShown) break;

@@ -218,6 +218,27 @@ TEST_F(Doors, TheChairsAreShownSuchARemovalUntilOneOfThemDecides) {
   EXPECT_TRUE(ada.run->meeting.view(now).lost_removals.empty());
 }
 
+TEST_F(Doors, AlsoIfAnOlderCertificateIsBackInForceAndTheDoorIsLocked) {
+  order(ada, Verb::appoint, bo);
+  gather(mal);
+  order(ada, Verb::admit, mal);
+  for (Laptop* each : {&ada, &cy, &mal}) stop(*each);
+  pass(5s);
+  order(bo, Verb::remove, mal);
+  gather(di);
+  stop_all();
+  gather(ada, cy);
+  order(ada, Verb::dismiss, bo);
+  gather(di);
+  pass(10s);
+  EXPECT_EQ(ada.run->meeting.view(now).lost_removals.size(), 1u);
+  leave(di);
+  order(ada, kLock);
+  EXPECT_EQ(ada.run->meeting.view(now).lost_removals.size(), 1u);
+  order(ada, Verb::admit, mal);
+  EXPECT_TRUE(ada.run->meeting.view(now).lost_removals.empty());
+}
+
 // Di and Mal come where Ada cannot see them, and Mal crashes.
 class UnseenMembers : public Doors {
  protected:
