@@ -74,10 +74,11 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id) {
   };
   add(log.find({kTopic<Founding>}));
   add(log.dismissal_of(id));
-  add(log.find({kTopic<Appointment>, id}));
+  add(log.latest_appointment(id));
   for (const Entry* order : {log.find({kTopic<Certificate>, id}), page_for<Door>(log, id),
                              page_for<NewLink>(log, id), log.find({kTopic<Title>})}) {
-    if (order) add(log.find({kTopic<Appointment>, order->author}));
+    if (!order) continue;
+    for (const Entry& appointment : log.appointments_of(order->author)) add(&appointment);
     add(order);
   }
   add(log.find({kTopic<Ticket>, id}));

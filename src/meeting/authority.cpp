@@ -13,18 +13,16 @@ namespace {
 constexpr size_t kOverruledOfOneAuthor = 2;
 constexpr size_t kMostOverruled = 16'384;
 
-// Whether it was given under an appointment that followed that dismissal. Only in older logs does its date
-// decide that.
-bool is_of_later_term(const Entry& order, const Entry& appointment, const Entry& dismissal) {
-  const Stamp term = order.term != 0 || appointment.term != 0 ? order.term : order.stamp;
-  return std::min(appointment.stamp, term) > dismissal.stamp;
-}
-
 }  // namespace
 
 std::optional<PeerId> Log::organiser() const {
   const Entry* founding = find({kTopic<Founding>});
   return founding ? std::optional{founding->author} : std::nullopt;
+}
+
+const Entry* Log::latest_appointment(const PeerId& id) const {
+  const auto both = appointments_of(id);
+  return both.empty() ? nullptr : &*std::ranges::max_element(both, {}, &Entry::order);
 }
 
 const Entry* Log::dismissal_of(const PeerId& id) const {
@@ -39,16 +37,24 @@ bool Log::is_half_dismissed(const PeerId& id) const {
 }
 
 bool Log::is_chair(const PeerId& id) const {
-  const Entry* appointment = find({kTopic<Appointment>, id});
+  const Entry* appointment = latest_appointment(id);
   if (!appointment || !appointment->as<Appointment>()->chair) return false;
   const Entry* dismissal = dismissal_of(id);
   return !dismissal || dismissal->stamp < appointment->stamp;
 }
 
+// Whether it was given under an appointment that followed that dismissal. Only in older logs does its date
+// decide that.
+bool Log::is_of_later_term(const Entry& order, const Entry& dismissal) const {
+  const bool has_term = order.term != 0;
+  const Entry* appointment =
+      has_term ? latest_appointment(order.author) : find({kTopic<Appointment>, order.author, 0});
+  return appointment && std::min(appointment->stamp, has_term ? order.term : order.stamp) > dismissal.stamp;
+}
+
 bool Log::predates_dismissal(const Entry& order) const {
-  const Entry* appointment = find({kTopic<Appointment>, order.author});
   const Entry* dismissal = dismissal_of(order.author);
-  return dismissal && !(appointment && is_of_later_term(order, *appointment, *dismissal));
+  return dismissal && !is_of_later_term(order, *dismissal);
 }
 
 bool Log::may_say(const Entry& entry) const {
@@ -58,7 +64,7 @@ bool Log::may_say(const Entry& entry) const {
     if (whole != dismissed_.end() && entry.subject() < whole->second) return false;
   }
   if (entry.author == organiser()) return true;
-  const Entry* appointment = find({kTopic<Appointment>, entry.author});
+  const Entry* appointment = latest_appointment(entry.author);
   return appointment && !entry.as<Appointment>() && !entry.as<Dismissal>() && !is_void(entry, *appointment);
 }
 
@@ -68,7 +74,7 @@ bool Log::is_void(const Entry& order, const Entry& appointment) const {
   const auto whole = dismissed_.find(order.author);
   if (whole == dismissed_.end()) return false;
   const Entry& first = *find(whole->second);
-  if (is_of_later_term(order, appointment, first)) return false;
+  if (is_of_later_term(order, first)) return false;
 
   const auto is_named = [&](const Fingerprint& name) {
     const uint64_t pages = first.as<Dismissal>()->roll.pages;

@@ -143,7 +143,7 @@ std::vector<Clash> clashes_of(const Log& log, const PeerId& chair, const CommonD
   const Date today = dates.from(log, own_date);
   for (const Entry& entry : log.all<Dating>()) {
     const Dating& dating = *entry.as<Dating>();
-    const Entry* winner = log.find<Appointment>(entry.author) ? in_force(log, dating.order) : nullptr;
+    const Entry* winner = log.latest_appointment(entry.author) ? in_force(log, dating.order) : nullptr;
     if (!winner || winner->author != entry.author || winner->author == chair ||
         winner->stamp <= today + kSlackMs)
       continue;

@@ -41,7 +41,7 @@ Credits follow_sightings(const Log& log, Credits credits, const TakeSighting& ta
   std::set<std::tuple<bool, Credit, Fingerprint>, std::greater<>> due;
   const auto queue = [&](const Fingerprint& member, Credit credit) {
     if (const auto found = unheard.find(member); found != unheard.end() && found->second)
-      due.emplace(log.find<Appointment>(*found->second) != nullptr, credit, member);
+      due.emplace(log.latest_appointment(*found->second) != nullptr, credit, member);
   };
   for (const auto& [member, credit] : credits) queue(member, credit);
 

@@ -223,6 +223,10 @@ Subject Entry::subject() const {
       Overloaded{[&](const Removal& m) {
                    return Subject{kTopic<Certificate>, m.who};
                  },
+                 // One with no term stays beside a later one, since the orders with none rest on it.
+                 [&](const Appointment& m) {
+                   return Subject{topic, m.who, term != 0};
+                 },
                  [&](const Dismissal& m) { return subject_of_page(m.who, stamp, m.roll.pages, m.roll.page); },
                  [&](const Acquaintance&) {
                    return Subject{topic, author, id};

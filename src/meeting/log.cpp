@@ -70,7 +70,7 @@ const Credits& Log::credits_by_sightings() const {
 Credits Log::credits() const {
   Credits credits = credits_by_sightings();
   for (const auto& [author, member] : acquaintances_) {
-    if (find<Appointment>(author) && !is_removed(author))
+    if (latest_appointment(author) && !is_removed(author))
       credits[member] = std::max(credits[member], kCreditOfListed);
   }
   for (const Entry& order : all<Certificate>()) {
@@ -81,7 +81,7 @@ Credits Log::credits() const {
 
 Credit Log::credit_of(const Entry& entry) const {
   if (is_removed(entry.author)) return is_there_(entry) ? kCreditOfListed : kCreditOfRemoved;
-  if (find<Appointment>(entry.author) || find<Certificate>(entry.author)) return kFullCredit;
+  if (latest_appointment(entry.author) || find<Certificate>(entry.author)) return kFullCredit;
   const Credits& credits = credits_by_sightings();
   const auto found = credits.find(fingerprint_of(entry.author));
   const Credit credit = found == credits.end() ? 0 : found->second;
@@ -151,7 +151,7 @@ bool Log::is_removed(const PeerId& id) const {
 
 bool Log::is_regular(const PeerId& id) const {
   if (is_removed(id)) return false;
-  if (find<Appointment>(id) || find<Certificate>(id)) return true;
+  if (latest_appointment(id) || find<Certificate>(id)) return true;
   // What a chair saw before its dismissal still counts: it gives no rights.
   return std::ranges::any_of(all<Appointment>(), [&](const Entry& appointment) {
     const PeerId& chair = appointment.as<Appointment>()->who;

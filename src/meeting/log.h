@@ -81,6 +81,12 @@ class Log {
 
   const Key& key() const { return key_; }
   std::optional<PeerId> organiser() const;
+  // At most two: the latest that has no term, and the latest that has one.
+  auto appointments_of(const PeerId& id) const {
+    return between({kTopic<Appointment>, id}, {kTopic<Appointment>, id, UINT64_MAX});
+  }
+  // The later of them, or null.
+  const Entry* latest_appointment(const PeerId& id) const;
   bool is_chair(const PeerId& id) const;
   // Of its dismissals, the latest last.
   auto pages_about(const PeerId& chair) const {
@@ -122,6 +128,7 @@ class Log {
 
   const Shelf& shelf(Section section) const { return shelves_[static_cast<size_t>(section)]; }
   bool may_say(const Entry& entry) const;
+  bool is_of_later_term(const Entry& order, const Entry& dismissal) const;
   bool is_void(const Entry& order, const Entry& appointment) const;
   const Held& insert(Entry entry);
   std::vector<Entry> void_orders_of(const PeerId& chair, uint64_t heard_at);

@@ -250,7 +250,7 @@ bool has_roll(const Action& action) {
 }
 
 Appointment appointment_of(const Log& log, const PeerId& id) {
-  const Entry* earlier = log.find({kTopic<Appointment>, id});
+  const Entry* earlier = log.latest_appointment(id);
   if (!earlier) return {id};
   const Appointment& terms = *earlier->as<Appointment>();
   return {id, true, terms.chair ? terms.since : earlier->stamp};

@@ -318,11 +318,10 @@ void Replicator::turn_away(Instant now, Peer outsider) {
 // this shows which of them has missed a dismissal.
 void Replicator::explain_void(Instant now, Peer to, const Entry& order) {
   const PeerId& chair = order.as<Dismissal>() ? order.as<Dismissal>()->who : order.author;
-  const Entry* appointment = log_.find({kTopic<Appointment>, chair});
-  if (!appointment || now < contact(to).explained_at + kExplainEvery) return;
+  if (!log_.latest_appointment(chair) || now < contact(to).explained_at + kExplainEvery) return;
   contact(to).explained_at = now;
   if (!order.is_authentic(log_.key())) return;
-  send_order(to, *appointment);
+  for (const Entry& appointment : log_.appointments_of(chair)) send_order(to, appointment);
   for (const Entry& page : log_.pages_about(chair)) send_order(to, page);
 }
 

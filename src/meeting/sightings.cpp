@@ -10,7 +10,7 @@ constexpr size_t kReporters = 2;
 constexpr size_t kMostNoted = 16'384;
 
 bool is_known_to_chairs(const Log& log, const PeerId& id, Date today) {
-  return log.find<Appointment>(id) || certificate_of(log, id, today);
+  return log.latest_appointment(id) || certificate_of(log, id, today);
 }
 
 // Those whose word counts though nobody has seen them.

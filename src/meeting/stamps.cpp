@@ -19,7 +19,7 @@ std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
       light && light->who == subject.who && is_bar(draft.as<CameraOrder>()))
     add(log.find({kTopic<Spotlight>}));
   if (draft.as<Appointment>() || draft.as<Dismissal>()) {
-    add(log.find({kTopic<Appointment>, subject.who}));
+    add(log.latest_appointment(subject.who));
     add(log.dismissal_of(subject.who));
   } else if (draft.as<Door>() || draft.as<NewLink>() || (has_order_for_all && subject.who == kEverybody)) {
     for (const Entry& each : log.between({subject.topic}, {subject.topic + 1})) add(&each);
@@ -31,7 +31,7 @@ std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
 }
 
 Stamp term_for(const Log& log, const PeerId& signer, const Body& order, Stamp stamp) {
-  const Entry* appointment = log.find({kTopic<Appointment>, signer});
+  const Entry* appointment = log.latest_appointment(signer);
   const Stamp term = std::holds_alternative<Appointment>(order) ? stamp
                      : appointment                              ? appointment->stamp
                                                                 : 0;
@@ -41,7 +41,8 @@ Stamp term_for(const Log& log, const PeerId& signer, const Body& order, Stamp st
 Result<Stamp> stamp_for(const Log& log, const PeerId& chair, const std::vector<Body>& orders, Date today) {
   Stamp stamp = today;
   if (const Entry* dismissal = log.dismissal_of(chair)) stamp = std::max(stamp, dismissal->stamp + 1);
-  if (const Appointment* terms = log.find<Appointment>(chair)) stamp = std::max(stamp, terms->since + 1);
+  if (const Entry* terms = log.latest_appointment(chair))
+    stamp = std::max(stamp, terms->as<Appointment>()->since + 1);
   for (const Body& order : orders) {
     for (const Entry* rival : rivals_of(log, order)) {
       if (is_wild(rival->stamp, today) && rival->author != chair && log.is_chair(rival->author)) {

@@ -234,7 +234,7 @@ TEST_F(Dismissing, AChairWhoIsAppointedAgainDoesNotRenewItsOldRemoval) {
   order(ada, Verb::admit, mal);
   order(ada, Verb::dismiss, bo);
   order(ada, Verb::appoint, bo);
-  const Entry* news[] = {ada.log().find({kTopic<Appointment>, bo.id}), ada.log().dismissal_of(bo.id)};
+  const Entry* news[] = {ada.log().latest_appointment(bo.id), ada.log().dismissal_of(bo.id)};
   stop(bo);
   append_record(bo.disk, key, *news[0]);
   cy.side = 1;

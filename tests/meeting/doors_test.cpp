@@ -511,6 +511,21 @@ TEST_F(Doors, InAnOlderLogTheOrdersOfAChairWhoWasAppointedAgainStand) {
   EXPECT_EQ(door_mode(ada.log()), DoorMode::locked);
 }
 
+TEST_F(Doors, AlsoIfAnOrganiserWhoHasNotHeardOfThatAppointsItOnceMore) {
+  order(ada, Verb::appoint, bo);
+  order(ada, Verb::dismiss, bo);
+  stop_all();
+  append_record(cy.disk, key, Entry::sign(kOrganiser, key, today() + 1, Appointment{bo.id}));
+  append_record(cy.disk, key, signed_by(bo, today() + 2, Title{"Back"}));
+  gather(ada);
+  pass(5s);
+  order(ada, Verb::appoint, bo);
+  gather(bo, cy);
+  pass(10s);
+  EXPECT_EQ(ada.run->meeting.view(now).title, "Back");
+  expect_same_orders(ada, bo, cy);
+}
+
 TEST_F(Doors, TwoHoldersOfTheKeyWhoBothAppointItAgainUndoNothing) {
   gather(di);
   ASSERT_TRUE(di.run->meeting.import_organiser_key(now, kOrganiserKey));

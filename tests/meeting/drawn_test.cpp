@@ -582,7 +582,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     if (const std::optional<PeerId> ticket = current_ticket(log)) orders["link"] = ticket->to_string();
     for (size_t other = 0; other < kMembers; ++other) {
       const PeerId& id = at(other).id;
-      if (log.find<Appointment>(id)) orders[fmt::format("chair {}", other)] = log.is_chair(id) ? "yes" : "no";
+      if (log.latest_appointment(id))
+        orders[fmt::format("chair {}", other)] = log.is_chair(id) ? "yes" : "no";
       if (log.find<Mute>(id)) orders[fmt::format("microphone {}", other)] = is_muted(log, id) ? "off" : "on";
       if (const Entry* order = log.find({kTopic<Certificate>, id}))
         orders[fmt::format("member {}", other)] =

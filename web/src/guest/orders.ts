@@ -147,6 +147,8 @@ function latest<Some extends Order>(orders: Some[]): Some | undefined {
 /** All that counts of the organiser's word on one key. */
 interface Terms {
   appointment?: Of<"appointment">;
+  /** The stamp of the latest appointment that has no term. The orders with none rest on it. */
+  termlessAt?: number;
   /** Of any page. */
   dismissedAt: number;
   /** The latest of which every page has been shown. */
@@ -176,6 +178,7 @@ export class Orders {
       this.terms.set(order.who, terms);
       if (order.kind === "appointment") {
         if (!terms.appointment || isLater(order, terms.appointment)) terms.appointment = order;
+        if (!order.term) terms.termlessAt = Math.max(terms.termlessAt ?? 0, order.stamp);
         continue;
       }
       const { who, stamp, roll } = order;
@@ -228,11 +231,11 @@ export class Orders {
 
   /** Whether its author chaired when it gave it, by the organiser's word. */
   private isChairs({ author, stamp, term, fingerprint, witness }: Order): boolean {
-    const { appointment, dismissal } = this.terms.get(author) ?? {};
+    const { appointment, termlessAt = 0, dismissal } = this.terms.get(author) ?? {};
     if (!appointment?.chair || stamp <= appointment.since) return false;
     // Only in older logs does its date decide.
-    const givenUnder = term || appointment.term ? term : stamp;
-    if (!dismissal || Math.min(appointment.stamp, givenUnder) > dismissal.stamp) return true;
+    const givenUnder = term ? Math.min(appointment.stamp, term) : Math.min(termlessAt, stamp);
+    if (!dismissal || givenUnder > dismissal.stamp) return true;
     const isNamed = (name: string) => {
       const roll = dismissal.pages.get(pageOf(name, dismissal.pages.size));
       return !!roll && lists(roll, name);
