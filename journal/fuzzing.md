@@ -46,6 +46,16 @@ With it, all twelve targets had ten minutes each, sharing four cores, and found 
 
 After earned runs and cookies, each had one to ten minutes on a busy machine. `records` found that a runaway clock's drift could lose a unit in being written again (`fuzz/found/records-runaway-rounding`).
 
+**After terms, dial-backs and second opinions.** `meeting` now also restarts a node from saved records with good checksums, which blind changes never had, and signs orders under a real appointment.
+`mesh` sends dial-backs. Since a node fetches 640 microphones, some inputs to `largest_call` get eleven nodes and 704 guests.
+Each target had 600 s or more on a busy machine, and none found a fault. The first six ran at 9a81f83, and the rest at fdbd5fb with e0ec05b and 9db180b. `meeting` ran at both, and `largest_call` had its first run at 9a81f83.
+
+| | `wire` | `records` | `timings` | `webrtc` | `media` | `scenario` | `meeting` | `mesh` | `node` | `api` | `guest` | `largest_call` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| inputs | 5,425,010 | 27,396,066 | 1,360,885 | 458,613 | 3,292,178 | 556,599 | 39,439 and 39,318 | 28,544 | 799 | 239,336 | 30,212 | 5 |
+
+One input with eleven nodes takes 160 s under libFuzzer, so that is hardly a search. No target fills the directory's 8,192 places.
+
 They do not measure work. Reading found [a flood of mixes](bug-mix-flood.md) and [one of watches](bug-guest-port-stall.md).
 
 ## What it found
