@@ -12,4 +12,6 @@
 
 **Limits.** A node that still reaches somebody knows only what its side has. A cut is noticed only once the links have gone down, which takes a few seconds.
 
+A tester of the fix found that it missed a laptop that wakes with no network. The check now comes first. `Doors.NorDoesOneThatWakesWithNoNetwork`
+
 **Found by** a tester of the record's fixes, with real processes.

@@ -12,4 +12,6 @@
 
 **What the fix broke.** A tester of it found that a member who joined by a newer link, and was first in, went by its old log and gave out the old one. The node now changes links only once it has caught up, or has been turned away. Until then `invite` refuses. `ChairingTest.AMemberWhoIsFirstInByANewerLinkDoesNotGiveOutItsOldOne`
 
+That in turn left the link's own maker without it, if it was first in by an older one, as another tester found. A node that is given a link which it has had before changes at once. `ChairingTest.NorIsItsMakerRefusedTheNewestForBeingFirstInByAnOlderOne`
+
 **Found by** a tester of the core, with real processes.

@@ -12,4 +12,6 @@
 
 **Also tried.** A start on a read-only disk is refused in one plain line, and changes nothing. That is no bug: the node could not make its socket there. `SmallDisk.ThatIsReadOnlyIsRefusedInPlainWords`.
 
+A tester of the fix found the same with `meeting-ID.link`: it was overwritten, and `host` founded another meeting. It is now left as it is, and `host` founds none while one cannot be read. `StateFolder.KeepsALinkThatItCannotReadForAWhileAndFoundsNoOtherMeeting`
+
 **Found by** a tester of the operator's tools, while reading the code.

@@ -77,6 +77,11 @@ Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& fo
       return recall(std::move(invitation), folder);
     });
   return hosted_before(options, StateFolder::known_meetings(options.state))
+      .and_then([&](std::optional<Known> earlier) {
+        // The meeting that it has hosted must not be taken for none.
+        const Result<> is_sure = earlier || options.new_meeting ? Result<>{} : folder.check_links_readable();
+        return is_sure.map([&] { return std::move(earlier); });
+      })
       .map([&](std::optional<Known> earlier) {
         ChosenMeeting chosen = earlier ? recall(std::move(earlier->invitation), folder) : found(options);
         // A title that chose the meeting is no order to rename it.

@@ -206,6 +206,13 @@ void StateFolder::save_meeting(const Invitation& meeting) {
   // Fresh doors only make it quicker to come back.
   const bool same_link = stored && stored->secret == meeting.secret && stored->ticket == meeting.ticket;
   const Need need = same_link ? Need::handy : Need::vital;
+  // One that cannot be read just now may have the only copy of a link, so both are left for the next start.
+  if (try_read(stem_of(meeting) + ".link") && try_read(stem_of(meeting) + ".tickets"))
+    save_link(meeting, need);
+  write("meeting", meeting.to_string(), need);
+}
+
+void StateFolder::save_link(const Invitation& meeting, Need need) {
   std::vector<std::string> displaced;
   for (const Seed& ticket : load_tickets(meeting)) {
     if (ticket != meeting.ticket && displaced.size() < kMostTickets)
@@ -215,7 +222,17 @@ void StateFolder::save_meeting(const Invitation& meeting) {
   if (!displaced.empty() && read(stem_of(meeting) + ".tickets") != lines)
     write(stem_of(meeting) + ".tickets", lines, need);
   write(stem_of(meeting) + ".link", meeting.to_string(), need);
-  write("meeting", meeting.to_string(), need);
+}
+
+Result<> StateFolder::check_links_readable() const {
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator{path_, ignored}) {
+    if (file.path().extension() != ".link") continue;
+    if (const auto text = try_read(file.path().filename().string()); !text)
+      return fail("cannot read {} ({}); try again, or add --new to start another meeting",
+                  file.path().string(), text.error().message);
+  }
+  return {};
 }
 
 std::vector<Seed> StateFolder::load_tickets(const Invitation& meeting) const {

@@ -60,6 +60,9 @@ class StateFolder {
   // The latest first. Needs no lock.
   static std::vector<KnownMeeting> known_meetings(const std::filesystem::path& path);
 
+  // Fails if some meeting is missing from those only because its link cannot be read just now.
+  Result<> check_links_readable() const;
+
   bool has_meeting() const { return read("meeting").has_value(); }  // whole or not
   // The latest.
   Result<Invitation> load_meeting() const;
@@ -113,6 +116,7 @@ class StateFolder {
   // Gives the files that may hold chat, a part at a time, for as long as `take` returns true.
   static Result<> read_logs(const std::filesystem::path& path, const Invitation& meeting,
                             const std::function<bool(ByteView)>& take);
+  void save_link(const Invitation& meeting, Need need);
   Seed secret(const std::string& name, Need need);
   Result<std::optional<Seed>> load_secret(const std::string& name, const char* consequence);
   Result<std::optional<std::string>> try_read(const std::string& name) const;

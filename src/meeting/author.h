@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/algorithms.h"
 #include "meeting/common_date.h"
 #include "meeting/ghosts.h"
 #include "meeting/replicator.h"
@@ -17,6 +18,7 @@ class Author {
         identity_(identity),
         ticket_(ticket),
         other_tickets_(std::move(other_tickets)),
+        came_by_older_link_(ticket && contains(other_tickets_, *ticket) && other_tickets_.front() != ticket),
         log_(log),
         mesh_(mesh),
         replicator_(replicator),
@@ -75,6 +77,8 @@ class Author {
   const std::optional<Seed>& organiser_key() const { return organiser_key_; }
   // Takes up the ticket of the link that is in force, if it has ever had that.
   void follow_link();
+  // It has had that link before, and another since.
+  bool came_by_older_link() const { return came_by_older_link_; }
   const std::optional<Seed>& ticket() const { return ticket_; }
 
  private:
@@ -105,6 +109,7 @@ class Author {
   Identity identity_;
   std::optional<Seed> ticket_;
   std::vector<Seed> other_tickets_;
+  bool came_by_older_link_;
   std::optional<PeerId> link_followed_;
   std::optional<Seed> organiser_key_;
   const Log& log_;

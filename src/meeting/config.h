@@ -14,7 +14,7 @@ struct Config {
   Bytes saved;        // all that take_unsaved() gave in earlier runs, or any part of it
   std::optional<Seed> organiser_key;
   std::string title;                  // for a chair to give the meeting, if that turns out to have none
-  std::vector<Seed> earlier_tickets;  // of other links that this node has had: the invitation may be older
+  std::vector<Seed> earlier_tickets;  // of the links that this node has had, the latest first
 };
 
 }  // namespace tidemesh::meeting

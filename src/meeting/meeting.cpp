@@ -258,7 +258,8 @@ void Meeting::follow_log(Instant now) {
   const bool ordered = std::exchange(orders_followed_, log_.hash(Section::orders)) != orders_followed_;
   const bool signalled = std::exchange(signals_followed_, log_.hash(Section::signals)) != signals_followed_;
   // By an old log, a link that its user has just been given would pass for one that is not in force.
-  if (catch_up_.done() || own_standing_ != Standing::admitted) author_.follow_link();
+  if (catch_up_.done() || own_standing_ != Standing::admitted || author_.came_by_older_link())
+    author_.follow_link();
   if (ordered || (signalled && !log_.all<NewLink>().empty())) review_admission(now);
   if (signalled) review_guests(now);
   cameras_stale_ |= signalled;
@@ -509,11 +510,11 @@ Standing Meeting::standing(Instant now) const {
 
 bool Meeting::is_complete(Section section, Instant now) const {
   if (standing(now) != Standing::admitted) return false;
-  // With nobody to ask, its own disk is all that there is, unless it has never been in the meeting.
-  if (!catch_up_.done()) return log_.organiser().has_value();
   const Freshness& freshness = replicator_.freshness();
   // Those whom it still lists may be talking on beyond a cut.
   if (freshness.is_cut_off() && !mesh_.members().empty()) return false;
+  // With nobody to ask, its own disk is all that there is, unless it has never been in the meeting.
+  if (!catch_up_.done()) return log_.organiser().has_value();
   return freshness.is_complete(section) && !freshness.is_fetching(section, now);
 }
 

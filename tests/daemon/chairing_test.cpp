@@ -314,6 +314,15 @@ TEST_F(ChairingTest, AMemberWhoIsFirstInByANewerLinkDoesNotGiveOutItsOldOne) {
   EXPECT_EQ(tell(early, "invite").exit_code, 1);
 }
 
+TEST_F(ChairingTest, NorIsItsMakerRefusedTheNewestForBeingFirstInByAnOlderOne) {
+  const std::string second = word_from(ada, "chair new-link");
+  const std::optional<Seed> newest = Invitation::parse(word_from(ada, "chair new-link")).value().ticket;
+  for (RunningNode* node : {&ada, &bo, &cy}) stop(*node, SIGINT);
+  const RunningNode early = join("Ada", second);
+  ASSERT_TRUE(comes_to(early, "standing", "admitted"));
+  EXPECT_EQ(Invitation::parse(early.invitation()).value().ticket, newest);
+}
+
 TEST_F(ChairingTest, TheTitleThatChoosesAMeetingDoesNotUndoAnotherChairsOrder) {
   ASSERT_TRUE(obeys(ada, "chair appoint Bo"));
   ASSERT_TRUE(eventually([&] { return person(bo, bo).contains("chair"); }));

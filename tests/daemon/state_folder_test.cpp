@@ -154,6 +154,25 @@ TEST(StateFolder, KeepsTheIdentityAndTheKeyThatItCannotReadForAWhile) {
   EXPECT_EQ(StateFolder::open(path)->load_organiser_key(link), Seed{9});
 }
 
+TEST(StateFolder, KeepsALinkThatItCannotReadForAWhileAndFoundsNoOtherMeeting) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  Invitation link = meeting_with(1);
+  link.ticket = Seed{7};
+  StateFolder::open(path)->save_meeting(link);
+  fs::remove(path + "/meeting");
+  const fs::path file = fs::directory_iterator { path } -> path();
+  fs::rename(file, scratch / "away");
+  fs::create_symlink(file, file);
+  EXPECT_THAT(run("timeout 30 " + kHost + kLocal + " --state " + path).err, HasSubstr("cannot read"));
+
+  link.ticket = Seed{6};
+  StateFolder::open(path)->save_meeting(link);
+  ASSERT_TRUE(fs::is_symlink(file));
+  fs::rename(scratch / "away", file);
+  EXPECT_THAT(StateFolder::open(path)->load_tickets(link), testing::Contains(Seed{7}));
+}
+
 // They take a folder with the sticky bit for a shared one.
 TEST(StateFolder, IsBarredToOlderProgramsOnceTheyWouldUndoAnOrder) {
   const ScratchFolder scratch;

@@ -199,6 +199,15 @@ TEST_F(Doors, ANodeThatListsOthersAndReachesNoneDoesNotCallItsRecordWhole) {
   EXPECT_TRUE(cy.run->meeting.view(now).chat_complete);
 }
 
+TEST_F(Doors, NorDoesOneThatWakesWithNoNetwork) {
+  cy.side = 1;
+  cy.asleep = true;
+  pass(3s);
+  cy.asleep = false;
+  pass(8s);
+  EXPECT_FALSE(cy.run->meeting.view(now).chat_complete);
+}
+
 TEST_F(Doors, TheChairsAreShownSuchARemovalUntilOneOfThemDecides) {
   order(ada, Verb::appoint, bo);
   for (Laptop* each : {&ada, &cy}) stop(*each);

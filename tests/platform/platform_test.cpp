@@ -130,7 +130,7 @@ TEST_F(Platform, AListenerLeavesAnotherKindOfFileAlone) {
 TEST_F(Platform, AListenerTakesNobodyWhoLacksItsPassword) {
   LocalListener listener{io, [](auto) { ADD_FAILURE(); }};
   ASSERT_FALSE(listener.listen(scratch / "api"));
-  const std::string file = Folder::look_at(scratch).read("api", 100).value();
+  const std::string file = Folder::look_at(scratch).read("api", 100).value().value();
   const auto port = static_cast<uint16_t>(uint8_t(file.at(8)) | uint8_t(file.at(9)) << 8);
   asio::ip::tcp::socket stranger{io};
   stranger.connect({asio::ip::address_v4::loopback(), port});
