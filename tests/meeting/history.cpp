@@ -173,16 +173,22 @@ class Checker {
     }
   }
 
-  // A chair has just admitted it. The knower too took that chair for one until then, so its grounds are new.
+  // A chair has just admitted it, and the knower's grounds are newer still: another removal, or news of that
+  // chair's dismissal.
   bool has_new_grounds(size_t server, size_t served, size_t at, size_t knower) const {
     const auto& glances = history_.glances;
-    return std::ranges::any_of(items_, [&](const Item& order) {
+    bool is_admitted = false;
+    for (const Item& order : items_) {
       const auto given = static_cast<size_t>(order.at_ms / kGlanceMs);
-      return order.subject == fmt::format("member {}", served) && !order.is_removal() && given <= at &&
-             given + kGlancesToTell > at && glances[given - 1][knower].chairs[order.by] &&
-             !glances[at + kGlancesToTell][knower].chairs[order.by] &&
-             glances[at - 1][server].chairs[order.by];
-    });
+      if (order.subject != fmt::format("member {}", served) || given + kGlancesToTell <= at) continue;
+      if (order.is_removal() && is_admitted && given <= at + kGlancesToTell) return true;
+      if (order.is_removal() || given > at || !glances[at - 1][server].chairs[order.by]) continue;
+      is_admitted = true;
+      if (glances[given - 1][knower].chairs[order.by] &&
+          !glances[at + kGlancesToTell][knower].chairs[order.by])
+        return true;
+    }
+    return false;
   }
 
   // A member within its reach has known for long enough, and is not about to learn better from it.
