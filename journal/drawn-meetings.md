@@ -25,7 +25,7 @@ Five later failures were each traced in the build that showed it:
 | 14000687, 26b2975 | A deputy admitted a removed member. Only another removed member held that deputy's dismissal, which got out in the same 80 ms. Two nodes obeyed the deputy for under 0.4 s. | For 4 s after such an admission, a member who has only since heard of the dismissal has not known for 15 s. |
 | 14001642, 0ff1c90 | The organiser admitted a member, and a deputy removed it again 0.1 s later. No glance saw the others admit it. | The same holds if a removal has followed the admission. |
 
-Seeds 14,000,001 to 14,001,000 had five failures at 26b2975: the fourth above, and four like the third. At 0ff1c90 all 1,000 passed, and of the next 1,000 only the fifth above failed.
+Seeds 14,000,001 to 14,001,000 had five failures at 26b2975: the fourth above, and four like the third. At 0ff1c90 all 1,000 passed, and of the next 1,000 only the fifth above failed. The first 1,000 passed again on the code of 72e88c5.
 The mended judge still catches faults that are put in. Of seeds 1 to 100, 14 fail if a node serves before it has caught up, 16 if a dismissal voids nothing but removals, and 7 if a chair who is cut off is not refused.
 
 **With one fix taken out,** of seeds 1 to 100:
