@@ -29,11 +29,10 @@ Later mends dealt the runs again. These then missed as they stood, and were mark
 | --- | --- |
 | `known.late-encoder` | 3 of 6 runs: viewers play 96 to 98% just after a grace |
 | `known.shallow-cut` | 1 of 6 runs: a target of 335 kbit/s in a shortage, where under 330 is asked. No promise is broken. |
-| `known.shallow-cut-for-loss` | 1 of 3 runs, and none of 3 before viewers asked others sooner: 2 s after the loss rises, rates are down by 3%, where 5% is asked |
+| `known.shallow-cut-for-loss` | 2 of 10 runs, and [1 of 10](bug-thin-bridge.md) if viewers ask nobody for a second opinion: 2 s after the loss rises, rates are down by 3%, where 5% is asked |
 | `known.nasty/worldwide` | 2 of 3 runs: 362 and 371 kbit/s, for 380. The limits that its viewers report really are that low. It is red under 340. |
 | `known.quick/many-bottlenecks` | it settles in 7.4 s, for 6 |
 | `known.slow-tail` | two slow viewers play 93 to 98% of some cameras |
-| `known.thin-bridge` | 2 of 5 runs: the cameras total 1,470 kbit/s, where over 1,650 is asked. At 1468045 it passed 5 of 5, so it may be a real loss. Not traced. |
 | `known.quick/gallery` | 1 of 3 runs: viewers download 3,310 kbit/s, where 3,300 are allowed |
 | `known.lines/upload` | once, 97.96% just after a grace; not in six further runs |
 

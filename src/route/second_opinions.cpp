@@ -19,6 +19,9 @@ constexpr Duration kFrozenAfter = 250ms;
 constexpr Duration kExcuseLasts = 3s;
 constexpr Duration kExcuseRenewedAfter = 1s;
 constexpr Duration kLateMargin = 25ms;
+// An upstream's word that a stream comes across a cut is taken for as long as Crossings needs to test it: a
+// second for the link to the source to fail, 2.5 s to be sure, and a margin.
+constexpr Duration kCutTestedWithin = 4s;
 // On a line that loses more, frames are missed whoever sends them.
 constexpr float kMostUsualLoss = 0.1f;
 
@@ -74,8 +77,9 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
 
   const Duration quiet_for = now - std::max({stream.done_at, upstream.live_since, upstream.out_of_touch_at});
   if (quiet_for > kSurelyQuietAfter) return Lack::all;
+  const bool across_cut = context_.cut_off || now < upstream.claimed_cut_at + kCutTestedWithin;
   const bool has_room =
-      !context_.cut_off && upstream.feed.quote.relays_load <= 1 && context_.usual_loss < kMostUsualLoss &&
+      !across_cut && upstream.feed.quote.relays_load <= 1 && context_.usual_loss < kMostUsualLoss &&
       context_.mesh.downlink_strain() < RouteContext::kStrainTo && context_.cpu_pressure == 0 &&
       stream.age + stream.uncertainty + kLateMargin < context_.deadline;
   if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
@@ -100,6 +104,8 @@ void SecondOpinions::review(Instant now) {
       upstream.out_of_touch_at = now;
     if (has_excuse(stream) && now > std::exchange(upstream.excused_at, now) + kExcuseRenewedAfter)
       upstream.excused_since = now;
+    // It may be a lie, so saying it again soon gains no more time.
+    if (upstream.feed.crossed && now > upstream.claimed_cut_at + kAvoidedFor) upstream.claimed_cut_at = now;
     const Lack lack = lack_of(now, stream);
     if (lack == Lack::none) {
       upstream.inquiry = {};

@@ -133,6 +133,7 @@ struct Upstream {
   Instant excused_at = kLongAgo;
   Instant out_of_touch_at = kLongAgo;
   Instant disbelieved_until = kLongAgo;
+  Instant claimed_cut_at = kLongAgo;  // when it began to say that the stream comes across one
 
   bool live() const { return live_since != kNever; }
 };

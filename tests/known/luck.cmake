@@ -22,8 +22,6 @@ known_bug(shallow-cut sometimes "(?s)^(?!.*: Failure.*: Failure)(?!.*Actual:[^\n
   ${disabled} --gtest_filter=Rates.DISABLED_WithNoCapsEachNode*)
 known_bug(shallow-cut-for-loss sometimes "(?s)^(?!.*: Failure.*: Failure).*actual: 4[56][0-9][0-9][^\n]*\nfull-lossy"
   ${disabled} --gtest_filter=Shortage.DISABLED_TheRateAnswersExtraLoss*)
-known_bug(thin-bridge sometimes "(?s)^(?!.*: Failure.*: Failure).*actual: 1[3-6][0-9][0-9][0-9.]* vs 1650"
-  ${disabled} --gtest_filter=Shortage.DISABLED_SoTheyDoAThinBridge)
 
 # These pass as they stand, and are ordinary tests too. Here each is shaken so that it misses.
 known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness[^\n]* was 0\\.8|settle_s[^\n]* was [0-9][.,]))"

@@ -82,6 +82,32 @@ TEST_F(APause, OfThisNodeItselfIsHeldAgainstNobody) {
   EXPECT_FALSE(stream.avoids(peer(2)));
 }
 
+// Frames come, but many have been missed, and the gateway says that they come across a cut.
+struct AClaimedCut : APause {
+  AClaimedCut() {
+    context->usual_loss = 0;
+    stream.next_frame = 100;
+    stream.done_at = now() + 1min;
+    stream.upstream->feed.crossed = true;
+    for (const FrameNumber number : {50u, 99u}) stream.upstream->shortfall.add(number, number - 10);
+  }
+};
+
+TEST_F(AClaimedCut, ExcusesMissedFramesUntilThisNodeHasSeenItForItself) {
+  wait(3500ms, {3, 4});
+  context->cut_off = true;
+  wait(10s, {3, 4});
+  EXPECT_FALSE(context->has_withheld(peer(2)));
+}
+
+TEST_F(AClaimedCut, ThatIsFalseGainsOnlyAFewSecondsHoweverOftenItIsMade) {
+  for (int round = 0; round < 7; ++round) {
+    stream.upstream->feed.crossed = round % 2 == 0;
+    wait(1s, {3, 4});
+  }
+  EXPECT_TRUE(context->has_withheld(peer(2)));
+}
+
 TEST(AShortfall, IsGraveOnlyIfFramesKeepFailingToCome) {
   const auto ever_grave = [](auto comes) {
     Shortfall shortfall;

@@ -147,7 +147,7 @@ std::string bridged_but(std::initializer_list<std::pair<std::string_view, std::s
   return call;
 }
 
-TEST(Shortage, DISABLED_SoTheyDoAThinBridge) {
+TEST(Shortage, SoTheyDoAThinBridge) {
   const Scenario scenario = parse_scenario(bridged_but({{"count = 7", "count = 4"},
                                                         {"count = 5", "count = 2"},
                                                         {"up_kbps = 12000", "up_kbps = 6000"},
