@@ -8,6 +8,6 @@
 
 **Tests.** `ChairingTest.AHostWhoComesBackGivesOutNoLinkThatWasReplacedMeanwhile`.
 
-**Cost.** A host who comes back and is first in prints its link after 2 s.
+**Cost.** A host who comes back and is first in prints its link after 2 s. It says at once that it is going back.
 
 **Found by** a tester of the core, with real processes.

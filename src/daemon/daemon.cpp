@@ -64,6 +64,10 @@ class Daemon {
     loop_.hub().save_with(*keeper_);
     spdlog::info("listening on UDP {}", bound_.to_string());
     if (page_ && options_.on_page) options_.on_page(page_->url());
+    if (options_.hosts && !is_new_)
+      show(
+          "Going back to the meeting (`--new` starts another). Its link follows once this node has caught "
+          "up.\n");
     map_port();
     do_chores();
     loop_.run([this](Instant now) {
@@ -162,7 +166,7 @@ class Daemon {
     const std::string opening =
         is_new_ ? "The meeting has started. Others join it with"
                 : fmt::format(
-                      "Back in the meeting (`--new` starts another). Its link still holds{}; "
+                      "Back in the meeting. Its link still holds{}; "
                       "here it is with today's addresses",
                       loop_.hub().status().links > 0 ? "" : ", as far as this node knows");
     show(link ? fmt::format("{}:\n\n  tidemesh join {}\n\nAnyone who has that line can join, so pass it on "
