@@ -5,7 +5,7 @@
 **Cause.** The chair [corrects its roll](bug-lock-strands.md) by a visit and a sighting. Only the newcomers held those, and nothing but orders and a ticket was taken from somebody who is shut out.
 
 **Fix.** A node that is turned away shows its last visit, and a sighting of it by a member who is admitted. Members take those, and the chair judges them as before, now also while it is alone.
-A visit is taken only if the log has no recent one by that key. Otherwise somebody who had left could make up a second, and come back through the lock.
+A visit is taken only if the log has no recent one by that key, or it has been [seen since its goodbye](bug-lock-on-second-visit.md). Otherwise somebody who had left could make up a second, and come back through the lock.
 
 **Tests.** `UnseenMembers.StayInThoughTheChairKnowsNoneOfThem` and `AlsoIfThatChairReplacesTheLink`. The two about made-up visits guard the other side.
 

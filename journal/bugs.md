@@ -39,6 +39,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [organiser-alone](bug-organiser-alone.md): An organiser who stayed alone could neither replace a leaked link nor dismiss a deputy.
 - [lock-strands](bug-lock-strands.md): A chair that had just woken, or was cut off, locked the door on members who were in.
 - [lock-on-strangers](bug-lock-on-strangers.md): A lock stranded those who came beyond a cut, once the members who saw them had gone.
+- [lock-on-second-visit](bug-lock-on-second-visit.md): A cut-off chair's lock stranded somebody who had looked in earlier that day.
 - [left-between-locks](bug-left-between-locks.md): Somebody who had left came through a lock that followed a waiting room.
 - [upgrade-strands](bug-upgrade-strands.md): After an upgrade, a new link stranded those who had come while the chair was away.
 - [unknown-witness](bug-unknown-witness.md): A removal is lost at its chair's dismissal, if only members whom the organiser has never heard of hold it (open).

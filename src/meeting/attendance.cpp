@@ -103,6 +103,13 @@ bool Goodbyes::end(const Entry& entry) const {
   return visit.arrived <= other.arrived || visit.arrived > other.left;
 }
 
+Date last_goodbye(const Log& log, const PeerId& id) {
+  Date last = 0;
+  for (const Entry& visit : log.between({kTopic<Visit>, id}, {kTopic<Visit>, id, UINT64_MAX}))
+    last = std::max(last, visit.as<Visit>()->left);
+  return last;
+}
+
 bool ends(const Entry& departure, const Entry& visit) {
   return departure.as<Departure>()->who == visit.author &&
          departure.as<Departure>()->run == visit.as<Visit>()->run && departure.stamp > visit.stamp;

@@ -36,6 +36,9 @@ class Goodbyes {
   Date by_;
 };
 
+// The latest date at which that member has ended a visit itself, or zero.
+Date last_goodbye(const Log& log, const PeerId& id);
+
 // Whether that departure is of that visit, and later than its owner's last word. One who was given up, and
 // came back, writes its visit again.
 bool ends(const Entry& departure, const Entry& visit);

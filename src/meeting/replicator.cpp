@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "meeting/admission.h"
+#include "meeting/attendance.h"
 #include "meeting/comparison.h"
 #include "meeting/floor.h"
 #include "meeting/unheard.h"
@@ -340,7 +341,8 @@ void Replicator::show_own_visit(Instant now, Date today, Peer to) {
   if (admitted_ || log_.is_removed(self) || now < shown_visit_at_ + kShowVisitEvery) return;
   shown_visit_at_ = now;
   const auto visits = log_.between({kTopic<Visit>, self}, {kTopic<Visit>, self, UINT64_MAX});
-  const std::vector<const Entry*> sightings = sightings_of(log_, self, today);
+  std::vector<const Entry*> sightings = sightings_of(log_, self, today, last_goodbye(log_, self));
+  if (sightings.empty()) sightings = sightings_of(log_, self, today);
   if (visits.empty() || sightings.empty()) return;
   outbox_.send(to, Fetched{*sightings[random_.below(sightings.size())]}, Priority::news);
   outbox_.send(to, Fetched{*std::ranges::max_element(visits, {}, &Entry::order)}, Priority::news);

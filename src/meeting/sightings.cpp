@@ -1,6 +1,7 @@
 #include "meeting/sightings.h"
 
 #include "meeting/admission.h"
+#include "meeting/attendance.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -84,6 +85,13 @@ void Lookout::note(const PeerId& id, bool own_guest) {
   if (!reported_.contains(member) && unreported_.size() < kMostNoted) unreported_.emplace(member, own_guest);
 }
 
+void Lookout::note_return(const Log& log, const PeerId& id, const Visit& visit) {
+  const Date goodbye = last_goodbye(log, id);
+  if (goodbye == 0 || visit.arrived <= goodbye) return;
+  const Fingerprint member = fingerprint_of(id);
+  if (std::exchange(returned_[member], goodbye) != goodbye) reported_.erase(member);
+}
+
 // Only its host sees a guest. Any other may be made up.
 void Lookout::look(const Mesh& mesh) {
   for (const Peer peer : mesh.linked()) note(mesh.member(peer).id, false);
@@ -95,6 +103,7 @@ void Lookout::look(const Mesh& mesh) {
 std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date today) {
   if (today - reported_since_ > kSightingLasts / 2 || reported_.size() > kMostNoted) {
     reported_.clear();
+    returned_.clear();
     reported_since_ = today;
   }
   // A member that is only made up does not last from one report to the next. An old announcement of one who
@@ -103,8 +112,10 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
   for (const Peer peer : mesh.members()) {
     const Member& member = mesh.member(peer);
     members.insert(member.id);
-    if (last_members_.contains(member.id) && log.find<Visit>(member.id, static_cast<uint32_t>(member.run)))
-      note(member.id, false);
+    const Visit* visit = log.find<Visit>(member.id, static_cast<uint32_t>(member.run));
+    if (!visit) continue;
+    note_return(log, member.id, *visit);
+    if (last_members_.contains(member.id) || mesh.link(peer).up) note(member.id, false);
   }
   last_members_ = std::move(members);
   note(mesh.self().id, false);
@@ -115,7 +126,9 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
   const auto note_reporter = [&](const PeerId& author, const Sighting& sighting) {
     if (sighting.time > today + kHour || sighting.time + kSightingLasts / 2 < today) return;
     for (const Fingerprint& member : sighting.listed) {
-      if (unreported_.contains(member)) lately_by[member].insert(author);
+      if (!unreported_.contains(member)) continue;
+      const auto goodbye = returned_.find(member);
+      if (goodbye == returned_.end() || sighting.time > goodbye->second) lately_by[member].insert(author);
     }
   };
   const Credits credits = follow_sightings(log, first_credits(log, {}, today), note_reporter);

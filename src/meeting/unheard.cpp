@@ -29,10 +29,10 @@ bool is_sighting_of(const Log& log, const Entry& entry, const PeerId& id, Date t
 
 }  // namespace
 
-std::vector<const Entry*> sightings_of(const Log& log, const PeerId& id, Date today) {
+std::vector<const Entry*> sightings_of(const Log& log, const PeerId& id, Date today, Date after) {
   std::vector<const Entry*> first;
   for (const Entry& entry : log.all<Sighting>()) {
-    if (!is_sighting_of(log, entry, id, today)) continue;
+    if (!is_sighting_of(log, entry, id, today) || entry.as<Sighting>()->time <= after) continue;
     if (first.empty() || first.back()->author != entry.author) first.push_back(&entry);
     if (entry.order() < first.back()->order()) first.back() = &entry;
   }
@@ -43,10 +43,14 @@ bool shows_unheard_visit(const Log& log, const Entry& entry, const PeerId& beare
   if ((!entry.as<Visit>() && !entry.as<Sighting>()) || log.is_removed(bearer)) return false;
   if (entry.as<Sighting>()) return is_sighting_of(log, entry, bearer, today);
   const auto is_of_today = [&](const Entry& visit) { return is_recent(*visit.as<Visit>(), today); };
-  return entry.author == bearer && is_of_today(entry) &&
-         std::ranges::none_of(log.between({kTopic<Visit>, bearer}, {kTopic<Visit>, bearer, UINT64_MAX}),
-                              is_of_today) &&
-         !sightings_of(log, bearer, today).empty();
+  if (entry.author != bearer || !is_of_today(entry)) return false;
+  auto held = log.between({kTopic<Visit>, bearer}, {kTopic<Visit>, bearer, UINT64_MAX}) |
+              std::views::filter(is_of_today);
+  if (held.empty()) return !sightings_of(log, bearer, today).empty();
+  const Goodbyes goodbyes{log, kLatestDate};
+  const auto is_over = [&](const Entry& visit) { return goodbyes.end(visit); };
+  return !is_over(entry) && std::ranges::all_of(held, is_over) &&
+         !sightings_of(log, bearer, today, last_goodbye(log, bearer)).empty();
 }
 
 void Unheard::set_link(std::optional<PeerId> replaced) {

@@ -47,10 +47,11 @@ class Unheard {
 };
 
 // Somebody who is shut out has to bring the evidence itself, if all who saw it are gone. This is, for each
-// other member who is admitted, the first recent sighting of it.
-std::vector<const Entry*> sightings_of(const Log& log, const PeerId& id, Date today);
-// Such a sighting, or the visit that goes with it if this log has no recent one. Its bearer could otherwise
-// make up a second, in the place of one that it had ended.
+// other member who is admitted, the first recent sighting of it after that date.
+std::vector<const Entry*> sightings_of(const Log& log, const PeerId& id, Date today, Date after = 0);
+// Such a sighting, or the visit that goes with it. If this log has recent visits of its bearer, they must be
+// over, and it must have been seen since. It could otherwise make up one in the place of one that it had
+// ended.
 bool shows_unheard_visit(const Log& log, const Entry& entry, const PeerId& bearer, Date today);
 
 }  // namespace tidemesh::meeting

@@ -392,6 +392,19 @@ TEST_F(UnseenMembers, StayInThoughTheChairKnowsNoneOfThem) {
   expect_everywhere(di, Standing::admitted);
 }
 
+TEST_F(UnseenMembers, AlsoIfOneHadLookedInEarlier) {
+  gather(di);
+  pass(10s);
+  leave(di);
+  cy.side = 1;
+  let_them_come();
+  for (Laptop* each : {&bo, &cy}) stop(*each);
+  order(ada, kLock);
+  heal();
+  pass(30s);
+  expect_everywhere(di, Standing::admitted);
+}
+
 TEST_F(UnseenMembers, AlsoIfThatChairReplacesTheLink) {
   cy.side = 1;
   let_them_come();
