@@ -49,6 +49,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [cut-off-organiser](bug-cut-off-organiser.md): An organiser who was cut off, or had an old disk, dismissed and replaced the link as if with `--now`.
 - [void-order-returns](bug-void-order-returns.md): A dismissed chair's void orders came into force once it was appointed again.
 - [appointed-twice](bug-appointed-twice.md): Appointing a former chair twice undid its orders in between.
+- [appointed-unawares](bug-appointed-unawares.md): A deputy who was dismissed and appointed again while away lost its next orders (partly open).
 - [appointed-after-upgrade](bug-appointed-after-upgrade.md): After an upgrade, appointing a deputy a second time undid its earlier orders.
 - [guests-only-link](bug-guests-only-link.md): A host whose only company had been guests could never replace the link again.
 - [partial-answers](bug-partial-answers.md): `attendance` and `chat` gave a part as if it were the whole.

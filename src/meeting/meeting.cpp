@@ -288,7 +288,9 @@ void Meeting::note_accepted_removals() {
 }
 
 void Meeting::keep_removals(Instant now) {
-  for (Entry& order : replicator_.take_voided()) {
+  std::vector<Entry> voided = replicator_.take_voided();
+  author_.keep_own_barriers(moment(now), voided);
+  for (Entry& order : voided) {
     if (order.as<Removal>() && (can_witness(now) || accepted_removals_.contains(order.id)))
       author_.keep_removal(moment(now), std::move(order));
   }

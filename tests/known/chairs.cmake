@@ -2,3 +2,4 @@ known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemo
 known_cpp_bug(thin-side-of-a-cut sim AHealedPartition NorIfOneSideHasOnlyVeryThinLines)
 known_cpp_bug(lock-on-fast-clocks meeting UnseenMembers AlsoIfTheirClocksAreAhead)
 known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt)
+known_cpp_bug(appointed-unawares meeting AppointedUnawares ItsOtherOrdersStandEvenWhileItIsAway)

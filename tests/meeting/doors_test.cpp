@@ -548,6 +548,52 @@ TEST_F(Doors, AlsoIfAnOrganiserWhoHasNotHeardOfThatAppointsItOnceMore) {
   expect_same_orders(ada, bo, cy);
 }
 
+// Bo is dismissed and appointed again, and has heard of neither.
+class AppointedUnawares : public Doors {
+ protected:
+  void SetUp() override {
+    order(ada, Verb::appoint, bo);
+    bo.side = cy.side = 1;
+    order(ada, Verb::dismiss, bo);
+    order(ada, Verb::appoint, bo);
+    pass(5s);
+  }
+};
+
+TEST_F(AppointedUnawares, ItsLockAndItsLinkStand) {
+  order(bo, kLock);
+  order(bo, {.verb = Verb::new_link, .at_once = true});
+  const std::optional<PeerId> ticket = current_ticket(bo.log());
+  heal();
+  EXPECT_EQ(door_mode(ada.log()), DoorMode::locked);
+  EXPECT_EQ(current_ticket(ada.log()), ticket);
+  expect_same_orders(ada, bo, cy);
+}
+
+TEST_F(AppointedUnawares, ButNotALockThatItHasTakenBack) {
+  order(bo, kLock);
+  order(bo, {.verb = Verb::door, .door = DoorMode::open});
+  heal();
+  EXPECT_EQ(door_mode(ada.log()), DoorMode::open);
+}
+
+TEST_F(AppointedUnawares, NorOneThatAnotherChairHas) {
+  order(bo, kLock);
+  pass(5s);
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  heal();
+  EXPECT_EQ(door_mode(cy.log()), DoorMode::waiting_room);
+}
+
+TEST_F(AppointedUnawares, DISABLED_ItsOtherOrdersStandEvenWhileItIsAway) {
+  order(bo, {.verb = Verb::title, .text = "Back"});
+  order(bo, kLock);
+  stop(bo);
+  heal();
+  EXPECT_EQ(door_mode(ada.log()), DoorMode::locked);
+  EXPECT_EQ(ada.run->meeting.view(now).title, "Back");
+}
+
 TEST_F(Doors, TwoHoldersOfTheKeyWhoBothAppointItAgainUndoNothing) {
   gather(di);
   ASSERT_TRUE(di.run->meeting.import_organiser_key(now, kOrganiserKey));
