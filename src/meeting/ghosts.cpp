@@ -60,10 +60,13 @@ std::optional<Unheard> Ghosts::unheard(const Action& action, Instant now, Date t
   if (action.verb == Action::Verb::door && door_mode(log_) != DoorMode::open) {
     const auto earlier = watched_.find(kTopic<Door>);
     const bool is_own = earlier != watched_.end() && !is_overruled(kTopic<Door>, earlier->second);
-    return is_own ? earlier->second.unheard : std::nullopt;
+    std::optional<Unheard> unheard = is_own ? earlier->second.unheard : std::nullopt;
+    if (unheard) unheard->note_goodbyes(today);
+    return unheard;
   }
   Unheard unheard{log_, mesh_, today};
   if (action.verb == Action::Verb::new_link) unheard.set_link(current_ticket(log_));
+  if (action.verb == Action::Verb::door) unheard.note_goodbyes(today);
   if (freshness.knows_who_came(now)) unheard.note_linked_heard(freshness);
   return unheard;
 }

@@ -65,6 +65,12 @@ void Unheard::note_linked_heard(const Freshness& freshness) {
   }
 }
 
+void Unheard::note_goodbyes(Date today) {
+  for (const Entry& visit : log_.all<Visit>()) {
+    if (visit.as<Visit>()->left > today) heard_.insert(visit.author);
+  }
+}
+
 void Unheard::follow_members(Instant now, bool has_all_visits) {
   std::map<PeerId, Instant> earlier = std::exchange(listed_since_, {});
   if (!has_all_visits) return;
@@ -85,7 +91,7 @@ std::map<Fingerprint, PeerId> Unheard::claimants(Date left_by, Date since) const
   for (const Entry& visit : log_.all<Visit>()) {
     const Date arrived = visit.as<Visit>()->arrived;
     if (visit.author == last || arrived > given_) continue;
-    if (!is_link_ && (arrived < since || goodbyes.end(visit))) continue;
+    if (!is_link_ && (arrived < since || goodbyes.end(visit) || heard_.contains(visit.author))) continue;
     last = visit.author;
     const Ticket* ticket = log_.find<Ticket>(visit.author);
     if ((replaced_ && (!ticket || ticket->key != replaced_)) || log_.is_removed(visit.author)) continue;

@@ -91,6 +91,17 @@ TEST_F(ClosedTwice, AlsoIfTheChairIsRestartedAfterwards) {
   expect_everywhere(di, Standing::locked_out);
 }
 
+TEST_F(ClosedTwice, AlsoIfItsClockIsAhead) {
+  di.run->meeting.set_date(now, today() + 60'000);
+  pass(10s);
+  leave(di);
+  expect_a_lock_to_keep_di_out();
+  stop(ada);
+  gather(ada);
+  pass(10s);
+  expect_everywhere(di, Standing::locked_out);
+}
+
 TEST_F(ClosedTwice, SoDoesSomebodyWhoCrashedTheDayBefore) {
   stop_all();
   now += 24h;
