@@ -12,4 +12,6 @@
 
 **Still open.** If nobody else has taken part, one node on the same side of a cut passes for the meeting (`known.company-of-nodes`). Going by the share of nodes that are left would turn a speaker off when an audience leaves.
 
+**What the fix broke.** A tester of it found that a page turned its devices off when the last other page left, though a room was still there by `tidemesh publish`. A member who sends a camera or a microphone now counts as a person. `page.company`
+
 **Found by** a tester of the media fixes.

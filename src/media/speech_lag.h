@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.h"
@@ -20,7 +21,10 @@ class SpeechLag {
   // For a packet that belongs at that time, and could only go so much later. `came` is by any steady clock.
   bool keeps(Duration time, Duration lag, Duration came) {
     if (!came_ || came - *came_ > kBurstLasts) {
-      if (came_) batched_ = *came_ - run_began_ <= kBurstLasts && lag <= kMostBeforeBatch;
+      // A feed dates a batch back by up to its length, and half as much again allows for uneven ones.
+      if (came_)
+        batched_ =
+            *came_ - run_began_ <= kBurstLasts && lag <= std::min(came - *came_, kMostDatedBack) * 3 / 2;
       run_began_ = came;
     }
     paced_ = came != run_began_ && came - *came_ >= kLeastPace ? paced_ + 1 : 0;
@@ -35,9 +39,9 @@ class SpeechLag {
   static constexpr Duration kInStep = 40ms;  // one picture
   static constexpr Duration kPatience = 1s;
   static constexpr Duration kBurstLasts = 250ms;
-  static constexpr Duration kLeastPace = 15ms;              // of live speech
-  static constexpr Duration kLongestBatch = 10s;            // a segment of HLS
-  static constexpr Duration kMostBeforeBatch = 1s + kMost;  // a feed dates a batch up to a second back
+  static constexpr Duration kLeastPace = 15ms;    // of live speech
+  static constexpr Duration kLongestBatch = 10s;  // a segment of HLS
+  static constexpr Duration kMostDatedBack = 1s;
 
   Duration in_step_at_{};
   std::optional<Duration> came_;  // the latest packet

@@ -122,6 +122,19 @@ TEST(Rtp, SpeechWithNoPictureIsNeverCut) {
     ASSERT_EQ(writer.write(opus_20ms(), Instant{std::max(packet - 150, 0) * 20ms}).size(), 1) << packet;
 }
 
+TEST(Rtp, ShortBatchesAreSoonInStepAgainAfterAStall) {
+  SpeechLag rule{SpeechLag::Burst::batch};
+  Duration next = 1200ms, lag{};  // what came in a burst is still being laid out
+  for (Duration batch{}; batch < 10s; batch += 400ms) {
+    lag = std::max(next - batch, Duration{});
+    next = std::max(next, batch);
+    for (Duration at = batch; at < batch + 400ms; at += 20ms) {
+      if (rule.keeps(at, std::max(next - at, Duration{}), batch)) next += 20ms;
+    }
+  }
+  EXPECT_LE(lag, 600ms);
+}
+
 TEST(Rtp, LongBatchesBesideAPictureAreKeptOnceTheyAreKnownForThat) {
   RtpWriter writer{kOpus, Instant{}};
   for (int packet = 0; packet < 1000; ++packet) {

@@ -27,6 +27,15 @@ test("a node that only relays is no company for somebody who has lost all the pe
     assert.deepEqual(lost([[[ada, relay], 2], [[relay], 1], [[ada, relay], 2]], guest), [false, true, false]);
 });
 
+test("a node that sends a camera or a microphone is company, when the last page has left", () => {
+  const [company, room] = [new Company(), { id: "room", name: "Room" }];
+  company.noteSenders([{ ...room, camera: true, microphone: false }]);
+  for (const people of [[ben, ada, room], [ben, room]]) {
+    company.follow({ people, recording: [] } as unknown as MeetingState);
+    assert.equal(company.isLost({ id: ben.id, joined: true, links: 1 } as Status), false);
+  }
+});
+
 test("an audience of nodes is company, and so is one whose page has closed", () =>
   assert.deepEqual(lost([[[relay], 1], [[ada], 1], [[{ ...ada, present: false }], 1]]), [false, false, false]));
 

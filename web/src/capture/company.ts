@@ -1,4 +1,4 @@
-import type { MeetingState, PeerId, Standing, Status } from "../node/model";
+import type { MeetingState, Member, PeerId, Standing, Status } from "../node/model";
 
 /** A node that is linked to no member still has a meeting while guests are in it. */
 export const hasReachedMeeting = ({ joined, guest }: Status, people: Standing[]) =>
@@ -8,6 +8,7 @@ export const hasReachedMeeting = ({ joined, guest }: Status, people: Standing[])
 export class Company {
   private people: Standing[] = [];
   private recording: PeerId[] = [];
+  private senders: PeerId[] = [];
   private hadAnybody = false;
   private hadPersons = false;
   /** Those still listed who have taken part. A node that only relays may be on this side of a cut. */
@@ -15,6 +16,10 @@ export class Company {
 
   follow({ people, recording }: MeetingState): void {
     [this.people, this.recording] = [people, recording];
+  }
+
+  noteSenders(members: Member[]): void {
+    this.senders = members.filter(({ camera, microphone }) => camera || microphone).map(({ id }) => id);
   }
 
   /** Those who have gone are no longer missed. */
@@ -25,7 +30,7 @@ export class Company {
   isLost(status: Status): boolean {
     const others = this.people.filter(({ id }) => id !== status.id);
     const takesPart = ({ id, present, guest }: Standing) =>
-      present || guest || this.recording.includes(id) || this.persons.has(id);
+      present || guest || this.recording.includes(id) || this.senders.includes(id) || this.persons.has(id);
     this.persons = new Set(others.filter(takesPart).map(({ id }) => id));
     const [anybody, persons] = [status.links > 0 || others.some(({ guest }) => guest), this.persons.size > 0];
     this.hadAnybody ||= anybody;

@@ -47,6 +47,7 @@ export class OwnMedia {
       if (size === "video") this.sharing?.repeat();
     });
     node.meeting.listen((state) => this.company.follow(state));
+    node.members.listen((members) => this.company.noteSenders(members));
     node.status.listen((status) => {
       if (!this.anyWanted) this.company.forget();
       this.cutOff = this.company.isLost(status);
