@@ -76,6 +76,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
   if (found == guests_.end()) return;
   Guest& guest = found->second;
   if (!guest.greeted && !std::holds_alternative<Hello>(request)) return;
+  if (guest.is_here()) meeting_.hear_guest(now, guest.run);
   std::visit(
       Overloaded{[&](Hello& m) {
                    if (afford(now, guest.work)) greet(id, guest, m);

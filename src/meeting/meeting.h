@@ -46,6 +46,7 @@ class Meeting {
 
   // The pass must have been checked.
   void host(Instant now, const Hosting& guest);
+  void hear_guest(Instant now, RunTag guest) { witness_.hear_guest(now, guest); }
   // Publishes what a guest has signed.
   Result<> submit(Instant now, Entry entry);
   Standing standing(const PeerId& id) const;

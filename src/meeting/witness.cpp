@@ -11,10 +11,12 @@ namespace {
 constexpr Duration kLongestLapse = 4s;
 // By then the mesh has given up all who went during a lapse, even a speaker.
 constexpr Duration kDoubtLasts = 2min;
-// And a host the guests who did.
+// And the list of guests is right again.
 constexpr Duration kDoubtAboutGuestsLasts = 30s;
 // No guest waits as long for its host.
 constexpr Duration kGuestsGoWithin = 15s;
+// What a host reads this soon after it wakes may have waited in its socket.
+constexpr Duration kBacklogLasts = 2s;
 // Any number of those before it may have crashed too, or slept. So everybody who saw it stands in, in turn.
 constexpr Duration kStandInAfter = 10s;
 // Witnesses of one departure are this close. An older word is of an earlier absence.
@@ -29,7 +31,12 @@ constexpr int kBurst = 20;
 
 void Witness::look_around(Instant now) {
   note_listings(now);
-  if (now > awake_at_ + kLongestLapse) std::tie(slept_at_, woke_at_) = std::pair{awake_at_, now};
+  if (now > awake_at_ + kLongestLapse) woke_at_ = now;
+  if (now > awake_at_ + kGuestsGoWithin) {
+    for (const GuestMember& guest : mesh_.guests()) {
+      if (guest.host == mesh_.self().run) guests_unheard_since_.try_emplace(guest.run, awake_at_);
+    }
+  }
   awake_at_ = now;
   // With nobody listed there is nobody to be wrong about.
   if (!mesh_.linked().empty() || mesh_.members().empty()) {
@@ -92,14 +99,17 @@ size_t Witness::rank_for(const PeerId& gone) const {
   return rank_as_witness(mesh_.self().id, gone, nodes);
 }
 
+void Witness::hear_guest(Instant now, RunTag guest) {
+  if (now > woke_at_ + kBacklogLasts && now <= awake_at_ + kLongestLapse) guests_unheard_since_.erase(guest);
+}
+
 void Witness::see_guests_go(Instant now, Date today, const std::vector<GuestMember>& staying) {
-  const bool went_unseen = now <= woke_at_ + kDoubtAboutGuestsLasts && woke_at_ > slept_at_ + kGuestsGoWithin;
-  const Date last_seen =
-      today - (went_unseen ? std::min(today, static_cast<Date>((now - slept_at_) / 1ms)) : 0);
   for (const GuestMember& guest : mesh_.guests()) {
     if (std::ranges::binary_search(staying, guest.run, {}, &GuestMember::run)) continue;
     if (guest.host == mesh_.self().run) {
-      note(now, {{guest.id, guest.run, last_seen}});
+      const auto unheard = guests_unheard_since_.extract(guest.run);
+      const Date ago = unheard ? static_cast<Date>((now - unheard.mapped()) / 1ms) : 0;
+      note(now, {{guest.id, guest.run, today - std::min(today, ago)}});
     } else if (now > out_of_touch_at_ + kDoubtAboutGuestsLasts &&
                contains(staying, guest.id, &GuestMember::id)) {
       // It has turned to another host, and the last may never say so.

@@ -17,6 +17,8 @@ class Witness {
   void see_go(Instant now, Date missed_at, const Member& gone);
   // Only these are going to stay on the mesh's list.
   void see_guests_go(Instant now, Date today, const std::vector<GuestMember>& staying);
+  // One of this node's own guests is still there.
+  void hear_guest(Instant now, RunTag guest);
   // One that is due to be written.
   std::optional<Departure> poll(Instant now);
   // Nothing for this node's own run, and for one that has had a link here or has outlasted any ghost.
@@ -46,11 +48,11 @@ class Witness {
   const Mesh& mesh_;
   Instant awake_at_;
   Instant in_company_at_;
-  Instant slept_at_ = kLongAgo;
   Instant woke_at_ = kLongAgo;
   Instant out_of_touch_at_ = kLongAgo;  // when it was last asleep or alone
   std::set<RunTag> heard_since_;
-  std::vector<Listing> listings_;  // by peer
+  std::map<RunTag, Instant> guests_unheard_since_;  // its own, since it fell asleep
+  std::vector<Listing> listings_;                   // by peer
   std::multimap<Instant, Seen> due_;
   Allowance writing_;
 };

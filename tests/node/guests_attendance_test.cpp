@@ -57,6 +57,42 @@ TEST_F(AGuestsVisit, EndsThoughItsHostHasJustBeenPaused) {
   EXPECT_NE(rows().at(0).left, 0u);
 }
 
+struct AGuestOfAPausedHost : AGuestsVisit {
+  void SetUp() override {
+    visit(1000);
+    paused = today();
+    now += 40s;
+    guest.send(now, guest::Ping{});  // it has waited in the socket
+    run_for(4s);
+  }
+  void expect_to_leave_now() {
+    const Date closed = today();
+    close_tab();
+    ASSERT_EQ(rows().size(), 1u);
+    EXPECT_NEAR(rows().front().left, closed, 1000);
+  }
+  Date today() { return static_cast<Date>((now - Instant{1000s}) / 1ms); }
+
+  Date paused = 0;
+};
+
+TEST_F(AGuestOfAPausedHost, LeftAtThePauseIfItIsNotHeardAgain) {
+  close_tab();
+  EXPECT_NEAR(rows().at(0).left, paused, 1000);
+}
+
+TEST_F(AGuestOfAPausedHost, LeavesWhenItDoesIfItHasWaited) {
+  guest.send(now, guest::Ping{});
+  expect_to_leave_now();
+}
+
+TEST_F(AGuestOfAPausedHost, LeavesWhenItDoesIfItHasComeBack) {
+  close_tab();
+  arrive(guest, 1);
+  visit(1000);
+  expect_to_leave_now();
+}
+
 TEST_F(AGuestsVisit, EndsWhenItIsRemoved) {
   visit(1000);
   order(Verb::remove, guest);
