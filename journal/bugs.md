@@ -76,6 +76,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [sleeper-attends-all-days](bug-sleeper-attends-all-days.md): A laptop that slept between calls was shown as present on the days that it missed.
 - [half-told-return](bug-half-told-return.md): A member who came back for a moment could lose its first visit, or that visit's end.
 - [removed-time-counted](bug-removed-time-counted.md): The attendance counted the time that somebody spent removed.
+- [offline-goodbye](bug-offline-goodbye.md): A node that was stopped while offline overwrote its true time of leaving.
+- [clock-set-goodbye-lost](bug-clock-set-goodbye-lost.md): Leaving just after a clock was set forward wrote no goodbye.
+- [guest-dated-by-hosts-sleep](bug-guest-dated-by-hosts-sleep.md): A guest who left soon after its host woke was dated by the host's sleep.
 - [guest-never-leaves](bug-guest-never-leaves.md): A guest whose host crashed stayed in the attendance for ever.
 - [old-visit-off-the-roll](bug-old-visit-off-the-roll.md): A lock shut out a relay that had run for over 12 hours and had just crashed.
 - [going-back-unlocks](bug-going-back-unlocks.md): Going back to an older program undid the lock, the new link and a dismissal.

@@ -17,6 +17,23 @@ Date end_by(auto&& departures, const Entry& visit) {
   return latest.second;
 }
 
+// Nobody may have heard a goodbye. Its owner then adds a departure, with the date since which it may have
+// been missed. If it was, it left then.
+Date end_with_goodbye(auto&& departures, const Entry& visit) {
+  std::optional<Date> in_doubt_since;
+  Date missed = 0;
+  for (const Entry* each : departures) {
+    const Date time = each->as<Departure>()->time;
+    if (each->author != visit.author) {
+      missed = std::max(missed, time);
+    } else if (ends(*each, visit)) {
+      in_doubt_since = time;
+    }
+  }
+  const Date said = visit.as<Visit>()->left;
+  return missed > in_doubt_since.value_or(said) ? std::min(missed, said) : said;
+}
+
 std::vector<Attendee> attendees_of(auto&& visits, auto&& departures, const Present& present) {
   // A member that was cut off for a while may have been seen to go more than once.
   std::multimap<std::pair<PeerId, RunTag>, const Entry*> seen_to_go;
@@ -28,8 +45,8 @@ std::vector<Attendee> attendees_of(auto&& visits, auto&& departures, const Prese
   for (const Entry& entry : visits) {
     const Visit& visit = *entry.as<Visit>();
     const auto [first, end] = seen_to_go.equal_range({entry.author, visit.run});
-    const Date left =
-        visit.left ? visit.left : end_by(std::ranges::subrange{first, end} | std::views::values, entry);
+    const auto of_its_run = std::ranges::subrange{first, end} | std::views::values;
+    const Date left = visit.left ? end_with_goodbye(of_its_run, entry) : end_by(of_its_run, entry);
     attendees.push_back({entry.author, visit.run, visit.name, false, visit.arrived,
                          left ? std::max(left, visit.arrived) : 0, visit.left != 0, entry.stamp,
                          visit.ended});

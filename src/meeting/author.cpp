@@ -418,10 +418,23 @@ void Author::deny_departure(Moment at) {
 }
 
 void Author::leave(Moment at) {
-  stay_.settle();
+  Instant confirmed_at = kLongAgo;
+  for (const Peer peer : mesh_.linked()) confirmed_at = std::max(confirmed_at, mesh_.link(peer).confirmed_at);
+  const std::optional<Stay::Goodbye> goodbye = stay_.stop(at.today, confirmed_at);
   record_own_departure(at);
-  if (std::exchange(left_, true) || stay_.arrived() == 0 || stay_.has_ended()) return;
-  write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), at.today, ended_visit_});
+  if (std::exchange(left_, true) || !goodbye) return;
+  write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), goodbye->left, ended_visit_});
+  if (goodbye->out_of_touch_since) defer_to_witnesses(at, *goodbye->out_of_touch_since);
+}
+
+// Their clocks may be behind its own. But what it has heard of already is an absence that it came back from.
+void Author::defer_to_witnesses(Moment at, Date out_of_touch_since) {
+  Date since = std::max(stay_.arrived(), out_of_touch_since - std::min(out_of_touch_since, kLongestAbsence));
+  for (const Entry& each : log_.all<Departure>()) {
+    const Departure& heard = *each.as<Departure>();
+    if (heard.who == identity_.id() && heard.run == mesh_.self().run) since = std::max(since, heard.time);
+  }
+  write(at, Departure{identity_.id(), mesh_.self().run, since});
 }
 
 void Author::take_organiser_key(Moment at, const Seed& key, bool insist) {

@@ -104,6 +104,7 @@ class Author {
   void renew_hostings(Moment at);
   const Entry* own_visit() const;
   void record_own_departure(Moment at);
+  void defer_to_witnesses(Moment at, Date out_of_touch_since);
   void begin_visit(Moment at, Date arrived);
   void correct_last_visit(Moment at);
   void write_as(const Identity& signer, Moment at, Stamp stamp, Body body);

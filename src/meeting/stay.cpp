@@ -43,6 +43,13 @@ std::optional<Date> Stay::note_given_up(Date missed_at) {
   return found_company_;
 }
 
+std::optional<Stay::Goodbye> Stay::stop(Date today, Instant confirmed_at) {
+  if (shut_out_) settle();
+  if (arrived_ == 0 || has_ended_) return std::nullopt;
+  if (leap_) return Goodbye{confirmed_at >= leap_->now ? today : leap_->today, leap_->today};
+  return alone_ ? Goodbye{today, alone_->today} : Goodbye{today};
+}
+
 void Stay::settle() {
   if (shut_out_) end(shut_out_->today);
   if (leap_) end(std::exchange(leap_, std::nullopt)->today);

@@ -14,12 +14,18 @@ inline constexpr Date kLongestAbsence = 5 * 60'000;
 // cut off for long, or is shut out. If it comes back after long, it pays another visit.
 class Stay {
  public:
+  struct Goodbye {
+    Date left = 0;
+    std::optional<Date> out_of_touch_since{};  // if the others may have given it up already
+  };
+
   // Call several times a second.
   void look_around(Instant now, Date today, bool is_alone, bool is_shut_out);
   // A witness says that it left at that date. Returns when it came back, if that is another visit.
   std::optional<Date> note_given_up(Date missed_at);
-  // The node stops, so nothing more will show whether it has slept.
-  void settle();
+  // The node stops, so nothing more will show whether it has been away. Nothing if its visit has ended
+  // already. `confirmed_at` is the latest of its links'.
+  std::optional<Goodbye> stop(Date today, Instant confirmed_at);
   // When it ended, once.
   std::optional<Date> take_end();
 
@@ -34,6 +40,7 @@ class Stay {
     Date today;
   };
 
+  void settle();
   void end(Date date);
 
   Date arrived_ = 0;

@@ -116,6 +116,17 @@ struct AnAbsence : Attendance {
   void order(Action::Verb verb) {
     ASSERT_TRUE(act(machines[0], {.verb = verb, .who = machines[1].id().to_string(), .text = "Bo"}));
   }
+  Date stop() {
+    const Date stopped = today();
+    machines[1]->leave(now);
+    run_for(1s);
+    crash(machines[1]);
+    return stopped;
+  }
+  void expect_locked_out() {
+    ASSERT_TRUE(act(machines[0], {.verb = Action::Verb::door, .door = DoorMode::locked}));
+    EXPECT_NE(machines[0]->standing(machines[1].id()), Standing::admitted);
+  }
   void pass_days() {
     for (const size_t each : {0, 2}) crash(machines[each]);
     now += 48h;
@@ -188,6 +199,59 @@ TEST_F(AnAbsence, BehindALongCutEndsAVisit) {
   run_for(6min);
   machines[1].side = 0;
   expect_two_visits(went);
+}
+
+TEST_F(AnAbsence, BehindACutDoesNotBeginOnlyWhenTheNodeIsStopped) {
+  const Date went = go([&] { machines[1].side = 1; });
+  run_for(6min);
+  stop();
+  machines[1].side = 0;
+  start(machines[1]);
+  expect_two_visits(went);
+  EXPECT_TRUE(rows(machines[0]).front().said_goodbye);
+}
+
+TEST_F(AnAbsence, ByARemovalBehindACutDoesNotBeginOnlyWhenTheNodeIsStopped) {
+  machines[1].side = 1;
+  const Date went = remove();
+  stop();
+  machines[1].side = 0;
+  order(Action::Verb::admit);
+  start(machines[1]);
+  expect_two_visits(went);
+}
+
+TEST_F(AnAbsence, ThatIsOverDoesNotDateTheGoodbyeOfTheLastToLeave) {
+  go([&] { machines[1].side = 1; });
+  machines[1].side = 0;
+  run_for(40s);
+  for (const size_t each : {0, 2}) crash(machines[each]);
+  run_for(6min);
+  const Date stopped = stop();
+  for (Machine& each : machines) start(each);
+  expect_two_visits(stopped);
+}
+
+TEST_F(AnAbsence, IsNotWhatLeavingSoonAfterAClockIsSetMakes) {
+  machines[1]->set_date(now, today() - kDay / 24);
+  run_for(10s);
+  machines[1]->set_date(now, today());
+  run_for(3s);
+  const Date stopped = stop();
+  run_for(45s);
+  EXPECT_EQ(left(machines[1], machines[0]), stopped);
+  expect_locked_out();
+}
+
+TEST_F(AnAbsence, ThatOnlyTheDateShowsIsNotUndoneByAGoodbye) {
+  run_for(10s);
+  const Date went = today();
+  machines[1]->set_date(now, today() + kDay);
+  stop();
+  start(machines[1]);
+  run_for(10s);
+  EXPECT_THAT(left(machines[1], machines[0]), AllOf(Ge(went - 1000), Le(went)));
+  EXPECT_TRUE(rows(machines[0]).front().said_goodbye);
 }
 
 TEST_F(AnAbsence, ByARemovalThatIsSoonTakenBackIsPartOfOneVisit) {
