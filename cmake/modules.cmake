@@ -41,7 +41,7 @@ function(tidemesh_module name)
 
   file(GLOB tests CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/${name}/*.cpp)
   if(CMAKE_CROSSCOMPILING)  # these start processes, or use Linux's own calls
-    list(FILTER tests EXCLUDE REGEX "/tests/(daemon/|client/client_test|media/layers_test)")
+    list(FILTER tests EXCLUDE REGEX "/tests/(daemon/|client/client_test|media/(layers|publisher)_test)")
   endif()
   if(TIDEMESH_TESTS AND tests)
     add_executable(test_${name} ${tests})
