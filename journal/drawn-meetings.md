@@ -22,7 +22,7 @@ Five later failures were each traced in the build that showed it:
 | 9100096, ff78b28 | A deputy's order had lost to a wrong date, so its node signed it again. The organiser held that copy when it dismissed the deputy, and the order rightly stood. | It knows an order that is the same but for a later stamp. |
 | 9300171, 26b2975 | A member came 80 ms before a dismissal, between two glances. The two had compared orders by then. | A chair that got a datagram in the last 0.1 s was not cut off. |
 | 9400200, a615295 | The visit was there, under a made-up run. But [its end was missing](bug-half-told-return.md), and that was a bug. | It knows a visit by its time of arrival, and follows the later visits of a run too. |
-| 14000687, 26b2975 | A deputy admitted a removed member. Only another removed member held that deputy's dismissal, which got out in the same 80 ms. Two nodes obeyed the deputy for under 0.4 s. | For 4 s after such an admission, a member who has only since heard of the dismissal has not known for 15 s. |
+| 14000687, 26b2975 | A deputy admitted a removed member. Only another removed member held that deputy's dismissal, which got out in the same 80 ms. Two nodes obeyed the deputy for under 0.4 s. | For 1 s after such an admission, a member who has only since heard of the dismissal has not known for 15 s. |
 | 14001642, 0ff1c90 | The organiser admitted a member, and a deputy removed it again 0.1 s later. No glance saw the others admit it. | The same holds if a removal has followed the admission. |
 
 Seeds 14,000,001 to 14,001,000 had five failures at 26b2975: the fourth above, and four like the third. At 0ff1c90 all 1,000 passed, and of the next 1,000 only the fifth above failed. The first 1,000 passed again on the code of 72e88c5.

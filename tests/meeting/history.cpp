@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kGlancesToHear = 15'000 / kGlanceMs;
 // Time for a node that knows better to say so.
 constexpr size_t kGlancesToTell = 4'000 / kGlanceMs;
+// Time for an admission to be undone by what came with it.
+constexpr size_t kGlancesToUndo = 1'000 / kGlanceMs;
 
 class Checker {
  public:
@@ -180,7 +182,7 @@ class Checker {
     bool is_admitted = false;
     for (const Item& order : items_) {
       const auto given = static_cast<size_t>(order.at_ms / kGlanceMs);
-      if (order.subject != fmt::format("member {}", served) || given + kGlancesToTell <= at) continue;
+      if (order.subject != fmt::format("member {}", served) || given + kGlancesToUndo <= at) continue;
       if (order.is_removal() && is_admitted && given <= at + kGlancesToTell) return true;
       if (order.is_removal() || given > at || !glances[at - 1][server].chairs[order.by]) continue;
       is_admitted = true;
