@@ -175,6 +175,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [refused-screen](bug-refused-screen.md): A screen share that the node refused hid a camera, and blanked every recording.
 - [sound-lags-for-good](bug-sound-lags-for-good.md): After a feed had stalled once, a recording's sound stayed seconds behind its picture.
 - [batched-sound-cut](bug-batched-sound-cut.md): `watch` and `record` left out most of the sound that came in batches.
+- [long-batch-lost](bug-long-batch-lost.md): Of a batch of sound, only the first 5 s reached another node.
 - [feed-dated-early](bug-feed-dated-early.md): After a stall of under a second, a feed's frames were dated that much too early.
 - [own-speech](bug-own-speech.md): `watch --speech` at the node that sent the speech waited for ever.
 - [old-screen-recorded](bug-old-screen-recorded.md): A recording began a new screen share with the last picture of the one before.

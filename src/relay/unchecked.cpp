@@ -5,7 +5,7 @@
 namespace tidemesh::unchecked {
 namespace {
 
-constexpr size_t kMaxSlots = 256;
+constexpr size_t kMaxSlots = 512;  // a feed can hand over 10 s of speech at once
 constexpr size_t kMaxHeldBytes = 8 * kMaxSealedFrameBytes;
 // An honest relay may bring a fooled distributor's false header, and then a spoilt try, before the true
 // frame.

@@ -16,6 +16,7 @@ class Gathering {
     std::optional<Node> node;
     Bytes disk;
     uint8_t identity = 1;  // one of its own, whichever it is
+    size_t played = 0;
     bool disk_works = true;
     bool deaf = false;                  // nothing reaches it
     bool walled = false;                // nothing reaches it from another that is
@@ -77,8 +78,8 @@ class Gathering {
     Node& node = *machine.node;
     if (now >= node.next_wake()) node.handle_timeout(now);
     for (Datagram out; node.poll_transmit(now, out);) flying_.push_back({now + 10ms, address_of(index), out});
-    while (node.poll_event()) {
-    }
+    while (const std::optional<Event> event = node.poll_event())
+      machine.played += std::holds_alternative<PlayFrame>(*event);
     while (const std::optional<guest::Outgoing> outgoing = node.guests().poll_notice()) {
       if (const auto* receipt = std::get_if<guest::Receipt>(&outgoing->notice))
         machine.receipts.push_back(receipt->refusal);
