@@ -11,4 +11,6 @@ A goodbye by a clock that is ahead seemed to come after any order, even a first.
 
 **Cost.** Somebody whose goodbye was dated ahead, and who came again beyond a cut, needs a chair to admit them.
 
+**What the fix broke.** A tester of it found that a member who had once left by a fast clock, and was back, no longer counted as a witness. It does again. `UnseenMembers.AlsoIfTheirWitnessOnceLeftByAFastClock`
+
 **Found by** a tester of the fixes to the meeting's record.

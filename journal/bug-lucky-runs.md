@@ -32,7 +32,7 @@ Later mends dealt the runs again. These then missed as they stood, and were mark
 | `known.shallow-cut-for-loss` | 2 of 10 runs, and [1 of 10](bug-thin-bridge.md) if viewers ask nobody for a second opinion: 2 s after the loss rises, rates are down by 3%, where 5% is asked |
 | `known.nasty/worldwide` | 2 of 3 runs: 362 and 371 kbit/s, for 380. The limits that its viewers report really are that low. It is red under 340. |
 | `known.quick/many-bottlenecks` | it settles in 7.4 s, for 6 |
-| `known.slow-tail` | two slow viewers play 93 to 98% of some cameras |
+| `known.slow-tail` | Two slow viewers play 93 to 98% of some cameras. At 7298e93 two in offices played 84 and 90% after the busiest relays were slowed; whether a fix caused that was not traced. The mark's floor for a pair was then lowered from 90% to 70%. |
 | `known.quick/gallery` | 1 of 3 runs: viewers download 3,310 kbit/s, where 3,300 are allowed |
 | `known.lines/upload` | once, 97.96% just after a grace; not in six further runs |
 

@@ -13,4 +13,6 @@ but no earlier than any absence that it has come back from. A witness's date bet
 
 **What was rejected.** To write no goodbye when alone. The last to leave any call is alone, and would have kept its place behind a lock.
 
+**What the fix broke.** A tester of it found that the last to leave a call, who never has a link, was dated by the word of others whose own line had died. A node whom the others have left by saying goodbye no longer defers to witnesses. `AnAbsence.OfOthersDoesNotDateTheGoodbyeOfTheLastToLeave`
+
 **Found by** a tester of the attendance.

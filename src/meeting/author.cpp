@@ -362,7 +362,7 @@ void Author::correct_last_visit(Moment at) {
 }
 
 void Author::note_absence(Moment at, bool is_shut_out) {
-  stay_.look_around(at.now, at.today, mesh_.linked().empty(), is_shut_out);
+  stay_.look_around(at.now, at.today, mesh_.linked().empty(), !mesh_.members().empty(), is_shut_out);
   record_own_departure(at);
 }
 

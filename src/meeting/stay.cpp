@@ -13,7 +13,7 @@ constexpr Duration kSleepShowsWithin = 30s;
 
 }  // namespace
 
-void Stay::look_around(Instant now, Date today, bool is_alone, bool is_shut_out) {
+void Stay::look_around(Instant now, Date today, bool is_alone, bool lists_others, bool is_shut_out) {
   const Moment at{now, today};
   const Moment last = std::exchange(looked_, at).value_or(at);
   if (is_alone || now > last.now + kLongestLapse) disturbed_at_ = now;
@@ -32,6 +32,7 @@ void Stay::look_around(Instant now, Date today, bool is_alone, bool is_shut_out)
   if (is_alone && !alone_) alone_ = at;
   if (!is_alone && alone_ && today > alone_->today + kLongestAbsence) found_company_ = today;
   if (!is_alone) alone_.reset();
+  lost_touch_ = is_alone && (lost_touch_ || lists_others);
 }
 
 std::optional<Date> Stay::note_given_up(Date missed_at) {
@@ -47,7 +48,7 @@ std::optional<Stay::Goodbye> Stay::stop(Date today, Instant confirmed_at) {
   if (shut_out_) settle();
   if (arrived_ == 0 || has_ended_) return std::nullopt;
   if (leap_) return Goodbye{confirmed_at >= leap_->now ? today : leap_->today, leap_->today};
-  return alone_ ? Goodbye{today, alone_->today} : Goodbye{today};
+  return lost_touch_ ? Goodbye{today, alone_->today} : Goodbye{today};
 }
 
 void Stay::settle() {

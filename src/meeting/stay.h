@@ -20,7 +20,7 @@ class Stay {
   };
 
   // Call several times a second.
-  void look_around(Instant now, Date today, bool is_alone, bool is_shut_out);
+  void look_around(Instant now, Date today, bool is_alone, bool lists_others, bool is_shut_out);
   // A witness says that it left at that date. Returns when it came back, if that is another visit.
   std::optional<Date> note_given_up(Date missed_at);
   // The node stops, so nothing more will show whether it has been away. Nothing if its visit has ended
@@ -51,6 +51,7 @@ class Stay {
   std::optional<Moment> shut_out_;
   bool was_in_ = false;  // until then
   std::optional<Moment> alone_;
+  bool lost_touch_ = false;          // it is alone, and not because the others said goodbye
   Instant disturbed_at_ = kLongAgo;  // when it last stood still, or had no link
   Date found_company_ = 0;           // after it had long had none
 };

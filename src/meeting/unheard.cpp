@@ -67,7 +67,11 @@ void Unheard::note_linked_heard(const Freshness& freshness) {
 
 void Unheard::note_goodbyes(Date today) {
   for (const Entry& visit : log_.all<Visit>()) {
-    if (visit.as<Visit>()->left > today) heard_.insert(visit.author);
+    if (visit.as<Visit>()->left <= today) continue;
+    const auto is_later = [&](const Entry& other) { return other.stamp > visit.stamp; };
+    if (std::ranges::none_of(
+            log_.between({kTopic<Visit>, visit.author}, {kTopic<Visit>, visit.author, UINT64_MAX}), is_later))
+      heard_.insert(visit.author);
   }
 }
 

@@ -18,7 +18,8 @@ class Unheard {
   void set_link(std::optional<PeerId> replaced);
   // This node has all that those who are linked to it have, unless the link has only just come up.
   void note_linked_heard(const Freshness& freshness);
-  // At each order that closes the door. Whoever has said goodbye by a clock that is ahead has been heard out.
+  // At each order that closes the door. Whoever has said goodbye by a clock that is ahead, and is not back,
+  // has been heard out.
   void note_goodbyes(Date today);
   // Call often. Those who belong on the roll, and are not on it. `latest` is the stamp of the order in
   // force: a door that is closed again leaves off those who have gone since it was first closed.

@@ -1,5 +1,7 @@
 known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemoveSomebody)
 known_cpp_bug(thin-side-of-a-cut sim AHealedPartition NorIfOneSideHasOnlyVeryThinLines)
 known_cpp_bug(lock-on-fast-clocks meeting UnseenMembers AlsoIfTheirClocksAreAhead)
+known_cpp_bug(lock-on-one-who-is-back meeting ClosedTwice ButNotSomebodyWhoHasComeBackBeyondACut)
+known_cpp_bug(lock-after-a-crash meeting UnseenMembers AlsoIfOneCrashedTheNightBefore)
 known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt)
 known_cpp_bug(appointed-unawares meeting AppointedUnawares ItsOtherOrdersStandEvenWhileItIsAway)

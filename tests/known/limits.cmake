@@ -31,7 +31,7 @@ if(cores GREATER_EQUAL 16)
   set(full_size $<TARGET_FILE:tidemesh-lab> sim --threads 12)
   # A few pairs may play under 98%, but none under 70%.
   known_bug(slow-tail sometimes
-    "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-6]?[0-9]\\.)(?!.*MISSED (served_pairs|on_time|rate_kbps)).*MISSED worst_receiver_p99_ms"
+    "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-6]?[0-9]\\.)(?!.*MISSED (?!worst_receiver_p99_ms)).*MISSED worst_receiver_p99_ms"
     ${full_size} scenarios/slow-tail.toml)
   known_bug(daily-call-waste sometimes "MISSED useless_share[^\n]*\nEvery promise held"
     ${full_size} scenarios/daily-call.toml --seed 9103)

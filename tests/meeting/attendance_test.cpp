@@ -330,6 +330,26 @@ TEST_F(AHalfToldReturn, KeepsTheFirstVisit) {
   EXPECT_THAT(times_of_leaving(true), testing::ElementsAre(about_then(), 0u));
 }
 
+TEST_F(AnAbsence, OfOthersDoesNotDateTheGoodbyeOfTheLastToLeave) {
+  gather(5);
+  run_for(10s);
+  machines[3].side = machines[4].side = 1;
+  run_for(90s);
+  for (const size_t each : {0, 2}) {
+    machines[each]->leave(now);
+    run_for(1s);
+    machines[each].run->mesh.leave(now);
+    run_for(1s);
+    crash(machines[each]);
+  }
+  run_for(30s);
+  const Date stopped = stop();
+  machines[3].side = machines[4].side = 0;
+  start(machines[1]);
+  run_for(60s);
+  EXPECT_EQ(left(machines[1], machines[3]), stopped);
+}
+
 TEST_F(Attendance, ALaptopThatWakesAloneWitnessesNothing) {
   gather(4);
   Machine &gone = *by_key()[0], &witness = *by_key()[1], &sleeper = *by_key()[3];

@@ -111,6 +111,18 @@ TEST_F(ClosedTwice, SoDoesSomebodyWhoCrashedTheDayBefore) {
   expect_a_lock_to_keep_di_out();
 }
 
+TEST_F(ClosedTwice, DISABLED_ButNotSomebodyWhoHasComeBackBeyondACut) {
+  leave(di);
+  ada.side = 1;
+  pass(40s);
+  gather(di);
+  pass(10s);
+  ASSERT_EQ(standing(di, cy), Standing::admitted);
+  order(ada, kLock);
+  heal();
+  expect_everywhere(di, Standing::admitted);
+}
+
 TEST_F(Doors, SomebodyWhoHasCrashedComesBackThoughAnEarlierRunLeft) {
   leave(cy);
   cy.ahead_ms = -static_cast<int64_t>(kHour);
@@ -329,6 +341,35 @@ TEST_F(UnseenMembers, AlsoIfAllWhoReportWereOnItsSideAndAreStillListed) {
   pass(1s);
   heal();
   for (const Laptop* member : {&di, &mal}) expect_everywhere(*member, Standing::admitted);
+}
+
+TEST_F(UnseenMembers, AlsoIfTheirWitnessOnceLeftByAFastClock) {
+  bo.run->meeting.set_date(now, today() + kHour);
+  pass(40s);
+  leave(bo);
+  gather(bo);
+  pass(60s);
+  let_them_come();
+  order(ada, kLock);
+  heal();
+  pass(30s);
+  expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(UnseenMembers, DISABLED_AlsoIfOneCrashedTheNightBefore) {
+  gather(di);
+  pass(10s);
+  stop_all();
+  now += 13h;
+  gather(ada, bo, cy);
+  pass(60s);
+  cy.side = 1;
+  let_them_come();
+  for (Laptop* each : {&bo, &cy}) stop(*each);
+  order(ada, kLock);
+  heal();
+  pass(30s);
+  expect_everywhere(di, Standing::admitted);
 }
 
 TEST_F(UnseenMembers, AlsoIfItReplacesTheLink) {

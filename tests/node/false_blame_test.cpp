@@ -100,7 +100,7 @@ TEST_F(FalseBlame, AGatewayThatDropsAClaimThatItHasPassedOnTurnsWary) {
 }
 
 TEST_F(FalseBlame, SoDoesOneThatDropsThemForWantOfRoom) {
-  for (FrameNumber number = 1000; number < 1256; ++number) give(kOtherUpstream, frame(number), 1);
+  for (FrameNumber number = 1000; number < 1512; ++number) give(kOtherUpstream, frame(number), 1);
   video.subscribers = {{.peer = peer(kSubscriber)}};
   give(kUpstream, frame(10), 1);
   EXPECT_TRUE(router.trust().wary(now()));
