@@ -22,7 +22,8 @@ std::array<Bytes, 2> in_two(const Bytes& hello) {
   const size_t whole = hello.size() - kHeaders;
   const auto piece = [&](size_t from, size_t to) {
     Bytes record(hello.begin(), hello.begin() + 11);
-    record.back() = static_cast<uint8_t>(40 + 2 * record.back() + (from > 0));  // a number of its own
+    // A number of its own. On Windows OpenSSL takes a record that is 32 behind for a replay.
+    record.back() = static_cast<uint8_t>(20 + 2 * record.back() + (from > 0));
     write16(record, kHeaders - kRecordHeader + to - from);
     Writer{record}.bytes(ByteView{hello}.subspan(kRecordHeader, 6));
     for (const size_t field : {from, to - from}) record.push_back(0), write16(record, field);
