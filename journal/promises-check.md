@@ -1,53 +1,64 @@
-# The promises, checked at 9466a86
+# The promises, checked at 3cbffca
 
-Every node was its own process, and what the clients sent and got was held against [the list](../promises/LIST.md). No part was run again to make it pass.
+Every node was its own process, and what the clients sent and got was held against [the list](../promises/LIST.md). No part was run again to make it pass. Later commits were not checked here.
 
-The **first check** is `promises/all 7321 7322 7323`, with the programs and the list as they were first written, for b8965d0. Its last line was:
+The **first check** is `promises/all 15151 15152 15153`, with the list, probes, seeded runs and outside cases as they were first written, for b8965d0. The audit is that of 3cbffca. Its last line was:
 
-    69 held, 16 with no evidence, 6 broken: P5 P8 P17 P20 P36 P68
+    67 held, 18 with no evidence, 6 broken: P5 P8 P11 P17 P20 P33
 
-The **added checks** are the 25 newer probes of `promises/probes.py`, and `promises/check.py --seed 8642 --power-cuts`. They also broke P3, P6, P10, P16, P30 and P31.
+The **added checks** are the 25 newer probes of `promises/probes.py`, and `promises/check.py --seed 15154 --power-cuts`. They also broke P3.
 No run lost confirmed data, or played a frame that was wrong or out of order. Only `lopsided-blind` allowed late frames.
 
 ## The parts
 
-| part | outcome |
-| --- | --- |
-| self-test | held: 44 judges, none judged wrongly |
-| the first 22 probes | all held |
-| seed 7321 | `mass-join` broke, for 18 of 345 pairs. 99.937% of covered frames were on time. |
-| seed 7322 | `mass-join` broke, for 5 of 342 pairs. 99.953% were on time. |
-| seed 7323 | `mass-join` broke, for 60 of 350 pairs. 99.784% were on time. |
-| the audit | 33 of 37 held. `publish-answered`, `leave`, `on-time` and `full-rate` broke. |
-| the chaired audit | 16 of 17 held. `publish-answered` broke. |
-| outside | 12 of 14 held. `thin-bursty` and `cold` broke. |
-| the 25 newer probes | 23 held. `lopsided-blind` and `thin-downlink` broke. |
-| seed 8642, with power cuts | Every judge of data and answers that had evidence held. Seven judges of timing broke. |
+| part | outcome | did its timing count? |
+| --- | --- | --- |
+| self-test | held: 44 judges, none judged wrongly | it has none |
+| the first 22 probes | all held | they have none |
+| seed 15151 | `mass-join` broke. 99.895% of covered frames were on time. | yes |
+| seed 15152 | `mass-join`, `steady`, `swing` and `full-rate` broke. 99.901% were on time. | yes |
+| seed 15153 | `mass-join` broke. 99.820% were on time. | yes |
+| the audit | 26 held, and its 11 judges of timing gave no evidence. | no: its own lag was 22 ms, and 10 are allowed |
+| the chaired audit | 15 held, and its 2 judges of timing gave no evidence. | no: 16 ms |
+| outside | 11 of 14 held. `control` and `cold` broke. `upload-first` kept its bounds, but gave no evidence. | yes, but for `upload-first`: 13 ms |
+| the 25 newer probes | 24 held. `lopsided-blind` broke. | they do not measure their own lag |
+| seed 15154, with power cuts | Every judge of data and answers that had evidence held. `order-kept`, `old-disk-accepts` and `leave` had none. | no: 13 ms |
 
-Timing counted in every part. The first check had cores set aside for it. The added checks shared theirs with other work.
+The first check had eight cores set aside for it, on a machine that was otherwise full. The added checks shared theirs with other work.
 
 ## The breaches
 
-- **P68, a wrong answer, new since b8965d0.** Frames that a node refused while it was catching up used up their numbers. So a new stream's first accepted frame was numbered up to 119, not 0,
-  and one stream jumped by 139 after a freeze. All 43 jumps equal the refusals before them. `audit/audit.py --chaired` shows it.
-- **P36, a changed answer, new since b8965d0.** Ctrl-C on a node with a full disk gave exit 1, with a line that said that it could not save. That was meant, but the promise says exit 0. `audit/audit.py` shows it.
-- **P31, timing, new since b8965d0.** A viewer with four cameras on a shaped downlink of 700 kbit/s played 62 to 89 of every 100 frames of speech, for all of the 48 s that were watched.
-  It took shed cameras back every few seconds. With 1f19e39 taken out it played 100, but for one dip, and the probe held. `promises/probes.py thin-downlink` shows it.
-- **P5 and P17, timing.** When 29 join at once through a thin host, some viewers miss frames after the 3 s that are allowed. The last first frame came at 3.8, 3.3 and 4.0 s.
-  The worst pair, at a phone, missed 49 of 225. `promises/check.py --seed 7323 --judges mass-join` shows it.
-- **P5, timing.** In the audit, 3 of 363 pairs played under 98%: 545 of 565, and at one phone 4,091 of 4,182 and 4,060 of 4,145. Many of their misses were in the first 6 s.
-- **P8, timing.** On thin lines whose shaper lets bursts through, 4 of 10 cameras drifted by over 5%, and one by 19%. `promises/outside/check.py build/tidemesh thin-bursty` shows it.
-- **P20, capacity.** With two relays capped at 600 kbit/s, all eight cameras had mean targets of 365 to 370 kbit/s, not 400. `audit/audit.py` shows it.
-- **`cold`, timing, in no row.** It played 95.41% of its first 30 s, against 98%. It played 31% in the first 2 s, which docs/promises.md does not score, and 100% from 4 s on.
-- **P3, a wrong answer, known.** On lopsided paths with wrong wall clocks, 367 of 444 and 378 of 378 frames might be played late, by up to 33 and 68 ms.
-  `promises/probes.py lopsided-blind` shows it, and [docs/promises.md](../docs/promises.md#what-the-deadline-rests-on) says why.
-- **P5, P6, P8, P10, P16, P17 and P30 in seed 8642, timing.** `on-time` failed 6 of 376, `phones` 3 of 52, `recovery` 97 of 1,032, `recovery-pair` 42 of 4,484, `join` 5 of 836, `mass-join` 126 of 347 and `steady` 3 of 24.
-  The likely cause is the busy machine. Nearly all came in the first 100 s, when the 99th percentile of the time to answer a publish was 11 to 42 ms; it was 1 to 2 ms at the opening of seed 7321.
-  That is not proved: the harness's own lag was 9 ms, within its limit, so the run counts.
+The known issues are those of [the README](../README.md#known-issues).
 
-## After the mends
+- **P5 and P17, timing.** When 29 join at once through a thin host, some viewers miss frames after the 3 s that are allowed: 23 of 348 pairs, 17 of 351 and 80 of 338.
+  The worst picture missed 26 of 392 frames, and the worst thumbnail 7 of 57. Most of those pairs missed nothing after 5 s, and most were not at phones.
+  `known.outages/thin-host` covers it. Its line named only far phones, and was widened after this run.
+- **P8 and P20, timing.** In seed 15152 a camera was cut to 162 kbit/s in that rush, with 3.3 times the upload that was needed. It crept to 206, rested, and went back to 400 at 12.9 s.
+  The record does not show what cut it. No known issue covered it. The line of `known.outages/thin-host` now tells of it, but no test was written for it here.
+- **P8 and P11, timing.** In seed 15152, with three relays capped at 600 kbit/s, a camera rested at 356 kbit/s and stepped to 400 after 14 s, not within 10. It was one step, which the judge of swings counts too.
+  `known.limits/thin-relays` covers the low rate, and `known.limits/restless` the late move.
+- **P5 and P33, timing.** In the outside case `control`, which has no faults, 20 of 290 pairs played under 98%, and the worst 97.6%. In all, 99.67% were on time, against 99.9%. The loss came in the last 3 s.
+  **No known issue covers it.** Its cause was not found. The two worst pairs were of one camera, and each missed about 25 frames.
+  A stall of the machine may have set it off: the harness's delay line was up to 20 ms late, with a p99.9 of 11.6 ms, and a client up to 40 ms.
+  That is not proved. The case goes by its clients' p99.9, which was 5.9 ms, so it counts.
+- **`cold`, timing, in no row.** It played 96.08% of its first 30 s, against 98%: 42% in the first 2 s, and 100% from 4 s on. `known.limits/cold-start` covers it.
+- **P3, a wrong answer.** On lopsided paths with wrong wall clocks, 379 of 443 and 388 of 388 frames might be played late, by up to 33 and 68 ms.
+  `promises/probes.py lopsided-blind` shows it, and `known.lopsided-and-wrong-clocks` covers it.
 
-250c191 and 1753260 were made for P31, P36 and P68. At c5ca04c, `thin-downlink` held, and so did `publish-answered` in one chaired audit, whose timing did not count. The mend of P36 was not checked here. The whole check was not run again.
+These failed where timing did not count, so they are in no row:
+
+- In the audit, 2 of 363 pairs played 97.2 and 97.7%. With two relays capped, three cameras had mean targets of 376 to 379 kbit/s, as in `known.limits/thin-relays`.
+- In seed 15154, `on-time` failed 154 of 364, `phones` 33 of 52, `recovery` 314 of 1,022, `recovery-pair` 370 of 4,380, `join` 249 of 773 and `mass-join` 86 of 348.
+  Its cores were overloaded. The worst of `recovery` and `join` came just after everybody restarted, as in `known.limits/blackout`.
+
+## Earlier runs
+
+| commit | seeds | what ran | outcome |
+| --- | --- | --- | --- |
+| 9466a86 | 7321 to 7323 | the first check | `69 held, 16 with no evidence, 6 broken: P5 P8 P17 P20 P36 P68`. The added checks, with seed 8642, also broke P3, P6, P10, P16, P30 and P31. It found [numbers used up](bug-numbers-used-up.md), [Ctrl-C's exit 1](bug-ctrl-c-exits-one.md) and [flashing cameras](bug-flashing-cameras.md). |
+| f7cdc83 | 8431 to 8433 | probes, seeded runs and audit only | `65 held, 20 with no evidence, 6 broken: P5 P6 P8 P11 P17 P20` |
+| 00bffc7 | 9541 to 9543 | the same parts | `66 held, 20 with no evidence, 5 broken: P5 P6 P17 P20 P76`. P76 was an error in setting the check up. |
+| 703b46f | 11101 to 11103 | with a tester's own checks, on a busy machine | 54 held, 14 with no evidence, 23 broken |
 
 ## The rows
 
@@ -57,38 +68,38 @@ Timing counted in every part. The first check had cores set aside for it. The ad
 | P2 | Each source's frames are played in send order, and none twice, across restarts too. | held | held |
 | P3 | No frame is played after its 150 ms deadline. Ever. | held | BROKEN: `lopsided-blind` |
 | P4 | A frame that is dropped is counted as missed. | held | held |
-| P5 | A receiver whose surviving paths have the capacity plays 98% of a source's frames on time. | BROKEN: `mass-join`, `on-time` | BROKEN: `on-time`, `mass-join` |
-| P6 | Within 2 s of a relay failing, that receiver is back to 98% of that source. | held | BROKEN: `recovery-pair`, `recovery` |
-| P7 | Within 10 s of a change, no peer's upload exceeds its cap. | held | held |
-| P8 | Within 10 s of a change, source rates stop drifting. | BROKEN: `drift` | BROKEN: `steady` |
-| P9 | Goodput does not collapse when many sources cross shared relays. | held | held |
-| P10 | With 2% loss and slow peers, the tail of delay stays within the deadline. | held | BROKEN: `phones` |
-| P11 | Against congested relays, rates settle and do not swing. | held | held |
+| P5 | A receiver whose surviving paths have the capacity plays 98% of a source's frames on time. | BROKEN: `mass-join`, `control` | no evidence |
+| P6 | Within 2 s of a relay failing, that receiver is back to 98% of that source. | held | no evidence |
+| P7 | Within 10 s of a change, no peer's upload exceeds its cap. | held | no evidence |
+| P8 | Within 10 s of a change, source rates stop drifting. | BROKEN: `steady` | no evidence |
+| P9 | Goodput does not collapse when many sources cross shared relays. | held | no evidence |
+| P10 | With 2% loss and slow peers, the tail of delay stays within the deadline. | held | no evidence |
+| P11 | Against congested relays, rates settle and do not swing. | BROKEN: `swing` | no evidence |
 | P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | held | held |
 | P13 | A node that comes back with an old or empty disk catches up before it votes or answers. | held | held |
 | P14 | Data that was confirmed as saved is never lost. | held | held |
 | P15 | All this holds for 600 people in 12 regions with 40 cameras at 400 kbit/s, and for 1,000 in short runs. | no evidence | no evidence |
-| P16 | A node that starts or restarts, from any folder, plays and is played from 3 s on. | held | BROKEN: `join` |
-| P17 | So too when many join at once, through a host with little upload. | BROKEN: `mass-join` | BROKEN: `mass-join` |
-| P18 | No second exceeds the cap, from 1 s after the node is told. Every byte counts. | held | held |
+| P16 | A node that starts or restarts, from any folder, plays and is played from 3 s on. | held | no evidence |
+| P17 | So too when many join at once, through a host with little upload. | BROKEN: `mass-join` | no evidence |
+| P18 | No second exceeds the cap, from 1 s after the node is told. Every byte counts. | held | no evidence |
 | P19 | A line that shrinks untold is respected within 10 s. | held | no evidence |
-| P20 | With enough upload in the meeting, a camera's target is its ceiling. | BROKEN: `full-rate` | held |
-| P21 | A camera is stopped (target 0) only while there is no room for it, or no place. | held | held |
+| P20 | With enough upload in the meeting, a camera's target is its ceiling. | BROKEN: `full-rate` | no evidence |
+| P21 | A camera is stopped (target 0) only while there is no room for it, or no place. | held | no evidence |
 | P22 | A target is 0, or between the camera's floor and its ceiling. | held | held |
-| P23 | When upload runs short, all cameras are cut within about a second, and equally. | held | no evidence |
-| P24 | A change of tile size never stops the picture. | held | held |
+| P23 | When upload runs short, all cameras are cut within about a second, and equally. | no evidence | no evidence |
+| P24 | A change of tile size never stops the picture. | held | no evidence |
 | P25 | With no flags a node measures its line, and keeps within it. | held | no evidence |
 | P26 | Other traffic on a member's line harms nobody else, and that member's camera goes on. | held | no evidence |
 | P27 | People in one office share one copy of each stream, with no setup. | held | no evidence |
 | P28 | Stalling lines, a longer path or a small MTU cut no rates. | held | no evidence |
-| P29 | A node that is short of processor time offers less, and others relay in its place. | held | no evidence |
-| P30 | A viewer with no time to ask again is protected, also when its guardians fail. | held | BROKEN: `phones` |
-| P31 | A short downlink is thinned, then given thumbnails, then shed. Speech goes on. | no evidence | BROKEN: `thin-downlink` |
+| P29 | A node that is short of processor time offers less, and others relay in its place. | no evidence | no evidence |
+| P30 | A viewer with no time to ask again is protected, also when its guardians fail. | held | no evidence |
+| P31 | A short downlink is thinned, then given thumbnails, then shed. Speech goes on. | no evidence | held |
 | P32 | About 1.2 Mbit/s of uplink carries a camera at 400 kbit/s. | no evidence | held |
-| P33 | Members behind home routers need only that UDP gets out. | held | held |
+| P33 | Members behind home routers need only that UDP gets out. | BROKEN: `control` | held |
 | P34 | A node does not crash, and its memory is bounded. | held | held |
 | P35 | A node that runs keeps answering. | held | held |
-| P36 | `leave` and Ctrl-C stop the node, with exit 0. | BROKEN: `leave` | held |
+| P36 | `leave` and Ctrl-C stop the node, with exit 0. | held | no evidence |
 | P37 | The meeting goes on without its host, and any member can invite. | held | no evidence |
 | P38 | A node keeps its identity as long as it keeps its folder. | held | held |
 | P39 | The list of people has all who are there. The dead go, and the sides of a partition meet again. | held | held |
@@ -120,7 +131,7 @@ Timing counted in every part. The first check had cores set aside for it. The ad
 | P65 | The organiser's key can be backed up and handed over, and is not forgotten before that. | held | held |
 | P66 | Cameras beyond the places wait in line, and a presenter always has a place. | held | no evidence |
 | P67 | Hands are listed in the order raised, and a chair can lower them. | held | held |
-| P68 | Each publish gets one answer, in order, and a new stream counts from 0. | BROKEN: `publish-answered` | held |
+| P68 | Each publish gets one answer, in order, and a new stream counts from 0. | held | held |
 | P69 | A client gets only what it watches. | held | no evidence |
 | P70 | A stalled client stalls nobody else, and is told what it missed. | held | no evidence |
 | P71 | A bad request is refused in one line and changes nothing. A track has one publisher. | held | no evidence |
