@@ -92,6 +92,8 @@ def main():
     parser.add_argument("--program", type=pathlib.Path, default=BUILD / "tidemesh")
     parser.add_argument("--recheck", type=pathlib.Path, metavar="FOLDER",
                         help="judge an earlier run's record again; the single-node checks are left out")
+    # It also checks orders and chat; that gain was not measured. Off, because it is a run of its own. Use it after a
+    # change to src/meeting. See journal/promises-check.md.
     parser.add_argument("--chaired", action="store_true", help="the second story: thumbnails, orders and chat")
     options = parser.parse_args()
     folder, verdicts = (options.recheck or BUILD / "audit" / time.strftime("%Y%m%d-%H%M%S")).resolve(), new_verdicts()

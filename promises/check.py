@@ -76,6 +76,8 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--episodes", type=words, help=f"play these instead of the seed's own: {', '.join(story.EPISODES)}")
     parser.add_argument("--judges", type=words, default=judge.ALWAYS + judge.TIMING, help="count only these; exit 2 if one has no evidence")
+    # It shows whether what was confirmed had reached the disk; that gain has no figure. Off, so that a plain seed is the
+    # check as it was first written. Use it after a change to how a node saves. See journal/promises-check.md.
     parser.add_argument("--power-cuts", action="store_true", help="every kill also loses what the node had not synced")
     parser.add_argument("--program", type=Path, default=Path("build/tidemesh"))
     parser.add_argument("--out", type=Path, help="the record's folder, which is emptied first (default: build/promises/seed-N)")
