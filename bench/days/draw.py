@@ -167,8 +167,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seed", type=int)
     parser.add_argument("--people", type=int, default=600)
-    # It puts the days on real lines; what that finds was not measured. Off, so that a plain seed is always the same day.
-    # Use it after a change to src/estimate. No journal entry covers the flag; journal/line-estimator.md is about lines.
+    # It puts the days on real lines; at first only 8 of 24 such simulated days held. Off, so that a plain seed is always
+    # the same day. Use it after a change to src/estimate or to sites. See journal/real-lines-days.md.
     parser.add_argument("--lines", action="store_true")
     arguments = parser.parse_args()
     print(scenario(arguments.seed, arguments.people, arguments.lines), end="")
