@@ -202,6 +202,7 @@ class Daemon {
     loop_.node().meeting().set_date(host_now(), wall_clock());
     alone_ = status.links == 0;
     report_standing();
+    report_void_orders();
     if (link_shown_ && !loop_.node().meeting().has_current_link()) {
       link_shown_ = false;
       spdlog::warn("a chair has replaced the link that was printed above; ask them for the new one");
@@ -217,6 +218,15 @@ class Daemon {
     if (std::exchange(standing_, standing) == standing) return;
     spdlog::log(admitted ? spdlog::level::info : spdlog::level::warn, "{}",
                 admitted ? "you have been admitted" : standing);
+  }
+
+  void report_void_orders() {
+    const std::vector<std::string> told = std::exchange(void_orders_, loop_.node().meeting().void_orders());
+    for (const std::string& subject : void_orders_) {
+      if (!contains(told, subject))
+        spdlog::warn("your order on {} is void, as you had been dismissed; a chair can give it again",
+                     subject);
+    }
   }
 
   void report_progress(const Status& status) {
@@ -254,6 +264,7 @@ class Daemon {
   DoorFinder door_finder_{invitation_.names};
 
   std::string standing_;  // why this node is not admitted
+  std::vector<std::string> void_orders_;
   bool alone_ = true;
   bool knows_addresses_ = false;
   bool invited_ = false;

@@ -60,6 +60,11 @@ std::string describe_meeting(const Json& state) {
         fmt::format("Check     a dismissed chair had removed {}; that has lapsed, so remove or admit them\n",
                     words.get<std::string>());
   }
+  for (const Json& subject : state.value("void_orders", Json::array())) {
+    text += fmt::format(
+        "Check     your order on {} is void, as you had been dismissed; a chair can give it again\n",
+        subject.get<std::string>());
+  }
   if (!state["spotlight"].is_null())
     text += describe_list("Spotlight", Json::array({state["spotlight"]}), people);
   for (const auto& [heading, key] : {std::pair{"Recording", "recording"},

@@ -239,29 +239,10 @@ void Author::keep_removal(Moment at, Entry removal) {
   if (const std::optional<LostRemoval> loss = loss_of(log_, removal)) write(at, *loss);
 }
 
-void Author::keep_own_barriers(Moment at, const std::vector<Entry>& voided) {
-  const PeerId& self = identity_.id();
-  // The appointment is fetched with the dismissal, but can come after it.
-  if (at.now > voided_at_ + kPagesComeWithin) voided_.clear();
-  for (const Entry& order : voided) {
-    if (order.author != self || (!order.as<Door>() && !order.as<NewLink>())) continue;
-    voided_.push_back(order);
-    voided_at_ = at.now;
-  }
-  if (voided_.empty() || !log_.is_chair(self)) return;
-  std::vector<Entry> orders = std::exchange(voided_, {});
-  std::erase_if(orders,
-                [&](const Entry& order) { return order.stamp <= log_.latest_appointment(self)->stamp; });
-  const auto opens = [](const Entry& order) {
-    return order.as<Door>() && order.as<Door>()->mode == DoorMode::open;
-  };
-  Stamp opened = 0;
-  for (const Entry& order : orders | std::views::filter(opens)) opened = std::max(opened, order.stamp);
-  // Nothing that opens comes back, since a fast clock may have dated it. And each keeps its stamp, so as to
-  // beat no later order.
-  for (const Entry& order : orders) {
-    if (order.as<NewLink>() || order.stamp > opened) write_as(identity_, at, order.stamp, order.body);
-  }
+void Author::keep_own_orders(Moment at, const std::vector<Entry>& voided) {
+  void_orders_.note(at.now, voided);
+  for (const Entry& order : void_orders_.take_due(at.now, at.today, common_date_))
+    write_as(identity_, at, order.stamp, order.body);
 }
 
 void Author::finish_dismissals(Moment at, const Present& present) {

@@ -6,6 +6,7 @@
 #include "meeting/replicator.h"
 #include "meeting/stamps.h"
 #include "meeting/stay.h"
+#include "meeting/void_orders.h"
 
 namespace tidemesh::meeting {
 
@@ -42,10 +43,11 @@ class Author {
   // For one that a dismissal has made void, so that it lets nobody back in, whatever the organiser had yet to
   // hear of.
   void keep_removal(Moment at, Entry removal);
-  // A chair may have been dismissed and appointed again before it closed the door or replaced the link, and
-  // have heard of neither. It then signs that again under its new term. Call with all orders that become
-  // void, and often.
-  void keep_own_barriers(Moment at, const std::vector<Entry>& voided);
+  // Signs again, under its new term, what this chair gave after it had been dismissed and appointed again.
+  // Call with all orders that become void, and often.
+  void keep_own_orders(Moment at, const std::vector<Entry>& voided);
+  VoidOrders& void_orders() { return void_orders_; }
+  const VoidOrders& void_orders() const { return void_orders_; }
 
   // A crash can leave a dismissal without its last pages, and so without effect on a chair who cheats. Call
   // every few seconds, while this node has caught up.
@@ -121,11 +123,10 @@ class Author {
   const Mesh& mesh_;
   Replicator& replicator_;
   Ghosts ghosts_;
+  VoidOrders void_orders_{identity_.id(), log_};
 
   std::array<bool, Signal::kKinds> signals_{};
   std::optional<std::vector<Entry>> given_alone_{std::in_place};  // nothing once it has caught up
-  std::vector<Entry> voided_;                                     // its own doors and links
-  Instant voided_at_ = kLongAgo;
   bool hand_up_ = false;  // as its user left it; a chair may have lowered it since
   struct Hosted {
     Hosting hosting;

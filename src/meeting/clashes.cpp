@@ -94,12 +94,15 @@ std::optional<Loser> loser_to(const Log& log, const PeerId& chair, const Entry& 
   return Loser{own, dating->given, dating->after};
 }
 
-std::string describe(const Entry& order) {
+}  // namespace
+
+std::string describe_subject(const Entry& order) {
   const auto of = [&](const char* what) {
     return fmt::format("the {} of {:.8}", what, order.subject().who.to_string());
   };
   if (order.as<Certificate>() || order.as<Removal>()) return of("admission");
   if (order.as<Mute>()) return order.subject().who == kEverybody ? "muting everybody" : of("microphone");
+  if (order.as<LowerHand>()) return order.subject().who == kEverybody ? "lowering all hands" : of("hand");
   if (order.as<CameraOrder>()) return of("camera");
   return order.as<Door>()        ? "the door"
          : order.as<NewLink>()   ? "the link"
@@ -107,8 +110,6 @@ std::string describe(const Entry& order) {
          : order.as<Spotlight>() ? "the spotlight"
                                  : "the camera places";
 }
-
-}  // namespace
 
 Stamp latest_rival_known(const Log& log, const PeerId& chair, const Body& order) {
   Stamp latest = 0;
@@ -176,7 +177,7 @@ std::vector<std::string> unsure_orders(const Log& log) {
   for (const Entry& entry : log.all<Dating>()) {
     if (entry.as<Dating>()->state != Dating::State::unsure || !log.is_chair(entry.author)) continue;
     const Entry* order = in_force(log, entry.as<Dating>()->order);
-    if (order && !contains(subjects, describe(*order))) subjects.push_back(describe(*order));
+    if (order && !contains(subjects, describe_subject(*order))) subjects.push_back(describe_subject(*order));
   }
   return subjects;
 }

@@ -32,6 +32,8 @@ std::vector<Clash> clashes_of(const Log& log, const PeerId& chair, const CommonD
 // Of that chair's order with this id, in force or overruled, and the other pages of it.
 std::vector<Entry> pages_of(const Log& log, const PeerId& chair, EntryId order);
 
+// What it is about, in a few words.
+std::string describe_subject(const Entry& order);
 // What those orders in force are about that may have been overruled, in a few words each.
 std::vector<std::string> unsure_orders(const Log& log);
 

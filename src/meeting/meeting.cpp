@@ -61,7 +61,9 @@ Meeting::Meeting(const Seed& identity, const Invitation& invitation, Config conf
       tick_at_(now),
       expiry_(kExpiryCheckEvery, now),
       roll_call_(kRollCallEvery, now) {
-  custody_.restore(load_records(config.saved, log_, &saved_rolls_));
+  std::vector<Entry> voided;
+  custody_.restore(load_records(config.saved, log_, &saved_rolls_, &voided));
+  author_.void_orders().recall(today_, voided);
   author_.ghosts().restore(now, saved_rolls_);
   taken_at_ = log_.version();
   note_accepted_removals();
@@ -289,7 +291,7 @@ void Meeting::note_accepted_removals() {
 
 void Meeting::keep_removals(Instant now) {
   std::vector<Entry> voided = replicator_.take_voided();
-  author_.keep_own_barriers(moment(now), voided);
+  author_.keep_own_orders(moment(now), voided);
   for (Entry& order : voided) {
     if (order.as<Removal>() && (can_witness(now) || accepted_removals_.contains(order.id)))
       author_.keep_removal(moment(now), std::move(order));
@@ -541,6 +543,7 @@ View Meeting::view(Instant now, const Member* guest) const {
     view.unsure_orders = unsure_orders(log_);
     view.lost_removals = lost_removals(log_, certificate_date());
   }
+  if (!guest) view.void_orders = void_orders();
   if (const Entry* order = unmuting_of(log_, viewer.id)) view.unmuting = order->id;
   if (const Entry* order = unbarring_of(log_, viewer.id)) view.unbarring = order->id;
   if (guest && !inside) view.removed.clear();

@@ -83,6 +83,8 @@ class Meeting {
   bool is_complete(Section section, Instant now) const;
   // As this node's user sees it, or else one of its guests.
   View view(Instant now, const Member* guest = nullptr) const;
+  // As in the view.
+  std::vector<std::string> void_orders() const { return author_.void_orders().unanswered(); }
   // The name that a chair has vouched for, or null.
   const std::string* vouched_name(const PeerId& id) const;
   ChatState state_of(const Entry& message, const Member* guest = nullptr) const;

@@ -69,14 +69,15 @@ void for_each_record(ByteView file, const Key& meeting, const std::function<bool
 
 // An order was saved only if its author had the right to give it. So if nothing shows that, what did was in a
 // damaged record. Whatever has made the order void since comes later in the file.
-void load(Log& log, Entry entry, bool after_damage) {
+std::vector<Entry> load(Log& log, Entry entry, bool after_damage) {
   // Its date passed once, and today's clock may be the one that is wrong.
   const Log::Verdict verdict = log.weigh(entry, entry.stamp);
   const bool lacks_grounds = verdict == Log::Verdict::refused && entry.section() == Section::orders;
   if (verdict == Log::Verdict::wanted || (after_damage && lacks_grounds && !entry.as<Founding>()))
-    log.add(std::move(entry));
-  else if (verdict == Log::Verdict::stale && entry.section() == Section::orders)
+    return log.add(std::move(entry));
+  if (verdict == Log::Verdict::stale && entry.section() == Section::orders)
     log.recall_overruled(std::move(entry));
+  return {};
 }
 
 // Which entries stay depends on who has seen whom, and so do the sightings themselves. Each round of those
@@ -127,7 +128,7 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
   return entries;
 }
 
-std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls) {
+std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls, std::vector<Entry>* voided) {
   std::set<EntryId> sent;
   std::vector<Entry> bounded;
   Coverage chat, visits;
@@ -142,7 +143,8 @@ std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls) {
       if (Entry* entry = std::get_if<Entry>(&record)) {
         if (may_be_planted && !entry->is_authentic(log.key())) continue;
         if (entry->section() == Section::orders) {
-          load(log, std::move(*entry), damaged && !may_be_planted);
+          std::vector<Entry> undone = load(log, std::move(*entry), damaged && !may_be_planted);
+          if (voided) std::ranges::move(undone, std::back_inserter(*voided));
         } else {
           (entry->as<Chat>() ? chat : visits).note(*entry);
           bounded.push_back(std::move(*entry));

@@ -80,8 +80,9 @@ void append_record(Bytes& file, const Key& meeting, const Record& record);
 // Those that are not saved yet, or all that a fresh file needs, in the order in which to write them.
 std::vector<const Entry*> take_entries_to_save(Log& log, bool everything);
 // Fills the log, and returns this node's messages that were safe. The checksums stand in for the signatures,
-// which were checked before.
-std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls = nullptr);
+// which were checked before. `voided` gets the orders that a dismissal later in the file has made void.
+std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls = nullptr,
+                               std::vector<Entry>* voided = nullptr);
 // Those whose visits a program saved that wrote no sightings.
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
 // Those that belong to no whole record.

@@ -40,6 +40,7 @@ struct View {
   std::vector<PeerId> recording;
   std::vector<std::string> unsure_orders;  // only for a chair
   std::vector<std::string> lost_removals;  // the same
+  std::vector<std::string> void_orders;    // the user's own, which a dismissal has undone
   std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
   std::optional<EntryId> unbarring;
   bool chat_complete = false;

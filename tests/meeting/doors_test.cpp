@@ -637,6 +637,78 @@ TEST_F(AppointedUnawares, NorOneThatAnotherChairHas) {
   EXPECT_EQ(door_mode(cy.log()), DoorMode::waiting_room);
 }
 
+TEST_F(AppointedUnawares, SoDoItsOtherOrders) {
+  order(bo, {.verb = Verb::title, .text = "Back"});
+  order(bo, Verb::mute, cy);
+  order(bo, Verb::spotlight, cy);
+  order(bo, {.verb = Verb::places, .count = 3});
+  stop(bo);
+  heal();
+  gather(bo);
+  pass(5s);
+  const View view = ada.run->meeting.view(now);
+  EXPECT_EQ(view.title, "Back");
+  EXPECT_TRUE(is_muted(ada.log(), cy.id));
+  EXPECT_EQ(view.spotlight, cy.id);
+  EXPECT_EQ(view.places, 3u);
+  EXPECT_TRUE(bo.run->meeting.view(now).void_orders.empty());
+  expect_same_orders(ada, bo, cy);
+}
+
+TEST_F(AppointedUnawares, ButItIsToldOfThoseThatLetSomebodyInUntilItGivesThemAgain) {
+  const Action open{.verb = Verb::door, .door = DoorMode::open};
+  order(ada, kLock);
+  order(bo, kLock);
+  order(bo, open);
+  order(bo, Verb::admit, cy);
+  stop(bo);
+  heal();
+  gather(bo);
+  for (int run = 0; run < 2; ++run) {
+    EXPECT_EQ(door_mode(bo.log()), DoorMode::locked);
+    EXPECT_THAT(bo.run->meeting.view(now).void_orders,
+                testing::UnorderedElementsAre("the door", HasSubstr("admission")));
+    stop(bo);
+    gather(bo);
+  }
+  EXPECT_TRUE(cy.run->meeting.view(now).void_orders.empty());
+  order(bo, open);
+  order(ada, Verb::admit, cy);
+  EXPECT_TRUE(bo.run->meeting.view(now).void_orders.empty());
+}
+
+TEST_F(Doors, AChairWhoIsDismissedIsToldWhichOfItsOrdersAreVoid) {
+  order(ada, Verb::appoint, bo);
+  order(bo, Verb::mute, cy);
+  bo.side = cy.side = 1;
+  order(ada, Verb::dismiss, bo);
+  order(bo, {.verb = Verb::title, .text = "Void"});
+  heal();
+  EXPECT_THAT(bo.run->meeting.view(now).void_orders, testing::ElementsAre("the title"));
+}
+
+// Cy holds what it would hold had the order come after the appointment, by a clock that is right.
+TEST_F(Doors, AnOrderThatOnlyAFastClockPutsAfterTheNewAppointmentStaysVoid) {
+  order(ada, Verb::appoint, bo);
+  stop(bo);
+  stop(cy);
+  order(ada, {.verb = Verb::dismiss, .who = bo.id.to_string(), .at_once = true});
+  bo.side = cy.side = 1;
+  bo.ahead_ms = cy.ahead_ms = 60'000;
+  gather(bo, cy);
+  order(bo, {.verb = Verb::title, .text = "Void"});
+  stop(bo);
+  pass(5s);
+  order(ada, Verb::appoint, bo);
+  pass(2min);
+  heal();
+  EXPECT_NE(ada.run->meeting.view(now).title, "Void");
+  gather(bo);
+  pass(40s);
+  EXPECT_NE(ada.run->meeting.view(now).title, "Void");
+  EXPECT_THAT(bo.run->meeting.view(now).void_orders, testing::ElementsAre("the title"));
+}
+
 TEST_F(AppointedUnawares, DISABLED_ItsOtherOrdersStandEvenWhileItIsAway) {
   order(bo, {.verb = Verb::title, .text = "Back"});
   order(bo, kLock);

@@ -48,10 +48,12 @@ test("the page tells a chair of orders that a wrong date leaves in doubt", async
       ...JSON.parse(message.subarray(1).toString()),
       unsure_orders: ["the door"],
       lost_removals: ["Mal, says Di"],
+      void_orders: ["the title"],
     };
     return Buffer.concat([message.subarray(0, 1), Buffer.from(JSON.stringify(state))]);
   };
   await enter(page, node.page, "Ada");
   await page.locator("#notices").getByText("Two chairs gave orders on the door").waitFor();
   await page.locator("#notices").getByText("A dismissed chair had removed Mal").waitFor();
+  await page.locator("#notices").getByText("your orders on these are void: the title").waitFor();
 });

@@ -84,6 +84,8 @@ export interface MeetingState {
   unsureOrders?: string[];
   /** Whose removals have lapsed with a dismissal, and who says so. */
   lostRemovals?: string[];
+  /** What the user gave orders on that a dismissal has undone. */
+  voidOrders?: string[];
   /** The node has all of these that it knows how to get. */
   /** The ids of the orders in force that have allowed the user's microphone, and camera, again. */
   unmuting?: string;

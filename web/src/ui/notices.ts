@@ -56,6 +56,10 @@ function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
       warn.push(
         `A dismissed chair had removed ${words}. That has lapsed: remove them again if it should stand.`,
       );
+    if (state.voidOrders)
+      warn.push(
+        `You had been dismissed, so your orders on these are void: ${state.voidOrders.join(", ")}. A chair can give them again.`,
+      );
     if (state.chair && state.waiting.length > 0 && panels.open !== "people")
       news.push({
         tone: "good",
