@@ -6,7 +6,7 @@
 
 **Fix.** `src/meeting/void_orders.cpp`. If a chair's own order becomes void, and is stamped after its new appointment, its node signs it again under the new term. It keeps its stamp, so it beats no later order.
 At first that was only for a closed door and a new link. Now a removal comes back too, and so does every other order that lets nobody in, if the other chairs show that this node's clock is not ahead.
-Whatever stays void is told to the chair who gave it: in the node's log, by `tidemesh meeting` and on the page, also after a restart, until there is a new order on it. A chair who is only dismissed is told too.
+Whatever stays void is told to the chair who gave it: in the node's log, by `tidemesh chair` and on the page, also after a restart, until there is a new order on it. A chair who is only dismissed is told too.
 
 **Tests.** `AppointedUnawares.*`, `Doors.AChairWhoIsDismissedIsToldWhichOfItsOrdersAreVoid`, `Doors.AnOrderThatOnlyAFastClockPutsAfterTheNewAppointmentStaysVoid`, `page.incomplete`.
 

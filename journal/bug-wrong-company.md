@@ -8,9 +8,14 @@
 
 **Test.** `page.company`.
 
-**Cost.** Somebody who is left with only nodes that watch or relay, when the last person has gone, has their devices turned off once. People who are cut off together are still in a meeting with each other, and stay on.
+**Cost.** Somebody who is left with only nodes that watch or relay, when the last person has gone, has their devices turned off once. People who are cut off together are still in a meeting with each other, and stay on until the cut heals.
 
-**Still open.** If nobody else has taken part, one node on the same side of a cut passes for the meeting (`known.company-of-nodes`). Going by the share of nodes that are left would turn a speaker off when an audience leaves.
+**A cut that is shared.** One node or person on the same side of a cut still passed for the meeting, and devices reached the rest when it healed. Going by the share that is left would turn a speaker off when an audience leaves.
+So `web/src/capture/absences.ts` judges when somebody comes back after over a minute. If those who were lost with them, within 90 s, are at least as many as have stayed, the devices go off. It counts once all members, and once only people.
+`page.company` and `page.on_air` test it. They replace `known.company-of-nodes`, which asked for a verdict while the others were still away.
+
+**Its cost.** The page cannot tell a cut from leaving. So if half of a meeting leaves at once and one of them returns, those who stayed have their devices turned off once. The larger side of a cut stays on.
+The minute counts from when the node gives a member up, some 15 to 25 s into a cut, or from when its stream is unreachable. The page acts when it hears of the return, so a moment's frames can get out first.
 
 **What the fix broke.** A tester of it found that a page turned its devices off when the last other page left, though a room was still there by `tidemesh publish`. A member who sends a camera or a microphone now counts as a person. `page.company`
 

@@ -41,3 +41,55 @@ test("an audience of nodes is company, and so is one whose page has closed", () 
 
 test("a guest with no host is out, whoever is still listed", () =>
   assert.deepEqual(lost([[[ada, cy], 1], [[ada, cy], 0]], true), [false, true]));
+
+const nodes = (...ids: string[]): Standing[] => ids.map((id) => ({ id, name: id }));
+const persons = (...ids: string[]): Standing[] => ids.map((id) => ({ id, name: id, present: true }));
+
+/** The seconds at which Ben's devices are turned off, as he is given each list at its second. */
+function turnedOffAt(steps: [second: number, listed: Standing[], unreachable?: string[]][]): number[] {
+  const company = new Company();
+  return steps.flatMap(([second, people, unreachable = []]) => {
+    const streams = unreachable.map((source) => ({ source, state: "unreachable" }));
+    const status = { id: ben.id, joined: true, links: people.length, streams } as Status;
+    company.follow({ people: [ben, ...people], recording: [] } as unknown as MeetingState);
+    company.isLost(status);
+    return company.isBackFromCut(status, 1000 * second) ? [second] : [];
+  });
+}
+
+test("somebody who was cut off with one node or person is off the air when the first of the rest is back", () => {
+  for (const kind of [nodes, persons]) {
+    const [all, near, first] = [kind("near", "a", "b", "c"), kind("near"), kind("near", "a")];
+    assert.deepEqual(turnedOffAt([[0, all], [10, near], [70, near], [71, first]]), [71]);
+    assert.deepEqual(turnedOffAt([[0, all], [10, near], [65, first], [66, all]]), []);
+  }
+});
+
+test("also if they were given up one by one, or are senders who are still listed", () => {
+  const all = persons("near", "a", "b");
+  assert.deepEqual(turnedOffAt([[0, all], [15, all.slice(0, 2)], [85, all.slice(0, 1)], [200, all]]), [200]);
+  assert.deepEqual(turnedOffAt([[0, all], [2, all, ["a", "b"]], [70, all, ["b"]]]), [70]);
+});
+
+test("also if many relays were on that side, or newcomers joined it", () => {
+  const [near, far] = [persons("near"), persons("a", "b")];
+  const [relays, late] = [nodes("p", "q", "r"), persons("x", "y", "z")];
+  for (const [before, during] of [[relays, relays], [[], late]] as const) {
+    const side = [...near, ...during];
+    const all = [...near, ...far, ...before];
+    assert.deepEqual(turnedOffAt([[0, all], [10, [...near, ...before]], [20, side], [99, [...side, ...far]]]), [99]);
+  }
+});
+
+test("a speaker stays on when an audience leaves, when a few come back, and when many have left over time", () => {
+  const all = persons("a", "b", "c", "d");
+  assert.deepEqual(turnedOffAt([[0, all], [10, persons("a")], [500, persons("a", "new")]]), []);
+  assert.deepEqual(turnedOffAt([[0, all], [10, all.slice(2)], [500, all]]), []);
+  assert.deepEqual(turnedOffAt([[0, all], [10, all.slice(1)], [200, all.slice(2)], [400, all.slice(3)], [600, all]]), []);
+});
+
+test("also if those who stayed have had a short break since, or have given way to others", () => {
+  const [all, rest, next] = [persons("a", "b", "c"), persons("b", "c"), persons("x", "y")];
+  assert.deepEqual(turnedOffAt([[0, all], [10, rest], [200, []], [205, rest], [500, all]]), []);
+  assert.deepEqual(turnedOffAt([[0, all], [10, rest], [200, next], [500, [...next, all[0]!]]]), []);
+});

@@ -110,6 +110,33 @@ test("a tab that is left on the air", async (t) => {
     tap.toPage = (message) => message;
   });
 
+  await t.test("nor when the rest come back, after a minute in which it was cut off with one of them", async () => {
+    await goOnAir();
+    let latest: Buffer | undefined;
+    let told = 0;
+    tap.toPage = (message, notice) => {
+      if (notice?.type === "status") told++;
+      return notice?.type === "meeting" ? ((latest = message), null) : message;
+    };
+    await tidemesh(state, "chair", "title", "Cut");
+    const notice = await eventually("it is told", () => (latest?.includes("Cut") ? latest : undefined));
+    const aWhile = async (before = told) => eventually("it is in touch", () => told > before + 3);
+    function list(...names: string[]) {
+      const meeting = JSON.parse(notice.subarray(1).toString());
+      meeting.people.push(...names.map((name) => ({ id: name.repeat(64), name, present: true })));
+      tap.tell(jsonMessage(notice[0]!, meeting));
+      return aWhile();
+    }
+    await list("a", "b", "c", "d");
+    await list("a");
+    for (let step = 0; step < 3; step++) await pass(ada, 25_000).then(() => aWhile());
+    assert.ok(await button(ada, "Stop camera").isVisible());
+    await list("a", "b");
+    await ada.getByText("has turned your camera, microphone and screen off").waitFor();
+    await button(ada, "Start camera").waitFor();
+    tap.toPage = (message) => message;
+  });
+
   for (const place of ["line", "presenter"]) await t.test(`nor when a chair has stopped its devices, and relented (${place}), while it was cut off`, async () => {
     await goOnAir();
     const chair = (...order: string[]) => tidemesh(state, "chair", ...order);

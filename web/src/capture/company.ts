@@ -1,4 +1,5 @@
 import type { MeetingState, Member, PeerId, Standing, Status } from "../node/model";
+import { Absences } from "./absences";
 
 /** A node that is linked to no member still has a meeting while guests are in it. */
 export const hasReachedMeeting = ({ joined, guest }: Status, people: Standing[]) =>
@@ -13,6 +14,7 @@ export class Company {
   private hadPersons = false;
   /** Those still listed who have taken part. A node that only relays may be on this side of a cut. */
   private persons = new Set<PeerId>();
+  private readonly absences = new Absences();
 
   follow({ people, recording }: MeetingState): void {
     [this.people, this.recording] = [people, recording];
@@ -25,6 +27,16 @@ export class Company {
   /** Those who have gone are no longer missed. */
   forget(): void {
     this.hadAnybody = this.hadPersons = false;
+    this.absences.forget();
+  }
+
+  /** The rest of the meeting has just come back, after a long time in which the user was with a part of it. */
+  isBackFromCut({ id: self, streams }: Status, now: number): boolean {
+    // A sender stays listed long after it is lost.
+    const reached = new Set([self, ...this.people.map(({ id }) => id)]);
+    const coming = new Set(streams.filter(({ state }) => state !== "unreachable").map(({ source }) => source));
+    for (const { source } of streams) if (source !== self && !coming.has(source)) reached.delete(source);
+    return this.absences.follow(now, reached, new Set([self, ...this.persons]));
   }
 
   isLost(status: Status): boolean {

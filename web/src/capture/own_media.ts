@@ -1,6 +1,6 @@
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
-import type { OwnFrame } from "../node/model";
+import type { OwnFrame, Status } from "../node/model";
 import { ScreenSender } from "../screen/sender";
 import { Signal } from "../signal";
 import { Sitting } from "../sitting";
@@ -36,6 +36,7 @@ export class OwnMedia {
   private readonly company = new Company();
   /** The node answers, but is out of the meeting. */
   private cutOff = false;
+  private status: Status | null = null;
 
   constructor(private readonly node: Connection) {
     this.camera.changed.listen(() => this.followCamera());
@@ -46,11 +47,16 @@ export class OwnMedia {
       this.video?.requestKeyFrame(size);
       if (size === "video") this.sharing?.repeat();
     });
-    node.meeting.listen((state) => this.company.follow(state));
+    node.meeting.listen((state) => {
+      this.company.follow(state);
+      this.noticeReturn();
+    });
     node.members.listen((members) => this.company.noteSenders(members));
     node.status.listen((status) => {
       if (!this.anyWanted) this.company.forget();
       this.cutOff = this.company.isLost(status);
+      this.status = status;
+      this.noticeReturn();
     });
     node.heard.listen(() => (this.cutOff ? this.sitting.check() : this.sitting.renew()));
     setInterval(() => (this.anyWanted ? this.sitting.check() : this.sitting.renew()), CHECK_MS);
@@ -94,6 +100,10 @@ export class OwnMedia {
 
   private turnAllOff(): void {
     for (const input of [this.camera, this.microphone, this.screen]) void input.turn(false);
+  }
+
+  private noticeReturn(): void {
+    if (this.status && this.company.isBackFromCut(this.status, Date.now())) this.endSitting();
   }
 
   private endSitting(): void {
