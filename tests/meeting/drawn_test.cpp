@@ -88,8 +88,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     std::vector<std::pair<size_t, OrderCustody::Wait>> spreading{};
     std::optional<OrderCustody::Wait> leaving{};
     Instant gone_at = kNever;
-    Date arrived = 0;  // on its latest visit
-    Instant heard_at = kLongAgo;
+    Date arrived = 0;          // on its latest visit
+    history::Members heard{};  // since the last glance
     bool clock_was_wrong = false;
     history::Members served{};
   };
@@ -187,6 +187,9 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
                         .days = 366,
                         .door = static_cast<DoorMode>(random_.below(3)),
                         .at_once = random_.chance(0.3)};
+    const bool has_just_heard = std::ranges::any_of(at(by).run->mesh.linked(), [&](Peer peer) {
+      return seats_[by].heard[number_of(at(by).run->mesh.member(peer).id)];
+    });
     const Result<EntryId> done = act(at(by), action);
     if (!done) return tell(by, "is refused: " + done.error().message);
 
@@ -195,7 +198,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     if (verb == Verb::appoint) item.appoints = about;
     item.needs_news = (verb == Verb::dismiss || verb == Verb::new_link) && !action.at_once &&
                       !at(by).run->mesh.members().empty();
-    item.has_just_heard = seats_[by].heard_at >= now - history::kGlanceMs * 1ms;
+    item.has_just_heard = has_just_heard;
     if (has_roll(action) && verb != Verb::dismiss) item.let_in = admitted_at(by) & ~admitted;
     item.subject = verb == Verb::title                           ? "title"
                    : verb == Verb::door                          ? "door"
@@ -241,15 +244,18 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
            page->stamp > given.stamp && page->stamp < given.stamp + kRoomForCorrections && !was_given(*page);
   }
 
-  // Its chair has put a later stamp on it and changed nothing else, as it had lost to a wrong date.
+  // Its chair has put a later stamp on it and changed nothing else, as it had lost to a wrong date. Or it is
+  // a door or a link, and bears the term of an appointment that its chair has heard of since.
   bool has_it_signed_again(size_t member, const Trace& trace) {
     const Entry& given = trace.last;
     const Entry* held = at(member).log().find(given.subject());
-    if (given.section() != Section::orders || !held || held->stamp <= given.stamp || was_given(*held))
-      return false;
+    if (given.section() != Section::orders || !held || was_given(*held)) return false;
+    const bool has_new_term =
+        (given.as<Door>() || given.as<NewLink>()) && held->stamp == given.stamp && held->term > given.term;
     const size_t chair = number_of(given.author);
-    return chair < kMembers &&
-           Entry::sign(Identity{at(chair).seed}, key, held->stamp, given.body, given.term).id == held->id;
+    if (chair >= kMembers || (held->stamp <= given.stamp && !has_new_term)) return false;
+    const Stamp term = has_new_term ? held->term : given.term;
+    return Entry::sign(Identity{at(chair).seed}, key, held->stamp, given.body, term).id == held->id;
   }
 
   bool was_given(const Entry& entry) const {
@@ -518,7 +524,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
 
   void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
     if (random_.chance(loss_)) return;
-    if (arrived == now) seats_[number_of(to.id)].heard_at = now;
+    if (arrived == now) seats_[number_of(to.id)].heard.set(number_of(from.id));
     const auto secrets = [&] { return to.log().hash(Section::chat) + to.log().hash(Section::visits); };
     const uint64_t before = secrets();
     Room::deliver(from, to, arrived, datagram);
@@ -532,6 +538,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
       history::Glance& own = glances[member];
       own = {.awake = is_awake(member), .run = seat.runs, .side = at(member).side};
       own.served = std::exchange(seat.served, {});
+      seat.heard.reset();
       if (!own.awake) continue;
       Mesh& mesh = at(member).run->mesh;
       own.admitted = mesh.is_serving();

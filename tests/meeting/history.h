@@ -41,7 +41,7 @@ struct Item {
   std::optional<size_t> appoints;
   // It is a dismissal or a new link whose user did not insist, given while its node listed members.
   bool needs_news = false;
-  bool has_just_heard = false;  // from another node, which may have come since the last glance
+  bool has_just_heard = false;  // since the last glance, from a member whom it admits and has a link to
   Members let_in;               // at its own node, by an order that closes the door or replaces the link
   Members knew_of;              // those who were in its node's attendance
   Members obeyed_by;            // for some seconds, while they took its author for a chair
