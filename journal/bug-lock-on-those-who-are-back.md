@@ -1,14 +1,21 @@
-# A cut-off chair's lock puts out some who have come back (open)
+# A cut-off chair's lock put out some who had come back
 
-**How it shows.** In two ways. Each ends when a chair admits that member.
+**The rule** that this and the next two fixes were checked against. Whoever the orders before let pass, and was in when the order was given, stays in. Nobody else does. Where the evidence cannot tell, they stay out.
 
-1. The waiting room is on. A member leaves, the chair is cut off, and that member comes back by the roll. The chair locks the door. Once the cut heals, the member is locked out. [The fix for leavers](bug-left-between-locks.md) widened this; letting leavers in was worse.
-2. A member's node was killed 13 hours ago. It comes back beyond a cut, those who saw it leave, and the chair locks the door.
+**How it showed.** In two ways.
 
-**Causes.** 1. A second order inherits the first one's date in `Unheard`, so a later visit is no claim. 2. `shows_unheard_visit` counts a visit with no goodbye as recent for 18 hours, and the roll keeps it for 12.
+1. The waiting room was on. A member left, the chair was cut off, and that member came back by the roll. The chair locked the door. Once the cut healed, the member was locked out. So it was if another chair had closed the door first.
+2. A member's node had been killed 13 hours before. It came back beyond a cut, those who saw it left, and the chair locked the door.
 
-**Left to try.** 1. For those on the roll that is replaced, go by the second order's date. 2. Take a visit that is too old for the roll as over.
+**Causes.** 1. A second order inherited the first one's date in `Unheard`, so a later visit was no claim. 2. `shows_unheard_visit` counted a visit with no goodbye as going on for 18 hours, and the roll kept it for 12.
 
-**Tests.** `known.lock-on-one-who-is-back` and `known.lock-after-a-crash` are expected to fail.
+**Fix.** 1. Each order that closes the door again notes whom it takes off the roll, and listens for those alone, by its own date. 2. A visit that is too old for the roll is over. Its owner must have been sighted in the last 12 hours, and shows a sighting of its last visit.
+In both, only a [sighting that is new to the chair](bug-back-in-by-a-wrong-clock.md) shows that somebody is back.
+
+**Tests.** For those who stay in, `ClosedTwice.ButNotSomebodyWhoHasComeBackBeyondACut` and the two after it, and `UnseenMembers.AlsoIfOneCrashedTheNightBefore`. For those who stay out, the last two of `ClosedTwice`, and `SeenBefore.*`.
+
+**Cost.** A new kind of record on the chair's disk, of about 60 bytes for each who is left off. An older program skips it as damaged.
+
+**Limits.** Somebody who stays beyond the cut through two orders, and leaves and comes back between them, is taken to have left.
 
 **Found by** a tester of the fixes to rolls, with real processes.

@@ -12,7 +12,7 @@ That takes the member's own visit and another's sighting, both dated before the 
 **Cost.** Those beyond a cut are out for a second or two as it heals. A changed node that the chair had not heard can date a sighting back, for three minutes. It could have planted that key before the lock too. There is a new kind of record on the disk.
 
 **Limits.** Somebody has to bring the evidence. At first that [could not be one who was shut out](bug-lock-on-strangers.md).
-Somebody whose clock is ahead, or whose witnesses' clocks are, seems to have come after the order (`known.lock-on-fast-clocks`).
+Somebody whose clock is ahead, or whose witnesses' clocks are, [seemed to have come after the order](bug-lock-on-fast-clocks.md).
 
 **A chair that had company** forgot after a restart that there might be others, and any chair did after a new link. It now keeps that note for 12 hours at least, for the link too, and with it whom it has heard out.
 That costs two more kinds of record, and about 50 bytes for each member and order. Tests: `UnseenMembers.AlsoIfItHasCompanyAndIsRestarted`, `.AlsoIfItReplacesTheLinkAndIsRestarted`.

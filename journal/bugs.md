@@ -114,7 +114,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [no-reporter-beyond-a-cut](bug-no-reporter-beyond-a-cut.md): A lock in a partition put out those who had joined beyond it, if both chairs were on one side.
 - [all-expired-by-one-clock](bug-all-expired-by-one-clock.md): A member whose clock was ahead put itself and all others out, though it heard a chair.
 - [cut-off-chat-silent](bug-cut-off-chat-silent.md): A node that was cut off printed its chat as if it were whole.
-- [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock puts out some who have come back (open).
+- [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock put out some who had come back.
+- [lock-on-fast-clocks](bug-lock-on-fast-clocks.md): One clock that was ahead made a cut-off chair's lock put out somebody who was in (partly open).
+- [back-in-by-a-wrong-clock](bug-back-in-by-a-wrong-clock.md): Somebody who had left came through a lock by a wrong clock.
 
 ## Security
 

@@ -112,7 +112,7 @@ Goodbyes::Goodbyes(const Log& log, Date by) : by_(by) {
 
 bool Goodbyes::end(const Entry& entry) const {
   const Visit& visit = *entry.as<Visit>();
-  if (visit.left != 0) return visit.left <= by_;
+  if (visit.left != 0 && visit.left <= by_) return true;
   const auto latest = latest_.find(entry.author);
   if (latest == latest_.end() || latest->second->stamp < entry.stamp) return false;
   // A guest may open a second page before it closes the first.

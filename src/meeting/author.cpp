@@ -107,8 +107,8 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
     stamp = std::max(*stamp, log_.next_stamp(Section::signals, at.today) + kRoomForCorrections);
   if (!orders_.take(at.now)) return fail("you are giving orders too fast; wait a moment");
 
-  const std::optional<Unheard> unheard =
-      ghosts_.unheard(action, at.now, common_date_.from(log_, at.today), replicator_.freshness());
+  const std::vector<Unheard> unheard = ghosts_.unheard(
+      action, *orders, {at.now, at.today}, common_date_.from(log_, at.today), replicator_.freshness());
   const uint64_t before = log_.version();
   const bool is_alone = mesh_.linked().empty();
   // A stamp that had to follow a wrong date only counts, and does not tell the time either.

@@ -1,5 +1,6 @@
 #include "meeting/ghosts.h"
 
+#include "base/algorithms.h"
 #include "meeting/admission.h"
 #include "meeting/attendance.h"
 #include "meeting/stamps.h"
@@ -53,75 +54,130 @@ std::vector<Doubt> Ghosts::doubts(Situation at, const Action& action, Instant in
   return doubts;
 }
 
-std::optional<Unheard> Ghosts::unheard(const Action& action, Instant now, Date today,
-                                       const Freshness& freshness) const {
-  if (!has_roll(action) || action.verb == Action::Verb::dismiss) return std::nullopt;
-  // Whoever has come since the door was first closed was never in.
-  if (action.verb == Action::Verb::door && door_mode(log_) != DoorMode::open) {
-    const auto earlier = watched_.find(kTopic<Door>);
-    const bool is_own = earlier != watched_.end() && !is_overruled(kTopic<Door>, earlier->second);
-    std::optional<Unheard> unheard = is_own ? earlier->second.unheard : std::nullopt;
-    if (unheard) unheard->note_goodbyes(today);
-    return unheard;
+std::vector<Unheard> Ghosts::unheard(const Action& action, const std::vector<Body>& pages, Unheard::Clocks at,
+                                     Date today, const Freshness& freshness) const {
+  if (!has_roll(action) || action.verb == Action::Verb::dismiss) return {};
+  Unheard latest{log_, mesh_, today, at};
+  if (freshness.knows_who_came(at.now)) latest.note_linked_heard(freshness);
+  if (action.verb == Action::Verb::new_link) {
+    latest.set_link(current_ticket(log_));
+    return {latest};
   }
-  Unheard unheard{log_, mesh_, today};
-  if (action.verb == Action::Verb::new_link) unheard.set_link(current_ticket(log_));
-  if (action.verb == Action::Verb::door) unheard.note_goodbyes(today);
-  if (freshness.knows_who_came(now)) unheard.note_linked_heard(freshness);
-  return unheard;
+  std::vector<Unheard> all;
+  // Whoever has come since the door was first closed was never in, unless it was on the roll.
+  if (door_mode(log_) != DoorMode::open) {
+    latest.set_repeated();
+    const auto earlier = watched_.find(kTopic<Door>);
+    if (earlier != watched_.end() && !is_overruled(kTopic<Door>, earlier->second))
+      std::ranges::copy_if(earlier->second.unheard, std::back_inserter(all),
+                           std::not_fn(&Unheard::is_settled));
+  }
+  all.push_back(std::move(latest));
+  const auto on_roll = [&](const PeerId& id) { return is_listed_in(pages, log_.key(), id); };
+  for (const auto& [id, seen] : left_off_by(log_, on_roll, today)) {
+    for (Unheard& each : all) {
+      if (each.is_repeated() ? &each == &all.back() || each.left_off().contains(id) : seen != 0)
+        each.note_left_off(id, seen);
+    }
+  }
+  if (all.back().is_repeated() && all.back().left_off().empty()) all.pop_back();
+  for (Unheard& each : all) each.note_goodbyes(today);
+  return all;
 }
 
 void Ghosts::watch(Instant now, const Entry& page, std::vector<Doubt> doubts,
-                   const std::optional<Unheard>& unheard) {
+                   const std::vector<Unheard>& unheard) {
   if (!page.as<Door>() && !page.as<NewLink>()) return;
   watched_.erase(page.body.index());
   watched_.emplace(page.body.index(),
                    Watched{std::move(doubts), unheard, roll_of(page.body)->pages, page.stamp, now});
 }
 
+void Ghosts::note_date(Instant now, Date own, const PeerId& id, Date theirs) {
+  for (Watched& watched : watched_ | std::views::values) {
+    for (Unheard& each : watched.unheard) each.note_date({now, own}, id, theirs);
+  }
+}
+
 OpenRoll Ghosts::open_roll(size_t topic) const {
   const auto order = watched_.find(topic);
-  if (order == watched_.end() || !order->second.unheard || order->second.unheard->is_settled()) return {};
-  return {order->second.stamp, order->second.unheard->given()};
+  if (order == watched_.end() || order->second.unheard.empty()) return {};
+  const Unheard& first = order->second.unheard.front();
+  return first.is_repeated() || first.is_settled() ? OpenRoll{}
+                                                   : OpenRoll{order->second.stamp, first.given()};
 }
 
 OpenLink Ghosts::open_link() const {
   const OpenRoll roll = open_roll(kTopic<NewLink>);
   if (roll == OpenRoll{}) return {};
-  return {roll, watched_.at(kTopic<NewLink>).unheard->replaced().value_or(PeerId{})};
+  return {roll, watched_.at(kTopic<NewLink>).unheard.front().replaced().value_or(PeerId{})};
 }
 
 std::vector<HeardOut> Ghosts::heard_out() const {
   std::vector<HeardOut> heard;
-  for (const auto& [topic, watched] : watched_) {
-    if (open_roll(topic) == OpenRoll{}) continue;
-    for (const PeerId& id : watched.unheard->heard()) heard.push_back({watched.unheard->given(), id});
+  for (const Watched& watched : watched_ | std::views::values) {
+    for (const Unheard& each : watched.unheard) {
+      if (each.is_settled()) continue;
+      for (const PeerId& id : each.heard()) heard.push_back({each.given(), id});
+    }
   }
   return heard;
 }
 
+std::vector<LeftOff> Ghosts::left_off() const {
+  std::vector<LeftOff> left_off;
+  for (const Watched& watched : watched_ | std::views::values) {
+    for (const Unheard& each : watched.unheard) {
+      if (each.is_settled()) continue;
+      for (const auto& [id, seen] : each.left_off())
+        left_off.push_back({each.is_repeated() ? watched.stamp : 0, each.given(), id, seen});
+    }
+  }
+  return left_off;
+}
+
 void Ghosts::restore(Instant now, const SavedRolls& saved) {
-  const auto unheard_since = [&](Date given) {
+  const auto unheard_since = [&](Date given, std::optional<Stamp> left_off_under) {
     Unheard unheard{log_, mesh_, given};
     for (const HeardOut& each : saved.heard) {
       if (each.given == given) unheard.note_heard(each.id);
     }
+    for (const LeftOff& each : saved.left_off) {
+      if (each.given == given && each.stamp == left_off_under) unheard.note_left_off(each.id, each.seen);
+    }
     return unheard;
   };
-  if (saved.door) restore(now, kTopic<Door>, saved.door->stamp, unheard_since(saved.door->given));
-  if (saved.link) {
-    Unheard unheard = unheard_since(saved.link->roll.given);
-    unheard.set_link(saved.link->replaced == PeerId{} ? std::nullopt : std::optional{saved.link->replaced});
-    restore(now, kTopic<NewLink>, saved.link->roll.stamp, unheard);
+  if (Watched* door = restore(now, kTopic<Door>, saved.door.value_or(OpenRoll{}).stamp))
+    door->unheard.push_back(unheard_since(saved.door->given, 0));
+  if (Watched* link = restore(now, kTopic<NewLink>, saved.link.value_or(OpenLink{}).roll.stamp)) {
+    link->unheard.push_back(unheard_since(saved.link->roll.given, std::nullopt));
+    link->unheard.back().set_link(saved.link->replaced == PeerId{} ? std::nullopt
+                                                                   : std::optional{saved.link->replaced});
   }
-  restore(saved.doubts);
+  for (const auto& [doubt, of_link, stamp] : saved.doubts) {
+    Watched* watched = restore(now, of_link ? kTopic<NewLink> : kTopic<Door>, stamp);
+    if (!watched) continue;
+    watched->doubts.push_back(doubt);
+    watched->since = kNever;
+    watched->is_restored = true;
+  }
+  // The latest order's come first, and those of one date together.
+  for (const LeftOff& each : saved.left_off | std::views::reverse) {
+    Watched* door = restore(now, kTopic<Door>, each.stamp);
+    if (!door || contains(door->unheard, each.given, &Unheard::given)) continue;
+    door->unheard.push_back(unheard_since(each.given, each.stamp));
+    door->unheard.back().set_repeated();
+  }
 }
 
-void Ghosts::restore(Instant now, size_t topic, Stamp stamp, const Unheard& unheard) {
+Ghosts::Watched* Ghosts::restore(Instant now, size_t topic, Stamp stamp) {
   const auto pages = log_.between({topic}, {topic + 1});
-  if (stamp == 0 || pages.empty()) return;
-  const uint64_t count = roll_of((*std::ranges::max_element(pages, {}, &Entry::order)).body)->pages;
-  watched_.emplace(topic, Watched{{}, unheard, count, stamp, now});
+  if (stamp == 0 || pages.empty()) return nullptr;
+  if (!watched_.contains(topic)) {
+    const uint64_t count = roll_of((*std::ranges::max_element(pages, {}, &Entry::order)).body)->pages;
+    watched_.emplace(topic, Watched{{}, {}, count, stamp, now});
+  }
+  return watched_.at(topic).stamp == stamp ? &watched_.at(topic) : nullptr;
 }
 
 std::vector<SavedDoubt> Ghosts::open_doubts() const {
@@ -131,20 +187,6 @@ std::vector<SavedDoubt> Ghosts::open_doubts() const {
       doubts.push_back({doubt, topic == kTopic<NewLink>, watched.stamp});
   }
   return doubts;
-}
-
-void Ghosts::restore(const std::vector<SavedDoubt>& doubts) {
-  for (const auto& [doubt, of_link, stamp] : doubts) {
-    const size_t topic = of_link ? kTopic<NewLink> : kTopic<Door>;
-    const auto pages = log_.between({topic}, {topic + 1});
-    if (pages.empty()) continue;
-    const uint64_t count = roll_of((*std::ranges::max_element(pages, {}, &Entry::order)).body)->pages;
-    Watched& watched = watched_.try_emplace(topic, Watched{{}, std::nullopt, count, stamp}).first->second;
-    if (watched.stamp != stamp) continue;
-    watched.doubts.push_back(doubt);
-    watched.since = kNever;
-    watched.is_restored = true;
-  }
 }
 
 bool Ghosts::is_overruled(size_t topic, const Watched& watched) const {
@@ -172,8 +214,8 @@ std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_al
       watched.since = now + kVisitComesWithin;
     if (now - kWatchedFor > watched.since) std::erase_if(watched.doubts, std::not_fn(&Doubt::is_proved));
     if (is_overruled(topic, watched)) continue;
-    if (watched.unheard) {
-      for (const PeerId& id : watched.unheard->take(now, today, watched.stamp, has_all_visits)) {
+    for (Unheard& unheard : watched.unheard) {
+      for (const PeerId& id : unheard.take(now, today, watched.stamp, has_all_visits)) {
         std::erase_if(watched.doubts, [&](const Doubt& doubt) { return doubt.id == id; });
         watched.doubts.push_back({.id = id, .is_proved = true});
       }

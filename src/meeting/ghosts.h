@@ -19,16 +19,19 @@ class Ghosts {
   // About those present who would be on that action's roll only because they are listed. This node last had
   // the same visits as another at `in_step_at`.
   std::vector<Doubt> doubts(Situation at, const Action& action, Instant in_step_at) const;
-  // Those whom that action, which is about to be carried out, may wrongly shut out.
-  std::optional<Unheard> unheard(const Action& action, Instant now, Date today,
-                                 const Freshness& freshness) const;
+  // Those whom that action, which is about to be carried out by these pages, may wrongly shut out: for it,
+  // and for each earlier order since the door was last open.
+  std::vector<Unheard> unheard(const Action& action, const std::vector<Body>& pages, Unheard::Clocks at,
+                               Date today, const Freshness& freshness) const;
   // This node has just signed that page, and others like it.
-  void watch(Instant now, const Entry& page, std::vector<Doubt> doubts,
-             const std::optional<Unheard>& unheard);
+  void watch(Instant now, const Entry& page, std::vector<Doubt> doubts, const std::vector<Unheard>& unheard);
+  // That member, admitted or not, says that this is the date.
+  void note_date(Instant now, Date own, const PeerId& id, Date theirs);
   // What has to outlast a restart.
   OpenRoll open_roll() const { return open_roll(kTopic<Door>); }
   OpenLink open_link() const;
   std::vector<HeardOut> heard_out() const;
+  std::vector<LeftOff> left_off() const;
   std::vector<SavedDoubt> open_doubts() const;
   void restore(Instant now, const SavedRolls& saved);
   // The pages to sign again, with their stamps. A node that is cut off only adds those who prove that they
@@ -38,7 +41,7 @@ class Ghosts {
  private:
   struct Watched {
     std::vector<Doubt> doubts;
-    std::optional<Unheard> unheard;
+    std::vector<Unheard> unheard;  // only the first is of an order that found the door open, if any is
     uint64_t pages = 1;
     Stamp stamp = 0;
     Instant since = kLongAgo;              // for doubts from the disk, since this run could settle them
@@ -47,8 +50,8 @@ class Ghosts {
   };
 
   OpenRoll open_roll(size_t topic) const;
-  void restore(Instant now, size_t topic, Stamp stamp, const Unheard& unheard);
-  void restore(const std::vector<SavedDoubt>& doubts);
+  // Null if there are no pages, or another order is watched.
+  Watched* restore(Instant now, size_t topic, Stamp stamp);
   bool is_overruled(size_t topic, const Watched& watched) const;
   std::vector<Entry> correct(Instant now, size_t topic, Watched& watched, bool proved_only);
 

@@ -125,6 +125,7 @@ void Meeting::note_date(Instant now, Peer from, const Summary& summary) {
   const Date own = moment(now).today;
   if (!mesh_.is_outsider(from) || dates.is_in_by_a_chairs_date(log_, id, theirs, own))
     dates.note(log_, id, theirs, own);
+  author_.ghosts().note_date(now, own, id, theirs);
   const bool is_news = dates.note_holder(log_, id, theirs);
   if (is_news && (standing(id) == Standing::admitted) == mesh_.is_outsider(from)) review_admission(now);
 }
@@ -593,6 +594,10 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
   for (const HeardOut& heard : author_.ghosts().heard_out()) {
     if (saved_rolls_.heard.insert(heard).second || everything)
       append_record(unsaved.records, log_.key(), heard);
+  }
+  for (const LeftOff& each : author_.ghosts().left_off()) {
+    if (saved_rolls_.left_off.insert(each).second || everything)
+      append_record(unsaved.records, log_.key(), each);
   }
   if (const OpenRoll roll = author_.ghosts().open_roll();
       roll != saved_rolls_.door.value_or(OpenRoll{}) || (everything && saved_rolls_.door))

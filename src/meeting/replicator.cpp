@@ -5,6 +5,7 @@
 #include "meeting/attendance.h"
 #include "meeting/comparison.h"
 #include "meeting/floor.h"
+#include "meeting/sightings.h"
 #include "meeting/unheard.h"
 
 namespace tidemesh::meeting {
@@ -341,11 +342,19 @@ void Replicator::show_own_visit(Instant now, Date today, Peer to) {
   if (admitted_ || log_.is_removed(self) || now < shown_visit_at_ + kShowVisitEvery) return;
   shown_visit_at_ = now;
   const auto visits = log_.between({kTopic<Visit>, self}, {kTopic<Visit>, self, UINT64_MAX});
-  std::vector<const Entry*> sightings = sightings_of(log_, self, today, last_goodbye(log_, self));
-  if (sightings.empty()) sightings = sightings_of(log_, self, today);
-  if (visits.empty() || sightings.empty()) return;
-  outbox_.send(to, Fetched{*sightings[random_.below(sightings.size())]}, Priority::news);
-  outbox_.send(to, Fetched{*std::ranges::max_element(visits, {}, &Entry::order)}, Priority::news);
+  if (visits.empty()) return;
+  const Entry& last = *std::ranges::max_element(visits, {}, &Entry::order);
+  // One of an earlier visit proves less, whether that ended in a goodbye or in a crash.
+  const Date arrived = last.as<Visit>()->arrived;
+  const Date goodbye = last_goodbye(log_, self);
+  for (const Date after :
+       {std::max(goodbye, arrived - std::min(arrived, kSightingLasts)), goodbye, Date{0}}) {
+    const std::vector<const Entry*> sightings = sightings_of(log_, self, today, after);
+    if (sightings.empty()) continue;
+    outbox_.send(to, Fetched{*sightings[random_.below(sightings.size())]}, Priority::news);
+    outbox_.send(to, Fetched{last}, Priority::news);
+    return;
+  }
 }
 
 void Replicator::summarise(Instant now, Peer to, Summary summary) {

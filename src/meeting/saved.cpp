@@ -27,6 +27,11 @@ void fields(Coder& code, M& m) {
   code(m.given, m.id);
 }
 
+template <typename Coder, Is<LeftOff> M>
+void fields(Coder& code, M& m) {
+  code(m.stamp, m.given, m.id, m.seen);
+}
+
 template <typename Coder, Is<SavedDoubt> M>
 void fields(Coder& code, M& m) {
   code(m.doubt.id, m.doubt.run, Fixed{m.doubt.visit}, m.doubt.on_roll, m.doubt.is_proved, m.of_link, m.stamp);
@@ -162,6 +167,7 @@ std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls, std::
       if (const auto* door = std::get_if<OpenRoll>(&record)) rolls->door = *door;
       if (const auto* link = std::get_if<OpenLink>(&record)) rolls->link = *link;
       if (const auto* heard = std::get_if<HeardOut>(&record)) rolls->heard.insert(*heard);
+      if (const auto* left_off = std::get_if<LeftOff>(&record)) rolls->left_off.insert(*left_off);
       if (is_mark(record, Mark::doubts_follow)) rolls->doubts.clear();
       if (const auto* doubt = std::get_if<SavedDoubt>(&record)) rolls->doubts.push_back(*doubt);
     }

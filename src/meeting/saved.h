@@ -48,6 +48,17 @@ struct HeardOut {
   auto operator<=>(const HeardOut&) const = default;
 };
 
+// The order that was given then left this member off the door's roll, though the door had let it pass. See
+// unheard.h.
+struct LeftOff {
+  Stamp stamp = 0;  // of the order in force. Zero if `given` is that of an OpenRoll.
+  Date given = 0;
+  PeerId id;
+  Date seen = 0;  // no sighting up to this date shows that it is back
+
+  auto operator<=>(const LeftOff&) const = default;
+};
+
 // A chair has guessed whether this run is really there, for a roll. See ghosts.h.
 struct Doubt {
   PeerId id;
@@ -66,7 +77,7 @@ struct SavedDoubt {
   bool operator==(const SavedDoubt&) const = default;
 };
 
-using Record = std::variant<Entry, WasSent, Mark, OpenRoll, SavedDoubt, OpenLink, HeardOut>;
+using Record = std::variant<Entry, WasSent, Mark, OpenRoll, SavedDoubt, OpenLink, HeardOut, LeftOff>;
 
 // What a disk says of the rolls that this chair may yet have to correct.
 struct SavedRolls {
@@ -74,6 +85,7 @@ struct SavedRolls {
   std::optional<OpenLink> link;
   std::vector<SavedDoubt> doubts;
   std::set<HeardOut> heard;
+  std::set<LeftOff> left_off;
 };
 
 void append_record(Bytes& file, const Key& meeting, const Record& record);

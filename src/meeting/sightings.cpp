@@ -118,6 +118,12 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
     if (last_members_.contains(member.id) || mesh.link(peer).up) note(member.id, false);
   }
   last_members_ = std::move(members);
+  for (const GuestMember& guest : mesh.guests()) {
+    const Visit* visit = log.find<Visit>(guest.id, static_cast<uint32_t>(guest.run));
+    if (!visit || guest.host != mesh.self().run) continue;
+    note_return(log, guest.id, *visit);
+    note(guest.id, true);
+  }
   note(mesh.self().id, false);
   const bool is_beyond_a_cut = has_lost_reporters(log, mesh, today);
   if (unreported_.empty() || !log.organiser()) return {};

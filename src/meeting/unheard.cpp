@@ -13,6 +13,9 @@ constexpr Duration kReviewEvery = 1s;
 constexpr Duration kHeardAfter = 3min;
 // A newcomer who has no link to a reporter is in its second report.
 constexpr Date kSightedWithin = 5000;
+// A date is as old as its letter, which can wait some seconds on a thin line.
+constexpr int64_t kLeastErrorMs = 5000;
+constexpr size_t kMostWrongClocks = 1024;
 
 bool is_recent(Date time, Date today) { return time + kLongestMeeting + kSightingLasts >= today; }
 
@@ -28,6 +31,31 @@ bool is_sighting_of(const Log& log, const Entry& entry, const PeerId& id, Date t
 }
 
 }  // namespace
+
+std::map<PeerId, Date> left_off_by(const Log& log, const std::function<bool(const PeerId&)>& on_roll,
+                                   Date today) {
+  const Goodbyes goodbyes{log, kLatestDate};
+  std::map<PeerId, bool> visitors;  // and whether a recent sighting can be of one of their visits
+  for (const Entry& visit : log.all<Visit>())
+    visitors[visit.author] |= is_recent(*visit.as<Visit>(), today) || !goodbyes.end(visit);
+  std::map<PeerId, Date> left_off;
+  std::map<Fingerprint, PeerId> lately;
+  for (const auto& [id, is_lately] : visitors) {
+    if (log.is_removed(id) || !passes_door(log, id, kLatestDate) || on_roll(id)) continue;
+    left_off[id] = 0;
+    if (is_lately) lately.emplace(fingerprint_of(id), id);
+  }
+  for (const Entry& entry : log.all<Sighting>()) {
+    const Sighting& sighting = *entry.as<Sighting>();
+    if (lately.empty() || !is_recent(sighting.time, today)) continue;
+    for (const Fingerprint& member : sighting.listed) {
+      const auto seen = lately.find(member);
+      if (seen != lately.end() && seen->second != entry.author)
+        left_off[seen->second] = std::max(left_off[seen->second], sighting.time);
+    }
+  }
+  return left_off;
+}
 
 std::vector<const Entry*> sightings_of(const Log& log, const PeerId& id, Date today, Date after) {
   std::vector<const Entry*> first;
@@ -48,9 +76,15 @@ bool shows_unheard_visit(const Log& log, const Entry& entry, const PeerId& beare
               std::views::filter(is_of_today);
   if (held.empty()) return !sightings_of(log, bearer, today).empty();
   const Goodbyes goodbyes{log, kLatestDate};
-  const auto is_over = [&](const Entry& visit) { return goodbyes.end(visit); };
-  return !is_over(entry) && std::ranges::all_of(held, is_over) &&
-         !sightings_of(log, bearer, today, last_goodbye(log, bearer)).empty();
+  if (goodbyes.end(entry)) return false;
+  const Date too_old = today - std::min(today, kLongestMeeting);
+  Date over_since = last_goodbye(log, bearer);
+  for (const Entry& visit : held) {
+    if (goodbyes.end(visit)) continue;
+    if (visit.as<Visit>()->arrived >= too_old) return false;
+    over_since = std::max(over_since, too_old);
+  }
+  return !sightings_of(log, bearer, today, over_since).empty();
 }
 
 void Unheard::set_link(std::optional<PeerId> replaced) {
@@ -87,22 +121,62 @@ void Unheard::follow_members(Instant now, bool has_all_visits) {
   for (const Peer peer : mesh_.members()) follow(mesh_.member(peer).id);
 }
 
-// Those whom the order shuts out, though by their own word they were in.
-std::map<Fingerprint, PeerId> Unheard::claimants(Date left_by, Date since) const {
-  std::map<Fingerprint, PeerId> claimants;
-  const Goodbyes goodbyes{log_, left_by};
-  std::optional<PeerId> last;
-  for (const Entry& visit : log_.all<Visit>()) {
-    const Date arrived = visit.as<Visit>()->arrived;
-    if (visit.author == last || arrived > given_) continue;
-    if (!is_link_ && (arrived < since || goodbyes.end(visit) || heard_.contains(visit.author))) continue;
-    last = visit.author;
-    const Ticket* ticket = log_.find<Ticket>(visit.author);
-    if ((replaced_ && (!ticket || ticket->key != replaced_)) || log_.is_removed(visit.author)) continue;
-    if (!(is_link_ ? passes_link : passes_door)(log_, visit.author, kLatestDate))
-      claimants.emplace(fingerprint_of(visit.author), visit.author);
+// This node's own date may have been set since the order, and its other clock may have stood still in a
+// sleep. So a clock is taken for wrong only by as much as both say.
+void Unheard::note_date(Clocks at, const PeerId& id, Date theirs) {
+  if (!given_at_ || theirs == 0 || theirs > kLatestDate) return;
+  const int64_t since_given = static_cast<int64_t>(theirs) - static_cast<int64_t>(given_);
+  const int64_t by_date = since_given - (static_cast<int64_t>(at.own) - static_cast<int64_t>(given_at_->own));
+  const int64_t by_time = since_given - (at.now - given_at_->now) / 1ms;
+  const int64_t ahead = std::clamp<int64_t>(0, std::min(by_date, by_time), std::max(by_date, by_time));
+  const auto known = ahead_ms_.find(id);
+  if (std::abs(ahead) < kLeastErrorMs) {
+    if (ahead_ms_.erase(id) > 0) reviewed_ = 0;
+  } else if (known != ahead_ms_.end() ? std::abs(ahead - known->second) >= kLeastErrorMs
+                                      : ahead_ms_.size() < kMostWrongClocks) {
+    ahead_ms_[id] = ahead;
+    reviewed_ = 0;
   }
-  return claimants;
+}
+
+Date Unheard::put_right(const PeerId& id, Date date) const {
+  const auto known = ahead_ms_.find(id);
+  if (known == ahead_ms_.end()) return date;
+  return static_cast<Date>(std::max<int64_t>(static_cast<int64_t>(date) - known->second, 0));
+}
+
+// What the sightings have to show, for that visit to have begun before the order.
+Unheard::Claim Unheard::claim_of(const Entry& visit, Date today, Date since) const {
+  const PeerId& id = visit.author;
+  const Date arrived = visit.as<Visit>()->arrived;
+  const Date by_order = put_right(id, arrived);
+  Claim claim{id, is_link_ ? 0 : since - std::min(since, kSightingLasts), given_ + kSightedWithin};
+  if (std::max(arrived, by_order) <= given_) return claim;
+  // By its own word it came later. That may be its clock, but then no sighting must be of an earlier visit.
+  const bool clock_is_ahead = by_order <= given_ || by_order > std::max(today, given_) + kLeastErrorMs;
+  claim.witnesses = clock_is_ahead ? 1 : 2;
+  claim.seen_by = given_;
+  if (!is_link_) claim.seen_after = std::max(since, last_goodbye(log_, id) + kSightingLasts);
+  return claim;
+}
+
+// Of those whom the order shuts out, and who have paid a visit that may count.
+std::map<Fingerprint, Unheard::Claim> Unheard::claims(Date today, Date left_by, Date since) const {
+  std::map<Fingerprint, Claim> claims;
+  const Goodbyes goodbyes{log_, left_by};
+  for (const Entry& visit : log_.all<Visit>()) {
+    const PeerId& id = visit.author;
+    if (is_repeated_ && !left_off_.contains(id)) continue;
+    if (!is_link_ && (visit.as<Visit>()->arrived < since || goodbyes.end(visit) || heard_.contains(id)))
+      continue;
+    const Ticket* ticket = log_.find<Ticket>(id);
+    if ((replaced_ && (!ticket || ticket->key != replaced_)) || log_.is_removed(id)) continue;
+    if ((is_link_ ? passes_link : passes_door)(log_, id, kLatestDate)) continue;
+    const Claim claim = claim_of(visit, today, since);
+    Claim& best = claims.try_emplace(fingerprint_of(id), claim).first->second;
+    if (claim.seen_by > best.seen_by || claim.witnesses < best.witnesses) best = claim;
+  }
+  return claims;
 }
 
 std::vector<PeerId> Unheard::take(Instant now, Date today, Stamp latest, bool has_all_visits) {
@@ -116,18 +190,25 @@ std::vector<PeerId> Unheard::take(Instant now, Date today, Stamp latest, bool ha
   // A stamp that had to follow a wrong date can be days ahead.
   const Date closed = std::max(given_, std::min(latest, today));
   const Date since = closed - std::min(closed, kLongestMeeting);
-  std::map<Fingerprint, PeerId> unproved = claimants(std::max(given_, latest), since);
+  std::map<Fingerprint, Claim> unproved = claims(today, std::max(given_, latest), since);
   std::vector<PeerId> proved;
   for (const Entry& entry : log_.all<Sighting>()) {
     if (unproved.empty()) break;
     const Sighting& sighting = *entry.as<Sighting>();
-    const bool is_of_then =
-        sighting.time <= given_ + kSightedWithin && (is_link_ || sighting.time + kSightingLasts >= since);
-    if (!is_of_then || heard_.contains(entry.author) ||
+    const Date time = put_right(entry.author, sighting.time);
+    if (time > given_ + kSightedWithin || heard_.contains(entry.author) ||
         standing_of(log_, entry.author, today) != Standing::admitted)
       continue;
     for (const Fingerprint& member : sighting.listed) {
-      if (const auto claimant = unproved.extract(member)) proved.push_back(claimant.mapped());
+      const auto found = unproved.find(member);
+      if (found == unproved.end()) continue;
+      Claim& claim = found->second;
+      const auto gone = left_off_.find(claim.id);
+      if (time < claim.seen_after || time > claim.seen_by ||
+          (gone != left_off_.end() && sighting.time <= gone->second))
+        continue;
+      claim.seen_in_by.insert(entry.author);
+      if (claim.seen_in_by.size() >= claim.witnesses) proved.push_back(unproved.extract(found).mapped().id);
     }
   }
   return proved;

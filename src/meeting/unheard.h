@@ -9,11 +9,29 @@ namespace tidemesh::meeting {
 // Finds those who were in before this chair closed the door or replaced the link, and of whom it hears only
 // afterwards: it was asleep or alone, or they were beyond a cut.
 //
+// The rule: whoever the orders before let pass, and was in when this one was given, stays in. Nobody else
+// does. It takes two members' word, by two clocks, that somebody was in by then, and one is another's
+// sighting.
+//
 // A sighting can be dated back. So a member's word counts only until this node has had time to hear it out.
 class Unheard {
  public:
-  Unheard(const Log& log, const Mesh& mesh, Date given) : log_(log), mesh_(mesh), given_(given) {}
+  struct Clocks {
+    Instant now;
+    Date own;
+  };
 
+  // `given_at` is known only to the run that gives the order.
+  Unheard(const Log& log, const Mesh& mesh, Date given, std::optional<Clocks> given_at = std::nullopt)
+      : log_(log), mesh_(mesh), given_(given), given_at_(given_at) {}
+
+  // For a door that was closed already. Only those whom this very order leaves off can have been in.
+  void set_repeated() { is_repeated_ = true; }
+  // The door had let that member pass, and an order leaves it off as gone. Only a sighting after `seen`
+  // shows that it was back.
+  void note_left_off(const PeerId& id, Date seen) { left_off_[id] = std::max(left_off_[id], seen); }
+  // That member's clock shows that date.
+  void note_date(Clocks at, const PeerId& id, Date theirs);
   // For a new link. It replaced the one with that ticket, or else the first.
   void set_link(std::optional<PeerId> replaced);
   // This node has all that those who are linked to it have, unless the link has only just come up.
@@ -27,6 +45,8 @@ class Unheard {
 
   void note_heard(const PeerId& id) { heard_.insert(id); }
   const std::set<PeerId>& heard() const { return heard_; }
+  const std::map<PeerId, Date>& left_off() const { return left_off_; }
+  bool is_repeated() const { return is_repeated_; }
   Date given() const { return given_; }
   const std::optional<PeerId>& replaced() const { return replaced_; }
   // Since the order, this node has been in touch for long enough to hear out all who were there, and no cut
@@ -34,12 +54,27 @@ class Unheard {
   bool is_settled() const { return is_old_ && heard_.contains(mesh_.self().id); }
 
  private:
+  struct Claim {
+    PeerId id;
+    Date seen_after = 0;
+    Date seen_by = 0;
+    size_t witnesses = 1;
+    std::set<PeerId> seen_in_by{};
+  };
+
   void follow_members(Instant now, bool has_all_visits);
-  std::map<Fingerprint, PeerId> claimants(Date left_by, Date since) const;
+  // A date by that member's clock, as it would be by the one that dated the order.
+  Date put_right(const PeerId& id, Date date) const;
+  Claim claim_of(const Entry& visit, Date today, Date since) const;
+  std::map<Fingerprint, Claim> claims(Date today, Date left_by, Date since) const;
 
   const Log& log_;
   const Mesh& mesh_;
   Date given_;
+  std::optional<Clocks> given_at_;
+  std::map<PeerId, int64_t> ahead_ms_;  // of the clocks that are wrong
+  std::map<PeerId, Date> left_off_;
+  bool is_repeated_ = false;
   bool is_link_ = false;
   bool is_old_ = false;  // the call in which it was given is over
   std::optional<PeerId> replaced_;
@@ -49,12 +84,17 @@ class Unheard {
   uint64_t reviewed_ = 0;  // the hash of the log then
 };
 
+// All whom the door lets pass and who are not `on_roll`, each with the date of its latest sighting that could
+// be of a visit that this log holds, or zero.
+std::map<PeerId, Date> left_off_by(const Log& log, const std::function<bool(const PeerId&)>& on_roll,
+                                   Date today);
+
 // Somebody who is shut out has to bring the evidence itself, if all who saw it are gone. This is, for each
 // other member who is admitted, the first recent sighting of it after that date.
 std::vector<const Entry*> sightings_of(const Log& log, const PeerId& id, Date today, Date after = 0);
 // Such a sighting, or the visit that goes with it. If this log has recent visits of its bearer, they must be
-// over, and it must have been seen since. It could otherwise make up one in the place of one that it had
-// ended.
+// over, or too old for a roll, and it must have been seen since. It could otherwise make up one in the place
+// of one that it had ended.
 bool shows_unheard_visit(const Log& log, const Entry& entry, const PeerId& bearer, Date today);
 
 }  // namespace tidemesh::meeting

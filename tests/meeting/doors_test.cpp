@@ -111,7 +111,7 @@ TEST_F(ClosedTwice, SoDoesSomebodyWhoCrashedTheDayBefore) {
   expect_a_lock_to_keep_di_out();
 }
 
-TEST_F(ClosedTwice, DISABLED_ButNotSomebodyWhoHasComeBackBeyondACut) {
+TEST_F(ClosedTwice, ButNotSomebodyWhoHasComeBackBeyondACut) {
   leave(di);
   ada.side = 1;
   pass(40s);
@@ -121,6 +121,69 @@ TEST_F(ClosedTwice, DISABLED_ButNotSomebodyWhoHasComeBackBeyondACut) {
   order(ada, kLock);
   heal();
   expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(ClosedTwice, NorAfterAThirdOrderAndRestarts) {
+  leave(di);
+  ada.side = 1;
+  pass(40s);
+  gather(di);
+  pass(10s);
+  order(ada, kLock);
+  order(ada, kLock);
+  for (const bool compacted : {false, true}) {
+    if (compacted) ada.disk = ada.run->meeting.take_unsaved(true).records;
+    stop(ada);
+    gather(ada);
+  }
+  heal();
+  expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(ClosedTwice, NorIfAnotherChairHadClosedIt) {
+  gather(bo);
+  leave(di);
+  bo.side = 1;
+  pass(40s);
+  gather(di);
+  pass(10s);
+  order(bo, kLock);
+  stop(bo);
+  gather(bo);
+  heal();
+  expect_everywhere(di, Standing::admitted);
+}
+
+// Its clock dates its return before both orders, and Bo's old sighting after its goodbye.
+TEST_F(ClosedTwice, OneWhoComesBackOnlyAfterTheLockStaysOutWhateverItsClockSays) {
+  di.ahead_ms = -static_cast<int64_t>(kHour);
+  di.run->meeting.set_date(now, today() - kHour);
+  leave(di);
+  ada.side = 1;
+  pass(40s);
+  order(ada, kLock);
+  stop(ada);
+  gather(ada);
+  gather(di);
+  pass(10s);
+  ASSERT_EQ(standing(di, cy), Standing::admitted);
+  heal();
+  expect_everywhere(di, Standing::locked_out);
+}
+
+TEST_F(ClosedTwice, SoDoesAStrangerWhoSlippedInBetweenTheTwo) {
+  order(ada, {.verb = Verb::door, .door = DoorMode::open});
+  cy.side = mal.side = 1;
+  pass(10s);
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  pass(10s);
+  gather(mal);
+  pass(10s);
+  ASSERT_EQ(standing(mal, cy), Standing::admitted);
+  leave(di);
+  order(ada, kLock);
+  heal();
+  expect_everywhere(mal, Standing::locked_out);
 }
 
 TEST_F(Doors, SomebodyWhoHasCrashedComesBackThoughAnEarlierRunLeft) {
@@ -356,7 +419,7 @@ TEST_F(UnseenMembers, AlsoIfTheirWitnessOnceLeftByAFastClock) {
   expect_everywhere(di, Standing::admitted);
 }
 
-TEST_F(UnseenMembers, DISABLED_AlsoIfOneCrashedTheNightBefore) {
+TEST_F(UnseenMembers, AlsoIfOneCrashedTheNightBefore) {
   gather(di);
   pass(10s);
   stop_all();
@@ -467,11 +530,173 @@ TEST_F(UnseenMembers, AlsoIfThatChairReplacesTheLink) {
   expect_everywhere(di, Standing::admitted);
 }
 
-TEST_F(UnseenMembers, DISABLED_AlsoIfTheirClocksAreAhead) {
+TEST_F(UnseenMembers, AlsoIfTheirClocksAreAhead) {
   di.ahead_ms = static_cast<int64_t>(kHour);
   let_them_come();
   order(ada, kLock);
   expect_them_in_once_healed(Standing::locked_out);
+}
+
+TEST_F(UnseenMembers, AlsoIfTheyAreAheadAndItReplacesTheLink) {
+  di.ahead_ms = static_cast<int64_t>(kHour);
+  let_them_come();
+  order(ada, {Verb::new_link});
+  expect_them_in_once_healed(Standing::waiting);
+}
+
+TEST_F(UnseenMembers, AlsoIfTheirOnlyWitnessIsAhead) {
+  bo.run->meeting.set_date(now, today() + kHour);
+  bo.side = di.side = 1;
+  pass(40s);
+  gather(di);
+  pass(10s);
+  order(ada, kLock);
+  pass(10s);
+  late.side = 1;
+  gather(late);
+  late.side = 0;
+  heal();
+  expect_everywhere(di, Standing::admitted);
+  expect_everywhere(late, Standing::locked_out);
+}
+
+TEST_F(UnseenMembers, AlsoIfTheChairsOwnClockIsSlow) {
+  stop(ada);
+  ada.ahead_ms = -static_cast<int64_t>(kHour);
+  cy.side = 1;
+  gather(ada);
+  stop(ada);
+  ada.side = 2;
+  gather(ada);
+  let_them_come();
+  order(ada, kLock);
+  pass(10s);
+  gather(late);
+  late.side = 0;
+  heal();
+  pass(30s);
+  expect_everywhere(di, Standing::admitted);
+  expect_everywhere(late, Standing::locked_out);
+}
+
+// Its date has passed before the chair hears of it, and its clock cannot be read.
+TEST_F(UnseenMembers, AlsoIfOneWhoHasCrashedWasAMinuteAhead) {
+  cy.side = bo.side = di.side = 1;
+  di.ahead_ms = 60'000;
+  pass(40s);
+  gather(di);
+  pass(10s);
+  stop(di);
+  order(ada, kLock);
+  pass(60s);
+  heal();
+  expect_everywhere(di, Standing::admitted);
+}
+
+// The same entries would be written for a stranger, by a witness whose clock is a minute slow.
+TEST_F(UnseenMembers, DISABLED_AlsoIfItHadOnlyOneWitness) {
+  bo.side = di.side = 1;
+  di.ahead_ms = 60'000;
+  pass(40s);
+  gather(di);
+  pass(10s);
+  for (Laptop* each : {&bo, &di}) stop(*each);
+  order(ada, kLock);
+  pass(60s);
+  heal();
+  gather(bo);
+  pass(30s);
+  expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(UnseenMembers, DoNotIncludeAStrangerWhateverOneClockSays) {
+  for (Laptop* wrong : {&bo, &late, &ada}) {
+    for (const int64_t error : {-3'600'000, -60'000, 60'000, 3'600'000}) {
+      Laptop& stranger = laptop("Stranger");
+      order(ada, {.verb = Verb::door, .door = DoorMode::open});
+      bo.side = stranger.side = 1;
+      pass(10s);
+      order(ada, kLock);
+      if (wrong == &late) stranger.ahead_ms = error;
+      if (wrong != &late) wrong->run->meeting.set_date(now, today() + static_cast<Date>(error));
+      pass(10s);
+      gather(stranger);
+      ASSERT_EQ(standing(stranger, bo), Standing::admitted);
+      stranger.side = 0;
+      heal();
+      EXPECT_EQ(standing(stranger, ada), Standing::locked_out) << wrong->name << error;
+      leave(stranger);
+      for (Laptop* each : {&ada, &bo}) each->run->meeting.set_date(now, today());
+      pass(10s);
+    }
+  }
+}
+
+// Bo has seen Di, and is never heard out.
+class SeenBefore : public UnseenMembers {
+ protected:
+  void SetUp() override {
+    order(ada, Verb::appoint, bo);
+    gather(di);
+    pass(60s);
+    leave(bo);
+  }
+  void let_di_slip_in_after_a_lock() {
+    cy.side = di.side = 1;
+    pass(40s);
+    order(ada, kLock);
+    pass(10s);
+    gather(di);
+    ASSERT_EQ(standing(di, cy), Standing::admitted);
+    heal();
+  }
+};
+
+TEST_F(SeenBefore, OneWhoHadLeftDoesNotGetBackInByASlowClock) {
+  leave(di);
+  di.ahead_ms = -60'000;
+  cy.side = di.side = 1;
+  pass(40s);
+  order(ada, kLock);
+  pass(10s);
+  gather(di);
+  stop(di);
+  heal();
+  expect_everywhere(di, Standing::locked_out);
+}
+
+TEST_F(SeenBefore, NorByAFastOne) {
+  leave(di);
+  di.ahead_ms = static_cast<int64_t>(kHour);
+  let_di_slip_in_after_a_lock();
+  expect_everywhere(di, Standing::locked_out);
+}
+
+TEST_F(SeenBefore, NorByAnEarlierGoodbyeThatAFastClockDated) {
+  di.run->meeting.set_date(now, today() + kHour);
+  pass(40s);
+  leave(di);
+  gather(di);
+  pass(10s);
+  leave(di);
+  order(ada, kLock);
+  pass(10s);
+  expect_everywhere(di, Standing::locked_out);
+}
+
+TEST_F(SeenBefore, NorDoesOneWhoCrashedTheNightBeforeByMakingUpAVisit) {
+  stop_all();
+  now += 13h;
+  gather(ada, cy);
+  pass(60s);
+  const Entry visit = signed_by(di, today(), Visit{RunTag{1}, "", today()});
+  order(ada, kLock);
+  gather(di);
+  for (int tries = 0; tries < 5; ++tries, pass(2s)) push(di, visit);
+  EXPECT_FALSE(ada.log().find<Visit>(di.id, 1));
+  push(cy, visit);
+  pass(5s);
+  expect_everywhere(di, Standing::locked_out);
 }
 
 // Cy has seen Di, and has crashed before the lock, so its word counts.

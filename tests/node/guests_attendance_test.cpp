@@ -14,6 +14,7 @@ struct AGuestsVisit : Guests {
     guest.send(now, guest.entry(now, meeting::Visit{guest.pass.run, "Visitor", arrived}));
     run_for(1s);
   }
+  Date today() { return static_cast<Date>((now - Instant{1000s}) / 1ms); }
   void close_tab() {
     guest.host->guests().disconnect(now, guest.id);
     run_for(2s);
@@ -57,6 +58,22 @@ TEST_F(AGuestsVisit, EndsThoughItsHostHasJustBeenPaused) {
   EXPECT_NE(rows().at(0).left, 0u);
 }
 
+// Only that shows a chair who was cut off that it is back.
+TEST_F(AGuestsVisit, IsSightedThoughItHadComeAndLeftBefore) {
+  const Date first = today();
+  visit(first);
+  run_for(5s);
+  guest.send(now, guest.entry(now, meeting::Visit{guest.pass.run, "Visitor", first, today()}));
+  run_for(1s);
+  close_tab();
+  const Date back = today();
+  arrive(guest, 1);
+  visit(back);
+  run_for(8s);
+  EXPECT_THAT(meeting::sightings_of(chair().meeting().log(), guest.identity.id(), today(), back),
+              testing::Not(testing::IsEmpty()));
+}
+
 struct AGuestOfAPausedHost : AGuestsVisit {
   void SetUp() override {
     visit(1000);
@@ -71,7 +88,6 @@ struct AGuestOfAPausedHost : AGuestsVisit {
     ASSERT_EQ(rows().size(), 1u);
     EXPECT_NEAR(rows().front().left, closed, 1000);
   }
-  Date today() { return static_cast<Date>((now - Instant{1000s}) / 1ms); }
 
   Date paused = 0;
 };
