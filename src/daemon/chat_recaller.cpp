@@ -13,10 +13,9 @@ constexpr size_t kMostInATurn = 200;
 void ChatRecaller::tend(Instant now, meeting::Meeting& meeting) {
   if (reading_.valid()) {
     if (reading_.wait_for(0s) != std::future_status::ready) return;
-    // It fails if a log was put aside just then.
-    Result<meeting::Recall::Found> read = reading_.get();
-    timer_.note_read(now, read ? &*read : nullptr);
-    if (read) found_ = std::move(read->entries);
+    Read read = reading_.get();
+    timer_.note_read(now, read.is_whole ? &read.found : nullptr);
+    found_ = std::move(read.found.entries);
   }
   for (size_t count = 0; count < kMostInATurn && !found_.empty(); ++count, found_.pop_back())
     meeting.recall(now, std::move(found_.back()));
@@ -24,9 +23,8 @@ void ChatRecaller::tend(Instant now, meeting::Meeting& meeting) {
   std::optional<meeting::Recall> due = found_.empty() ? timer_.take_due(now, meeting.log()) : std::nullopt;
   if (!due) return;
   reading_ = std::async(std::launch::async, [this, recall = std::move(*due)]() mutable {
-    return StateFolder::recall_chat(folder_, invitation_, recall, stop_).map([&] {
-      return std::move(recall).take();
-    });
+    const bool is_whole = StateFolder::recall_chat(folder_, invitation_, recall, stop_).has_value();
+    return Read{std::move(recall).take(), is_whole};
   });
 }
 

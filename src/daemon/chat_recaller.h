@@ -21,12 +21,17 @@ class ChatRecaller {
   void tend(Instant now, meeting::Meeting& meeting);
 
  private:
+  struct Read {
+    meeting::Recall::Found found;
+    bool is_whole;  // not if a log was put aside just then, or the disk has a bad sector
+  };
+
   std::filesystem::path folder_;
   Invitation invitation_;
   meeting::RecallTimer timer_;
   std::vector<meeting::Entry> found_;
   std::atomic<bool> stop_ = false;
-  std::future<Result<meeting::Recall::Found>> reading_;
+  std::future<Read> reading_;
 };
 
 }  // namespace tidemesh

@@ -57,9 +57,10 @@ bool lock(Folder& folder) {
 // The process may be out of descriptors for a moment, or a network drive out of reach.
 template <typename Read>
 auto patiently(const Read& read, const auto& has_succeeded) {
-  for (int tries = 1;; ++tries) {
+  const auto end = std::chrono::steady_clock::now() + 2s;  // not a count: a bad sector is slow to fail
+  while (true) {
     auto outcome = read();
-    if (has_succeeded(outcome) || tries == 20) return outcome;
+    if (has_succeeded(outcome) || std::chrono::steady_clock::now() >= end) return outcome;
     std::this_thread::sleep_for(100ms);
   }
 }
@@ -69,15 +70,29 @@ struct Records {
   bool is_whole;
 };
 
+// A bad sector costs only its own block.
+Records read_part(std::ifstream& file, uintmax_t start, size_t size) {
+  constexpr size_t kBlockBytes = 4096;
+  Records part{Bytes(size), file.is_open()};
+  const auto read = [&](size_t from, size_t count) {
+    file.clear();
+    file.seekg(static_cast<std::streamoff>(start + from));
+    return file.read(reinterpret_cast<char*>(part.bytes.data() + from), static_cast<std::streamsize>(count))
+        .good();
+  };
+  if (!file.is_open() || read(0, size)) return part;
+  for (size_t from = 0; from < size; from += kBlockBytes)
+    part.is_whole &= read(from, std::min(kBlockBytes, size - from));
+  return part;
+}
+
 Records read_records(const std::filesystem::path& path) {
   std::error_code error;
   const uintmax_t size = std::filesystem::file_size(path, error);
   if (error) return {{}, error == std::errc::no_such_file_or_directory};
   // All that a node can hold, at the start and again after a failed write, and what it may grow by.
-  Bytes log(std::min<uintmax_t>(size, 8 * StateFolder::kLongestLogBytes));
-  const bool is_whole =
-      std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(log.data()), std::ssize(log)).good();
-  return {std::move(log), is_whole};
+  std::ifstream file{path, std::ios::binary};
+  return read_part(file, 0, std::min<uintmax_t>(size, 8 * StateFolder::kLongestLogBytes));
 }
 
 Result<> check_records(const std::filesystem::path& path, ByteView log, const Invitation& meeting) {
@@ -396,22 +411,26 @@ Result<> StateFolder::recall_chat(const std::filesystem::path& path, const Invit
 
 Result<> StateFolder::read_logs(const std::filesystem::path& path, const Invitation& meeting,
                                 const std::function<bool(ByteView)>& take) {
+  Result<> outcome;
   for (const char* suffix : {".log.chat", ".log.previous", ".log"}) {
     const std::filesystem::path name = path / (stem_of(meeting) + suffix);
     std::error_code error;
     const uintmax_t size = std::filesystem::file_size(name, error);
     if (error == std::errc::no_such_file_or_directory) continue;
     std::ifstream file{name, std::ios::binary};
+    if (error || !file) {
+      outcome = fail("cannot read {}", name.string());
+      continue;
+    }
     // The parts overlap by more than a record.
     for (uintmax_t start = 0; start < size; start += kLongestLogBytes) {
-      Bytes part(std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
-      file.seekg(static_cast<std::streamoff>(start));
-      if (!file.read(reinterpret_cast<char*>(part.data()), std::ssize(part)))
-        return fail("cannot read {}", name.string());
-      if (!take(part)) return {};
+      const Records part =
+          read_part(file, start, std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
+      if (!part.is_whole) outcome = fail("cannot read all of {}", name.string());
+      if (!take(part.bytes)) return outcome;
     }
   }
-  return {};
+  return outcome;
 }
 
 Result<> StateFolder::save_owed() {

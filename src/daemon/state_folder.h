@@ -113,7 +113,8 @@ class StateFolder {
   StateFolder(std::filesystem::path path, Folder folder)
       : path_(std::move(path)), folder_(std::move(folder)) {}
 
-  // Gives the files that may hold chat, a part at a time, for as long as `take` returns true.
+  // Gives the files that may hold chat, a part at a time, for as long as `take` returns true. If some
+  // cannot be read, it gives the rest, and then fails.
   static Result<> read_logs(const std::filesystem::path& path, const Invitation& meeting,
                             const std::function<bool(ByteView)>& take);
   void save_link(const Invitation& meeting, Need need);

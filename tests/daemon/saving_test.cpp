@@ -105,6 +105,30 @@ TEST(DamagedFiles, AreToldOfAndDoNotKeepAMemberOut) {
   EXPECT_THAT(back.err(), HasSubstr("900 of the 900 bytes"));
 }
 
+TEST(DamagedFiles, ASectorThatCannotBeReadCostsOnlyWhatWasInIt) {
+  const ScratchFolder folder;
+  RunningNode host{kHost + kLocal, folder / "host"};
+  const auto say = [&](const std::string& text) {
+    return host.connect().ask_while_alive<api::Done>(api::Act{Json{{"do", "say"}, {"text", text}}.dump()});
+  };
+  for (int count = 0; count < 12; ++count) ASSERT_TRUE(say(std::string(900, 'x')));
+  ASSERT_TRUE(say("beyond"));
+  ASSERT_EQ(tell(host, "chair door locked").exit_code, 0);
+  stop(host, SIGINT);
+
+  const std::string fault = "BAD_SECTOR_IN=$(ls " + host.state() + "/*.log)";
+  const Outcome saved = run(on_slow_disk(fault, "tidemesh chat --saved --state " + host.state()));
+  EXPECT_THAT(saved.out, HasSubstr("beyond"));
+  EXPECT_EQ(saved.exit_code, 1);
+  RunningNode back{on_slow_disk(fault, kHost + kLocal), host.state()};
+  ASSERT_TRUE(has_met(back, 1));
+  EXPECT_EQ(state_of(back)["door"], "locked");
+  ASSERT_EQ(tell(back, "chair title Later").exit_code, 0);
+  stop(back, SIGINT);
+  const RunningNode again{on_slow_disk(fault, kHost + kLocal), host.state()};
+  EXPECT_EQ(state_of(again)["title"], "Later");
+}
+
 class SmallDisk : public testing::Test {
  protected:
   void SetUp() override {
