@@ -71,8 +71,7 @@ class CommandLine {
     app_.require_subcommand(0, 1);
     add_host();
     add_join();
-    add_running_flags(add_command("start", "Open a page on which to paste an invitation, or start a meeting",
-                                  [this] { return run_from_start_page(options_); }));
+    add_start();
     add_status();
     add_command("invite", "Print a fresh invitation to the running node's meeting",
                 [this] { return print_invitation(options_.socket, guest_page_); })
@@ -169,6 +168,9 @@ class CommandLine {
           options_.hosts = true;
           return run_node(options_);
         });
+    add_title_flag(host, options_, "The meeting's name: for a new one, or to choose among those hosted here");
+    host.add_flag("--new", options_.new_meeting,
+                  "Start a new meeting, with a new link, instead of going back");
     add_meeting_flags(host, options_);
     add_running_flags(host);
   }
@@ -183,6 +185,13 @@ class CommandLine {
     add_path(join, "--invitation-file", invitation_file_, "Read the invitation from a file")->excludes(word);
     add_title_flag(join, options_, "Go back to this meeting instead of the last; see `tidemesh meetings`");
     add_running_flags(join);
+  }
+
+  void add_start() {
+    CLI::App& start = add_command("start", "Open a page on which to paste an invitation, or start a meeting",
+                                  [this] { return run_from_start_page(options_); });
+    add_meeting_flags(start, options_);
+    add_running_flags(start);
   }
 
   void add_status() {

@@ -88,9 +88,6 @@ void add_title_flag(CLI::App& command, NodeOptions& options, const char* help) {
 }
 
 void add_meeting_flags(CLI::App& command, NodeOptions& options) {
-  add_title_flag(command, options, "The meeting's name: for a new one, or to choose among those hosted here");
-  command.add_flag("--new", options.new_meeting,
-                   "Start a new meeting, with a new link, instead of going back");
   const auto take_doors = [&](const std::vector<std::string>& texts) {
     for (const std::string& text : texts) {
       const std::optional<DoorName> name = DoorName::parse(text);

@@ -82,6 +82,9 @@ class StartPage {
       const StateFolder::KnownMeeting& meeting = known_[place.get<size_t>()];
       options.invitation = meeting.invitation;
       options.hosts = meeting.hosted;
+      // These two are for a new meeting. One that was chosen from the list keeps its own.
+      options.deadline.reset();
+      options.proves_deadline = false;
     } else if (const Json title = field("host"); title.is_string()) {
       options.title = printable(title.get<std::string>());
       if (options.title.size() > api::kMaxNameBytes) return fail("that title is too long; shorten it");

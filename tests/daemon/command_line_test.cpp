@@ -3,6 +3,7 @@
 #include "daemon/meeting_json.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/process.h"
+#include "daemon/state_folder.h"
 #include "daemon/wording.h"
 #include "platform/udp_socket.h"
 
@@ -39,6 +40,29 @@ TEST(CommandLine, BadInputGivesOneLineThatSaysWhatToDo) {
   expect_one_line("tidemesh join --invitation-file /nonexistent" + kLocal, "cannot read");
   expect_one_line("tidemesh join" + kLocal, "tidemesh join INVITATION");
   expect_one_line("tidemesh status", "tidemesh host");
+}
+
+TEST(CommandLine, AMeetingFromTheStartPageHasTheSettingsOfTheConfigFile) {
+  const ScratchFolder folder;
+  const std::string state = folder / "state";
+  const auto choose = [&](const std::string& settings, const std::string& choice) {
+    write_file(folder / "config.toml", settings);
+    Process start{
+        fmt::format("tidemesh start --config {} --state {}{}", folder / "config.toml", state, kLocal)};
+    EXPECT_TRUE(eventually([&] { return start.out().find("/\n") != std::string::npos; }));
+    const std::string out = start.out();
+    const size_t at = out.find("http://");
+    run(fmt::format("curl --noproxy '*' -d '{}' {}form", choice, out.substr(at, out.find('\n', at) - at)));
+    EXPECT_EQ(run("tidemesh leave --state " + state).exit_code, 0);
+    start.wait();
+    return StateFolder::known_meetings(state).at(0).invitation;
+  };
+  const Invitation begun =
+      choose("deadline-ms = 300\nprove-deadline = true\ndoor = ['localhost:7400']", R"({"host":"Daily"})");
+  EXPECT_EQ(begun.deadline, 300ms);
+  EXPECT_TRUE(begun.proves_deadline);
+  EXPECT_EQ(begun.names.size(), 1);
+  EXPECT_EQ(choose("deadline-ms = 200", R"({"rejoin":0})").deadline, 300ms);
 }
 
 TEST(CommandLine, ABusyPortFolderOrSocketIsLeftToItsOwner) {
