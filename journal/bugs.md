@@ -117,6 +117,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock put out some who had come back.
 - [lock-on-fast-clocks](bug-lock-on-fast-clocks.md): One clock that was ahead made a cut-off chair's lock put out somebody who was in (partly open).
 - [back-in-by-a-wrong-clock](bug-back-in-by-a-wrong-clock.md): Somebody who had left came through a lock by a wrong clock.
+- [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock puts out some who have come back (open).
+- [bad-sector](bug-bad-sector.md): One unreadable sector in the log lost every record after it.
 
 ## Security
 
@@ -189,6 +191,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [own-gap](bug-own-gap.md): A client that watched its own node was not told of skipped frames.
 - [numbers-used-up](bug-numbers-used-up.md): Catching up used up frame numbers, so a stream did not count from 0.
 - [stale-mix](bug-stale-mix.md): After a gap, frames from mixes got the wrong number and were counted as corrupt.
+- [start-ignores-config](bug-start-ignores-config.md): A meeting that began on the start page ignored its settings, `prove-deadline` among them.
 
 ## Blackouts
 
@@ -212,6 +215,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [slow-viewer](bug-slow-viewer.md): Repair flooded a slow viewer's downlink.
 - [thin-camera](bug-thin-camera.md): A slow camera on a phone took no deputy, and drowned.
 - [microphones](bug-microphones.md): Only 128 microphones were heard, and nobody was told.
+- [late-network](bug-late-network.md): A node that started before its network never asked the router for a port.
 
 ## Caps, steady rates and the 98%
 

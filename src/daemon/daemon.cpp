@@ -69,6 +69,8 @@ class Daemon {
           "Going back to the meeting (`--new` starts another). Its link follows once this node has caught "
           "up.\n");
     map_port();
+    knows_addresses_ = !mapper_;
+    invite();
     do_chores();
     loop_.run([this](Instant now) {
       if (keeper_->tend(now)) loop_.turn_soon();  // for the answers that waited
@@ -139,11 +141,13 @@ class Daemon {
     loop_.turn_soon();
   }
 
+  // At the start, and whenever the machine comes onto a network.
   void map_port() {
-    if (!options_.port_mapping || !options_.advertise.empty() || !could_use_mapping(addresses_)) {
-      knows_addresses_ = true;
-      return invite();
-    }
+    if (!options_.port_mapping || !options_.advertise.empty()) return;
+    std::vector<Address> on_lan = addresses_of(bound_);
+    std::erase_if(on_lan, [](const Address& address) { return !could_use_mapping({address}); });
+    if (std::exchange(on_lan_, on_lan) == on_lan || on_lan.empty()) return;
+    if (mapper_) return mapper_->ask_again();
     mapper_.emplace(bound_.port, [this](std::optional<PortMapping> mapping) {
       asio::post(io_, [this, mapping] {
         if (mapping && !mapping_)
@@ -195,6 +199,7 @@ class Daemon {
   void do_chores() {
     if (finishing_since_) return;
     const Status status = loop_.hub().status();
+    map_port();
     refresh_addresses();
     std::vector<Address> own = addresses_;
     if (status.seen_at) own.push_back(*status.seen_at);
@@ -260,6 +265,7 @@ class Daemon {
   ApiServer api_{io_, loop_.hub()};
   std::unique_ptr<HttpServer> page_;
   std::optional<MeetingKeeper> keeper_;
+  std::vector<Address> on_lan_;  // those for which the router has been asked
   std::optional<PortMapper> mapper_;
   DoorFinder door_finder_{invitation_.names};
 

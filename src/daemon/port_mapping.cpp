@@ -4,7 +4,7 @@
 #include <miniupnpc/upnpcommands.h>
 #include <natpmp.h>
 
-#include <condition_variable>
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -18,6 +18,8 @@ namespace {
 // Short, so that a killed node's mapping soon goes and a restarted router's soon comes back.
 constexpr std::chrono::seconds kLease = 10min;
 constexpr std::chrono::seconds kRenewal = 2min;
+// It doubles from here. A route can come after the address, and a router's service after its DHCP.
+constexpr std::chrono::seconds kFirstRetry = 5s;
 // A router on the same network answers in milliseconds. `tidemesh host` waits this long if none does.
 constexpr int kNatPmpPolls = 8;
 constexpr Duration kNatPmpPoll = 100ms;
@@ -143,20 +145,30 @@ Attempt attempt(uint16_t port) {
   return {};
 }
 
-void keep_mapped(std::stop_token stop, uint16_t port, const PortMapper::Report& report) {
-  std::mutex mutex;
-  std::unique_lock lock{mutex};
-  std::condition_variable_any never_notified;
+}  // namespace
+
+PortMapper::PortMapper(uint16_t port, Report report)
+    : thread_([this, port, report = std::move(report)](std::stop_token stop) {
+        keep_mapped(stop, port, report);
+      }) {}
+
+void PortMapper::ask_again() {
+  const std::lock_guard lock{mutex_};
+  is_asked_ = true;
+  asked_.notify_one();
+}
+
+void PortMapper::keep_mapped(std::stop_token stop, uint16_t port, const Report& report) {
   Attempt latest;
+  std::chrono::seconds retry = kFirstRetry;
   do {
     latest = attempt(port);
     report(latest.mapping);
-  } while (!never_notified.wait_for(lock, stop, kRenewal, [&] { return stop.stop_requested(); }));
+    std::unique_lock lock{mutex_};
+    asked_.wait_for(lock, stop, latest.mapping ? kRenewal : retry, [this] { return is_asked_; });
+    retry = std::exchange(is_asked_, false) || latest.mapping ? kFirstRetry : std::min(2 * retry, kRenewal);
+  } while (!stop.stop_requested());
   latest.undo();
 }
-
-}  // namespace
-
-PortMapper::PortMapper(uint16_t port, Report report) : thread_(keep_mapped, port, std::move(report)) {}
 
 }  // namespace tidemesh

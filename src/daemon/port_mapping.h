@@ -1,6 +1,8 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -20,8 +22,15 @@ class PortMapper {
   // `report` is called on that thread after every attempt. The first takes a few seconds at most.
   using Report = std::function<void(std::optional<PortMapping>)>;
   PortMapper(uint16_t port, Report report);
+  // The machine has come onto another network, so its router is asked at once.
+  void ask_again();
 
  private:
+  void keep_mapped(std::stop_token stop, uint16_t port, const Report& report);
+
+  std::mutex mutex_;
+  std::condition_variable_any asked_;
+  bool is_asked_ = false;
   std::jthread thread_;
 };
 

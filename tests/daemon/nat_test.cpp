@@ -115,6 +115,17 @@ TEST_P(PortMappingTest, AHostAtHomeHasItsRouterLetOthersInUntilItLeaves) {
   EXPECT_THAT(run(list_rules).out, Not(HasSubstr("7400")));
 }
 
+TEST_P(PortMappingTest, ANodeThatStartsBeforeItsNetworkIsUpAsksTheRouterLater) {
+  if (run("command -v miniupnpd").exit_code != 0)
+    GTEST_SKIP() << "miniupnpd is not on the path; ./dev test fetches it";
+  build("home_machine home 2; ip -n home address flush dev eth");
+  const Process router{kTools + "serve_mappings home " + GetParam()};
+  const RunningNode home = start("home", kHost);
+  ASSERT_TRUE(eventually([&] { return home.out().find("tidemesh join") != std::string::npos; }));
+  build("ip -n home address add 192.168.1.2/24 dev eth; ip -n home route add default via 192.168.1.1");
+  EXPECT_TRUE(eventually([&] { return home.err().find("forwards 11.0.0.2:7400") != std::string::npos; }));
+}
+
 INSTANTIATE_TEST_SUITE_P(By, PortMappingTest, testing::Values("natpmp", "upnp"),
                          [](const auto& test) { return test.param; });
 
