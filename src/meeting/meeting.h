@@ -6,6 +6,7 @@
 #include "meeting/config.h"
 #include "meeting/custody.h"
 #include "meeting/guest_list.h"
+#include "meeting/late_orders.h"
 #include "meeting/order_custody.h"
 #include "meeting/saved.h"
 #include "meeting/view.h"
@@ -172,6 +173,7 @@ class Meeting {
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then
   SavedRolls saved_rolls_;
+  LateOrders late_orders_{log_};
   GuestList guests_;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;

@@ -43,6 +43,8 @@ struct View {
   std::vector<std::string> void_orders;    // the user's own, which a dismissal has undone
   std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
   std::optional<EntryId> unbarring;
+  bool unmuting_late = false;  // this node may have missed the ban itself
+  bool unbarring_late = false;
   bool chat_complete = false;
   bool attendance_complete = false;
   bool chat_trimmed = false;

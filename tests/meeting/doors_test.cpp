@@ -825,6 +825,33 @@ TEST_F(Doors, AlsoIfAnOrganiserWhoHasNotHeardOfThatAppointsItOnceMore) {
   expect_same_orders(ada, bo, cy);
 }
 
+TEST_F(Doors, NodesThatWereCutOffTogetherSayThatAChairMayHaveStoppedADeviceMeanwhile) {
+  const auto relent = [&](const Laptop& on) {
+    order(ada, Verb::unmute, on);
+    order(ada, {.verb = Verb::camera, .who = on.id.to_string(), .place = Place::presenter});
+  };
+  const auto expect_late = [&](const Laptop& at, bool late) {
+    const View view = at.run->meeting.view(now);
+    EXPECT_TRUE(view.unmuting && view.unbarring);
+    EXPECT_EQ(view.unmuting_late, late) << at.name;
+    EXPECT_EQ(view.unbarring_late, late) << at.name;
+  };
+  bo.side = cy.side = 1;
+  pass(4s);
+  relent(bo);
+  relent(cy);
+  pass(4s);
+  heal();
+  expect_late(bo, true);
+  expect_late(cy, true);
+  for (const Date behind_ms : {Date{0}, Date{3000}, kHour}) {
+    ada.run->meeting.set_date(now, today() - behind_ms);
+    pass(30s);
+    relent(bo);
+    expect_late(bo, false);
+  }
+}
+
 // Bo is dismissed and appointed again, and has heard of neither.
 class AppointedUnawares : public Doors {
  protected:

@@ -71,9 +71,9 @@ export class Meeting {
   /** When a chair last gave the user leave to speak. */
   unmutedAt = -Infinity;
   private heardAt = -Infinity;
-  /** When a break ended of which no state has told yet, and the last state from before it. */
+  /** When a break ended of which no state has told yet. */
   private awayAt = -Infinity;
-  private lastSure = UNKNOWN;
+  private allowedBy = recall("allowedBy");
   private members: Member[] = [];
   private byId = new Map<PeerId, Person>();
 
@@ -193,7 +193,7 @@ export class Meeting {
 
   private follow(state: MeetingState): void {
     const missed = this.missedOrders(state);
-    const wasMuted = this.self?.muted || missed.mute;
+    const wasMuted = this.self?.muted || (this.joined && missed.mute);
     this.merge(this.members, state);
     if (wasMuted && this.self && !this.self.muted) this.unmutedAt = performance.now();
     // What a chair has stopped stays off, so that a chair who relents cannot turn it on.
@@ -205,16 +205,20 @@ export class Meeting {
       ...(out || self?.cameraBarred || missed.camera ? [camera, screen] : []),
     ];
     if (this.joined) for (const input of stopped) if (input.wanted) void input.turn(false);
+    // After a reload, this state can come before the page has carried on.
+    if (missed.mute) remember("microphone", false);
+    if (missed.camera) remember("camera", false);
   }
 
-  /** Only the latest order is kept. If one came during a break, a chair may have stopped a device before it. */
+  /** Only the latest order is kept. If one came late or in a break, a chair may have stopped a device before it. */
   private missedOrders(state: MeetingState): { mute: boolean; camera: boolean } {
-    const before = this.lastSure;
+    const before = this.allowedBy;
     const wasAway = this.state.standing === "catching_up" || performance.now() - this.awayAt < AFTER_BREAK_MS;
     if (state.standing === "catching_up") return { mute: false, camera: false };
-    [this.lastSure, this.awayAt] = [state, -Infinity];
+    [this.allowedBy, this.awayAt] = [{ unmuting: state.unmuting, unbarring: state.unbarring }, -Infinity];
+    remember("allowedBy", this.allowedBy);
     const isNew = (order: "unmuting" | "unbarring") =>
-      wasAway && before !== UNKNOWN && state[order] !== undefined && state[order] !== before[order];
+      (wasAway || !!state[`${order}Late`]) && !!before && !!state[order] && state[order] !== before[order];
     return { mute: isNew("unmuting"), camera: isNew("unbarring") };
   }
 

@@ -164,6 +164,35 @@ test("a tab that is left on the air", async (t) => {
     await button(ada, "Share screen").waitFor();
   });
 
+  for (const how of ["its node says that the order came late", "it was reloaded meanwhile"]) await t.test(`nor if ${how}`, async () => {
+    await goOnAir();
+    const chair = (...order: string[]) => tidemesh(state, "chair", ...order);
+    async function relent() {
+      await chair("unmute", ADA.name);
+      await chair("camera", ADA.name, "presenter");
+    }
+    if (how.includes("late")) {
+      const late = { unmuting_late: true, unbarring_late: true };
+      tap.toPage = (message, notice) =>
+        notice?.type === "meeting"
+          ? jsonMessage(message[0]!, { ...JSON.parse(message.subarray(1).toString()), ...late })
+          : message;
+      await relent();
+    } else {
+      await ada.reload();
+      await button(ada, "Mute").waitFor();
+      await button(ada, "Stop camera").waitFor();
+      tap.toPage = (message, notice) => (notice?.type === "meeting" ? null : message);
+      await relent();
+      await chair("title", "Later");
+      await Promise.all([ada.waitForEvent("framenavigated").then(() => (tap.toPage = (message) => message)), ada.reload()]);
+      await eventually("it is told", async () => (await ada.title()) === "Later");
+    }
+    await button(ada, "Unmute").waitFor();
+    await button(ada, "Start camera").waitFor();
+    tap.toPage = (message) => message;
+  });
+
   await t.test("nor when the browser has kept it for the Back button", async () => {
     await goOnAir();
     // Whether a real visit elsewhere would keep it is the browser's choice.

@@ -90,6 +90,9 @@ export interface MeetingState {
   /** The ids of the orders in force that have allowed the user's microphone, and camera, again. */
   unmuting?: string;
   unbarring?: string;
+  /** That order did not reach the node as it was given. */
+  unmutingLate?: boolean;
+  unbarringLate?: boolean;
   chatComplete: boolean;
   attendanceComplete: boolean;
   /** There has been more than a node holds, so older messages may be missing. */
