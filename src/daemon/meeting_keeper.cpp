@@ -16,9 +16,12 @@ constexpr Duration kLeisurelyGap = 2s;
 constexpr Duration kRetryGap = 200ms;
 
 // Older programs cannot read a roll. They would open the door, take the old link, and obey a dismissed chair.
-bool has_rolls(const meeting::Log& log) {
+// They cannot read a roll or a term. Each appointment of a deputy has a term.
+bool older_programs_would_undo(const meeting::Log& log) {
   return !log.all<meeting::Door>().empty() || !log.all<meeting::NewLink>().empty() ||
-         !log.all<meeting::Dismissal>().empty();
+         !log.all<meeting::Dismissal>().empty() ||
+         std::ranges::any_of(log.all<meeting::Appointment>(),
+                             [](const meeting::Entry& each) { return each.term != 0; });
 }
 
 uint64_t pressing_hash(const meeting::Meeting& meeting) {
@@ -144,8 +147,8 @@ void MeetingKeeper::start_writing(Instant now) {
       std::launch::async,
       [this, afresh, orders_only, stored = stored_, chores = std::move(due), unsaved = std::move(news),
        all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt,
-       rolls = has_rolls(meeting.log())] {
-        if (rolls) folder_.bar_older_programs();
+       barred = older_programs_would_undo(meeting.log())] {
+        if (barred) folder_.bar_older_programs();
         for (const auto& chore : chores) chore();
         const Written written{unsaved.version,
                               folder_.save_owed(),

@@ -188,6 +188,32 @@ TEST(StateFolder, IsBarredToOlderProgramsOnceTheyWouldUndoAnOrder) {
   EXPECT_FALSE(StateFolder::open(path));
 }
 
+TEST(StateFolder, AlsoOnceADeputyHasBeenAppointed) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  const RunningNode host{kHost + kLocal, path};
+  ASSERT_EQ(run("tidemesh chair title Board --state " + path).exit_code, 0);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms{0700});
+  const std::string deputy = Identity{Seed{5}}.id().to_string();
+  ASSERT_EQ(run("tidemesh chair appoint " + deputy + " --state " + path).exit_code, 0);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms{01700});
+}
+
+// Nothing in its files stops them: see journal/bug-going-back-unlocks.md.
+TEST(StateFolder, DISABLED_SoIsACopyOfItsFiles) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state", copy = scratch / "copy";
+  {
+    const RunningNode host{kHost + kLocal, path};
+    ASSERT_EQ(run("tidemesh chair door locked --state " + path).exit_code, 0);
+  }
+  fs::create_directory(copy);
+  for (const fs::directory_entry& file : fs::directory_iterator{path}) {
+    if (file.is_regular_file()) fs::copy(file, copy);
+  }
+  EXPECT_NE(fs::status(copy).permissions() & fs::perms::sticky_bit, fs::perms::none);
+}
+
 TEST(StateFolder, GivesOutNoAddressOfAnEarlierRunsPage) {
   const ScratchFolder scratch;
   const std::string path = scratch / "state";

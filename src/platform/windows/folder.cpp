@@ -45,6 +45,12 @@ OwnedHandle open_to_read(const std::filesystem::path& path) {
   }
 }
 
+// It is `lock`, or a file inside that once it has been made a folder to bar older programs.
+std::filesystem::path lock_in(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  return std::filesystem::is_directory(folder / "lock", ignored) ? folder / "lock" / "lock" : folder / "lock";
+}
+
 // Gives a file a second name. True also if there is no such file.
 bool keep(const std::filesystem::path& path, const std::filesystem::path& kept) {
   if (GetFileAttributesW(path.c_str()) == INVALID_FILE_ATTRIBUTES)
@@ -93,7 +99,7 @@ Result<Folder> Folder::make(const std::filesystem::path& path) {
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
   const bool no_room = !CreateDirectoryW(path.c_str(), only_this_user()) && GetLastError() == ERROR_DISK_FULL;
-  const bool made = static_cast<bool>(open_file(path / "lock", 0, OPEN_ALWAYS));
+  const bool made = static_cast<bool>(open_file(lock_in(path), 0, OPEN_ALWAYS));
   if (!made && !no_room && GetLastError() != ERROR_DISK_FULL) return fail("{}", errno_text());
   Folder folder = look_at(path);
   folder.handle_->unmade = !made;
@@ -116,7 +122,7 @@ bool Folder::make_if_missing() {
 }
 
 bool Folder::try_lock() {
-  handle_->lock = open_file(handle_->path / "lock", GENERIC_WRITE, OPEN_ALWAYS, FILE_SHARE_READ);
+  handle_->lock = open_file(lock_in(handle_->path), GENERIC_WRITE, OPEN_ALWAYS, FILE_SHARE_READ);
   return handle_->lock || GetLastError() != ERROR_SHARING_VIOLATION;
 }
 
@@ -167,7 +173,18 @@ void Folder::rename(const std::string& name, const std::string& to) {
 
 void Folder::remove(const std::string& name) { DeleteFileW((handle_->path / name).c_str()); }
 
-void Folder::bar_older_programs() {}
+// They do not start unless they can open `lock` as a file. A step that fails is tried again at the next call.
+void Folder::bar_older_programs() {
+  const std::filesystem::path lock = handle_->path / "lock";
+  if (handle_->unmade || lock_in(handle_->path) != lock) return;
+  // A full disk shows here, while the lock is still held.
+  const std::filesystem::path draft = handle_->path / "lock.new";
+  CreateDirectoryW(draft.c_str(), only_this_user());
+  if (!open_file(draft / "lock", 0, OPEN_ALWAYS)) return;
+  handle_->lock.reset();
+  if (DeleteFileW(lock.c_str())) move_file(draft, lock);
+  try_lock();
+}
 
 bool Folder::note(bool saved) {
   if (!saved) why_not_ = errno_text();
