@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { createHash, webcrypto } from "node:crypto";
 import { test } from "node:test";
 import { Author } from "../src/guest/author";
+import { GuestConnection } from "../src/guest/connection";
 import { Inbox } from "../src/guest/inbox";
 import { deriveKey, Identity } from "../src/guest/keys";
 import type { Line } from "../src/guest/line";
@@ -11,10 +12,10 @@ import type { SealedFrame } from "../src/guest/messages";
 import { readOrder } from "../src/guest/orders";
 import { FrameSeal } from "../src/guest/seal";
 import { Sequencer } from "../src/guest/sequencer";
-import { concat, fromHex } from "../src/node/bytes";
+import { concat, fromHex, Reader } from "../src/node/bytes";
 import { NodeClock } from "../src/node/clock";
 import { streamOf } from "../src/node/messages";
-import type { Frame } from "../src/node/model";
+import type { Frame, MeetingState } from "../src/node/model";
 import { type FakeNode, knowsRemoved, search } from "./harness/fake_hosts";
 
 Object.defineProperty(globalThis, "crypto", { value: webcrypto });
@@ -135,6 +136,36 @@ test("a guest raises its hand again at a new host, unless it has seen a chair lo
   assert.equal(await signalsAtNewHost(), 0);
   author.setSignal("hand", true);
   assert.equal(await signalsAtNewHost(), 1);
+});
+
+test("a guest who is admitted again begins a new visit, unless it was out for only a moment", async (t) => {
+  let now = 1_000_000;
+  t.mock.method(Date, "now", () => now);
+  const secret = createHash("sha256").digest();
+  const invitation = { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null };
+  const identity = await Identity.of(secret);
+  const author = new Author(identity, invitation, "Ben");
+  const visits = new Map<number, [arrived: number, left: number]>();
+  function send(message: Uint8Array) {
+    const from = new Reader(message.subarray(1));
+    const [, , type, run] = [from.id(), from.varint(), from.u8(), from.u32()];
+    from.bytes(from.varint()); // the name
+    if (type === 15) visits.set(run, [from.varint(), from.varint()]);
+  }
+  author["line"] = { greeting: { run: 2 }, stamp: 0, send } as unknown as Line;
+  // Only these parts of a connection follow the meeting's state.
+  const connection = { author, identity, unsent: { repeatAll() {} } };
+  async function stand(standing: string, forMs: number) {
+    GuestConnection.prototype["followState"].call(connection, { standing, hands: [] } as unknown as MeetingState);
+    await author["queue"];
+    now += forMs;
+  }
+  const story = { waiting: 10_000, admitted: 10_000, locked_out: 1000, catching_up: 20_000, removed: 30_000 };
+  for (const standing of ["waiting", "admitted", "locked_out", "admitted", "catching_up", "admitted"] as const)
+    await stand(standing, story[standing]);
+  assert.deepEqual([...visits.values()], [[1_010_000, 0]]);
+  for (const standing of ["removed", "removed", "admitted"] as const) await stand(standing, story[standing]);
+  assert.deepEqual([...visits.values()], [[1_121_000, 0], [1_010_000, 1_061_000]]);
 });
 
 test("a guest takes the cheapest node by price and delay, and the next within a second of its death", () => {
