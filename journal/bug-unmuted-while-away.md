@@ -14,6 +14,7 @@
 
 **Later still.** A page sees no break if its node is cut off together with another, or if it is a guest whose host is. So the node says that such an order is late, if it had to fetch it or it was over 2 s old (`src/meeting/late_orders.cpp`).
 The page also remembers the two ids through a reload. `Doors.NodesThatWereCutOffTogether...` and `page.on_air` test that.
+So a presenter whose order comes late, for whatever reason, has their camera turned off once.
 To turn a device off for every new order was not taken: making a presenter would stop their camera, and unmuting all would silence all. A stop is still missed if the chair relents in the moment after a cut heals, before the stop has been fetched.
 
 **Found by** a tester of the clients, by reading, and later with real cuts.

@@ -104,6 +104,30 @@ test("a guest whose host still answers", async (t) => {
   });
 });
 
+test("a guest is back after a cut in which it has dialled as often as its browser allows", async (t) => {
+  const host = await startMember(t, "Ada", ...HOST);
+  const ben = await browserOf(t, BEN);
+  await enter(ben, guestLink(await invitationOf(host)), BEN.name);
+  await button(ben, "Health").click();
+  await hostAmong(ben, [host]);
+  const lost = ben.getByText("has gone");
+  await t.test("the cut", async (cut) => {
+    await spoilNetwork(cut, `ip saddr ${BROWSERS} drop`);
+    await lost.waitFor();
+    // Seven minutes' worth.
+    await ben.evaluate(() => {
+      const made: RTCPeerConnection[] = [];
+      try {
+        while (made.length < 2000) made[made.push(new RTCPeerConnection()) - 1]!.close();
+      } catch {
+        // The browser allows no more.
+      }
+    });
+    await ben.waitForTimeout(6000); // the dial that was under way has been given up
+  });
+  await lost.waitFor({ state: "detached" });
+});
+
 test("a removed member who goes on as if it were not", async (t) => {
   const chair = await startMember(t, "Ada", ...HOST, "--cap-kbps", "500");
   const mal = await startMember(t, "Mal", "join", await invitationOf(chair));

@@ -17,13 +17,15 @@ import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
 import { type Bytes, type Identity, sha256 } from "./keys";
 import { type Access, Line } from "./line";
-import { ask, type Told } from "./messages";
+import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
 import { Unsent } from "./unsent";
 
 const STATUS_MS = 500;
 const REPEAT_MS = 500;
 const COMPLAIN_AFTER_MS = 8000;
+// Twice what sets off a full collection. It is never touched, so it takes no memory.
+const GARBAGE_BYTES = 2 ** 27;
 
 const PROBLEMS = {
   unreached:
@@ -63,7 +65,7 @@ export class GuestConnection extends Connection {
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
     this.hosts = new Hosts(
       invitation.doors.map((address) => ({ addresses: [address] })),
-      (door) => this.listenTo(new Line(access, door)),
+      (door) => this.dial(door),
     );
     this.hosts.moved.listen((line) => this.moveTo(line));
     this.hosts.full.listen((line) => this.beRefusedBy(line));
@@ -149,6 +151,19 @@ export class GuestConnection extends Connection {
         this.unsent.forget(parseInt(order.slice(0, -16), 16));
     // These would be frames that nobody here has checked, or an order to reload.
     if (notice.type !== "frame" && notice.type !== "refused") super.handle(notice);
+  }
+
+  /**
+   * Chromium allows a page 500 connections, and counts the closed ones until it has collected them. A page that
+   * is cut off makes too little garbage for that ever to happen, so it makes some.
+   */
+  private dial(door: Door): Line | null {
+    try {
+      return this.listenTo(new Line(this.access, door));
+    } catch {
+      void new ArrayBuffer(GARBAGE_BYTES);
+      return null;
+    }
   }
 
   private listenTo(line: Line): Line {

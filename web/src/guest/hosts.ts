@@ -91,7 +91,7 @@ export class Hosts<Line extends Candidate> {
 
   constructor(
     private readonly given: Door[],
-    private readonly dial: (door: Door) => Line,
+    private readonly dial: (door: Door) => Line | null,
   ) {
     for (const door of given) this.learn(door, 0);
   }
@@ -312,6 +312,7 @@ export class Hosts<Line extends Candidate> {
 
   private call(known: Known, now: number): void {
     known.dialledAt = now;
-    this.lines.push(this.dial(known.door));
+    const line = this.dial(known.door);
+    if (line) this.lines.push(line);
   }
 }
