@@ -17,7 +17,10 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "tidemesh-record: run it as `tidemesh record`\n");
     return 2;
   }
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, [](int) { stop = true; });
+  const auto ask_to_stop = [](int) { stop = true; };
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, ask_to_stop);
+  // Under nohup, closing the terminal is no request.
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) std::signal(SIGHUP, ask_to_stop);
   av_log_set_level(AV_LOG_QUIET);
   const auto done = tidemesh::with_checked_output([&] {
     return tidemesh::recorder::record(

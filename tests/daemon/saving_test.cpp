@@ -129,6 +129,21 @@ TEST(DamagedFiles, ASectorThatCannotBeReadCostsOnlyWhatWasInIt) {
   EXPECT_EQ(state_of(again)["title"], "Later");
 }
 
+TEST(Saving, ARecordingUnderNohupGoesOnWhenItsTerminalCloses) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const std::string file = folder / "call.mp4";
+  Process recorder{fmt::format("nohup tidemesh record {} --state {}", file, host.state())};
+  ASSERT_TRUE(eventually([&] { return !read_file(file).empty(); })) << recorder.err();
+  recorder.signal(SIGHUP);
+  for (int count = 0; count < 3; ++count) {
+    const size_t size = read_file(file).size();
+    ASSERT_TRUE(eventually([&] { return read_file(file).size() > size; }));
+  }
+  recorder.signal(SIGINT);
+  EXPECT_EQ(recorder.wait(), 0) << recorder.err();
+}
+
 class SmallDisk : public testing::Test {
  protected:
   void SetUp() override {
