@@ -41,23 +41,30 @@ class NatPmp {
 
   // A lease of zero removes the mapping.
   std::optional<Address> map(uint16_t port, std::chrono::seconds lease) {
-    const auto address = answer_to(open_ ? sendpublicaddressrequest(&client_) : -1);
+    const auto address =
+        answer_to(open_ ? sendpublicaddressrequest(&client_) : -1, NATPMP_RESPTYPE_PUBLICADDRESS);
     if (!address) return std::nullopt;
-    const auto mapping = answer_to(sendnewportmappingrequest(
-        &client_, NATPMP_PROTOCOL_UDP, port, lease > 0s ? port : 0, static_cast<uint32_t>(lease.count())));
-    if (!mapping || mapping->type != NATPMP_RESPTYPE_UDPPORTMAPPING) return std::nullopt;
+    const auto mapping =
+        answer_to(sendnewportmappingrequest(&client_, NATPMP_PROTOCOL_UDP, port, lease > 0s ? port : 0,
+                                            static_cast<uint32_t>(lease.count())),
+                  NATPMP_RESPTYPE_UDPPORTMAPPING);
+    if (!mapping) return std::nullopt;
     return Address::v4(ntohl(address->pnu.publicaddress.addr.s_addr),
                        mapping->pnu.newportmapping.mappedpublicport);
   }
 
  private:
-  std::optional<natpmpresp_t> answer_to(int sent) {
+  std::optional<natpmpresp_t> answer_to(int sent, uint16_t type) {
     natpmpresp_t answer;
     int result = sent < 0 ? sent : NATPMP_TRYAGAIN;
     for (int i = 0; i < kNatPmpPolls && result == NATPMP_TRYAGAIN; ++i) {
       Awaited router{.fd = client_.s};
       wait_for({&router, 1}, kNatPmpPoll);
       result = readnatpmpresponseorretry(&client_, &answer);
+      if (result != 0 || answer.type == type) continue;
+      // The library repeats a request after 250 ms, so a slow router answers the last one twice.
+      client_.has_pending_request = 1;
+      result = NATPMP_TRYAGAIN;
     }
     return result == 0 ? std::optional{answer} : std::nullopt;
   }

@@ -91,6 +91,14 @@ TEST_F(NatTest, ADeviceThatIsNotTheDefaultGatewayIsNotTakenForTheRouter) {
   EXPECT_THAT(device.out(), HasSubstr("asked"));
 }
 
+TEST_F(NatTest, ARouterThatAnswersARepeatedRequestTooHasStillOpenedThePort) {
+  build("home_machine home 2");
+  const Process router{"ip netns exec home-gw python3 " TIDEMESH_SOURCE_DIR "/tests/daemon/slow_router.py"};
+  ASSERT_TRUE(eventually([&] { return !router.out().empty(); })) << router.err();
+  const RunningNode home = start("home", kHost);
+  EXPECT_TRUE(eventually([&] { return home.err().find("forwards 11.0.0.2:7400") != std::string::npos; }));
+}
+
 class PortMappingTest : public NatTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(PortMappingTest, AHostAtHomeHasItsRouterLetOthersInUntilItLeaves) {
