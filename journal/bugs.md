@@ -119,6 +119,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [back-in-by-a-wrong-clock](bug-back-in-by-a-wrong-clock.md): Somebody who had left came through a lock by a wrong clock.
 - [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock puts out some who have come back (open).
 - [bad-sector](bug-bad-sector.md): One unreadable sector in the log lost every record after it.
+- [nohup-recording](bug-nohup-recording.md): A recording under `nohup` ended when its terminal closed.
+- [damaged-link-founds-another](bug-damaged-link-founds-another.md): With a damaged link file, `host` founded another meeting.
 
 ## Security
 
@@ -217,6 +219,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [thin-camera](bug-thin-camera.md): A slow camera on a phone took no deputy, and drowned.
 - [microphones](bug-microphones.md): Only 128 microphones were heard, and nobody was told.
 - [late-network](bug-late-network.md): A node that started before its network never asked the router for a port.
+- [slow-router](bug-slow-router.md): A router that took over 250 ms to answer was taken to open no port.
 
 ## Caps, steady rates and the 98%
 

@@ -1,5 +1,7 @@
 #include "daemon/meeting_choice.h"
 
+#include <spdlog/spdlog.h>
+
 #include "daemon/meeting_keeper.h"
 #include "meeting/entry.h"
 
@@ -79,7 +81,8 @@ Result<ChosenMeeting> choose_meeting(const NodeOptions& options, StateFolder& fo
   return hosted_before(options, StateFolder::known_meetings(options.state))
       .and_then([&](std::optional<Known> earlier) {
         // The meeting that it has hosted must not be taken for none.
-        const Result<> is_sure = earlier || options.new_meeting ? Result<>{} : folder.check_links_readable();
+        Result<> is_sure = options.new_meeting ? Result<>{} : folder.check_links_readable();
+        if (!is_sure && earlier) spdlog::warn("{}", std::exchange(is_sure, {}).error().message);
         return is_sure.map([&] { return std::move(earlier); });
       })
       .map([&](std::optional<Known> earlier) {

@@ -193,10 +193,13 @@ std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::fi
     if (!meeting || contains(known, meeting->secret, secret)) continue;
     const std::string stem = stem_of(*meeting);
     known.push_back(
-        {*meeting, printable(folder.read(stem + ".title").value_or("")),
-         folder.read(stem + ".key") || folder.read(stem + ".key.damaged") || folder.read(stem + ".hosted")});
+        {*meeting, printable(folder.read(stem + ".title").value_or("")), folder.was_hosted(stem)});
   }
   return known;
+}
+
+bool StateFolder::was_hosted(const std::string& stem) const {
+  return read(stem + ".key") || read(stem + ".key.damaged") || read(stem + ".hosted");
 }
 
 Result<Invitation> StateFolder::load_meeting() const {
@@ -240,12 +243,20 @@ void StateFolder::save_link(const Invitation& meeting, Need need) {
 }
 
 Result<> StateFolder::check_links_readable() const {
+  const Result<Invitation> latest = load_meeting();
   std::error_code ignored;
   for (const auto& file : std::filesystem::directory_iterator{path_, ignored}) {
     if (file.path().extension() != ".link") continue;
-    if (const auto text = try_read(file.path().filename().string()); !text)
+    const Result<std::optional<std::string>> text = try_read(file.path().filename().string());
+    if (!text)
       return fail("cannot read {} ({}); try again, or add --new to start another meeting",
                   file.path().string(), text.error().message);
+    const std::string stem = file.path().stem().string();
+    if (!Invitation::parse(text->value_or("")) && was_hosted(stem) && !(latest && stem_of(*latest) == stem))
+      return fail(
+          "{} is damaged; to go back to the meeting that was hosted here, ask any member for an invitation "
+          "and run `tidemesh join INVITATION`, or add --new to start another",
+          file.path().string());
   }
   return {};
 }

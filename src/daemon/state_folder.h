@@ -60,7 +60,8 @@ class StateFolder {
   // The latest first. Needs no lock.
   static std::vector<KnownMeeting> known_meetings(const std::filesystem::path& path);
 
-  // Fails if some meeting is missing from those only because its link cannot be read just now.
+  // Fails if some meeting is missing from those only because its link cannot be read just now, or if one that
+  // was hosted here has a damaged link.
   Result<> check_links_readable() const;
 
   bool has_meeting() const { return read("meeting").has_value(); }  // whole or not
@@ -117,6 +118,7 @@ class StateFolder {
   // cannot be read, it gives the rest, and then fails.
   static Result<> read_logs(const std::filesystem::path& path, const Invitation& meeting,
                             const std::function<bool(ByteView)>& take);
+  bool was_hosted(const std::string& stem) const;
   void save_link(const Invitation& meeting, Need need);
   Seed secret(const std::string& name, Need need);
   Result<std::optional<Seed>> load_secret(const std::string& name, const char* consequence);

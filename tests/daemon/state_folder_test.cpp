@@ -214,6 +214,21 @@ TEST(StateFolder, DISABLED_SoIsACopyOfItsFiles) {
   EXPECT_NE(fs::status(copy).permissions() & fs::perms::sticky_bit, fs::perms::none);
 }
 
+TEST(StateFolder, FoundsNoOtherMeetingBecauseTheLinkOfAHostedOneIsDamaged) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  StateFolder::open(path)->save_meeting(meeting_with(1));
+  StateFolder::open(path)->save_organiser_key(meeting_with(1), Seed{9});
+  ASSERT_EQ(run("cd " + path + "; echo x >$(ls *.link)").exit_code, 0);
+  EXPECT_TRUE(StateFolder::open(path)->check_links_readable()) << "the latest meeting has a second copy";
+  StateFolder::open(path)->save_meeting({.secret = {8}, .doors = meeting_with(1).doors});
+  const Outcome host = run("timeout 30 " + kHost + kLocal + " --state " + path);
+  EXPECT_EQ(host.exit_code, 1);
+  EXPECT_THAT(host.err, HasSubstr(".link is damaged"));
+  StateFolder::open(path)->save_meeting(meeting_with(1));
+  EXPECT_TRUE(StateFolder::known_meetings(path).front().hosted);
+}
+
 TEST(StateFolder, GivesOutNoAddressOfAnEarlierRunsPage) {
   const ScratchFolder scratch;
   const std::string path = scratch / "state";
