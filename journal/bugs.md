@@ -220,6 +220,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [microphones](bug-microphones.md): Only 128 microphones were heard, and nobody was told.
 - [late-network](bug-late-network.md): A node that started before its network never asked the router for a port.
 - [slow-router](bug-slow-router.md): A router that took over 250 ms to answer was taken to open no port.
+- [invitation-names-only-the-lan](bug-invitation-names-only-the-lan.md): Once a colleague had joined, invitations named only private addresses.
 
 ## Caps, steady rates and the 98%
 

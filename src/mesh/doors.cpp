@@ -7,9 +7,36 @@ namespace {
 
 constexpr size_t kBackDoors = 4;
 
-}  // namespace
+bool suits_as_door(const Directory::Entry& entry, const Links& links, Peer peer, Reach reach) {
+  return entry.announcement.member.reach == reach && !entry.rumour().suspected && !links.is_outsider(peer) &&
+         !entry.announcement.addresses.empty();
+}
 
-std::vector<Address> choose_doors(size_t count, const Directory& directory, const Links& links,
+// Most people who are far away have only IPv4.
+bool is_for_the_world(const Address& address) {
+  return address.is_v4() && !address.is_private() && !address.is_loopback();
+}
+
+// Colleagues on one LAN prove each other open at addresses that are no use to anybody else.
+std::optional<Address> door_for_the_world(const Directory& directory, const Links& links,
+                                          const Reachability& reachability) {
+  std::vector<Address> addresses;
+  for (const Reach reach : {Reach::open, Reach::unknown}) {
+    if (reachability.reach() == reach)
+      std::ranges::copy(reachability.address().all(), std::back_inserter(addresses));
+    for (const Peer peer : directory.members()) {
+      const Directory::Entry& entry = directory.entry(peer);
+      if (suits_as_door(entry, links, peer, reach))
+        std::ranges::copy(entry.announcement.addresses, std::back_inserter(addresses));
+    }
+  }
+  // A port that its router forwards, whatever colleagues have made of its NAT.
+  std::ranges::copy(reachability.address().local(), std::back_inserter(addresses));
+  const auto found = std::ranges::find_if(addresses, is_for_the_world);
+  return found == addresses.end() ? std::nullopt : std::optional{*found};
+}
+
+std::vector<Address> surest_doors(size_t count, const Directory& directory, const Links& links,
                                   const Reachability& reachability, const std::vector<Address>& given) {
   std::vector<Address> doors;
   const auto add = [&](const Address& door) {
@@ -18,11 +45,7 @@ std::vector<Address> choose_doors(size_t count, const Directory& directory, cons
   const auto add_members = [&](std::span<const Peer> peers, Reach reach) {
     for (const Peer peer : peers) {
       const Directory::Entry& entry = directory.entry(peer);
-      const Announcement& announcement = entry.announcement;
-      if (announcement.member.reach == reach && !entry.rumour().suspected && !links.is_outsider(peer) &&
-          !announcement.addresses.empty()) {
-        add(announcement.addresses.front());
-      }
+      if (suits_as_door(entry, links, peer, reach)) add(entry.announcement.addresses.front());
     }
   };
 
@@ -44,6 +67,18 @@ std::vector<Address> choose_doors(size_t count, const Directory& directory, cons
       add(*links.address(peer));
   }
   std::ranges::for_each(reachability.address().local(), add);
+  return doors;
+}
+
+}  // namespace
+
+std::vector<Address> choose_doors(size_t count, const Directory& directory, const Links& links,
+                                  const Reachability& reachability, const std::vector<Address>& given) {
+  std::vector<Address> doors = surest_doors(count, directory, links, reachability, given);
+  if (std::ranges::any_of(doors, is_for_the_world)) return doors;
+  if (const std::optional<Address> door = door_for_the_world(directory, links, reachability))
+    doors.insert(doors.begin(), *door);
+  doors.resize(std::min(doors.size(), count));
   return doors;
 }
 

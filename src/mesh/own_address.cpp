@@ -22,8 +22,16 @@ void OwnAddress::set_local(std::vector<Address> local) {
 
 bool OwnAddress::is_local(const Address& address) const { return std::ranges::count(local_, address) > 0; }
 
+// Both are the host's own, as with a port that the router forwards. Colleagues see the one, and the world the
+// other.
+bool OwnAddress::is_public_face_of(const Address& outer, const Address& inner) const {
+  return outer.is_v4() && !outer.is_private() && !outer.is_loopback() && inner.is_private() &&
+         is_local(outer) && is_local(inner);
+}
+
 // Members on the same LAN, or over IPv6, see an address that the host knows of and announces anyway.
 bool OwnAddress::is_side_view(Instant now, const Address& seen) const {
+  if (seen_at_ && is_public_face_of(*seen_at_, seen)) return true;
   if (observations_.empty() || now > observations_.back().at + kViewLasts || seen == seen_at_) return false;
   if (seen.is_v4() != seen_at_->is_v4()) return !seen.is_v4();
   return is_local(seen) && (!seen_at_->is_private() || seen.is_private());
@@ -47,10 +55,12 @@ bool OwnAddress::observe(Instant now, const Report& report, size_t observers) {
   const bool borne_out = std::ranges::any_of(observations_, agrees);
   const bool claimed = seen != seen_at_ &&
                        (new_ip || remapped || (borne_out && !symmetric_) || (claim_ && claim_->seen == seen));
-  const bool moved = !seen_at_ || (claimed && (borne_out || observers < 2) &&
-                                   (now >= moved_at_ + kShortestStay || is_local(*seen_at_)));
+  const bool moved =
+      !seen_at_ || is_public_face_of(seen, *seen_at_) ||
+      (claimed && (borne_out || observers < 2) && (now >= moved_at_ + kShortestStay || is_local(*seen_at_)));
   claim_ = claimed && !moved ? std::optional{report} : std::nullopt;
   if (moved) {
+    symmetric_ &= !seen_at_ || !is_public_face_of(seen, *seen_at_);
     moved_at_ = seen_at_ ? now : kLongAgo;
     seen_at_ = seen;
     std::erase_if(observations_, std::not_fn(agrees));

@@ -45,6 +45,7 @@ class OwnAddress {
   };
 
   bool is_local(const Address& address) const;
+  bool is_public_face_of(const Address& outer, const Address& inner) const;
   bool is_side_view(Instant now, const Address& seen) const;
 
   std::vector<Address> local_;

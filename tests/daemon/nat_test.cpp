@@ -1,6 +1,7 @@
 // Calls through the kernel's own NAT, and a real router's port-mapping server.
 
 #include "daemon/namespaces.h"
+#include "wire/invitation.h"
 
 namespace tidemesh {
 namespace {
@@ -97,6 +98,23 @@ TEST_F(NatTest, ARouterThatAnswersARepeatedRequestTooHasStillOpenedThePort) {
   ASSERT_TRUE(eventually([&] { return !router.out().empty(); })) << router.err();
   const RunningNode home = start("home", kHost);
   EXPECT_TRUE(eventually([&] { return home.err().find("forwards 11.0.0.2:7400") != std::string::npos; }));
+}
+
+TEST_F(NatTest, InvitationsNameTheForwardedPortThoughOnlyColleaguesHaveJoined) {
+  build("home_machine home 2");
+  const RunningNode host = start("home", kHost + " --advertise 11.0.0.2:7400 --advertise 192.168.1.2:7400");
+  const ScratchFolder folder;
+  const RunningNode colleague{
+      "ip netns exec home tidemesh join --no-page --no-port-mapping " + host.invitation(),
+      folder / "colleague"};
+  ASSERT_TRUE(eventually([&] {
+    return host.status().seen_at && colleague.status().seen_at && colleague.status().members == 2;
+  }));
+  for (const RunningNode* node : {&host, &colleague}) {
+    EXPECT_THAT(
+        Invitation::parse(node->invitation())->doors,
+        testing::IsSupersetOf({*Address::parse("11.0.0.2:7400"), *Address::parse("192.168.1.2:7400")}));
+  }
 }
 
 class PortMappingTest : public NatTest, public testing::WithParamInterface<std::string> {};

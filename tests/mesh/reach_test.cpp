@@ -275,5 +275,21 @@ TEST(OwnAddress, AColleagueIsNotOutsideWhateverNumbersTheLanHas) {
   }
 }
 
+TEST(OwnAddress, OneMemberFarAwayOutweighsAnyNumberOfColleaguesIfItSeesTheForwardedPort) {
+  const auto at = [](const std::string& ip) { return *Address::parse(ip + ":7400"); };
+  OwnAddress address{{at("203.0.113.7"), at("192.168.1.2")}};
+  const auto hear_colleagues = [&](Instant now) {
+    for (const uint32_t each : {3, 4, 5})
+      address.observe(now, {RunTag{each}, at("192.168.1." + std::to_string(each)), at("192.168.1.2")}, 4);
+  };
+  hear_colleagues(Instant{1s});
+  address.observe(Instant{2s}, {RunTag{1}, at("192.0.2.1"), at("192.0.2.66")}, 4);
+  EXPECT_EQ(address.seen_at(), at("192.168.1.2")) << "one member can lie";
+  address.observe(Instant{3s}, {RunTag{2}, at("192.0.2.2"), at("203.0.113.7")}, 4);
+  hear_colleagues(Instant{100s});
+  EXPECT_EQ(address.seen_at(), at("203.0.113.7"));
+  EXPECT_FALSE(address.is_symmetric());
+}
+
 }  // namespace
 }  // namespace tidemesh::test
