@@ -6,7 +6,7 @@
 
 **Fix.** A screen that has not come for 3 s becomes one tile among the cameras, until it has come steadily for 4 s. The command names each member for whom it has no tile.
 
-**Test.** `ScreenWatch.AScreenThatStops...`, `RecordingTest.SaysForWhomTheGridHasNoTile`.
+**Test.** `ScreenWatch.AScreenThatStops...`, `page.screen`, `RecordingTest.SaysForWhomTheGridHasNoTile`.
 
 **Cost.** A screen that only trickles in is shown small. The grid still has at most 49 tiles, for the sake of the decoders.
 

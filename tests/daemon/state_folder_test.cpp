@@ -173,6 +173,29 @@ TEST(StateFolder, KeepsALinkThatItCannotReadForAWhileAndFoundsNoOtherMeeting) {
   EXPECT_THAT(StateFolder::open(path)->load_tickets(link), testing::Contains(Seed{7}));
 }
 
+TEST(StateFolder, SoItDoesTheEarlierLinks) {
+  const ScratchFolder scratch;
+  const std::string path = scratch / "state";
+  const auto save = [&](uint8_t ticket) {
+    Invitation link = meeting_with(1);
+    link.ticket = Seed{ticket};
+    StateFolder::open(path)->save_meeting(link);
+  };
+  save(7);
+  save(6);
+  fs::path file;
+  for (const fs::directory_entry& each : fs::directory_iterator{path}) {
+    if (each.path().extension() == ".tickets") file = each;
+  }
+  fs::rename(file, scratch / "away");
+  fs::create_symlink(file, file);
+  save(5);
+  ASSERT_TRUE(fs::is_symlink(file));
+  fs::rename(scratch / "away", file);
+  EXPECT_THAT(StateFolder::open(path)->load_tickets(meeting_with(1)),
+              testing::IsSupersetOf({Seed{7}, Seed{6}}));
+}
+
 // They take a folder with the sticky bit for a shared one.
 TEST(StateFolder, IsBarredToOlderProgramsOnceTheyWouldUndoAnOrder) {
   const ScratchFolder scratch;

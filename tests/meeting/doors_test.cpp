@@ -844,6 +844,13 @@ TEST_F(Doors, NodesThatWereCutOffTogetherSayThatAChairMayHaveStoppedADeviceMeanw
   heal();
   expect_late(bo, true);
   expect_late(cy, true);
+  // As by a member who has fetched it.
+  const Stamp stamp = today() - 10'000;
+  push(cy, signed_by(ada, stamp, Mute{bo.id, false}));
+  push(cy, signed_by(ada, stamp, CameraOrder{bo.id, Place::line}));
+  pass(200ms);
+  ASSERT_EQ(unbarring_of(bo.log(), bo.id)->stamp, stamp);
+  expect_late(bo, true);
   for (const Date behind_ms : {Date{0}, Date{3000}, kHour}) {
     ada.run->meeting.set_date(now, today() - behind_ms);
     pass(30s);

@@ -93,3 +93,25 @@ test("also if those who stayed have had a short break since, or have given way t
   assert.deepEqual(turnedOffAt([[0, all], [10, rest], [200, []], [205, rest], [500, all]]), []);
   assert.deepEqual(turnedOffAt([[0, all], [10, rest], [200, next], [500, [...next, all[0]!]]]), []);
 });
+
+test("the last node's going is missed, and a node that records is a person", () => {
+  const [company, host] = [new Company(), { id: ben.id, joined: true } as Status];
+  const isLost = (people: Standing[], recording: string[], links: number) => {
+    company.follow({ people: [ben, ...people], recording } as unknown as MeetingState);
+    return company.isLost({ ...host, links });
+  };
+  assert.deepEqual([isLost([], [], 0), isLost([relay], [], 1), isLost([], [], 0)], [false, false, true]);
+  assert.deepEqual([isLost([ada, relay], [], 2), isLost([relay], [relay.id], 1)], [false, false]);
+});
+
+test("those who had gone before the devices were turned on are not missed", () => {
+  const company = new Company();
+  function isOut(second: number, people: Standing[]): boolean {
+    const status = { id: ben.id, joined: true, links: people.length, streams: [] } as unknown as Status;
+    company.follow({ people: [ben, ...people], recording: [] } as unknown as MeetingState);
+    return [company.isLost(status), company.isBackFromCut(status, 1000 * second)].includes(true);
+  }
+  assert.deepEqual([isOut(0, [ada]), isOut(10, [])], [false, true]);
+  company.forget();
+  assert.deepEqual([isOut(20, []), isOut(500, [ada])], [false, false]);
+});

@@ -115,6 +115,7 @@ test("of a chair who is appointed again, only the orders of the new term count",
     [false, false, true],
   );
   assert(isOut(ADA, dismissal, { ...third, term: 0 }, removal), "as in an older log");
+  assert(!isOut(ADA, first, dismissal, { ...removal, term: third.term }), "no chair can make a term up");
   assert(isOut(ADA, dismissal, { ...second, term: 0 }, third, removal), "also if it is appointed once more");
 });
 

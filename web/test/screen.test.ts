@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
+import { RequestType } from "../src/node/messages";
 import { isScreen, readScreenFrame } from "../src/screen/format";
 import { ADA, BEN, browserOf, button, enter, tileOf } from "./harness/browser";
-import { startPair } from "./harness/nodes";
+import { wallAnywhereIn } from "./harness/movie";
+import { scratchFolder, start, startPair } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { sees } from "./harness/senses";
 import { installSlides, reads } from "./harness/slides";
@@ -102,4 +105,19 @@ test("a shared screen", async (t) => {
     await tileOf(ben, "Ada’s screen").waitFor({ state: "detached" });
     await sees(ben, ADA);
   });
+});
+
+test("a recording shows the cameras once a shared screen has stopped coming", async (t) => {
+  const { host, guest, guestState } = await startPair(t);
+  const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
+  const fromAda = await Tap.on(ada);
+  await Promise.all([ada, ben].map((page) => page.addInitScript(installSlides)));
+  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await button(ben, "Start camera").click();
+  await button(ada, "Share screen").click();
+  await reads(ben, 1);
+  fromAda.toNode = (message) => (message[0] === RequestType.publish ? null : message);
+  const file = join(scratchFolder(), "stalled.mp4");
+  await start(t, "tidemesh", ["record", file, "--height", "360", "--state", guestState], /^Recording/);
+  await eventually("the film shows Ben", () => wallAnywhereIn(file, BEN));
 });

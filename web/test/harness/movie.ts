@@ -40,3 +40,11 @@ export async function wallIn(file: string, { rgb }: Person): Promise<boolean> {
     if (pixels.subarray(at, at + 6).every((value, i) => Math.abs(value - rgb[i % 3]!) < 25)) return true;
   return false;
 }
+
+/** Whether that person's wall is ever in some part of the picture, as in a tile. */
+export async function wallAnywhereIn(file: string, { rgb }: Person): Promise<boolean> {
+  const pixels = await decode(file, "-an -vf fps=2,scale=32:18,format=rgb24 -f rawvideo");
+  for (let at = 0; at + 3 <= pixels.length; at += 3)
+    if (rgb.every((value, i) => Math.abs(value - pixels[at + i]!) < 25)) return true;
+  return false;
+}
