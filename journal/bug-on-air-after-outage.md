@@ -10,4 +10,6 @@
 
 **Cost.** Somebody whom all the others have left has their devices turned off after a minute. A node cannot tell that from a cut.
 
+**Later.** A reload began the minute afresh, and a host that was reloaded in a cut took itself to be waiting for the first to come, and so stayed on for good. The page now carries both the time and its company through a reload. `page.on_air`, `page.company`
+
 **Found by** a tester of the clients.

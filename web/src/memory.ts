@@ -1,6 +1,9 @@
+import type { SavedCompany } from "./capture/company";
+
 export interface Choices {
   joined: boolean;
   sitting: { meeting: string; renewedAt: number } | null;
+  company: SavedCompany;
   /** As in the last state that the page was sure of. */
   allowedBy: { unmuting?: string; unbarring?: string };
   camera: boolean;
@@ -17,7 +20,7 @@ export interface Choices {
 }
 
 // What is on the air lasts as long as the tab, so that a reload can carry on. sitting.ts says when it may.
-const OF_THIS_TAB: (keyof Choices)[] = ["joined", "sitting", "allowedBy", "camera", "microphone", "name"];
+const OF_THIS_TAB: (keyof Choices)[] = ["joined", "sitting", "company", "allowedBy", "camera", "microphone", "name"];
 const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);
 
 export function recall<Key extends keyof Choices>(key: Key): Choices[Key] | undefined {

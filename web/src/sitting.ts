@@ -28,7 +28,9 @@ export class Sitting {
   /** Says whether this page carries on from one that was reloaded a moment ago, in the same meeting. */
   beginIn(meeting: string): boolean {
     this.meeting = meeting;
-    return this.before?.meeting === meeting && !isLongAgo(this.before.renewedAt);
+    if (this.before?.meeting !== meeting || isLongAgo(this.before.renewedAt)) return false;
+    this.renewedAt = this.before.renewedAt;
+    return true;
   }
 
   /** Ends it, if the break has been too long. */

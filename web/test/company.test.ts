@@ -115,3 +115,19 @@ test("those who had gone before the devices were turned on are not missed", () =
   company.forget();
   assert.deepEqual([isOut(20, []), isOut(500, [ada])], [false, false]);
 });
+
+test("a page that is reloaded still knows who is missing, and who has taken part", () => {
+  let company = new Company();
+  function isOut(second: number, people: Standing[]): boolean[] {
+    const saved = JSON.parse(JSON.stringify(company.saved));
+    (company = new Company()).restore(saved);
+    const status = { id: ben.id, joined: true, links: people.length, streams: [] } as unknown as Status;
+    company.isLost(status); // before the meeting's state has come
+    company.follow({ people: [ben, ...people], recording: [] } as unknown as MeetingState);
+    return [company.isLost(status), company.isBackFromCut(status, 1000 * second)];
+  }
+  assert.deepEqual(isOut(0, persons("near", "a", "b")), [false, false]);
+  assert.deepEqual(isOut(10, nodes("near")), [false, false]);
+  assert.deepEqual(isOut(99, persons("near", "a")), [false, true]);
+  assert.deepEqual(isOut(100, []), [true, false]);
+});

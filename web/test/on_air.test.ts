@@ -110,6 +110,33 @@ test("a tab that is left on the air", async (t) => {
     tap.toPage = (message) => message;
   });
 
+  await t.test("nor if it was reloaded during that minute", async () => {
+    await goOnAir();
+    let [links, told] = [1, 0];
+    tap.toPage = (message, notice) => {
+      if (notice?.type !== "status") return message;
+      told++;
+      return jsonMessage(message[0]!, { ...JSON.parse(message.subarray(1).toString()), links });
+    };
+    const aWhile = async (before = told) => eventually("it is in touch", () => told > before + 3);
+    await aWhile();
+    links = 0;
+    await aWhile();
+    // The next page has the true time again, so the 40 s that have passed go into what it is left.
+    await ada.evaluate(() =>
+      addEventListener("pagehide", () => {
+        const sitting = JSON.parse(sessionStorage.sitting);
+        sessionStorage.sitting = JSON.stringify({ ...sitting, renewedAt: Date.now() - 40_000 });
+      }),
+    );
+    await ada.reload();
+    await aWhile();
+    await pass(ada, 25_000);
+    await aWhile();
+    assert.ok(await button(ada, "Start camera").isVisible());
+    tap.toPage = (message) => message;
+  });
+
   await t.test("nor when the rest come back, after a minute in which it was cut off with one of them", async () => {
     await goOnAir();
     let latest: Buffer | undefined;

@@ -3,11 +3,13 @@ import { LONGEST_BREAK_MS } from "../sitting";
 
 // A node gives up those beyond a cut one by one, and a sender last: see src/mesh/vigil.cpp.
 const ONE_LOSS_MS = 90_000;
+// JSON has no infinity.
+const LASTS = Number.MAX_SAFE_INTEGER;
 
 /** A short break does not end one. */
-interface Stay {
+export interface Stay {
   from: number;
-  /** Infinite while it lasts. */
+  /** `LASTS` while it does. */
   until: number;
   isPerson: boolean;
 }
@@ -17,7 +19,7 @@ interface Stay {
  * like their having left, and they hear nothing. So it is judged when the first of them is back.
  */
 export class Absences {
-  private readonly latest = new Map<PeerId, Stay>();
+  constructor(readonly latest = new Map<PeerId, Stay>()) {}
 
   /** Whether such a cut has just ended. Both sets hold the user too. */
   follow(now: number, reached: Set<PeerId>, persons: Set<PeerId>): boolean {
@@ -28,13 +30,13 @@ export class Absences {
     for (const id of reached) {
       const stay = this.latest.get(id);
       const from = stay && !isLongOver(stay) ? stay.from : now;
-      this.latest.set(id, { from, until: Infinity, isPerson: persons.has(id) });
+      this.latest.set(id, { from, until: LASTS, isPerson: persons.has(id) });
     }
     return hasHealed;
   }
 
   forget(): void {
-    for (const [id, { until }] of this.latest) if (until < Infinity) this.latest.delete(id);
+    for (const [id, { until }] of this.latest) if (until < LASTS) this.latest.delete(id);
   }
 
   /** Of all, or of the people: many nodes that only relay may be on this side. */

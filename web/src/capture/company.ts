@@ -1,9 +1,17 @@
 import type { MeetingState, Member, PeerId, Standing, Status } from "../node/model";
-import { Absences } from "./absences";
+import { Absences, type Stay } from "./absences";
 
 /** A node that is linked to no member still has a meeting while guests are in it. */
 export const hasReachedMeeting = ({ joined, guest }: Status, people: Standing[]) =>
   joined || (!guest && people.some((person) => person.guest));
+
+/** What has to outlast a reload. */
+export interface SavedCompany {
+  hadAnybody: boolean;
+  hadPersons: boolean;
+  persons: PeerId[];
+  stays: [PeerId, Stay][];
+}
 
 /** Who the user is in the meeting with. A host may wait alone, but nobody can tell a cut from the others' leaving. */
 export class Company {
@@ -14,7 +22,17 @@ export class Company {
   private hadPersons = false;
   /** Those still listed who have taken part. A node that only relays may be on this side of a cut. */
   private persons = new Set<PeerId>();
-  private readonly absences = new Absences();
+  private absences = new Absences();
+
+  get saved(): SavedCompany {
+    const { hadAnybody, hadPersons } = this;
+    return { hadAnybody, hadPersons, persons: [...this.persons], stays: [...this.absences.latest] };
+  }
+
+  restore({ hadAnybody, hadPersons, persons, stays }: SavedCompany): void {
+    [this.hadAnybody, this.hadPersons, this.persons] = [hadAnybody, hadPersons, new Set(persons)];
+    this.absences = new Absences(new Map(stays));
+  }
 
   follow({ people, recording }: MeetingState): void {
     [this.people, this.recording] = [people, recording];
@@ -43,7 +61,7 @@ export class Company {
     const others = this.people.filter(({ id }) => id !== status.id);
     const takesPart = ({ id, present, guest }: Standing) =>
       present || guest || this.recording.includes(id) || this.senders.includes(id) || this.persons.has(id);
-    this.persons = new Set(others.filter(takesPart).map(({ id }) => id));
+    if (this.people.length > 0) this.persons = new Set(others.filter(takesPart).map(({ id }) => id));
     const [anybody, persons] = [status.links > 0 || others.some(({ guest }) => guest), this.persons.size > 0];
     this.hadAnybody ||= anybody;
     this.hadPersons ||= persons;

@@ -60,6 +60,7 @@ export class OwnMedia {
     });
     node.heard.listen(() => (this.cutOff ? this.sitting.check() : this.sitting.renew()));
     setInterval(() => (this.anyWanted ? this.sitting.check() : this.sitting.renew()), CHECK_MS);
+    addEventListener("pagehide", () => this.onAir && remember("company", this.company.saved));
     // Another tab or tool holds a track. It may let go at any time.
     node.trackRefused.listen(() => {
       clearTimeout(this.retry);
@@ -74,6 +75,9 @@ export class OwnMedia {
   /** After a reload. */
   resume(): void {
     this.onAir = true;
+    const company = recall("company");
+    if (company) this.company.restore(company);
+    this.cutOff = !this.status || this.company.isLost(this.status);
     const [camera, microphone] = [recall("camera"), recall("microphone")];
     if (camera) void this.camera.turn(true);
     if (microphone) void this.microphone.turn(true);
