@@ -10,6 +10,8 @@ Whatever stays void is told to the chair who gave it: in the node's log, by `tid
 
 **Tests.** `AppointedUnawares.*`, `Doors.AChairWhoIsDismissedIsToldWhichOfItsOrdersAreVoid`, `Doors.AnOrderThatOnlyAFastClockPutsAfterTheNewAppointmentStaysVoid`, `page.incomplete`.
 
+The drawn meetings knew only a door or a link when it was signed again, and so took five of 900 fresh seeds for wrong. They now know any such order, if it was truly given after that appointment.
+
 **Cost.** The orders lapse for the moment between the two. A chair whose clock is ahead can bring back a lock from before the appointment, if it hears of both within 30 s.
 So can one whose clock was ahead and has been put right, with an order that lets nobody in. No format has changed.
 

@@ -170,7 +170,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     const Log::ById before = at(by).log().by_id(Section::orders);
     for (size_t number = 0; number < traces_.size(); ++number) {
       const Trace& trace = traces_[number];
-      if (before.contains(trace.ids.back()) || has_it_corrected(by, trace) || has_it_signed_again(by, trace))
+      if (before.contains(trace.ids.back()) || has_it_corrected(by, trace) || has_it_signed_again(by, number))
         item.knew.insert(number);
     }
     for (const Attendee& each : meeting(by).attendance()) {
@@ -244,14 +244,26 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
            page->stamp > given.stamp && page->stamp < given.stamp + kRoomForCorrections && !was_given(*page);
   }
 
-  // Its chair has put a later stamp on it and changed nothing else, as it had lost to a wrong date. Or it is
-  // a door or a link, and bears the term of an appointment that its chair has heard of since.
-  bool has_it_signed_again(size_t member, const Trace& trace) {
-    const Entry& given = trace.last;
+  // Whatever the clocks say.
+  bool truly_follows(size_t order, Stamp appointment) const {
+    for (size_t number = 0; number < order; ++number) {
+      if (history_.items[number].appoints == history_.items[order].by &&
+          traces_[number].last.stamp == appointment)
+        return true;
+    }
+    return false;
+  }
+
+  // Its chair has put a later stamp on it and changed nothing else, as it had lost to a wrong date. Or it
+  // bears the term of an appointment that its chair has heard of since. But for a door or a link, it must
+  // have been given after that.
+  bool has_it_signed_again(size_t member, size_t number) {
+    const Entry& given = traces_[number].last;
     const Entry* held = at(member).log().find(given.subject());
     if (given.section() != Section::orders || !held || was_given(*held)) return false;
-    const bool has_new_term =
-        (given.as<Door>() || given.as<NewLink>()) && held->stamp == given.stamp && held->term > given.term;
+    const bool has_new_term = held->stamp == given.stamp && held->term > given.term &&
+                              (given.as<Door>() || given.as<NewLink>() ||
+                               (!given.as<Certificate>() && truly_follows(number, held->term)));
     const size_t chair = number_of(given.author);
     if (chair >= kMembers || (held->stamp <= given.stamp && !has_new_term)) return false;
     const Stamp term = has_new_term ? held->term : given.term;
@@ -659,6 +671,9 @@ std::vector<uint64_t> seeds(unsigned long long count) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Drawn, testing::ValuesIn(seeds(24)), testing::PrintToStringParamName());
+// A deputy signs an order again under its new term, and a later dismissal lets that stand.
+INSTANTIATE_TEST_SUITE_P(SignedAgain, Drawn, testing::Values(78104, 82049),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
