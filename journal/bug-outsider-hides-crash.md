@@ -8,6 +8,6 @@
 
 **Tests.** `Attendance.ThoseWhoWaitAtTheDoorHideNobodysCrash`.
 
-**Cost.** One more link for a node whose successor is an outsider.
+**Cost.** One more link for a node whose successor is an outsider, until outsiders were [left to their keepers](bug-outsider-meets-all.md).
 
 **Found by** a tester of the core, with real processes.

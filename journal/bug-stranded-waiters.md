@@ -5,7 +5,7 @@
 **Cause.** An outsider is told of no members, so it can knock only at its door. A member's knock gets past its firewall only by way of somebody who has a link to it.
 On the ring of runs a member linked only to the first outsider after it, and that member could be the door itself. So half of them had no second link.
 
-**Fix.** The two members before an outsider on the ring, of those that can link to it, keep a link to it (`Vigil::keep_outsiders`). When one goes, the next reaches it by way of the other. It is sent no list and no addresses.
+**Fix.** The two members before an outsider on the ring, of those that can link to it, keep a link to it (`Vigil::keep_outsiders`). When one goes, the next reaches it by way of the other. It is sent no list and no addresses. They are now [the first two on the ring](bug-outsider-meets-all.md).
 
 **A sibling.** A member that was cut off for over 10 s suspected the outsiders that it watched. They get no gossip, so they never refuted that, and vanished from the chairs' lists while they still waited.
 Now whoever has a link to an outsider tells it of a suspicion about itself, and of nothing else.

@@ -116,6 +116,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [cut-off-chat-silent](bug-cut-off-chat-silent.md): A node that was cut off printed its chat as if it were whole.
 - [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock put out some who had come back.
 - [lock-on-fast-clocks](bug-lock-on-fast-clocks.md): One clock that was ahead made a cut-off chair's lock put out somebody who was in (partly open).
+- [late-departure](bug-late-departure.md): A crash was dated over half a minute late, or long not noticed.
 - [back-in-by-a-wrong-clock](bug-back-in-by-a-wrong-clock.md): Somebody who had left came through a lock by a wrong clock.
 - [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock puts out some who have come back (open).
 - [bad-sector](bug-bad-sector.md): One unreadable sector in the log lost every record after it.
@@ -124,6 +125,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 
 ## Security
 
+- [outsider-meets-all](bug-outsider-meets-all.md): Somebody who was locked out met every member by restarting a few times.
 - [eavesdrop](bug-eavesdrop.md): Somebody who was locked out saw and heard the meeting as a guest.
 - [mimic](bug-mimic.md): A member's frames were played in another's name.
 - [impostor](bug-impostor.md): `watch ID` gave whoever had taken that id for a name.

@@ -205,10 +205,8 @@ void Meeting::handle(Instant now, const MeshEvent& event) {
   replicator_.forget(event.peer);
   if (mesh_.is_outsider(event.peer)) replicator_.turn_away(now, event.peer);
   witness_.look_around(now);
-  // The mesh waits long before it gives somebody up, and longest for a speaker.
-  const Date today = moment(now).today;
-  const Date missed_at = today - std::min(today, static_cast<Date>(event.missed_for / 1ms));
-  if (standing(now) == Standing::admitted) witness_.see_go(now, missed_at, mesh_.member(event.peer));
+  if (standing(now) == Standing::admitted)
+    witness_.see_go(now, moment(now).today, event.missed_for, mesh_.member(event.peer));
   record_departures(now);
 }
 

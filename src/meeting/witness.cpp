@@ -23,6 +23,11 @@ constexpr Duration kStandInAfter = 10s;
 constexpr Date kSameDeparture = 15'000;
 // Members forget a run after this long, and its old announcement is then news again.
 constexpr Date kForgottenAfter = 30 * 60'000;
+// Somebody who is listed for this long before it is suspected was there when it was first listed, or only
+// just gone.
+constexpr Duration kSuspectedWithin = 15s;
+// A time of leaving may be this late.
+constexpr Date kLatestDeparture = 30'000;
 constexpr size_t kMostDue = 4096;
 constexpr Duration kSpacing = 100ms;
 constexpr int kBurst = 20;
@@ -71,19 +76,24 @@ std::optional<Instant> Witness::merely_listed_since(RunTag node) const {
 
 // An old announcement, from a laptop that wakes or from a cheat, lists a run that ended long ago until the
 // mesh gives it up again. So does a chair who admits one that has died at the door. That is not when it left.
-bool Witness::may_be_ghost(Date today, const Member& gone) {
+bool Witness::may_be_ghost(Instant missed, Date today, const Member& gone) {
   const auto listing = std::ranges::find(listings_, gone.run, &Listing::run);
   const Listing listed = listing == listings_.end() ? Listing{} : std::exchange(*listing, {});
   const Entry* visit = log_.find({kTopic<Visit>, gone.id, static_cast<uint32_t>(gone.run)});
   if (!visit) return false;
+  // It may have crashed before this node first heard of it.
+  const bool is_new = listed.run != gone.run || missed < listed.since + kSuspectedWithin;
+  if (is_new && !listed.has_answered && visit->as<Visit>()->arrived + kLatestDeparture < today) return true;
   const Date left = end_of(log_, *visit);
   if (left == 0) return !listed.is_real && visit->as<Visit>()->arrived + kForgottenAfter < today;
   // One who is back after long begins another visit, unless it goes again too soon.
   return !listed.has_answered || left + kLongestAbsence < today;
 }
 
-void Witness::see_go(Instant now, Date missed_at, const Member& gone) {
-  if (may_be_ghost(missed_at, gone)) return;
+void Witness::see_go(Instant now, Date today, Duration missed_for, const Member& gone) {
+  // The mesh waits long before it gives somebody up, and longest for a speaker.
+  const Date missed_at = today - std::min(today, static_cast<Date>(missed_for / 1ms));
+  if (may_be_ghost(now - missed_for, missed_at, gone)) return;
   if (now <= out_of_touch_at_ + kDoubtLasts && !heard_since_.contains(gone.run)) return;
   const size_t turn = rank_for(gone.id) == 0 ? 0 : 1;
   const Instant due = now + static_cast<int>(turn) * kStandInAfter;

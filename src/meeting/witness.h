@@ -14,7 +14,7 @@ class Witness {
   // Call several times a second, and before either of the next two.
   void look_around(Instant now);
   // A node has gone, and its guests with it.
-  void see_go(Instant now, Date missed_at, const Member& gone);
+  void see_go(Instant now, Date today, Duration missed_for, const Member& gone);
   // Only these are going to stay on the mesh's list.
   void see_guests_go(Instant now, Date today, const std::vector<GuestMember>& staying);
   // One of this node's own guests is still there.
@@ -39,7 +39,7 @@ class Witness {
   };
 
   void note_listings(Instant now);
-  bool may_be_ghost(Date today, const Member& gone);
+  bool may_be_ghost(Instant missed, Date today, const Member& gone);
   size_t rank_for(const PeerId& gone) const;
   void note(Instant due, const Seen& seen);
   bool is_wanted(const Seen& seen) const;

@@ -6,7 +6,7 @@ namespace tidemesh {
 
 bool Gate::review(Peer peer) {
   const bool was_outside = links_.is_outsider(peer);
-  const bool outside = admits_ && !admits_(directory_.member(peer).id);
+  const bool outside = !admits(directory_.member(peer).id);
   changes_ += outside || was_outside;
   if (outside == was_outside) return false;
   links_.set_outsider(peer, outside);

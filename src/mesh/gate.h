@@ -7,6 +7,10 @@
 
 namespace tidemesh {
 
+// So many members keep a link to an outsider. One of them may be its door. More would only show it more of
+// the members.
+inline constexpr size_t kKeepers = 2;
+
 // Hides the members that are not admitted from the layers above, to which they have gone or never came. They
 // stay in the directory and may have links, so that a chair can see who waits and they can be told why.
 class Gate {
@@ -16,6 +20,7 @@ class Gate {
   Gate(Directory& directory, Links& links) : directory_(directory), links_(links) {}
 
   void set_rule(Rule admits) { admits_ = std::move(admits); }
+  bool admits(const PeerId& id) const { return !admits_ || admits_(id); }
   // Applies the rule to a listed member, and says whether that has moved it in or out.
   bool review(Peer peer);
   void forget(Peer peer);

@@ -57,7 +57,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       dialer(directory, links, knocker, handshakes, reachability),
       site_finder(directory, links, dialer, reachability.address(),
                   derive_key(config.entropy.seed(), "tidemesh 1 site")),
-      seeker(invitation, self.run(), directory, links, greeter, handshakes, secrets.next_u64(), now),
+      seeker(invitation, self.run(), directory, links, gate, greeter, handshakes, secrets.next_u64(), now),
       vetting(self, directory, links, knocker, reachability),
       gossip(self, directory, links, vetting, counters, secrets.next_u64(), now),
       vigil(self, directory, links, dialer, gossip, now),

@@ -239,8 +239,8 @@ void Reachability::choose_witnesses() {
     const std::vector<Address>& addresses = directory_.entry(peer).announcement.addresses;
     // Open members are the first that a newcomer has to speak to, so they are the last choice.
     const bool suits = directory_.member(peer).reach != Reach::open || draw >= kDrawsForWitnesses / 2;
-    if (suits && !addresses.empty() && !contacted_.contains(addresses.front()) && !is_witness(peer) &&
-        address_.is_outside(addresses.front()))
+    if (suits && !links_.is_outsider(peer) && !addresses.empty() && !contacted_.contains(addresses.front()) &&
+        !is_witness(peer) && address_.is_outside(addresses.front()))
       witnesses_.push_back(peer);
   }
 }

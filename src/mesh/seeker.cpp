@@ -24,10 +24,11 @@ constexpr Duration kDirectoryFetched = 1s;
 }  // namespace
 
 Seeker::Seeker(const Invitation& invitation, RunTag own_run, const Directory& directory, const Links& links,
-               Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now)
+               const Gate& gate, Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now)
     : own_run_(own_run),
       directory_(directory),
       links_(links),
+      gate_(gate),
       greeter_(greeter),
       handshakes_(handshakes),
       random_(seed),
@@ -112,6 +113,15 @@ void Seeker::knock_at_open_members(Instant now) {
   }
 }
 
+// A knock shows this node's address. So those who are shut out are left to the members who would keep them.
+bool Seeker::may_look_for(const PeerId& id) const {
+  const auto is_before = [&](Peer peer) {
+    return directory_.entry(peer).is_living() && directory_.member(peer).run < own_run_;
+  };
+  return gate_.admits(id) ||
+         static_cast<size_t>(std::ranges::count_if(gate_.members(), is_before)) < kKeepers;
+}
+
 void Seeker::knock_at_departed() {
   const auto& departed = directory_.departed();
   if (random_.below(directory_.members().size() + 1) >= departed.size()) return;
@@ -121,7 +131,7 @@ void Seeker::knock_at_departed() {
     auto found = departed.lower_bound(RunTag{static_cast<uint32_t>(random_() >> 33)});
     const Announcement& candidate = (found == departed.end() ? departed.begin() : found)->second.announcement;
     if (candidate.stage == Announcement::Stage::present && !candidate.addresses.empty() &&
-        !directory_.find(candidate.member.id)) {
+        !directory_.find(candidate.member.id) && may_look_for(candidate.member.id)) {
       chosen = &candidate;
     }
   }

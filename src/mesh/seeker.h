@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/dialer.h"
+#include "mesh/gate.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
@@ -11,7 +12,7 @@ namespace tidemesh {
 class Seeker {
  public:
   Seeker(const Invitation& invitation, RunTag own_run, const Directory& directory, const Links& links,
-         Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now);
+         const Gate& gate, Greeter& greeter, Handshakes& handshakes, uint64_t seed, Instant now);
 
   // The addresses that the invitation's names stand for at present.
   void set_named_doors(Instant now, const std::vector<Address>& addresses);
@@ -33,11 +34,13 @@ class Seeker {
 
   void knock_at_doors(Instant now);
   void knock_at_departed();
+  bool may_look_for(const PeerId& id) const;
   void knock_at_open_members(Instant now);
 
   RunTag own_run_;
   const Directory& directory_;
   const Links& links_;
+  const Gate& gate_;
   Greeter& greeter_;
   Handshakes& handshakes_;
   Random random_;

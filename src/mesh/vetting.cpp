@@ -236,7 +236,10 @@ void Vetting::try_those_on_credit(Instant now) {
   const ptrdiff_t wanted = kUsualCredit + (lately > kCreditForAnswer ? lately : 0);
   while (credit_ + kCreditForAnswer * (std::ssize(trials_) + 1) <= wanted) {
     const std::optional<size_t> place = draw(on_credit_.size(), [&](size_t i) {
-      return on_credit_[i].tried ? std::nullopt : std::optional{on_credit_[i].run};
+      // A knock would show this node's address to somebody who is shut out.
+      const std::optional<Peer> peer = directory_.find(on_credit_[i].run);
+      return on_credit_[i].tried || (peer && links_.is_outsider(*peer)) ? std::nullopt
+                                                                        : std::optional{on_credit_[i].run};
     });
     if (!place) return;
     OnCredit& chosen = on_credit_[*place];

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "mesh/gate.h"
+
 namespace tidemesh {
 namespace {
 
@@ -14,8 +16,10 @@ constexpr Duration kMostPatience = 320s;
 // Nobody watches the successor of a silent member, so this node takes that over.
 constexpr Duration kTakeOverAfter = 1500ms;
 constexpr size_t kMaxSuccessors = 12;
-// One of them may be the outsider's door. More would only show it more of the members.
-constexpr size_t kKeepers = 2;
+// The second watcher leaves it to the first, if that is able.
+constexpr Duration kSecondWatchersGrace = 2s;
+// It takes this many keys at the door at once to meet two members more.
+constexpr size_t kOutsidersOfOnePair = 16;
 // An idle link costs 1 kbit/s, so a crowd of outsiders gets a twentieth of a keeper's upload.
 constexpr Rate kUploadForAnOutsider = Rate::from_kbps(20);
 constexpr size_t kOutsidersAlwaysKept = 32;
@@ -33,6 +37,8 @@ void Vigil::handle_timeout(Instant now) {
   if (now > next_wake_ + kLongSleep) directory_.doubt_all();
   next_wake_ = now + kWatchEvery;
   watch_successors(now);
+  watch_predecessor(now);
+  watch_missed(now);
   if (now < sweep_at_) return;
   sweep_at_ = now + kSweepEvery;
   keep_outsiders(now);
@@ -42,46 +48,87 @@ void Vigil::handle_timeout(Instant now) {
 void Vigil::watch_successors(Instant now) {
   const Directory::ByRun& ring = directory_.by_run();
   auto next = ring.upper_bound(self_.run());
-  // An outsider watches nobody, so the walk goes on past it.
-  size_t members_left = kMaxSuccessors, outsiders_left = kMaxSuccessors;
-  for (size_t step = 0; step < ring.size() && members_left > 0; ++step, ++next) {
+  size_t left = kMaxSuccessors;
+  for (size_t step = 0; step < ring.size() && left > 0; ++step, ++next) {
     if (next == ring.end()) next = ring.begin();
     const Peer peer = next->second;
-    const Directory::Entry& entry = directory_.entry(peer);
-    size_t& left = links_.is_outsider(peer) ? outsiders_left : members_left;
-    if (!entry.is_living() || left == 0) continue;
+    if (!directory_.entry(peer).is_living() || links_.is_outsider(peer)) continue;
     --left;
-    if (!dialer_.could_link(peer) || links_.is_shunned(now, peer)) {
-      watch(now, peer, has_living_anchor(entry.announcement.member));
-      continue;
+    if (can_link(now, peer)) dialer_.want_partner(now, peer);
+    if (watch(now, peer, seems_alive(now, peer)) >= kTakeOverAfter) {
+      missed_.insert(peer);
+    } else if (can_link(now, peer)) {
+      break;
     }
-    dialer_.want_partner(now, peer);
-    if (watch(now, peer, links_.view(peer).up) < kTakeOverAfter) left = 0;
   }
 }
 
-// An outsider knows of no members to turn to, and once its last link has gone no knock gets past its NAT. So
-// the last few members before it on the ring, of those that can, keep a link to it.
-void Vigil::keep_outsiders(Instant now) {
+// Its own watcher may be unable to reach it, and so have learnt patience. It watches this node, so while it
+// lives it keeps the link up.
+void Vigil::watch_predecessor(Instant now) {
   const Directory::ByRun& ring = directory_.by_run();
-  auto next = ring.upper_bound(self_.run());
+  auto next = ring.lower_bound(self_.run());
+  for (size_t step = 0; step < ring.size(); ++step) {
+    next = std::prev(next == ring.begin() ? ring.end() : next);
+    const Peer peer = next->second;
+    if (!directory_.entry(peer).is_living() || links_.is_outsider(peer)) continue;
+    const bool up = links_.view(peer).up;
+    if (can_link(now, peer) && (up || watched_.contains(peer)) &&
+        watch(now, peer, up, kSecondWatchersGrace) >= kTakeOverAfter)
+      missed_.insert(peer);
+    return;
+  }
+}
+
+// A newcomer who takes this node's place on the ring would begin to count afresh, and so would the next.
+void Vigil::watch_missed(Instant now) {
+  std::erase_if(missed_, [&](Peer peer) {
+    const auto watched = watched_.find(peer);
+    if (watched == watched_.end() || watched->second.patience > kPatience ||
+        !directory_.entry(peer).is_living() || links_.is_outsider(peer) || seems_alive(now, peer))
+      return true;
+    if (watched->second.watched_at == now) return false;
+    if (can_link(now, peer)) dialer_.want(now, peer);
+    watch(now, peer, false, kSecondWatchersGrace);
+    return false;
+  });
+}
+
+// An outsider knows of no members to turn to, and once its last link has gone no knock gets past its NAT. So
+// two members, of those that can, keep a link to it. They are the first on the ring, and the next two only
+// for a crowd. If its own run or key chose them, it could meet them all by coming again and again.
+void Vigil::keep_outsiders(Instant now) {
+  std::vector<Peer> outsiders;
+  std::map<Reach, size_t> members, before;
+  for (const auto& [run, peer] : directory_.by_run()) {
+    if (!directory_.entry(peer).is_living()) continue;
+    if (links_.is_outsider(peer)) {
+      outsiders.push_back(peer);
+    } else {
+      ++members[directory_.reach(peer)];
+      before[directory_.reach(peer)] += run < self_.run();
+    }
+  }
   size_t room =
       std::max(kOutsidersAlwaysKept, static_cast<size_t>(self_.member().strength / kUploadForAnOutsider));
-  std::map<Reach, size_t> passed;
-  for (size_t step = 0; step < ring.size() && room > 0 && passed[Reach::open] < kKeepers; ++step, ++next) {
-    if (next == ring.end()) next = ring.begin();
-    const Peer peer = next->second;
-    if (!directory_.entry(peer).is_living()) continue;
-    if (!links_.is_outsider(peer)) {
-      ++passed[directory_.reach(peer)];
+  for (size_t place = 0; place < outsiders.size() && room > 0; ++place) {
+    const Peer peer = outsiders[place];
+    const auto able = [&](const std::map<Reach, size_t>& counts) {
+      size_t sum = 0;
+      for (const auto& [reach, count] : counts)
+        sum += reaches_allow_link(reach, directory_.reach(peer)) ? count : 0;
+      return sum;
+    };
+    if (dialer_.could_link(peer)) {
+      const size_t keepers = able(members) + 1;
+      const size_t first = place / kOutsidersOfOnePair * kKeepers % keepers;
+      if ((able(before) + keepers - first) % keepers >= kKeepers) continue;
+      dialer_.want(now, peer);
+      --room;
+    } else if (able(members) > 0) {
       continue;
     }
-    size_t nearer = 0;
-    for (const auto& [reach, count] : passed)
-      nearer += reaches_allow_link(reach, directory_.reach(peer)) ? count : 0;
-    if (nearer >= kKeepers || !dialer_.could_link(peer)) continue;
-    dialer_.want(now, peer);
-    --room;
+    watch(now, peer, seems_alive(now, peer));
   }
 }
 
@@ -110,18 +157,26 @@ void Vigil::sweep(Instant now) {
   directory_.forget_old_departures(now);
 }
 
-Duration Vigil::watch(Instant now, Peer peer, bool alive) {
+Duration Vigil::watch(Instant now, Peer peer, bool alive, Duration grace) {
   Watched& watched = watched_.try_emplace(peer, Watched{now, now, kPatience}).first->second;
   // Silence counts only while it was listened for: this node may itself have been paused.
   if (alive || now > watched.watched_at + 2 * kSweepEvery) watched.alive_at = now;
   if (alive) watched.patience = kPatience;
   watched.watched_at = now;
-  if (now > watched.alive_at + watched.patience) {
+  if (now > watched.alive_at + watched.patience + grace) {
     gossip_.suspect(now, peer);
     watched.alive_at = now;
     watched.patience = std::min(2 * watched.patience, kMostPatience);
   }
   return now - watched.alive_at;
+}
+
+bool Vigil::can_link(Instant now, Peer peer) const {
+  return dialer_.could_link(peer) && !links_.is_shunned(now, peer);
+}
+
+bool Vigil::seems_alive(Instant now, Peer peer) const {
+  return can_link(now, peer) ? links_.view(peer).up : has_living_anchor(directory_.member(peer));
 }
 
 bool Vigil::has_living_anchor(const Member& member) const {

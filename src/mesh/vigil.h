@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "mesh/dialer.h"
 #include "mesh/gossip.h"
 
@@ -7,8 +9,9 @@ namespace tidemesh {
 
 // Notices members that have died without a word. Each node keeps a link to the next in the order of run tags,
 // so everyone is watched, at a cost that does not grow with the meeting. One whom a NAT puts out of its
-// watcher's reach is watched by its anchors. Long silence spreads as a suspicion, which a living member
-// refutes. This is the slow path: routing goes by its links, and never waits for it.
+// watcher's reach is watched by its anchors, and all are by the one whom they watch. Long silence spreads as
+// a suspicion, which a living member refutes. This is the slow path: routing goes by its links, and never
+// waits for it.
 class Vigil {
  public:
   Vigil(const OwnAnnouncement& self, Directory& directory, const Links& links, Dialer& dialer, Gossip& gossip,
@@ -20,7 +23,10 @@ class Vigil {
         gossip_(gossip),
         next_wake_(now) {}
 
-  void forget(Peer peer) { watched_.erase(peer); }
+  void forget(Peer peer) {
+    watched_.erase(peer);
+    missed_.erase(peer);
+  }
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_wake_; }
 
@@ -32,10 +38,14 @@ class Vigil {
   };
 
   void watch_successors(Instant now);
+  void watch_predecessor(Instant now);
+  void watch_missed(Instant now);
   void keep_outsiders(Instant now);
   void sweep(Instant now);
   // Returns for how long it has shown no sign of life.
-  Duration watch(Instant now, Peer peer, bool alive);
+  Duration watch(Instant now, Peer peer, bool alive, Duration grace = {});
+  bool can_link(Instant now, Peer peer) const;
+  bool seems_alive(Instant now, Peer peer) const;
   bool has_living_anchor(const Member& member) const;
 
   const OwnAnnouncement& self_;
@@ -44,6 +54,7 @@ class Vigil {
   Dialer& dialer_;
   Gossip& gossip_;
   std::map<Peer, Watched> watched_;
+  std::set<Peer> missed_;  // neighbours on the ring that have fallen silent, and are not suspected yet
   Instant next_wake_;
   Instant sweep_at_ = kLongAgo;
 };

@@ -69,6 +69,71 @@ TEST_F(Attendance, ACrashShowsNoLaterForOutagesThatItsMemberCameBackFrom) {
   EXPECT_EQ(machines[0].run->mesh.members().size(), 2u);
 }
 
+// Members watch each other in the order of their runs.
+struct AWatchedMember : Attendance {
+  void SetUp() override {
+    gather(4);
+    run_for(30s);
+  }
+  uint32_t way_round_from(const Machine& other) {
+    return static_cast<uint32_t>(run_) - static_cast<uint32_t>(other.run->mesh.self().run);
+  }
+  Machine& watcher() {
+    Machine* nearest = nullptr;
+    for (Machine& each : machines) {
+      if (!each.run || &each == &machines[1]) continue;
+      if (!nearest || way_round_from(each) < way_round_from(*nearest)) nearest = &each;
+    }
+    return *nearest;
+  }
+  void start_as_watcher(Machine& newcomer) {
+    for (int tries = 0; tries < 20'000 && &watcher() != &newcomer; ++tries) start(newcomer);
+    ASSERT_EQ(&watcher(), &newcomer);
+  }
+  Machine& member() {
+    if (machines[1].run) run_ = machines[1].run->mesh.self().run;
+    return machines[1];
+  }
+
+  RunTag run_{};
+};
+
+TEST_F(AWatchedMember, IsSeenToCrashThoughItsWatcherHasLongBeenUnableToReachIt) {
+  Machine& gone = member();
+  gone.out_of_reach = &watcher();
+  run_for(80s);
+  const Date crashed = crash(gone);
+  run_for(45s);
+  EXPECT_THAT(left(gone, machines[0]), soon_after(crashed));
+}
+
+TEST_F(AWatchedMember, IsSeenToCrashThoughNewcomersKeepTakingItsWatchersPlace) {
+  Machine& gone = member();
+  const Date crashed = crash(gone);
+  for (int newcomers = 0; newcomers < 3; ++newcomers) {
+    run_for(8s);
+    Machine& newcomer = machines.emplace_back(static_cast<uint8_t>(machines.size()));
+    start_as_watcher(newcomer);
+  }
+  run_for(60s);
+  EXPECT_THAT(left(gone, machines[0]), soon_after(crashed));
+}
+
+// The laptop has slept through the crash, and tells the restarted node of somebody who has long gone.
+TEST_F(Attendance, ANodeThatCameOnlyAfterACrashDoesNotDateIt) {
+  gather(3);
+  Machine &witness = machines[0], &gone = machines[1], &laptop = machines[2];
+  run_for(30s);
+  laptop.asleep = true;
+  const Date crashed = crash(gone);
+  crash(witness);
+  run_for(30s);
+  laptop.asleep = false;
+  start(witness);
+  run_for(90s);
+  EXPECT_LE(left(gone, witness), crashed + 30'000);
+}
+
 TEST_F(Attendance, SomebodyWhoRestartsAtOnceIsSeenToHaveLeft) {
   gather(3);
   const Date crashed = crash(machines[1]);

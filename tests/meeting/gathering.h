@@ -56,7 +56,9 @@ class Gathering : public testing::Test {
     }
     Config config{today() + static_cast<Date>(machine.clock_ahead), machine.disk};
     if (machine.number == 0) config.organiser_key = kOrganiserKey;
-    machine.run.emplace(MeshConfig{{machine.number, 1}, Seed{++starts_, 2}, link, "", {machine.address()}},
+    ++starts_;
+    const Seed entropy{static_cast<uint8_t>(starts_), 2, static_cast<uint8_t>(starts_ >> 8)};
+    machine.run.emplace(MeshConfig{{machine.number, 1}, entropy, link, "", {machine.address()}},
                         std::move(config), now);
   }
 
@@ -111,7 +113,7 @@ class Gathering : public testing::Test {
   }
 
   std::vector<std::pair<const Machine*, Datagram>> in_flight_;
-  uint8_t starts_ = 0;
+  uint16_t starts_ = 0;
 };
 
 }  // namespace tidemesh::meeting

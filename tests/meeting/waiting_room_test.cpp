@@ -82,5 +82,43 @@ TEST_F(WaitingBehindFirewalls, TheyLearnOfNobodyButTheirDoorAndTwoMore) {
   }
 }
 
+// Each run has another place on the ring, and a new key costs nothing.
+TEST_F(WaitingBehindFirewalls, NorOfMoreByComingAgainAndAgain) {
+  gather(5);
+  std::set<PeerId> met;
+  Machine* waiter = &machines.back();
+  for (int turn = 0; turn < 12; ++turn) {
+    waiter->run.reset();
+    if (turn % 2) waiter = &machines.emplace_back(static_cast<uint8_t>(machines.size()));
+    waiter->only_door = &machines[5];
+    start(*waiter);
+    run_for(8s);
+    const Mesh& mesh = waiter->run->mesh;
+    for (const Peer peer : mesh.members()) met.insert(mesh.member(peer).id);
+    for (const Peer peer : mesh.outsiders()) met.insert(mesh.member(peer).id);
+  }
+  EXPECT_LE(met.size(), 3u);
+}
+
+TEST_F(WaitingBehindFirewalls, ACrowdOfThemComesInTooAndThoseWhoCrashedWithTheirDoorAreGivenUp) {
+  gather(5);
+  while (machines.size() < kMembers + 40) {
+    Machine& waiter = machines.emplace_back(static_cast<uint8_t>(machines.size()));
+    waiter.only_door = &machines[5];
+    waiter.firewalled = true;
+    start(waiter);
+    run_for(500ms);
+  }
+  run_for(10s);
+  machines[5].run.reset();
+  for (size_t each = kMembers; each < machines.size(); each += 2) machines[each].run.reset();
+  run_for(1min);
+  EXPECT_EQ(machines[1].run->mesh.outsiders().size(), 20u);
+  ASSERT_TRUE(act(machines[1], {.verb = Verb::admit, .all = true}));
+  run_for(40s);
+  for (size_t each = kMembers + 1; each < machines.size(); each += 2)
+    EXPECT_EQ(machines[each]->standing(now), Standing::admitted) << each;
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting
