@@ -16,4 +16,10 @@ Tests: `AFreshGhost.IsStruckOffThoughTheChairsNodeIsRestarted`, `.AndSoItIsOnALa
 
 **Limits.** A ghost that was put on stays until the mesh gives it up, or until the chair's node is back (`known.ghost-outlasts-chair`). Only a chair can change a roll. Members who struck off whom they had not seen would each end with another roll. A dismissal's list of witnesses is not corrected.
 
+**What failed.** Leaving off all who are in doubt makes `known.ghost-outlasts-chair` pass, but puts out a real newcomer whose visit is on its way (`AGhost.IsNotWhatARestartedChair...` fails). That is far more common, and in a rush it would hit many.
+No roll of keys can be right for both. In its first seconds a newcomer with no link to the chair has sent it just what a ghost has, so the chair signs the same page. If it then stops, nobody else may sign another.
+
+**Left to try.** A page could name one who is in doubt by key and run, until the chair knows better: a ghost's run never comes back. That changes what a roll means, and a newcomer who restarted while the chair was away would be put out.
+Or a node that wakes could tell nobody of members whom it has not heard of since. That leaves the ghosts of a cheat, and of a chair that wakes.
+
 **Found by** somebody during the round's mending. Who it was is not recorded.

@@ -116,6 +116,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [cut-off-chat-silent](bug-cut-off-chat-silent.md): A node that was cut off printed its chat as if it were whole.
 - [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock put out some who had come back.
 - [lock-on-fast-clocks](bug-lock-on-fast-clocks.md): One clock that was ahead made a cut-off chair's lock put out somebody who was in (partly open).
+- [endless-probation](bug-endless-probation.md): A member whom its watcher could not reach dropped out of lists for a moment.
 - [late-departure](bug-late-departure.md): A crash was dated over half a minute late, or long not noticed.
 - [back-in-by-a-wrong-clock](bug-back-in-by-a-wrong-clock.md): Somebody who had left came through a lock by a wrong clock.
 - [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock puts out some who have come back (open).

@@ -214,7 +214,7 @@ std::optional<Rumour> Gossip::weigh(Instant now, Peer from, const Rumour& rumour
   if (known->rumour() > rumour) return known->rumour();
   if (rumour.suspected && directory_.suspect(now, rumour.run, rumour.version)) {
     spread_rumour(now, rumour, from);
-    vetting_.note_suspected(rumour.run);
+    vetting_.note_suspected(now, rumour.run);
   }
   return std::nullopt;
 }

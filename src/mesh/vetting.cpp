@@ -88,7 +88,8 @@ void Vetting::vouch_for(RunTag run) {
   std::erase_if(on_credit_, [&](const OnCredit& each) { return each.run == run; });
 }
 
-void Vetting::note_suspected(RunTag run) {
+void Vetting::note_suspected(Instant now, RunTag run) {
+  end_probations(now);
   if (std::erase_if(on_credit_, [&](const OnCredit& each) { return each.run == run; }) > 0)
     struck_off_.push_back(run);
 }
@@ -119,6 +120,10 @@ void Vetting::put_on_probation(const OnCredit& member) {
   believe(member.run);
   on_credit_.push_back(member);
   if (on_credit_.size() > kMostOnProbation) on_credit_.pop_front();
+}
+
+void Vetting::end_probations(Instant now) {
+  while (!on_credit_.empty() && now > on_credit_.front().since + kProbation) on_credit_.pop_front();
 }
 
 void Vetting::spend_credit(Instant now) {
@@ -170,7 +175,7 @@ std::optional<RunTag> Vetting::poll_struck_off() {
 void Vetting::handle_timeout(Instant now) {
   if (now < next_wake_) return;
   std::erase_if(answered_at_, [&](const auto& each) { return now > each.second + kProbation; });
-  while (!on_credit_.empty() && now > on_credit_.front().since + kProbation) on_credit_.pop_front();
+  end_probations(now);
   for (auto& [from, queue] : untried_) {
     while (!queue.empty() &&
            (!waiting_.contains(queue.front()) || now > waiting_.at(queue.front()).since + kLongestWait))

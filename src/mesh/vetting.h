@@ -32,7 +32,7 @@ class Vetting {
   void handle(Instant now, const Address& from, const Answer& answer);
   void vouch_for(RunTag run);
   // No honest suspicion comes so soon, so somebody has struck it off.
-  void note_suspected(RunTag run);
+  void note_suspected(Instant now, RunTag run);
   void forget(Peer peer);
 
   std::optional<Applicant> poll_believed();
@@ -64,6 +64,7 @@ class Vetting {
   void believe(RunTag run);
   void believe_on_credit(Instant now, RunTag run);
   void put_on_probation(const OnCredit& member);
+  void end_probations(Instant now);
   void spend_credit(Instant now);
   std::optional<size_t> draw(size_t count, const auto& run_at);
   void try_waiting(Instant now);

@@ -16,6 +16,9 @@ constexpr Duration kMostPatience = 320s;
 // Nobody watches the successor of a silent member, so this node takes that over.
 constexpr Duration kTakeOverAfter = 1500ms;
 constexpr size_t kMaxSuccessors = 12;
+// If so many in a row have gone, a crowd has. One at a time, the last of them would be missed minutes late.
+constexpr size_t kCrowd = 6;
+constexpr size_t kTakenOverForEachGone = 3;
 // The second watcher leaves it to the first, if that is able.
 constexpr Duration kSecondWatchersGrace = 2s;
 // It takes this many keys at the door at once to meet two members more.
@@ -48,17 +51,29 @@ void Vigil::handle_timeout(Instant now) {
 void Vigil::watch_successors(Instant now) {
   const Directory::ByRun& ring = directory_.by_run();
   auto next = ring.upper_bound(self_.run());
-  size_t left = kMaxSuccessors;
-  for (size_t step = 0; step < ring.size() && left > 0; ++step, ++next) {
+  // A node that hears nobody has more likely lost its own line.
+  const bool has_company = !links_.are_all_silent();
+  size_t watched = 0, gone = 0, awaited = 0;
+  for (size_t step = 0; step < ring.size(); ++step, ++next) {
     if (next == ring.end()) next = ring.begin();
     const Peer peer = next->second;
-    if (!directory_.entry(peer).is_living() || links_.is_outsider(peer)) continue;
-    --left;
-    if (can_link(now, peer)) dialer_.want_partner(now, peer);
+    if (links_.is_outsider(peer)) continue;
+    gone += directory_.entry(peer).rumour().suspected;
+    if (!directory_.entry(peer).is_living()) continue;
+    const bool is_crowd = has_company && gone >= kCrowd;
+    const bool is_near = ++watched <= kMaxSuccessors;
+    if (!is_near && !is_crowd) return;
+    if (can_link(now, peer) && is_near && awaited == 0) {
+      dialer_.want_partner(now, peer);
+    } else if (can_link(now, peer)) {
+      dialer_.want(now, peer);
+    }
     if (watch(now, peer, seems_alive(now, peer)) >= kTakeOverAfter) {
       missed_.insert(peer);
-    } else if (can_link(now, peer)) {
-      break;
+      ++gone;
+    } else if (can_link(now, peer) &&
+               (links_.view(peer).up || !is_crowd || ++awaited >= kTakenOverForEachGone * gone)) {
+      return;
     }
   }
 }

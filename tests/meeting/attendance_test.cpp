@@ -119,6 +119,38 @@ TEST_F(AWatchedMember, IsSeenToCrashThoughNewcomersKeepTakingItsWatchersPlace) {
   EXPECT_THAT(left(gone, machines[0]), soon_after(crashed));
 }
 
+TEST_F(Attendance, ACrowdThatVanishesAtOnceIsAllSeenToLeaveThen) {
+  while (machines.size() < 60) {
+    start(machines.emplace_back(static_cast<uint8_t>(machines.size())));
+    run_for(100ms);
+  }
+  const auto have_all_visits = [&] {
+    return machines[0]->attendance().size() == machines.size() &&
+           machines[1]->attendance().size() == machines.size();
+  };
+  run_for(40s);
+  for (int waits = 0; waits < 30 && !have_all_visits(); ++waits) run_for(5s);
+  Date crashed = 0;
+  for (size_t each = 2; each < machines.size(); ++each) crashed = crash(machines[each]);
+  run_for(120s);
+  for (size_t each = 2; each < machines.size(); ++each)
+    EXPECT_THAT(left(machines[each], machines[0]), soon_after(crashed)) << each;
+}
+
+// Its watcher suspects it now and then, and it refutes that.
+TEST_F(Attendance, SomebodyWhomOthersCannotReachStaysOnEveryList) {
+  gather(3);
+  Machine& far = machines.emplace_back(3);
+  far.only_door = &machines[0];
+  far.out_of_reach = &machines[1];
+  machines[2].out_of_reach = &far;
+  start(far);
+  run_for(5s);
+  for (const Instant end = now + 80s; now < end; run_for(5ms)) {
+    for (Machine& each : machines) ASSERT_EQ(each.run->mesh.members().size(), 3u) << +each.number;
+  }
+}
+
 // The laptop has slept through the crash, and tells the restarted node of somebody who has long gone.
 TEST_F(Attendance, ANodeThatCameOnlyAfterACrashDoesNotDateIt) {
   gather(3);
