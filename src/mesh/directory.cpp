@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxDeparted = 4096;
 // For this long, the two sides of a partition keep looking for each other.
 constexpr Duration kDepartedKept = 30min;
+constexpr ptrdiff_t kMostLongSilent = 32;  // open ones, and as many others
 
 // A living member refutes a suspicion well within this.
 constexpr Duration kRefutedWithin = 3s;
@@ -167,7 +168,21 @@ void Directory::doubt_all() {
 }
 
 void Directory::forget_old_departures(Instant now) {
-  std::erase_if(departed_, [&](const auto& each) { return now > each.second.suspected_at + kDepartedKept; });
+  std::erase_if(departed_, [&](const auto& each) {
+    if (now <= each.second.suspected_at + kDepartedKept) return false;
+    keep_last_address(each.second.announcement);
+    return true;
+  });
+  std::erase_if(long_silent_, [&](const LastSeen& each) { return find(each.id).has_value(); });
+}
+
+void Directory::keep_last_address(const Announcement& gone) {
+  std::erase_if(long_silent_, [&](const LastSeen& each) { return each.id == gone.member.id; });
+  if (gone.stage != Announcement::Stage::present || gone.addresses.empty()) return;
+  const bool open = gone.member.reach == Reach::open;
+  if (std::ranges::count(long_silent_, open, &LastSeen::open) == kMostLongSilent)
+    long_silent_.erase(std::ranges::find(long_silent_, open, &LastSeen::open));
+  long_silent_.push_back({gone.member.id, gone.addresses.front(), open});
 }
 
 std::optional<Peer> Directory::find(RunTag run) const { return look_up(by_run_, run); }

@@ -50,6 +50,7 @@ class Directory {
   // Forgets a node that has only claimed that run. Returns whether there was one.
   bool drop_unearned(Instant now, RunTag run);
   // Records a run that is not listed as having gone.
+  void keep_last_address(const Announcement& gone);
   void bury(Instant now, Entry entry);
   // All that is listed may be of an earlier call, so it gives way to any other run of its identity.
   void doubt_all();
@@ -65,6 +66,13 @@ class Directory {
   // One for each member that is present and not suspected.
   std::vector<Rumour> living() const;
   const std::map<RunTag, Entry>& departed() const { return departed_; }
+  // Some who fell silent too long ago to be among the departed. They may be beyond a cut that has not healed.
+  struct LastSeen {
+    PeerId id;
+    Address address;
+    bool open;
+  };
+  const std::vector<LastSeen>& long_silent() const { return long_silent_; }
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
   // Among the listed and the departed.
@@ -90,6 +98,7 @@ class Directory {
   ByRun by_run_;
   std::map<PeerId, Peer> by_id_;
   std::map<RunTag, Entry> departed_;  // suspected_at is when each went
+  std::vector<LastSeen> long_silent_;
   std::deque<MeshEvent> changes_;
   std::deque<MeshEvent> events_;  // at most two for each handle
 };

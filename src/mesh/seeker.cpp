@@ -82,6 +82,7 @@ void Seeker::handle_timeout(Instant now) {
   if (now < departed_at_) return;
   departed_at_ = now + kSearchEvery;
   knock_at_departed();
+  knock_at_long_silent();
   if (links_.are_all_silent()) knock_at_open_members(now);
 }
 
@@ -120,6 +121,14 @@ bool Seeker::may_look_for(const PeerId& id) const {
   };
   return gate_.admits(id) ||
          static_cast<size_t>(std::ranges::count_if(gate_.members(), is_before)) < kKeepers;
+}
+
+// In turn, so that two behind cones knock at each other while their holes are open.
+void Seeker::knock_at_long_silent() {
+  const std::vector<Directory::LastSeen>& silent = directory_.long_silent();
+  if (silent.empty() || random_.below(directory_.members().size() + 1) != 0) return;
+  const Directory::LastSeen& next = silent[next_silent_++ % silent.size()];
+  if (may_look_for(next.id)) greeter_.knock(kAnyRun, next.address);
 }
 
 void Seeker::knock_at_departed() {

@@ -35,6 +35,7 @@ class Seeker {
   void knock_at_doors(Instant now);
   void knock_at_departed();
   bool may_look_for(const PeerId& id) const;
+  void knock_at_long_silent();
   void knock_at_open_members(Instant now);
 
   RunTag own_run_;
@@ -49,6 +50,7 @@ class Seeker {
   std::vector<Address> missed_;  // knocked at, and yet to answer
   std::vector<RunTag> tried_;    // open members that were knocked at for want of anybody else
   size_t next_door_ = 0;
+  size_t next_silent_ = 0;
   Instant started_at_;
   Instant doors_at_;
   Instant departed_at_;

@@ -180,6 +180,20 @@ TEST_F(Meeting, AMemberThatWasCutOffAloneSoonHasItsNeighboursBack) {
   EXPECT_LT(network.run_until([&] { return network[host].mesh->neighbours().size() >= 20; }, 30s), 2s);
 }
 
+TEST(LongCut, HealsAfterAnHourThoughEveryDoorHasGone) {
+  for (const Reach nat : {Reach::open, Reach::cone}) {
+    Network network;
+    for (size_t host = 0; host < 8; ++host) network.add({.nat = host < 3 ? Reach::open : nat});
+    network.run_for(20s);
+    for (size_t door = 0; door < 3; ++door) network.crash(door);
+    network[6].side = network[7].side = 1;
+    network.run_for(1h);
+    ASSERT_FALSE(network.peer(3, 7));
+    network[6].side = network[7].side = 0;
+    EXPECT_LT(network.run_until([&] { return network.everyone_knows_everyone(); }, 60s), 20s);
+  }
+}
+
 TEST_F(Meeting, DeadAnchorsAreReplaced) {
   const size_t host = first_behind(Reach::symmetric);
   const std::vector<RunTag> anchors = network[host].mesh->self().anchors;
