@@ -8,6 +8,6 @@
 
 **Tests.** `Muting.*`.
 
-**Cost.** Somebody who was once muted by name, and is appointed while all are muted, may stay muted. They can unmute themselves.
+**Cost.** It left [one case](bug-new-chair-stays-muted.md), since mended.
 
 **Found by** a tester of the core, with real processes.

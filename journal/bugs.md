@@ -123,6 +123,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [bad-sector](bug-bad-sector.md): One unreadable sector in the log lost every record after it.
 - [nohup-recording](bug-nohup-recording.md): A recording under `nohup` ended when its terminal closed.
 - [damaged-link-founds-another](bug-damaged-link-founds-another.md): With a damaged link file, `host` founded another meeting.
+- [new-chair-stays-muted](bug-new-chair-stays-muted.md): A mute that had been lifted came back when its person was made a chair.
 
 ## Security
 
@@ -224,6 +225,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [late-network](bug-late-network.md): A node that started before its network never asked the router for a port.
 - [slow-router](bug-slow-router.md): A router that took over 250 ms to answer was taken to open no port.
 - [invitation-names-only-the-lan](bug-invitation-names-only-the-lan.md): Once a colleague had joined, invitations named only private addresses.
+- [long-cut-never-heals](bug-long-cut-never-heals.md): A cut of over half an hour never healed once the doors had gone.
 
 ## Caps, steady rates and the 98%
 

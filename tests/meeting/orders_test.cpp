@@ -34,6 +34,19 @@ TEST_F(Muting, NorBringsBackWhatWasOrderedBeforeItChaired) {
   EXPECT_FALSE(is_muted(cy.log(), bo.id));
 }
 
+TEST_F(Muting, NorIfItIsAppointedWhileAllAreMuted) {
+  gather(ada, bo, cy);
+  // Orders with one stamp fall in any order, so once would prove little.
+  for (int round = 0; round < 8; ++round) {
+    order(ada, Verb::mute, bo);
+    order(ada, {.verb = Verb::unmute, .all = true});
+    order(ada, {.verb = Verb::mute, .all = true});
+    EXPECT_TRUE(is_muted(cy.log(), bo.id));
+  }
+  order(ada, Verb::appoint, bo);
+  EXPECT_FALSE(is_muted(cy.log(), bo.id));
+}
+
 using Spotlighting = Room;
 
 TEST_F(Spotlighting, LiftsAnEarlierBarOnlyWhileItLasts) {
