@@ -124,6 +124,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [nohup-recording](bug-nohup-recording.md): A recording under `nohup` ended when its terminal closed.
 - [damaged-link-founds-another](bug-damaged-link-founds-another.md): With a damaged link file, `host` founded another meeting.
 - [new-chair-stays-muted](bug-new-chair-stays-muted.md): A mute that had been lifted came back when its person was made a chair.
+- [stale-shut-out](bug-stale-shut-out.md): A node whose disk said that it was shut out answered from that disk at once.
+- [readmitted-unawares](bug-readmitted-unawares.md): Somebody who was admitted again skipped catching up.
+- [answers-before-the-headcount](bug-answers-before-the-headcount.md): A node that had just started showed old hands, and an order by name missed.
 
 ## Security
 

@@ -218,6 +218,7 @@ class Daemon {
   }
 
   void report_standing() {
+    if (!loop_.node().meeting().check_caught_up(host_now())) return;
     const Result<> admitted = loop_.node().meeting().check_admitted();
     const std::string standing = admitted ? "" : admitted.error().message;
     if (std::exchange(standing_, standing) == standing) return;

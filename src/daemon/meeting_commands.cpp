@@ -50,15 +50,20 @@ bool is_alone(const Json& state) {
          1;
 }
 
-// Gives a node that has only just started the time to catch up, and then to make `complete` true, if given.
-Result<Following> follow_meeting(const Path& socket, const char* complete = nullptr) {
+using Readiness = bool (*)(const Json& state);
+bool has_chat(const Json& state) { return state["chat_complete"] == true; }
+bool has_visits(const Json& state) { return state["attendance_complete"] == true; }
+bool has_people(const Json& state) { return !state.contains("people_partial"); }
+
+// Gives a node that has only just started the time to catch up, and then to make `is_ready` true, if given.
+Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullptr) {
   Result<Client> client = Client::connect(socket);
   if (!client) return tl::unexpected{client.error()};
   client->send(api::FollowMeeting{});
   Json state;
   const Result<bool> waited = follow<api::MeetingState>(*client, kCatchUpPatience, [&](const Json& latest) {
     state = latest;
-    return is_kept_out(state) || (state["standing"] == "admitted" && (!complete || state[complete] == true));
+    return is_kept_out(state) || (state["standing"] == "admitted" && (!is_ready || is_ready(state)));
   });
   if (!waited) return tl::unexpected{waited.error()};
   if (state.is_null()) return fail("the node does not answer; see whether it is paused");
@@ -103,13 +108,15 @@ Result<> wait_until_spread(Client& client, bool warn_if_alone) {
   return {};
 }
 
-// A node that has only just started, or woken, needs a moment before it can close the door.
+// A node that has only just started, or woken, needs a moment before it can close the door, or tell who is
+// meant.
 Result<Json> act_patiently(Client& client, const Json& action) {
   for (const Instant until = host_now() + kCatchUpPatience;; std::this_thread::sleep_for(50ms)) {
     Result<Json> outcome = act(client, action);
-    if (outcome || action["do"] != "door" || host_now() >= until ||
-        !outcome.error().message.starts_with(meeting::Meeting::kStillLearning))
-      return outcome;
+    if (outcome || host_now() >= until) return outcome;
+    const std::string_view passing =
+        action["do"] == "door" ? meeting::Meeting::kStillLearning : meeting::Meeting::kStillCounting;
+    if (!outcome.error().message.starts_with(passing)) return outcome;
   }
 }
 
@@ -118,25 +125,23 @@ Result<> act_and_print(const Path& socket, const Json& action) {
   // Both list those who have been in.
   const bool needs_visits =
       (action["do"] == "new_link" || action["do"] == "dismiss") && !action.contains("now");
-  return follow_meeting(socket, needs_visits ? "attendance_complete" : nullptr)
-      .and_then([&](Following following) {
-        return act_patiently(following.client, action).and_then([&](const Json& outcome) -> Result<> {
-          for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
-          const Result<> written = flush_output();
-          const Json& verb = action["do"];
-          if (verb != "hand" && verb != "forget_key") {
-            const bool shuts_out =
-                verb == "remove" || verb == "new_link" || verb == "dismiss" || verb == "door";
-            if (const Result<> held = wait_until_spread(following.client, shuts_out && written); !held)
-              return held;
-          }
-          if (verb == "remove" && following.state["door"] == "open")
-            fmt::print(
-                "Removed. The link still lets them come back as somebody new; `tidemesh chair new-link` ends "
-                "that.\n");
-          return written;
-        });
-      });
+  return follow_meeting(socket, needs_visits ? has_visits : nullptr).and_then([&](Following following) {
+    return act_patiently(following.client, action).and_then([&](const Json& outcome) -> Result<> {
+      for (const Json& value : outcome) fmt::print("{}\n", value.get<std::string>());
+      const Result<> written = flush_output();
+      const Json& verb = action["do"];
+      if (verb != "hand" && verb != "forget_key") {
+        const bool shuts_out = verb == "remove" || verb == "new_link" || verb == "dismiss" || verb == "door";
+        if (const Result<> held = wait_until_spread(following.client, shuts_out && written); !held)
+          return held;
+      }
+      if (verb == "remove" && following.state["door"] == "open")
+        fmt::print(
+            "Removed. The link still lets them come back as somebody new; `tidemesh chair new-link` ends "
+            "that.\n");
+      return written;
+    });
+  });
 }
 
 // Only a backup that is on its disk lets the node forget the key.
@@ -181,7 +186,7 @@ void print_message(const Json& message, bool as_json) {
 Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
   const Path& socket = paths.socket;
   // Whoever follows is shown the rest as it comes.
-  const Result<Following> ready = follow_meeting(socket, keep_following ? nullptr : "chat_complete");
+  const Result<Following> ready = follow_meeting(socket, keep_following ? nullptr : has_chat);
   if (!ready) return tl::unexpected{ready.error()};
   // On a connection of its own, where nothing comes before the history.
   Result<Client> client = Client::connect(socket);
@@ -223,7 +228,7 @@ Result<> print_saved_chat(const Path& state, bool as_json) {
 }
 
 Result<> print_attendance(NodePaths paths) {
-  Result<Following> following = follow_meeting(paths.socket, "attendance_complete");
+  Result<Following> following = follow_meeting(paths.socket, has_visits);
   if (!following) return tl::unexpected{following.error()};
   return following->client.ask<api::Attendance>(api::GetAttendance{})
       .and_then([&](const api::Attendance& held) {
@@ -301,8 +306,10 @@ class ActionCommand {
 void add_chair(const AddCommand& add, const Path& socket) {
   const auto as_json = std::make_shared<bool>();
   const auto show = [as_json, &socket] {
-    return follow_meeting(socket).map([&](const Following& following) {
+    return follow_meeting(socket, has_people).and_then([&](const Following& following) -> Result<> {
       fmt::print("{}", *as_json ? following.state.dump() + "\n" : describe_meeting(following.state));
+      if (has_people(following.state)) return {};
+      return fail("{}, so that may be only a part; try again in a moment", meeting::Meeting::kStillCounting);
     });
   };
   CLI::App& chair = add(nullptr, "chair", "Show the meeting, or give a chair's order", show);

@@ -6,13 +6,15 @@
 namespace tidemesh::meeting {
 namespace {
 
-// Signals hold only for the moment, so nobody waits for them.
+// Signals hold only for the moment, so no claim to have more of them holds a node up. See Headcount.
 constexpr std::array kAwaited{Section::orders, Section::chat, Section::visits};
 // A node has a turn ten times a second. What it misses in a shorter pause is still in its socket.
 constexpr Duration kShortestPause = 1500ms;
 constexpr Duration kLongestTurn = 500ms;  // a node that runs has five in that time
 constexpr Duration kSocketDrainsIn = 1s;
-constexpr Duration kLearnsWhoCameIn = 30s;  // as a newcomer does
+constexpr Duration kLearnsWhoCameIn = 30s;      // as a newcomer does
+constexpr Duration kPatienceWithSilence = 30s;  // as for the orders
+constexpr size_t kEnoughToTurnAway = 2;         // or one chair
 constexpr Duration kAskHistoryEvery = 200ms;
 // To ask every link at that pace would take many seconds.
 constexpr size_t kEnoughForHistory = 6;
@@ -29,6 +31,8 @@ Freshness::Freshness(const Log& log, const Mesh& mesh, CatchUp& orders, Instant 
       orders_(orders),
       chat_(orders.done(), now, kEnoughForHistory),
       visits_(orders.done(), now, kEnoughForHistory),
+      headcount_(orders.done()),
+      unlinked_at_(now),
       awake_at_(now),
       ran_at_(now) {}
 
@@ -47,6 +51,7 @@ void Freshness::describe(Summary& own) const {
     own.hashes[place] = log_.hash(section);
     own.holdings[place] = {log_.by_id(section).size(), is_complete(section), catch_up(section).is_behind()};
   }
+  own.holdings[place_of(Section::signals)].complete &= headcount_.has_signals();
   if (!own.is_answer) return;
   own.news_from = backlogs_[place_of(Section::chat)].news_from();
   if (own.news_from != 0)
@@ -60,6 +65,9 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
   orders_.set_blank(!log_.organiser());
   remember_hashes();
   if (theirs.hashes[place_of(Section::visits)] == log_.hash(Section::visits)) same_visits_.insert(from);
+  if (const size_t place = place_of(Section::signals);
+      theirs.caught_up && !may_have_waited(now, theirs) && contains(own_hashes_[place], theirs.hashes[place]))
+    headcount_.note_same_signals(from, theirs.holdings[place].complete, log_.is_chair(id));
   // An old summary makes nobody a witness, but its claim is met like any other.
   if (!orders_.done()) orders_shown_[from] = theirs.hashes[place_of(Section::orders)];
   for (const Section section : kAwaited) {
@@ -128,8 +136,9 @@ bool Freshness::has_same_history(Section section, const Summary& theirs) const {
 // In a busy meeting two logs are seldom the same at one instant. Whoever has what this node had a moment ago
 // has nothing new for it.
 void Freshness::remember_hashes() {
-  for (const Section section : kAwaited) {
-    std::deque<uint64_t>& hashes = own_hashes_[place_of(section)];
+  for (size_t place = 0; place < kSections; ++place) {
+    const auto section = static_cast<Section>(place);
+    std::deque<uint64_t>& hashes = own_hashes_[place];
     if (hashes.empty() || hashes.back() != log_.hash(section)) hashes.push_back(log_.hash(section));
     if (hashes.size() > kHashesRemembered) hashes.pop_front();
   }
@@ -152,6 +161,8 @@ void Freshness::note_declined(Peer from, const Entry& entry) {
 void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool pushed) {
   const Section section = entry.section();
   backlogs_[place_of(section)].note_taken(now, entry, pushed);
+  if (!pushed && section == Section::signals && mesh_.participant(entry.author))
+    headcount_.note_fetched(now, entry.author);
   if (pushed || section == Section::signals) return;
   // A flood by made-up keys is not worth waiting for.
   if (mesh_.participant(entry.author) || log_.is_regular(entry.author))
@@ -194,6 +205,25 @@ void Freshness::wake(Instant now) {
   resume(now);
 }
 
+void Freshness::follow_admission(Instant now, bool admitted) {
+  if (std::exchange(admitted_, admitted) || !admitted) return;
+  turned_away_by_.reset();
+  if (orders_.done()) resume(now);
+}
+
+void Freshness::note_turned_away(Instant now, Peer from) {
+  if (!turned_away_by_ || now < woke_at_ + kSocketDrainsIn) return;
+  turned_away_by_->insert(from);
+  if (turned_away_by_->size() >= kEnoughToTurnAway || log_.is_chair(mesh_.member(from).id))
+    turned_away_by_.reset();
+}
+
+bool Freshness::may_have_been_admitted(Instant now) const {
+  if (!turned_away_by_ || orders_.done()) return false;
+  if (!orders_.has_searched(now)) return true;
+  return turned_away_by_->empty() && !mesh_.linked().empty() && now < unlinked_at_ + kPatienceWithSilence;
+}
+
 bool Freshness::may_have_waited(Instant now, const Summary& theirs) const {
   return now < woke_at_ + kSocketDrainsIn && theirs.answers != question();
 }
@@ -217,7 +247,9 @@ void Freshness::review_search(Instant now) {
 void Freshness::resume(Instant now) {
   if (links_ == 0) return;
   ++absences_;
-  back_at_ = now;
+  back_at_ = unlinked_at_ = now;
+  if (!admitted_) turned_away_by_.emplace();
+  headcount_ = Headcount{false};
   agreed_.clear();
   same_visits_.clear();
   orders_shown_.clear();
@@ -242,6 +274,8 @@ void Freshness::tick(Instant now, Date today, bool admitted) {
     if (hash == log_.hash(Section::orders)) orders_.note_claim_met(now, peer);
   }
   if (orders_.done()) orders_shown_.clear();
+  if (mesh_.linked().empty()) unlinked_at_ = now;
+  if (orders_.done() && admitted) headcount_.review(now, mesh_, woke_at_ + kSocketDrainsIn);
   const Stamp next = log_.next_stamp(Section::signals, today);
   if (orders_.done() && admitted && !told_news_from_) told_news_from_ = next;
   for (const Section section : kAwaited) {

@@ -5,6 +5,7 @@
 #include "meeting/backlog.h"
 #include "meeting/catch_up.h"
 #include "meeting/difference.h"
+#include "meeting/headcount.h"
 #include "meeting/log.h"
 #include "meeting/messages.h"
 #include "meeting/tallies.h"
@@ -34,6 +35,12 @@ class Freshness {
   void notice_absence(Instant now);
   // The same, for a sleep that only the wall clock has shown.
   void wake(Instant now);
+  // What the log says of this node. Nobody tells one that is shut out anything, so that is an absence too.
+  void follow_admission(Instant now, bool admitted);
+  // A member who is in has said that this node is not.
+  void note_turned_away(Instant now, Peer from);
+  // Its log shuts it out, but it may have been admitted while it was away, and has yet to be told otherwise.
+  bool may_have_been_admitted(Instant now) const;
   void tick(Instant now, Date today, bool admitted);
   // It may have lain in this node's socket for as long as that was paused.
   bool may_have_waited(Instant now, const Summary& theirs) const;
@@ -46,6 +53,9 @@ class Freshness {
   bool is_lately_back(Instant now) const;
   // It is in touch, and has had time to learn of all whom its links know of.
   bool knows_who_came(Instant now) const;
+
+  // It has the list of members and their signals.
+  bool has_counted_heads() const { return headcount_.done(); }
 
   // For chat and visits: it has caught up, and has all of that section too.
   bool is_complete(Section section) const { return orders_.done() && catch_up(section).done(); }
@@ -83,6 +93,7 @@ class Freshness {
   CatchUp& orders_;
   CatchUp chat_;
   CatchUp visits_;
+  Headcount headcount_;
   std::map<std::pair<Peer, Section>, Difference> differences_;
   std::map<Peer, uint64_t> orders_shown_;  // the hash that each last gave, while this node catches up
   std::array<std::deque<uint64_t>, kSections> own_hashes_;  // the latest few
@@ -94,6 +105,11 @@ class Freshness {
   Tallies tallies_{log_};
   std::map<Peer, Entry> proofs_;         // of orders that this node still lacks, by who has shown them
   std::map<PeerId, Entry> left_proofs_;  // the same from those who have gone, if they prove a barrier
+
+  bool admitted_ = false;
+  // Those who have turned it away since it started or came back. Nothing once that is beyond doubt.
+  std::optional<std::set<Peer>> turned_away_by_{std::in_place};
+  Instant unlinked_at_;  // when it last came back, or had nobody to ask
 
   uint64_t absences_ = 0;
   Instant awake_at_;

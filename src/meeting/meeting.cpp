@@ -33,6 +33,11 @@ Result<> check_standing(Standing standing) {
   return fail("a chair has removed you from this meeting");
 }
 
+// Whom it is about depends on who is there.
+bool goes_by_the_list(const Action& action) {
+  return action.who.empty() ? action.verb == Action::Verb::admit && action.all : !PeerId::parse(action.who);
+}
+
 Mark end_of_rush(Section section) {
   return section == Section::chat ? Mark::chat_rush_ended : Mark::visits_rush_ended;
 }
@@ -318,6 +323,7 @@ void Meeting::review_serving(Instant now) {
                     log_.coverage(section).rushed() > Coverage::kLeastRush;
   }
   changes_ += std::exchange(shown_complete_, complete) != complete;
+  changes_ += std::exchange(shown_counting_, is_counting_heads()) != is_counting_heads();
   in_a_rush_ = rushes;
 }
 
@@ -325,6 +331,7 @@ void Meeting::review_admission(Instant now) {
   review_certificate_date();
   const Standing standing = standing_of(log_, mesh_.self().id, certificate_date());
   floor_changed_ |= std::exchange(own_standing_, standing) != standing;
+  replicator_.freshness().follow_admission(now, is_admitted());
   mesh_.set_admission(now, [this](const PeerId& id) { return this->standing(id) == Standing::admitted; });
   review_guests(now);
   ++changes_;
@@ -402,7 +409,10 @@ Result<> Meeting::check_caught_up(Instant now) const {
 }
 
 tl::unexpected<Error> Meeting::why_silenced(Track own) const {
-  if (!is_admitted()) return tl::unexpected{check_standing(own_standing_).error()};
+  if (!is_admitted()) {
+    const bool is_unsure = shown_standing_ == Standing::catching_up;
+    return tl::unexpected{check_standing(is_unsure ? shown_standing_ : own_standing_).error()};
+  }
   if (own == Track::speech) return fail("a chair has muted you");
   if (place_of(log_, mesh_.self().id) == Place::barred) return fail("a chair has turned your camera off");
   return fail("all camera places are taken; yours is in the line for one");
@@ -445,7 +455,8 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
                                  ? catch_up_.is_held_up(now)
                                  : closes_door && action.at_once && catch_up_.is_stuck(now);
   // A message decides nothing, so it need not wait for this node to catch up.
-  const Standing acts_as = action.verb == Action::Verb::say || ends_the_wait ? own_standing_ : standing(now);
+  const Standing acts_as =
+      is_admitted() && (action.verb == Action::Verb::say || ends_the_wait) ? own_standing_ : standing(now);
   if (needs_news && !action.at_once && (log_.is_chair(mesh_.self().id) || organiser_key()) &&
       acts_as == Standing::admitted && may_lack_news()) {
     return fail(
@@ -464,6 +475,8 @@ Result<EntryId> Meeting::act(Instant now, const Action& action) {
         "that member or dismiss that chair, and use `tidemesh chair door locked --now` if it returns",
         awaited->to_string());
   }
+  if (goes_by_the_list(action) && is_counting_heads() && (log_.is_chair(mesh_.self().id) || organiser_key()))
+    return fail("{}; try again in a moment, or give a whole id", kStillCounting);
   const auto no_id = [] { return EntryId{}; };
   const Result<EntryId> outcome = check_standing(acts_as).and_then([&] {
     if (action.verb == Action::Verb::say) return author_.say(at, action.text);
@@ -508,8 +521,13 @@ bool Meeting::has_current_link() const {
 
 Standing Meeting::standing(Instant now) const {
   const bool alone = mesh_.linked().empty() && catch_up_.is_alone(now);
-  return own_standing_ == Standing::admitted && !catch_up_.done() && !alone ? Standing::catching_up
-                                                                            : own_standing_;
+  const bool is_unsure =
+      is_admitted() ? !catch_up_.done() && !alone : replicator_.freshness().may_have_been_admitted(now);
+  return is_unsure ? Standing::catching_up : own_standing_;
+}
+
+bool Meeting::is_counting_heads() const {
+  return is_admitted() && catch_up_.done() && !replicator_.freshness().has_counted_heads();
 }
 
 bool Meeting::is_complete(Section section, Instant now) const {
@@ -535,6 +553,7 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.standing = guest && !unsure ? standing(guest->id) : standing(now);
   view.chat_complete = is_complete(Section::chat, now);
   view.attendance_complete = is_complete(Section::visits, now);
+  view.people_partial = inside && is_counting_heads();
   view.chat_trimmed = log_.is_trimmed(Section::chat);
   view.attendance_trimmed = log_.is_trimmed(Section::visits);
   view.chat_missed = log_.may_have_gap(Section::chat);

@@ -66,6 +66,7 @@ class Meeting {
 
   // How a refusal begins that only asks for a little patience.
   static constexpr std::string_view kStillLearning = "this node is still learning who has come";
+  static constexpr std::string_view kStillCounting = "this node is still catching up with who is here";
   // Returns the id of a chat message, and zero for anything else.
   Result<EntryId> act(Instant now, const Action& action);
   // Any kind but a hand, which a chair can lower too and so is an action.
@@ -82,6 +83,8 @@ class Meeting {
   Standing standing(Instant now) const;
   // Whether this node has all the chat, or all the visits, that it knows how to get.
   bool is_complete(Section section, Instant now) const;
+  // It is in, but has yet to get the whole list of people, or their hands, cameras and other signals.
+  bool is_counting_heads() const;
   // As this node's user sees it, or else one of its guests.
   View view(Instant now, const Member* guest = nullptr) const;
   // As in the view.
@@ -168,6 +171,7 @@ class Meeting {
   Standing shown_standing_ = Standing::catching_up;
   std::array<bool, 2> shown_complete_{};  // chat and visits
   std::array<bool, 2> in_a_rush_{};
+  bool shown_counting_ = false;
   bool mark_is_due_ = false;                   // a rush may have ended, and must not add up with the next
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness

@@ -133,6 +133,7 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
                           handle(now, today, from, m.summary);
                         },
                         [&](TurnedAway) {
+                          if (!outsider) freshness_.note_turned_away(now, from);
                           Instant& told_at = contact(from).told_grounds_at;
                           if (now < told_at + kTurnAwayEvery) return;
                           told_at = now;
@@ -421,7 +422,7 @@ void Replicator::tick(Instant now, Date today, bool admitted) {
   const bool in_full = admitted && catch_up_.done();
   outbox_.set_hurried(has_been_in_step(Section::orders) && !catch_up_.done());
   // A question that waited in the queue would be out of date when it left.
-  if (admitted && !outbox_.is_talking()) {
+  if ((admitted || freshness_.may_have_been_admitted(now)) && !outbox_.is_talking()) {
     for (const Peer peer : catch_up_.take_due(now, mesh_, kAskedAtOnce)) compare_with(now, peer, false);
     const std::optional<Peer> peer = fetching_from_ ? std::nullopt : freshness_.take_due_for_history(now);
     if (peer) compare_with(now, *peer, true);

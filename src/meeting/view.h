@@ -45,6 +45,7 @@ struct View {
   std::optional<EntryId> unbarring;
   bool unmuting_late = false;  // this node may have missed the ban itself
   bool unbarring_late = false;
+  bool people_partial = false;
   bool chat_complete = false;
   bool attendance_complete = false;
   bool chat_trimmed = false;

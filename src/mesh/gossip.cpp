@@ -245,7 +245,10 @@ void Gossip::handle(Instant now, Peer from, const Want& want) {
 void Gossip::handle(Instant now, Peer from, const Digest& digest) {
   std::vector<Rumour> rumours = living();
   Digest own = digest_of(rumours, digest.salt);
-  if (own.hashes == digest.hashes) return note_knows_everybody();
+  if (own.hashes == digest.hashes) {
+    matched_at_ = now;
+    return note_knows_everybody();
+  }
   own.is_reply = true;
   std::erase_if(rumours, [&](const Rumour& rumour) {
     return own.hashes[part_of(rumour)] == digest.hashes[part_of(rumour)];

@@ -40,6 +40,7 @@ class Gossip {
   // A node was refused under that one. Others, who joined later, may have listed it.
   bool is_claimed(RunTag reserved) const { return claimed_.contains(reserved); }
   void note_knows_everybody() { knows_everybody_ = true; }
+  Instant matched_at() const { return matched_at_; }
   void link_came_up(Instant now, Peer peer);
   // They may have moved, along with the partners who would have said so. Whoever spoke last is asked for
   // news.
@@ -96,6 +97,7 @@ class Gossip {
   Instant flush_at_ = kNever;
   Instant compare_at_;
   Instant news_at_ = kLongAgo;
+  Instant matched_at_ = kLongAgo;  // when another's digest was last the same as its own
 };
 
 }  // namespace tidemesh

@@ -304,6 +304,7 @@ std::optional<Mesh::Letter> Mesh::poll_letter() {
   return std::nullopt;
 }
 
+Instant Mesh::members_matched_at() const { return parts_->gossip.matched_at(); }
 bool Mesh::has_link(Peer peer) const { return parts_->links.view(peer).up; }
 std::vector<Peer> Mesh::partners(Instant now) const { return parts_->gossip.partners(now); }
 

@@ -134,6 +134,8 @@ class Mesh {
   bool may_share_line(Peer a, Peer b) const;
   std::span<const Peer> members() const;  // all but this node
   std::span<const Peer> linked() const;   // those whose link is up
+  // When another member was last seen to list the same members as this node.
+  Instant members_matched_at() const;
   // Linked members worth relaying through: the nearest and strongest, nearest first, up to 24. None is on the
   // site.
   std::span<const Peer> neighbours() const;

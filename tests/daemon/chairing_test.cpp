@@ -285,6 +285,21 @@ TEST_F(ChairingTest, AHostWhoComesBackGivesOutNoLinkThatWasReplacedMeanwhile) {
   }
 }
 
+TEST_F(ChairingTest, AChairWhoComesBackIsShownTodaysHands) {
+  ASSERT_TRUE(obeys(bo, "hand"));
+  ASSERT_TRUE(comes_to(ada, "hands", ids({&bo})));
+  ASSERT_TRUE(has_stored_doors(ada));
+  stop(ada, SIGINT);
+  ASSERT_TRUE(obeys(bo, "hand --down"));
+  ASSERT_TRUE(obeys(cy, "hand"));
+  ASSERT_TRUE(comes_to(bo, "hands", ids({&cy})));
+  const RunningNode back{"tidemesh host" + kLocal, ada.state()};
+  ASSERT_TRUE(back.comes_to_know(3));
+  const Json shown = Json::parse(word_from(back, "chair show --json"));
+  EXPECT_FALSE(shown.contains("people_partial"));
+  EXPECT_EQ(shown["hands"], ids({&cy}));
+}
+
 TEST_F(ChairingTest, JoiningAgainByAnOlderLinkDoesNotLoseTheNewest) {
   ASSERT_TRUE(obeys(ada, "chair appoint Bo"));
   const std::string second = word_from(ada, "chair new-link");
