@@ -6,7 +6,9 @@
 
 **Fix.** If no door is a public IPv4 address, and the node or a member who may be open has one, that is put first. And where a public and a private address are both the host's own, one report of the public one is enough, and reports of the private one do not count against it.
 
-**Tests.** `NatTest.InvitationsNameTheForwardedPortThoughOnlyColleaguesHaveJoined`, and `OwnAddress.OneMemberFarAway...`.
+**The other way round.** A tester of this fix found that a host which was seen from outside named no address on its LAN, so colleagues could not join behind a router that does not forward their datagrams. That address is now added where there is room.
+
+**Tests.** `NatTest.InvitationsName*`, and `OwnAddress.OneMemberFarAway...`.
 
 **Cost.** None was found.
 

@@ -8,12 +8,12 @@ namespace {
 // What the daily call is built to carry.
 constexpr size_t kUsualPlaces = 40;
 
-// Of the order about this member and the one about everybody. Those of one command share a stamp.
+// Of the order about this member and the one about everybody.
 template <typename Order>
 const Entry* later_order(const Log& log, const PeerId& id) {
   const Entry* own = log.find({kTopic<Order>, id});
   const Entry* all = log.find({kTopic<Order>, kEverybody});
-  return !own || (all && all->stamp >= own->stamp) ? all : own;
+  return !own || (all && all->order() > own->order()) ? all : own;
 }
 
 }  // namespace

@@ -204,15 +204,14 @@ Orders dismiss(const Situation& at, const Named& person) {
   return pages;
 }
 
-// Muting everybody leaves a chair to its own order, and anybody may be made one. So each that has since been
-// overruled is taken back.
+// Muting everybody leaves a chair to its own order. So one that has since been overruled is taken back.
 Orders mute(const Log& log, const PeerId& who) {
-  std::vector<Body> orders;
+  std::vector<Body> orders{Mute{who, true}};
   for (const Entry& order : log.all<Mute>()) {
     const Mute& own = *order.as<Mute>();
-    if (who == kEverybody && own.on && !is_muted(log, own.who)) orders.push_back(Mute{own.who, false});
+    if (who == kEverybody && own.on && log.is_chair(own.who) && !is_muted(log, own.who))
+      orders.push_back(Mute{own.who, false});
   }
-  orders.push_back(Mute{who, true});
   return orders;
 }
 

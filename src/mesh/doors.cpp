@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/algorithms.h"
+
 namespace tidemesh {
 namespace {
 
@@ -75,10 +77,19 @@ std::vector<Address> surest_doors(size_t count, const Directory& directory, cons
 std::vector<Address> choose_doors(size_t count, const Directory& directory, const Links& links,
                                   const Reachability& reachability, const std::vector<Address>& given) {
   std::vector<Address> doors = surest_doors(count, directory, links, reachability, given);
-  if (std::ranges::any_of(doors, is_for_the_world)) return doors;
-  if (const std::optional<Address> door = door_for_the_world(directory, links, reachability))
-    doors.insert(doors.begin(), *door);
-  doors.resize(std::min(doors.size(), count));
+  if (std::ranges::none_of(doors, is_for_the_world)) {
+    if (const std::optional<Address> door = door_for_the_world(directory, links, reachability))
+      doors.insert(doors.begin(), *door);
+    doors.resize(std::min(doors.size(), count));
+  }
+  // Many routers do not forward their own LAN's datagrams, so colleagues need the address behind that one.
+  const std::vector<Address>& own = reachability.address().local();
+  const auto is_on_lan = [](const Address& address) { return address.is_v4() && address.is_private(); };
+  const auto behind = std::ranges::find_if(own, is_on_lan);
+  const bool is_forwarded = std::ranges::any_of(
+      own, [&](const Address& each) { return is_for_the_world(each) && contains(doors, each); });
+  if (doors.size() < count && is_forwarded && behind != own.end() && !contains(doors, *behind))
+    doors.push_back(*behind);
   return doors;
 }
 

@@ -117,6 +117,18 @@ TEST_F(NatTest, InvitationsNameTheForwardedPortThoughOnlyColleaguesHaveJoined) {
   }
 }
 
+TEST_F(NatTest, InvitationsNameTheAddressOnTheLanThoughOnlyOutsidersHaveJoined) {
+  build(
+      "home_machine home 2; home_machine hotel 3; ip netns exec home-gw nft add rule inet filter prerouting "
+      "iifname wan udp dport 7400 dnat ip to 192.168.1.2; ip netns exec home-gw nft insert rule inet filter "
+      "forward udp dport 7400 accept");
+  const RunningNode host = start("home", kHost + " --advertise 11.0.0.2:7400 --advertise 192.168.1.2:7400");
+  const RunningNode hotel = start("hotel", "tidemesh join --no-port-mapping " + host.invitation());
+  ASSERT_TRUE(eventually([&] { return host.status().seen_at && host.status().links == 1; }));
+  EXPECT_THAT(Invitation::parse(host.invitation())->doors,
+              testing::IsSupersetOf({*Address::parse("11.0.0.2:7400"), *Address::parse("192.168.1.2:7400")}));
+}
+
 class PortMappingTest : public NatTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(PortMappingTest, AHostAtHomeHasItsRouterLetOthersInUntilItLeaves) {
