@@ -4,9 +4,11 @@
 
 **Cause.** While all are muted, a chair goes by its own order. `mute --all` [took back](bug-mute-all-unmutes.md) overruled orders only for those who chaired at that moment.
 
-**Fix.** It takes them back for everybody. Of two orders with one stamp, the one about everybody wins, so nobody is let speak by that.
+**Fix.** `unmute --all` also unmutes by name each who was muted by name.
 
-**Test.** `Muting.NorIfItIsAppointedWhileAllAreMuted`.
+**What failed.** At first `mute --all` took them back for everybody. A tester of that fix showed that such an order could be signed again by itself, to settle a clash with a chair whose clock was fast. It then let that person speak.
+
+**Tests.** `Muting.NorIfItIsAppointedWhileAllAreMuted`, and `Muting.EverybodyHidesNoOrderThatUnmutesAMember`.
 
 **Cost.** One more order for each mute by name that was lifted, once.
 

@@ -215,12 +215,23 @@ Orders mute(const Log& log, const PeerId& who) {
   return orders;
 }
 
+// The next order about everybody replaces this one. Those who were muted by name must not be so again then,
+// as a chair would.
+Orders unmute(const Log& log, const PeerId& who) {
+  std::vector<Body> orders{Mute{who, false}};
+  for (const Entry& order : log.all<Mute>()) {
+    const Mute& own = *order.as<Mute>();
+    if (who == kEverybody && own.on && own.who != kEverybody) orders.push_back(Mute{own.who, false});
+  }
+  return orders;
+}
+
 Orders about(const Situation& at, const Action& action, const Named& person) {
   switch (action.verb) {
     case Verb::mute:
       return mute(at.log, person.id);
     case Verb::unmute:
-      return one(Mute{person.id, false});
+      return unmute(at.log, person.id);
     case Verb::lower_hand:
       return one(LowerHand{person.id});
     case Verb::admit:

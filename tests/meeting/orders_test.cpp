@@ -47,6 +47,15 @@ TEST_F(Muting, NorIfItIsAppointedWhileAllAreMuted) {
   EXPECT_FALSE(is_muted(cy.log(), bo.id));
 }
 
+// It could be signed again by itself, and would then let that person speak.
+TEST_F(Muting, EverybodyHidesNoOrderThatUnmutesAMember) {
+  gather(ada, bo, cy);
+  order(ada, Verb::mute, bo);
+  order(ada, {.verb = Verb::unmute, .all = true});
+  order(ada, {.verb = Verb::mute, .all = true});
+  EXPECT_LT(cy.log().find({kTopic<Mute>, bo.id})->stamp, cy.log().find({kTopic<Mute>, kEverybody})->stamp);
+}
+
 using Spotlighting = Room;
 
 TEST_F(Spotlighting, LiftsAnEarlierBarOnlyWhileItLasts) {
