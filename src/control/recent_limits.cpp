@@ -34,6 +34,11 @@ double RecentLimits::lasting_rise(Limit limit) const {
   return load_ratio(at_least(limit, kKeptFor / 2), over(limit, kKeptFor, kKeptFor / 2 + kRound).max);
 }
 
+double RecentLimits::earlier_spread(Limit limit) const {
+  const RateRange range = over(limit, kKeptFor, 2 * kRound);
+  return load_ratio(range.max, range.min);
+}
+
 // A time with no sample goes by the latest.
 RateRange RecentLimits::over(Limit limit, Duration from_ago, Duration until_ago) const {
   std::optional<RateRange> range;

@@ -29,6 +29,8 @@ class RecentLimits {
   double lasting_fall(Limit limit) const;
   // And how many times more.
   double lasting_rise(Limit limit) const;
+  // How far apart its highest and its lowest were before the last two rounds.
+  double earlier_spread(Limit limit) const;
 
   // One round of reports.
   static constexpr Duration kRound = 600ms;

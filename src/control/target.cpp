@@ -98,8 +98,9 @@ void Target::update(Instant now, const RateLimit& limit) {
   // Nothing can move off this node's own uplink, so only a target at rest waits for that to pass.
   const Duration waited = shortage_must_last(now);
   const bool at_once = settles(now) || load_ratio(rate(), own) > kCollapse;
-  const Rate shared = at_once ? std::min(shared_limit(waited), own) : shared_limit(waited);
-  const bool overloaded = is_overloaded(now, shared);
+  const Rate of_own = at_once ? own : own_limit(waited);
+  const Rate shared = std::min(shared_limit(waited), of_own);
+  const bool overloaded = is_overloaded(now, shared, of_own);
   if (has_stepped_up() || now - overloaded_at_ < kDipPasses) stepped_at_ = now;
   const bool room = !overloaded && has_room(now);
   const bool leaps = room && !follows(now);
@@ -124,9 +125,12 @@ void Target::update(Instant now, const RateLimit& limit) {
 }
 
 // The mesh's chores come in bursts, each of which takes a thin uplink for most of a round.
+Rate Target::own_limit(Duration lasted) const {
+  return limits_.at_most(&Sample::own, std::max(lasted, kRound));
+}
+
 Rate Target::shared_limit(Duration lasted) const {
-  return std::min(limits_.at_most(&Sample::typical, lasted),
-                  limits_.at_most(&Sample::own, std::max(lasted, kRound)));
+  return std::min(limits_.at_most(&Sample::typical, lasted), own_limit(lasted));
 }
 
 // Under a rate at rest, the limit dips whenever a gateway's load moves, and a mild dip must outlast that.
@@ -138,11 +142,15 @@ Duration Target::shortage_must_last(Instant now) const {
   return settles(now) || near_ceiling() ? kRound : kTimeToMove;
 }
 
-bool Target::is_overloaded(Instant now, Rate shared) const {
+bool Target::is_overloaded(Instant now, Rate shared, Rate own) const {
   const bool fell = limits_.step_up(&Sample::typical) < 1 / kBandAtCeiling;
   const Rate of_the_few = limits_.at_most(&Sample::worst, kTimeToMove);
-  return load_ratio(rate(), shared) >
-             ((at_ceiling() && settles(now)) || (near_ceiling() && fell) ? kBandAtCeiling : kBand) ||
+  const bool narrow = (at_ceiling() && settles(now)) || (near_ceiling() && fell);
+  // A limit that comes and goes by more than the narrow band also dips below it for no cause, but not for
+  // long.
+  const bool may_pass = limits_.earlier_spread(&Sample::typical) > kBandAtCeiling;
+  const Rate mild = may_pass ? std::min(limits_.at_most(&Sample::typical, kTimeToMove), own) : shared;
+  return load_ratio(rate(), shared) > kBand || (narrow && load_ratio(rate(), mild) > kBandAtCeiling) ||
          load_ratio(rate(), of_the_few) > (at_ceiling() ? kBandForTheFewAtCeiling : kBandForTheFew);
 }
 

@@ -42,9 +42,10 @@ class Target {
   bool follows(Instant now) const { return now < follows_until_; }
 
   Duration shortage_must_last(Instant now) const;
+  Rate own_limit(Duration lasted) const;
   // What has limited most viewers, or this node's own uplink, for that long.
   Rate shared_limit(Duration lasted) const;
-  bool is_overloaded(Instant now, Rate shared) const;
+  bool is_overloaded(Instant now, Rate shared, Rate own) const;
   Duration room_must_last(Instant now) const;
   bool has_stepped_up() const;
   bool has_room(Instant now) const;

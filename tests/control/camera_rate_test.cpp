@@ -177,6 +177,16 @@ TEST_F(Camera, StaysAtItsCeilingUnderALimitThatHoversJustBelowIt) {
   }
 }
 
+// The viewer in the middle is now behind one gateway, and now behind another.
+TEST_F(Camera, StaysAtItsCeilingThroughTheDipsOfALimitThatComesAndGoes) {
+  run(2s, std::nullopt);
+  for (int dip = 0; dip < 8; ++dip) {
+    for (const double limit : {440, 390, 430, 385}) EXPECT_THAT(run(600ms, kbps(limit)), ElementsAre());
+    EXPECT_THAT(run(1200ms, kbps(355)), ElementsAre());
+  }
+  EXPECT_NEAR(run(1s, kbps(320)).back(), 320, 3);
+}
+
 TEST_F(Camera, JustUnderItsCeilingAnswersAMildFallAsOneAtItDoes) {
   run(1s, kbps(300));
   run(20s, kbps(392));

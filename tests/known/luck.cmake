@@ -11,9 +11,9 @@ known_bug(quick/many-bottlenecks sometimes
   ${sim} scenarios/quick/many-bottlenecks.toml)
 known_bug(quick/gallery sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!download_kbps[^\n]* was 33[0-4])).*MISSED download_kbps"
   ${sim} scenarios/quick/gallery.toml)
-# It asks for 380 kbit/s. Since targets rest, a camera that is cut to 360 or 370 stays there.
-known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*(BROKEN promise 3|MISSED rate_kbps)"
-  --least on_time=0.975 --least rate_kbps=340 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
+# Regions of seven, with all their upload spent on parity.
+known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*BROKEN promise 3"
+  --least on_time=0.975 --least rate_kbps=380 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
 # Whatever else these four ask must still hold.
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
 known_bug(late-encoder sometimes "(?s)^(?!.*(promise [12]|over cap))(?!.*only [0-8]?[0-9]\\.)(?!.*40s, policed).*(promise [34]|spread)"
