@@ -94,6 +94,7 @@ bool LastMile::may_be_overflowing(DelaySample::Direction direction) const {
 
 void LastMile::add_arrival(Instant arrived, size_t bytes) {
   busy_.add(arrived, bytes);
+  use_.add(arrived, bytes);
   junk_share_ -= junk_share_ / kJunkMemory;
 }
 

@@ -4,6 +4,7 @@
 
 #include "mesh/busy_period.h"
 #include "mesh/downlink_strain.h"
+#include "mesh/downlink_use.h"
 #include "mesh/hidden_queue.h"
 #include "mesh/peer.h"
 
@@ -48,6 +49,7 @@ class LastMile {
   HiddenQueue& hidden_queue() { return hidden_queue_; }
   const HiddenQueue& hidden_queue() const { return hidden_queue_; }
   Duration downlink_busy_for(Instant now) const { return busy_.length(now); }
+  const DownlinkUse& downlink_use() const { return use_; }
   Duration downlink_strain() const { return strain_.usual(); }
 
   void add_loss(DelaySample::Direction direction, const LossTally& tally);
@@ -74,6 +76,7 @@ class LastMile {
   HiddenQueue hidden_queue_;
   BusyPeriod busy_;
   DownlinkStrain strain_;
+  DownlinkUse use_;
   float junk_share_ = 0;
   std::array<Queue, 2> ways_;
   std::deque<DelaySample> samples_;

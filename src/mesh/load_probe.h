@@ -127,6 +127,8 @@ class LoadProbe {
   void conclude_overrun(Instant now, Direction direction, Lighter lighter);
   bool is_only_peer(Peer peer) const;
   bool wants_second_opinion(Instant now, Direction direction) const;
+  std::optional<Rate> crowded_line(Instant now, Direction direction, Peer peer) const;
+  Duration telling_rise(Instant now, Direction direction, Peer peer, Rate load) const;
   void begin_if_wanted(Instant now, Direction direction);
   void begin(Instant now, Direction direction);
   void finish(Instant now, Direction direction);

@@ -217,6 +217,34 @@ camera = [{ who = { group = "cable", count = 1 } }]
   EXPECT_EQ(trial.figures["served_pairs"], 1);
 }
 
+// Nine cameras take most of each line, and leave about as much as a lighter load would need.
+Trial crowded_downlinks(std::string_view viewers, std::string_view events) {
+  return try_scenario(fmt::format(R"(
+duration_s = 24
+warmup_s = 13
+network = {{ regions = ["a"], rtt_ms = [[2]], loss = 0, jitter_ms = 2 }}
+group = [
+  {{ name = "cable", count = 9, up_kbps = 50000, down_kbps = 100000, access_ms = 2, nat = "none", watch = 0 }},
+  {{ name = "slow", count = 10, up_kbps = 2000, down_kbps = [6500, 8500], nat = "cone", start_s = [6, 7], {} }},
+]
+camera = [{{ who = {{ group = "cable", count = 9 }}, trace = "mixed", talking = 4 }}]
+{}
+)",
+                                  viewers, events));
+}
+
+TEST(StandingQueues, NorToADownlinkThatTheCallCrowds) {
+  const Trial trial = crowded_downlinks("access_ms = [66, 70]", "");
+  expect_nothing_late(trial);
+  EXPECT_GE(trial.figures["on_time"], 0.99);
+}
+
+TEST(StandingQueues, MakeNothingLateOnSuchADownlink) {
+  expect_nothing_late(crowded_downlinks(
+      "access_ms = 5, buffer_ms = [60, 400], wall_error_ms = [-3600000, 3600000]",
+      R"(event = [{ at_s = 0, do = "bulk", direction = "down", who = { group = "slow" } }])"));
+}
+
 // Only two can put up a load, and everybody wants one at once.
 TEST(StandingQueues, NorToThoseWhoWaitForTheirProbe) {
   const Trial trial = try_scenario(R"(
