@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/flat_map.h"
-#include "base/ramp.h"
 #include "base/random.h"
 #include "base/tuning.h"
+#include "control/downlink_room.h"
 #include "estimate/failure_detector.h"
 #include "mesh/mesh.h"
 #include "route/messages.h"
@@ -42,11 +42,6 @@ struct RouteContext {
   static constexpr double kMsPerLoss = 400;
   static constexpr float kLossNoiseFactor = 1.5f;
   static constexpr float kLossNoise = 0.01f;
-  // Parity counts for less as the queue on the downlink grows from one of these to the other, down to the
-  // third.
-  static constexpr Duration kStrainFrom = 3ms;
-  static constexpr Duration kStrainTo = 7ms;
-  static constexpr double kLeastRoom = 0.004;
 
   Mesh& mesh;
   Counters& counters;
@@ -110,12 +105,20 @@ struct RouteContext {
     return total;
   }
 
+  DownlinkRoom downlink_room() const { return DownlinkRoom{mesh.downlink_strain()}; }
   // Parity and mixes that fill a downlink or a processor make frames late, which calls for more of them. So
   // they count for only this much, from 0 to 1.
-  double parity_room(const StreamRoute& stream) const {
-    const double downlink = ramp(to_ms(mesh.downlink_strain()), to_ms(kStrainTo), to_ms(kStrainFrom));
-    const double room = is_picture(stream.id) ? std::min(downlink, 1 - cpu_pressure) : 1;
-    return std::max(room * room, kLeastRoom);
+  double share_of_worth(double downlink = 1) const {
+    const double room = std::min(downlink, 1 - cpu_pressure);
+    return std::max(room * room, DownlinkRoom::kLeast);
+  }
+  // The mean loss weight of those who depend on this node, as far as it has room for their parity. Speech
+  // keeps its usual share.
+  double weight_for_parity(const StreamRoute& stream) const {
+    const double weight = stream.total_loss_weight() / std::max<double>(stream.dependents(), 1);
+    const double most = downlink_room().most_loss_weight();
+    return is_picture(stream.id) ? std::min(weight * share_of_worth(), most)
+                                 : std::min(weight, std::max(most, 1.0));
   }
 
   // Call a few times a second.

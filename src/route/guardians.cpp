@@ -91,7 +91,8 @@ double Guardians::worth_of_mixes(const StreamRoute& stream) const {
   const Harm without = redundancy.harm_of_shortfall(recourse);
   recourse.mixes_within = 2 * kGuardianLag;
   return (without - redundancy.harm_of_shortfall(recourse)) * stream.loss_weight *
-         context_.parity_room(stream) / std::max<double>(upstream.feed.symbol_price, symbol_price(0, 1));
+         context_.share_of_worth(context_.downlink_room().for_mixes()) /
+         std::max<double>(upstream.feed.symbol_price, symbol_price(0, 1));
 }
 
 bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
@@ -152,7 +153,8 @@ Duration Guardians::mix_interval() const {
   block.persistence /= block.symbols;
   // Too few mixes leave every loss in the window unsolved.
   const size_t mixes = repair_symbols(block, worth / block.symbols * (1 + losses) * kLastChance);
-  return window / std::max<int64_t>(static_cast<int64_t>(mixes), 1);
+  const double most = block.symbols * context_.downlink_room().most_mixes_per_symbol();
+  return from_ms(to_ms(window) / std::max(std::min(static_cast<double>(mixes), most), 1.0));
 }
 
 void Guardians::dismiss_the_useless(Instant now) {

@@ -223,8 +223,7 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
       .clock_doubt = stream.uncertainty,
       .guarded_within = stream.guarded_within,
       .to_wards = stream.to_wards,
-      .loss_weight = static_cast<float>(stream.total_loss_weight() * context_.parity_room(stream) /
-                                        std::max<int>(stream.dependents(), 1)),
+      .loss_weight = static_cast<float>(context_.weight_for_parity(stream)),
       .layers = stream.layers_needed(),
       .resume_at = resume_at(now, stream),
       .limit = static_cast<float>(upstream.live() || !stream.feeding() ? 0 : upstream.limit),
