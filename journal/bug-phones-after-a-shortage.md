@@ -15,6 +15,11 @@
 **What is still open.** Public members, who alone can serve phones, stay past their goal for over 5 s. Viewers flee their gateways in the first second, links double, and the mesh then takes up to a quarter of a public uplink.
 So the margin is a few frames either way. With the rule as it stands, `known.rate-swing-onset` has no phone short, but one member of the `slow` group at 97.6% of its video and 96.5% of its speech, and the whole scenario has not been played.
 
+**Traced since.** A phone's senders are all public, and all shrink together. It took their queues for one on its own downlink: 23 of 30 shed all but five to eight of their cameras for 2 s, and then came back at once to uplinks
+that others had filled. Now a downlink that does not hand its datagrams over back to back waits 0.8 s more before it is taken to be short, unless colleagues share it or it has just been short (`EveryLinkQueues.*`).
+In one run of `rate-swing-onset` with each rule, that took the breaches from five to two, the worst from 97.0 to 97.8%, and the longest freeze from 4.1 to 2.6 s. So it still fails. The phones that miss are behind five public members of one region, whose
+load stays at about 1, and whose symbols cost 100 to 500. A line that is short behind a transfer, or that delivers in bursts, now sheds 0.8 s later.
+
 **Cost.** More parity goes to phones that are missing frames.
 
 **Tried.** Forgetting alone left three phones short, the worst at 97.3%. Giving every viewer the joint weight mended them, but in a small meeting with late encoders all bid at once, and 5 seeds of 8 broke promise 3, for 1.

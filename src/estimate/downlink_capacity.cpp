@@ -11,6 +11,9 @@ namespace {
 // Key frames queue on any narrow line, but not this deep for this long. Subscriptions take a while to end.
 constexpr LineEstimator::Config kDownlink{DelaySample::Direction::in, 30ms, 500ms, 500ms};
 constexpr Rate kAmple = Rate::from_kbps(1e7);
+constexpr Duration kPlainlyFull = 30ms;
+// By then a sender has seen its own queue, and emptied it.
+constexpr Duration kSendersDrainIn = 800ms;
 
 // The share falls each time that it proves too much.
 constexpr double kUsualShare = 0.75;
@@ -40,7 +43,13 @@ std::optional<Duration> DownlinkCapacity::cross_traffic(Instant now) const {
 
 void DownlinkCapacity::update(Instant now) {
   const bool was_short = line_.is_measured(), was_draining = line_.is_draining();
-  if (line_.update(now, kAmple) == LineEstimator::Event::cut) {
+  const LineEstimator::Event event = line_.update(now, may_be_the_senders(now) ? Rate{} : kAmple);
+  if (event == LineEstimator::Event::excused) {
+    congested_since_ = std::min(congested_since_, now);
+    congested_at_ = now;
+  }
+  if (now > congested_at_ + kProbation) congested_since_ = kNever;
+  if (event == LineEstimator::Event::cut) {
     on_cut(now, was_short);
     others_at_cut_ = others_;
     if (!was_draining) lasting_share_ = share_;
@@ -53,6 +62,13 @@ void DownlinkCapacity::update(Instant now) {
     look_for_room(now);
   }
   updated_at_ = now;
+}
+
+// When all who send to this node are overloaded at once, their queues look like one here. But a line that
+// this node fills hands its datagrams over back to back, unless colleagues share it.
+bool DownlinkCapacity::may_be_the_senders(Instant now) const {
+  const bool suspect = line_.is_measured() || now < lifted_at_ + kProbation || others_ > Rate{};
+  return !suspect && busy_.length(now) < kPlainlyFull && now - kSendersDrainIn < congested_since_;
 }
 
 // The estimate is of what they leave. They fill the line while they have yet to find each other, and then

@@ -2,6 +2,7 @@
 
 #include "estimate/bucket_trial.h"
 #include "estimate/line_estimator.h"
+#include "mesh/busy_period.h"
 
 namespace tidemesh {
 
@@ -18,7 +19,10 @@ class DownlinkCapacity {
   DownlinkCapacity();
 
   // Every datagram as it arrives, counted as an IP packet.
-  void on_received(Instant arrived, size_t bytes) { line_.on_datagram(arrived, bytes); }
+  void on_received(Instant arrived, size_t bytes) {
+    line_.on_datagram(arrived, bytes);
+    busy_.add(arrived, bytes - std::min(bytes, kIpv4UdpBytes));
+  }
   // Samples of both directions.
   void on_sample(const DelaySample& sample) {
     line_.on_sample(sample);
@@ -38,12 +42,16 @@ class DownlinkCapacity {
   std::optional<Duration> cross_traffic(Instant now) const;
 
  private:
+  bool may_be_the_senders(Instant now) const;
   void on_cut(Instant now, bool was_short);
   void follow_others();
   void look_for_room(Instant now);
   bool has_surged_twice(Instant now);
 
   LineEstimator line_;
+  BusyPeriod busy_;
+  Instant congested_since_ = kNever;
+  Instant congested_at_ = kLongAgo;
   double share_ = 0;  // of the line that is allowed
   double lasting_share_ = 0;
   Instant updated_at_ = kLongAgo;

@@ -149,7 +149,7 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
   const bool expected =
       reading.from < backlog_until_ && reading.queued < backlog_ + limit(reading) && loss == 0;
   if (reading.growth < kFalling || expected) return Event::none;
-  if (delivered(now, reading, loss) > most) return Event::none;
+  if (delivered(now, reading, loss) > most) return Event::excused;
   // A longer path delays both directions alike, which two queues seldom do.
   const std::optional<QueueReading> back = loss == 0 ? reverse_.read(now) : std::nullopt;
   const Duration delay = base_ + reading.queued;

@@ -29,7 +29,7 @@ class LineEstimator {
     Duration span;         // nor is one that stands for less than this
     Duration response;     // how long the load takes to follow the estimate
   };
-  enum class Event : uint8_t { none, cut };
+  enum class Event : uint8_t { none, cut, excused };  // excused: congested, but with more than `most`
 
   // `assumed` stands until something is measured.
   LineEstimator(const Config& config, Rate assumed) : config_(config), belief_{assumed} {}
