@@ -39,6 +39,7 @@ Later mends dealt the runs again. These then missed as they stood, and were mark
 A second reader checked those marks. No scenario's limits, workload or seed had changed. But:
 - `nasty/worldwide` is really worse, and not only unlucky. In four shaken runs ab823ef kept 388 to 400 kbit/s, 703b46f 362 to 400, and 1468045 361 to 388. In the run that was traced, one camera of 29 was cut to 363 and stayed there,
   as [a target at rest](bug-restless-target.md) does. The worst pair plays 81 to 88%, where it played 78 to 83%.
+  That is [mended](bug-cut-for-a-dip.md), and its floor is 380 again. So are the [slow viewers](bug-slow-viewer.md) of `slow-tail`, but not its [slowed relays](bug-slowed-relay-freezes.md).
 - `limits/own-queue` had been given a shake in place of its own run. Now both are played.
 - Five marks had no bound on how badly they may miss, and `limits/quick-restarts` no floor. They have now.
 - Two marks hid what the README did not say: the unsteady rates of `limits/jittery-policer`, and the starved pairs of `limits/quick-restarts`, which ab823ef had too.
