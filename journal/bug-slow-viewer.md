@@ -13,7 +13,7 @@
 **Tried.** No spares with answers to lone viewers. By itself that mended two seeds of six. On top of the fix it mended all six, but `call-200` missed four to five times as many frames.
 Going by the downlink's usual strain, for spares, second opinions or the time to ask, mended none: that figure rises too slowly.
 
-**What that left.** Two seeds of eleven had a viewer that plays 94 and 97% of a camera (`known.slow-viewer`). On seed 1 of `slow-tail` no pair starves, and every expectation is met,
+**What that left.** Two seeds of eleven had a viewer that plays 94 and 97% of a camera. On seed 1 of `slow-tail` no pair starves, and every expectation is met,
 but one phone plays 97.96% in the 2 s after a grace, which breaks promise 3. On seed 2 one slow viewer plays 75% of one camera and 97.7% of another.
 
 **Traced since.** Such a viewer has no time to ask, so only parity and mixes can help, and its downlink's strain of 7 ms shuts nearly all of them off. When the strain eases they come back all at once,
@@ -42,7 +42,7 @@ The test is `outages/crowded-downlinks`: twelve such viewers with 8 to 9.5 Mbit/
 | **all three** | 0.23% | 0 of 7 |
 | and mixes count for more under strain (not kept) | 0.24% | 0 of 7 |
 
-The constants were chosen on those seeds. On seed 1 of `slow-tail` no slow viewer or phone then broke promise 3, or was among the five slowest receivers, though [a slowed relay](bug-slowed-relay-freezes.md) did. Its other seeds have not been played since.
+The constants were chosen on those seeds. `outages/slow-viewer` now holds on seeds 1 and 11, with no pair under 98.2%, and both are ordinary tests. On seed 1 of `slow-tail` no slow viewer or phone then broke promise 3, or was among the five slowest receivers, though [a slowed relay](bug-slowed-relay-freezes.md) did. Its other seeds have not been played since.
 The first 26 s of the daily call serve every pair. The cost is some more parity and mixes on a downlink whose usual queue is 6 to 16 ms.
 
 **Tried against the first fix.** Six viewers on Wi-Fi that stalls for up to 70 ms twice a second, with 3% loss, on four seeds: 99.992 to 99.997% was played with the rule,

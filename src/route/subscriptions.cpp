@@ -210,28 +210,27 @@ void Subscriptions::subscribe(Instant now, const StreamRoute& stream, Upstream& 
   upstream.asked_at = now;
   upstream.told_of_rate = stream.bearable;
   upstream.told_of_asking |= stream.last_ask > Duration{};
-  Subscribe terms{
-      .stream = stream.id,
-      .trunk = upstream.trunk,
-      .cut_off = upstream.trunk && stream.cut_off,
-      .bridge = stream.bridged_here(),
-      .dependents = stream.dependents(),
-      .onward =
-          onward(stream, context_.deadline - SourceClock::kUsualMargin - context_.length_through(upstream)),
-      .first_ask = stream.first_ask,
-      .last_ask = stream.last_ask,
-      .clock_doubt = stream.uncertainty,
-      .guarded_within = stream.guarded_within,
-      .to_wards = stream.to_wards,
-      .loss_weight = static_cast<float>(context_.weight_for_parity(stream)),
-      .layers = stream.layers_needed(),
-      .resume_at = resume_at(now, stream),
-      .limit = static_cast<float>(upstream.live() || !stream.feeding() ? 0 : upstream.limit),
-      .trunk_rate = stream.own_trunk_rate.value_or(Rate{}),
-      .typical_rate = stream.typical_rate.value_or(Rate{}),
-      .reports = stream.reports,
-      .quotes = stream.quotes_to_pass_up,
-      .persistence = context_.mesh.link(upstream.peer).persistence_in};
+  Subscribe terms{.stream = stream.id,
+                  .trunk = upstream.trunk,
+                  .cut_off = upstream.trunk && stream.cut_off,
+                  .bridge = stream.bridged_here(),
+                  .dependents = stream.dependents(),
+                  .onward = onward(stream, context_.deadline - SourceClock::kUsualMargin -
+                                               context_.length_through(upstream)),
+                  .first_ask = stream.first_ask,
+                  .last_ask = stream.last_ask,
+                  .clock_doubt = stream.uncertainty,
+                  .guarded_within = stream.guarded_within,
+                  .to_wards = stream.to_wards,
+                  .loss_weight = static_cast<float>(context_.weight_for_parity(stream)),
+                  .layers = stream.layers_needed(),
+                  .resume_at = resume_at(now, stream),
+                  .limit = static_cast<float>(upstream.live() || !stream.feeding() ? 0 : upstream.limit),
+                  .trunk_rate = stream.own_trunk_rate.value_or(Rate{}),
+                  .typical_rate = stream.typical_rate.value_or(Rate{}),
+                  .reports = stream.reports,
+                  .quotes = stream.quotes_to_pass_up,
+                  .persistence = context_.mesh.link(upstream.peer).persistence_in};
   if (!context_.subscribes_by_key) return context_.send(upstream.peer, std::move(terms));
   const PeerId& signer = stream.guest ? *stream.guest : context_.mesh.member(*stream.source).id;
   context_.send(upstream.peer, SubscribeByKey{std::move(terms), signer});

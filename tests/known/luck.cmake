@@ -1,11 +1,8 @@
 # Calls that sit on their limits, so that any change to the nodes decides afresh whether they pass: see journal/bug-lucky-runs.md.
 
-# Only promise 3 is broken, and nothing plays under 90%.
-set(narrow_miss "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MISSED).*BROKEN promise 3")
 set(sim $<TARGET_FILE:tidemesh-lab> sim --threads 1)
 
 # These miss as they stand.
-known_bug(outages/slow-viewer sometimes ${narrow_miss} ${sim} scenarios/outages/slow-viewer.toml)
 known_bug(quick/many-bottlenecks sometimes
   "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MISSED (?!settle_s[^\n]* was [0-9][.,])).*(BROKEN promise 3|MISSED settle_s)"
   ${sim} scenarios/quick/many-bottlenecks.toml)

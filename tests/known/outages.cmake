@@ -1,5 +1,3 @@
-known_bug(slow-viewer sometimes "BROKEN promise 3, starved pair[^\n]* slow-"
-  $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/slow-viewer.toml --seed 11 --threads 1)
 known_bug(outages/starved-bucket sometimes "(?s)^(?!.*BROKEN promise [124]).*starved pair[^\n]* one-0 began"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/outages/starved-bucket.toml --threads 1)
 known_bug(outages/bucket-stays-short sometimes "(?s)^(?!.*BROKEN promise [123]).*over cap: at 5"
