@@ -14,6 +14,13 @@ Now whoever has a link to an outsider tells it of a suspicion about itself, and 
 
 **Cost.** An outsider's node meets three members at first, where it met one or two. Members that come back from a cut link to it too, as they did before: after eight of ten had been cut off in turn, it had met 5 to 9 of them, where it met 5 to 7.
 Each link costs 1 kbit/s. A member seeks no more of them than take a twentieth of its upload, or 32 if that is more, so in a larger crowd some still depend on their door.
-So does somebody whose door goes in their first seconds, or who is behind a symmetric NAT when no other member is open. They need a fresh link.
+
+**Two more.** Behind symmetric NATs seven of eight were stranded although another member was open. With one link a node cannot tell its NAT, so its keepers were members behind firewalls, who could never reach it.
+Now the two open members before it keep it too, until it knows (`AlsoFromBehindSymmetricNatsIfOneOtherMemberIsOpen`). It may so meet up to five members at first.
+And keepers looked for outsiders only every 2 s, so a door had to last for up to 4 s. They now look twice a second (`AlsoIfItGoesSoonAfterTheyCame`).
+
+**Still open** (`known.door-goes-at-once`). The door must last for about 2 s: a newcomer is shown to others only once it has found its neighbours, and an outsider searches for 1.5 s in vain.
+Ending that search when it is turned away was not tried: a member with an old disk is turned away for a moment too, and would then choose its routes blind. No design closes the gap altogether.
+Nor can anybody reach one behind a symmetric NAT when no other member is open. They need a fresh link.
 
 **Found by** a tester of the meeting's record, with real processes. The sibling was found by its fixer, while reading the code.

@@ -42,9 +42,9 @@ void Vigil::handle_timeout(Instant now) {
   watch_successors(now);
   watch_predecessor(now);
   watch_missed(now);
+  keep_outsiders(now);
   if (now < sweep_at_) return;
   sweep_at_ = now + kSweepEvery;
-  keep_outsiders(now);
   sweep(now);
 }
 
@@ -128,10 +128,14 @@ void Vigil::keep_outsiders(Instant now) {
       std::max(kOutsidersAlwaysKept, static_cast<size_t>(self_.member().strength / kUploadForAnOutsider));
   for (size_t place = 0; place < outsiders.size() && room > 0; ++place) {
     const Peer peer = outsiders[place];
+    // With one link it cannot tell what it is behind, so two keep it who could reach it in any case.
+    const Reach reach_of_peer =
+        directory_.reach(peer) == Reach::unknown && self_.member().reach == Reach::open
+            ? Reach::symmetric
+            : directory_.reach(peer);
     const auto able = [&](const std::map<Reach, size_t>& counts) {
       size_t sum = 0;
-      for (const auto& [reach, count] : counts)
-        sum += reaches_allow_link(reach, directory_.reach(peer)) ? count : 0;
+      for (const auto& [reach, count] : counts) sum += reaches_allow_link(reach, reach_of_peer) ? count : 0;
       return sum;
     };
     if (dialer_.could_link(peer)) {

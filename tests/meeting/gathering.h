@@ -30,9 +30,14 @@ class Gathering : public testing::Test {
     const Machine* out_of_reach = nullptr;
     const Machine* only_door = nullptr;  // otherwise its link names all others
     bool firewalled = false;             // it hears only those that it has sent to
+    bool symmetric = false;              // and shows each of them another port
     std::set<Address> sent_to;
 
     Address address() const { return Address::v4(0xc6120001u + number, 7400); }
+    Address address_for(const Machine& other) const {
+      return symmetric ? Address::v4(0xc6120001u + number, static_cast<uint16_t>(9000 + other.number))
+                       : address();
+    }
     PeerId id() const { return Identity{Seed{number, 1}}.id(); }
     Meeting* operator->() { return &run->meeting; }
   };
@@ -66,10 +71,10 @@ class Gathering : public testing::Test {
     for (const Instant end = now + time; now < end; now += 5ms) {
       for (auto& [from, datagram] : std::exchange(in_flight_, {})) {
         for (Machine& to : machines) {
-          if (to.address() != datagram.to || !to.run || to.asleep || to.side != from->side) continue;
+          if (to.address_for(*from) != datagram.to || !to.run || to.asleep || to.side != from->side) continue;
           if (to.out_of_reach == from || from->out_of_reach == &to) continue;
-          if (to.firewalled && !to.sent_to.contains(from->address())) continue;
-          to.run->mesh.handle_datagram(now, now, from->address(),
+          if (to.firewalled && !to.sent_to.contains(from->address_for(to))) continue;
+          to.run->mesh.handle_datagram(now, now, from->address_for(to),
                                        MutableBytes{datagram.bytes}.first(datagram.size));
           while (to.mute && to.run->mesh.poll_letter()) {
           }

@@ -10,17 +10,38 @@ class WaitingBehindFirewalls : public Gathering {
  protected:
   static constexpr size_t kMembers = 10;
 
-  void gather(size_t door) {
+  void open_waiting_room() {
     while (machines.size() < kMembers) add();
     ASSERT_TRUE(act(machines[0], {.verb = Verb::appoint, .who = machines[1].id().to_string()}));
     ASSERT_TRUE(act(machines[0], {.verb = Verb::door, .door = DoorMode::waiting_room}));
+  }
+
+  void come(size_t door, Duration apart, bool symmetric = false) {
     while (machines.size() < kMembers + 8) {
       Machine& waiter = machines.emplace_back(static_cast<uint8_t>(machines.size()));
       waiter.only_door = &machines[door];
       waiter.firewalled = true;
+      waiter.symmetric = symmetric;
       start(waiter);
-      run_for(500ms);
+      run_for(apart);
     }
+  }
+
+  // Only the first few are open.
+  void gather_members_behind_firewalls(size_t open) {
+    while (machines.size() < kMembers) {
+      Machine& member = machines.emplace_back(static_cast<uint8_t>(machines.size()));
+      member.firewalled = machines.size() > open;
+      if (machines.size() > 1) member.only_door = &machines[0];
+      start(member);
+      run_for(3s);
+    }
+    run_for(30s);
+  }
+
+  void gather(size_t door) {
+    open_waiting_room();
+    come(door, 500ms);
     run_for(5s);
   }
 
@@ -28,11 +49,26 @@ class WaitingBehindFirewalls : public Gathering {
     return {machines.begin() + kMembers, machines.end()};
   }
 
-  void expect_all_come_in() {
+  void expect_all_come_in(Duration within = 15s) {
     EXPECT_EQ(machines[1].run->mesh.outsiders().size(), waiters().size());
     ASSERT_TRUE(act(machines[1], {.verb = Verb::admit, .all = true}));
-    run_for(15s);  // these lines are unmeasured, so orders go at the least pace
+    run_for(within);  // these lines are unmeasured, so orders go at the least pace
     for (Machine& waiter : waiters()) EXPECT_EQ(waiter->standing(now), Standing::admitted) << +waiter.number;
+  }
+
+  // At whatever point of the members' rounds they come.
+  void lose_the_door_after(Duration time) {
+    for (Duration phase = 0ms; phase < 2s; phase += 250ms) {
+      SCOPED_TRACE(to_ms(phase));
+      machines.clear();
+      open_waiting_room();
+      run_for(phase);
+      come(0, 0ms);
+      run_for(time);
+      machines[0].run.reset();
+      run_for(30s);
+      expect_all_come_in();
+    }
   }
 };
 
@@ -58,6 +94,20 @@ TEST_F(WaitingBehindFirewalls, AlsoIfAllOtherMembersGoOneAfterAnother) {
     run_for(20s);
   }
   expect_all_come_in();
+}
+
+TEST_F(WaitingBehindFirewalls, AlsoIfItGoesSoonAfterTheyCame) { lose_the_door_after(2500ms); }
+
+TEST_F(WaitingBehindFirewalls, DISABLED_AlsoIfItGoesASecondAfterTheyCame) { lose_the_door_after(1s); }
+
+TEST_F(WaitingBehindFirewalls, AlsoFromBehindSymmetricNatsIfOneOtherMemberIsOpen) {
+  gather_members_behind_firewalls(2);
+  open_waiting_room();
+  come(0, 500ms, true);
+  run_for(5s);
+  machines[0].run.reset();
+  run_for(1min);
+  expect_all_come_in(40s);  // all eight get their orders from that one
 }
 
 // Such a member suspects those whom it watches, and they get no gossip.
