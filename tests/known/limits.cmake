@@ -23,7 +23,9 @@ endfunction()
 foreach(scenario full-source rationed charge starved drowned-in-parity)
   known_breach(limits/${scenario} "3, starved" --threads 1)
 endforeach()
-known_breach(limits/blackout "3, slow recovery: at 14.3" --threads 1)
+# Its graces end at 14.3 and 15.3 s, so the misses must begin just after the restart.
+set(floors_limits/blackout on_time=0.97 worst_pair=0.8 rate_kbps=300)
+known_breach(limits/blackout "3, (slow recovery|starved pair): at 1[45]\\." --threads 1)
 
 # At full size, and so only where there are the cores for it.
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
