@@ -22,6 +22,8 @@ constexpr Duration kTimeToMoveAll = 12000ms;
 constexpr Duration kPlanLasts = 1500ms;
 // Reports show the effect of a move by then.
 constexpr Duration kLeastStay = 900ms;
+// By then a stream's age is that of its new path.
+constexpr Duration kAgeSettles = 1s;
 // Between a typical frame and a slow one. A path's cost allows for this much.
 constexpr Duration kUsualScatter = 10ms;
 // A newcomer's. Trunks are seldom given up, and those that were opened for it tripled a call's number for
@@ -40,6 +42,14 @@ Duration time_in_hand(Instant now, const StreamRoute& stream, const Move& move) 
 // Of the subscriber in the middle.
 Duration typical_onward(const StreamRoute& stream) {
   return stream.subscribers.empty() ? Duration{} : stream.subscribers[stream.subscribers.size() / 2].hop;
+}
+
+// A quote leaves out what slow relays and jitter add, which can be as much again. So a viewer that is missing
+// frames goes by when they really come. Any other would only trade one flattering quote for the next.
+Duration arrival_if_missed(Instant now, const StreamRoute& stream, Duration deadline) {
+  const bool missed =
+      now - stream.upstream->live_since > kAgeSettles && stream.overdue + stream.uncertainty > deadline;
+  return missed ? stream.age + typical_onward(stream) : Duration{};
 }
 
 double copies_of(const StreamRoute& stream, const Move& move) {
@@ -154,6 +164,7 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
   const Upstream& upstream = *stream.upstream;
   Comparison paths{path_of(stream, {upstream.peer, upstream.feed.quote, upstream.trunk}),
                    path_of(stream, move)};
+  paths.present.arrival = std::max(paths.present.arrival, arrival_if_missed(now, stream, context_.deadline));
   const Duration needed = time_in_hand(now, stream, move);
   if (std::min(paths.present.arrival, paths.other.arrival) + needed <
       context_.deadline - SourceClock::kUsualMargin) {

@@ -43,6 +43,8 @@ constexpr FrameNumber kLeastAhead = 4;
 constexpr Duration kAvoidedFor = 30s;
 // Time to find another upstream. If there is none, this one is better than nothing.
 constexpr Duration kDisbelievedFor = 1500ms;
+// By then a stream's age is that of its new way, whether frames come or not.
+constexpr Duration kAgeKnownAfter = 1500ms;
 // Liars can get an honest gateway accused, and must not leave this node with none to turn to.
 constexpr size_t kMostWithholders = 4;
 
@@ -108,6 +110,7 @@ void SecondOpinions::review(Instant now) {
       upstream.excused_since = now;
     // It may be a lie, so saying it again soon gains no more time.
     if (upstream.feed.crossed && now > upstream.claimed_cut_at + kAvoidedFor) upstream.claimed_cut_at = now;
+    relent_if_no_better_off(now, stream);
     const Lack lack = lack_of(now, stream);
     if (lack == Lack::none) {
       upstream.inquiry = {};
@@ -120,9 +123,9 @@ void SecondOpinions::review(Instant now) {
     const auto others_above = std::max<int64_t>(std::ssize(upstream.feed.path) - 1, 0);
     if (now - context_.deadline * (1 + 2 * others_above) > inquiry.belied_at) {
       accuse(now, stream);
-      leave(now, stream);
+      leave(now, stream, lack);
     } else if (upstream.live() && !upstream.trunk && context_.has_withheld(upstream.peer)) {
-      leave(now, stream);
+      leave(now, stream, lack);
     } else if (inquiry.belied_at == kNever) {
       lacking.push_back({stream.id, lack == Lack::all ? stream.next_frame : 0});
       interval = std::min(interval, std::max((now - inquiry.since) / 3, kHastyAskEvery));
@@ -136,13 +139,29 @@ void SecondOpinions::review(Instant now) {
   ask(now, std::move(lacking));
 }
 
-void SecondOpinions::leave(Instant now, StreamRoute& stream) {
+void SecondOpinions::leave(Instant now, StreamRoute& stream, Lack lack) {
   Upstream& upstream = *stream.upstream;
   stream.avoided.push_back(
       {upstream.peer, now + (upstream.live() ? kAvoidedFor : StreamRoute::Avoided::kUsualTime)});
+  upstream.shortfall = {};
+  // Most of the frames are better than none, so it is kept until another delivers.
+  if (lack == Lack::some) return;
   upstream.live_since = kNever;
   upstream.disbelieved_until = now + kDisbelievedFor;
-  upstream.shortfall = {};
+}
+
+// Those that were left may only have been overloaded, and none can do worse than a way that is too slow.
+// They stay avoided for longer than its excuse lasts, so that two liars cannot pass a viewer to and fro.
+void SecondOpinions::relent_if_no_better_off(Instant now, StreamRoute& stream) {
+  const Upstream& upstream = *stream.upstream;
+  if (!upstream.live() || now < upstream.live_since + kAgeKnownAfter ||
+      stream.age + stream.uncertainty < context_.deadline)
+    return;
+  const Instant soon = now + StreamRoute::Avoided::kUsualTime;
+  for (StreamRoute::Avoided& each : stream.avoided) each.until = std::min(each.until, soon);
+  for (Withholder& each : context_.withholders) {
+    if (each.source == stream.source && stream.avoids(each.peer)) each.until = std::min(each.until, soon);
+  }
 }
 
 // A source can starve an honest gateway and so get it accused. Each therefore names only one at a time.

@@ -27,7 +27,8 @@ class SecondOpinions {
   bool is_excused(Instant now, const StreamRoute& stream) const;
   bool is_flowing(Instant now, const StreamRoute& stream, FrameNumber from) const;
   void accuse(Instant now, const StreamRoute& stream);
-  void leave(Instant now, StreamRoute& stream);
+  void relent_if_no_better_off(Instant now, StreamRoute& stream);
+  void leave(Instant now, StreamRoute& stream, Lack lack);
   void ask(Instant now, std::vector<Quiet::Entry> streams);
 
   RouteContext& context_;

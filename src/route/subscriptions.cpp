@@ -68,10 +68,13 @@ void Subscriptions::handle_feed(Instant now, Peer from, Feed feed) {
       !upstream->live() && stream->feeding() &&
       stream->age + (feed.clock + link.clock).uncertainty + SourceClock::kUsualMargin > context_.deadline &&
       link.clock.uncertainty > SourceClock::kMostLastingUncertainty;
+  // So it does if the new one's own word shows that they would all be late.
+  const bool too_slow = !upstream->live() && stream->feeding() && stream->age < context_.deadline &&
+                        feed.age + link.base_rtt / 2 > context_.deadline;
   const bool believed =
       from == stream->source || (now >= upstream->disbelieved_until &&
                                  !context_.failures.has_failed(now, from, FailureDetector::Duty::deliver));
-  if (feed.live && !loops && !blind && link.up && believed) {
+  if (feed.live && !loops && !blind && !too_slow && link.up && believed) {
     upstream->live_since = std::min(upstream->live_since, now);
     upstream->live_at = now;
     stream->following = feed.following;

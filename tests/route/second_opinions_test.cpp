@@ -82,6 +82,31 @@ TEST_F(APause, OfThisNodeItselfIsHeldAgainstNobody) {
   EXPECT_FALSE(stream.avoids(peer(2)));
 }
 
+// Host 2 has been left for host 3.
+struct AGatewayThatWasLeft : APause {
+  AGatewayThatWasLeft() {
+    while (!stream.avoids(peer(2)) && now() < stream.upstream->since + 10s) wait(100ms, {1});
+    stream.upstream = Upstream{.peer = peer(3), .since = now(), .live_since = now()};
+  }
+
+  bool is_barred() const { return stream.avoided.at(0).until > now() && context->has_withheld(peer(2)); }
+  bool is_free() const { return stream.avoided.at(0).until < now() && !context->has_withheld(peer(2)); }
+};
+
+TEST_F(AGatewayThatWasLeft, StaysBarredWhileTheNextIsInTime) {
+  stream.age = 100ms;
+  wait(25s, {});
+  EXPECT_TRUE(is_barred());
+}
+
+TEST_F(AGatewayThatWasLeft, IsSoonTriedAgainIfTheNextIsTooLateButNotBeforeThatOnesExcuseHasRunOut) {
+  stream.age = 230ms;
+  wait(5s, {});
+  EXPECT_TRUE(is_barred());
+  wait(2s, {});
+  EXPECT_TRUE(is_free());
+}
+
 // Frames come, but many have been missed, and the gateway says that they come across a cut.
 struct AClaimedCut : APause {
   AClaimedCut() {
@@ -98,6 +123,12 @@ TEST_F(AClaimedCut, ExcusesMissedFramesUntilThisNodeHasSeenItForItself) {
   context->cut_off = true;
   wait(10s, {3, 4});
   EXPECT_FALSE(context->has_withheld(peer(2)));
+}
+
+TEST_F(AClaimedCut, ThatIsFalseCostsNoFramesWhileAnotherGatewayIsSought) {
+  wait(7s, {3, 4});
+  ASSERT_TRUE(stream.avoids(peer(2)));
+  EXPECT_TRUE(stream.feeding());
 }
 
 TEST_F(AClaimedCut, ThatIsFalseGainsOnlyAFewSecondsHoweverOftenItIsMade) {

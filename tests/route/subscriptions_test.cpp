@@ -52,6 +52,22 @@ TEST_F(ANewUpstreamBehindAQueue, IsTakenWithAllItsDoubtIfThereIsNoOther) {
   EXPECT_GT(clock.uncertainty, 100ms);
 }
 
+using ANewUpstreamThatIsTooLate = ANewUpstreamBehindAQueue;
+
+TEST_F(ANewUpstreamThatIsTooLate, TakesOverOnlyIfTheOldOneIsNoBetter) {
+  network[0].up_queue = 0ms;
+  network.run_for(5s);
+  stream.previous = Upstream{.peer = peer(2), .since = now()};
+  feed_from(2);
+  const Feed late{.stream = stream.id, .live = true, .age = 200ms};
+  subscriptions.handle_feed(now(), peer(newcomer), late);
+  EXPECT_EQ(stream.feeding()->peer, peer(2));
+
+  stream.previous->live_since = kNever;
+  subscriptions.handle_feed(now(), peer(newcomer), late);
+  EXPECT_EQ(stream.feeding()->peer, peer(newcomer));
+}
+
 // A late processor misses frames that no parity could save, and parity makes it later.
 using AViewerThatMissesFrames = ANewUpstreamBehindAQueue;
 

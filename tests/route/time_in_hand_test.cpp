@@ -44,6 +44,22 @@ TEST_F(AViewerOnASlowCheapPath, MovesIfTheyScatterPastTheDeadline) {
   EXPECT_TRUE(moves());
 }
 
+// As when its gateway's relays are slow.
+struct AViewerOnAPathThatIsSlowerThanQuoted : AViewerOnASlowCheapPath {
+  AViewerOnAPathThatIsSlowerThanQuoted() { stream.upstream->live_since = now() - 5s; }
+};
+
+TEST_F(AViewerOnAPathThatIsSlowerThanQuoted, StaysWhileItCanPlayItsFrames) {
+  stream.age = stream.overdue = 135ms;
+  EXPECT_FALSE(moves());
+}
+
+TEST_F(AViewerOnAPathThatIsSlowerThanQuoted, MovesIfItMissesThem) {
+  stream.age = 143ms;
+  stream.overdue = 153ms;
+  EXPECT_TRUE(moves());
+}
+
 TEST_F(AViewerOnASlowCheapPath, OpensNoTrunkForADoubtThatMayPass) {
   for (size_t host = 3; host < 6; ++host) stream.avoided.push_back({peer(host), kNever});
   stream.upstream->feed.entry = Quote{.run = run(1), .age = 50ms - context->one_way(peer(1))};
