@@ -18,9 +18,14 @@
 
 `ChaosSeed` 9 and 23 pass, and each [fails one shake in five](bug-lucky-runs.md). So, in one of three, does `Forgery.AGatewayThatAlters…`.
 
-**Cause.** Not traced. For `download-first` it is probably the [charge for a queue](standing-queues.md) that is older than its node: timings cannot tell which way that queue lies,
-and if it lay the other way those frames would be late.
+**Causes,** as far as they were traced.
+- `70109`: all cameras are at their floor, and the busiest uplinks are over full. A relay on DSL adds 60 ms under that jitter, so frames come at 110 to 140 ms.
+  Until a line's probes have told, 25 to 60 ms more [come off the deadline](standing-queues.md), and for many they had not after 22 s. Viewers also [went by quotes](bug-flattering-quotes.md) and not by what came.
+- `2` and `25`: the same charge, of 70 to 80 ms, on direct paths of 85 ms. It lasts for some seconds after a restart or a pause, while the line is probed again.
+- `download-first`: the download's queue is older than the node. Half of it passes for age, 35 ms, and the clock's bound is about 65 ms. If that queue lay the other way, those frames would be late.
+- `60335` was not traced. It has the jitter of `70109`, and 38 restarts.
 
-**Tried.** No mend yet.
+**Tried.** The mends of [flattering quotes](bug-flattering-quotes.md) and of [viewers who left for worse](bug-left-for-worse.md). They help `70109` and `spread-crossing`, and mend neither for certain.
+The charge was not lessened: no timing can tell such a queue from distance, and each [earlier shortcut](bug-needless-charge.md) could have made a frame late.
 
 **Found by** its fixer, on restoring a test that had been eased.

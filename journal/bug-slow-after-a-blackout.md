@@ -7,6 +7,6 @@ Then every stream begins at once, as in a cold start, and took 2 to 2.5 s more t
 
 **Not tried, on purpose.** A shorter search would let nodes with old disks agree among themselves, and serve somebody who was removed, before they have found the member who knows.
 
-**Test.** `known.limits/blackout`.
+**Test.** `known.limits/blackout`. Its mark once asked for a slow recovery at just 14.3 s among the five worst breaches. It now takes any breach of promise 3 that begins in the two seconds from 14 s, and has floors of its own, above the usual ones.
 
 **Found by** a tester of the core, with real processes.

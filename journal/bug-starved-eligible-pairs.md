@@ -8,7 +8,7 @@
 | `known.limits/full-source` | 79.8%, 92.1% | 48%, 82% | 20 ms of jitter, a doubt of 36 to 80 ms, and a source that sends to far viewers who cannot play it. |
 | `known.limits/rationed` | 76.4%, 98.9% | 0%, 97.8% | Two public members in one region carry about 290 copies at 60 frames a second. At a camera's floor, headers take about as much as pictures. |
 | `known.limits/charge` | 95.8%, 99.9% | 0%, 90% | What is taken off the deadline for a queue that cannot be ruled out. |
-| `known.limits/starved` | 83.4%, 89.0% | 56%, 84% | Not traced. |
+| `known.limits/starved` | 83.4%, 89.0% | 56%, 84% | Most uplinks of one region are cut to 922 kbit/s untold, so a camera there goes through a deputy and two more hops, with 20 ms of doubt. Afterwards runs of loss make parity half of all upload, and uplinks stay full. |
 
 Each has floors in tests/known/limits.cmake, and is red under them. tests/calls/unmet.txt has small calls that also fall short. Nothing was tried for those.
 
@@ -31,5 +31,6 @@ Seeds 9200001 to 9200200 at ab823ef, by the commonest cause of a missed frame. T
 - Direct copies first to subscribers that are within 62% of the deadline: 345 starved pairs for 266, on 24 broken seeds.
 - A full distributor sends only key frames to a lone viewer who is too late anyway, and drops sooner what a viewer's doubt makes late.
   `limits/full-source` was better on three seeds of four, but 14 broken seeds had 59 starved pairs for 41.
+- [Going by measured ages](bug-flattering-quotes.md) and [keeping a gateway until another delivers](bug-left-for-worse.md) were kept, but do nothing for `limits/starved`: 81 to 86% on time in all their forms.
 
 **Found by** seeded runs of `chaos`, before b8965d0. The review of that commit sorted them by cause, in its part on outages.

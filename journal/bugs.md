@@ -224,6 +224,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stays-off](bug-stays-off.md): A camera stayed off for 30 s after its uplink was back.
 - [slow-viewer](bug-slow-viewer.md): Repair flooded a slow viewer's downlink.
 - [thin-camera](bug-thin-camera.md): A slow camera on a phone took no deputy, and drowned.
+- [left-for-worse](bug-left-for-worse.md): Viewers left an overloaded gateway for one that was too late, and stayed for 30 s.
+- [flattering-quotes](bug-flattering-quotes.md): Viewers stayed on a path whose frames came 50 ms later than it was quoted.
 - [microphones](bug-microphones.md): Only 128 microphones were heard, and nobody was told.
 - [late-network](bug-late-network.md): A node that started before its network never asked the router for a port.
 - [slow-router](bug-slow-router.md): A router that took over 250 ms to answer was taken to open no port.
