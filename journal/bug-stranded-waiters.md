@@ -16,7 +16,7 @@ Now whoever has a link to an outsider tells it of a suspicion about itself, and 
 Each link costs 1 kbit/s. A member seeks no more of them than take a twentieth of its upload, or 32 if that is more, so in a larger crowd some still depend on their door.
 
 **Two more.** Behind symmetric NATs seven of eight were stranded although another member was open. With one link a node cannot tell its NAT, so its keepers were members behind firewalls, who could never reach it.
-Now the two open members before it keep it too, until it knows (`AlsoFromBehindSymmetricNatsIfOneOtherMemberIsOpen`). It may so meet up to five members at first.
+Now the first two open members keep it too, until it knows (`AlsoFromBehindSymmetricNatsIfOneOtherMemberIsOpen`). It may so meet up to five members at first.
 And keepers looked for outsiders only every 2 s, so a door had to last for up to 4 s. They now look twice a second (`AlsoIfItGoesSoonAfterTheyCame`).
 
 **Still open** (`known.door-goes-at-once`). The door must last for about 2 s: a newcomer is shown to others only once it has found its neighbours, and an outsider searches for 1.5 s in vain.
