@@ -34,6 +34,8 @@ Later mends dealt the runs again. These then missed as they stood, and were mark
 | `known.quick/many-bottlenecks` | it settles in 7.4 s, for 6 |
 | `known.slow-tail` | Two slow viewers play 93 to 98% of some cameras. At 7298e93 two in offices played 84 and 90% after the busiest relays were slowed; whether a fix caused that was not traced. The mark's floor for a pair was then lowered from 90% to 70%. |
 | `known.quick/gallery` | 1 of 3 runs: viewers download 3,310 kbit/s, where 3,300 are allowed |
+| `known.nasty/bursty-loss` | a phone plays 96.6 to 98% of a stream: 2 of 6 runs before [viewers went by measured ages](bug-flattering-quotes.md), and 1 of 6 after |
+| `known.limits/restart-overrun` | 3 of 30 runs before that mend, and 6 of 30 after. Mostly a shrunken line is offered up to 7% too much for a second. Once before it was 139%, and once after 296%, which the mark does not allow. |
 | `known.lines/upload` | once, 97.96% just after a grace; not in six further runs |
 
 A second reader checked those marks. No scenario's limits, workload or seed had changed. But:

@@ -8,6 +8,11 @@ known_bug(quick/many-bottlenecks sometimes
   ${sim} scenarios/quick/many-bottlenecks.toml)
 known_bug(quick/gallery sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!download_kbps[^\n]* was 33[0-4])).*MISSED download_kbps"
   ${sim} scenarios/quick/gallery.toml)
+known_bug(nasty/bursty-loss sometimes "(?s)^(?!.*BROKEN promise [124])(?!.*only (?!9[5-7])[0-9])(?!.*MISSED).*BROKEN promise 3"
+  ${sim} scenarios/nasty/bursty-loss.toml)
+# It is red if a line is offered twice its rate.
+known_bug(limits/restart-overrun sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*MISSED)(?!.*[0-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4"
+  ${sim} scenarios/limits/restart-overrun.toml)
 # Regions of seven, with all their upload spent on parity.
 known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*BROKEN promise 3"
   --least on_time=0.975 --least rate_kbps=380 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
