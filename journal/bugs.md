@@ -127,6 +127,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stale-shut-out](bug-stale-shut-out.md): A node whose disk said that it was shut out answered from that disk at once.
 - [readmitted-unawares](bug-readmitted-unawares.md): Somebody who was admitted again skipped catching up.
 - [answers-before-the-headcount](bug-answers-before-the-headcount.md): A node that had just started showed old hands, and an order by name missed.
+- [served-before-the-witness](bug-served-before-the-witness.md): A removed member was served for a moment as its remover was dismissed.
 
 ## Security
 

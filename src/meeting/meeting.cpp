@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kTickWhileCatchingUp = 10ms;  // media waits for this
+// They hear of a dismissal as this node does, and their signatures then have to come back, perhaps by a
+// retry.
+constexpr Duration kWitnessesSignWithin = 2s;
 constexpr Duration kExpiryCheckEvery = 5s;
 constexpr Duration kRollCallEvery = 3s;
 // On some systems only the wall clock runs while the machine sleeps.
@@ -116,8 +119,16 @@ void Meeting::review_certificate_date() {
 
 // Nobody is taken to be in by a certificate that it takes for expired itself. But a chair's date is what the
 // certificates were reckoned from.
+bool Meeting::awaits_witness(const PeerId& id) const {
+  const auto found = awaiting_witness_.find(id);
+  if (found == awaiting_witness_.end() || log_.is_chair(id)) return false;
+  const Entry* in_force = log_.find({kTopic<Certificate>, id});
+  return !in_force || in_force->stamp < found->second.stamp;
+}
+
 Standing Meeting::standing(const PeerId& id) const {
   const bool given_up = author_.common_date().has_given_up(log_, id) && !log_.is_chair(mesh_.self().id);
+  if (awaits_witness(id)) return Standing::removed;
   return standing_of(log_, id, given_up ? kLatestDate : certificate_date());
 }
 
@@ -239,6 +250,8 @@ void Meeting::handle_timeout(Instant now) {
     if (own_standing_ == Standing::admitted && catch_up_.done()) author_.correct_rolls(at);
     if (standing(now) == Standing::admitted) author_.keep_tally(at, catch_up_.done());
     if (can_witness(now)) note_accepted_removals();
+    if (std::erase_if(awaiting_witness_, [&](const auto& each) { return now >= each.second.until; }) > 0)
+      review_admission(now);
     if (expiry_.due(now) && !log_.all<Certificate>().empty()) review_admission(now);
     witness_.look_around(now);
     record_departures(now);
@@ -298,8 +311,11 @@ void Meeting::keep_removals(Instant now) {
   std::vector<Entry> voided = replicator_.take_voided();
   author_.keep_own_orders(moment(now), voided);
   for (Entry& order : voided) {
-    if (order.as<Removal>() && (can_witness(now) || accepted_removals_.contains(order.id)))
-      author_.keep_removal(moment(now), std::move(order));
+    if (!order.as<Removal>() || !(can_witness(now) || accepted_removals_.contains(order.id))) continue;
+    const auto [who, stamp] = std::pair{order.as<Removal>()->who, order.stamp};
+    author_.keep_removal(moment(now), std::move(order));
+    if (!log_.is_removed(who) && who != mesh_.self().id)
+      awaiting_witness_.insert_or_assign(who, Unwitnessed{stamp, now + kWitnessesSignWithin});
   }
 }
 

@@ -136,6 +136,7 @@ class Meeting {
   bool can_witness(Instant now) const;
   void note_accepted_removals();
   void keep_removals(Instant now);
+  bool awaits_witness(const PeerId& id) const;
   bool serves_members() const;
   void review_serving(Instant now);
   void review_admission(Instant now);
@@ -176,6 +177,12 @@ class Meeting {
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then
+  // A removal that a dismissal has just made void, and that this node is no witness of. One may yet keep it.
+  struct Unwitnessed {
+    Stamp stamp;
+    Instant until;
+  };
+  std::map<PeerId, Unwitnessed> awaiting_witness_;
   SavedRolls saved_rolls_;
   LateOrders late_orders_{log_};
   GuestList guests_;

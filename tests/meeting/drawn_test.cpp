@@ -674,6 +674,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Drawn, testing::ValuesIn(seeds(24)), testing::Pr
 // A deputy signs an order again under its new term, and a later dismissal lets that stand.
 INSTANTIATE_TEST_SUITE_P(SignedAgain, Drawn, testing::Values(78104, 82049),
                          testing::PrintToStringParamName());
+// A deputy hears of its dismissal a moment before a witness's signature keeps its last removal.
+INSTANTIATE_TEST_SUITE_P(BeforeTheWitness, Drawn, testing::Values(25000194),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
