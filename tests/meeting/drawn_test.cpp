@@ -244,26 +244,27 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
            page->stamp > given.stamp && page->stamp < given.stamp + kRoomForCorrections && !was_given(*page);
   }
 
-  // Whatever the clocks say.
-  bool truly_follows(size_t order, Stamp appointment) const {
-    for (size_t number = 0; number < order; ++number) {
-      if (history_.items[number].appoints == history_.items[order].by &&
-          traces_[number].last.stamp == appointment)
-        return true;
+  // By one of the first so many orders, whatever the clocks say.
+  bool was_appointed(size_t chair, Stamp term, size_t orders) const {
+    for (size_t number = 0; number < orders; ++number) {
+      if (history_.items[number].appoints == chair && traces_[number].last.stamp == term) return true;
     }
     return false;
   }
 
   // Its chair has put a later stamp on it and changed nothing else, as it had lost to a wrong date. Or it
-  // bears the term of an appointment that its chair has heard of since. But for a door or a link, it must
-  // have been given after that.
+  // bears the term of an appointment that its chair has heard of since, and lets nobody in. It must have been
+  // given after that; for a closed door or a link, by its stamp.
   bool has_it_signed_again(size_t member, size_t number) {
     const Entry& given = traces_[number].last;
     const Entry* held = at(member).log().find(given.subject());
     if (given.section() != Section::orders || !held || was_given(*held)) return false;
+    const Door* door = given.as<Door>();
+    const bool lets_in = given.as<Certificate>() || (door && door->mode == DoorMode::open);
     const bool has_new_term = held->stamp == given.stamp && held->term > given.term &&
-                              (given.as<Door>() || given.as<NewLink>() ||
-                               (!given.as<Certificate>() && truly_follows(number, held->term)));
+                              given.stamp > held->term && !lets_in &&
+                              was_appointed(history_.items[number].by, held->term,
+                                            door || given.as<NewLink>() ? traces_.size() : number);
     const size_t chair = number_of(given.author);
     if (chair >= kMembers || (held->stamp <= given.stamp && !has_new_term)) return false;
     const Stamp term = has_new_term ? held->term : given.term;
