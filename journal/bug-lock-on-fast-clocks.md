@@ -6,9 +6,9 @@
 
 **Fix.** It still takes two clocks, so that one wrong one lets nobody in. But each date is first put right by what that member's summaries show of its clock, against the clock that dated the order.
 A second witness can stand in for the visitor's own date. So can the fact that this date has yet to come, since that clock is then known to be ahead.
-Those two need a sighting from before the order, and 6 hours or more after the visitor's last goodbye, so that it is of no earlier visit.
+Those two need a sighting from before the order. They now hold only for a link: at a door they [let leavers in](bug-leaver-through-the-lock.md).
 
-**Tests.** `UnseenMembers.AlsoIfTheirClocksAreAhead` and the four after it. `.DoNotIncludeAStrangerWhateverOneClockSays` and `SeenBefore.NorByAFastOne` guard the other side.
+**Tests.** `UnseenMembers.AlsoIfTheirClocksAreAhead` and those after it. `.DoNotIncludeAStrangerWhateverOneClockSays` and `SeenBefore.NorByAFastOne` guard the other side.
 
 **Cost.** A stranger who slips in beyond a cut stays in if its clock is ahead and its witness's is slow, and the chair cannot read that one. Before, both had to be slow. A chair reads only the clocks of those who talk to it, and only until it restarts: its own may have been set since.
 

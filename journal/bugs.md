@@ -118,6 +118,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [lock-on-fast-clocks](bug-lock-on-fast-clocks.md): One clock that was ahead made a cut-off chair's lock put out somebody who was in (partly open).
 - [endless-probation](bug-endless-probation.md): A member whom its watcher could not reach dropped out of lists for a moment.
 - [late-departure](bug-late-departure.md): A crash was dated over half a minute late, or long not noticed.
+- [leaver-through-the-lock](bug-leaver-through-the-lock.md): Somebody whose visit the chair had missed came back through its lock.
+- [fast-sighting](bug-fast-sighting.md): One old sighting by a fast clock locked out somebody who was back.
 - [back-in-by-a-wrong-clock](bug-back-in-by-a-wrong-clock.md): Somebody who had left came through a lock by a wrong clock.
 - [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock puts out some who have come back (open).
 - [bad-sector](bug-bad-sector.md): One unreadable sector in the log lost every record after it.

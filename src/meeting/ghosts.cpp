@@ -75,8 +75,9 @@ std::vector<Unheard> Ghosts::unheard(const Action& action, const std::vector<Bod
   all.push_back(std::move(latest));
   const auto on_roll = [&](const PeerId& id) { return is_listed_in(pages, log_.key(), id); };
   for (const auto& [id, seen] : left_off_by(log_, on_roll, today)) {
+    const bool was_seen = seen.begin()->second != 0;
     for (Unheard& each : all) {
-      if (each.is_repeated() ? &each == &all.back() || each.left_off().contains(id) : seen != 0)
+      if (each.is_repeated() ? &each == &all.back() || each.left_off().contains(id) : was_seen)
         each.note_left_off(id, seen);
     }
   }
@@ -129,8 +130,10 @@ std::vector<LeftOff> Ghosts::left_off() const {
   for (const Watched& watched : watched_ | std::views::values) {
     for (const Unheard& each : watched.unheard) {
       if (each.is_settled()) continue;
-      for (const auto& [id, seen] : each.left_off())
-        left_off.push_back({each.is_repeated() ? watched.stamp : 0, each.given(), id, seen});
+      for (const auto& [id, seen] : each.left_off()) {
+        for (const auto& [by, date] : seen)
+          left_off.push_back({each.is_repeated() ? watched.stamp : 0, each.given(), id, date, by});
+      }
     }
   }
   return left_off;
@@ -143,7 +146,8 @@ void Ghosts::restore(Instant now, const SavedRolls& saved) {
       if (each.given == given) unheard.note_heard(each.id);
     }
     for (const LeftOff& each : saved.left_off) {
-      if (each.given == given && each.stamp == left_off_under) unheard.note_left_off(each.id, each.seen);
+      if (each.given == given && each.stamp == left_off_under)
+        unheard.note_left_off(each.id, {{each.by, each.seen}});
     }
     return unheard;
   };

@@ -29,7 +29,7 @@ void fields(Coder& code, M& m) {
 
 template <typename Coder, Is<LeftOff> M>
 void fields(Coder& code, M& m) {
-  code(m.stamp, m.given, m.id, m.seen);
+  code(m.stamp, m.given, m.id, m.seen, m.by);
 }
 
 template <typename Coder, Is<SavedDoubt> M>

@@ -55,6 +55,7 @@ struct LeftOff {
   Date given = 0;
   PeerId id;
   Date seen = 0;  // no sighting up to this date shows that it is back
+  PeerId by{};    // whose sightings that goes for, if not for everybody's
 
   auto operator<=>(const LeftOff&) const = default;
 };

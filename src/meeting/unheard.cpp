@@ -16,6 +16,9 @@ constexpr Date kSightedWithin = 5000;
 // A date is as old as its letter, which can wait some seconds on a thin line.
 constexpr int64_t kLeastErrorMs = 5000;
 constexpr size_t kMostWrongClocks = 1024;
+// Each takes a record on the disk for every visitor whom it has sighted.
+constexpr size_t kMostAheadOfTheRest = 4;
+constexpr PeerId kAnyAuthor{};
 
 bool is_recent(Date time, Date today) { return time + kLongestMeeting + kSightingLasts >= today; }
 
@@ -30,19 +33,36 @@ bool is_sighting_of(const Log& log, const Entry& entry, const PeerId& id, Date t
          standing_of(log, entry.author, today) == Standing::admitted;
 }
 
+// From each author's latest. It takes two clocks to speak for all, and no date that has yet to come does.
+SeenUpTo sum_up(const SeenUpTo& latest, Date ended, Date today) {
+  std::vector<std::pair<Date, PeerId>> dates;
+  for (const auto& [author, time] : latest) dates.emplace_back(time, author);
+  std::ranges::sort(dates, std::greater{});
+  SeenUpTo seen;
+  Date of_all = dates.empty() ? 0 : std::min(dates.front().first, ended);
+  for (const auto& [time, author] : dates) {
+    if (seen.size() == kMostAheadOfTheRest || (!seen.empty() && time <= today))
+      of_all = std::max(of_all, time);
+    if (time <= of_all) break;
+    seen[author] = time;
+  }
+  seen[kAnyAuthor] = of_all;
+  return seen;
+}
+
 }  // namespace
 
-std::map<PeerId, Date> left_off_by(const Log& log, const std::function<bool(const PeerId&)>& on_roll,
-                                   Date today) {
+std::map<PeerId, SeenUpTo> left_off_by(const Log& log, const std::function<bool(const PeerId&)>& on_roll,
+                                       Date today) {
   const Goodbyes goodbyes{log, kLatestDate};
   std::map<PeerId, bool> visitors;  // and whether a recent sighting can be of one of their visits
   for (const Entry& visit : log.all<Visit>())
     visitors[visit.author] |= is_recent(*visit.as<Visit>(), today) || !goodbyes.end(visit);
-  std::map<PeerId, Date> left_off;
+  std::map<PeerId, SeenUpTo> left_off;
   std::map<Fingerprint, PeerId> lately;
   for (const auto& [id, is_lately] : visitors) {
     if (log.is_removed(id) || !passes_door(log, id, kLatestDate) || on_roll(id)) continue;
-    left_off[id] = 0;
+    left_off[id] = {};
     if (is_lately) lately.emplace(fingerprint_of(id), id);
   }
   for (const Entry& entry : log.all<Sighting>()) {
@@ -50,10 +70,13 @@ std::map<PeerId, Date> left_off_by(const Log& log, const std::function<bool(cons
     if (lately.empty() || !is_recent(sighting.time, today)) continue;
     for (const Fingerprint& member : sighting.listed) {
       const auto seen = lately.find(member);
-      if (seen != lately.end() && seen->second != entry.author)
-        left_off[seen->second] = std::max(left_off[seen->second], sighting.time);
+      if (seen == lately.end() || seen->second == entry.author) continue;
+      Date& latest = left_off[seen->second][entry.author];
+      latest = std::max(latest, sighting.time);
     }
   }
+  const Date too_old = today - std::min(today, kLongestMeeting);
+  for (auto& [id, seen] : left_off) seen = sum_up(seen, std::max(last_goodbye(log, id), too_old), today);
   return left_off;
 }
 
@@ -85,6 +108,19 @@ bool shows_unheard_visit(const Log& log, const Entry& entry, const PeerId& beare
     over_since = std::max(over_since, too_old);
   }
   return !sightings_of(log, bearer, today, over_since).empty();
+}
+
+void Unheard::note_left_off(const PeerId& id, const SeenUpTo& seen) {
+  SeenUpTo& known = left_off_[id];
+  for (const auto& [author, time] : seen) known[author] = std::max(known[author], time);
+}
+
+bool Unheard::is_news(const Entry& sighting, const PeerId& of) const {
+  const auto gone = left_off_.find(of);
+  return gone == left_off_.end() || std::ranges::none_of(gone->second, [&](const auto& seen) {
+           return (seen.first == kAnyAuthor || seen.first == sighting.author) &&
+                  sighting.as<Sighting>()->time <= seen.second;
+         });
 }
 
 void Unheard::set_link(std::optional<PeerId> replaced) {
@@ -152,11 +188,17 @@ Unheard::Claim Unheard::claim_of(const Entry& visit, Date today, Date since) con
   const Date by_order = put_right(id, arrived);
   Claim claim{id, is_link_ ? 0 : since - std::min(since, kSightingLasts), given_ + kSightedWithin};
   if (std::max(arrived, by_order) <= given_) return claim;
-  // By its own word it came later. That may be its clock, but then no sighting must be of an earlier visit.
-  const bool clock_is_ahead = by_order <= given_ || by_order > std::max(today, given_) + kLeastErrorMs;
-  claim.witnesses = clock_is_ahead ? 1 : 2;
-  claim.seen_by = given_;
-  if (!is_link_) claim.seen_after = std::max(since, last_goodbye(log_, id) + kSightingLasts);
+  // By its own word it came later. That may be its clock. For a link, a sighting of any visit will do.
+  if (is_link_) {
+    const bool clock_is_ahead = by_order <= given_ || by_order > std::max(today, given_) + kLeastErrorMs;
+    claim.witnesses = clock_is_ahead ? 1 : 2;
+    claim.seen_by = given_;
+    return claim;
+  }
+  // This log may lack an earlier visit and its goodbye. So the sighting must be of this very arrival.
+  const Date earliest = by_order - std::min<Date>(by_order, kLeastErrorMs);
+  claim.seen_after = std::max({since, earliest, last_goodbye(log_, id) + kSightingLasts});
+  claim.seen_by = by_order <= given_ ? std::min(given_, by_order + kLeastErrorMs + kSightedWithin) : 0;
   return claim;
 }
 
@@ -174,7 +216,12 @@ std::map<Fingerprint, Unheard::Claim> Unheard::claims(Date today, Date left_by, 
     if ((is_link_ ? passes_link : passes_door)(log_, id, kLatestDate)) continue;
     const Claim claim = claim_of(visit, today, since);
     Claim& best = claims.try_emplace(fingerprint_of(id), claim).first->second;
-    if (claim.seen_by > best.seen_by || claim.witnesses < best.witnesses) best = claim;
+    // Somebody who comes back after a crash is not sighted again, so the first arrival is the one to go by.
+    const auto rank = [&](const Claim& each) {
+      return std::tuple{each.seen_by <= given_, each.witnesses, each.seen_by < each.seen_after,
+                        each.seen_after};
+    };
+    if (rank(claim) < rank(best)) best = claim;
   }
   return claims;
 }
@@ -203,10 +250,7 @@ std::vector<PeerId> Unheard::take(Instant now, Date today, Stamp latest, bool ha
       const auto found = unproved.find(member);
       if (found == unproved.end()) continue;
       Claim& claim = found->second;
-      const auto gone = left_off_.find(claim.id);
-      if (time < claim.seen_after || time > claim.seen_by ||
-          (gone != left_off_.end() && sighting.time <= gone->second))
-        continue;
+      if (time < claim.seen_after || time > claim.seen_by || !is_news(entry, claim.id)) continue;
       claim.seen_in_by.insert(entry.author);
       if (claim.seen_in_by.size() >= claim.witnesses) proved.push_back(unproved.extract(found).mapped().id);
     }

@@ -6,6 +6,10 @@
 
 namespace tidemesh::meeting {
 
+// The dates up to which sightings of a member may be of a visit that is over, by their authors. The empty id
+// stands for any author.
+using SeenUpTo = std::map<PeerId, Date>;
+
 // Finds those who were in before this chair closed the door or replaced the link, and of whom it hears only
 // afterwards: it was asleep or alone, or they were beyond a cut.
 //
@@ -29,7 +33,7 @@ class Unheard {
   void set_repeated() { is_repeated_ = true; }
   // The door had let that member pass, and an order leaves it off as gone. Only a sighting after `seen`
   // shows that it was back.
-  void note_left_off(const PeerId& id, Date seen) { left_off_[id] = std::max(left_off_[id], seen); }
+  void note_left_off(const PeerId& id, const SeenUpTo& seen);
   // That member's clock shows that date.
   void note_date(Clocks at, const PeerId& id, Date theirs);
   // For a new link. It replaced the one with that ticket, or else the first.
@@ -45,7 +49,7 @@ class Unheard {
 
   void note_heard(const PeerId& id) { heard_.insert(id); }
   const std::set<PeerId>& heard() const { return heard_; }
-  const std::map<PeerId, Date>& left_off() const { return left_off_; }
+  const std::map<PeerId, SeenUpTo>& left_off() const { return left_off_; }
   bool is_repeated() const { return is_repeated_; }
   Date given() const { return given_; }
   const std::optional<PeerId>& replaced() const { return replaced_; }
@@ -62,6 +66,7 @@ class Unheard {
     std::set<PeerId> seen_in_by{};
   };
 
+  bool is_news(const Entry& sighting, const PeerId& of) const;
   void follow_members(Instant now, bool has_all_visits);
   // A date by that member's clock, as it would be by the one that dated the order.
   Date put_right(const PeerId& id, Date date) const;
@@ -73,7 +78,7 @@ class Unheard {
   Date given_;
   std::optional<Clocks> given_at_;
   std::map<PeerId, int64_t> ahead_ms_;  // of the clocks that are wrong
-  std::map<PeerId, Date> left_off_;
+  std::map<PeerId, SeenUpTo> left_off_;
   bool is_repeated_ = false;
   bool is_link_ = false;
   bool is_old_ = false;  // the call in which it was given is over
@@ -84,10 +89,10 @@ class Unheard {
   uint64_t reviewed_ = 0;  // the hash of the log then
 };
 
-// All whom the door lets pass and who are not `on_roll`, each with the date of its latest sighting that could
-// be of a visit that this log holds, or zero.
-std::map<PeerId, Date> left_off_by(const Log& log, const std::function<bool(const PeerId&)>& on_roll,
-                                   Date today);
+// All whom the door lets pass and who are not `on_roll`, each with the dates of its latest sightings that
+// could be of a visit that this log holds, or just a zero.
+std::map<PeerId, SeenUpTo> left_off_by(const Log& log, const std::function<bool(const PeerId&)>& on_roll,
+                                       Date today);
 
 // Somebody who is shut out has to bring the evidence itself, if all who saw it are gone. This is, for each
 // other member who is admitted, the first recent sighting of it after that date.
