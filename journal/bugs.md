@@ -175,6 +175,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [roll-shown](bug-roll-shown.md): Somebody who was shut out could read the ids of those who were in.
 - [endless-announcements](bug-endless-announcements.md): One member that kept announcing itself took 1.7% of everybody's uplink.
 - [shared-allowance](bug-shared-allowance.md): One member's endless announcements held up another's.
+- [guest-behind-chat](bug-guest-behind-chat.md): A guest saw no recording sign while a long chat came, and took a part of it for the whole.
 
 ## Late or wrong frames
 

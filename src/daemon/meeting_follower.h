@@ -9,7 +9,7 @@ namespace tidemesh {
 class MeetingFollower {
  public:
   // A millisecond of the loop's time. A longer history comes in several notices, the oldest first, and the
-  // last of them has fewer.
+  // last of them has fewer. A guest's are shorter, so its state says `chat_complete` only after the last.
   static constexpr size_t kMostMessagesAtOnce = 500;
 
   // The client is this node's user, or else that guest.

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "node/visitor.h"
+#include <nlohmann/json.hpp>
+
+#include "node/guests_rig.h"
 
 namespace tidemesh {
 namespace {
@@ -40,6 +42,65 @@ TEST(GuestSession, AGuestCannotUseItsHostsNodeNameOrLink) {
   EXPECT_EQ(session.poll(now), Bytes{});
   EXPECT_EQ(node.insides().mesh.self().name, "Ada");
   EXPECT_TRUE(node.meeting().log().all<meeting::Title>().empty());
+}
+
+class AGuestWhoComesToALongChat : public test::Guests {
+ protected:
+  static constexpr size_t kMessages = 1100;
+
+  void SetUp() override {
+    const Identity authors[] = {Identity{Seed{1, 9}}, Identity{Seed{2, 9}}};
+    for (size_t at = 0; at < kMessages; ++at) {
+      const meeting::Chat message{1, "", std::string(900, static_cast<char>('a' + at % 26))};
+      for (std::optional<Node>& node : nodes) {
+        meeting::Meeting& own = node->meeting();
+        own.recall(now, meeting::Entry::sign(authors[at % 2], own.log().key(), at + 1, message));
+      }
+    }
+    run_for(10s);
+    ASSERT_TRUE(nodes[1]->meeting().view(now).chat_complete);
+    session.emplace(*nodes[1], add(1).id);
+    Bytes bytes;
+    api::encode(api::FollowMeeting{}, bytes);
+    session->handle(now, bytes);
+  }
+
+  // As the page does.
+  void listen(Duration time) {
+    for (const Instant end = now + time; now < end; run_for(20ms)) {
+      const Bytes news = session->poll(now);
+      for (Reader all{news}; !all.empty();) {
+        Reader in{all.bytes(all.u32())};
+        const uint8_t type = in.u8();
+        const uint32_t front = in.u32(), back = in.u32();
+        Bytes& last = told[type];
+        last.erase(last.begin() + front, last.end() - back);
+        last.insert(last.begin() + front, in.rest().begin(), in.rest().end());
+        if (type == api::Notice{api::MeetingState{}}.index() + 1) state = nlohmann::json::parse(last);
+        if (type == api::Notice{api::Chat{}}.index() + 1) messages += nlohmann::json::parse(last).size();
+      }
+    }
+  }
+
+  std::optional<GuestSession> session;
+  std::map<uint8_t, Bytes> told;
+  nlohmann::json state;
+  size_t messages = 0;
+};
+
+TEST_F(AGuestWhoComesToALongChat, IsToldOfEachChangeWithinASecondMeanwhile) {
+  for (int turn = 0; turn < 20; ++turn) {
+    const std::string title = std::to_string(turn);
+    ASSERT_TRUE(chair().meeting().act(now, {.verb = test::Verb::title, .text = title}));
+    listen(1s);
+    ASSERT_EQ(state["title"], title);
+  }
+}
+
+TEST_F(AGuestWhoComesToALongChat, IsToldThatItIsCompleteOnlyOnceItHasItAll) {
+  for (const Instant end = now + 40s; now < end && state["chat_complete"] != true;) listen(20ms);
+  EXPECT_EQ(state["chat_complete"], true);
+  EXPECT_EQ(messages, kMessages);
 }
 
 }  // namespace

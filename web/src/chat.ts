@@ -11,10 +11,18 @@ export class Chat {
   messages: ChatMessage[] = [];
   /** Other people's, since the user last looked. The history that a page starts with is not news. */
   unread: ChatMessage[] = [];
+  /** The node has yet to pass on some that it holds. */
+  moreFollows = true;
   private readonly byId = new Map<string, ChatMessage>();
   private hasHistory = false;
+  private nodeHasAll = false;
 
   constructor(node: Connection) {
+    node.opened.listen(() => (this.moreFollows = true));
+    node.meeting.listen(({ chatComplete }) => {
+      this.nodeHasAll = chatComplete;
+      this.hasHistory ||= this.isComplete;
+    });
     node.chat.listen((messages) => {
       for (const message of messages) {
         if (this.hasHistory && !this.byId.has(message.id) && message.state === "received")
@@ -26,11 +34,18 @@ export class Chat {
         this.byId.delete(id);
       }
       this.unread = this.unread.slice(-MOST_KEPT);
-      this.hasHistory ||= messages.length < MOST_IN_A_NOTICE;
+      this.moreFollows = messages.length >= MOST_IN_A_NOTICE;
+      // A guest's history comes in short lists, so only the state tells of its end.
+      this.hasHistory ||= node.isGuest ? this.isComplete : !this.moreFollows;
       this.messages = [...this.byId.values()].sort(
         (a, b) => Number(a.order > b.order) - Number(a.order < b.order),
       );
     });
+  }
+
+  /** The node has all of it, and has passed it on. */
+  get isComplete(): boolean {
+    return this.nodeHasAll && !this.moreFollows;
   }
 }
 

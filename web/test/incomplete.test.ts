@@ -4,7 +4,9 @@ import { enter, launch, openTab } from "./harness/browser";
 import { open } from "./harness/chairing";
 import { scratchFolder, startNode } from "./harness/nodes";
 import { eventually } from "./harness/patience";
-import { Tap } from "./harness/tap";
+import { jsonMessage, Tap } from "./harness/tap";
+
+const CHAT = 15;
 
 test("the page does not give a part of the chat or the attendance as the whole", async (t) => {
   const node = await startNode(t, scratchFolder(), "host");
@@ -56,4 +58,21 @@ test("the page tells a chair of orders that a wrong date leaves in doubt", async
   await page.locator("#notices").getByText("Two chairs gave orders on the door").waitFor();
   await page.locator("#notices").getByText("A dismissed chair had removed Mal").waitFor();
   await page.locator("#notices").getByText("your orders on these are void: the title").waitFor();
+});
+
+test("nor while its node has yet to pass on the rest of a long chat", async (t) => {
+  const node = await startNode(t, scratchFolder(), "host");
+  const page = await openTab(await launch(t));
+  const tap = await Tap.on(page);
+  const part = Array.from({ length: 500 }, (_, n) => {
+    return { id: `${n}`, order: `${1000 + n}`, from: "", name: "Ben", time: 1, text: `Item ${n}`, state: "received" };
+  });
+  tap.toPage = (message, notice) => (notice?.type === "chat" ? jsonMessage(CHAT, part) : message);
+  await enter(page, node.page, "Ada");
+  await open(page, "Chat");
+  await page.getByText("Item 499").waitFor();
+  const note = page.getByText("Some messages may be missing");
+  assert.ok(await note.isVisible());
+  tap.tell(jsonMessage(CHAT, []));
+  await note.waitFor({ state: "hidden" });
 });

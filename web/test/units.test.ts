@@ -9,7 +9,7 @@ import { VoiceGate } from "../src/capture/voice_gate";
 import { Chat, MOST_KEPT, splitLinks } from "../src/chat";
 import { NodeClock } from "../src/node/clock";
 import type { Connection } from "../src/node/connection";
-import type { ChatMessage } from "../src/node/model";
+import type { ChatMessage, MeetingState } from "../src/node/model";
 import { codecName } from "../src/play/codec_name";
 import { References } from "../src/play/references";
 import { Timeline } from "../src/play/timeline";
@@ -297,7 +297,7 @@ test("Health names the weakest thing that a deadline rests on, and the deadline 
 });
 
 test("a flood of chat does not grow the page without end, and the newest message is shown", () => {
-  const node = { chat: new Signal<ChatMessage[]>() };
+  const node = { chat: new Signal<ChatMessage[]>(), opened: new Signal(), meeting: new Signal<MeetingState>() };
   const chat = new Chat(node as Connection);
   const message = (n: number) =>
     ({ id: `${n}`, order: `${n}`.padStart(9, "0"), state: "received" }) as ChatMessage;
