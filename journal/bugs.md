@@ -130,6 +130,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [readmitted-unawares](bug-readmitted-unawares.md): Somebody who was admitted again skipped catching up.
 - [answers-before-the-headcount](bug-answers-before-the-headcount.md): A node that had just started showed old hands, and an order by name missed.
 - [served-before-the-witness](bug-served-before-the-witness.md): A removed member was served for a moment as its remover was dismissed.
+- [guest-still-sharing](bug-guest-still-sharing.md): A guest who was let back in was shown as still sharing.
 
 ## Security
 

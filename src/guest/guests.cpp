@@ -246,7 +246,8 @@ void Guests::submit(Instant now, GuestId id, Guest& guest, meeting::Entry entry)
 }
 
 void Guests::submit_signals(Instant now, Guest& guest) {
-  while (!guest.signals.empty() && guest.is_here() && afford(now, guest.work))
+  while (!guest.signals.empty() && guest.is_here() &&
+         meeting_.standing(guest.hosting->pass.who) == meeting::Standing::admitted && afford(now, guest.work))
     (void)meeting_.submit(now, std::move(guest.signals.extract(guest.signals.begin()).mapped()));
 }
 

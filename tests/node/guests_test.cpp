@@ -76,6 +76,27 @@ TEST_F(Guests, TheLastOfTooManySignalsHolds) {
   EXPECT_TRUE(chair().meeting().view(now).hands.empty());
 }
 
+TEST_F(Guests, WhatIsTurnedOffOnBeingRemovedIsOffOnBeingLetBackIn) {
+  using meeting::Signal;
+  Guest& guest = add(1);
+  const auto share = [&](bool on) {
+    guest.send(now, guest.entry(now, Signal{Signal::Kind::screen, guest.pass.run, on}));
+    run_for(1s);
+  };
+  const auto is_sharing = [&] {
+    const meeting::View view = chair().meeting().view(now);
+    const auto person = std::ranges::find(view.people, guest.identity.id(), &meeting::Person::id);
+    EXPECT_NE(person, view.people.end());
+    return person != view.people.end() && person->has(Signal::Kind::screen);
+  };
+  share(true);
+  ASSERT_TRUE(is_sharing());
+  order(Verb::remove, guest);
+  share(false);
+  order(Verb::admit, guest);
+  EXPECT_FALSE(is_sharing());
+}
+
 // The page signs a raised hand again at each new host, with the next stamp.
 TEST_F(Guests, AHandThatWasLoweredStaysDownWhenItIsRestatedAfterAFastClock) {
   using meeting::Signal;
