@@ -131,6 +131,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [answers-before-the-headcount](bug-answers-before-the-headcount.md): A node that had just started showed old hands, and an order by name missed.
 - [served-before-the-witness](bug-served-before-the-witness.md): A removed member was served for a moment as its remover was dismissed.
 - [guest-still-sharing](bug-guest-still-sharing.md): A guest who was let back in was shown as still sharing.
+- [odd-numbers-and-titles](bug-odd-numbers-and-titles.md): `010` meant eight, and a title in the config file chose what `join` rejoined.
+- [damaged-history](bug-damaged-history.md): `chat` exited 0 without the messages of a damaged block.
+- [saved-but-unconfirmed](bug-saved-but-unconfirmed.md): A message that a node saved as it died was offered for sending again.
 
 ## Security
 
@@ -207,6 +210,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [numbers-used-up](bug-numbers-used-up.md): Catching up used up frame numbers, so a stream did not count from 0.
 - [stale-mix](bug-stale-mix.md): After a gap, frames from mixes got the wrong number and were counted as corrupt.
 - [start-ignores-config](bug-start-ignores-config.md): A meeting that began on the start page ignored its settings, `prove-deadline` among them.
+- [recording-gap-untold](bug-recording-gap-untold.md): `record` said nothing when speech or a camera did not reach it.
 
 ## Blackouts
 

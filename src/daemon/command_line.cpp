@@ -238,6 +238,8 @@ class CommandLine {
       const auto is_given = [&, flag = "--" + key](const CLI::App* command) {
         return command->get_option_no_throw(flag) && command->count(flag) > 0;
       };
+      // A host's title names its own meeting. That of `join` is a choice, which is made anew each time.
+      if (key == "title" && commands.front()->get_name() == "join") continue;
       CLI::Option* option = commands.front()->get_option_no_throw("--" + key);
       if (!option || std::ranges::any_of(commands, is_given)) continue;
       try {

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "daemon/whole_number.h"
 #include "media/publish.h"
 #include "media/record.h"
 #include "media/watch.h"
@@ -13,6 +14,7 @@ inline CLI::Option* add_rtp_port(CLI::App& command, const std::string& flag, std
                                  const std::string& purpose) {
   return command.add_option(flag, port, purpose)
       ->type_name("PORT")
+      ->transform(whole_number())
       ->check(CLI::Range(1, 65534).description(""));
 }
 
@@ -27,6 +29,7 @@ inline void add_publish_flags(CLI::App& command, media::PublishOptions& options)
   vp8->excludes(h264);
   command.add_option("--kbps", options.kbps, "The rate at which the video is encoded (default: 400)")
       ->type_name("N")
+      ->transform(whole_number())
       ->check(CLI::Range(16, 50'000).description(""));
   command.footer(
       "Example: ffmpeg -re -i drone.mp4 -vf scale=-2:360 -c:v libvpx -b:v 400k -g 60 -f ivf - | tidemesh "
@@ -52,6 +55,7 @@ inline void add_record_flags(CLI::App& command, media::RecordOptions& options) {
                    "Show all cameras, even while there is a spotlight or a shared screen");
   command.add_option("--height", options.height, "Of the picture: 360, 720 or 1080 (default)")
       ->type_name("N")
+      ->transform(whole_number())
       ->check(CLI::IsMember({360, 720, 1080}).description(""));
   command.footer("Everybody sees that you are recording. Example: tidemesh record daily-call.mp4");
 }

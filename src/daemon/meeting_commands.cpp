@@ -11,6 +11,7 @@
 #include "daemon/meeting_wording.h"
 #include "daemon/saved_history.h"
 #include "daemon/state_folder.h"
+#include "daemon/whole_number.h"
 #include "platform/output.h"
 
 namespace tidemesh {
@@ -79,13 +80,19 @@ Result<> check_complete(const Json& state, const char* complete, std::string_vie
         "the {} is incomplete: this node has yet to get it all from the others; try again in a moment", what);
   } else if (state.value(fmt::format("{}_missed", what), false)) {
     return fail(
-        "this may be only a part of the {}: more came while this node was away than members keep to pass on; "
+        "this may be only a part of the {}: more came while this node was away, or ran a version that kept "
+        "no note of that, than members keep to pass on; "
         "ask one who was there throughout",
         what);
   } else if (is_alone(state)) {
     fmt::print(stderr, "No other member is here, so this is the {} as far as this node knows it.\n", what);
   }
   return {};
+}
+
+// Damage can leave a node so little that it seems to hold all. Other members would soon show otherwise.
+bool needs_folder(const Json& state, const char* trimmed, const Path& folder) {
+  return state.value(trimmed, false) || (is_alone(state) && !check_saved_history(folder, "history"));
 }
 
 Result<Json> act(Client& client, const Json& action) {
@@ -164,6 +171,11 @@ Result<> say(const Path& socket, const std::string& text) {
   const Result<Json> said = following.and_then([&](Following& f) {
     return act(f.client, {{"do", "say"}, {"text", text}});
   });
+  // Only a node that still answers has refused it.
+  if (!said && following && !following->client.ask<Status>(api::GetStatus{})) {
+    return fail("{}. It may have saved the message, so look at `tidemesh chat` before you send it again",
+                said.error().message);
+  }
   if (!said) return tl::unexpected{said.error()};
   std::string state = "sending";
   const Result<bool> settled = follow<api::Chat>(following->client, kSendPatience, [&](const Json& messages) {
@@ -172,7 +184,7 @@ Result<> say(const Path& socket, const std::string& text) {
     }
     return state != "sending";
   });
-  if (!settled) return tl::unexpected{settled.error()};
+  if (!settled) return fail("{}. It has taken the message, so do not send it again", settled.error().message);
   if (!*settled)
     return fail("too few members have the message yet; the node goes on trying, so do not send it again");
   fmt::print("{}\n", state == "sent" ? "sent" : "delivered to everybody present, who are fewer than three");
@@ -201,10 +213,13 @@ Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
     return messages.size() < MeetingFollower::kMostMessagesAtOnce;
   };
   const auto print = [&](const Json& message) { print_message(message, as_json); };
-  for (bool needs_disk = ready->state.value("chat_trimmed", false);; needs_disk = false) {
+  for (bool needs_disk = needs_folder(ready->state, "chat_trimmed", paths.state);; needs_disk = false) {
     const Result<bool> whole = follow<api::Chat>(*client, kHistoryPatience, is_last_part);
     if (!whole) return tl::unexpected{whole.error()};
-    const Result<> merged = needs_disk ? merge_saved_chat(paths.state, unprinted, seen, print) : Result<>{};
+    const Result<> merged = needs_disk ? merge_saved_chat(paths.state, unprinted, seen, print).and_then([&] {
+      return check_saved_history(paths.state, "chat");
+    })
+                                       : Result<>{};
     for (const auto& [order, message] : std::exchange(unprinted, {})) print(message);
     if (const Result<> written = flush_output(); !written) return written;
     if (!merged && !keep_following) return merged;
@@ -220,9 +235,11 @@ Result<> print_chat(NodePaths paths, bool keep_following, bool as_json) {
 Result<> print_saved_chat(const Path& state, bool as_json) {
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(state);
   if (known.empty()) return fail("{} holds no meeting", state.string());
-  if (const Result<> whole = StateFolder::check_log(state, known.front().invitation); !whole)
+  const Invitation& meeting = known.front().invitation;
+  const auto check_history = [&] { return StateFolder::check_history(state, meeting); };
+  if (const Result<> whole = StateFolder::check_log(state, meeting).and_then(check_history); !whole)
     fmt::print(stderr, "Some messages may be missing: {}.\n", whole.error().message);
-  return StateFolder::read_chat(state, known.front().invitation, [&](const meeting::Entry& message) {
+  return StateFolder::read_chat(state, meeting, [&](const meeting::Entry& message) {
     print_message(Json::parse(saved_message_to_json(message)), as_json);
   });
 }
@@ -233,11 +250,15 @@ Result<> print_attendance(NodePaths paths) {
   return following->client.ask<api::Attendance>(api::GetAttendance{})
       .and_then([&](const api::Attendance& held) {
         const Json& state = following->state;
-        const Result<std::string> whole = state.value("attendance_trimmed", false)
-                                              ? merge_saved_attendance(paths.state, held.csv, state["people"])
-                                              : held.csv;
+        const bool needs_disk = needs_folder(state, "attendance_trimmed", paths.state);
+        const Result<std::string> whole =
+            needs_disk ? merge_saved_attendance(paths.state, held.csv, state["people"]) : held.csv;
         fmt::print("{}", whole.value_or(held.csv));
-        return flush_output().and_then([&] { return whole.map([](const std::string&) {}); });
+        return flush_output().and_then([&] {
+          return whole.and_then([&](const std::string&) {
+            return needs_disk ? check_saved_history(paths.state, "attendance") : Result<>{};
+          });
+        });
       })
       .and_then([&] { return check_complete(following->state, "attendance_complete", "attendance"); });
 }
@@ -278,7 +299,7 @@ class ActionCommand {
     return *this;
   }
   ActionCommand& number(const std::string& name, const std::string& help) {
-    field<int64_t>(name, help)->required(!name.starts_with("--"));
+    field<int64_t>(name, help)->transform(whole_number())->required(!name.starts_with("--"));
     return *this;
   }
   ActionCommand& flag(const std::string& name, const std::string& key, bool value, const std::string& help) {

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "client/messages.h"
+#include "daemon/whole_number.h"
 
 namespace tidemesh {
 namespace {
@@ -13,14 +14,15 @@ struct Limits {
   double high;
 };
 
-void add_number(CLI::App& command, const char* flag, Limits limits, const std::string& help,
-                const std::function<void(double)>& take) {
+CLI::Option* add_number(CLI::App& command, const char* flag, Limits limits, const std::string& help,
+                        const std::function<void(double)>& take) {
   const auto check = [limits](const std::string& text) {
     double value = 0;
-    const bool fits = CLI::detail::lexical_cast(text, value) && value >= limits.low && value <= limits.high;
+    const bool fits = text.find_first_of("xX") == text.npos && CLI::detail::lexical_cast(text, value) &&
+                      value >= limits.low && value <= limits.high;
     return fits ? std::string{} : fmt::format("give a number from {} to {}", limits.low, limits.high);
   };
-  command.add_option_function<double>(flag, take, help)->type_name("N")->check(check);
+  return command.add_option_function<double>(flag, take, help)->type_name("N")->check(check);
 }
 
 // `take` is called for each address given.
@@ -67,14 +69,16 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
   add_number(
       command, "--guests", {0, 64},
       "Take in at most this many guests, who join from a browser (default: as many as the upload bears)",
-      [&](double count) { options.most_guests = static_cast<size_t>(count); });
+      [&](double count) { options.most_guests = static_cast<size_t>(count); })
+      ->transform(whole_number());
   add_network_flags(command, options);
   add_addresses(command, "--advertise",
                 "Where others reach this node, if you forward a port; may be repeated",
                 [&](Address address) { options.advertise.push_back(address); });
   add_switch(command, "page", options.page, "Serve the meeting's page to this machine");
-  add_number(command, "--page-port", {0, UINT16_MAX}, "The page's port",
-             [&](double port) { options.page_port = static_cast<uint16_t>(port); });
+  add_number(command, "--page-port", {0, UINT16_MAX}, "The page's port", [&](double port) {
+    options.page_port = static_cast<uint16_t>(port);
+  })->transform(whole_number());
   add_number(command, "--batch-ms", {0, 5},
              fmt::format("Under load, wake this often; more saves CPU (default: {})", to_ms(options.batch)),
              [&](double ms) { options.batch = from_ms(ms); });

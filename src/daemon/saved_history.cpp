@@ -38,6 +38,15 @@ std::multimap<std::pair<std::string, std::string>, Row> rows_of(const std::strin
 
 }  // namespace
 
+Result<> check_saved_history(const Path& folder, std::string_view what) {
+  const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(folder);
+  const Result<> whole =
+      known.empty() ? Result<>{} : StateFolder::check_history(folder, known.front().invitation);
+  if (whole) return {};
+  return fail("this may be only a part of the {}: {}; ask a member who was there throughout", what,
+              whole.error().message);
+}
+
 Result<> merge_saved_chat(const Path& folder, std::map<std::string, Json>& held, std::set<std::string>& ids,
                           const std::function<void(const Json&)>& print) {
   const std::vector<StateFolder::KnownMeeting> known = StateFolder::known_meetings(folder);

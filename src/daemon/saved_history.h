@@ -22,4 +22,7 @@ Result<> merge_saved_chat(const std::filesystem::path& folder, std::map<std::str
 Result<std::string> merge_saved_attendance(const std::filesystem::path& folder, const std::string& held,
                                            const nlohmann::json& people);
 
+// Fails if the folder has lost some of what it once had. `what` is for the message.
+Result<> check_saved_history(const std::filesystem::path& folder, std::string_view what);
+
 }  // namespace tidemesh

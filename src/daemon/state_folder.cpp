@@ -19,7 +19,9 @@ namespace {
 
 constexpr size_t kMaxFileBytes = 16 * 1024;
 constexpr size_t kMostTickets = 32;
-constexpr std::string_view kForgotten = "forgotten";  // in place of the organiser's key
+constexpr size_t kBlockBytes = 4096;
+constexpr std::array kLogSuffixes{".log.chat", ".log.previous", ".log"};  // the oldest first
+constexpr std::string_view kForgotten = "forgotten";                      // in place of the organiser's key
 constexpr std::string_view kKeyPrefix = "tidemesh-organiser1_";
 
 std::string to_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
@@ -72,7 +74,6 @@ struct Records {
 
 // A bad sector costs only its own block.
 Records read_part(std::ifstream& file, uintmax_t start, size_t size) {
-  constexpr size_t kBlockBytes = 4096;
   Records part{Bytes(size), file.is_open()};
   const auto read = [&](size_t from, size_t count) {
     file.clear();
@@ -296,7 +297,8 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
   folder_.sync(path.filename().string());
   Bytes log = patiently([&] { return read_records(path); }, std::mem_fn(&Records::is_whole)).bytes;
   if (const Result<> whole = check_records(path, log, meeting); !whole)
-    spdlog::warn("{}; the call goes on, and other members' copies make up for it", whole.error().message);
+    spdlog::warn("{}; the call goes on, and what other members still hold is fetched again",
+                 whole.error().message);
   return log;
 }
 
@@ -307,6 +309,26 @@ Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitat
     std::this_thread::sleep_for(100ms);
     return check_records(log, read_records(log).bytes, meeting);
   });
+}
+
+Result<> StateFolder::check_history(const std::filesystem::path& path, const Invitation& meeting) {
+  const Key key = meeting::Log{meeting.secret}.key();
+  uintmax_t due = StateFolder{path, Folder::look_at(path)}.archived_bytes(meeting);
+  for (const char* suffix : kLogSuffixes) {
+    const std::filesystem::path name = path / (stem_of(meeting) + suffix);
+    std::error_code error;
+    uintmax_t size = std::filesystem::file_size(name, error);
+    if (error) size = 0;
+    if (size < std::exchange(due, 0)) return fail("{} has been moved or cut short", name.string());
+    std::ifstream file{name, std::ios::binary};
+    for (uintmax_t start = 0; file.is_open() && start < size; start += kLongestLogBytes) {
+      const Records part =
+          read_part(file, start, std::min<uintmax_t>(size - start, kLongestLogBytes + kMaxFileBytes));
+      if (meeting::has_lost_records(part.bytes, key, start > 0))
+        return fail("some of {} is damaged", name.string());
+    }
+  }
+  return {};
 }
 
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
@@ -333,16 +355,26 @@ Result<> StateFolder::archive_chat(const Invitation& meeting) {
   const Records current = read_records(path_ / name);
   // Then the fault is not the file's: the process may be out of descriptors for a moment.
   if (!previous.is_whole && !current.is_whole) return note_failure("its logs cannot be read");
-  const Bytes chat =
-      meeting::history_only_in(previous.bytes, current.bytes, meeting::Log{meeting.secret}.key());
-  if (!chat.empty() &&
-      !folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()}))
-    return note_failure();
+  const Key key = meeting::Log{meeting.secret}.key();
+  Bytes chat = meeting::history_only_in(previous.bytes, current.bytes, key);
+  // A gap must not be forgotten with the file that had it.
+  if (meeting::has_lost_records(previous.bytes, key)) chat.resize(chat.size() + kBlockBytes);
+  if (!chat.empty()) {
+    const std::optional<size_t> size =
+        folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()});
+    if (!size) return note_failure();
+    const uintmax_t due = std::max<uintmax_t>(*size, archived_bytes(meeting) + chat.size());
+    write(stem_of(meeting) + ".archived", std::to_string(due), Need::handy);
+  }
   if (!previous.is_whole) return keep_unreadable(name + ".previous");
   // Its room may be needed for the next log. And if that fails, the next try must not move the same again.
   std::error_code ignored;
   std::filesystem::remove(path_ / (name + ".previous"), ignored);
   return {};
+}
+
+uintmax_t StateFolder::archived_bytes(const Invitation& meeting) const {
+  return std::strtoull(read(stem_of(meeting) + ".archived").value_or("").c_str(), nullptr, 10);
 }
 
 Result<> StateFolder::keep_unreadable(const std::string& name) {
@@ -423,7 +455,7 @@ Result<> StateFolder::recall_chat(const std::filesystem::path& path, const Invit
 Result<> StateFolder::read_logs(const std::filesystem::path& path, const Invitation& meeting,
                                 const std::function<bool(ByteView)>& take) {
   Result<> outcome;
-  for (const char* suffix : {".log.chat", ".log.previous", ".log"}) {
+  for (const char* suffix : kLogSuffixes) {
     const std::filesystem::path name = path / (stem_of(meeting) + suffix);
     std::error_code error;
     const uintmax_t size = std::filesystem::file_size(name, error);

@@ -81,6 +81,8 @@ class StateFolder {
   Bytes load_log(const Invitation& meeting) const;
   // Says how much of the log cannot be read, if any. Needs no lock.
   static Result<> check_log(const std::filesystem::path& path, const Invitation& meeting);
+  // Fails if any of the files that may hold chat has lost some of it. Needs no lock.
+  static Result<> check_history(const std::filesystem::path& path, const Invitation& meeting);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
   // Call before saving orders that they would skip, and so undo.
@@ -131,6 +133,8 @@ class StateFolder {
   tl::unexpected<Error> note_failure(const std::string& why);
   tl::unexpected<Error> note_failure() { return note_failure(folder_.why_not()); }
   Result<> archive_chat(const Invitation& meeting);
+  // How long the archive would be, had nothing been taken from it.
+  uintmax_t archived_bytes(const Invitation& meeting) const;
   Result<> keep_unreadable(const std::string& name);
   void put_aside(const std::string& name, const std::string& suffix);
 

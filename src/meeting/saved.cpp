@@ -1,6 +1,7 @@
 #include "meeting/saved.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/datagram.h"
 #include "meeting/fields.h"
@@ -57,6 +58,18 @@ std::optional<Record> take_record(ByteView& file, const Key& meeting) {
   if (!fields_in.ok()) return std::nullopt;
   file = in.rest();
   return record;
+}
+
+constexpr size_t kBytesAroundABody = sizeof(uint16_t) + sizeof(uint64_t);
+
+// It is shorter than it says, and not because its length is what was damaged.
+bool is_torn(ByteView gap, const Key& meeting) {
+  Reader in{gap};
+  const size_t length = in.u16();
+  if (gap.size() <= kBytesAroundABody) return true;
+  if (length > kMaxDatagramBytes || gap.size() >= length + kBytesAroundABody) return false;
+  const ByteView body = in.bytes(gap.size() - kBytesAroundABody);
+  return in.u64() != checksum_of(meeting, body);
 }
 
 bool is_mark(const Record& record, Mark mark) {
@@ -201,6 +214,18 @@ size_t damaged_bytes(ByteView file, const Key& meeting) {
     ++damaged;
   }
   return damaged;
+}
+
+bool has_lost_records(ByteView file, const Key& meeting, bool begins_midway) {
+  for (ByteView rest = file; !rest.empty();) {
+    const ByteView from = rest;
+    size_t gap = 0;
+    for (; !rest.empty() && !take_record(rest, meeting); rest = rest.subspan(1)) {
+      if (++gap > kMaxDatagramBytes + kBytesAroundABody) return true;
+    }
+    if (!std::exchange(begins_midway, false) && !is_torn(from.first(gap), meeting)) return true;
+  }
+  return false;
 }
 
 void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take) {

@@ -100,6 +100,8 @@ std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls = null
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting);
 // Those that belong to no whole record.
 size_t damaged_bytes(ByteView file, const Key& meeting);
+// Whether any that had been written whole is damaged. One that a crash tore was never confirmed as saved.
+bool has_lost_records(ByteView file, const Key& meeting, bool begins_midway = false);
 // Their signatures are not checked.
 void for_each_entry(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);
 void for_each_message(ByteView file, const Key& meeting, const std::function<void(const Entry&)>& take);

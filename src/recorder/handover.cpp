@@ -20,13 +20,18 @@ bool Handover::put(PlayFrame frame) {
   size_t& held = room.by_source[frame.source];
   const size_t bytes = sizeof frame + frame.data.size();
   if (held + room.bytes + bytes > kRoomBytes) {
-    dropped_.insert(frame.source);
+    losses_.emplace(frame.source, Loss::stalled_disk);
     return false;
   }
   held += bytes;
   room.bytes += bytes;
   frames_.push_back(std::move(frame));
   return true;
+}
+
+void Handover::put(Losses losses) {
+  const std::lock_guard lock{mutex_};
+  losses_.merge(losses);
 }
 
 std::set<PeerId> Handover::take_key_frames_wanted() {
@@ -39,11 +44,11 @@ void Handover::exchange_with(Recording& recording) {
   for (const PeerId& source : recording.take_key_frames_wanted()) key_frames_wanted_.insert(source);
   auto scene = std::exchange(scene_, std::nullopt);
   std::vector<PlayFrame> frames = std::exchange(frames_, {});
-  const std::set<PeerId> dropped = std::exchange(dropped_, {});
+  const Losses losses = std::exchange(losses_, {});
   video_ = speech_ = {};
   lock.unlock();
   if (scene) recording.set_scene(std::move(scene->first), scene->second);
-  for (const PeerId& source : dropped) recording.note_loss(source, Loss::stalled_disk);
+  for (const auto& [source, loss] : losses) recording.note_loss(source, loss);
   for (PlayFrame& frame : frames) recording.add(std::move(frame));
 }
 

@@ -13,6 +13,7 @@ class Handover {
   void put(Scene scene, Instant from);
   // False if it is dropped, behind a disk that has stalled.
   bool put(PlayFrame frame);
+  void put(Losses losses);
   std::set<PeerId> take_key_frames_wanted();
 
   void exchange_with(Recording& recording);
@@ -28,7 +29,7 @@ class Handover {
   std::vector<PlayFrame> frames_;
   Room video_, speech_;
   std::set<PeerId> key_frames_wanted_;
-  std::set<PeerId> dropped_;
+  Losses losses_;
 };
 
 }  // namespace tidemesh::recorder

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "recorder/gaps.h"
 #include "recorder/handover.h"
 
 namespace tidemesh::recorder {
@@ -38,10 +39,12 @@ class Listener {
       asked_at_ = api_now();
       for (const PeerId& source : handover_.take_key_frames_wanted())
         client_.send(api::RequestKeyFrame{source});
+      client_.send(api::GetStatus{});
     }
     if (screen_.is_stalled(api_now()) != widened_) choose_scene();
     return client_.wait(10 * kTurn).map([this](std::optional<api::Notice> notice) {
       if (notice) std::visit([this](auto& which) { handle(std::move(which)); }, *notice);
+      handover_.put(gaps_.take());
     });
   }
 
@@ -50,10 +53,14 @@ class Listener {
   void handle(api::Frame frame) {
     frame.sent_at = std::min(frame.sent_at, frame.read_at);  // whatever its source claims
     if (media::is_screen(frame)) screen_.on_screen_frame(frame.read_at, frame.source);
+    gaps_.note_played(frame);
     handover_.put(std::move(frame));
   }
+  void handle(MissedFrames missed) { gaps_.note_missed(missed); }
+  void handle(Status status) { gaps_.note_status(status, watch_.cameras); }
   void handle(api::MeetingState state) {
     meeting_ = std::move(state.json);
+    gaps_.note_standing(scene_of(meeting_, grid_).has_value());
     choose_scene();
   }
   void handle(const auto&) {}
@@ -83,6 +90,7 @@ class Listener {
   Watch watch_;
   std::string meeting_;
   ScreenWatch screen_;
+  Gaps gaps_;
   bool widened_ = false;
   Instant asked_at_ = kLongAgo;
 };

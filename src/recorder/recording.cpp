@@ -27,6 +27,9 @@ const char* words_for(Loss loss) {
   if (loss == Loss::undecodable) return "their camera's pictures are damaged, or need too much memory";
   if (loss == Loss::no_tile) return "there are more cameras and screens than the picture has tiles";
   if (loss == Loss::burst) return "more of their speech came at once than there is time for";
+  if (loss == Loss::missed_speech) return "their speech did not reach this program in time";
+  if (loss == Loss::missed_video)
+    return "their video does not reach this node, or its line has no room for it";
   return "the disk or the encoder has stalled";
 }
 
@@ -125,6 +128,9 @@ void Recording::decode(Instant to) {
 
 void Recording::note_loss(const PeerId& source, Loss loss) {
   if (losses_.size() >= kMaxWarnings || !losses_.emplace(source, loss).second) return;
+  if (loss == Loss::out_of_meeting)
+    return warnings_.push_back(
+        "this node is cut off or out of the meeting, and nobody else is recorded meanwhile");
   const std::string& name = scene_.names[source];
   warnings_.push_back(fmt::format("some of what {} sends is not being recorded: {}",
                                   name.empty() ? source.to_string().substr(0, 8) : name, words_for(loss)));

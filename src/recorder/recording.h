@@ -52,7 +52,7 @@ class Recording {
   SoundMix sound_;
   std::map<PeerId, Feed> feeds_;
   std::map<std::pair<std::string, int>, Picture> labels_;  // by their text and their tile's width
-  std::set<std::pair<PeerId, Loss>> losses_;
+  Losses losses_;
   std::vector<std::string> warnings_;
   Duration next_picture_{};
   Duration saved_{};

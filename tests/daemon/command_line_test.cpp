@@ -131,6 +131,35 @@ TEST(CommandLine, TheConfigFileGivesDefaultsAndFlagsWin) {
   }
 }
 
+TEST(CommandLine, ATitleInTheConfigFileDoesNotChooseWhatToRejoin) {
+  const ScratchFolder folder;
+  const std::string file = folder / "config.toml", state = folder / "node";
+  write_file(file, "title = 'Mine'");
+  const auto meeting_of = [&](const std::string& command) {
+    RunningNode node{command + kLocal + " --config " + file, state};
+    const std::string meeting = node.status().meeting;
+    EXPECT_EQ(run("tidemesh leave --state " + state).exit_code, 0);
+    node.wait();
+    return meeting;
+  };
+  const std::string mine = meeting_of(kHost);
+  const std::string last = meeting_of(kHost + " --new --title Other");
+  EXPECT_EQ(meeting_of("tidemesh join"), last);
+  EXPECT_EQ(meeting_of(kHost), mine);
+}
+
+TEST(CommandLine, WholeNumbersAreDecimal) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const std::string state = " --state " + host.state();
+  EXPECT_EQ(run("tidemesh chair places 010" + state).exit_code, 0);
+  EXPECT_EQ(nlohmann::json::parse(run("tidemesh chair show --json" + state).out)["places"], 10);
+  for (const char* words : {"chair places 0x10", "chair places ''", "chair admit --all --days 0x10",
+                            "watch Nobody --video 0x1400 --ivf", "publish --ivf --kbps 0x100",
+                            "record a.txt --height 0x168", "host --guests 1.5", "host --page-port 0x2000"})
+    expect_one_line(fmt::format("tidemesh {}{}", words, state), "whole number");
+}
+
 TEST(CommandLine, MetricsPassPromtool) {
   if (run("command -v promtool").exit_code != 0)
     GTEST_SKIP() << "promtool is not on the path; ./dev test fetches it";

@@ -144,6 +144,30 @@ TEST(Saving, ARecordingUnderNohupGoesOnWhenItsTerminalCloses) {
   EXPECT_EQ(recorder.wait(), 0) << recorder.err();
 }
 
+TEST(Saving, WhoeverSendsAMessageAsTheNodeDiesIsToldThatItMayHaveBeenSaved) {
+  const ScratchFolder folder;
+  const std::string stuck = folder / "stuck";
+  RunningNode host{on_slow_disk("STUCK_WHILE=" + stuck, kHost + kLocal), folder / "host"};
+  write_file(stuck, "");
+  Process sender{"tidemesh chat Hello --state " + host.state()};
+  ASSERT_TRUE(eventually([&] { return tell(host, "chat").out.find("Hello") != std::string::npos; }));
+  stop(host, SIGKILL);
+  EXPECT_EQ(sender.wait(), 1);
+  EXPECT_THAT(sender.err(), HasSubstr("before you send it again"));
+}
+
+TEST(Saving, ARecorderSaysThatItsNodeWasRemoved) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const RunningNode other{"tidemesh join --name Rec " + host.invitation() + kLocal, folder / "other"};
+  ASSERT_TRUE(has_met(other, 2) && has_met(host, 2));
+  Process recorder{
+      fmt::format("tidemesh record {} --height 360 --state {}", folder / "a.mp4", other.state())};
+  ASSERT_TRUE(eventually([&] { return !recorder.out().empty(); })) << recorder.err();
+  ASSERT_EQ(tell(host, "chair remove Rec").exit_code, 0);
+  EXPECT_TRUE(eventually([&] { return recorder.err().find("out of the meeting") != std::string::npos; }));
+}
+
 class SmallDisk : public testing::Test {
  protected:
   void SetUp() override {
@@ -450,8 +474,71 @@ class LongMeeting : public testing::Test {
     EXPECT_THAT(attendance.out, HasSubstr(",no,1970-01-01T00:00:10Z,1970-01-01T00:00:15Z\n"));
   }
 
+  void expect_told_of_a_gap(const std::string& why) {
+    const RunningNode node{kHost + kLocal, folder / "node"};
+    for (const Outcome& outcome : {tell(node, "chat"), tell(node, "attendance")}) {
+      EXPECT_EQ(outcome.exit_code, 1);
+      EXPECT_THAT(outcome.err, HasSubstr(why));
+      EXPECT_GT(std::ranges::count(outcome.out, '\n'), 1000);
+    }
+    EXPECT_THAT(tell(node, "chat --saved").err, HasSubstr(why));
+  }
+
+  void change(const std::string& suffix, const std::function<void(std::string&)>& how) {
+    for (const auto& file : std::filesystem::directory_iterator{folder / "node"}) {
+      if (!file.path().string().ends_with(suffix)) continue;
+      std::string bytes = read_file(file.path());
+      how(bytes);
+      return write_file(file.path(), bytes);
+    }
+    ADD_FAILURE() << "there is no " << suffix;
+  }
+  void begin_afresh() {
+    StateFolder own = StateFolder::open(folder / "node").value();
+    const Invitation link = own.load_meeting().value();
+    ASSERT_TRUE(own.save_log(link, own.load_log(link), true));
+  }
+  static void zero_a_block(std::string& bytes) { bytes.replace(4096, 4096, 4096, '\0'); }
+
   const ScratchFolder folder;
 };
+
+TEST_F(LongMeeting, EndsInAnErrorIfABlockOfItsLogIsDamaged) {
+  save_history(true);
+  change(".log", zero_a_block);
+  expect_told_of_a_gap("damaged");
+}
+
+TEST_F(LongMeeting, AlsoIfItIsOneBitOfTheArchive) {
+  save_history(true);
+  change(".log.chat", [](std::string& bytes) { bytes[1] ^= 1; });  // makes its first record seem longer
+  expect_told_of_a_gap("damaged");
+}
+
+TEST_F(LongMeeting, AlsoOnceTheDamagedLogHasBeenReplaced) {
+  save_history(true);
+  change(".log.previous", zero_a_block);
+  begin_afresh();
+  expect_told_of_a_gap("damaged");
+}
+
+TEST_F(LongMeeting, AlsoIfTheArchiveIsMovedAwayUntilItIsPutBack) {
+  save_history(true);
+  std::string moved;
+  change(".log.chat", [&](std::string& bytes) { moved.swap(bytes); });
+  begin_afresh();
+  expect_told_of_a_gap("moved");
+  change(".log.chat", [&](std::string& bytes) { bytes.insert(0, moved); });
+  expect_all_printed(0);
+}
+
+TEST_F(LongMeeting, IsPrintedWholeThoughCrashesHaveTornWrites) {
+  save_history(true);
+  for (const size_t written : {1, 2, 40}) {
+    change(".log", [&](std::string& bytes) { bytes += bytes.substr(0, written); });
+    expect_all_printed(0);
+  }
+}
 
 TEST_F(LongMeeting, IsPrintedWholeByANodeThatWasThereThroughout) {
   save_history(true);

@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ADA, BEN, browserOf, button, joinAs, tileOf } from "./harness/browser";
+import { ADA, BEN, browserOf, button, enter, joinAs, tileOf } from "./harness/browser";
+import { open } from "./harness/chairing";
 import { scratchFolder, startNode, startPair, stop } from "./harness/nodes";
+import { eventually } from "./harness/patience";
 import { hears, sees } from "./harness/senses";
+import { Tap } from "./harness/tap";
 
 test("a call recovers by itself", async (t) => {
   const { host, guest, guestState } = await startPair(t);
@@ -55,6 +58,44 @@ test("a call recovers by itself", async (t) => {
     await second.keyboard.press("h");
     await second.getByText("Your video goes out at").waitFor();
   });
+});
+
+test("words that a node saved as it died do not stay in the box, to be sent twice", async (t) => {
+  const state = scratchFolder();
+  const node = await startNode(t, state, "host");
+  const page = await browserOf(t, ADA);
+  const tap = await Tap.on(page);
+  await enter(page, node.page, ADA.name);
+  await open(page, "Chat");
+  const box = page.locator("#chat-text");
+  const say = () => box.fill("Yes").then(() => box.press("Enter"));
+  await say();
+  await eventually("it is taken", async () => (await box.inputValue()) === "");
+
+  // Loses the node's answer, or else the request, and returns once the page has the chat again.
+  let running = node;
+  const sayAsItDies = async (isSaved: boolean) => {
+    let hasGone = false;
+    tap.toNode = (message) => (!isSaved && message.includes('"say"') ? ((hasGone = true), null) : message);
+    tap.toPage = (message, notice) => {
+      hasGone ||= notice?.type === "done" && message.includes('"id"');
+      return notice?.type === "done" || notice?.type === "chat" ? null : message;
+    };
+    await say();
+    await eventually("it has gone", () => hasGone);
+    await stop(running.child, "SIGKILL");
+    await page.getByText("Tidemesh is not running").waitFor();
+    let isBack = false;
+    tap.toPage = (message, notice) => ((isBack ||= notice?.type === "chat"), message);
+    running = await startNode(t, state, "host");
+    await eventually("the chat is back", () => isBack);
+    await page.locator("#chat-incomplete").waitFor({ state: "hidden" });
+  };
+  await sayAsItDies(false);
+  assert.equal(await box.inputValue(), "Yes");
+  await sayAsItDies(true);
+  await page.locator("#chat-list .message").nth(1).waitFor();
+  assert.equal(await box.inputValue(), "");
 });
 
 test("a browser without WebCodecs is told so", async (t) => {

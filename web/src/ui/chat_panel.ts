@@ -65,6 +65,8 @@ export class ChatPanel {
   private readonly list: List<ChatMessage>;
   private shown = SHOWN_AT_FIRST;
   private sending = false;
+  /** Words that were not confirmed, and the ids of the messages that there were before them. */
+  private unconfirmed: { typed: string; before: Set<string> } | null = null;
 
   constructor(private readonly meeting: Meeting) {
     this.list = new List(byId("chat-list"), (message) => new Entry(message));
@@ -88,12 +90,13 @@ export class ChatPanel {
 
   update(): void {
     const { chat, state } = this.meeting;
+    this.noticeIfSaved();
     if (!document.hidden) chat.unread = [];
     // The log is laid out from its end, so it stays at the newest message unless the user has scrolled.
     this.list.show(chat.messages.slice(-this.shown));
     setHidden(byId("chat-earlier"), chat.messages.length <= this.shown);
-    setHidden(byId("chat-empty"), chat.messages.length > 0 || !state.chatComplete);
-    setHidden(byId("chat-incomplete"), state.chatComplete);
+    setHidden(byId("chat-empty"), chat.messages.length > 0 || !chat.isComplete);
+    setHidden(byId("chat-incomplete"), chat.isComplete);
     setHidden(byId("chat-trimmed"), !state.chatTrimmed);
   }
 
@@ -102,9 +105,26 @@ export class ChatPanel {
     const typed = this.text.value;
     if (!typed.trim() || this.sending) return;
     this.sending = true;
+    const before = new Set(this.meeting.chat.messages.map(({ id }) => id));
     const done = await this.meeting.node.act({ do: "say", text: typed.trim() });
     this.sending = false;
-    if (done && this.text.value.startsWith(typed)) this.text.value = this.text.value.slice(typed.length);
+    this.unconfirmed = done ? null : this.unconfirmed?.typed === typed ? this.unconfirmed : { typed, before };
+    if (done) this.takeFromBox(typed);
     this.scroller.scrollTop = 0;
+  }
+
+  /** A node can die between saving a message and saying so. It then has it when it is back. */
+  private noticeIfSaved(): void {
+    const { meeting, unconfirmed } = this;
+    if (!unconfirmed || !meeting.node.connected || meeting.chat.moreFollows) return;
+    const { typed, before } = unconfirmed;
+    const isIt = ({ id, from, text }: ChatMessage) => text === typed.trim() && meeting.isSelf(from) && !before.has(id);
+    if (!meeting.chat.messages.some(isIt)) return;
+    this.takeFromBox(typed);
+    this.unconfirmed = null;
+  }
+
+  private takeFromBox(typed: string): void {
+    if (this.text.value.startsWith(typed)) this.text.value = this.text.value.slice(typed.length);
   }
 }

@@ -1,0 +1,55 @@
+#include "recorder/gaps.h"
+
+#include "base/algorithms.h"
+
+namespace tidemesh::recorder {
+namespace {
+
+// Any call misses a packet now and then. A word is lost with 0.3 s at once, or with over one packet in
+// twenty.
+constexpr uint64_t kPlayedForEachMissed = 20;
+constexpr uint64_t kMissedWorthTelling = 15;
+
+}  // namespace
+
+void Gaps::note_played(const PlayFrame& frame) {
+  const auto debt = debts_.find(frame.source);
+  if (debt != debts_.end() && track_of(frame.stream) == Track::speech && --debt->second == 0)
+    debts_.erase(debt);
+}
+
+void Gaps::note_missed(const MissedFrames& missed) {
+  if (track_of(missed.stream) != Track::speech) return;
+  uint64_t& debt = debts_[missed.source];
+  debt += (uint64_t{missed.last - missed.first} + 1) * kPlayedForEachMissed;
+  if (debt < kMissedWorthTelling * kPlayedForEachMissed) return;
+  found_.emplace(missed.source, Loss::missed_speech);
+  debts_.erase(missed.source);
+}
+
+// A stream that has stopped tells of no missed frames until it is back. Only what two in a row say counts, as
+// a stream passes through such states when it begins and ends.
+void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras) {
+  Losses losses;
+  // A host counts as joined though it is alone. But those who leave are no longer listed.
+  if (status.links > 0) members_when_linked_ = status.members;
+  if (status.members < members_when_linked_) members_when_linked_ = SIZE_MAX;
+  if (status.links == 0 && (!status.joined || members_when_linked_ != SIZE_MAX))
+    losses.emplace(PeerId{}, Loss::out_of_meeting);
+  for (const StreamStatus& stream : status.streams) {
+    if (!contains(std::array{StreamState::shed, StreamState::too_far, StreamState::unreachable},
+                  stream.state))
+      continue;
+    if (stream.track == Track::speech) losses.emplace(stream.source, Loss::missed_speech);
+    if (stream.track == Track::video && contains(cameras, stream.source))
+      losses.emplace(stream.source, Loss::missed_video);
+  }
+  std::ranges::set_intersection(losses, in_last_status_, std::inserter(found_, found_.end()));
+  in_last_status_ = std::move(losses);
+}
+
+void Gaps::note_standing(bool is_in) {
+  if (!is_in) found_.emplace(PeerId{}, Loss::out_of_meeting);
+}
+
+}  // namespace tidemesh::recorder

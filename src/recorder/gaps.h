@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/messages.h"
+#include "recorder/feed.h"
+
+namespace tidemesh::recorder {
+
+// Finds out what never reaches the recorder.
+class Gaps {
+ public:
+  void note_played(const PlayFrame& frame);
+  void note_missed(const MissedFrames& missed);
+  // About once a second. `cameras` are those that the recorder has asked for.
+  void note_status(const Status& status, const std::vector<PeerId>& cameras);
+  void note_standing(bool is_in);
+
+  Losses take() { return std::exchange(found_, {}); }
+
+ private:
+  std::map<PeerId, uint64_t> debts_;  // of missed speech, which what is played pays off
+  size_t members_when_linked_ = SIZE_MAX;
+  Losses in_last_status_;
+  Losses found_;
+};
+
+}  // namespace tidemesh::recorder

@@ -1,0 +1,63 @@
+#include "recorder/gaps.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemesh::recorder {
+namespace {
+
+const PeerId kAda{{1}};
+const PeerId kBo{{2}};
+const StreamId kSpeech = stream_of(RunTag{2}, Track::speech);
+const Losses kAdasSpeech{{kAda, Loss::missed_speech}};
+
+Losses after_missing_one_in(FrameNumber so_many) {
+  Gaps gaps;
+  for (FrameNumber number = 0; number < 10'000; ++number) {
+    if (number % so_many == 0) gaps.note_missed({kAda, kSpeech, number, number});
+    if (number % so_many != 0) gaps.note_played({.source = kAda, .stream = kSpeech, .number = number});
+  }
+  return gaps.take();
+}
+
+TEST(Gaps, SpeechThatIsMissedAtOnceOrOftenIsToldOfButNotTheOddPacket) {
+  Gaps gaps;
+  gaps.note_missed({kAda, kSpeech, 100, 124});
+  EXPECT_EQ(gaps.take(), kAdasSpeech);
+  EXPECT_EQ(after_missing_one_in(10), kAdasSpeech);
+  EXPECT_EQ(after_missing_one_in(50), Losses{});
+}
+
+TEST(Gaps, SoIsAStreamThatHasStoppedIfTheRecorderWantsIt) {
+  Gaps gaps;
+  const Status status{.joined = true,
+                      .links = 1,
+                      .streams = {{kAda, Track::speech, StreamState::unreachable},
+                                  {kAda, Track::video, StreamState::shed},
+                                  {kAda, Track::thumbnail, StreamState::playing},
+                                  {kBo, Track::speech, StreamState::playing},
+                                  {kBo, Track::video, StreamState::shed}}};
+  gaps.note_status(status, {kAda});
+  EXPECT_EQ(gaps.take(), Losses{});
+  gaps.note_status(status, {kAda});
+  EXPECT_EQ(gaps.take(), (Losses{{kAda, Loss::missed_speech}, {kAda, Loss::missed_video}}));
+}
+
+TEST(Gaps, SoIsANodeThatIsCutOffButNotAHostWhoWaitsAlone) {
+  Gaps gaps;
+  for (int times = 0; times < 2; ++times) gaps.note_status({.joined = true}, {});
+  EXPECT_EQ(gaps.take(), Losses{});
+  for (int times = 0; times < 2; ++times) gaps.note_status({.joined = false}, {});
+  EXPECT_EQ(gaps.take(), (Losses{{PeerId{}, Loss::out_of_meeting}}));
+}
+
+TEST(Gaps, AHostIsCutOffIfItStillListsThoseWhomItHasLost) {
+  for (const size_t listed : {1, 3}) {
+    Gaps gaps;
+    gaps.note_status({.joined = true, .members = 3, .links = 2}, {});
+    for (int times = 0; times < 2; ++times) gaps.note_status({.joined = true, .members = listed}, {});
+    EXPECT_EQ(gaps.take().empty(), listed == 1);
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::recorder
