@@ -211,6 +211,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stale-mix](bug-stale-mix.md): After a gap, frames from mixes got the wrong number and were counted as corrupt.
 - [start-ignores-config](bug-start-ignores-config.md): A meeting that began on the start page ignored its settings, `prove-deadline` among them.
 - [recording-gap-untold](bug-recording-gap-untold.md): `record` said nothing when speech or a camera did not reach it.
+- [several-pps](bug-several-pps.md): An H.264 key frame was given only the last of several parameter sets.
 
 ## Blackouts
 

@@ -5,6 +5,7 @@
 #include "platform/inet.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "media/rtp.h"
 
@@ -58,6 +59,16 @@ struct SliceStart {
     looks_ahead = bits >> 4 == 0b1'010 || bits >> 2 == 0b1'00111;  // and then type 1 or 6
   }
 };
+
+// A parameter set's id is an Exp-Golomb code: the first field of a PPS, and the first after three bytes of an
+// SPS. None is over 255.
+uint32_t id_of(ByteView unit) {
+  const size_t start = type_of(unit) == kSps ? 4 : 1;
+  uint32_t bits = 0;
+  for (size_t at = start; at < start + 4; ++at) bits = bits << 8 | (at < unit.size() ? unit[at] : 0u);
+  const int zeros = std::countl_zero(bits);
+  return zeros > 8 ? 0 : std::min((bits >> (31 - 2 * zeros)) - 1, 255u);
+}
 
 Result<Role> inspect(ByteView frame) {
   for (const ByteView unit : units_of(frame)) {
@@ -132,18 +143,26 @@ const Format kH264{Codec::h264,  Track::video,           "H.264", 90'000, 97,
 
 Result<> H264Parameters::complete(Bytes& frame) {
   const std::vector<ByteView> units = units_of(frame);
+  Sets sps, pps;
   for (const ByteView unit : units) {
-    if (type_of(unit) == kSps) sps_.assign(unit.begin(), unit.end());
-    if (type_of(unit) == kPps) pps_.assign(unit.begin(), unit.end());
+    if (type_of(unit) == kSps) sps[id_of(unit)].assign(unit.begin(), unit.end());
+    if (type_of(unit) == kPps) pps[id_of(unit)].assign(unit.begin(), unit.end());
   }
-  const auto has = [&](UnitType type) { return std::ranges::count(units, type, type_of) > 0; };
-  if (!has(kKeySlice) || (has(kSps) && has(kPps))) return {};
+  // With a new SPS the encoder has begun afresh.
+  if (!std::ranges::includes(sps_, sps)) {
+    sps_ = sps;
+    if (!pps.empty()) pps_.clear();
+  }
+  for (const auto& [id, unit] : pps) pps_[id] = unit;
+  const bool has_all = !sps.empty() && !pps.empty() && sps == sps_ && pps == pps_;
+  if (has_all || std::ranges::count(units, kKeySlice, type_of) == 0) return {};
   if (sps_.empty() || pps_.empty()) {
     return fail("its key frames lack SPS and PPS; with ffmpeg, add -bsf:v h264_mp4toannexb,dump_extra");
   }
   Bytes whole;
-  append_unit(whole, sps_);
-  append_unit(whole, pps_);
+  for (const Sets* sets : {&sps_, &pps_}) {
+    for (const auto& [id, unit] : *sets) append_unit(whole, unit);
+  }
   Writer{whole}.bytes(frame);
   frame = std::move(whole);
   return {};

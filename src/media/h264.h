@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "media/format.h"
 
 namespace tidemesh::media {
@@ -12,8 +14,9 @@ class H264Parameters {
   Result<> complete(Bytes& frame);
 
  private:
-  Bytes sps_;
-  Bytes pps_;
+  using Sets = std::map<uint32_t, Bytes>;  // by their ids
+  Sets sps_;
+  Sets pps_;
 };
 
 }  // namespace tidemesh::media

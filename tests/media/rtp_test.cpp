@@ -78,6 +78,25 @@ TEST(Rtp, EveryH264KeyFrameGetsTheParametersThatCameOnce) {
   EXPECT_EQ(pipe.pass(h264_key_slice(20)).value().data, h264_key(20));
 }
 
+TEST(Rtp, AlsoIfThereAreSeveralPictureParameterSets) {
+  const auto join = [](std::initializer_list<Bytes> units) {
+    Bytes frame;
+    for (const Bytes& unit : units) frame.insert(frame.end(), unit.begin(), unit.end());
+    return frame;
+  };
+  const Bytes sps{0, 0, 0, 1, 0x67, 66, 0, 30, 0x80}, other_sps{0, 0, 0, 1, 0x67, 66, 0, 31, 0x40};
+  const Bytes first{0, 0, 0, 1, 0x68, 0xce}, second{0, 0, 0, 1, 0x68, 0x53}, newer{0, 0, 0, 1, 0x68, 0x52};
+  const Bytes slice = h264_key_slice(20);
+  Pipe pipe{kH264};
+  const auto passed = [&](const Bytes& frame) { return pipe.pass(frame).value().data; };
+  EXPECT_EQ(passed(join({sps, first, second, slice})), join({sps, first, second, slice}));
+  EXPECT_EQ(passed(slice), join({sps, first, second, slice}));
+  EXPECT_EQ(passed(join({sps, newer, slice})), join({sps, first, newer, sps, newer, slice}));
+  // The encoder has begun afresh.
+  EXPECT_EQ(passed(join({other_sps, first, slice})), join({other_sps, first, slice}));
+  EXPECT_EQ(passed(slice), join({other_sps, first, slice}));
+}
+
 TEST(Rtp, ANewSenderIsNotGivenTheParametersOfTheLast) {
   Pipe pipe{kH264};
   pipe.pass(h264_key(10));
