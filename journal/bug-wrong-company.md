@@ -14,7 +14,7 @@
 So `web/src/capture/absences.ts` judges when somebody comes back after over a minute. If those who were lost with them, within 90 s, are at least as many as have stayed, the devices go off. It counts once all members, and once only people.
 `page.company` and `page.on_air` test it. They replace `known.company-of-nodes`, which asked for a verdict while the others were still away.
 
-**Its cost.** The page cannot tell a cut from leaving. So if half of a meeting leaves at once and one of them returns, those who stayed have their devices turned off once. The larger side of a cut stays on.
+**Its cost.** The page cannot tell a cut from leaving. So if half of a meeting leaves at once and one of them returns, those who stayed have their devices turned off once. The larger side of a cut stays on, on purpose: its people have been in the meeting, and on the air, all along, and otherwise any one who came back from a break would silence everybody. `page.company` holds it to that.
 The minute counts from when the node gives a member up, some 15 to 25 s into a cut, or from when its stream is unreachable. The page acts when it hears of the return, so a moment's frames can get out first.
 
 **What the fix broke.** A tester of it found that a page turned its devices off when the last other page left, though a room was still there by `tidemesh publish`. A member who sends a camera or a microphone now counts as a person. `page.company`

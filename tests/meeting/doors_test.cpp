@@ -934,6 +934,28 @@ TEST_F(Doors, NodesThatWereCutOffTogetherSayThatAChairMayHaveStoppedADeviceMeanw
   }
 }
 
+TEST_F(Doors, DISABLED_AlsoIfTheChairRelentsJustAsTheCutHeals) {
+  gather(di);
+  for (const Duration cut : {1s, 2s, 4s, 12s}) {
+    for (Duration after = 0s; after < 1s; after += 20ms) {
+      const auto before = bo.run->meeting.view(now).unmuting;
+      bo.side = cy.side = 1;
+      order(ada, Verb::mute, bo);
+      pass(cut);
+      bo.side = cy.side = 0;
+      bool was_stopped = false;
+      const auto look = [&] {
+        const View view = bo.run->meeting.view(now);
+        was_stopped |= view.people.front().muted || (view.unmuting != before && view.unmuting_late);
+      };
+      pass(after, look);
+      ASSERT_TRUE(act(ada, {Verb::unmute, bo.id.to_string()}));
+      pass(10s, look);
+      ASSERT_TRUE(was_stopped) << to_ms(after) << " ms after a cut of " << to_ms(cut);
+    }
+  }
+}
+
 // Bo is dismissed and appointed again, and has heard of neither.
 class AppointedUnawares : public Doors {
  protected:
