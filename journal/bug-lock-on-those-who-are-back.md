@@ -16,6 +16,6 @@ In both, only a [sighting that is new to the chair](bug-back-in-by-a-wrong-clock
 
 **Cost.** A new kind of record on the chair's disk, of about 60 bytes for each who is left off. An older program skips it as damaged.
 
-**Limits.** Somebody who stays beyond the cut through two orders, and leaves and comes back between them, is taken to have left.
+One who left and came back between two orders was [still put out](bug-back-between-two-orders.md).
 
 **Found by** a tester of the fixes to rolls, with real processes.

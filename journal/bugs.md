@@ -120,8 +120,10 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [late-departure](bug-late-departure.md): A crash was dated over half a minute late, or long not noticed.
 - [leaver-through-the-lock](bug-leaver-through-the-lock.md): Somebody whose visit the chair had missed came back through its lock.
 - [fast-sighting](bug-fast-sighting.md): One old sighting by a fast clock locked out somebody who was back.
+- [lock-outlives-chair](bug-lock-outlives-chair.md): A lock in a partition put out for good those who came beyond it, if its chair then left (partly open).
+- [two-chairs-strand](bug-two-chairs-strand.md): One chair's order put out somebody whom another had let in beyond a cut.
+- [back-between-two-orders](bug-back-between-two-orders.md): Somebody who left and came back between two orders, beyond a cut, was put out.
 - [back-in-by-a-wrong-clock](bug-back-in-by-a-wrong-clock.md): Somebody who had left came through a lock by a wrong clock.
-- [lock-on-those-who-are-back](bug-lock-on-those-who-are-back.md): A cut-off chair's lock puts out some who have come back (open).
 - [bad-sector](bug-bad-sector.md): One unreadable sector in the log lost every record after it.
 - [nohup-recording](bug-nohup-recording.md): A recording under `nohup` ended when its terminal closed.
 - [damaged-link-founds-another](bug-damaged-link-founds-another.md): With a damaged link file, `host` founded another meeting.

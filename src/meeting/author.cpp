@@ -116,6 +116,10 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
       common_date_.is_borne_out(log_, at.today) && *stamp <= common_date_.from(log_, at.today) + kSlackMs;
   const bool needs_dating = !for_organiser && action.verb != Verb::lower_hand && !tells_the_time;
   const bool is_one_order = action.verb == Verb::door || action.verb == Verb::new_link;
+  const size_t topic = orders->front().index();
+  Closing closing{*stamp, common_date_.from(log_, at.today), 0, tells_the_time};
+  for (const Entry* rival : rivals_of(log_, orders->front()))
+    closing.after = std::max(closing.after, rival->stamp);
   for (Body& order : *orders) {
     const Stamp after = latest_rival_known(log_, identity_.id(), order);
     const bool is_dated = needs_dating && (!is_one_order || &order == &orders->front());
@@ -130,6 +134,7 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   }
   if (log_.version() == before)
     return fail("the meeting takes no more such orders; dismiss the chair who has flooded it");
+  if (is_one_order && has_roll(action)) write(at, dating_of(topic, closing));
   if (action.verb == Verb::new_link) take_ticket(ticket);
   return {};
 }
@@ -270,9 +275,14 @@ void Author::correct_rolls(Moment at) {
       const Dating* own = log_.find<Dating>(identity_.id(), earlier->id);
       if (own && earlier->stamp + 1 >= page.stamp) dating = *own;
     }
+    if (page.author != identity_.id()) page.term = term_for(log_, identity_.id(), page.body, page.stamp);
     const EntryId id = sign_again(at, page, page.stamp);
     if (dating) write(at, Dating{id, dating->given, dating->after, dating->state});
   }
+  for (Entry& page :
+       ghosts_.take_corrections_for_others(at.now, common_date_.from(log_, at.today), replicator_.freshness(),
+                                           replicator_.visits_in_step_at(), organiser_key_.has_value()))
+    write_as(identity_, at, page.stamp, std::move(page.body));
 }
 
 void Author::keep_lookout(Moment at, bool last) {

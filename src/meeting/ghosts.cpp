@@ -25,6 +25,8 @@ bool is_listed_in(const std::vector<Body>& pages, const Key& meeting, const Peer
   });
 }
 
+bool opens_door(const Entry& page) { return page.as<Door>() && page.as<Door>()->mode == DoorMode::open; }
+
 }  // namespace
 
 const Entry* Ghosts::visit_of(const PeerId& id, RunTag run) const {
@@ -175,12 +177,8 @@ void Ghosts::restore(Instant now, const SavedRolls& saved) {
 }
 
 Ghosts::Watched* Ghosts::restore(Instant now, size_t topic, Stamp stamp) {
-  const auto pages = log_.between({topic}, {topic + 1});
-  if (stamp == 0 || pages.empty()) return nullptr;
-  if (!watched_.contains(topic)) {
-    const uint64_t count = roll_of((*std::ranges::max_element(pages, {}, &Entry::order)).body)->pages;
-    watched_.emplace(topic, Watched{{}, {}, count, stamp, now});
-  }
+  if (stamp == 0 || pages_in_force(topic) == 0) return nullptr;
+  watched_.try_emplace(topic, Watched{{}, {}, pages_in_force(topic), stamp, now});
   return watched_.at(topic).stamp == stamp ? &watched_.at(topic) : nullptr;
 }
 
@@ -193,9 +191,20 @@ std::vector<SavedDoubt> Ghosts::open_doubts() const {
   return doubts;
 }
 
+uint64_t Ghosts::pages_in_force(size_t topic) const {
+  const auto pages = log_.between({topic}, {topic + 1});
+  return pages.empty() ? 0 : roll_of((*std::ranges::max_element(pages, {}, &Entry::order)).body)->pages;
+}
+
 bool Ghosts::is_overruled(size_t topic, const Watched& watched) const {
   return std::ranges::any_of(log_.between({topic}, {topic + 1}), [&](const Entry& page) {
-    return page.stamp >= watched.stamp + (page.author == mesh_.self().id ? kRoomForCorrections : 0);
+    if (page.stamp < watched.stamp || page.stamp >= watched.stamp + kRoomForCorrections)
+      return page.stamp >= watched.stamp;
+    if (page.author == mesh_.self().id) return false;
+    // Another chair may have corrected it.
+    const std::vector<Closing> closings = closings_up_to(log_, topic, page.stamp);
+    return page.stamp == watched.stamp || opens_door(page) || closings.empty() ||
+           closings.front().stamp != watched.stamp || !closings.front().is_borne_out;
   });
 }
 
@@ -218,6 +227,7 @@ std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_al
       watched.since = now + kVisitComesWithin;
     if (now - kWatchedFor > watched.since) std::erase_if(watched.doubts, std::not_fn(&Doubt::is_proved));
     if (is_overruled(topic, watched)) continue;
+    watched.pages = pages_in_force(topic);
     for (Unheard& unheard : watched.unheard) {
       for (const PeerId& id : unheard.take(now, today, watched.stamp, has_all_visits)) {
         std::erase_if(watched.doubts, [&](const Doubt& doubt) { return doubt.id == id; });
@@ -225,6 +235,23 @@ std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_al
       }
     }
     std::ranges::move(correct(now, topic, watched, is_cut_off), std::back_inserter(corrections));
+  }
+  return corrections;
+}
+
+std::vector<Entry> Ghosts::take_corrections_for_others(Instant now, Date today, const Freshness& freshness,
+                                                       Instant in_step_at, bool organises) {
+  std::vector<Entry> corrections;
+  for (const size_t topic : {kTopic<Door>, kTopic<NewLink>}) {
+    const Stranded::Found found =
+        (topic == kTopic<Door> ? by_door_ : by_link_).take(now, today, freshness, in_step_at, organises);
+    if (found.ids.empty()) continue;
+    Watched& watched = of_others_[topic];
+    if (watched.stamp != found.stamp) watched = {.stamp = found.stamp};
+    watched.pages = pages_in_force(topic);
+    watched.doubts.clear();
+    for (const PeerId& id : found.ids) watched.doubts.push_back({.id = id, .is_proved = true});
+    std::ranges::move(correct(now, topic, watched, true), std::back_inserter(corrections));
   }
   return corrections;
 }

@@ -2,6 +2,7 @@
 
 #include "meeting/orders.h"
 #include "meeting/saved.h"
+#include "meeting/stranded.h"
 #include "meeting/unheard.h"
 #include "meeting/witness.h"
 
@@ -37,6 +38,9 @@ class Ghosts {
   // The pages to sign again, with their stamps. A node that is cut off only adds those who prove that they
   // were in.
   std::vector<Entry> take_corrections(Instant now, Date today, bool has_all_visits, bool is_cut_off);
+  // The same for a roll that another chair has signed. See stranded.h.
+  std::vector<Entry> take_corrections_for_others(Instant now, Date today, const Freshness& freshness,
+                                                 Instant in_step_at, bool organises);
 
  private:
   struct Watched {
@@ -52,6 +56,7 @@ class Ghosts {
   OpenRoll open_roll(size_t topic) const;
   // Null if there are no pages, or another order is watched.
   Watched* restore(Instant now, size_t topic, Stamp stamp);
+  uint64_t pages_in_force(size_t topic) const;
   bool is_overruled(size_t topic, const Watched& watched) const;
   std::vector<Entry> correct(Instant now, size_t topic, Watched& watched, bool proved_only);
 
@@ -62,6 +67,9 @@ class Ghosts {
   const Mesh& mesh_;
   const Witness& witness_;
   std::map<size_t, Watched> watched_;  // by topic: the latest door, and the latest link
+  Stranded by_door_{log_, mesh_, kTopic<Door>};
+  Stranded by_link_{log_, mesh_, kTopic<NewLink>};
+  std::map<size_t, Watched> of_others_;  // by topic
 };
 
 }  // namespace tidemesh::meeting

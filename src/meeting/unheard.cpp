@@ -3,6 +3,7 @@
 #include "base/algorithms.h"
 #include "meeting/admission.h"
 #include "meeting/attendance.h"
+#include "meeting/closings.h"
 #include "meeting/orders.h"
 
 namespace tidemesh::meeting {
@@ -11,8 +12,6 @@ namespace {
 constexpr Duration kReviewEvery = 1s;
 // A member who is beyond a cut stays listed for less than this.
 constexpr Duration kHeardAfter = 3min;
-// A newcomer who has no link to a reporter is in its second report.
-constexpr Date kSightedWithin = 5000;
 // A date is as old as its letter, which can wait some seconds on a thin line.
 constexpr int64_t kLeastErrorMs = 5000;
 constexpr size_t kMostWrongClocks = 1024;
@@ -202,18 +201,66 @@ Unheard::Claim Unheard::claim_of(const Entry& visit, Date today, Date since) con
   return claim;
 }
 
+bool Unheard::counts(const Entry& sighting, Date today) const {
+  return !heard_.contains(sighting.author) && standing_of(log_, sighting.author, today) == Standing::admitted;
+}
+
+// Each time that this chair has closed the door again, or nothing if that is not known.
+std::vector<Unheard::Repeat> Unheard::repeats(Stamp latest) const {
+  std::vector<Repeat> repeats;
+  const std::vector<Closing> closings = closings_up_to(log_, kTopic<Door>, latest);
+  if (is_link_ || closings.empty() || closings.front().stamp != latest) return {};
+  for (const Closing& each : closings) {
+    if (each.given == given_) return repeats;
+    repeats.push_back({each.given, Goodbyes{log_, each.given}});
+  }
+  return {};
+}
+
+// It left after this order, and so would have been on its roll. It stays on if it was back for each later
+// one.
+bool Unheard::was_back_for(const std::vector<Repeat>& repeats, const Entry& visit, Date today) const {
+  const PeerId& id = visit.author;
+  const Date left = put_right(id, visit.as<Visit>()->left);
+  if (repeats.empty() || visit.as<Visit>()->left <= given_ || left <= given_) return false;
+  const auto is_seen_between = [&](Date from, Date to) {
+    return std::ranges::any_of(log_.all<Sighting>(), [&](const Entry& entry) {
+      const Date time = put_right(entry.author, entry.as<Sighting>()->time);
+      return time > from && time <= to && is_sighting_of(log_, entry, id, today) && counts(entry, today);
+    });
+  };
+  const auto visits = log_.between({kTopic<Visit>, id}, {kTopic<Visit>, id, UINT64_MAX});
+  return std::ranges::all_of(repeats, [&](const Repeat& repeat) {
+    Date arrived = 0;
+    for (const Entry& each : visits) {
+      const Date own = each.as<Visit>()->arrived;
+      if (std::max(own, put_right(id, own)) <= repeat.given && !repeat.goodbyes.end(each))
+        arrived = std::max(arrived, put_right(id, own));
+    }
+    if (arrived == 0) return false;
+    // A sighting that could be of the first visit does not show that it was back.
+    return left > repeat.given ||
+           is_seen_between(
+               std::max({left, arrived - std::min(arrived, kSightedWithin), given_ + kSightedWithin}),
+               repeat.given + kSightedWithin);
+  });
+}
+
 // Of those whom the order shuts out, and who have paid a visit that may count.
-std::map<Fingerprint, Unheard::Claim> Unheard::claims(Date today, Date left_by, Date since) const {
+std::map<Fingerprint, Unheard::Claim> Unheard::claims(Date today, Stamp latest, Date since) const {
   std::map<Fingerprint, Claim> claims;
-  const Goodbyes goodbyes{log_, left_by};
+  const Goodbyes goodbyes{log_, std::max(given_, latest)};
+  const std::vector<Repeat> later = repeats(latest);
   for (const Entry& visit : log_.all<Visit>()) {
     const PeerId& id = visit.author;
     if (is_repeated_ && !left_off_.contains(id)) continue;
-    if (!is_link_ && (visit.as<Visit>()->arrived < since || goodbyes.end(visit) || heard_.contains(id)))
-      continue;
+    if (!is_link_ && (visit.as<Visit>()->arrived < since || heard_.contains(id))) continue;
+    const bool has_left = !is_link_ && goodbyes.end(visit);
+    if (has_left && later.empty()) continue;
     const Ticket* ticket = log_.find<Ticket>(id);
     if ((replaced_ && (!ticket || ticket->key != replaced_)) || log_.is_removed(id)) continue;
     if ((is_link_ ? passes_link : passes_door)(log_, id, kLatestDate)) continue;
+    if (has_left && !was_back_for(later, visit, today)) continue;
     const Claim claim = claim_of(visit, today, since);
     Claim& best = claims.try_emplace(fingerprint_of(id), claim).first->second;
     // Somebody who comes back after a crash is not sighted again, so the first arrival is the one to go by.
@@ -237,15 +284,13 @@ std::vector<PeerId> Unheard::take(Instant now, Date today, Stamp latest, bool ha
   // A stamp that had to follow a wrong date can be days ahead.
   const Date closed = std::max(given_, std::min(latest, today));
   const Date since = closed - std::min(closed, kLongestMeeting);
-  std::map<Fingerprint, Claim> unproved = claims(today, std::max(given_, latest), since);
+  std::map<Fingerprint, Claim> unproved = claims(today, latest, since);
   std::vector<PeerId> proved;
   for (const Entry& entry : log_.all<Sighting>()) {
     if (unproved.empty()) break;
     const Sighting& sighting = *entry.as<Sighting>();
     const Date time = put_right(entry.author, sighting.time);
-    if (time > given_ + kSightedWithin || heard_.contains(entry.author) ||
-        standing_of(log_, entry.author, today) != Standing::admitted)
-      continue;
+    if (time > given_ + kSightedWithin || !counts(entry, today)) continue;
     for (const Fingerprint& member : sighting.listed) {
       const auto found = unproved.find(member);
       if (found == unproved.end()) continue;

@@ -1,10 +1,14 @@
 #pragma once
 
+#include "meeting/attendance.h"
 #include "meeting/freshness.h"
 #include "meeting/log.h"
 #include "mesh/mesh.h"
 
 namespace tidemesh::meeting {
+
+// A newcomer who has no link to a reporter is in its second report.
+inline constexpr Date kSightedWithin = 5000;
 
 // The dates up to which sightings of a member may be of a visit that is over, by their authors. The empty id
 // stands for any author.
@@ -66,12 +70,20 @@ class Unheard {
     std::set<PeerId> seen_in_by{};
   };
 
+  struct Repeat {
+    Date given;
+    Goodbyes goodbyes;  // by then
+  };
+
   bool is_news(const Entry& sighting, const PeerId& of) const;
   void follow_members(Instant now, bool has_all_visits);
   // A date by that member's clock, as it would be by the one that dated the order.
   Date put_right(const PeerId& id, Date date) const;
   Claim claim_of(const Entry& visit, Date today, Date since) const;
-  std::map<Fingerprint, Claim> claims(Date today, Date left_by, Date since) const;
+  bool counts(const Entry& sighting, Date today) const;
+  std::vector<Repeat> repeats(Stamp latest) const;
+  bool was_back_for(const std::vector<Repeat>& repeats, const Entry& visit, Date today) const;
+  std::map<Fingerprint, Claim> claims(Date today, Stamp latest, Date since) const;
 
   const Log& log_;
   const Mesh& mesh_;

@@ -4,3 +4,4 @@ known_cpp_bug(lock-on-fast-clocks meeting UnseenMembers AlsoIfItHadOnlyOneWitnes
 known_cpp_bug(lock-on-an-unread-clock meeting UnseenMembers AlsoIfOneWhoHasCrashedWasAMinuteAhead)
 known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt)
 known_cpp_bug(appointed-unawares meeting AppointedUnawares ItsOtherOrdersStandEvenWhileItIsAway)
+known_cpp_bug(lock-outlives-chair meeting TwoChairs OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft)

@@ -1,3 +1,4 @@
+#include "meeting/admission.h"
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -586,6 +587,245 @@ TEST_F(UnseenMembers, AlsoIfTheChairsOwnClockIsSlow) {
   pass(30s);
   expect_everywhere(di, Standing::admitted);
   expect_everywhere(late, Standing::locked_out);
+}
+
+// Di comes and leaves beyond a cut, and the door is closed in between.
+class LeftBeyondACut : public UnseenMembers {
+ protected:
+  void SetUp() override {
+    bo.side = di.side = 1;
+    pass(60s);
+    gather(di);
+    pass(10s);
+    order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+    pass(10s);
+    leave(di);
+    pass(10s);
+  }
+  void lock() {
+    pass(10s);
+    order(ada, kLock);
+    pass(10s);
+  }
+};
+
+TEST_F(LeftBeyondACut, OneWhoIsBackBeforeTheNextOrderStaysIn) {
+  gather(di);
+  lock();
+  stop(ada);
+  gather(ada);
+  heal();
+  expect_everywhere(di, Standing::admitted);
+}
+
+TEST_F(LeftBeyondACut, OneWhoIsBackOnlyAfterItStaysOutThoughItsClockIsSlow) {
+  lock();
+  di.ahead_ms = -15'000;
+  gather(di);
+  stop(di);
+  heal();
+  expect_everywhere(di, Standing::locked_out);
+}
+
+TEST_F(LeftBeyondACut, SoDoesOneWhoMissedAnOrderBetween) {
+  lock();
+  gather(di);
+  lock();
+  heal();
+  expect_everywhere(di, Standing::locked_out);
+}
+
+TEST_F(LeftBeyondACut, AndOneWhoHasLeftAgain) {
+  gather(di);
+  leave(di);
+  lock();
+  heal();
+  expect_everywhere(di, Standing::locked_out);
+}
+
+// Bo chairs too, and is cut off with Cy.
+class TwoChairs : public UnseenMembers {
+ protected:
+  void SetUp() override {
+    order(ada, Verb::appoint, bo);
+    pass(60s);
+  }
+  void cut() {
+    bo.side = cy.side = 1;
+    pass(3s);
+  }
+  void come(Laptop& own, const Laptop& beside) {
+    own.side = beside.side;
+    own.ticket = beside.run->meeting.ticket();
+    gather(own);
+    ASSERT_EQ(standing(own, beside), Standing::admitted);
+    pass(4s);
+  }
+  void give(Laptop& chair, const Action& action) {
+    order(chair, action);
+    pass(10s);
+  }
+  void expect_once_healed(Standing of_di, std::optional<Standing> of_mal = std::nullopt) {
+    heal();
+    pass(15s);
+    expect_everywhere(di, of_di);
+    if (of_mal) expect_everywhere(mal, *of_mal);
+  }
+  const Action open{.verb = Verb::door, .door = DoorMode::open};
+  const Action waiting_room{.verb = Verb::door, .door = DoorMode::waiting_room};
+  const Action new_link{.verb = Verb::new_link, .at_once = true};
+};
+
+TEST_F(TwoChairs, OneCorrectsTheLockOfTheOtherWhoHasLeft) {
+  cut();
+  come(di, ada);
+  give(bo, kLock);
+  leave(bo);
+  come(mal, ada);
+  expect_once_healed(Standing::admitted, Standing::locked_out);
+}
+
+TEST_F(TwoChairs, AndItsLinkAlsoAfterARestart) {
+  cut();
+  come(di, ada);
+  give(bo, new_link);
+  leave(bo);
+  come(mal, ada);
+  stop(ada);
+  gather(ada);
+  expect_once_healed(Standing::admitted, Standing::waiting);
+}
+
+TEST_F(TwoChairs, ADeputyCorrectsTheOrganisersToo) {
+  cut();
+  ada.side = 2;
+  come(di, bo);
+  give(ada, kLock);
+  come(mal, bo);
+  cy.side = 2;
+  pass(30s);
+  leave(ada);
+  expect_once_healed(Standing::admitted, Standing::locked_out);
+}
+
+TEST_F(TwoChairs, OneWhoCameByALinkThatTheOtherNeverSawStaysIn) {
+  give(ada, new_link);
+  cut();
+  give(ada, new_link);
+  come(di, ada);
+  give(bo, new_link);
+  come(mal, ada);
+  expect_once_healed(Standing::admitted, Standing::waiting);
+}
+
+TEST_F(TwoChairs, SoDoesOneWhoCameByADoorThatItNeverSawOpen) {
+  give(ada, waiting_room);
+  cut();
+  give(ada, open);
+  come(di, ada);
+  give(bo, kLock);
+  come(mal, ada);
+  expect_once_healed(Standing::admitted, Standing::locked_out);
+}
+
+TEST_F(TwoChairs, OneWhoCameBetweenTwoOrdersOfTheOtherStaysOut) {
+  cut();
+  come(di, ada);
+  give(bo, waiting_room);
+  come(mal, ada);
+  give(bo, kLock);
+  leave(bo);
+  expect_once_healed(Standing::admitted, Standing::locked_out);
+}
+
+TEST_F(TwoChairs, SoDoesOneWhoLeftOnTheOthersSide) {
+  come(di, ada);
+  cut();
+  di.side = 1;
+  pass(5s);
+  di.run->meeting.set_date(now, today() + kHour);
+  pass(40s);
+  leave(di);
+  give(bo, kLock);
+  ASSERT_EQ(standing(di, bo), Standing::locked_out);
+  leave(bo);
+  expect_once_healed(Standing::locked_out);
+}
+
+TEST_F(TwoChairs, AndOneWhoseSlowClockDatesItsReturnBeforeTheOrder) {
+  di.ahead_ms = -static_cast<int64_t>(kHour);
+  come(di, ada);
+  leave(di);
+  cut();
+  give(bo, kLock);
+  leave(bo);
+  come(di, ada);
+  expect_once_healed(Standing::locked_out);
+}
+
+TEST_F(TwoChairs, AndAStrangerWhoCameAfterAnOrderThatAFastClockDated) {
+  cut();
+  bo.run->meeting.set_date(now, today() + 30'000);
+  pass(40s);
+  give(bo, kLock);
+  leave(bo);
+  come(di, ada);
+  pass(30s);
+  expect_once_healed(Standing::locked_out);
+}
+
+TEST_F(TwoChairs, OneWhoHadBeenRemovedIsInOnlyForAsLongAsItsCertificateLasts) {
+  come(di, ada);
+  order(bo, Verb::remove, di);
+  give(bo, new_link);
+  leave(bo);
+  give(ada, {.verb = Verb::admit, .who = di.id.to_string(), .text = "Di", .days = 1});
+  pass(30s);
+  EXPECT_EQ(standing_of(ada.log(), di.id, today() + 2 * kDay), Standing::waiting);
+}
+
+TEST_F(TwoChairs, TheFirstGoesOnCorrectingARollThatTheOtherHasCorrected) {
+  gather(late);
+  cut();
+  late.side = 2;
+  come(di, ada);
+  pass(40s);
+  come(mal, late);
+  give(bo, kLock);
+  stop(bo);
+  cy.side = 0;
+  pass(45s);
+  ASSERT_EQ(standing(di, cy), Standing::admitted);
+  bo.side = late.side = 0;
+  gather(bo);
+  expect_once_healed(Standing::admitted, Standing::admitted);
+}
+
+TEST_F(TwoChairs, ADeputyKeepsNoLockInForceWhoseChairMayHaveBeenDismissed) {
+  gather(mal);
+  order(ada, Verb::appoint, mal);
+  pass(10s);
+  cut();
+  ada.side = 2;
+  order(ada, {.verb = Verb::dismiss, .who = bo.id.to_string(), .at_once = true});
+  come(di, mal);
+  give(bo, kLock);
+  leave(bo);
+  cy.side = 0;
+  pass(60s);
+  ASSERT_EQ(door_mode(mal.log()), DoorMode::locked);
+  heal();
+  EXPECT_EQ(door_mode(ada.log()), DoorMode::open);
+}
+
+// Only Cy has seen it, who could have dated that back.
+TEST_F(TwoChairs, DISABLED_OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft) {
+  cy.side = 1;
+  pass(40s);
+  come(di, cy);
+  give(bo, kLock);
+  leave(bo);
+  expect_once_healed(Standing::admitted);
 }
 
 // Its date has passed before the chair hears of it, and its clock cannot be read. The chair holds just what

@@ -233,12 +233,17 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     return chairs;
   }
 
-  // Its chair has signed that page of a roll again. No two links have the same ticket. A door that is
+  // A chair has signed that page of a roll again. No two links have the same ticket. A door that is
   // corrected keeps its mode and nearly its stamp, and is no order that a user gave.
   bool has_it_corrected(size_t member, const Trace& trace) {
     const Entry& given = trace.last;
     const Entry* page = at(member).log().find(given.subject());
-    if (!page || page->author != given.author) return false;
+    if (!page) return false;
+    const auto is_its_own_order = [&](const Trace& each) {
+      return each.last.author == page->author && each.last.body.index() == page->body.index() &&
+             each.last.stamp <= page->stamp && page->stamp < each.last.stamp + kRoomForCorrections;
+    };
+    if (page->author != given.author && std::ranges::any_of(traces_, is_its_own_order)) return false;
     if (const NewLink* link = given.as<NewLink>()) return page->as<NewLink>()->ticket == link->ticket;
     return given.as<Door>() && page->as<Door>()->mode == given.as<Door>()->mode &&
            page->stamp > given.stamp && page->stamp < given.stamp + kRoomForCorrections && !was_given(*page);
@@ -581,12 +586,32 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
             meeting(member).state_of(*held->second) == ChatState::sent)
           promise_copies(number, Custody::kCopies);
       }
+      if (item.by != member) item.let_in |= added_late(member, number);
       if (!item.is_removal() || item.by == member) continue;
       const bool obeys = at(member).run->mesh.is_serving() && log.is_chair(at(item.by).id) &&
                          log.by_id(Section::orders).contains(trace.ids.back());
       trace.obeyed_since[member] = obeys ? std::min(trace.obeyed_since[member], now) : kNever;
       if (obeys && item.on[member] && now >= trace.obeyed_since[member] + 3s) item.obeyed_by.set(member);
     }
+  }
+
+  // Those whom that member has put on another chair's roll, though they first came after the order.
+  history::Members added_late(size_t member, size_t number) {
+    const Trace& trace = traces_[number];
+    const Item& order = history_.items[number];
+    history::Members late;
+    if ((order.subject != "door" && order.subject != "link") || !has_it_corrected(member, trace)) return late;
+    const Entry& page = *at(member).log().find(trace.last.subject());
+    if (page.author != at(member).id) return late;
+    for (size_t other = 0; other < kMembers; ++other) {
+      const Fingerprint name = fingerprint_of(at(other).id);
+      late[other] = roll_of(page.body)->lists(key, name) && !roll_of(trace.last.body)->lists(key, name) &&
+                    std::ranges::none_of(history_.items, [&](const Item& each) {
+                      return each.kind == Item::Kind::visit && each.by == other &&
+                             each.at_ms <= order.at_ms + history::kGlanceMs;
+                    });
+    }
+    return late;
   }
 
   // As a user knows it. One run can pay several visits.
