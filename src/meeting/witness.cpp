@@ -68,6 +68,7 @@ void Witness::note_listings(Instant now) {
 
 std::optional<Instant> Witness::merely_listed_since(RunTag node) const {
   const std::optional<Peer> peer = mesh_.find(node);
+  if (peer && mesh_.is_stale(*peer)) return woke_at_;
   if (!peer || mesh_.link(*peer).up) return std::nullopt;
   if (index(*peer) >= listings_.size() || listings_[index(*peer)].run != node) return awake_at_;
   const Listing& listing = listings_[index(*peer)];

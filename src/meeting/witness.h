@@ -21,7 +21,8 @@ class Witness {
   void hear_guest(Instant now, RunTag guest);
   // One that is due to be written.
   std::optional<Departure> poll(Instant now);
-  // Nothing for this node's own run, and for one that has had a link here or has outlasted any ghost.
+  // Nothing for this node's own run, and for one that has had a link here or has outlasted any ghost, unless
+  // that was before a long sleep.
   std::optional<Instant> merely_listed_since(RunTag node) const;
 
  private:

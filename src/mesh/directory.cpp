@@ -82,6 +82,7 @@ std::optional<Peer> Directory::admit(Instant now, Announcement announcement) {
   const std::optional<Peer> other_run = find(announcement.member.id);
   if (other_run && member(*other_run).run != run) remove(now, *other_run);
 
+  confirm({run, announcement.version});
   learn(now, std::move(announcement));
   if (const std::optional<Peer> peer = find(run)) return peer;
   // It was given up for dead. It stays suspected until it hears so and announces itself again.
@@ -93,7 +94,7 @@ std::optional<Peer> Directory::admit(Instant now, Announcement announcement) {
 bool Directory::suspect(Instant now, RunTag run, Version version) {
   const std::optional<Peer> peer = find(run);
   if (!peer || entry(*peer).rumour() != Rumour{run, version, false}) return false;
-  store(*peer, {entry(*peer).announcement, now});
+  store(*peer, {.announcement = entry(*peer).announcement, .suspected_at = now, .stale = entry(*peer).stale});
   return true;
 }
 
@@ -123,7 +124,7 @@ std::optional<Peer> Directory::list(Instant now, Entry entry) {
 }
 
 void Directory::store(Peer peer, Entry entry) {
-  living_[index(peer)] = entry.is_living() ? entry.rumour() : Rumour{};
+  living_[index(peer)] = entry.is_worth_telling() ? entry.rumour() : Rumour{};
   reaches_[index(peer)] = entry.announcement.member.reach;
   cameras_ += entry.announcement.member.camera;
   cameras_ -= is_listed(peer) && member(peer).camera;
@@ -164,7 +165,16 @@ void Directory::bury(Instant now, Entry entry) {
 }
 
 void Directory::doubt_all() {
-  for (const Peer peer : members_) entries_[index(peer)].stale = true;
+  for (const Peer peer : members_) {
+    entries_[index(peer)].stale = true;
+    living_[index(peer)] = {};
+  }
+}
+
+void Directory::confirm(const Rumour& rumour) {
+  const std::optional<Peer> peer = find(rumour.run);
+  if (peer && entry(*peer).stale && !rumour.suspected && entry(*peer).rumour() == rumour)
+    store(*peer, {entry(*peer).announcement});
 }
 
 void Directory::forget_old_departures(Instant now) {

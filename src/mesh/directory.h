@@ -32,6 +32,7 @@ class Directory {
     bool is_living() const {
       return announcement.stage == Announcement::Stage::present && suspected_at == kNever;
     }
+    bool is_worth_telling() const { return is_living() && !stale; }
     Rumour rumour() const { return {announcement.member.run, announcement.version, suspected_at != kNever}; }
   };
 
@@ -52,8 +53,11 @@ class Directory {
   // Records a run that is not listed as having gone.
   void keep_last_address(const Announcement& gone);
   void bury(Instant now, Entry entry);
-  // All that is listed may be of an earlier call, so it gives way to any other run of its identity.
+  // All that is listed may be of an earlier call, so it gives way to any other run of its identity, and is
+  // not passed on until somebody else has spoken of it.
   void doubt_all();
+  // Another node takes that run for living.
+  void confirm(const Rumour& rumour);
   void forget_old_departures(Instant now);
 
   bool is_listed(Peer peer) const { return index(peer) < listed_.size() && listed_[index(peer)]; }
@@ -63,7 +67,7 @@ class Directory {
   size_t cameras() const { return cameras_; }
   std::span<const Peer> members() const { return members_; }
   const ByRun& by_run() const { return by_run_; }
-  // One for each member that is present and not suspected.
+  // One for each member that is present, and neither suspected nor stale.
   std::vector<Rumour> living() const;
   const std::map<RunTag, Entry>& departed() const { return departed_; }
   // Some who fell silent too long ago to be among the departed. They may be beyond a cut that has not healed.

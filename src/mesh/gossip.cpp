@@ -90,6 +90,7 @@ Gossip::Gossip(OwnAnnouncement& self, Directory& directory, Links& links, Vettin
 void Gossip::handle(Instant now, Peer from, Announcement announcement) {
   const RunTag run = announcement.member.run;
   wishes_.fulfil(run, announcement.version);
+  directory_.confirm({run, announcement.version});
   const Directory::Entry* before = directory_.recall(run);
   if (run == self_.run() || (before && before->announcement.version >= announcement.version)) return;
   if ((before && !before->struck_off) || announcement.member.id == self_.member().id)
@@ -206,6 +207,7 @@ std::optional<Rumour> Gossip::weigh(Instant now, Peer from, const Rumour& rumour
                ? std::optional{Rumour{rumour.run, self_.announced().version}}
                : std::nullopt;
   }
+  directory_.confirm(rumour);
   const Directory::Entry* known = directory_.recall(rumour.run);
   if (!known || known->announcement.version < rumour.version) {
     if ((known || !rumour.suspected) && !vetting_.also_told_by(from, rumour)) wishes_.add(rumour, from);
@@ -225,7 +227,7 @@ void Gossip::send_handful(Peer to, std::span<const RunTag> runs) {
   for (const RunTag run : runs) {
     const std::optional<Peer> peer = directory_.find(run);
     if (run == self_.run()) links_.gossip(to, encode(self_.announced()));
-    if (peer && peer != to && directory_.entry(*peer).is_living()) members.push_back(*peer);
+    if (peer && peer != to && directory_.entry(*peer).is_worth_telling()) members.push_back(*peer);
   }
   keep_handful(members, directory_, random_);
   for (const Peer peer : members) links_.gossip(to, encode(directory_.entry(peer).announcement));
@@ -235,9 +237,9 @@ void Gossip::handle(Instant now, Peer from, const Want& want) {
   if (want.runs.size() > kHandful && links_.is_swamped(now)) return send_handful(from, want.runs);
   for (const RunTag run : want.runs) {
     const Directory::Entry* entry = directory_.recall(run);
-    const Announcement* held = run == self_.run()            ? &self_.announced()
-                               : entry && !entry->struck_off ? &entry->announcement
-                                                             : nullptr;
+    const Announcement* held = run == self_.run()                             ? &self_.announced()
+                               : entry && !entry->struck_off && !entry->stale ? &entry->announcement
+                                                                              : nullptr;
     if (held && held->stage != Stage::arriving) links_.gossip(from, encode(*held));
   }
 }
@@ -290,7 +292,7 @@ void Gossip::ask_after(std::span<const Peer> missed) {
   if (missed.empty() || links_.up().empty()) return;
   std::vector<Rumour> rumours;
   for (const Peer peer : missed) {
-    if (directory_.entry(peer).is_living()) rumours.push_back(directory_.entry(peer).rumour());
+    if (directory_.entry(peer).is_worth_telling()) rumours.push_back(directory_.entry(peer).rumour());
   }
   tell(links_, std::ranges::max(links_.up(), {}, [&](Peer peer) { return links_.view(peer).heard_at; }),
        rumours);

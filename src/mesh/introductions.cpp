@@ -35,7 +35,7 @@ std::vector<Peer> choose(std::span<const Peer> neighbours, const Directory& dire
   for (size_t i = 0; i < members.size(); ++i) {
     const Peer peer = members[(start + i) % members.size()];
     const Member& member = directory.member(peer);
-    if (!directory.entry(peer).is_living()) continue;
+    if (!directory.entry(peer).is_worth_telling()) continue;
     if (is_source(member) && sources.size() < kSources) {
       sources.push_back(peer);
     } else if (std::ranges::count(neighbours, peer) > 0 ||

@@ -69,6 +69,7 @@ void Mesh::expect_to_seal(Peer to) { parts_->links.expect_to_seal(to); }
 void Mesh::handle_timeout(Instant now) {
   Parts& parts = *parts_;
   if (now < parts.next_wake) return;
+  parts.vigil.notice_sleep(now);
   parts.links.handle_timeout(now);
   const std::vector<Peer> missed = parts.links.take_missed();
   parts.gossip.ask_after(missed);
@@ -150,6 +151,7 @@ const Member& Mesh::member(Peer peer) const { return parts_->directory.member(pe
 Reach Mesh::reach(Peer peer) const { return parts_->directory.reach(peer); }
 size_t Mesh::cameras() const { return parts_->gate.cameras(); }
 const LinkView& Mesh::link(Peer peer) const { return is_outsider(peer) ? kNoLink : parts_->links.view(peer); }
+bool Mesh::is_stale(Peer peer) const { return parts_->directory.entry(peer).stale; }
 std::optional<Peer> Mesh::find(RunTag run) const { return parts_->gate.hide(parts_->directory.find(run)); }
 std::optional<Peer> Mesh::find(const PeerId& id) const {
   return parts_->gate.hide(parts_->directory.find(id));

@@ -105,6 +105,8 @@ class Mesh {
   Key key_shared_with(Peer peer, std::string_view purpose) const;
   // Fresh, and known to this node alone.
   Key draw_secret();
+  // This node has slept for long, and has had no word of that member since.
+  bool is_stale(Peer peer) const;
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
   // The guests who are admitted, in the order of their runs. The meeting's log tells who they are.

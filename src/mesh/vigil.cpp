@@ -35,9 +35,13 @@ constexpr Duration kSuspectedSourcesKept = 75s;
 
 }  // namespace
 
+void Vigil::notice_sleep(Instant now) {
+  if (now > next_wake_ + kLongSleep) directory_.doubt_all();
+}
+
 void Vigil::handle_timeout(Instant now) {
   if (now < next_wake_) return;
-  if (now > next_wake_ + kLongSleep) directory_.doubt_all();
+  notice_sleep(now);
   next_wake_ = now + kWatchEvery;
   watch_successors(now);
   watch_predecessor(now);

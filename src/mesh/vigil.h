@@ -27,6 +27,8 @@ class Vigil {
     watched_.erase(peer);
     missed_.erase(peer);
   }
+  // Before anything is said of other members.
+  void notice_sleep(Instant now);
   void handle_timeout(Instant now);
   Instant next_wake() const { return next_wake_; }
 

@@ -1,4 +1,5 @@
 #include "meeting/gathering.h"
+#include "mesh/parts.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -22,6 +23,11 @@ class Attendance : public Gathering {
   Date crash(Machine& machine) {
     machine.run.reset();
     return today();
+  }
+  // As a changed node can, it passes on all that it listed before.
+  void wake_unawares(Machine& machine) {
+    machine.asleep = false;
+    machine.run->mesh.parts_->vigil.next_wake_ = now;
   }
   static auto soon_after(Date date) { return AllOf(Ge(date), Le(date + 30'000)); }
   // Each is the witness of the one before.
@@ -570,7 +576,7 @@ struct AGhost : Attendance {
     now += 1h;
     for (const size_t place : {1, 2}) start(*by_key()[place]);
     run_for(150s);
-    laptop.asleep = false;
+    wake_unawares(laptop);
     run_for(5s);
     EXPECT_TRUE(by_key()[1]->run->mesh.find(gone.id()));
     run_for(60s);
@@ -595,10 +601,61 @@ TEST_F(AGhost, OfSomebodyWhoOnlyEverWaitedIsOnNoRoll) {
   for (Machine* each : {&chair, &other}) start(*each);
   run_for(10s);
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::open}));
-  laptop.asleep = false;
+  wake_unawares(laptop);
   run_for(8s);
   ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
   EXPECT_NE(chair->standing(eve.id()), Standing::admitted);
+}
+
+TEST_F(AGhost, IsNotSpreadByALaptopThatWakes) {
+  gather(3);
+  Machine &chair = machines[0], &other = machines[1], &laptop = machines[2];
+  Machine& gone = add();
+  laptop.asleep = true;
+  for (Machine* each : {&gone, &chair, &other}) crash(*each);
+  now += 1h;
+  for (Machine* each : {&chair, &other}) start(*each);
+  run_for(10s);
+  laptop.asleep = false;
+  for (int step = 0; step < 300; ++step, run_for(100ms)) ASSERT_FALSE(chair.run->mesh.find(gone.id()));
+  EXPECT_TRUE(chair.run->mesh.find(laptop.id()));
+}
+
+TEST_F(AGhost, IsNotPutOnTheRollByAChairWhoWakes) {
+  gather(3);
+  Machine &chair = machines[0], &other = machines[1], &gone = machines[2];
+  chair.asleep = true;
+  gone->leave(now);
+  run_for(1s);
+  for (Machine* each : {&gone, &other}) crash(*each);
+  now += 1h;
+  start(other);
+  run_for(10s);
+  chair.asleep = false;
+  run_for(100ms);
+  bool is_locked = false;
+  for (int step = 0; step < 100 && !is_locked; ++step, run_for(100ms))
+    is_locked = !chair.run->mesh.linked().empty() &&
+                chair->act(now, {.verb = Action::Verb::door, .door = DoorMode::locked});
+  ASSERT_TRUE(is_locked);
+  run_for(120s);
+  EXPECT_EQ(other->standing(gone.id()), Standing::locked_out);
+  EXPECT_EQ(chair->standing(other.id()), Standing::admitted);
+}
+
+TEST_F(AGhost, IsNotWhatTheLivingAreTakenForWhenAllHaveSlept) {
+  gather(4);
+  now += 1h;
+  run_for(5s);
+  Machine& newcomer = machines.emplace_back(4);
+  newcomer.only_door = &machines[1];
+  newcomer.out_of_reach = &machines[2];
+  start(newcomer);
+  run_for(3s);
+  EXPECT_EQ(newcomer.run->mesh.members().size(), 4u);
+  ASSERT_TRUE(act(machines[0], {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  run_for(120s);
+  for (Machine& each : machines) EXPECT_EQ(machines[1]->standing(each.id()), Standing::admitted);
 }
 
 // The chair cannot tell it from a newcomer yet.
@@ -614,7 +671,7 @@ struct AFreshGhost : Attendance {
     for (Machine* each : {&chair, &other}) start(*each);
     run_for(10s);
     ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::open}));
-    laptop.asleep = false;
+    wake_unawares(laptop);
     for (int step = 0; step < 100 && !chair.run->mesh.find(eve.id()); ++step) run_for(100ms);
     ASSERT_TRUE(chair.run->mesh.find(eve.id()));
   }
