@@ -19,7 +19,10 @@ Tests: `AFreshGhost.IsStruckOffThoughTheChairsNodeIsRestarted`, `.AndSoItIsOnALa
 **What failed.** Leaving off all who are in doubt makes `known.ghost-outlasts-chair` pass, but puts out a real newcomer whose visit is on its way (`AGhost.IsNotWhatARestartedChair...` fails). That is far more common, and in a rush it would hit many.
 No roll of keys can be right for both. In its first seconds a newcomer with no link to the chair has sent it just what a ghost has, so the chair signs the same page. If it then stops, nobody else may sign another.
 
-**Left to try.** A page could name one who is in doubt by key and run, until the chair knows better: a ghost's run never comes back. That changes what a roll means, and a newcomer who restarted while the chair was away would be put out.
-Or a node that wakes could tell nobody of members whom it has not heard of since. That leaves the ghosts of a cheat, and of a chair that wakes.
+**Tried, and kept.** A node that wakes [tells nobody](bug-sleeper-spreads-ghosts.md) of members whom it has not heard of since. That leaves the ghosts of a changed node, of a pause of under 30 s, and of a chair who locks in its own first seconds awake, before it has had the visits.
+
+**Tried, and dropped.** A page named one who is in doubt by key and run, and that name passed while the run was listed or had a visit. `known.ghost-outlasts-chair` then passed.
+But a real newcomer who restarted before its visit was written was put out (`AGhost.IsNotWhatANewcomerIsTakenForWhoRestartsAtOnce`). Admission came to depend on whom each node lists, and no longer on the log alone, and an older program cannot read such a name.
+Nor does it stop a changed node that means to bring somebody in, as that can pass on a visit of the old run.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

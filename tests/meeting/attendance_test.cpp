@@ -738,6 +738,21 @@ TEST_F(AGhost, IsNotWhatARestartedChairTakesANewcomerForWhoHasSinceLeft) {
   EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
 }
 
+TEST_F(AGhost, IsNotWhatANewcomerIsTakenForWhoRestartsAtOnce) {
+  gather(2);
+  Machine &chair = machines[0], &other = machines[1], &newcomer = machines.emplace_back(2);
+  newcomer.mute = true;
+  newcomer.out_of_reach = &chair;
+  start(newcomer);
+  for (int step = 0; step < 100 && !chair.run->mesh.find(newcomer.id()); ++step) run_for(100ms);
+  ASSERT_TRUE(act(chair, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  crash(chair);
+  newcomer.mute = false;
+  start(newcomer);
+  run_for(60s);
+  EXPECT_EQ(other->standing(newcomer.id()), Standing::admitted);
+}
+
 TEST_F(AFreshGhost, IsStruckOffOnceItHasGone) {
   Machine &chair = machines[0], &other = machines[1], &laptop = machines[2], &eve = machines[3];
   ASSERT_TRUE(chair->act(now, {.verb = Action::Verb::new_link, .at_once = true}));

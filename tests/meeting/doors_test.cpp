@@ -697,14 +697,12 @@ TEST_F(TwoChairs, AndItsLinkAlsoAfterARestart) {
 }
 
 TEST_F(TwoChairs, ADeputyCorrectsTheOrganisersToo) {
-  cut();
-  ada.side = 2;
+  bo.side = 1;
+  pass(3s);
   come(di, bo);
   give(ada, kLock);
-  come(mal, bo);
-  cy.side = 2;
-  pass(30s);
   leave(ada);
+  come(mal, bo);
   expect_once_healed(Standing::admitted, Standing::locked_out);
 }
 
