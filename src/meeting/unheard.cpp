@@ -226,7 +226,8 @@ bool Unheard::was_back_for(const std::vector<Repeat>& repeats, const Entry& visi
   const auto is_seen_between = [&](Date from, Date to) {
     return std::ranges::any_of(log_.all<Sighting>(), [&](const Entry& entry) {
       const Date time = put_right(entry.author, entry.as<Sighting>()->time);
-      return time > from && time <= to && is_sighting_of(log_, entry, id, today) && counts(entry, today);
+      return time > from && time <= to && is_sighting_of(log_, entry, id, today) && counts(entry, today) &&
+             is_news(entry, id);
     });
   };
   const auto visits = log_.between({kTopic<Visit>, id}, {kTopic<Visit>, id, UINT64_MAX});
