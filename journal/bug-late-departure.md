@@ -17,6 +17,9 @@
 
 **Cost.** A few who are cut off together knock at all the rest after 9 s, and suspect them all some 15 s later, so each of those has to refute that. A path that fails between two neighbours raises suspicions about both. A crash has no time if all its witnesses came just before it or after it, and had no link to that member.
 
-**Limits.** A member that neither of its neighbours on the ring can reach is still noticed late. So is a crowd by a survivor who has no link left, but that one is no witness.
+**Later.** A member that neither of its neighbours on the ring could reach was still noticed late. So for about ten minutes after it has refuted a suspicion, its gossip partners watch it too, with 2 s more patience.
+That needs no new link, but a second cut in that time raises more suspicions. `AWatchedMember.AlsoIfNorCanTheOneWhomItWatches`
+
+**Limits.** A crowd is still noticed late by a survivor who has no link left, but that one is no witness.
 
 **Found by** testers with real processes.

@@ -69,7 +69,8 @@ bool Directory::learn(Instant now, Announcement announcement) {
     return true;
   }
   if (!peer) return list(now, {std::move(announcement)}).has_value();
-  store(*peer, {std::move(announcement)});
+  const Instant refuted_at = entry(*peer).rumour().suspected ? now : entry(*peer).refuted_at;
+  store(*peer, {.announcement = std::move(announcement), .refuted_at = refuted_at});
   changes_.push_back({MeshEvent::Kind::announced, *peer});
   return true;
 }

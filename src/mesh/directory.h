@@ -27,8 +27,9 @@ class Directory {
   struct Entry {
     Announcement announcement;
     Instant suspected_at = kNever;
-    bool struck_off = false;  // it was taken for made up
-    bool stale = false;       // this node has slept for long since it heard this
+    bool struck_off = false;        // it was taken for made up
+    bool stale = false;             // this node has slept for long since it heard this
+    Instant refuted_at = kLongAgo;  // the last suspicion of it
     bool is_living() const {
       return announcement.stage == Announcement::Stage::present && suspected_at == kNever;
     }

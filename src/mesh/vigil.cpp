@@ -46,6 +46,7 @@ void Vigil::handle_timeout(Instant now) {
   watch_successors(now);
   watch_predecessor(now);
   watch_missed(now);
+  watch_doubted_partners(now);
   keep_outsiders(now);
   if (now < sweep_at_) return;
   sweep_at_ = now + kSweepEvery;
@@ -111,6 +112,17 @@ void Vigil::watch_missed(Instant now) {
     watch(now, peer, false, kSecondWatchersGrace);
     return false;
   });
+}
+
+// Whoever suspected it in vain has learnt patience, and both of its neighbours may have. Its partners do
+// reach it. Each is missed at the next turn, unless it still seems alive then.
+void Vigil::watch_doubted_partners(Instant now) {
+  for (const Peer peer : links_.up()) {
+    if (!links_.is_partner(now, peer) || now > directory_.entry(peer).refuted_at + 2 * kMostPatience)
+      continue;
+    watch(now, peer, true);
+    missed_.insert(peer);
+  }
 }
 
 // An outsider knows of no members to turn to, and once its last link has gone no knock gets past its NAT. So

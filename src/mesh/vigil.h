@@ -42,6 +42,7 @@ class Vigil {
   void watch_successors(Instant now);
   void watch_predecessor(Instant now);
   void watch_missed(Instant now);
+  void watch_doubted_partners(Instant now);
   void keep_outsiders(Instant now);
   void sweep(Instant now);
   // Returns for how long it has shown no sign of life.
@@ -56,7 +57,7 @@ class Vigil {
   Dialer& dialer_;
   Gossip& gossip_;
   std::map<Peer, Watched> watched_;
-  std::set<Peer> missed_;  // neighbours on the ring that have fallen silent, and are not suspected yet
+  std::set<Peer> missed_;  // watched members that may have fallen silent, and are not suspected yet
   Instant next_wake_;
   Instant sweep_at_ = kLongAgo;
 };

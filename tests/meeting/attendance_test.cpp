@@ -113,6 +113,17 @@ TEST_F(AWatchedMember, IsSeenToCrashThoughItsWatcherHasLongBeenUnableToReachIt) 
   EXPECT_THAT(left(gone, machines[0]), soon_after(crashed));
 }
 
+TEST_F(AWatchedMember, AlsoIfNorCanTheOneWhomItWatches) {
+  Machine& gone = member();
+  Machine* next = &watcher();
+  for (Machine& each : machines) next = way_round_from(each) > way_round_from(*next) ? &each : next;
+  watcher().out_of_reach = next->out_of_reach = &gone;
+  run_for(180s);
+  const Date crashed = crash(gone);
+  run_for(45s);
+  EXPECT_THAT(left(gone, machines[0]), soon_after(crashed));
+}
+
 TEST_F(AWatchedMember, IsSeenToCrashThoughNewcomersKeepTakingItsWatchersPlace) {
   Machine& gone = member();
   const Date crashed = crash(gone);
