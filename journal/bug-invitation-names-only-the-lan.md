@@ -6,9 +6,9 @@
 
 **Fix.** If no door is a public IPv4 address, and the node or a member who may be open has one, that is put first. And where a public and a private address are both the host's own, one report of the public one is enough, and reports of the private one do not count against it.
 
-**The other way round.** A tester of this fix found that a host which was seen from outside named no address on its LAN, so colleagues could not join behind a router that does not forward their datagrams. That address is now added where there is room.
+**The other way round.** A tester of this fix found that a host which was seen from outside named no address on its LAN, so colleagues could not join behind a router that does not forward their datagrams. That address is now added where there is room. A tester of that found that it could be the address of a bridge for containers, so the one by which traffic leaves now comes first.
 
-**Tests.** `NatTest.InvitationsName*`, and `OwnAddress.OneMemberFarAway...`.
+**Tests.** `NatTest.InvitationsName*`, `NatTest.TheAddressOnTheLan...`, and `OwnAddress.OneMemberFarAway...`.
 
 **Cost.** None was found.
 

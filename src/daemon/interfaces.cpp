@@ -4,6 +4,8 @@
 
 #include "platform/inet.h"
 #include "platform/network.h"
+#include "platform/socket_address.h"
+#include "platform/sockets.h"
 
 namespace tidemesh {
 namespace {
@@ -25,6 +27,17 @@ bool is_any(const Address& address) {
   return address.is_v4() ? address.v4_ip() == 0 : address.ip == Address{}.ip;
 }
 
+// The one from which IPv4 would leave for the internet. Connecting a UDP socket sends nothing.
+std::optional<Address> outgoing_address() {
+  const Fd socket = open_udp(AF_INET);
+  SocketAddress address = to_socket_address(Address::v4(0xc0000201, 9), AF_INET);  // set aside for examples
+  socklen_t size = sizeof address.v4;
+  if (!socket || connect(socket.get(), &address.any, size) != 0 ||
+      getsockname(socket.get(), &address.any, &size) != 0)
+    return std::nullopt;
+  return to_address(address.any);
+}
+
 }  // namespace
 
 Scope scope_of(const Address& address) {
@@ -42,8 +55,10 @@ std::vector<Address> addresses_of(const Address& bound) {
       found.push_back({own.ip, bound.port});
   }
 
-  std::ranges::stable_sort(found, std::greater{}, [](const Address& a) {
-    return std::pair{scope_of(a), a.is_v4()};
+  // The LAN's comes before those of containers and virtual machines.
+  const std::optional<Address> outgoing = outgoing_address();
+  std::ranges::stable_sort(found, std::greater{}, [&](const Address& a) {
+    return std::tuple{scope_of(a), a.is_v4(), outgoing && a.has_ip_of(*outgoing)};
   });
   // A machine may have many IPv6 addresses, and some peers have no IPv6: keep a place for IPv4.
   const auto v4 = std::ranges::find_if(found, &Address::is_v4);

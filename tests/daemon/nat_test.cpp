@@ -129,6 +129,12 @@ TEST_F(NatTest, InvitationsNameTheAddressOnTheLanThoughOnlyOutsidersHaveJoined) 
               testing::IsSupersetOf({*Address::parse("11.0.0.2:7400"), *Address::parse("192.168.1.2:7400")}));
 }
 
+TEST_F(NatTest, TheAddressOnTheLanComesBeforeThatOfAContainersBridge) {
+  build("home_machine home 2; ip -n home address add 172.17.0.1/16 dev lo");
+  const RunningNode host = start("home", kHost + " --no-port-mapping");
+  EXPECT_EQ(Invitation::parse(host.invitation())->doors.at(0), Address::parse("192.168.1.2:7400"));
+}
+
 class PortMappingTest : public NatTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(PortMappingTest, AHostAtHomeHasItsRouterLetOthersInUntilItLeaves) {
