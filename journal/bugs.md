@@ -137,6 +137,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [odd-numbers-and-titles](bug-odd-numbers-and-titles.md): `010` meant eight, and a title in the config file chose what `join` rejoined.
 - [damaged-history](bug-damaged-history.md): `chat` exited 0 without the messages of a damaged block.
 - [saved-but-unconfirmed](bug-saved-but-unconfirmed.md): A message that a node saved as it died was offered for sending again.
+- [overruled-mute-signed-again](bug-overruled-mute-signed-again.md): An unmute that `mute --all` had overruled came back, to settle a clash.
 
 ## Security
 

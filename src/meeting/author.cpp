@@ -44,7 +44,15 @@ void Author::write_as(const Identity& signer, Moment at, Stamp stamp, Body body)
 
 // It keeps its term, or it would outlast a dismissal that makes the order void.
 EntryId Author::sign_again(Moment at, const Entry& order, Stamp stamp) {
-  const Entry entry = Entry::sign(identity_, log_.key(), stamp, order.body, order.term);
+  Body body = order.body;
+  // With its new stamp it would beat an order about everybody that came after it, so it says what that does.
+  const Entry* all = log_.find({kTopic<Mute>, kEverybody});
+  if (Mute* mute = std::get_if<Mute>(&body);
+      mute && mute->who != kEverybody && all && all->stamp > order.stamp &&
+      (all->author == order.author || all->stamp <= common_date_.from(log_, at.today)) &&
+      !(all->as<Mute>()->on && log_.is_chair(mute->who)))
+    mute->on = all->as<Mute>()->on;
+  const Entry entry = Entry::sign(identity_, log_.key(), stamp, std::move(body), order.term);
   replicator_.publish(at.now, at.today, entry);
   return entry.id;
 }

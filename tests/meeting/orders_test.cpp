@@ -181,6 +181,24 @@ TEST_F(WrongDate, OfOneChairDoesNotDecideBetweenOrdersFromTwoSidesOfACut) {
   }
 }
 
+TEST_F(WrongDate, OfOneChairDoesNotMakeAnOrderByNameBeatALaterOneAboutEverybody) {
+  gather(ada, bo, cy, di, mal);
+  order(ada, Verb::appoint, bo);
+  stop(bo);
+  bo.ahead_ms = 7'200'000;
+  bo.side = 1;
+  start(bo);
+  pass(10s);
+  order(bo, Verb::mute, cy);
+  pass(2s);
+  order(ada, Verb::unmute, cy);
+  pass(2s);
+  order(ada, {.verb = Verb::mute, .all = true});
+  bo.side = 0;
+  pass(20s);
+  EXPECT_TRUE(is_muted(di.log(), cy.id));
+}
+
 TEST_F(WrongDate, OfThoseWhoHaveBeenRemovedNoLongerCounts) {
   di.ahead_ms = mal.ahead_ms = kMonth;
   gather(ada, di, mal);
