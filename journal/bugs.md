@@ -120,6 +120,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [endless-probation](bug-endless-probation.md): A member whom its watcher could not reach dropped out of lists for a moment.
 - [late-departure](bug-late-departure.md): A crash was dated over half a minute late, or long not noticed.
 - [leaver-through-the-lock](bug-leaver-through-the-lock.md): Somebody whose visit the chair had missed came back through its lock.
+- [goodbye-beyond-a-cut](bug-goodbye-beyond-a-cut.md): Somebody who had left beyond a cut stayed on the roll of a lock (partly open).
 - [fast-sighting](bug-fast-sighting.md): One old sighting by a fast clock locked out somebody who was back.
 - [lock-outlives-chair](bug-lock-outlives-chair.md): A lock in a partition put out for good those who came beyond it, if its chair then left (partly open).
 - [two-chairs-strand](bug-two-chairs-strand.md): One chair's order put out somebody whom another had let in beyond a cut.

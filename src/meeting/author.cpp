@@ -275,7 +275,8 @@ void Author::finish_dismissals(Moment at, const Present& present) {
 void Author::correct_rolls(Moment at) {
   const bool is_cut_off = replicator_.freshness().is_cut_off();
   const bool has_all_visits = !is_cut_off && replicator_.freshness().is_complete(Section::visits);
-  for (Entry& page : ghosts_.take_corrections(at.now, at.today, has_all_visits, is_cut_off)) {
+  const bool is_fetching = replicator_.freshness().is_fetching(Section::visits, at.now);
+  for (Entry& page : ghosts_.take_corrections(at.now, at.today, has_all_visits, is_fetching, is_cut_off)) {
     if (!log_.is_chair(identity_.id())) return;
     // It is the same order, given at the same time, and the latest page speaks for it.
     std::optional<Dating> dating;

@@ -69,10 +69,13 @@ std::vector<Unheard> Ghosts::unheard(const Action& action, const std::vector<Bod
   // Whoever has come since the door was first closed was never in, unless it was on the roll.
   if (door_mode(log_) != DoorMode::open) {
     latest.set_repeated();
+    // The disk knows such an order only by whom it left off. A chair needs no roll, so it names itself.
+    latest.note_left_off(mesh_.self().id, {{PeerId{}, 0}});
     const auto earlier = watched_.find(kTopic<Door>);
     if (earlier != watched_.end() && !is_overruled(kTopic<Door>, earlier->second))
-      std::ranges::copy_if(earlier->second.unheard, std::back_inserter(all),
-                           std::not_fn(&Unheard::is_settled));
+      std::ranges::copy_if(earlier->second.unheard, std::back_inserter(all), [](const Unheard& each) {
+        return !each.is_settled() && !(each.is_repeated() && each.left_off().size() == 1);
+      });
   }
   all.push_back(std::move(latest));
   const auto on_roll = [&](const PeerId& id) { return is_listed_in(pages, log_.key(), id); };
@@ -83,7 +86,6 @@ std::vector<Unheard> Ghosts::unheard(const Action& action, const std::vector<Bod
         each.note_left_off(id, seen);
     }
   }
-  if (all.back().is_repeated() && all.back().left_off().empty()) all.pop_back();
   for (Unheard& each : all) each.note_goodbyes(today);
   return all;
 }
@@ -210,7 +212,7 @@ bool Ghosts::is_overruled(size_t topic, const Watched& watched) const {
 
 // Nothing while that is not known yet. Only a run that is alive, and has been admitted, writes its visit.
 std::optional<bool> Ghosts::is_real(const Doubt& doubt, bool is_restored) const {
-  if (doubt.is_proved) return true;
+  if (doubt.is_proved) return !doubt.on_roll;
   if (const Entry* visit = visit_of(doubt.id, doubt.run); visit && visit->id != doubt.visit) return true;
   if (!doubt.on_roll) return std::nullopt;
   // It may have been restarted. But after a gap in the watch, another run may have begun at any time.
@@ -219,7 +221,8 @@ std::optional<bool> Ghosts::is_real(const Doubt& doubt, bool is_restored) const 
   return witness_.merely_listed_since(mesh_.origin_of(member->run)) ? std::nullopt : std::optional{true};
 }
 
-std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_all_visits, bool is_cut_off) {
+std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_all_visits, bool is_fetching,
+                                            bool is_cut_off) {
   std::vector<Entry> corrections;
   for (auto& [topic, watched] : watched_) {
     // A node that has only just started would take all whom it has yet to hear of for ghosts.
@@ -232,6 +235,16 @@ std::vector<Entry> Ghosts::take_corrections(Instant now, Date today, bool has_al
       for (const PeerId& id : unheard.take(now, today, watched.stamp, has_all_visits)) {
         std::erase_if(watched.doubts, [&](const Doubt& doubt) { return doubt.id == id; });
         watched.doubts.push_back({.id = id, .is_proved = true});
+      }
+    }
+    if (!watched.unheard.empty()) {
+      // Of this run's orders the last is the latest, whatever their dates.
+      Unheard& latest = watched.unheard.back().is_of_this_run()
+                            ? watched.unheard.back()
+                            : *std::ranges::max_element(watched.unheard, {}, &Unheard::given);
+      for (const PeerId& id : latest.take_leavers(now, has_all_visits && !is_fetching)) {
+        std::erase_if(watched.doubts, [&](const Doubt& doubt) { return doubt.id == id; });
+        watched.doubts.push_back({.id = id, .on_roll = true, .is_proved = true});
       }
     }
     std::ranges::move(correct(now, topic, watched, is_cut_off), std::back_inserter(corrections));

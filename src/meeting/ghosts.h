@@ -37,7 +37,8 @@ class Ghosts {
   void restore(Instant now, const SavedRolls& saved);
   // The pages to sign again, with their stamps. A node that is cut off only adds those who prove that they
   // were in.
-  std::vector<Entry> take_corrections(Instant now, Date today, bool has_all_visits, bool is_cut_off);
+  std::vector<Entry> take_corrections(Instant now, Date today, bool has_all_visits, bool is_fetching,
+                                      bool is_cut_off);
   // The same for a roll that another chair has signed. See stranded.h.
   std::vector<Entry> take_corrections_for_others(Instant now, Date today, const Freshness& freshness,
                                                  Instant in_step_at, bool organises);

@@ -66,7 +66,7 @@ struct Doubt {
   RunTag run{};
   EntryId visit = 0;  // of that run, as it was then
   bool on_roll = false;
-  bool is_proved = false;  // to have been in
+  bool is_proved = false;  // to have been in; or if it is on the roll, to have left
 
   bool operator==(const Doubt&) const = default;
 };

@@ -14,6 +14,8 @@ constexpr Duration kReviewEvery = 1s;
 constexpr Duration kHeardAfter = 3min;
 // A date is as old as its letter, which can wait some seconds on a thin line.
 constexpr int64_t kLeastErrorMs = 5000;
+// A goodbye can cross a cut that heals ahead of the visit that followed it.
+constexpr Duration kReturnComesWithin = 5s;
 constexpr size_t kMostWrongClocks = 1024;
 // Each takes a record on the disk for every visitor whom it has sighted.
 constexpr size_t kMostAheadOfTheRest = 4;
@@ -55,12 +57,16 @@ std::map<PeerId, SeenUpTo> left_off_by(const Log& log, const std::function<bool(
                                        Date today) {
   const Goodbyes goodbyes{log, kLatestDate};
   std::map<PeerId, bool> visitors;  // and whether a recent sighting can be of one of their visits
-  for (const Entry& visit : log.all<Visit>())
+  std::set<PeerId> staying;
+  for (const Entry& visit : log.all<Visit>()) {
     visitors[visit.author] |= is_recent(*visit.as<Visit>(), today) || !goodbyes.end(visit);
+    if (!goodbyes.end(visit)) staying.insert(visit.author);
+  }
   std::map<PeerId, SeenUpTo> left_off;
   std::map<Fingerprint, PeerId> lately;
   for (const auto& [id, is_lately] : visitors) {
-    if (log.is_removed(id) || !passes_door(log, id, kLatestDate) || on_roll(id)) continue;
+    if (log.is_removed(id) || !passes_door(log, id, kLatestDate) || (staying.contains(id) && on_roll(id)))
+      continue;
     left_off[id] = {};
     if (is_lately) lately.emplace(fingerprint_of(id), id);
   }
@@ -272,6 +278,57 @@ std::map<Fingerprint, Unheard::Claim> Unheard::claims(Date today, Stamp latest, 
     if (rank(claim) < rank(best)) best = claim;
   }
   return claims;
+}
+
+// Of those on the roll who were not in at that date, by their own word, and against nobody else's.
+std::map<PeerId, Date> Unheard::last_goodbyes(Date closed) const {
+  const Goodbyes goodbyes{log_, closed};
+  std::map<PeerId, Date> gone;
+  std::set<PeerId> in;
+  for (const Entry& entry : log_.all<Visit>()) {
+    const PeerId& id = entry.author;
+    const Visit& visit = *entry.as<Visit>();
+    if (heard_.contains(id) || left_off_.contains(id)) continue;
+    if (goodbyes.end(entry) && put_right(id, visit.left) <= closed) {
+      if (visit.left != 0 && visit.left <= closed) gone[id] = std::max(gone[id], visit.left);
+    } else if (std::min(visit.arrived, put_right(id, visit.arrived)) <= closed + kSightedWithin) {
+      in.insert(id);
+    }
+  }
+  std::erase_if(gone, [&](const auto& each) {
+    return in.contains(each.first) || log_.is_chair(each.first) ||
+           !passes_door(log_, each.first, kLatestDate);
+  });
+  std::map<Fingerprint, PeerId> ids;
+  for (const PeerId& id : gone | std::views::keys) ids.emplace(fingerprint_of(id), id);
+  for (const Entry& entry : log_.all<Sighting>()) {
+    if (gone.empty()) break;
+    const Date time = put_right(entry.author, entry.as<Sighting>()->time);
+    if (time > closed + kSightedWithin) continue;
+    for (const Fingerprint& member : entry.as<Sighting>()->listed) {
+      const auto id = ids.find(member);
+      if (id == ids.end() || id->second == entry.author || !gone.contains(id->second)) continue;
+      if (time > put_right(id->second, gone.at(id->second))) gone.erase(id->second);
+    }
+  }
+  return gone;
+}
+
+std::vector<PeerId> Unheard::take_leavers(Instant now, bool is_in_step) {
+  if (is_link_ || is_settled() || now < look_for_leavers_at_) return {};
+  look_for_leavers_at_ = now + kReviewEvery;
+  if (!is_in_step) return {};
+  const uint64_t hash = log_.hash(Section::orders) + log_.hash(Section::visits);
+  if (std::exchange(searched_, hash) == hash && gone_since_.empty()) return {};
+  std::map<PeerId, Instant> earlier = std::exchange(gone_since_, {});
+  std::vector<PeerId> leavers;
+  for (const auto& [id, goodbye] : last_goodbyes(given_)) {
+    const Instant since = gone_since_[id] = earlier.try_emplace(id, now).first->second;
+    if (now < since + kReturnComesWithin) continue;
+    note_left_off(id, {{kAnyAuthor, std::max<Date>(put_right(id, goodbye), 1)}});
+    leavers.push_back(id);
+  }
+  return leavers;
 }
 
 std::vector<PeerId> Unheard::take(Instant now, Date today, Stamp latest, bool has_all_visits) {

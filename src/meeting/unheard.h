@@ -50,10 +50,14 @@ class Unheard {
   // Call often. Those who belong on the roll, and are not on it. `latest` is the stamp of the order in
   // force: a door that is closed again leaves off those who have gone since it was first closed.
   std::vector<PeerId> take(Instant now, Date today, Stamp latest, bool has_all_visits);
+  // Call often, for the latest order. Those who are on a door's roll, and had said goodbye unheard. They then
+  // count as left off.
+  std::vector<PeerId> take_leavers(Instant now, bool is_in_step);
 
   void note_heard(const PeerId& id) { heard_.insert(id); }
   const std::set<PeerId>& heard() const { return heard_; }
   const std::map<PeerId, SeenUpTo>& left_off() const { return left_off_; }
+  bool is_of_this_run() const { return given_at_.has_value(); }
   bool is_repeated() const { return is_repeated_; }
   Date given() const { return given_; }
   const std::optional<PeerId>& replaced() const { return replaced_; }
@@ -76,6 +80,7 @@ class Unheard {
   };
 
   bool is_news(const Entry& sighting, const PeerId& of) const;
+  std::map<PeerId, Date> last_goodbyes(Date closed) const;
   void follow_members(Instant now, bool has_all_visits);
   // A date by that member's clock, as it would be by the one that dated the order.
   Date put_right(const PeerId& id, Date date) const;
@@ -99,10 +104,13 @@ class Unheard {
   std::map<PeerId, Instant> listed_since_;
   Instant review_at_ = kLongAgo;
   uint64_t reviewed_ = 0;  // the hash of the log then
+  std::map<PeerId, Instant> gone_since_;
+  Instant look_for_leavers_at_ = kLongAgo;
+  uint64_t searched_ = 0;  // the hash of the log then
 };
 
-// All whom the door lets pass and who are not `on_roll`, each with the dates of its latest sightings that
-// could be of a visit that this log holds, or just a zero.
+// All whom the door lets pass and who are not `on_roll`, or are though their visits are over, each with the
+// dates of its latest sightings that could be of a visit that this log holds, or just a zero.
 std::map<PeerId, SeenUpTo> left_off_by(const Log& log, const std::function<bool(const PeerId&)>& on_roll,
                                        Date today);
 

@@ -2,6 +2,7 @@ known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemo
 known_cpp_bug(thin-side-of-a-cut sim AHealedPartition NorIfOneSideHasOnlyVeryThinLines)
 known_cpp_bug(lock-on-fast-clocks meeting UnseenMembers AlsoIfItHadOnlyOneWitness)
 known_cpp_bug(lock-on-an-unread-clock meeting UnseenMembers AlsoIfOneWhoHasCrashedWasAMinuteAhead)
+known_cpp_bug(leaver-between-locks meeting GoneUnseen AlsoIfItIsBackBeforeASecondLock)
 known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt)
 known_cpp_bug(appointed-unawares meeting AppointedUnawares ItsOtherOrdersStandEvenWhileItIsAway)
 known_cpp_bug(lock-outlives-chair meeting TwoChairs OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft)

@@ -880,6 +880,103 @@ TEST_F(UnseenMembers, DoNotIncludeAStrangerWhateverOneClockSays) {
   }
 }
 
+// Di is in when the cut begins, so Ada's roll has it.
+class GoneUnseen : public UnseenMembers {
+ protected:
+  void SetUp() override {
+    gather(di);
+    pass(60s);
+  }
+  void cut() {
+    bo.side = di.side = 1;
+    pass(40s);
+  }
+  void expect_once_healed(Standing expected) {
+    heal();
+    expect_everywhere(di, expected);
+    for (const Laptop* each : {&bo, &cy}) expect_everywhere(*each, Standing::admitted);
+  }
+};
+
+TEST_F(GoneUnseen, OneWhoSaidGoodbyeBeforeTheLockIsStruckOff) {
+  cut();
+  leave(di);
+  pass(10s);
+  order(ada, kLock);
+  expect_once_healed(Standing::locked_out);
+}
+
+TEST_F(GoneUnseen, AlsoAfterAWaitingRoomAndARestartAndThoughItIsBackSince) {
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  cut();
+  leave(di);
+  pass(10s);
+  order(ada, kLock);
+  stop(ada);
+  gather(ada);
+  gather(di);
+  expect_once_healed(Standing::locked_out);
+}
+
+TEST_F(GoneUnseen, DISABLED_AlsoIfItIsBackBeforeASecondLock) {
+  cut();
+  leave(di);
+  pass(10s);
+  order(ada, kLock);
+  pass(10s);
+  gather(di);
+  pass(10s);
+  order(ada, kLock);
+  expect_once_healed(Standing::locked_out);
+}
+
+TEST_F(GoneUnseen, NotIfItLeftAfterTheLock) {
+  cut();
+  order(ada, kLock);
+  pass(10s);
+  leave(di);
+  expect_once_healed(Standing::admitted);
+}
+
+TEST_F(GoneUnseen, NorForAMomentIfItWasBackByAFastClock) {
+  cut();
+  leave(di);
+  di.ahead_ms = static_cast<int64_t>(kHour);
+  gather(di);
+  pass(10s);
+  stop(di);
+  order(ada, kLock);
+  bo.side = 0;
+  pass(60s, [&] { ASSERT_EQ(standing(di, ada), Standing::admitted); });
+}
+
+TEST_F(GoneUnseen, NorIfItWasJustComingBack) {
+  leave(di);
+  di.ahead_ms = static_cast<int64_t>(kHour);
+  start(di);
+  while (!ada.run->mesh.participant(di.id)) pass(step);
+  order(ada, kLock);
+  expect_once_healed(Standing::admitted);
+}
+
+TEST_F(GoneUnseen, ItIsPutBackIfItsReturnIsHeardOfLater) {
+  mal.side = 1;
+  order(ada, {.verb = Verb::admit, .who = mal.id.to_string(), .text = "Mal"});
+  order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  cut();
+  gather(mal);
+  leave(di);
+  mal.side = di.side = 2;
+  pass(40s);
+  gather(di);
+  pass(10s);
+  order(ada, kLock);
+  bo.side = 0;
+  pass(40s);
+  EXPECT_EQ(standing(di, ada), Standing::locked_out);
+  expect_once_healed(Standing::admitted);
+}
+
 // Bo and Cy saw Di and Mal come and go while Ada was away, and have left. Ada locks the door. Di and Mal come
 // back and meet each other, and are the only ones to tell her anything.
 class VisitedUnseen : public UnseenMembers {
