@@ -149,6 +149,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [on-air-after-outage](bug-on-air-after-outage.md): After a long outage of the network, a camera and microphone went back on the air.
 - [wrong-company](bug-wrong-company.md): The page misjudged whether anybody else was still in the meeting.
 - [guest-out-of-connections](bug-guest-out-of-connections.md): A guest never came back after a long cut.
+- [stop-never-shown](bug-stop-never-shown.md): A device that a chair had stopped during a cut came back on, and a slow clock turned a presenter's camera off.
 - [unmuted-while-away](bug-unmuted-while-away.md): A microphone that was muted and unmuted during a break came back on.
 - [on-air-unasked](bug-on-air-unasked.md): A tab put its camera, microphone and screen on the air unasked.
 - [hidden-namesake](bug-hidden-namesake.md): `appoint NAME` could make an unseen stranger a chair.

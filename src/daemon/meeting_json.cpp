@@ -200,8 +200,10 @@ std::string view_to_json(const View& view) {
   if (view.attendance_missed) state["attendance_missed"] = true;
   if (view.unmuting) state["unmuting"] = message_id(*view.unmuting);
   if (view.unbarring) state["unbarring"] = message_id(*view.unbarring);
-  if (view.unmuting_late) state["unmuting_late"] = true;
-  if (view.unbarring_late) state["unbarring_late"] = true;
+  for (const meeting::Stop& stop : view.stops) {
+    state["stops"].push_back(
+        Json({{"id", message_id(stop.id)}, {"microphone", stop.microphone}, {"camera", stop.camera}}));
+  }
   if (!view.unsure_orders.empty()) state["unsure_orders"] = view.unsure_orders;
   if (!view.lost_removals.empty()) state["lost_removals"] = view.lost_removals;
   if (!view.void_orders.empty()) state["void_orders"] = view.void_orders;

@@ -129,6 +129,7 @@ std::vector<const Entry*> Log::overruled() const {
 
 // A countersigned copy of a removal that is held counts too, since it outlasts a dismissal.
 void Log::recall_overruled(Entry order) {
+  if (is_missed_stop(order)) note_missed_stop(order);
   if (order.witness || !by_id(Section::orders).contains(order.id))
     note_overruled({std::move(order), version_});
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "meeting/stops.h"
+
 namespace tidemesh::meeting {
 namespace {
 
@@ -188,6 +190,7 @@ const Log::Held& Log::insert(Entry entry) {
   onto.by_id.emplace(held.id, &held);
   onto.by_age.insert(held.order());
   onto.hash += held.id;
+  if (is_stop(held)) keep_stop(held);
   unsaved_.emplace(held.version, &held);
   return held;
 }

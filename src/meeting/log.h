@@ -102,6 +102,14 @@ class Log {
   std::vector<const Entry*> overruled() const;
   // For a stale order from this node's own disk.
   void recall_overruled(Entry order);
+  // The latest stop on that which this node has heard of, though it may have been lifted. See stops.h.
+  const Entry* last_stop(const Subject& subject) const;
+  // It is a later one than that, and has been lifted. Does not check the signature.
+  bool is_missed_stop(const Entry& order) const;
+  // It never comes into force by this.
+  void note_missed_stop(const Entry& order);
+  // Those that are new since the last call, or all.
+  std::vector<const Entry*> take_lifted_stops(bool all);
   bool is_removed(const PeerId& id) const;
   // A chair has vouched for it or seen it take part, and it has not been removed.
   bool is_regular(const PeerId& id) const;
@@ -131,6 +139,7 @@ class Log {
   bool is_of_later_term(const Entry& order, const Entry& dismissal) const;
   bool is_void(const Entry& order, const Entry& appointment) const;
   const Held& insert(Entry entry);
+  void keep_stop(const Entry& order);
   std::vector<Entry> void_orders_of(const PeerId& chair, uint64_t heard_at);
   std::vector<Entry> complete_dismissal(const Entry& page);
   void note_overruled(Held order);
@@ -153,6 +162,8 @@ class Log {
   // The first page of each member's latest dismissal of which all pages are here.
   std::map<PeerId, Subject> dismissed_;
   std::multimap<Subject, Held> overruled_;
+  std::map<Subject, Entry> stops_;
+  std::set<Subject> new_stops_;
   std::map<uint64_t, const Entry*> unsaved_;  // by version
   IsThere is_there_;
   std::vector<Retention> retentions_;

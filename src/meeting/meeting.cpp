@@ -193,7 +193,6 @@ void Meeting::handle_letters(Instant now) {
     for (Reader in{letter->bytes}; !in.empty();) {
       std::optional<Message> message = decode(in);
       if (message) order_custody_.overhear(now, from, *message);
-      if (message) late_orders_.overhear(moment(now).today, author_.common_date(), *message);
       if (const Summary* summary = message ? summary_in(*message) : nullptr) note_date(now, from, *summary);
       if (!message) {
         ++counters_.bad_messages;
@@ -579,14 +578,9 @@ View Meeting::view(Instant now, const Member* guest) const {
     view.lost_removals = lost_removals(log_, certificate_date());
   }
   if (!guest) view.void_orders = void_orders();
-  if (const Entry* order = unmuting_of(log_, viewer.id)) {
-    view.unmuting = order->id;
-    view.unmuting_late = late_orders_.has(*order);
-  }
-  if (const Entry* order = unbarring_of(log_, viewer.id)) {
-    view.unbarring = order->id;
-    view.unbarring_late = late_orders_.has(*order);
-  }
+  if (const Entry* order = unmuting_of(log_, viewer.id)) view.unmuting = order->id;
+  if (const Entry* order = unbarring_of(log_, viewer.id)) view.unbarring = order->id;
+  view.stops = stops_of(log_, viewer.id, author_.common_date().from(log_, today_));
   if (guest && !inside) view.removed.clear();
   view.organiser = !guest && organiser_key().has_value();
   for (Person& person : view.people) {
@@ -664,6 +658,10 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
       append_record(unsaved.records, log_.key(), *entry);
     if (everything && entry->as<Chat>() && custody_.state_of(entry->id) == ChatState::sent)
       sent.push_back(entry->id);
+  }
+  for (const Entry* stop : log_.take_lifted_stops(everything)) {
+    append_record(unsaved.records, log_.key(), Mark::stop_follows);
+    append_record(unsaved.records, log_.key(), *stop);
   }
   for (const EntryId id : sent) append_record(unsaved.records, log_.key(), WasSent{id});
   for (const Section section : {Section::chat, Section::visits}) {

@@ -6,7 +6,6 @@
 #include "meeting/config.h"
 #include "meeting/custody.h"
 #include "meeting/guest_list.h"
-#include "meeting/late_orders.h"
 #include "meeting/order_custody.h"
 #include "meeting/saved.h"
 #include "meeting/view.h"
@@ -184,7 +183,6 @@ class Meeting {
   };
   std::map<PeerId, Unwitnessed> awaiting_witness_;
   SavedRolls saved_rolls_;
-  LateOrders late_orders_{log_};
   GuestList guests_;
   bool cameras_stale_ = false;
   bool floor_changed_ = false;

@@ -14,6 +14,10 @@ struct Pushed {
 struct Fetched {
   Entry entry;
 };
+// The latest stop on the subject of an order in the same letter, which has lifted it. See stops.h.
+struct Lifted {
+  Entry entry;
+};
 
 // Opens a comparison.
 struct Summary {
@@ -101,7 +105,7 @@ struct PassedOn {
 };
 
 using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
-                             PassedOn, BackedSummary>;
+                             PassedOn, BackedSummary, Lifted>;
 
 // Of either kind, or null.
 const Summary* summary_in(const Message& message);

@@ -1,6 +1,7 @@
 #include "meeting/owed_orders.h"
 
 #include "meeting/messages.h"
+#include "meeting/stops.h"
 #include "mesh/mesh.h"
 
 namespace tidemesh::meeting {
@@ -28,16 +29,22 @@ Peer OwedOrders::take_letter(Bytes& letter) {
   last_served_ = turn->first;
   const Log::ById& orders = log_.by_id(Section::orders);
   std::set<Owed>& owed = turn->second;
+  Bytes stops;  // they go last, since older programs read no further
   for (std::set<Owed>::iterator next; !owed.empty(); owed.erase(next)) {
     next = next_of(owed);
     const auto found = orders.find(std::get<2>(*next));
     if (found == orders.end()) continue;
     const Entry& order = *found->second;
     const Bytes bytes = encode(pushed_ ? Message{Pushed{order}} : Message{Fetched{order}});
-    if (!letter.empty() && letter.size() + bytes.size() > kMaxLetterBytes) break;
+    const Entry* stop = is_stop(order) ? nullptr : log_.last_stop(order.subject());
+    const Bytes lifted = stop ? encode(Lifted{*stop}) : Bytes{};
+    if (!letter.empty() && letter.size() + stops.size() + bytes.size() + lifted.size() > kMaxLetterBytes)
+      break;
     Writer{letter}.bytes(bytes);
+    Writer{stops}.bytes(lifted);
     if (pushed_ && roll_of(order.body)) last_page_ = *next;
   }
+  Writer{letter}.bytes(stops);
   if (owed.empty()) owed_.erase(turn);
   return last_served_;
 }

@@ -124,6 +124,7 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
   };
   std::visit(Overloaded{[&](Pushed& m) { receive(now, today, from, std::move(m.entry), true); },
                         [&](Fetched& m) { receive(now, today, from, std::move(m.entry), false); },
+                        [&](const Lifted& m) { receive_lifted(now, from, m.entry); },
                         [&](const Summary& m) {
                           if (afford_answer()) handle(now, today, from, m);
                         },
@@ -180,6 +181,13 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
     fetched_at_ = now;
   }
   add(now, std::move(entry));
+}
+
+void Replicator::receive_lifted(Instant now, Peer from, const Entry& stop) {
+  if (!log_.is_missed_stop(stop)) return;
+  contact(from).work.spend(now, kEntryCost * (mesh_.is_outsider(from) ? kOutsidersPay : 1));
+  if (stop.is_authentic(log_.key())) return log_.note_missed_stop(stop);
+  ++counters_.bad_messages;
 }
 
 // What a newcomer fetches is news to nobody else. What comes across a partition that has healed is.
@@ -335,6 +343,10 @@ void Replicator::welcome(Peer peer) {
 
 void Replicator::send_grounds(Peer to, const PeerId& about) {
   for (const Entry* entry : grounds_for(log_, about)) outbox_.send(to, Fetched{*entry}, Priority::news);
+  // Whoever takes a certificate from here will not be sent it again.
+  if (const Entry* removal = log_.last_stop({kTopic<Certificate>, about});
+      removal && log_.find<Certificate>(about))
+    outbox_.send(to, Lifted{*removal}, Priority::news);
 }
 
 // The chair who has closed the door may not have heard that this node was in. See unheard.h.

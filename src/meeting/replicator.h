@@ -56,6 +56,7 @@ class Replicator {
   void receive(Instant now, Date today, Peer from, Entry entry, bool pushed);
   void add(Instant now, Entry entry);
   void push(Instant now, const Entry& entry, std::optional<Peer> from);
+  void receive_lifted(Instant now, Peer from, const Entry& stop);
   bool may_pass_on(Instant now, const Entry& entry, bool pushed);
   bool may_tell(Peer peer, const Entry& entry) const;
   bool may_compare(Peer peer, Section section) const;

@@ -157,10 +157,14 @@ std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls, std::
     // Members can make checksums too, and put what looks like a record inside one of their entries. Such a
     // run is short, and ends in the rest of that entry.
     const bool may_be_planted = damaged && !file.empty() && left - file.size() < kMaxDatagramBytes;
+    bool stop_follows = false;
     for (Record& record : run) {
+      const bool is_lifted = std::exchange(stop_follows, is_mark(record, Mark::stop_follows));
       if (Entry* entry = std::get_if<Entry>(&record)) {
         if (may_be_planted && !entry->is_authentic(log.key())) continue;
-        if (entry->section() == Section::orders) {
+        if (is_lifted && log.is_missed_stop(*entry)) {
+          log.note_missed_stop(*entry);
+        } else if (entry->section() == Section::orders) {
           std::vector<Entry> undone = load(log, std::move(*entry), damaged && !may_be_planted);
           if (voided) std::ranges::move(undone, std::back_inserter(*voided));
         } else {
@@ -192,6 +196,7 @@ std::set<EntryId> load_records(ByteView file, Log& log, SavedRolls* rolls, std::
   log.coverage(Section::chat) = std::move(chat);
   log.coverage(Section::visits) = std::move(visits);
   log.take_unsaved();
+  log.take_lifted_stops(false);
   log.confirm_saved(log.version());
   return sent;
 }

@@ -21,6 +21,7 @@ enum class Mark : uint8_t {
   doubts_follow,    // in the place of all earlier ones
   chat_rush_ended,  // as had_all_chat, and those since the last such mark came in a rush
   visits_rush_ended,
+  stop_follows,  // the next entry has been lifted, and is kept only to be told of: see stops.h
 };
 
 // This chair closed the door by that order, and may have yet to hear of some who were in at that date. The

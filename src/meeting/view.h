@@ -4,6 +4,7 @@
 
 #include "meeting/admission.h"
 #include "meeting/floor.h"
+#include "meeting/stops.h"
 
 namespace tidemesh::meeting {
 
@@ -43,8 +44,7 @@ struct View {
   std::vector<std::string> void_orders;    // the user's own, which a dismissal has undone
   std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
   std::optional<EntryId> unbarring;
-  bool unmuting_late = false;  // this node may have missed the ban itself
-  bool unbarring_late = false;
+  std::vector<Stop> stops;
   bool people_partial = false;
   bool chat_complete = false;
   bool attendance_complete = false;

@@ -1235,62 +1235,6 @@ TEST_F(Doors, AlsoIfAnOrganiserWhoHasNotHeardOfThatAppointsItOnceMore) {
   expect_same_orders(ada, bo, cy);
 }
 
-TEST_F(Doors, NodesThatWereCutOffTogetherSayThatAChairMayHaveStoppedADeviceMeanwhile) {
-  const auto relent = [&](const Laptop& on) {
-    order(ada, Verb::unmute, on);
-    order(ada, {.verb = Verb::camera, .who = on.id.to_string(), .place = Place::presenter});
-  };
-  const auto expect_late = [&](const Laptop& at, bool late) {
-    const View view = at.run->meeting.view(now);
-    EXPECT_TRUE(view.unmuting && view.unbarring);
-    EXPECT_EQ(view.unmuting_late, late) << at.name;
-    EXPECT_EQ(view.unbarring_late, late) << at.name;
-  };
-  bo.side = cy.side = 1;
-  pass(4s);
-  relent(bo);
-  relent(cy);
-  pass(4s);
-  heal();
-  expect_late(bo, true);
-  expect_late(cy, true);
-  // As by a member who has fetched it.
-  const Stamp stamp = today() - 10'000;
-  push(cy, signed_by(ada, stamp, Mute{bo.id, false}));
-  push(cy, signed_by(ada, stamp, CameraOrder{bo.id, Place::line}));
-  pass(200ms);
-  ASSERT_EQ(unbarring_of(bo.log(), bo.id)->stamp, stamp);
-  expect_late(bo, true);
-  for (const Date behind_ms : {Date{0}, Date{3000}, kHour}) {
-    ada.run->meeting.set_date(now, today() - behind_ms);
-    pass(30s);
-    relent(bo);
-    expect_late(bo, false);
-  }
-}
-
-TEST_F(Doors, DISABLED_AlsoIfTheChairRelentsJustAsTheCutHeals) {
-  gather(di);
-  for (const Duration cut : {1s, 2s, 4s, 12s}) {
-    for (Duration after = 0s; after < 1s; after += 20ms) {
-      const auto before = bo.run->meeting.view(now).unmuting;
-      bo.side = cy.side = 1;
-      order(ada, Verb::mute, bo);
-      pass(cut);
-      bo.side = cy.side = 0;
-      bool was_stopped = false;
-      const auto look = [&] {
-        const View view = bo.run->meeting.view(now);
-        was_stopped |= view.people.front().muted || (view.unmuting != before && view.unmuting_late);
-      };
-      pass(after, look);
-      ASSERT_TRUE(act(ada, {Verb::unmute, bo.id.to_string()}));
-      pass(10s, look);
-      ASSERT_TRUE(was_stopped) << to_ms(after) << " ms after a cut of " << to_ms(cut);
-    }
-  }
-}
-
 // Bo is dismissed and appointed again, and has heard of neither.
 class AppointedUnawares : public Doors {
  protected:

@@ -32,6 +32,8 @@ const UNKNOWN: MeetingState = {
 const SILENT_AFTER_MS = 1500;
 // The first state after a break tells what happened during it, if it comes this soon.
 const AFTER_BREAK_MS = 5000;
+// A node that has restarted, or a guest's next host, may name an earlier one.
+const MOST_STOPS_SEEN = 64;
 
 const byName = new Intl.Collator(undefined, { numeric: true }).compare;
 
@@ -74,6 +76,7 @@ export class Meeting {
   /** When a break ended of which no state has told yet. */
   private awayAt = -Infinity;
   private allowedBy = recall("allowedBy");
+  private stopsSeen = recall("stopsSeen");
   private members: Member[] = [];
   private byId = new Map<PeerId, Person>();
 
@@ -210,7 +213,7 @@ export class Meeting {
     if (missed.camera) remember("camera", false);
   }
 
-  /** Only the latest order is kept. If one came late or in a break, a chair may have stopped a device before it. */
+  /** A stop that is news, or an order from during a break that may have lifted one which the node never heard of. */
   private missedOrders(state: MeetingState): { mute: boolean; camera: boolean } {
     const before = this.allowedBy;
     const wasAway = this.state.standing === "catching_up" || performance.now() - this.awayAt < AFTER_BREAK_MS;
@@ -218,8 +221,21 @@ export class Meeting {
     [this.allowedBy, this.awayAt] = [{ unmuting: state.unmuting, unbarring: state.unbarring }, -Infinity];
     remember("allowedBy", this.allowedBy);
     const isNew = (order: "unmuting" | "unbarring") =>
-      (wasAway || !!state[`${order}Late`]) && !!before && !!state[order] && state[order] !== before[order];
-    return { mute: isNew("unmuting"), camera: isNew("unbarring") };
+      wasAway && !!before && !!state[order] && state[order] !== before[order];
+    const stops = this.newStops(state);
+    return {
+      mute: isNew("unmuting") || stops.some(({ microphone }) => microphone),
+      camera: isNew("unbarring") || stops.some(({ camera }) => camera),
+    };
+  }
+
+  /** Those in the first state are from before the user came. */
+  private newStops({ stops = [] }: MeetingState): NonNullable<MeetingState["stops"]> {
+    const seen = this.stopsSeen;
+    const ids = stops.map(({ id }) => id);
+    this.stopsSeen = [...(seen ?? []).filter((id) => !ids.includes(id)), ...ids].slice(-MOST_STOPS_SEEN);
+    remember("stopsSeen", this.stopsSeen);
+    return seen ? stops.filter(({ id }) => !seen.includes(id)) : [];
   }
 
   private merge(members: Member[], state: MeetingState): void {

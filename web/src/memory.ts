@@ -6,6 +6,8 @@ export interface Choices {
   company: SavedCompany;
   /** As in the last state that the page was sure of. */
   allowedBy: { unmuting?: string; unbarring?: string };
+  /** The ids of the stops that the page has been told of, the latest last. */
+  stopsSeen: string[];
   camera: boolean;
   microphone: boolean;
   cameraDevice: string;
@@ -20,7 +22,7 @@ export interface Choices {
 }
 
 // What is on the air lasts as long as the tab, so that a reload can carry on. sitting.ts says when it may.
-const OF_THIS_TAB: (keyof Choices)[] = ["joined", "sitting", "company", "allowedBy", "camera", "microphone", "name"];
+const OF_THIS_TAB: (keyof Choices)[] = ["joined", "sitting", "company", "allowedBy", "stopsSeen", "camera", "microphone", "name"];
 const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);
 
 export function recall<Key extends keyof Choices>(key: Key): Choices[Key] | undefined {

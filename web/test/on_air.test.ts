@@ -191,20 +191,26 @@ test("a tab that is left on the air", async (t) => {
     await button(ada, "Share screen").waitFor();
   });
 
-  for (const how of ["its node says that the order came late", "it was reloaded meanwhile"]) await t.test(`nor if ${how}`, async () => {
+  for (const how of ["its node heard of the stop only with the order that lifted it", "it was reloaded meanwhile"]) await t.test(`nor if ${how}`, async () => {
     await goOnAir();
     const chair = (...order: string[]) => tidemesh(state, "chair", ...order);
     async function relent() {
       await chair("unmute", ADA.name);
       await chair("camera", ADA.name, "presenter");
     }
-    if (how.includes("late")) {
-      const late = { unmuting_late: true, unbarring_late: true };
-      tap.toPage = (message, notice) =>
-        notice?.type === "meeting"
-          ? jsonMessage(message[0]!, { ...JSON.parse(message.subarray(1).toString()), ...late })
-          : message;
+    if (how.includes("its node")) {
       await relent();
+      await chair("title", "Needless");
+      await eventually("it is told", async () => (await ada.title()) === "Needless");
+      assert.ok((await button(ada, "Mute").isVisible()) && (await button(ada, "Stop camera").isVisible()));
+      tap.toPage = (message, notice) => {
+        const [self] = notice?.type === "meeting" ? JSON.parse(message.subarray(1).toString()).people : [];
+        return self?.muted || self?.camera_barred ? null : message;
+      };
+      await chair("mute", ADA.name);
+      await chair("camera", ADA.name, "barred");
+      await chair("spotlight", ADA.name);
+      await chair("unmute", "--all");
     } else {
       await ada.reload();
       await button(ada, "Mute").waitFor();

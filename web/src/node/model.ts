@@ -90,9 +90,8 @@ export interface MeetingState {
   /** The ids of the orders in force that have allowed the user's microphone, and camera, again. */
   unmuting?: string;
   unbarring?: string;
-  /** That order did not reach the node as it was given. */
-  unmutingLate?: boolean;
-  unbarringLate?: boolean;
+  /** The latest orders that stopped the user's devices, whether or not a chair has relented since. */
+  stops?: { id: string; microphone: boolean; camera: boolean }[];
   chatComplete: boolean;
   attendanceComplete: boolean;
   /** There has been more than a node holds, so older messages may be missing. */

@@ -1,0 +1,143 @@
+#include "meeting/room.h"
+
+namespace tidemesh::meeting {
+namespace {
+
+// The orders are about Bo.
+class Stops : public Room {
+ protected:
+  using Devices = std::set<std::string>;
+
+  Stops() { gather(ada, bo, cy, di); }
+  // Those that its page would turn off, for the stops that are new since the last call.
+  Devices stopped() {
+    Devices devices;
+    for (const Stop& stop : bo.run->meeting.view(now).stops) {
+      if (!seen_.insert(stop.id).second) continue;
+      if (stop.microphone) devices.insert("microphone");
+      if (stop.camera) devices.insert("camera");
+    }
+    return devices;
+  }
+  Action on_bo(Verb verb, Place place = Place::line) const {
+    return {.verb = verb, .who = bo.id.to_string(), .place = place};
+  }
+  static Action on_all(Verb verb) { return {.verb = verb, .all = true}; }
+  Devices stopped_after_a_cut(const std::vector<Action>& actions) {
+    bo.side = cy.side = 1;
+    for (const Action& action : actions) order(ada, action);
+    pass(4s);
+    bo.side = cy.side = 0;
+    pass(30s);
+    expect_same_orders(ada, bo, cy, di);
+    return stopped();
+  }
+
+  const Devices microphone{"microphone"};
+  const Devices camera{"camera"};
+
+ private:
+  std::set<EntryId> seen_;
+};
+
+TEST_F(Stops, OneThatWasLiftedDuringACutIsToldAllTheSame) {
+  EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::mute), on_bo(Verb::unmute), on_bo(Verb::unmute)}), microphone);
+  EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::mute), on_all(Verb::unmute)}), microphone);
+  EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_all(Verb::unmute)}), microphone);
+  EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_bo(Verb::unmute)}), microphone);
+  EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::camera, Place::barred), on_bo(Verb::camera, Place::presenter)}),
+            camera);
+}
+
+TEST_F(Stops, AlsoIfASpotlightLiftedIt) {
+  EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::camera, Place::barred), on_bo(Verb::spotlight)}), camera);
+}
+
+TEST_F(Stops, OrAnAppointment) {
+  EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_bo(Verb::appoint)}), microphone);
+}
+
+TEST_F(Stops, OrAnAdmission) {
+  Action admit = on_bo(Verb::admit);
+  admit.text = "Bo";
+  EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::remove), admit}), (Devices{"camera", "microphone"}));
+}
+
+TEST_F(Stops, ADeputyIsStoppedOnlyByName) {
+  order(ada, Verb::appoint, bo);
+  EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_all(Verb::unmute)}), Devices{});
+  EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::mute), on_all(Verb::unmute)}), microphone);
+  order(ada, Verb::dismiss, bo);
+  EXPECT_EQ(stopped(), Devices{});
+}
+
+TEST_F(Stops, NoneIsMissedIfTheChairRelentsJustAsTheCutHeals) {
+  for (const Duration cut : {1s, 2s, 4s, 12s}) {
+    for (Duration after = 0s; after < 1s; after += 20ms) {
+      bo.side = cy.side = 1;
+      order(ada, Verb::mute, bo);
+      pass(cut);
+      bo.side = cy.side = 0;
+      pass(after);
+      ASSERT_TRUE(act(ada, on_bo(Verb::unmute)));
+      pass(10s);
+      ASSERT_EQ(stopped(), microphone) << to_ms(after) << " ms after a cut of " << to_ms(cut);
+    }
+  }
+}
+
+TEST_F(Stops, NorIfThoseWhoHeldItHaveRestarted) {
+  bo.side = cy.side = 1;
+  order(ada, Verb::mute, bo);
+  for (Laptop* each : {&ada, &di}) Writer{each->disk}.bytes(each->run->meeting.take_unsaved().records);
+  order(ada, Verb::unmute, bo);
+  di.disk = di.run->meeting.take_unsaved(true).records;
+  stop(ada);
+  stop(di);
+  gather(di);
+  bo.side = cy.side = 0;
+  pass(30s);
+  EXPECT_EQ(stopped(), microphone);
+}
+
+// Di never held it, and is the only one left to tell of it.
+TEST_F(Stops, NorIfOneWhoOnlyHeardOfItHasRestarted) {
+  bo.side = cy.side = 1;
+  di.side = 2;
+  order(ada, Verb::mute, bo);
+  order(ada, Verb::unmute, bo);
+  di.side = 0;
+  pass(10s);
+  stop(ada);
+  stop(di);
+  gather(di);
+  bo.side = cy.side = 0;
+  pass(30s);
+  EXPECT_EQ(stopped(), microphone);
+}
+
+TEST_F(Stops, AnOrderThatLiftsNothingNewStopsNothingWhateverTheClocksSay) {
+  order(ada, Verb::mute, bo);
+  order(ada, on_bo(Verb::camera, Place::barred));
+  EXPECT_EQ(stopped().size(), 2u);
+  for (const Date behind_ms : {Date{0}, Date{3000}, kHour}) {
+    ada.run->meeting.set_date(now, today() - behind_ms);
+    EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::camera, Place::presenter), on_bo(Verb::unmute),
+                                   on_all(Verb::unmute), on_bo(Verb::spotlight)}),
+              Devices{});
+  }
+}
+
+TEST_F(Stops, NobodyButAChairCanMakeOneUp) {
+  order(ada, Verb::unmute, bo);
+  Entry forged = signed_by(cy, today() - 1000, Mute{bo.id, true});
+  for (const PeerId& author : {cy.id, ada.id}) {
+    forged.author = author;
+    for (const Peer peer : cy.run->mesh.linked()) cy.run->mesh.post(peer, encode(Lifted{forged}));
+    pass(1s);
+    EXPECT_EQ(stopped(), Devices{});
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::meeting
