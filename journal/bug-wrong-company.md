@@ -15,7 +15,7 @@ So `web/src/capture/absences.ts` judges when somebody comes back after over a mi
 `page.company` and `page.on_air` test it. They replace `known.company-of-nodes`, which asked for a verdict while the others were still away.
 
 **Its cost.** The page cannot tell a cut from leaving. So if half of a meeting leaves at once and one of them returns, those who stayed have their devices turned off once. The larger side of a cut stays on, on purpose: its people have been in the meeting, and on the air, all along, and otherwise any one who came back from a break would silence everybody. `page.company` holds it to that.
-The minute counts from when the node gives a member up, some 15 to 25 s into a cut, or from when its stream is unreachable. The page acts when it hears of the return, so a moment's frames can get out first.
+A node gives a member up some 15 to 25 s into a cut. At first the minute counted from then, and a tester found that cuts of 65 and 75 s left devices on. Now it counts from 25 s before, or from when that member's stream is unreachable. So a cut of some 50 s, or a leaving for 35 s, can count too. The page acts when it hears of the return, so a moment's frames can get out first.
 
 **What the fix broke.** A tester of it found that a page turned its devices off when the last other page left, though a room was still there by `tidemesh publish`. A member who sends a camera or a microphone now counts as a person. `page.company`
 

@@ -61,7 +61,9 @@ test("somebody who was cut off with one node or person is off the air when the f
   for (const kind of [nodes, persons]) {
     const [all, near, first] = [kind("near", "a", "b", "c"), kind("near"), kind("near", "a")];
     assert.deepEqual(turnedOffAt([[0, all], [10, near], [70, near], [71, first]]), [71]);
-    assert.deepEqual(turnedOffAt([[0, all], [10, near], [65, first], [66, all]]), []);
+    assert.deepEqual(turnedOffAt([[0, all], [10, near], [45, first], [46, all]]), []);
+    // The cut began as much as 25 s before they were given up.
+    assert.deepEqual(turnedOffAt([[0, all], [25, near], [61, first]]), [61]);
   }
 });
 
@@ -69,6 +71,7 @@ test("also if they were given up one by one, or are senders who are still listed
   const all = persons("near", "a", "b");
   assert.deepEqual(turnedOffAt([[0, all], [15, all.slice(0, 2)], [85, all.slice(0, 1)], [200, all]]), [200]);
   assert.deepEqual(turnedOffAt([[0, all], [2, all, ["a", "b"]], [70, all, ["b"]]]), [70]);
+  assert.deepEqual(turnedOffAt([[0, all], [2, all, ["a", "b"]], [55, all]]), []);
 });
 
 test("also if many relays were on that side, or newcomers joined it", () => {

@@ -3,6 +3,8 @@ import { LONGEST_BREAK_MS } from "../sitting";
 
 // A node gives up those beyond a cut one by one, and a sender last: see src/mesh/vigil.cpp.
 const ONE_LOSS_MS = 90_000;
+// And the first of them this long after the cut began, at the latest.
+const GIVEN_UP_AFTER_MS = 25_000;
 // JSON has no infinity.
 const LASTS = Number.MAX_SAFE_INTEGER;
 
@@ -12,6 +14,8 @@ export interface Stay {
   /** `LASTS` while it does. */
   until: number;
   isPerson: boolean;
+  /** It ended by being taken off the list, and so some time before `until`. */
+  givenUp?: boolean;
 }
 
 /**
@@ -21,10 +25,13 @@ export interface Stay {
 export class Absences {
   constructor(readonly latest = new Map<PeerId, Stay>()) {}
 
-  /** Whether such a cut has just ended. Both sets hold the user too. */
-  follow(now: number, reached: Set<PeerId>, persons: Set<PeerId>): boolean {
-    for (const [id, stay] of this.latest) if (!reached.has(id)) stay.until = Math.min(stay.until, now);
-    const isLongOver = ({ until }: Stay) => now - until > LONGEST_BREAK_MS;
+  /** Whether such a cut has just ended. All the sets hold the user too. */
+  follow(now: number, listed: Set<PeerId>, reached: Set<PeerId>, persons: Set<PeerId>): boolean {
+    for (const [id, stay] of this.latest) {
+      if (!reached.has(id) && stay.until === LASTS) [stay.until, stay.givenUp] = [now, !listed.has(id)];
+    }
+    const isLongOver = ({ until, givenUp }: Stay) =>
+      now - until + (givenUp ? GIVEN_UP_AFTER_MS : 0) > LONGEST_BREAK_MS;
     const back = [...reached].flatMap((id) => this.latest.get(id) ?? []).filter(isLongOver);
     const hasHealed = back.some(({ until }) => this.lostHalfAt(until));
     for (const id of reached) {

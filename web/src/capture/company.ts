@@ -51,10 +51,11 @@ export class Company {
   /** The rest of the meeting has just come back, after a long time in which the user was with a part of it. */
   isBackFromCut({ id: self, streams }: Status, now: number): boolean {
     // A sender stays listed long after it is lost.
-    const reached = new Set([self, ...this.people.map(({ id }) => id)]);
+    const listed = new Set([self, ...this.people.map(({ id }) => id)]);
+    const reached = new Set(listed);
     const coming = new Set(streams.filter(({ state }) => state !== "unreachable").map(({ source }) => source));
     for (const { source } of streams) if (source !== self && !coming.has(source)) reached.delete(source);
-    return this.absences.follow(now, reached, new Set([self, ...this.persons]));
+    return this.absences.follow(now, listed, reached, new Set([self, ...this.persons]));
   }
 
   isLost(status: Status): boolean {
