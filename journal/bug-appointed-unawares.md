@@ -7,6 +7,7 @@
 **Fix.** `src/meeting/void_orders.cpp`. If a chair's own order becomes void, and is stamped after its new appointment, its node signs it again under the new term. It keeps its stamp, so it beats no later order.
 At first that was only for a closed door and a new link. Now a removal comes back too, and so does every other order that lets nobody in, if the other chairs show that this node's clock is not ahead.
 Whatever stays void is told to the chair who gave it: in the node's log, by `tidemesh chair` and on the page, also after a restart, until there is a new order on it. A chair who is only dismissed is told too.
+A tester found that in a meeting of 60 the orders stayed void after a restart, since the deputy had no link to another chair. It now opens one to each, and asks for its date until one comes promptly. To ask only once failed: an answer that has waited in a queue makes its own clock look fast.
 
 **Tests.** `AppointedUnawares.*`, `Doors.AChairWhoIsDismissedIsToldWhichOfItsOrdersAreVoid`, `Doors.AnOrderThatOnlyAFastClockPutsAfterTheNewAppointmentStaysVoid`, `page.incomplete`.
 

@@ -240,6 +240,7 @@ void Meeting::handle_timeout(Instant now) {
     replicator_.tick(now, at.today, own_standing_ == Standing::admitted);
     custody_.tick(now);
     order_custody_.tick(now);
+    if (author_.void_orders().awaits_a_date(now)) ask_chairs_for_dates(now);
     give_title(now);
     author_.note_absence(at, !is_admitted());
     // A guest who finds nobody has not attended.
@@ -303,6 +304,16 @@ void Meeting::note_accepted_removals() {
   }
   for (const Entry* order : log_.overruled()) {
     if (order->as<Removal>()) accepted_removals_.insert(order->id);
+  }
+}
+
+// In a large meeting it need not be linked to any. And a date that waited in a queue makes this clock look
+// fast.
+void Meeting::ask_chairs_for_dates(Instant now) {
+  for (const Entry& appointment : log_.all<Appointment>()) {
+    const PeerId& chair = appointment.as<Appointment>()->who;
+    if (chair == mesh_.self().id || !log_.is_chair(chair)) continue;
+    if (const std::optional<Peer> peer = mesh_.find(chair)) replicator_.ask(now, *peer);
   }
 }
 

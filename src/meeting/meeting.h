@@ -134,6 +134,7 @@ class Meeting {
   void follow_log(Instant now);
   bool can_witness(Instant now) const;
   void note_accepted_removals();
+  void ask_chairs_for_dates(Instant now);
   void keep_removals(Instant now);
   bool awaits_witness(const PeerId& id) const;
   bool serves_members() const;

@@ -406,6 +406,13 @@ void Replicator::compare_with(Instant now, Peer peer, bool with_visits) {
   summarise(now, peer, {.with_visits = with_visits, .question = asks ? freshness_.question() : 0});
 }
 
+void Replicator::ask(Instant now, Peer peer) {
+  mesh_.want_link(now, peer);
+  if (!mesh_.link(peer).up || now < contact(peer).asked_at + kCompareEvery) return;
+  contact(peer).asked_at = now;
+  summarise(now, peer, {.question = freshness_.question()});
+}
+
 // No chat is pushed to a partner until it is known to have the same orders.
 void Replicator::ask_new_partners(Instant now) {
   for (const Peer partner : mesh_.partners(now)) {

@@ -23,6 +23,8 @@ class Replicator {
   // The same for one that has just been let in.
   void welcome(Peer peer);
   void forget(Peer peer);
+  // For its summary, over a link that is opened for that if need be. Call until it has come.
+  void ask(Instant now, Peer peer);
   // Call about ten times a second, and more often while catching up.
   void tick(Instant now, Date today, bool admitted);
 

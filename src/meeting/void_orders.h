@@ -19,6 +19,10 @@ class VoidOrders {
   // To be signed again under the new term, each with its old stamp, so that it beats no later order. Call
   // often.
   std::vector<Entry> take_due(Instant now, Date today, const CommonDate& dates);
+  // Some may yet be due, if another chair shows its date.
+  bool awaits_a_date(Instant now) const {
+    return !undecided_.empty() && now <= decide_by_ && log_.is_chair(self_);
+  }
   // What those are about that no order has answered, in a few words each.
   std::vector<std::string> unanswered() const;
 

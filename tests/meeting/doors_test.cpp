@@ -1290,6 +1290,28 @@ TEST_F(AppointedUnawares, SoDoItsOtherOrders) {
   expect_same_orders(ada, bo, cy);
 }
 
+TEST_F(AppointedUnawares, AlsoInACrowdWhereItNeedsNoLinkToAChair) {
+  step = 10ms;
+  heal();
+  for (int number = 0; number < 57; ++number) start(laptop("Member " + std::to_string(number)));
+  pass(30s);
+  for (const std::string title : {"Back", "Again", "Once more"}) {
+    bo.side = 1;
+    order(ada, Verb::dismiss, bo);
+    order(ada, Verb::appoint, bo);
+    pass(1s);
+    order(bo, {.verb = Verb::title, .text = title});
+    stop(bo);
+    bo.side = 0;
+    // It comes back by a door that is no chair's.
+    std::unique_ptr<Run> unnamed = std::move(ada.run);
+    start(bo);
+    ada.run = std::move(unnamed);
+    pass(15s);
+    EXPECT_EQ(ada.run->meeting.view(now).title, title);
+  }
+}
+
 TEST_F(AppointedUnawares, ButItIsToldOfThoseThatLetSomebodyInUntilItGivesThemAgain) {
   const Action open{.verb = Verb::door, .door = DoorMode::open};
   order(ada, kLock);
