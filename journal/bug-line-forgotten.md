@@ -13,5 +13,7 @@
 It then [stuck](bug-remembered-line-sticks.md), which has been mended.
 
 **Still open.** With an empty disk there is nothing to go by: `known.limits/new-on-a-trickle`.
+[Quicker cuts for loss](bug-shallow-buffer-unmeasured.md) took that from four seconds and 137% to two and 99%. What is left is the handshakes, which leave before any answer can tell of the line.
+Any pace at which a node starts is too much for some line, and one that suits 300 kbit/s would make every join take seconds.
 
 **Found by** the fixer of [overrun lines](bug-overrun-lines.md).

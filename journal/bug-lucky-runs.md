@@ -38,7 +38,15 @@ Later mends dealt the runs again. These then missed as they stood, and were mark
 | `known.limits/restart-overrun` | 3 of 30 runs before that mend, and 6 of 30 after. Mostly a shrunken line is offered up to 7% too much for a second. Once before it was 139%, and once after 296%, which the mark does not allow. |
 | `known.lines/upload` | once, 97.96% just after a grace; not in six further runs |
 
-A second reader checked those marks. No scenario's limits, workload or seed had changed. But:
+The mends of [shallow buffers](bug-shallow-buffer-unmeasured.md) dealt them again, and three more were marked:
+
+| test | how it misses | shaken runs that miss, before and after |
+| --- | --- | --- |
+| `known.forging-gateway` | 99.7% of frames are played, for 99.8% | 3 of 5, and 2 of 5 |
+| `known.nasty/phone-cameras` | 89% of pairs are served, for 90% | 2 of 5, and 1 of 5 |
+| `known.lines/upload-bloated` | A transfer's start loses over a quarter, so the drain cuts once more and lasts 2 s. The camera is still rising 10 s later. | 0 of 5, and 0 of 5: only its own run misses |
+
+A second reader checked the earlier marks. No scenario's limits, workload or seed had changed. But:
 - `nasty/worldwide` is really worse, and not only unlucky. In four shaken runs ab823ef kept 388 to 400 kbit/s, 703b46f 362 to 400, and 1468045 361 to 388. In the run that was traced, one camera of 29 was cut to 363 and stayed there,
   as [a target at rest](bug-restless-target.md) does. The worst pair plays 81 to 88%, where it played 78 to 83%.
   That is [mended](bug-cut-for-a-dip.md), and its floor is 380 again. So are the [slow viewers](bug-slow-viewer.md) of `slow-tail`, but not its [slowed relays](bug-slowed-relay-freezes.md).

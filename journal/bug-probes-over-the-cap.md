@@ -16,6 +16,6 @@ Before a probe could be a third of a second of the cap, there were none. In `Pro
 
 **Still open.** The third cause, by up to 40% for that one second: `known.limits/quick-restarts`. A probe behind a deep bucket can be most of a second's cap, so only a second of silence at every start would rule it out. That was not tried.
 
-**Tried.** Keeping to 60% of the cap in the first second still left 6 breaches, and slows every join.
+**Tried.** Keeping to 60% of the cap in the first second still left 6 breaches, and slows every join. Two other ways were weighed and not built: bounding a probe to 350 ms of the cap and keeping silent for that long at each start, which delays every join with a cap; and sending a probe's padding at the cap's pace, so that it leaves no debt.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.

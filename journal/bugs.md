@@ -262,6 +262,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [step-past-the-ceiling](bug-step-past-the-ceiling.md): Rates came back late after a shortage, or one camera leapt ahead of the rest.
 - [missed-step](bug-missed-step.md): A camera stays low for good after its limit has stepped up.
 - [restless-target](bug-restless-target.md): A camera's rate does not come to rest.
+- [needless-overfill](bug-needless-overfill.md): After a needless cut, the probes that found a line again overfilled it.
+- [shallow-buffer-unmeasured](bug-shallow-buffer-unmeasured.md): Behind a shallow buffer, a shrunken line was overrun for seconds, and not found when it was back.
+- [new-cap-believed](bug-new-cap-believed.md): A cap was believed before the line had been looked at, or after it had been found too small.
 - [routes-ignore-doubt](bug-routes-ignore-doubt.md): Routes were planned for the whole deadline, though the viewer had less.
 - [drowned-in-parity](bug-drowned-in-parity.md): An uplink that was full went on adding parity.
 - [swallowers-return](bug-swallowers-return.md): Members who swallowed their work got all of it back when their verdicts lapsed.

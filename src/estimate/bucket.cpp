@@ -1,6 +1,7 @@
 #include "estimate/bucket.h"
 
 #include <cmath>
+#include <utility>
 
 #include "base/datagram.h"
 
@@ -31,7 +32,8 @@ void Bucket::on_knee(Mark mark, double passed, Rate line) {
   if (surely_saved > passed + kMarginBytes) sounded_ = true;
   // Only a gross shortfall is a shallower bucket, and not a key frame that has just gone.
   const bool shallower = surely_saved > depth_ + kMarginBytes && passed < depth_ / 2;
-  depth_ = shallower ? passed : std::max(depth_, passed);
+  // One probe may have met a queue elsewhere, or have been misread.
+  depth_ = std::exchange(seemed_shallower_, shallower) && shallower ? passed : std::max(depth_, passed);
 }
 
 bool Bucket::rules_out(double bytes) const {

@@ -40,6 +40,7 @@ class Bucket {
 
   double depth_ = 0;
   bool sounded_ = false;
+  bool seemed_shallower_ = false;  // at the latest knee
   std::optional<Mark> empty_;
 };
 

@@ -75,8 +75,10 @@ void LineEstimator::expect_queue(Instant at, Duration length) {
   backlog_until_ = std::max(backlog_until_, at + kBacklogLasts * length);
 }
 
+bool LineEstimator::is_only_cut() const { return belief_.error == kErrorOfACut; }
+
 bool LineEstimator::is_in_doubt(Instant now) const {
-  return drain_ || (belief_.error == kErrorOfACut && now < drained_at_ + kPatience);
+  return drain_ || (is_only_cut() && now < drained_at_ + kPatience);
 }
 
 void LineEstimator::adopt(Rate rate) {
@@ -130,7 +132,10 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
   // A full buffer looks just like a longer path until its losses show.
   if (loss >= kHeavyLoss) reading.queued += std::exchange(base_, {});
   // One bad moment shows in the samples for as long as they are kept, so loss alone must outlast that.
-  const bool overflowing = loss > 0 && (has_some_queue(reading) || now - lossy_since_ >= 2 * kLossLasts);
+  // But a figure that nothing has borne out gets no benefit of that doubt.
+  const bool unproven = (is_only_cut() || (guessed_ && !is_measured())) && loss >= kHeavyLoss;
+  const bool overflowing = loss > 0 && (has_some_queue(reading) ||
+                                        now - lossy_since_ >= (unproven ? kLossLasts / 4 : 2 * kLossLasts));
   const bool standing = reading.queued > limit(reading);
   // A transfer's queue is never still. A delay that has not moved since it appeared is a longer path.
   if (step_ && (loss > 0 || !is_flat(reading, *step_))) step_.reset();
@@ -165,8 +170,15 @@ LineEstimator::Event LineEstimator::watch(Instant now, QueueReading reading, Rat
 }
 
 LineEstimator::Event LineEstimator::cut(Instant now, const QueueReading& reading, double loss) {
-  belief_ = {std::max(std::min(delivered(now, reading, loss), belief_.rate), kSlowest),
-             config_.direction == DelaySample::Direction::in ? kLeastError : kErrorOfACut};
+  const bool out = config_.direction == DelaySample::Direction::out;
+  // A probe that found less is borne out by this.
+  const Rate most = out && is_disputed() ? surprise_->rate : belief_.rate;
+  // Loss is counted in datagrams, and small ones slip into a shallow buffer that large ones find full.
+  const bool shallow =
+      out && reading.queued <= limit(reading) && loss >= kHeavyLoss &&
+      delivered(now, reading, loss).time_for(kMaxDatagramBytes) > config_.queue_limit / kShallowBuffer;
+  belief_ = {std::max(std::min(delivered(now, reading, loss) * (shallow ? 1 - loss : 1), most), kSlowest),
+             out ? kErrorOfACut : kLeastError};
   surprise_.reset();
   changed_at_ = now;
   // The reading is old by now, and the queue has grown since. At half the rate it takes twice its length.
@@ -175,6 +187,7 @@ LineEstimator::Event LineEstimator::cut(Instant now, const QueueReading& reading
   drain_->only_loss = reading.queued <= limit(reading);
   drain_->loss = loss;
   drain_->worst_loss = std::max(drain_->worst_loss, loss);
+  if (loss >= kHeavyLoss) drain_->datagram_takes = belief_.rate.time_for(kMaxDatagramBytes) + reading.noise;
   drain_->cut_at = now;
   drain_->empty_by = now + config_.response + 2 * std::min(reading.queued + grown, kLongestQueue);
   return Event::cut;
@@ -202,6 +215,8 @@ LineEstimator::Event LineEstimator::follow_drain(Instant now, const std::optiona
   const bool load_fell = passed_.rate(reading->from, reading->to) < belief_.rate * (1 - kErrorOfACut);
   // Losses are reported late, so those that led to the cut still count.
   if (drain_->loss >= kHeavyLoss || !load_fell) return cut(now, *reading, loss);
+  // On a line that has shrunk to a trickle, one datagram takes as long as a queue did.
+  if (reading->queued < drain_->datagram_takes) return end_drain(now, Verdict::own);
   // Sending less has not helped.
   share(now);
   step_ = is_flat(*reading, drain_->queued) ? std::optional{drain_->queued} : std::nullopt;

@@ -44,6 +44,8 @@ class LineEstimator {
   bool on_probe(Instant now, RateSample sample);
   // A burst has made a queue, which is no sign of congestion.
   void expect_queue(Instant at, Duration length);
+  // Nor is what a burst loses.
+  void expect_loss(Instant at) { monitor_.expect_loss(at); }
   // Forgets all that was measured.
   void assume(Rate rate);
   // The same, for a rate that nobody vouches for.
@@ -58,6 +60,12 @@ class LineEstimator {
   Instant changed_at() const { return changed_at_; }
   // Less should be sent for now, to see whose the queue is.
   bool is_draining() const { return drain_.has_value(); }
+  // The latest probe found much less, and awaits a second.
+  bool is_disputed() const { return surprise_ && surprise_->rate < belief_.rate; }
+  void end_dispute() { surprise_.reset(); }
+  // The estimate is what got through at a cut, and no probe has refined it.
+  bool is_only_cut() const;
+  bool was_cut_for_queue() const { return cut_for_queue_; }
   // No probe has yet borne the latest cut out, so the line may still be what it was.
   bool is_in_doubt(Instant now) const;
   Rate rate_before_cut() const { return before_cut_.rate; }
@@ -73,7 +81,8 @@ class LineEstimator {
     bool only_loss = false;
     bool cut_twice = false;  // for a loss that the first cut did not lessen
     double loss = 0;
-    double worst_loss = 0;  // at any of its cuts
+    double worst_loss = 0;      // at any of its cuts
+    Duration datagram_takes{};  // at the rate that got through at the latest heavy loss
     Instant cut_at;
     Instant empty_by;  // if the queue is this node's own
   };

@@ -14,11 +14,13 @@ constexpr Duration kUsualSpread = 20ms;
 constexpr Duration kLongestSpread = 50ms;
 constexpr Duration kShortestSpread = 7ms;  // any less may be the host's own, or one Wi-Fi frame
 constexpr double kWantedError = 0.05;
+constexpr double kErrorOfAShortQueue = 0.15;  // that is all that the buffer holds
 // A check's error rests on few points, and a run of lucky ones must not walk the estimate up.
 constexpr double kCheckIsVaguer = 2;
 constexpr double kSignificant = 3;  // standard errors
 constexpr int kMostQueues = 8;      // in a round
 constexpr int kMostProbes = 24;
+constexpr int kMostLost = 2;
 
 constexpr double kDatagrams = 25;
 constexpr double kFewestDatagrams = 8;
@@ -42,16 +44,22 @@ constexpr double kErrorOfAGuess = 0.2;
 constexpr Duration kShrinkCheckEvery = 3500ms;
 // A check sets off a measurement if it is off by this factor.
 constexpr double kOff = 1.3;
+// After a smaller fall, the earlier rate leaves a busy node no room for probes.
+constexpr double kDeepFall = 2;
 // Checks for growth grow rarer as the estimate ages, and this much more slowly if the line has been better.
 constexpr int kHope = 25;
 constexpr Duration kShortestPause = 1s;
 constexpr Duration kLongestPause = 30s;
 constexpr Duration kUsedOfASecond = 820ms;  // by a probe and all before it, which leaves the pace free
+constexpr Duration kShortestPart = 200ms;   // of a probe that has to leave in parts
+constexpr Duration kOutweighsLoad = 250ms;  // a longer probe's losses would pass for the load's
 constexpr Duration kProbation = 5s;
 constexpr Duration kVerdictTakes = 2500ms;  // a probe would hide that a delay keeps still
 constexpr Duration kLastLook = 300ms;       // before the leeway ends
 // A line that is told wrongly is overrun by no more than this before the first probe is back.
 constexpr Rate kUnseenPace = Rate::from_kbps(3000);
+// A node with nobody to probe may still have guests to serve, and does not wait for longer.
+constexpr Duration kLookBeginsWithin = 1500ms;
 // Until a line has been measured, only so short a probe is sure to do no harm.
 constexpr double kHarmlessBytes = 10'000;
 
@@ -96,25 +104,60 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
     return {};
   }
   if (cut_at_ != kNever) weigh_cut(std::exchange(cut_at_, kNever), line);
+  follow_estimate(now, line);
   if (line.is_shared(now)) bucket_.on_shared();
   if (line.queue() > kUsualSpread) bucket_.on_empty(mark_of(now, line));
   if (!round_) round_ = begin_round(now, line, cap);
   if (!round_ || round_->under_way) return {};
 
-  const double padding = bucket_.tokens(mark_of(now, line), round_->hint.value_or(line.rate()));
-  const double bytes = padding + round_->bytes;
-  if ((cap && !fits_cap(now, line, bytes, *cap)) || !has_room(now, line, bytes, cap.has_value())) {
+  // Too high an estimate reckons with tokens that are not there, which leaves no room to refute it.
+  const bool unpadded = round_->probes == 0 && is_vague(line) && now > round_->ready_at + 1s;
+  const double tokens = unpadded ? 0 : bucket_.tokens(mark_of(now, line), round_->hint.value_or(line.rate()));
+  const double room =
+      before_fall_ ? before_fall_->bytes_in(kUsedOfASecond) - line.passed().between(now - 1s, now) : HUGE_VAL;
+  const double bytes = std::min(tokens + round_->bytes, room);
+  const bool held_back = bytes < tokens + round_->bytes;
+  if ((held_back && bytes < before_fall_->bytes_in(kShortestPart)) ||
+      (cap && !fits_cap(now, line, bytes, *cap)) || !has_room(now, line, bytes, cap.has_value())) {
     round_->caution.reset();
     if (now > round_->ready_at + kShrinkCheckEvery) end_round(now, line, cap);
     return {};
   }
+  round_->bytes = std::min(round_->bytes, bytes);
+  round_->held_back = round_->held_back || held_back;
+  if (round_->flat_from == kNever) round_->flat_bytes = line.passed().total() + tokens;
+  const double padding = held_back ? bytes - round_->bytes : tokens;
   round_->under_way = true;
   round_->most = cap;
   round_->left = mark_of(now, line);
   ++round_->probes;
+  if (bytes > load(now, line).bytes_in(kOutweighsLoad)) line.expect_loss(now);
   probed_.add(now, static_cast<size_t>(bytes));
   line.expect_queue(now, std::min(line.rate().time_for(round_->bytes), kUsualSpread));
   return sizes_of(padding, round_->bytes);
+}
+
+std::optional<Rate> Prober::caution_before_look(Instant now) const {
+  const bool due = !has_looked_ && !round_ && now < started_at_ + kLookBeginsWithin;
+  return due ? std::optional{kUnseenPace} : std::nullopt;
+}
+
+void Prober::follow_estimate(Instant now, const LineEstimator& line) {
+  if (sure_ && line.rate() * kDeepFall < *sure_) before_fall_ = std::exchange(sure_, std::nullopt);
+  if (before_fall_ && line.rate() * kDeepFall >= *before_fall_) before_fall_.reset();
+  if (line.is_measured() && !is_vague(line)) sure_ = line.rate();
+  if (!line.is_measured()) sure_ = before_fall_ = std::nullopt;
+  // While a line is still being found, a lower figure is no change, and buys no more time.
+  if (!leeway_.is_open(now) && !line.is_measured()) settled_ = line.rate();
+}
+
+// Whether more has passed without a queue than the bucket and the fallen line could have let through.
+bool Prober::outran_fall(const LineEstimator& line, double sent_bytes) const {
+  const Bucket::Mark left = round_->left;
+  return before_fall_ && round_->held_back && !round_->knee &&
+         left.sent + sent_bytes - round_->flat_bytes >
+             (line.rate() * kOff).bytes_in(left.at - round_->flat_from) +
+                 before_fall_->bytes_in(kShortestPart);
 }
 
 // A node that has just restarted may have used its whole cap until then, and has no record of that.
@@ -126,9 +169,11 @@ bool Prober::fits_cap(Instant now, const LineEstimator& line, double bytes, Rate
 
 // A probe or a key frame can cause a small cut, which is no change, and buys no time.
 void Prober::weigh_cut(Instant at, const LineEstimator& line) {
+  const Instant earlier = std::exchange(weighed_cut_at_, at);
   if (!has_fallen(line)) return leeway_.put_off_retry(at);
   settled_.reset();
-  leeway_.open(at);
+  // The change dates from a cut just before, which was wrongly undone or fell short.
+  leeway_.open(at < earlier + kVerdictTakes ? earlier : at);
   growth_check_at_ = std::min(growth_check_at_, leeway_.until() - kLastLook);
 }
 
@@ -144,8 +189,11 @@ bool Prober::has_room(Instant now, const LineEstimator& line, double bytes, bool
     // it seemed.
     const bool plain = bucket_.is_sounded() && !has_bucket();
     if (round_->surprised && (has_been_better(line) || plain)) return round_->overfills = true;
+    // Loss with no queue may be the path's own, and only a probe can undo a cut for it.
+    if (line.is_only_cut() && !line.was_cut_for_queue() && has_been_better(line))
+      return round_->overfills = true;
     const bool unsure = is_vague(line) || (round_->surprised && !has_been_cut_);
-    if (!has_been_better(line) && !(unsure && leeway_.is_open(now))) return false;
+    if (!has_been_better(line) && !line.is_only_cut() && !(unsure && leeway_.is_open(now))) return false;
   } else if (capped || bytes < kHarmlessBytes) {
     return true;
   }
@@ -167,7 +215,7 @@ bool Prober::has_been_better(const LineEstimator& line) const { return line.rate
 std::optional<Prober::Round> Prober::begin_round(Instant now, const LineEstimator& line,
                                                  std::optional<Rate> cap) {
   const double whole = line.rate().bytes_in(std::max(spread_, kUsualSpread));
-  if (now >= growth_check_at_ && (line.is_measured() || !cap)) {
+  if (now >= growth_check_at_ && (line.is_measured() || !cap || line.is_disputed())) {
     const bool sure = line.is_measured() && !is_vague(line);
     return Round{sure ? Aim::check_growth : Aim::measure, sure && bucket_.depth() < whole ? whole / 2 : whole,
                  now};
@@ -209,7 +257,8 @@ bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstima
   const std::optional<Dispersion> seen = fit_dispersion(probe);
   const std::optional<double> passed = bytes_before_overflow(probe);
   const double sent_bytes = bytes_of(probe);
-  const bool spread_out = seen && seen->spread_ms >= to_ms(kShortestSpread);
+  round_->overflowed = round_->overflowed || passed;
+  const bool spread_out = seen && can_measure_by(*seen, line);
   round_->queued += spread_out || passed;
   most_passed_ = std::max(most_passed_, passed.value_or(seen ? seen->burst_bytes + seen->bytes : 0));
 
@@ -217,7 +266,11 @@ bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstima
     const bool flat = seen && seen->spread_ms + seen->error_ms < to_ms(kShortestSpread) / 2;
     return follow_overflow(now, *passed, sent_bytes, flat, line, cap);
   }
-  if (!seen) return false;
+  if (!seen) {
+    // Too much of it was lost. To begin again later would leave a figure untested, and take longer.
+    const bool wanted = round_->aim == Aim::measure || round_->aim == Aim::find_bucket;
+    return wanted && sent_bytes < kHarmlessBytes && ++round_->lost <= kMostLost;
+  }
 
   // Until the first look is over, the node keeps to half of what it has shown, as in a drain.
   if (!has_looked_ && cap)
@@ -234,6 +287,7 @@ bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstima
   }
   if (bears_out(*seen, line)) {
     remembered_ = remembered_ && !spread_out;
+    if (round_->aim == Aim::find_bucket) settled_ = line.rate();
     if (round_->aim == Aim::check_growth && !seen->overflowed)
       line.on_probe(now, {seen->rate(), kCheckIsVaguer * seen->error_ms / seen->spread_ms});
     return false;
@@ -241,9 +295,22 @@ bool Prober::weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstima
   round_->aim = Aim::measure;
   if (spread_out) return measure(now, *seen, line, cap);
   if (seen->overflowed) return false;
+  if (outran_fall(line, sent_bytes)) {
+    const RateSample earlier{*before_fall_, 0};
+    return report(now, earlier, line, cap) && report(now, earlier, line, cap);
+  }
   round_->surprised = round_->surprised || bucket_.rules_out(sent_bytes);
   if (lengthen(*seen, sent_bytes, line)) return true;
   return report(now, {std::min(cap.value_or(kFastest) * kOff, kFastest), 0}, line, cap);
+}
+
+// A shallow buffer holds only a short queue. That may be the host's own, so it never shows that the line is
+// better than it has been.
+bool Prober::can_measure_by(const Dispersion& seen, const LineEstimator& line) const {
+  if (seen.spread_ms >= to_ms(kShortestSpread)) return true;
+  return (round_->overflowed || has_been_better(line)) && shows_queue(seen) &&
+         seen.error_ms < seen.spread_ms * (round_->overflowed ? kErrorOfAShortQueue : kWantedError) &&
+         seen.rate() < std::max(best_, line.rate()) * kOff;
 }
 
 // `rate` is nothing if the queue was too short to tell it.
@@ -278,8 +345,9 @@ bool Prober::bears_out(const Dispersion& seen, const LineEstimator& line) const 
 bool Prober::measure(Instant now, const Dispersion& seen, LineEstimator& line, std::optional<Rate> cap) {
   const double longest =
       std::min((cap.value_or(kFastest) * kOff).bytes_in(kLongestSpread), kLongestProbeBytes);
-  const bool may_lengthen =
-      !seen.overflowed && seen.spread_ms < to_ms(kLongestSpread) / kOff && round_->bytes < longest;
+  const bool shallow = round_->overflowed && seen.spread_ms < to_ms(kShortestSpread);
+  const bool may_lengthen = !seen.overflowed && !shallow && seen.spread_ms < to_ms(kLongestSpread) / kOff &&
+                            round_->bytes < longest;
   const double error = seen.error_ms / seen.spread_ms;
   const bool good = error <= kWantedError || (!may_lengthen && error * kSignificant < 1);
   // Jitter is outgrown by doubling, but a line through too few points only needs them to be smaller.
@@ -287,7 +355,7 @@ bool Prober::measure(Instant now, const Dispersion& seen, LineEstimator& line, s
   const Duration spread = from_ms(seen.spread_ms * (jitter ? 2 : 1));
   spread_ = jitter || good ? std::clamp(spread, kUsualSpread, kLongestSpread) : kUsualSpread;
   if (error <= kWantedError / 2) spread_ = kUsualSpread;
-  round_->bytes = std::min(seen.rate().bytes_in(spread_), longest);
+  round_->bytes = shallow ? seen.bytes : std::min(seen.rate().bytes_in(spread_), longest);
   if (good) round_->shown = seen.rate();
   return !good || report(now, {seen.rate(), error}, line, cap);
 }
@@ -299,8 +367,10 @@ bool Prober::lengthen(const Dispersion& seen, double sent_bytes, const LineEstim
   // Until some queue shows, a bucket may be hiding a slow line, which a bold step would flood.
   const bool near_its_end = bucket_.is_sounded() && !bucket_.rules_out(sent_bytes);
   const double step = shows_queue(seen) ? 2 * round_->bytes
-                      : near_its_end    ? round_->bytes
-                                        : std::max(round_->bytes, sent_bytes / 2);
+                      : near_its_end
+                          ? round_->bytes
+                          : std::max({round_->bytes, sent_bytes / 2,
+                                      std::min(3 * round_->bytes, kShrinkCheckBytes - round_->bytes)});
   round_->bytes = std::min(round_->bytes + step, longest);
   return true;
 }
@@ -350,12 +420,16 @@ bool Prober::follow_overflow(Instant now, double passed, double sent_bytes, bool
 // Whether another probe is needed.
 bool Prober::report(Instant now, RateSample sample, LineEstimator& line, std::optional<Rate> cap) {
   const auto reaches_cap = [&] { return cap && sample.rate * (1 + 2 * sample.error + kWantedError) > *cap; };
-  if (!line.is_measured() && reaches_cap()) return false;
+  if (!line.is_measured() && reaches_cap()) {
+    line.end_dispute();
+    return false;
+  }
   const Rate before = line.rate();
   if (!line.on_probe(now, sample)) return true;
   remembered_ = false;
   if (line.changed_at() != now) return false;
   if (line.rate() > before) {
+    settled_ = line.rate();
     raised_at_ = line.is_shared(now) ? kLongAgo : now;
     if (reaches_cap()) line.assume(*cap);
   } else if (has_fallen(line) && line.rate() < reserved_) {
@@ -368,13 +442,16 @@ bool Prober::report(Instant now, RateSample sample, LineEstimator& line, std::op
 
 void Prober::end_round(Instant now, const LineEstimator& line, std::optional<Rate> cap) {
   const bool only_checked_shrink = round_->aim == Aim::check_shrink;
+  // Probes that were held back and found nothing must not leave the estimate low for good.
+  if (round_->held_back && !round_->knee) before_fall_.reset();
   round_.reset();
   has_looked_ = true;
   if (line.is_measured() || cap) best_ = std::max(best_, line.rate());
-  if (!is_vague(line) || !leeway_.is_open(now)) settled_ = line.rate();
+  if (line.is_measured() && (!is_vague(line) || (!leeway_.is_open(now) && !line.is_only_cut())))
+    settled_ = line.rate();
   if (only_checked_shrink) return;
   const bool hopeful = has_been_better(line) || (cap && line.rate() < *cap);
-  const Duration age = line.is_measured() ? now - line.changed_at() : 0s;
+  const Duration age = line.is_measured() && !line.is_disputed() ? now - line.changed_at() : 0s;
   const Duration pause = std::clamp(hopeful ? age / kHope : age, kShortestPause, kLongestPause);
   growth_check_at_ = now + dithered(std::max(pause, distrust_.wait()));
   if (line.rate() < reserved_ && leeway_.is_open(now)) leeway_.lengthen();

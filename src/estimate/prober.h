@@ -30,9 +30,10 @@ class Prober {
   }
   // The cap has hidden what the line carries, so there is time again to find that.
   void on_cap_lifted() { cap_lifted_ = true; }
-  // The estimate is only an earlier run's, and the line may have come back to the cap since.
+  // The estimate is from before this run or this cap, and the line may have come up to the cap since.
   void on_remembered(Rate cap) {
     best_ = cap;
+    growth_check_at_ = kLongAgo;
     remembered_ = true;
   }
   // What the node's own speech and camera need.
@@ -48,8 +49,12 @@ class Prober {
 
   // Whether the latest probe may put more into a second than the line carries.
   bool may_overfill(Instant now) const { return leeway_.is_open(now) || (round_ && round_->overfills); }
+  // Even then it keeps within this, since the line may have come back to it, or never have fallen.
+  std::optional<Rate> before_fall() const { return before_fall_; }
   // What to keep to while the first look at a line may yet prove the cap wrong.
   std::optional<Rate> caution() const { return round_ ? round_->caution : std::nullopt; }
+  // The same, while that look has yet to begin.
+  std::optional<Rate> caution_before_look(Instant now) const;
 
  private:
   enum class Aim : uint8_t { find_bucket, check_shrink, check_growth, measure };
@@ -59,21 +64,27 @@ class Prober {
     Instant ready_at;
     int probes = 0;
     int queued = 0;  // of those, that met a queue or were lost
+    int lost = 0;    // of those, that told nothing
     bool under_way = false;
     bool overfills = false;
     bool surprised = false;      // more has passed at once than the line used to let
+    bool overflowed = false;     // any of its probes
     int shallow = 0;             // probes that overflowed at about the same early point
     Bucket::Mark left{};         // the latest probe
     std::optional<Rate> hint{};  // the rate of the latest queue, however vague
     Rate shown{};                // by its latest good probe, which the estimate may still want borne out
     std::optional<Rate> caution{};
-    std::optional<Rate> most{};                        // that a second may hold
-    Instant flat_from = kNever;                        // when its first probe that met no queue left
+    std::optional<Rate> most{};  // that a second may hold
+    bool held_back = false;      // by what the line was before it fell
+    double flat_bytes = 0;       // all that had been sent by flat_from, and the tokens then
+    Instant flat_from = kNever;  // when its first probe that met no queue left
     std::optional<std::pair<Instant, double>> knee{};  // when the first that did left, and how much passed
   };
 
   std::optional<Round> begin_round(Instant now, const LineEstimator& line, std::optional<Rate> cap);
   void weigh_cut(Instant at, const LineEstimator& line);
+  void follow_estimate(Instant now, const LineEstimator& line);
+  bool outran_fall(const LineEstimator& line, double sent_bytes) const;
   bool fits_cap(Instant now, const LineEstimator& line, double bytes, Rate cap) const;
   bool has_room(Instant now, const LineEstimator& line, double bytes, bool capped);
   // What the node has sent in the last second, probes aside.
@@ -81,6 +92,7 @@ class Prober {
   bool has_fallen(const LineEstimator& line) const;
   bool has_bucket() const;
   bool has_been_better(const LineEstimator& line) const;
+  bool can_measure_by(const Dispersion& seen, const LineEstimator& line) const;
   bool bears_out(const Dispersion& seen, const LineEstimator& line) const;
   // These say whether the round goes on.
   bool weigh(Instant now, std::span<const ProbeDatagram> probe, LineEstimator& line, std::optional<Rate> cap);
@@ -103,15 +115,18 @@ class Prober {
   Leeway leeway_;
   ByteLog probed_;
   Rate reserved_;
-  Duration spread_{};            // that the last measurement needed to stand out from the jitter
-  Rate best_;                    // the highest estimate so far, or a cap that was borne out
-  std::optional<Rate> settled_;  // the estimate that a change is measured from
-  double most_passed_ = 0;       // of any one probe, since the latest cut
+  Duration spread_{};                // that the last measurement needed to stand out from the jitter
+  Rate best_;                        // the highest estimate so far, or a cap that was borne out
+  std::optional<Rate> settled_;      // the estimate that a change is measured from
+  std::optional<Rate> sure_;         // the latest estimate that probes had borne out
+  std::optional<Rate> before_fall_;  // that one, while the estimate is well under it
+  double most_passed_ = 0;           // of any one probe, since the latest cut
   bool has_looked_ = false;
   bool remembered_ = false;  // and nothing in this run has borne the estimate out
   bool cap_lifted_ = false;  // until the next poll
   bool has_been_cut_ = false;
   Instant cut_at_ = kNever;  // until the drain is over
+  Instant weighed_cut_at_ = kLongAgo;
   Instant raised_at_ = kLongAgo;
   Backoff distrust_{500ms, 30s};  // while probes keep finding what the line does not sustain
 };

@@ -43,12 +43,13 @@ void QueueMonitor::add(const DelaySample& sample) {
   }
   Link& link = links_[index(sample.peer)];
   const Instant at = sample.at;
-  link.sampled_at = at;
+  const bool burst =
+      bursts_.between(std::max(std::exchange(link.sampled_at, at), at - kMemory) - 1ms, at) > 0;
   // A move or a short cut loses much at once, and then nothing. A full buffer has a queue, or goes on losing.
   const bool outage = !std::exchange(link.was_lossy, sample.lost > 0) && sample.queued < kNoQueue &&
                       2 * sample.lost > sample.arrived + 2;
   const auto all = static_cast<float>(sample.arrived + sample.lost);
-  const float weight = outage ? 0 : kMostDatagramsPerSample / std::max(all, kMostDatagramsPerSample);
+  const float weight = outage || burst ? 0 : kMostDatagramsPerSample / std::max(all, kMostDatagramsPerSample);
   const Sample kept{at, sample.queued, sample.peer, all * weight, sample.lost * weight};
   usual_loss_ += (kept.lost - usual_loss_ * kept.datagrams) / kUsualLossDatagrams;
   usual_loss_ = std::max(usual_loss_, kLeastUsualLoss);

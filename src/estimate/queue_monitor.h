@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "estimate/byte_log.h"
 #include "mesh/peer.h"
 
 namespace tidemesh {
@@ -28,6 +29,8 @@ class QueueMonitor {
   void set_span(Duration span) { span_ = span; }
 
   void add(const DelaySample& sample);
+  // A burst left then. What it loses says nothing of the traffic around it.
+  void expect_loss(Instant at) { bursts_.add(at, 1); }
 
   // Nothing while there are too few samples to tell.
   std::optional<QueueReading> read(Instant now) const;
@@ -58,6 +61,7 @@ class QueueMonitor {
   std::deque<Sample> samples_;           // oldest first
   std::vector<Link> links_;              // by peer
   mutable std::vector<Duration> least_;  // by peer; scratch space for read()
+  ByteLog bursts_;
   double usual_loss_ = kLeastUsualLoss;
   Duration last_queued_{};
   Duration jitter_{};  // the median step between samples, to which a shared queue adds nothing

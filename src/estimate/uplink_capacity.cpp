@@ -38,8 +38,10 @@ UplinkCapacity::UplinkCapacity(std::optional<Rate> cap, std::optional<Rate> reme
 void UplinkCapacity::set_cap(std::optional<Rate> cap) {
   if (cap) cap = std::max(*cap, kLeastCap);
   if (cap == cap_) return;
-  // A new cap is news about the line, and is believed like the first.
-  if (cap) {
+  if (cap && line_.is_measured() && line_.rate() < std::min(*cap, cap_.value_or(*cap))) {
+    // It was the line that held the node back. A higher cap is only a reason to look whether it still does.
+    if (cap_ && *cap > *cap_) prober_.on_remembered(*cap);
+  } else if (cap) {
     line_.assume(*cap);
   } else if (!line_.is_measured() || line_.rate() >= *cap_) {
     // Nothing could be learnt of the line beyond the cap, so it is looked at as at a start.
@@ -56,6 +58,7 @@ void UplinkCapacity::update(Instant now) {
   if (line_.update(now, usable(line_.rate())) == LineEstimator::Event::cut) prober_.on_cut(now);
   shared_ = line_.is_shared(now);
   in_doubt_ = line_.is_in_doubt(now);
+  before_look_ = cap_ ? prober_.caution_before_look(now) : std::nullopt;
 }
 
 std::optional<Rate> UplinkCapacity::estimate() const {
@@ -64,8 +67,9 @@ std::optional<Rate> UplinkCapacity::estimate() const {
 
 std::optional<Rate> UplinkCapacity::limit_around_probe(Instant now) const {
   if (const std::optional<Rate> caution = prober_.caution()) return std::max(*caution, kLeastPace) * 2;
-  if (prober_.may_overfill(now) || !line_.is_measured()) return std::nullopt;
-  return line_.rate() * (cap_ ? kShareUnderCapWithProbes : kShareWithoutCap * kForError);
+  const std::optional<Rate> line = prober_.may_overfill(now) ? prober_.before_fall() : estimate();
+  if (!line) return std::nullopt;
+  return *line * (cap_ ? kShareUnderCapWithProbes : kShareWithoutCap * kForError);
 }
 
 Rate UplinkCapacity::usable(Rate line) const {
@@ -86,7 +90,7 @@ Rate UplinkCapacity::capacity() const {
 // Beside other traffic it is the load that gives way, as it moves to other relays. What stays is not held up.
 Rate UplinkCapacity::pace() const {
   const Rate full = usable(line_.rate());
-  if (const std::optional<Rate> caution = prober_.caution())
+  if (const std::optional<Rate> caution = prober_.caution() ? prober_.caution() : before_look_)
     return std::min(full, std::max(*caution, kLeastPace));
   return line_.is_draining() ? std::min(full, std::max(full * 0.5, kLeastPace)) : full;
 }

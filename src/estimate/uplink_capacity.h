@@ -63,6 +63,7 @@ class UplinkCapacity {
   Rate reserved_;
   LineEstimator line_;
   Prober prober_;
+  std::optional<Rate> before_look_;
   bool shared_ = false;
   bool in_doubt_ = false;
   Instant update_at_ = kLongAgo;

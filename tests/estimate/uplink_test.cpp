@@ -282,6 +282,51 @@ TEST(UplinkCapacity, AnIdleNodeDoesNotTakeItsOwnProbesForALoadThatAPolicerHasPas
   }
 }
 
+// The line is 20 Mbit/s for 10 s, thin for 20 s, and then back.
+void expect_dip_is_followed(std::optional<Rate> cap, Duration buffer, Rate thin, Duration jitter) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    UplinkModel model(cap, 20, seed);
+    model.link = mbps(20);
+    model.buffer = buffer;
+    model.jitter = jitter;
+    model.demand = mbps(5);
+    model.run(10s);
+    const Rate before = model.uplink().capacity();
+    model.link = thin;
+    model.run(10s);
+    EXPECT_LE(model.run(10s).busiest_second / thin, 1) << seed;
+    model.link = mbps(20);
+    model.run(15s);
+    EXPECT_GT(model.uplink().capacity() / before, 0.5) << "stays low, seed " << seed;
+  }
+}
+
+TEST(UplinkCapacity, TheTimeThatADatagramTakesOnATrickleIsNotAnothersQueue) {
+  expect_dip_is_followed(std::nullopt, 10ms, mbps(0.3), 2ms);
+}
+
+TEST(UplinkCapacity, ALineThatIsBackIsFoundBehindAShallowBuffer) {
+  expect_dip_is_followed(mbps(20), 5ms, mbps(2), 200us);
+}
+
+TEST(UplinkCapacity, DISABLED_EvenIfThatBufferNeverLetItBeMeasured) {
+  expect_dip_is_followed(std::nullopt, 3ms, mbps(0.3), 2ms);
+}
+
+TEST(UplinkCapacity, AnotherCapIsNotBelievedAboveWhatTheLineWasFoundToCarry) {
+  for (const double cap : {5, 20}) {
+    UplinkModel model(mbps(10), 20);
+    model.link = mbps(1);
+    model.demand = mbps(4);
+    model.run(15s);
+    model.uplink().set_cap(mbps(cap));
+    EXPECT_LE(model.run(5s).busiest_second / model.link, 1) << cap;
+    model.link = mbps(20);
+    model.run(4s);
+    EXPECT_GT(model.uplink().capacity() / mbps(cap), 0.8) << cap;
+  }
+}
+
 // An uplink that is told to carry 10 Mbit/s, and is sent 8 or half of a lower estimate. Tests set its losses.
 struct LossyLine {
   LineEstimator line{{DelaySample::Direction::out, 14ms, 60ms, 0ms}, mbps(10)};
@@ -347,6 +392,30 @@ TEST(LineEstimator, LossThatIsReportedInBurstsStillLasts) {
     path.run(300ms, 0);
   }
   EXPECT_GT(path.cuts, 0);
+}
+
+TEST(LineEstimator, HeavyLossCutsAGuessWithoutDelay) {
+  LossyLine path;
+  path.line.guess(mbps(10));
+  path.run(700ms, 8);
+  EXPECT_GT(path.cuts, 0);
+}
+
+TEST(LineEstimator, ACutBearsOutAProbeThatFoundLess) {
+  LossyLine path;
+  EXPECT_FALSE(path.line.on_probe(path.now, {mbps(1), 0.02}));
+  path.run(100ms, 0, 0, 50ms);
+  EXPECT_EQ(path.cuts, 1);
+  EXPECT_LE(path.line.rate(), mbps(1));
+}
+
+TEST(LineEstimator, WhatABurstLosesIsNoCongestion) {
+  LossyLine path;
+  for (int burst = 0; burst < 100; ++burst) {
+    path.line.expect_loss(path.now);
+    path.run(50ms, 8);
+  }
+  EXPECT_EQ(path.cuts, 0);
 }
 
 TEST(LineEstimator, ProbesThatDisagreeRaiseItToTheLowerOfTwo) {

@@ -14,7 +14,7 @@ known_bug(walled-unsteady sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*
   ${sim} scenarios/nasty/mostly-walled.toml --seed 5)
 
 # ChaosSeed holds these to promises 1 and 2, and its other seeds to all four.
-foreach(seed 2 25 20051 60335 70109 700007)
+foreach(seed 2 25 60335 70109)
   known_bug(chaos/${seed} sometimes " 0 could have been late, 0 broke promise 1 or 2, 0 crashed"
     $<TARGET_FILE:tidemesh-lab> chaos --seed ${seed} --count 1 --threads 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos)
 endforeach()

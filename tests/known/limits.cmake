@@ -70,6 +70,8 @@ known_bug(faultless-dip sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|e
   sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/outside/check.py \"$0\" control || exit 77"
   $<TARGET_FILE:tidemesh>)
 
-known_bug(limits/deep-bucket-false-cut sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*([4-9]|[0-9][0-9])[0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
-  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/deep-bucket-false-cut.toml --threads 1)
+# See journal/bug-needless-overfill.md.
+known_bug(chaos/23000153 sometimes "(?s)^(?=.*over cap).* 0 could have been late, 0 broke promise 1 or 2, 0 crashed"
+  $<TARGET_FILE:tidemesh-lab> chaos --lines --seed 23000153 --count 1 --threads 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos)
+known_cpp_bug(shallow-stays-low estimate UplinkCapacity EvenIfThatBufferNeverLetItBeMeasured)
 known_cpp_bug(half-lost-one-way estimate UplinkCapacity ALossOfHalfOnTheWayOutAloneCostsOnlyAMoment)

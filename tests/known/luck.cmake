@@ -16,7 +16,11 @@ known_bug(limits/restart-overrun sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*
 # Regions of seven, with all their upload spent on parity.
 known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*BROKEN promise 3"
   --least on_time=0.975 --least rate_kbps=380 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
-# Whatever else these four ask must still hold.
+known_bug(nasty/phone-cameras sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!served_pairs[^\n]* was 0\\.8[89])).*MISSED served_pairs"
+  ${sim} scenarios/nasty/phone-cameras.toml)
+known_bug(lines/upload-bloated sometimes "(?s)^(?!.*(BROKEN promise [123]|over cap|MISSED)).*unsteady rate: at 30\\.0"
+  ${sim} scenarios/lines/upload-bloated.toml)
+# Whatever else these five ask must still hold.
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
 known_bug(late-encoder sometimes "(?s)^(?!.*(promise [12]|over cap))(?!.*only [0-8]?[0-9]\\.)(?!.*40s, policed).*(promise [34]|spread)"
   ${disabled} --gtest_filter=Rates.DISABLED_AnEncoderThatIsLate*)
@@ -24,6 +28,8 @@ known_bug(shallow-cut sometimes "(?s)^(?!.*: Failure.*: Failure)(?!.*Actual:[^\n
   ${disabled} --gtest_filter=Rates.DISABLED_WithNoCapsEachNode*)
 known_bug(shallow-cut-for-loss sometimes "(?s)^(?!.*: Failure.*: Failure).*actual: 4[56][0-9][0-9][^\n]*\nfull-lossy"
   ${disabled} --gtest_filter=Shortage.DISABLED_TheRateAnswersExtraLoss*)
+known_bug(forging-gateway sometimes "(?s)^(?!.*: Failure.*: Failure)(?!.*from 11)(?!.*rate_kbps)(?!.* was (?!0\\.997)).*on_time from 8 to 18 s was"
+  ${disabled} --gtest_filter=Forgery.DISABLED_AGatewayThatAlters*)
 
 # These pass as they stand, and are ordinary tests too. Here each is shaken so that it misses.
 known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness[^\n]* was 0\\.8|settle_s[^\n]* was [0-9][.,]))"
