@@ -19,6 +19,8 @@ class Ration {
   double share_ = 1;
   Instant updated_at_ = kLongAgo;
   Instant short_since_ = kNever;
+  double grows_from_ = 1;  // the least room since it last grew
+  Instant grew_at_ = kLongAgo;
 };
 
 }  // namespace tidemesh

@@ -91,6 +91,22 @@ TEST(Ration, WaitsForTheSourcesToCutTheirRatesAndEndsWhenRoomReturns) {
   EXPECT_EQ(run(2s, 2), 1);
 }
 
+TEST(Ration, WaitsLongerWhileTheRoomStillGrows) {
+  Ration ration;
+  Instant now{};
+  for (double room = 0.4; room < 0.9; room += 0.006, now += 100ms) {
+    ration.update(now, room);
+    ASSERT_EQ(ration.share(), 1) << room;
+  }
+}
+
+TEST(Ration, ARoomThatOnlyWobblesDoesNotPutItOffForGood) {
+  Ration ration;
+  int step = 0;
+  for (Instant now{}; now < Instant{11s}; now += 100ms) ration.update(now, ++step % 2 ? 0.4 : 0.5);
+  EXPECT_LT(ration.share(), 0.9);
+}
+
 TEST(Shedder, ALineThatShouldBeAmpleButStaysFullShedsUntilItDrains) {
   const std::vector<StreamId> cameras{stream_of(RunTag{2}, Track::video), stream_of(RunTag{4}, Track::video)};
   Shedder shedder;
