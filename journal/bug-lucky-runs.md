@@ -38,13 +38,17 @@ Later mends dealt the runs again. These then missed as they stood, and were mark
 | `known.limits/restart-overrun` | 3 of 30 runs before that mend, and 6 of 30 after. Mostly a shrunken line is offered up to 7% too much for a second. Once before it was 139%, and once after 296%, which the mark does not allow. |
 | `known.lines/upload` | once, 97.96% just after a grace; not in six further runs |
 
-The mends of [shallow buffers](bug-shallow-buffer-unmeasured.md) dealt them again, and three more were marked:
+The mends of [shallow buffers](bug-shallow-buffer-unmeasured.md) dealt them again, and more were marked:
 
 | test | how it misses | shaken runs that miss, before and after |
 | --- | --- | --- |
 | `known.forging-gateway` | 99.7% of frames are played, for 99.8% | 3 of 5, and 2 of 5 |
 | `known.nasty/phone-cameras` | 89% of pairs are served, for 90% | 2 of 5, and 1 of 5 |
-| `known.lines/upload-bloated` | A transfer's start loses over a quarter, so the drain cuts once more and lasts 2 s. The camera is still rising 10 s later. | 0 of 5, and 0 of 5: only its own run misses |
+| `known.lines/upload-bloated` | Seconds after its estimate is back, the busy camera sends a burst, and its target dips from 400 to between 234 and 345 kbit/s. The burst is not probes, and was not traced further. | 4 of 36, and 7 of 36 |
+| `known.quick/long-loop` | a fairness of 0.87 to 0.89, for 0.9 | 1 of 5, and 2 of 5, besides its own run |
+| `known.limits/deep-bucket-false-cut` | It keeps its mark, now red from 270% over the cap and not 400%. Its own run is 1% over, and the worst 263%. One other run broke promise 3, which the mark does not allow. | 16 of 24, and 6 of 24 |
+
+Those samples cannot rule out that `upload-bloated` and `long-loop` got worse. `known.limits/rationed` fell under its floors too, which led to [a mend](bug-shed-too-soon.md), and they stay as they were.
 
 A second reader checked the earlier marks. No scenario's limits, workload or seed had changed. But:
 - `nasty/worldwide` is really worse, and not only unlucky. In four shaken runs ab823ef kept 388 to 400 kbit/s, 703b46f 362 to 400, and 1468045 361 to 388. In the run that was traced, one camera of 29 was cut to 363 and stayed there,

@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
-| A line that never changed, or had come back, was offered up to four times its rate. | After any deep fall, probes could double without a bound. | They keep each second within the last sure figure. If more passes than the bucket and the fallen line could let through, that figure is restored. If they find nothing, the bound lapses. | `limits/deep-bucket-false-cut` |
+| A line that never changed, or had come back, was offered up to four times its rate. | After any deep fall, probes could double without a bound. | They keep each second within the last sure figure. If more passes than the bucket and the fallen line could let through, that figure is restored. If they find nothing, the bound lapses. | `call.caps/deep-bucket-mostly`: 6 of 24 shaken runs still breach the cap, where 16 did |
 | An idle node cut itself to 100 kbit/s, again and again. | What its own probe lost in a full buffer counted as its traffic's loss. | Samples that span a probe which outweighs the load count no loss. | `LineEstimator.WhatABurstLoses*` |
 | Probes overfilled a thin line until 14 s after the start. | Each lower figure on the way down from a cap or a guess counted as a change, and bought 6 s more. | Only a fall from a figure that was borne out does. | drawn meetings only: `chaos --lines` seeds 23000465 and 23000969 |
 | The same after a line shrank, until 10.2 s. | The first cut was put down to a transfer, and the time was counted from the second. | It is counted from the first. | `caps/starved-bucket` |
@@ -16,6 +16,6 @@ the seconds over a line stayed at 90, and 51 break some promise where 58 did. Th
 
 **Cost.** Behind a deep bucket a line that has come back can be found up to 2 s later. One that comes back only in part can be overrated until real traffic meets a queue. No format changed.
 
-**Still open.** A bucket that holds a second or more is [still overfilled](bug-overrun-lines.md#what-cannot-be-mended) when there is no sure figure to keep within: by a node whose first look comes late, and in the rare looks for a better line. In `known.chaos/23000153` a node gets in 18 s after it started, and uses its cap until it has looked.
+**Still open.** A bucket that holds a second or more is [still overfilled](bug-overrun-lines.md#what-cannot-be-mended) when there is no sure figure to keep within: by a node whose first look comes late, and in the rare looks for a better line. In `known.chaos/23000153` a node gets in 18 s after it started, and uses its cap until it has looked. What is left in `known.limits/deep-bucket-false-cut` was not traced.
 
 **Found by** a fixer, among fresh seeds of `chaos --lines`.

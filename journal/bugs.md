@@ -266,6 +266,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [shallow-buffer-unmeasured](bug-shallow-buffer-unmeasured.md): Behind a shallow buffer, a shrunken line was overrun for seconds, and not found when it was back.
 - [new-cap-believed](bug-new-cap-believed.md): A cap was believed before the line had been looked at, or after it had been found too small.
 - [routes-ignore-doubt](bug-routes-ignore-doubt.md): Routes were planned for the whole deadline, though the viewer had less.
+- [shed-too-soon](bug-shed-too-soon.md): Viewers shed cameras before the sources had come down, and never took them back.
 - [drowned-in-parity](bug-drowned-in-parity.md): An uplink that was full went on adding parity.
 - [swallowers-return](bug-swallowers-return.md): Members who swallowed their work got all of it back when their verdicts lapsed.
 - [phones-after-a-shortage](bug-phones-after-a-shortage.md): Phones played under 98% just after an untold shortage.

@@ -12,8 +12,9 @@ namespace {
 constexpr double kShortBelow = 0.82;
 // Longer than the sources need to reach their floors, with encoders that follow a second late.
 constexpr Duration kGrace = 5s;
-// But they come down more slowly in a mild shortage, so a viewer also waits while the room still grows by this
-// much in this time. Whoever sheds too soon can be left without, as the others' parity takes up the room.
+// But they come down more slowly in a mild shortage, so a viewer also waits while the room still grows by
+// this much in this time. Whoever sheds too soon can be left without, as the others' parity takes up the
+// room.
 constexpr double kGrowth = 1.05;
 constexpr Duration kGrowsWithin = 2s;
 constexpr Duration kLongestGrace = 10s;

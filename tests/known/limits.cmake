@@ -23,6 +23,9 @@ endfunction()
 foreach(scenario full-source rationed charge starved drowned-in-parity)
   known_breach(limits/${scenario} "3, starved" --threads 1)
 endforeach()
+# See journal/bug-shed-too-soon.md. With this timing one viewer still sheds, and never takes its cameras back.
+known_bug(shaken/left-shedding sometimes "(?s)^(?!.*BROKEN promise [124]).*worst_pair +0\\.[0-4]" --least on_time=0.95
+  env TIDEMESH_SHAKE_US=-5 $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/rationed.toml --threads 1)
 # Its graces end at 14.3 and 15.3 s, so the misses must begin just after the restart.
 set(floors_limits/blackout on_time=0.97 worst_pair=0.8 rate_kbps=300)
 known_breach(limits/blackout "3, (slow recovery|starved pair): at 1[45]\\." --threads 1)
@@ -71,6 +74,8 @@ known_bug(faultless-dip sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|e
   $<TARGET_FILE:tidemesh>)
 
 # See journal/bug-needless-overfill.md.
+known_bug(limits/deep-bucket-false-cut sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*(2[7-9]|[3-9][0-9]|[0-9][0-9][0-9])[0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/deep-bucket-false-cut.toml --threads 1)
 known_bug(chaos/23000153 sometimes "(?s)^(?=.*over cap).* 0 could have been late, 0 broke promise 1 or 2, 0 crashed"
   $<TARGET_FILE:tidemesh-lab> chaos --lines --seed 23000153 --count 1 --threads 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos)
 known_cpp_bug(shallow-stays-low estimate UplinkCapacity EvenIfThatBufferNeverLetItBeMeasured)

@@ -8,6 +8,8 @@ known_bug(quick/many-bottlenecks sometimes
   ${sim} scenarios/quick/many-bottlenecks.toml)
 known_bug(quick/gallery sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!download_kbps[^\n]* was 33[0-4])).*MISSED download_kbps"
   ${sim} scenarios/quick/gallery.toml)
+known_bug(quick/long-loop sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!fairness[^\n]* was 0\\.8[6-9])).*MISSED fairness"
+  ${sim} scenarios/quick/long-loop.toml)
 known_bug(nasty/bursty-loss sometimes "(?s)^(?!.*BROKEN promise [124])(?!.*only (?!9[5-7])[0-9])(?!.*MISSED).*BROKEN promise 3"
   ${sim} scenarios/nasty/bursty-loss.toml)
 # It is red if a line is offered twice its rate.
@@ -18,7 +20,8 @@ known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*
   --least on_time=0.975 --least rate_kbps=380 --least worst_pair=0.7 ${sim} scenarios/nasty/worldwide.toml)
 known_bug(nasty/phone-cameras sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!served_pairs[^\n]* was 0\\.8[89])).*MISSED served_pairs"
   ${sim} scenarios/nasty/phone-cameras.toml)
-known_bug(lines/upload-bloated sometimes "(?s)^(?!.*(BROKEN promise [123]|over cap|MISSED)).*unsteady rate: at 30\\.0"
+known_bug(lines/upload-bloated sometimes
+  "(?s)^(?!.*(BROKEN promise [123]|over cap|MISSED))(?!.*unsteady rate(?![^\n]*busy-camera-0's target was (2[3-9]|3[0-9])[0-9] )).*unsteady rate"
   ${sim} scenarios/lines/upload-bloated.toml)
 # Whatever else these five ask must still hold.
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
