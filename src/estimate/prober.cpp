@@ -93,7 +93,7 @@ bool is_vague(const LineEstimator& line) { return line.error() > kWantedError / 
 }  // namespace
 
 std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::optional<Rate> cap) {
-  if (std::exchange(cap_lifted_, false)) {
+  if (std::exchange(cap_changed_, false)) {
     leeway_.open(now);
     leeway_.lengthen();
     round_.reset();

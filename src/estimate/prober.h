@@ -28,8 +28,8 @@ class Prober {
     leeway_.open(now);
     leeway_.lengthen();
   }
-  // The cap has hidden what the line carries, so there is time again to find that.
-  void on_cap_lifted() { cap_lifted_ = true; }
+  // That is a change, so there is time again to find what the line carries.
+  void on_cap_changed() { cap_changed_ = true; }
   // The estimate is from before this run or this cap, and the line may have come up to the cap since.
   void on_remembered(Rate cap) {
     best_ = cap;
@@ -122,8 +122,8 @@ class Prober {
   std::optional<Rate> before_fall_;  // that one, while the estimate is well under it
   double most_passed_ = 0;           // of any one probe, since the latest cut
   bool has_looked_ = false;
-  bool remembered_ = false;  // and nothing in this run has borne the estimate out
-  bool cap_lifted_ = false;  // until the next poll
+  bool remembered_ = false;   // and nothing in this run has borne the estimate out
+  bool cap_changed_ = false;  // until the next poll
   bool has_been_cut_ = false;
   Instant cut_at_ = kNever;  // until the drain is over
   Instant weighed_cut_at_ = kLongAgo;

@@ -39,14 +39,15 @@ void UplinkCapacity::set_cap(std::optional<Rate> cap) {
   if (cap) cap = std::max(*cap, kLeastCap);
   if (cap == cap_) return;
   if (cap && line_.is_measured() && line_.rate() < std::min(*cap, cap_.value_or(*cap))) {
-    // It was the line that held the node back. A higher cap is only a reason to look whether it still does.
-    if (cap_ && *cap > *cap_) prober_.on_remembered(*cap);
+    // It was the line that held the node back. A new cap is only a reason to look whether it still does.
+    prober_.on_remembered(*cap);
+    prober_.on_cap_changed();
   } else if (cap) {
     line_.assume(*cap);
   } else if (!line_.is_measured() || line_.rate() >= *cap_) {
     // Nothing could be learnt of the line beyond the cap, so it is looked at as at a start.
     if (!line_.is_measured() || line_.rate() < kModestStart) line_.guess(kModestStart);
-    prober_.on_cap_lifted();
+    prober_.on_cap_changed();
   }
   cap_ = cap;
   in_doubt_ = false;
