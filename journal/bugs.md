@@ -275,7 +275,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [speech-with-no-room](bug-speech-with-no-room.md): Speech loses frames when a meeting has no room for its cameras.
 - [one-viewers-key-frames](bug-one-viewers-key-frames.md): One viewer could force 22 key frames a minute, not 18.
 - [starved-eligible-pairs](bug-starved-eligible-pairs.md): Pairs that have the capacity play under 98%.
-- [crowded-probe](bug-crowded-probe.md): A downlink that the call crowds never passed its load probe.
+- [crowded-probe](bug-crowded-probe.md): A downlink that the call crowds never passed its load probe (open on real lines).
 - [cut-for-a-dip](bug-cut-for-a-dip.md): A camera at its ceiling was cut for a moment's dip, and stayed cut.
 - [slowed-relay-freezes](bug-slowed-relay-freezes.md): A member whose last mile turns slow can lose a camera for seconds.
 - [full-size-misses](bug-full-size-misses.md): Three agreed scenarios fall short, and real runs miss on timing.

@@ -76,7 +76,9 @@ known_bug(faultless-dip sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|e
 # See journal/bug-needless-overfill.md.
 known_bug(limits/deep-bucket-false-cut sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*(2[7-9]|[3-9][0-9]|[0-9][0-9][0-9])[0-9]\\.[0-9]+% over).*BROKEN promise 4, over cap"
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/deep-bucket-false-cut.toml --threads 1)
-known_bug(chaos/23000153 sometimes "(?s)^(?=.*over cap).* 0 could have been late, 0 broke promise 1 or 2, 0 crashed"
+known_bug(limits/crowded-shaped-downlinks always "(?s)^(?!.*BROKEN promise [124]).*BROKEN promise 3" --least on_time=0.9 --least worst_pair=0.6
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/crowded-shaped-downlinks.toml --threads 1)
+known_bug(chaos/23000153 sometimes "(?s)^(?=.*on_time 0\\.[6-9])(?=.*over cap).* 0 could have been late, 0 broke promise 1 or 2, 0 crashed"
   $<TARGET_FILE:tidemesh-lab> chaos --lines --seed 23000153 --count 1 --threads 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos)
 known_cpp_bug(shallow-stays-low estimate UplinkCapacity EvenIfThatBufferNeverLetItBeMeasured)
 known_cpp_bug(half-lost-one-way estimate UplinkCapacity ALossOfHalfOnTheWayOutAloneCostsOnlyAMoment)
