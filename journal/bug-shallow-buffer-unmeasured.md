@@ -16,6 +16,7 @@ Of 480 such runs, 148 overran it after the 10 s, and 295 had under half of their
 Now 3 of those runs overrun, and about 120 stay low.
 
 **Cost.** A node whose link loses half on the way out alone is cut deeper while that lasts. A short queue at the host can bring an estimate back to what the line once was, until real traffic cuts it again.
+Beside a transfer, `lines/upload-bloated` missed in 7 of 36 shaken runs, where it had in 4, and its dips were deeper: to 234 kbit/s, for 304. That may be a cost of these mends, or [luck](bug-lucky-runs.md).
 
 **Still open.**
 - With no cap and 5 ms of buffer or less, the line is never measured, and a short queue shows more than it has been. It can then stay low after a dip: `known.shallow-stays-low`.

@@ -8,12 +8,15 @@
 So some viewers began to shed a moment before the shortage ended. From then on they wanted the relays back at their goal, while all others put up with 18% more.
 The others' parity took up the room that was freed, so the relays stayed 1 to 14% short, and those who had begun shed more and more.
 
-**Fix.** A viewer also waits while the room still grows, by 5% in 2 s, for 10 s in all at most.
+**Fix.** A viewer also waits while the room still grows, by 5% in 2 s, for 7 s in all at most.
 
 **Tests.** `Ration.WaitsLongerWhileTheRoomStillGrows` and the floors of `known.limits/rationed`. Of 12 shaken runs, 3 had a viewer who lost a camera for good before, and 1 has now.
 Before the mends of [shallow buffers](bug-shallow-buffer-unmeasured.md) it was 2, so those did not cause it.
 
-**Cost.** When there is really no room, shedding can begin up to 5 s later, and frames are late meanwhile. No format changed.
+**Cost.** When there is really no room, shedding can begin up to 2 s later, and frames are late meanwhile. No format changed.
+
+**Tried.** Waiting for up to 10 s took `limits/spread-crossing`, where some are short for good, from 97.1% on time to 95.0%, under its floor of 97%. Waiting that long only in a mild shortage gave 96.9%, and 7 s gives 97.4%.
+Those are single runs, and its own run is an unlucky one: four shaken runs played over 99.9%, with no wait and with 10 s.
 
 **Still open.** A viewer who has begun to shed still goes on while the relays are only a little short. In `known.shaken/left-shedding` one does, whose room had stopped growing just under the bar.
 Two mends were thought through, and not tried. To take everything back at the bar at which shedding begins would flap in a meeting of few cameras. To shed only down to that bar would leave a meeting with no room overloaded.

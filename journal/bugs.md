@@ -282,6 +282,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stragglers](bug-stragglers.md): The last misses of an outage bought parity for ten seconds.
 - [behind-eased-tests](bug-behind-eased-tests.md): Tests that had been eased hid breaches of promises 3 and 4.
 - [faultless-dip](bug-faultless-dip.md): With no fault, some pairs played just under 98% (open).
+- [memory-with-newcomers](bug-memory-with-newcomers.md): Memory grows in a meeting that newcomers keep passing through.
 - [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.
 
 ## The tests

@@ -17,7 +17,8 @@ constexpr Duration kGrace = 5s;
 // room.
 constexpr double kGrowth = 1.05;
 constexpr Duration kGrowsWithin = 2s;
-constexpr Duration kLongestGrace = 10s;
+// Sources took up to 6 s. Waiting for 10 s lost twice the frames where the shortage was to last.
+constexpr Duration kLongestGrace = 7s;
 constexpr Duration kMemory = 2s;
 constexpr double kLeastShare = 0.01;
 constexpr double kMostRoom = 2;

@@ -94,7 +94,7 @@ TEST(Ration, WaitsForTheSourcesToCutTheirRatesAndEndsWhenRoomReturns) {
 TEST(Ration, WaitsLongerWhileTheRoomStillGrows) {
   Ration ration;
   Instant now{};
-  for (double room = 0.4; room < 0.9; room += 0.006, now += 100ms) {
+  for (double room = 0.4; room < 0.9; room += 0.007, now += 100ms) {
     ration.update(now, room);
     ASSERT_EQ(ration.share(), 1) << room;
   }
