@@ -6,7 +6,9 @@
 
 **Fix.** An order by name that is signed again says what a later order about everybody says of that person.
 
-**Test.** `WrongDate.OfOneChairDoesNotMakeAnOrderByNameBeatALaterOneAboutEverybody`.
+**What the fix broke.** A tester of it found that a deputy's earlier `unmute --all`, with a fast clock's stamp, then turned the organiser's later mute into an unmute. Now only a chair's own order about everybody can do that. Another's can only mute, which is the safe side of [a wrong date that has passed](../README.md#known-issues).
+
+**Tests.** `WrongDate.OfOneChairDoesNotMakeAnOrderByNameBeatALaterOneAboutEverybody`, and `WrongDate.OfAnEarlierOrderAboutEverybodyDoesNotTurnAMuteRound`.
 
 **Cost.** That person is then muted by name, which `unmute --all` lifts like any other mute.
 

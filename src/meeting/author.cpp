@@ -46,12 +46,17 @@ void Author::write_as(const Identity& signer, Moment at, Stamp stamp, Body body)
 EntryId Author::sign_again(Moment at, const Entry& order, Stamp stamp) {
   Body body = order.body;
   // With its new stamp it would beat an order about everybody that came after it, so it says what that does.
+  // Another chair's stamp may be by a fast clock, and so lets nobody speak.
   const Entry* all = log_.find({kTopic<Mute>, kEverybody});
   if (Mute* mute = std::get_if<Mute>(&body);
-      mute && mute->who != kEverybody && all && all->stamp > order.stamp &&
-      (all->author == order.author || all->stamp <= common_date_.from(log_, at.today)) &&
-      !(all->as<Mute>()->on && log_.is_chair(mute->who)))
-    mute->on = all->as<Mute>()->on;
+      mute && mute->who != kEverybody && all && all->stamp > order.stamp) {
+    const bool is_own = all->author == order.author;
+    if (!all->as<Mute>()->on) {
+      mute->on &= !is_own;
+    } else if (!log_.is_chair(mute->who)) {
+      mute->on |= is_own || all->stamp <= common_date_.from(log_, at.today);
+    }
+  }
   const Entry entry = Entry::sign(identity_, log_.key(), stamp, std::move(body), order.term);
   replicator_.publish(at.now, at.today, entry);
   return entry.id;

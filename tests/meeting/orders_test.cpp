@@ -199,6 +199,25 @@ TEST_F(WrongDate, OfOneChairDoesNotMakeAnOrderByNameBeatALaterOneAboutEverybody)
   EXPECT_TRUE(is_muted(di.log(), cy.id));
 }
 
+TEST_F(WrongDate, OfAnEarlierOrderAboutEverybodyDoesNotTurnAMuteRound) {
+  gather(ada, bo, cy, di, mal);
+  order(ada, Verb::appoint, bo);
+  stop(bo);
+  bo.ahead_ms = 60'000;
+  bo.side = 1;
+  start(bo);
+  pass(10s);
+  order(bo, {.verb = Verb::unmute, .all = true});
+  pass(40s);
+  order(bo, Verb::unmute, cy);
+  pass(8s);
+  order(ada, Verb::mute, cy);
+  pass(14s);
+  bo.side = 0;
+  pass(20s);
+  EXPECT_TRUE(is_muted(di.log(), cy.id));
+}
+
 TEST_F(WrongDate, OfThoseWhoHaveBeenRemovedNoLongerCounts) {
   di.ahead_ms = mal.ahead_ms = kMonth;
   gather(ada, di, mal);
