@@ -25,6 +25,9 @@ see [the proof](../docs/promises.md#what-the-deadline-rests-on).
 | wall clocks wrong by up to 10, 30 and 100 ms: 40 s of seed 4101 | 100% each | 1.25 to 1.26 | held |
 | `--prove-deadline`: 30 s of seed 4101 | 78.6% | 1.76 | promise 3 broken |
 
+All 60 s of seed 31101 were played at c3f8125. With wall clocks wrong by up to 10, 30 and 100 ms it served 100%, 99.97% and 99.996% of pairs, and with the flag 72.0%. None played a late frame.
+At 30 ms two pairs broke promise 3, with 92 and 93%.
+
 | `chaos --clocks --lopsided`, 1,000 seeds from 9400001 | played a late frame | could have | broke promise 3 or 4 instead |
 | --- | --- | --- | --- |
 | wall clocks right | 0 | 0 | 163 |
