@@ -13,6 +13,8 @@ constexpr Duration kReviewEvery = 1s;
 // An order crosses a cut that heals ahead of the goodbyes that its chair went by. And if that chair is here,
 // it corrects its roll first.
 constexpr Duration kGoodbyesComeWithin = 10s;
+// A member who is beyond a cut, or has gone, stays listed for less than this.
+constexpr Duration kGivenUpWithin = 3min;
 
 // Of these, the latest that speaks for that member.
 const Entry* page_for(const std::vector<const Entry*>& pages, const Fingerprint& member) {
@@ -112,6 +114,18 @@ std::set<PeerId> Stranded::find(const std::vector<Closing>& closings) const {
   return stranded;
 }
 
+// That member, if it waits outside in the run of the only visit to which this log has no goodbye.
+std::optional<Peer> Stranded::still_on_its_visit(const PeerId& id, const Goodbyes& goodbyes) const {
+  const auto outsiders = mesh_.outsiders();
+  const auto peer = std::ranges::find(outsiders, id, [&](Peer each) { return mesh_.member(each).id; });
+  if (peer == outsiders.end() || mesh_.is_stale(*peer)) return std::nullopt;
+  const Entry* own = log_.find({kTopic<Visit>, id, static_cast<uint32_t>(mesh_.member(*peer).run)});
+  for (const Entry& visit : log_.between({kTopic<Visit>, id}, {kTopic<Visit>, id, UINT64_MAX})) {
+    if (&visit != own && !goodbyes.end(visit)) return std::nullopt;
+  }
+  return *peer;
+}
+
 Stranded::Found Stranded::take(Instant now, Date today, const Freshness& freshness, Instant in_step_at,
                                bool organises) {
   if (now < review_at_) return {};
@@ -135,9 +149,17 @@ Stranded::Found Stranded::take(Instant now, Date today, const Freshness& freshne
     for (const PeerId& id : find(closings)) found_since_[id] = before.try_emplace(id, now).first->second;
   }
   Found found{closings.front().stamp};
-  if (freshness.is_fetching(Section::visits, now)) return found;
-  for (const auto& [id, since] : found_since_) {
-    if (in_step_at >= since + kGoodbyesComeWithin) found.ids.push_back(id);
+  if (found_since_.empty()) return found;
+  const Goodbyes goodbyes{log_, kLatestDate};
+  for (auto& [id, since] : found_since_) {
+    // All on this side of a cut may lack a goodbye. Only a run that goes on shows that there was none.
+    if (topic_ == kTopic<Door>) {
+      const std::optional<Peer> peer = still_on_its_visit(id, goodbyes);
+      if (!peer) since = now;
+      if (!peer || (!mesh_.has_link(*peer) && now < since + kGivenUpWithin)) continue;
+    }
+    if (in_step_at >= since + kGoodbyesComeWithin && !freshness.is_fetching(Section::visits, now))
+      found.ids.push_back(id);
   }
   return found;
 }

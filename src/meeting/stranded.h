@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meeting/attendance.h"
 #include "meeting/closings.h"
 #include "meeting/freshness.h"
 
@@ -10,6 +11,7 @@ namespace tidemesh::meeting {
 //
 // The rule is that of unheard.h. But this node cannot know whom that chair had heard out, nor read the clocks
 // as they were. So it takes only a chair's sighting, and only dates that need no putting right.
+// Nor can it know which goodbyes that chair held. So for a door it takes only those who are still there.
 class Stranded {
  public:
   Stranded(const Log& log, const Mesh& mesh, size_t topic) : log_(log), mesh_(mesh), topic_(topic) {}
@@ -24,6 +26,7 @@ class Stranded {
  private:
   bool would_know_of_dismissal(const PeerId& chair, const Freshness& freshness, bool organises) const;
   std::set<PeerId> find(const std::vector<Closing>& closings) const;
+  std::optional<Peer> still_on_its_visit(const PeerId& id, const Goodbyes& goodbyes) const;
 
   const Log& log_;
   const Mesh& mesh_;

@@ -6,3 +6,4 @@ known_cpp_bug(leaver-between-locks meeting GoneUnseen AlsoIfItIsBackBeforeASecon
 known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt)
 known_cpp_bug(appointed-unawares meeting AppointedUnawares ItsOtherOrdersStandEvenWhileItIsAway)
 known_cpp_bug(lock-outlives-chair meeting TwoChairs OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft)
+known_cpp_bug(crash-behind-anothers-lock meeting TwoChairs OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft)

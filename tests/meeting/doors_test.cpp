@@ -1,4 +1,5 @@
 #include "meeting/admission.h"
+#include "meeting/attendance.h"
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -706,6 +707,18 @@ TEST_F(TwoChairs, ADeputyCorrectsTheOrganisersToo) {
   expect_once_healed(Standing::admitted, Standing::locked_out);
 }
 
+TEST_F(TwoChairs, AlsoWhenTheOrganiserWasAloneInAThreeWayCut) {
+  cut();
+  ada.side = 2;
+  come(di, bo);
+  give(ada, kLock);
+  come(mal, bo);
+  cy.side = 2;
+  pass(30s);
+  leave(ada);
+  expect_once_healed(Standing::admitted, Standing::locked_out);
+}
+
 TEST_F(TwoChairs, OneWhoCameByALinkThatTheOtherNeverSawStaysIn) {
   give(ada, new_link);
   cut();
@@ -748,6 +761,71 @@ TEST_F(TwoChairs, SoDoesOneWhoLeftOnTheOthersSide) {
   ASSERT_EQ(standing(di, bo), Standing::locked_out);
   leave(bo);
   expect_once_healed(Standing::locked_out);
+}
+
+// As in a large meeting, Ada has no link to the one who is shut out.
+class TwoChairsFarFromDi : public TwoChairs {
+ protected:
+  void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
+    if (is_far && ((&from == &ada && &to == &di) || (&from == &di && &to == &ada))) return;
+    Room::deliver(from, to, arrived, datagram);
+  }
+  bool is_far = false;
+};
+
+TEST_F(TwoChairsFarFromDi, OneWhoStaysListedIsAddedInTheEnd) {
+  come(late, ada);
+  cut();
+  come(di, ada);
+  give(bo, kLock);
+  leave(bo);
+  is_far = true;
+  heal();
+  pass(4min);
+  expect_everywhere(di, Standing::admitted);
+}
+
+// Di says goodbye beside Bo, who then locks. The cut heals for just long enough for the lock to cross.
+class LockAheadOfGoodbye : public TwoChairs {
+ protected:
+  void let_only_the_lock_cross(Duration cut_for) {
+    come(late, ada);
+    come(di, ada);
+    pass(40s);
+    di.side = 1;
+    cut();
+    pass(cut_for);
+    leave(di);
+    pass(1s);
+    order(bo, kLock);
+    for (const Entry* each : bo.log().by_id(Section::orders) | std::views::values) push(late, *each);
+    for (const Entry& dating : bo.log().all<Dating>()) push(late, dating);
+    pass(1s);
+    ASSERT_EQ(standing(di, ada), Standing::locked_out);
+    ASSERT_EQ(last_goodbye(ada.log(), di.id), 0u);
+  }
+  void expect_it_out_for_good() {
+    pass(4min);
+    EXPECT_EQ(standing(di, ada), Standing::locked_out);
+    expect_once_healed(Standing::locked_out);
+  }
+};
+
+TEST_F(LockAheadOfGoodbye, TheOtherChairDoesNotAddTheLeaver) {
+  let_only_the_lock_cross(25s);
+  expect_it_out_for_good();
+}
+
+TEST_F(LockAheadOfGoodbye, NorIfItStillListsIt) {
+  let_only_the_lock_cross(0s);
+  expect_it_out_for_good();
+}
+
+TEST_F(LockAheadOfGoodbye, NorIfItComesBackToThatChair) {
+  let_only_the_lock_cross(25s);
+  di.side = 0;
+  gather(di);
+  expect_it_out_for_good();
 }
 
 TEST_F(TwoChairs, AndOneWhoseSlowClockDatesItsReturnBeforeTheOrder) {
@@ -814,6 +892,16 @@ TEST_F(TwoChairs, ADeputyKeepsNoLockInForceWhoseChairMayHaveBeenDismissed) {
   ASSERT_EQ(door_mode(mal.log()), DoorMode::locked);
   heal();
   EXPECT_EQ(door_mode(ada.log()), DoorMode::open);
+}
+
+// Ada holds just what she does of a leaver whose goodbye has yet to cross: see LockAheadOfGoodbye.
+TEST_F(TwoChairs, DISABLED_OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft) {
+  cut();
+  come(di, ada);
+  give(bo, kLock);
+  leave(bo);
+  stop(di);
+  expect_once_healed(Standing::admitted);
 }
 
 // Only Cy has seen it, who could have dated that back.

@@ -91,6 +91,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     Date arrived = 0;          // on its latest visit
     history::Members heard{};  // since the last glance
     bool clock_was_wrong = false;
+    std::vector<int64_t> goodbyes_ms{};
     history::Members served{};
   };
   // What an item is in the log and on the disk.
@@ -532,6 +533,7 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
         (!meeting(member).is_admitted() || meeting(member).order_custody().outcome(now, *seat.leaving))) {
       seat.leaving.reset();
       meeting(member).leave(now);
+      seat.goodbyes_ms.push_back(time_ms());
       seat.gone_at = now + 400ms;
     }
     if (seat.gone_at != kNever && now + 200ms >= seat.gone_at) at(member).run->mesh.leave(now);
@@ -595,7 +597,8 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     }
   }
 
-  // Those whom that member has put on another chair's roll, though they first came after the order.
+  // Those whom that member has put on another chair's roll, though they first came after the order, or
+  // had said goodbye before the door was closed.
   history::Members added_late(size_t member, size_t number) {
     const Trace& trace = traces_[number];
     const Item& order = history_.items[number];
@@ -605,10 +608,15 @@ class Drawn : public Room, public testing::WithParamInterface<uint64_t> {
     if (page.author != at(member).id) return late;
     for (size_t other = 0; other < kMembers; ++other) {
       const Fingerprint name = fingerprint_of(at(other).id);
+      const auto has_ended = [&](const Item& visit) {
+        return order.subject == "door" && std::ranges::any_of(seats_[other].goodbyes_ms, [&](int64_t at_ms) {
+                 return at_ms + history::kGlanceMs > visit.at_ms && at_ms < order.at_ms;
+               });
+      };
       late[other] = roll_of(page.body)->lists(key, name) && !roll_of(trace.last.body)->lists(key, name) &&
                     std::ranges::none_of(history_.items, [&](const Item& each) {
                       return each.kind == Item::Kind::visit && each.by == other &&
-                             each.at_ms <= order.at_ms + history::kGlanceMs;
+                             each.at_ms <= order.at_ms + history::kGlanceMs && !has_ended(each);
                     });
     }
     return late;
