@@ -124,6 +124,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [fast-sighting](bug-fast-sighting.md): One old sighting by a fast clock locked out somebody who was back.
 - [lock-outlives-chair](bug-lock-outlives-chair.md): A lock in a partition put out for good those who came beyond it, if its chair then left (partly open).
 - [leaver-added-by-another-chair](bug-leaver-added-by-another-chair.md): A chair added to another's roll somebody who had said goodbye before the lock.
+- [void-roll-crash](bug-void-roll-crash.md): A chair's node crashed when a roll that it had doubts about went out of force.
 - [two-chairs-strand](bug-two-chairs-strand.md): One chair's order put out somebody whom another had let in beyond a cut.
 - [back-between-two-orders](bug-back-between-two-orders.md): Somebody who left and came back between two orders, beyond a cut, was put out.
 - [back-in-by-a-wrong-clock](bug-back-in-by-a-wrong-clock.md): Somebody who had left came through a lock by a wrong clock.

@@ -270,6 +270,8 @@ std::vector<Entry> Ghosts::take_corrections_for_others(Instant now, Date today, 
 }
 
 std::vector<Entry> Ghosts::correct(Instant now, size_t topic, Watched& watched, bool proved_only) {
+  // The order has become void, and there is no other.
+  if (watched.pages == 0) return {};
   const auto page_at = [&](uint64_t number) {
     const Entry* page = log_.find({topic, {}, watched.pages + number});
     return page && page->stamp >= watched.stamp ? page : nullptr;

@@ -711,6 +711,10 @@ INSTANTIATE_TEST_SUITE_P(SignedAgain, Drawn, testing::Values(78104, 82049),
 // A deputy hears of its dismissal a moment before a witness's signature keeps its last removal.
 INSTANTIATE_TEST_SUITE_P(BeforeTheWitness, Drawn, testing::Values(25000194),
                          testing::PrintToStringParamName());
+// A roll goes out of force while its chair has doubts about it.
+INSTANTIATE_TEST_SUITE_P(VoidRoll, Drawn, testing::Values(512), testing::PrintToStringParamName());
+// Another chair could add to a lock here, and must not.
+INSTANTIATE_TEST_SUITE_P(AddsNoLeaver, Drawn, testing::Values(909, 1120), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnWithAFlood, testing::ValuesIn(seeds(3)),
                          testing::PrintToStringParamName());
 
