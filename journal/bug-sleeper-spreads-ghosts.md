@@ -10,5 +10,6 @@
 The other tests of ghosts made theirs by waking a laptop. That laptop now overlooks its sleep, as a changed node can, so they see the same ghosts as before.
 
 **Cost.** A node that wakes is sent a rumour of each member once, some 5 kB among 600. If all have slept, a newcomer learns of them a comparison or two later.
+At first it also [kept the leavers on the sleeper's own list](bug-waker-keeps-leavers.md).
 
 **Found by** the fixer of the rolls, while trying what the entry on ghosts had left to try.

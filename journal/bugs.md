@@ -87,6 +87,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stale-page-address](bug-stale-page-address.md): `tidemesh start` opened the page of an earlier run.
 - [lock-as-cut-heals](bug-lock-as-cut-heals.md): A lock just as a cut healed put out those who had come beyond it.
 - [sleeper-spreads-ghosts](bug-sleeper-spreads-ghosts.md): A laptop that woke listed the absent for everybody, and a chair who woke put them on its roll for good.
+- [waker-keeps-leavers](bug-waker-keeps-leavers.md): A node that woke listed for minutes those who had left meanwhile, and its lock let them in.
 - [ghost-first-back](bug-ghost-first-back.md): A ghost stayed on a roll if its owner was the first to join the restarted chair.
 - [visit-never-spreads](bug-visit-never-spreads.md): A visit could be in nobody's attendance, if its member had a thin line and the chat was busy.
 - [unreadable-previous-log](bug-unreadable-previous-log.md): An old log that could not be opened for a moment was deleted, with its only copies of messages.

@@ -25,6 +25,9 @@ constexpr Duration kAloneAfter = 200ms;  // of silence on every link, though the
 // has yet to measure its line is not, or members who start together would be slow to hear of each other.
 constexpr Rate kLeastStrengthToPush = Rate::from_kbps(2500);
 
+// As long as a watcher waits. If all have slept, word of the living takes some comparisons to get round.
+constexpr Duration kStaleConfirmedWithin = 10s;
+
 constexpr size_t kHandful = 4;
 
 bool is_strong(const Member& member) { return member.strength >= kLeastStrengthToPush; }
@@ -213,7 +216,8 @@ std::optional<Rumour> Gossip::weigh(Instant now, Peer from, const Rumour& rumour
     if ((known || !rumour.suspected) && !vetting_.also_told_by(from, rumour)) wishes_.add(rumour, from);
     return std::nullopt;
   }
-  if (known->rumour() > rumour) return known->rumour();
+  if (known->rumour() > rumour)
+    return known->stale && known->is_living() ? std::nullopt : std::optional{known->rumour()};
   if (rumour.suspected && directory_.suspect(now, rumour.run, rumour.version)) {
     spread_rumour(now, rumour, from);
     vetting_.note_suspected(now, rumour.run);
@@ -249,6 +253,7 @@ void Gossip::handle(Instant now, Peer from, const Digest& digest) {
   Digest own = digest_of(rumours, digest.salt);
   if (own.hashes == digest.hashes) {
     matched_at_ = now;
+    give_up_stale(now);
     return note_knows_everybody();
   }
   own.is_reply = true;
@@ -285,7 +290,7 @@ void Gossip::link_came_up(Instant now, Peer peer) {
     return other != peer && now - links_.view(other).heard_at < kAloneAfter;
   });
   const bool knows_more = !has_strong_partner(now) && is_strong(directory_.member(peer));
-  if (was_alone || knows_more || rumour.suspected || links_.is_partner(now, peer)) compare_with(peer);
+  if (was_alone || knows_more || rumour.suspected || links_.is_partner(now, peer)) compare_with(now, peer);
 }
 
 void Gossip::ask_after(std::span<const Peer> missed) {
@@ -318,10 +323,10 @@ void Gossip::handle_timeout(Instant now) {
   if (self_.is_present() && !has_strong_partner(now)) {
     std::vector<Peer> others{links_.up().begin(), links_.up().end()};
     std::erase_if(others, [&](Peer peer) { return contains(peers, peer) || links_.is_outsider(peer); });
-    if (!others.empty()) compare_with(others[random_.below(others.size())]);
+    if (!others.empty()) compare_with(now, others[random_.below(others.size())]);
   }
   if (peers.empty()) return;
-  compare_with(peers[random_.below(peers.size())]);
+  compare_with(now, peers[random_.below(peers.size())]);
   if (++comparisons_ == kEnoughComparisons) note_knows_everybody();
 }
 
@@ -365,8 +370,41 @@ void Gossip::flush(Instant now) {
   flush_at_ = wishes_.empty() ? kNever : now + kFlushEvery;
 }
 
-void Gossip::compare_with(Peer peer) {
+void Gossip::compare_with(Instant now, Peer peer) {
   links_.send(peer, digest_of(living(), static_cast<uint16_t>(random_())));
+  ask_after_stale(now, peer);
+}
+
+void Gossip::note_long_sleep() {
+  directory_.doubt_all();
+  may_have_stale_ = true;
+  first_matched_at_ = kNever;
+}
+
+std::vector<Peer> Gossip::stale_members() {
+  std::vector<Peer> stale;
+  if (!may_have_stale_) return stale;
+  std::ranges::copy_if(directory_.members(), std::back_inserter(stale), [&](Peer peer) {
+    return directory_.entry(peer).stale && directory_.entry(peer).is_living();
+  });
+  may_have_stale_ = !stale.empty();
+  return stale;
+}
+
+// No digest covers them. Whoever knows a run corrects a rumour of version 0, and nobody fetches a suspect
+// that it does not know, so this lists nobody anywhere.
+void Gossip::ask_after_stale(Instant now, Peer peer) {
+  std::vector<Rumour> questions;
+  for (const Peer each : stale_members()) questions.push_back({directory_.member(each).run, 0, true});
+  if (questions.empty() || (links_.is_swamped(now) && links_.has_gossip_for(peer))) return;
+  tell(links_, peer, questions);
+}
+
+// The others have forgotten them, so nobody else watches them. One that lives refutes this.
+void Gossip::give_up_stale(Instant now) {
+  first_matched_at_ = std::min(first_matched_at_, now);
+  if (now < first_matched_at_ + kStaleConfirmedWithin) return;
+  for (const Peer peer : stale_members()) suspect(now, peer);
 }
 
 std::vector<Peer> Gossip::partners(Instant now) const {

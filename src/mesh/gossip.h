@@ -45,6 +45,8 @@ class Gossip {
   // They may have moved, along with the partners who would have said so. Whoever spoke last is asked for
   // news.
   void ask_after(std::span<const Peer> missed);
+  // All who are listed become stale. It asks after them, and gives up those of whom nobody knows.
+  void note_long_sleep();
   void suspect(Instant now, Peer peer);
   // An outsider gets no gossip, but must be able to refute what is said of itself.
   void tell_of_suspicion(Peer outsider);
@@ -75,7 +77,11 @@ class Gossip {
   std::vector<Peer> audience(Instant now);
   void send_handful(Peer to, std::span<const RunTag> runs);
   bool has_strong_partner(Instant now) const;
-  void compare_with(Peer peer);
+  void compare_with(Instant now, Peer peer);
+  // Those that are taken for living only on the strength of what was heard before a long sleep.
+  std::vector<Peer> stale_members();
+  void ask_after_stale(Instant now, Peer peer);
+  void give_up_stale(Instant now);
   // One for each member that is present and not suspected, this node among them.
   std::vector<Rumour> living() const;
 
@@ -97,7 +103,9 @@ class Gossip {
   Instant flush_at_ = kNever;
   Instant compare_at_;
   Instant news_at_ = kLongAgo;
-  Instant matched_at_ = kLongAgo;  // when another's digest was last the same as its own
+  Instant matched_at_ = kLongAgo;      // when another's digest was last the same as its own
+  Instant first_matched_at_ = kNever;  // since the last long sleep
+  bool may_have_stale_ = false;
 };
 
 }  // namespace tidemesh

@@ -36,7 +36,7 @@ constexpr Duration kSuspectedSourcesKept = 75s;
 }  // namespace
 
 void Vigil::notice_sleep(Instant now) {
-  if (now > next_wake_ + kLongSleep) directory_.doubt_all();
+  if (now > next_wake_ + kLongSleep) gossip_.note_long_sleep();
 }
 
 void Vigil::handle_timeout(Instant now) {

@@ -669,6 +669,66 @@ TEST_F(AGhost, IsNotWhatTheLivingAreTakenForWhenAllHaveSlept) {
   for (Machine& each : machines) EXPECT_EQ(machines[1]->standing(each.id()), Standing::admitted);
 }
 
+// Seven of twelve go while the chair sleeps.
+struct AChairWhoWakes : Attendance {
+  void SetUp() override {
+    gather(12);
+    machines[0].asleep = true;
+  }
+  void go(bool with_goodbye) {
+    for (size_t goer = 5; goer < 12; ++goer) {
+      if (with_goodbye) {
+        machines[goer]->leave(now);
+        run_for(2s);
+        machines[goer].run->mesh.leave(now);
+        run_for(200ms);
+      }
+      crash(machines[goer]);
+    }
+  }
+  void wake_after(Duration sleep) {
+    run_for(sleep);
+    machines[0].asleep = false;
+  }
+  size_t listed() { return machines[0].run->mesh.members().size(); }
+};
+
+TEST_F(AChairWhoWakes, DropsAtOnceThoseWhoSaidGoodbye) {
+  go(true);
+  wake_after(40s);
+  run_for(2s);
+  EXPECT_EQ(listed(), 4u);
+}
+
+TEST_F(AChairWhoWakes, LocksOutThoseWhoSaidGoodbyeThoughItStopsAtOnce) {
+  go(true);
+  wake_after(40s);
+  run_for(2s);
+  ASSERT_TRUE(machines[0]->act(now, {.verb = Action::Verb::door, .door = DoorMode::locked}));
+  run_for(500ms);
+  crash(machines[0]);
+  run_for(10s);
+  for (size_t each = 1; each < 12; ++each)
+    EXPECT_EQ(machines[1]->standing(machines[each].id()),
+              each < 5 ? Standing::admitted : Standing::locked_out);
+}
+
+TEST_F(AChairWhoWakes, SoonDropsThoseWhoCrashed) {
+  go(false);
+  wake_after(90s);
+  run_for(20s);
+  EXPECT_EQ(listed(), 4u);
+}
+
+TEST_F(AChairWhoWakes, SoonDropsThoseWhomTheOthersHaveForgotten) {
+  go(true);
+  now += 1h;
+  wake_after(60s);
+  run_for(35s);
+  EXPECT_EQ(listed(), 4u);
+  EXPECT_EQ(machines[1].run->mesh.members().size(), 4u);
+}
+
 // The chair cannot tell it from a newcomer yet.
 struct AFreshGhost : Attendance {
   void SetUp() override {
