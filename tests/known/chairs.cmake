@@ -7,3 +7,7 @@ known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNe
 known_cpp_bug(appointed-unawares meeting AppointedUnawares ItsOtherOrdersStandEvenWhileItIsAway)
 known_cpp_bug(lock-outlives-chair meeting TwoChairs OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft)
 known_cpp_bug(crash-behind-anothers-lock meeting TwoChairs OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft)
+
+# See journal/bug-hosts-visit-spreads-late.md and journal/bug-waiter-left-in-a-cut.md.
+known_cpp_bug(hosts-visit-spreads-late meeting ThinHost HasItsOwnVisitInEveryAttendanceSoonAfterACrowdHasJoined)
+known_cpp_bug(waiter-left-in-a-cut meeting Waiter WhoLeftDuringACutIsNotListedOnceThatHasHealed)

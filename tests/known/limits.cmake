@@ -64,13 +64,20 @@ known_breach(limits/failover-when-full "3" --threads 1)
 # See journal/bug-full-size-misses.md.
 known_bug(limits/cold-start always "(?s)^(?!.*BROKEN promise).*MISSED join_s from 0 to 8 s was [01]\\."
   $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/cold-start.toml --threads 1)
-# TIDEMESH_QUIET_CORES=1 plays these two, which the simulator does not show; that gain has no figure. It is off because they
+# TIDEMESH_QUIET_CORES=1 plays these four, which the simulator does not show; that gain has no figure. It is off because they
 # need root and a dozen idle cores. Set it on such a machine. See journal/promises-check.md and journal/bug-faultless-dip.md.
 known_bug(thin-bursty sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|exited) [0-9]+ over).*(drift|lag_ms) [0-9.]+ over"
   sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/outside/check.py \"$0\" thin-bursty || exit 77"
   $<TARGET_FILE:tidemesh>)
 known_bug(faultless-dip sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|exited) [0-9]+ over).*worst_pair 9[5-7][0-9.]* under"
   sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/outside/check.py \"$0\" control || exit 77"
+  $<TARGET_FILE:tidemesh>)
+# See journal/bug-slow-recovery-one-way.md and journal/bug-list-short-after-a-rush.md.
+known_bug(slow-recovery-one-way sometimes "BROKEN +recovery"
+  sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/check.py --program \"$0\" --seed 32102 --judges recovery,recovery-pair || exit 77"
+  $<TARGET_FILE:tidemesh>)
+known_bug(list-short-after-a-rush sometimes "does not list"
+  sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/check.py --program \"$0\" --seed 32104 --power-cuts --judges members || exit 77"
   $<TARGET_FILE:tidemesh>)
 
 # See journal/bug-needless-overfill.md.
