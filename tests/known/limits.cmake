@@ -73,7 +73,7 @@ known_bug(faultless-dip sometimes "(?s)^(?!.*(wrong|late|misordered|unreported|e
   sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/outside/check.py \"$0\" control || exit 77"
   $<TARGET_FILE:tidemesh>)
 # See journal/bug-slow-recovery-one-way.md and journal/bug-list-short-after-a-rush.md.
-known_bug(slow-recovery-one-way sometimes "BROKEN +recovery"
+known_bug(slow-recovery-one-way sometimes "recovery(-pair)?: [0-9]+ of"
   sh -c "test -n \"$TIDEMESH_QUIET_CORES\" && exec python3 -B promises/check.py --program \"$0\" --seed 32102 --judges recovery,recovery-pair || exit 77"
   $<TARGET_FILE:tidemesh>)
 known_bug(list-short-after-a-rush sometimes "does not list"
