@@ -12,6 +12,8 @@ When a damaged log is replaced, a block of zeros in the archive keeps its place.
 **Cost.** One more small file, and the logs are read once more. Nothing tells what a damaged record held, so the commands go on exiting 1 even if other members made up for it, or if it was only a power cut's block of zeros.
 An archive that is moved away before this version has added to it is not missed.
 
+**Later.** A lone node with no chat and a damaged log said that its folder was the wrong one. Damage is now told first. `Saving.ALoneNodeWithNoChatSaysThatItsLogIsDamaged` tests that.
+
 **Not changed.** After an upgrade, a chat with over 1,024 messages by one person exits 1 though it may be whole. Older versions kept no note of having been away, so their log does not show that it is, and "may be" is the true answer. The message now names that reason.
 
 **Found by** a tester of the operator's tools.

@@ -93,6 +93,7 @@ struct Status {
   Duration deadline{};
   size_t members = 0;
   size_t links = 0;
+  size_t out_of_touch = 0;  // members who have fallen silent with no goodbye
   std::optional<Rate> cap;
   Rate capacity;               // what the node may use of its uplink; never above the cap
   Rate upload;                 // over the last second or so

@@ -12,6 +12,7 @@ using Json = nlohmann::json;
 using Path = std::filesystem::path;
 
 tl::unexpected<Error> not_in(const Path& folder, std::string_view what) {
+  if (const Result<> whole = check_saved_history(folder, what); !whole) return tl::unexpected{whole.error()};
   return fail(
       "this is only a part of the {}: the rest is in the node's state folder, and {} does not have it", what,
       folder.string());

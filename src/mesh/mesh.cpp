@@ -152,6 +152,7 @@ Reach Mesh::reach(Peer peer) const { return parts_->directory.reach(peer); }
 size_t Mesh::cameras() const { return parts_->gate.cameras(); }
 const LinkView& Mesh::link(Peer peer) const { return is_outsider(peer) ? kNoLink : parts_->links.view(peer); }
 bool Mesh::is_stale(Peer peer) const { return parts_->directory.entry(peer).stale; }
+bool Mesh::is_suspected(Peer peer) const { return parts_->directory.entry(peer).suspected_at != kNever; }
 std::optional<Peer> Mesh::find(RunTag run) const { return parts_->gate.hide(parts_->directory.find(run)); }
 std::optional<Peer> Mesh::find(const PeerId& id) const {
   return parts_->gate.hide(parts_->directory.find(id));

@@ -107,6 +107,8 @@ class Mesh {
   Key draw_secret();
   // This node has slept for long, and has had no word of that member since.
   bool is_stale(Peer peer) const;
+  // It has fallen silent with no goodbye, and has yet to be given up.
+  bool is_suspected(Peer peer) const;
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
   // The guests who are admitted, in the order of their runs. The meeting's log tells who they are.

@@ -20,9 +20,10 @@ enum class Loss {
   no_tile,
   missed_speech,
   missed_video,
+  out_of_touch,
   out_of_meeting
 };
-// The last kind is nobody's in particular.
+// The last two kinds are nobody's in particular.
 using Losses = std::set<std::pair<PeerId, Loss>>;
 
 // One member's video stream, decoded on a thread of its own. A few bytes can take seconds to decode, so

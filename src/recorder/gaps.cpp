@@ -13,13 +13,14 @@ constexpr uint64_t kMissedWorthTelling = 15;
 }  // namespace
 
 void Gaps::note_played(const PlayFrame& frame) {
+  if (track_of(frame.stream) != Track::speech) return;
+  if (!muted_.contains(frame.source)) interrupted_.erase(frame.source);
   const auto debt = debts_.find(frame.source);
-  if (debt != debts_.end() && track_of(frame.stream) == Track::speech && --debt->second == 0)
-    debts_.erase(debt);
+  if (debt != debts_.end() && --debt->second == 0) debts_.erase(debt);
 }
 
 void Gaps::note_missed(const MissedFrames& missed) {
-  if (track_of(missed.stream) != Track::speech) return;
+  if (track_of(missed.stream) != Track::speech || interrupted_.contains(missed.source)) return;
   uint64_t& debt = debts_[missed.source];
   debt += (uint64_t{missed.last - missed.first} + 1) * kPlayedForEachMissed;
   if (debt < kMissedWorthTelling * kPlayedForEachMissed) return;
@@ -32,20 +33,26 @@ void Gaps::note_missed(const MissedFrames& missed) {
 void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras) {
   Losses losses;
   // A host counts as joined though it is alone. But those who leave are no longer listed.
-  if (status.links > 0) members_when_linked_ = status.members;
-  if (status.members < members_when_linked_) members_when_linked_ = SIZE_MAX;
-  if (status.links == 0 && (!status.joined || members_when_linked_ != SIZE_MAX))
+  has_been_linked_ |= status.links > 0;
+  if (status.links == 0 && (has_been_linked_ ? status.members > 1 : !status.joined))
     losses.emplace(PeerId{}, Loss::out_of_meeting);
+  if (status.links > 0 && status.out_of_touch > 0) losses.emplace(PeerId{}, Loss::out_of_touch);
   for (const StreamStatus& stream : status.streams) {
     if (!contains(std::array{StreamState::shed, StreamState::too_far, StreamState::unreachable},
                   stream.state))
       continue;
-    if (stream.track == Track::speech) losses.emplace(stream.source, Loss::missed_speech);
+    if (stream.track == Track::speech && !muted_.contains(stream.source))
+      losses.emplace(stream.source, Loss::missed_speech);
     if (stream.track == Track::video && contains(cameras, stream.source))
       losses.emplace(stream.source, Loss::missed_video);
   }
   std::ranges::set_intersection(losses, in_last_status_, std::inserter(found_, found_.end()));
   in_last_status_ = std::move(losses);
+}
+
+void Gaps::note_muted(std::set<PeerId> muted) {
+  muted_ = std::move(muted);
+  interrupted_.insert(muted_.begin(), muted_.end());
 }
 
 void Gaps::note_standing(bool is_in) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct Scene {
 
   std::string title;
   std::map<PeerId, std::string> names;  // of everybody
+  std::set<PeerId> muted{};             // by a chair
   std::vector<Subject> subjects;
   std::vector<PeerId> left_out;  // for want of tiles
 };

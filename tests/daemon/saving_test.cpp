@@ -168,6 +168,54 @@ TEST(Saving, ARecorderSaysThatItsNodeWasRemoved) {
   EXPECT_TRUE(eventually([&] { return recorder.err().find("out of the meeting") != std::string::npos; }));
 }
 
+// To the recorder's node, a member who is paused is one beyond a cut which it shares with another.
+class ARecorderInASharedCut : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(has_met(own, 3) && has_met(beyond, 3) && has_met(host, 3));
+    recorder.emplace(
+        fmt::format("tidemesh record {} --height 360 --state {}", folder / "a.mp4", own.state()));
+    ASSERT_TRUE(eventually([&] { return !recorder->out().empty(); })) << recorder->err();
+  }
+  bool has_warned() { return recorder->err().find("lost touch") != std::string::npos; }
+
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const RunningNode own{"tidemesh join " + host.invitation() + kLocal, folder / "own"};
+  RunningNode beyond{"tidemesh join " + host.invitation() + kLocal, folder / "beyond"};
+  std::optional<Process> recorder;
+};
+
+TEST_F(ARecorderInASharedCut, SaysThatItHasLostTouch) {
+  beyond.signal(SIGSTOP);
+  std::this_thread::sleep_for(10s);  // nobody is suspected sooner
+  EXPECT_TRUE(eventually([&] { return has_warned(); })) << recorder->err();
+  beyond.signal(SIGCONT);
+}
+
+TEST_F(ARecorderInASharedCut, DISABLED_AlsoIfItIsShort) {
+  beyond.signal(SIGSTOP);
+  std::this_thread::sleep_for(4s);
+  beyond.signal(SIGCONT);
+  std::this_thread::sleep_for(2s);
+  EXPECT_TRUE(has_warned());
+}
+
+TEST(Saving, ALoneNodeWithNoChatSaysThatItsLogIsDamaged) {
+  const ScratchFolder folder;
+  {
+    RunningNode host{kHost + kLocal, folder / "host"};
+    ASSERT_EQ(tell(host, "chair title Daily").exit_code, 0);
+    stop(host, SIGINT);
+  }
+  for (const auto& file : std::filesystem::directory_iterator{folder / "host"}) {
+    if (file.path().extension() == ".log")
+      write_file(file.path(), read_file(file.path()) + std::string(4096, '\0'));
+  }
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  expect_complaint(tell(host, "chat"), "damaged");
+}
+
 class SmallDisk : public testing::Test {
  protected:
   void SetUp() override {

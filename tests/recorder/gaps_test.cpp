@@ -50,6 +50,25 @@ TEST(Gaps, SoIsANodeThatIsCutOffButNotAHostWhoWaitsAlone) {
   EXPECT_EQ(gaps.take(), (Losses{{PeerId{}, Loss::out_of_meeting}}));
 }
 
+TEST(Gaps, NorAMemberWhomAllTheOthersHaveLeft) {
+  Gaps gaps;
+  gaps.note_status({.joined = true, .members = 3, .links = 2}, {});
+  for (int times = 0; times < 2; ++times) gaps.note_status({.joined = false, .members = 1}, {});
+  EXPECT_EQ(gaps.take(), Losses{});
+}
+
+TEST(Gaps, WhatAChairHasMutedIsNotMissedButWhatFollowsIs) {
+  Gaps gaps;
+  gaps.note_muted({kAda});
+  gaps.note_played({.source = kAda, .stream = kSpeech, .number = 99});
+  gaps.note_muted({});
+  gaps.note_missed({kAda, kSpeech, 100, 299});
+  gaps.note_played({.source = kAda, .stream = kSpeech, .number = 300});
+  EXPECT_EQ(gaps.take(), Losses{});
+  gaps.note_missed({kAda, kSpeech, 301, 325});
+  EXPECT_EQ(gaps.take(), kAdasSpeech);
+}
+
 TEST(Gaps, AHostIsCutOffIfItStillListsThoseWhomItHasLost) {
   for (const size_t listed : {1, 3}) {
     Gaps gaps;
