@@ -156,6 +156,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [wrong-company](bug-wrong-company.md): The page misjudged whether anybody else was still in the meeting.
 - [guest-out-of-connections](bug-guest-out-of-connections.md): A guest never came back after a long cut.
 - [stop-never-shown](bug-stop-never-shown.md): A device that a chair had stopped during a cut came back on, and a slow clock turned a presenter's camera off.
+- [stop-of-a-dismissed-deputy](bug-stop-of-a-dismissed-deputy.md): A stop was not told if its deputy was dismissed or new, or if it had first passed a chair by. Partly open.
 - [unmuted-while-away](bug-unmuted-while-away.md): A microphone that was muted and unmuted during a break came back on.
 - [on-air-unasked](bug-on-air-unasked.md): A tab put its camera, microphone and screen on the air unasked.
 - [hidden-namesake](bug-hidden-namesake.md): `appoint NAME` could make an unseen stranger a chair.
@@ -223,6 +224,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stale-mix](bug-stale-mix.md): After a gap, frames from mixes got the wrong number and were counted as corrupt.
 - [start-ignores-config](bug-start-ignores-config.md): A meeting that began on the start page ignored its settings, `prove-deadline` among them.
 - [recording-gap-untold](bug-recording-gap-untold.md): `record` said nothing when speech or a camera did not reach it.
+- [recorder-in-a-shared-cut](bug-recorder-in-a-shared-cut.md): `record` missed a shared cut, and warned of losses that were none. Short cuts are open.
 - [several-pps](bug-several-pps.md): An H.264 key frame was given only the last of several parameter sets.
 
 ## Blackouts

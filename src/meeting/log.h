@@ -108,6 +108,14 @@ class Log {
   bool is_missed_stop(const Entry& order) const;
   // It never comes into force by this.
   void note_missed_stop(const Entry& order);
+  // The same, but its author may not say that as far as this node knows: an appointment may be on its way.
+  bool is_early_stop(const Entry& order) const;
+  // It is neither saved nor passed on.
+  void note_early_stop(const Entry& order);
+  // The last stop, or a later one that came early and has since been shown to count.
+  const Entry* stop_to_tell(const Subject& subject) const;
+  // The last stops that are that chair's, and have been lifted.
+  std::vector<const Entry*> lifted_stops_by(const PeerId& chair) const;
   // Those that are new since the last call, or all.
   std::vector<const Entry*> take_lifted_stops(bool all);
   bool is_removed(const PeerId& id) const;
@@ -139,6 +147,7 @@ class Log {
   bool is_of_later_term(const Entry& order, const Entry& dismissal) const;
   bool is_void(const Entry& order, const Entry& appointment) const;
   const Held& insert(Entry entry);
+  bool is_new_lifted_stop(const Entry& order) const;
   void keep_stop(const Entry& order);
   std::vector<Entry> void_orders_of(const PeerId& chair, uint64_t heard_at);
   std::vector<Entry> complete_dismissal(const Entry& page);
@@ -162,7 +171,9 @@ class Log {
   // The first page of each member's latest dismissal of which all pages are here.
   std::map<PeerId, Subject> dismissed_;
   std::multimap<Subject, Held> overruled_;
-  std::map<Subject, Entry> stops_;
+  // Each author's latest, so that one which turns void hides no other's.
+  std::map<Subject, std::map<PeerId, Entry>> stops_;
+  std::vector<Entry> early_stops_;
   std::set<Subject> new_stops_;
   std::map<uint64_t, const Entry*> unsaved_;  // by version
   IsThere is_there_;

@@ -194,6 +194,10 @@ Orders dismiss(const Situation& at, const Named& person) {
   const auto first_certificate = orders.end() - std::ssize(certificates);
   names.insert(lesser, orders.begin(), first_certificate);
   names.insert(names.end(), first_certificate, orders.end());
+  // Those who were away have yet to be told of these. Each stays lifted, by an order that stands.
+  for (const Entry* stop : at.log.lifted_stops_by(person.id)) {
+    if (!is_wild(at.log.find(stop->subject())->stamp, at.today)) names.push_back(stop->fingerprint());
+  }
   if (finishes) {
     const Entry& half = *at.log.dismissal_of(person.id);
     std::erase_if(names, [&](const Fingerprint& name) { return leaves_out(at.log, half, name); });

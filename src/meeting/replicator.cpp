@@ -184,9 +184,11 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
 }
 
 void Replicator::receive_lifted(Instant now, Peer from, const Entry& stop) {
-  if (!log_.is_missed_stop(stop)) return;
+  const bool is_early = log_.is_early_stop(stop);
+  if (!is_early && !log_.is_missed_stop(stop)) return;
   contact(from).work.spend(now, kEntryCost * (mesh_.is_outsider(from) ? kOutsidersPay : 1));
-  if (stop.is_authentic(log_.key())) return log_.note_missed_stop(stop);
+  if (stop.is_authentic(log_.key()))
+    return is_early ? log_.note_early_stop(stop) : log_.note_missed_stop(stop);
   ++counters_.bad_messages;
 }
 

@@ -7,9 +7,20 @@
 namespace tidemesh::meeting {
 namespace {
 
+// They wait only for the moment that an appointment takes to come.
+constexpr size_t kMostEarlyStops = 64;
+
+bool was_unmuted_as_a_chair(const Log& log, const Entry& muting_of_all, const PeerId& id) {
+  const Entry* own = log.find({kTopic<Mute>, id});
+  const Entry* dismissal = log.dismissal_of(id);
+  return own && dismissal && !is_stop(*own) && muting_of_all.stamp < own->stamp &&
+         own->stamp < dismissal->stamp;
+}
+
 // An appointment whose date has yet to come says nothing of when it was given.
 bool passed_by(const Log& log, const Entry& muting_of_all, const PeerId& id, Date today) {
-  if (!log.is_chair(id)) return false;
+  if (!log.latest_appointment(id)) return false;
+  if (!log.is_chair(id) && !was_unmuted_as_a_chair(log, muting_of_all, id)) return false;
   const Stamp appointed = log.latest_appointment(id)->stamp;
   return appointed < muting_of_all.stamp || appointed > today + kSlackMs;
 }
@@ -23,18 +34,43 @@ bool is_stop(const Entry& order) {
 
 const Entry* Log::last_stop(const Subject& subject) const {
   const auto found = stops_.find(subject);
-  return found != stops_.end() && may_say(found->second) ? &found->second : nullptr;
+  if (found == stops_.end()) return nullptr;
+  const Entry* last = nullptr;
+  for (const auto& [author, stop] : found->second) {
+    if ((!last || stop.order() > last->order()) && may_say(stop)) last = &stop;
+  }
+  return last;
 }
 
-bool Log::is_missed_stop(const Entry& order) const {
-  if (!is_stop(order) || !may_say(order)) return false;
+const Entry* Log::stop_to_tell(const Subject& subject) const {
+  const Entry* last = last_stop(subject);
+  for (const Entry& stop : early_stops_) {
+    if (stop.subject() == subject && (!last || stop.order() > last->order()) && may_say(stop)) last = &stop;
+  }
+  return last;
+}
+
+bool Log::is_missed_stop(const Entry& order) const { return is_new_lifted_stop(order) && may_say(order); }
+
+bool Log::is_early_stop(const Entry& order) const {
+  return is_new_lifted_stop(order) && !may_say(order) &&
+         std::ranges::find(early_stops_, order.id, &Entry::id) == early_stops_.end();
+}
+
+void Log::note_early_stop(const Entry& order) {
+  if (early_stops_.size() == kMostEarlyStops) early_stops_.erase(early_stops_.begin());
+  early_stops_.push_back(order);
+}
+
+bool Log::is_new_lifted_stop(const Entry& order) const {
+  if (!is_stop(order)) return false;
   const Entry* held = find(order.subject());
   const Entry* last = last_stop(order.subject());
   return held && held->order() > order.order() && (!last || order.order() > last->order());
 }
 
 void Log::keep_stop(const Entry& order) {
-  stops_.insert_or_assign(order.subject(), order);
+  stops_[order.subject()].insert_or_assign(order.author, order);
   new_stops_.insert(order.subject());
 }
 
@@ -45,7 +81,7 @@ void Log::note_missed_stop(const Entry& order) {
 
 std::vector<const Entry*> Log::take_lifted_stops(bool all) {
   if (all) {
-    for (const auto& [subject, order] : stops_) new_stops_.insert(subject);
+    for (const auto& [subject, orders] : stops_) new_stops_.insert(subject);
   }
   std::vector<const Entry*> lifted;
   for (const Subject& subject : std::exchange(new_stops_, {})) {
@@ -56,14 +92,25 @@ std::vector<const Entry*> Log::take_lifted_stops(bool all) {
   return lifted;
 }
 
+std::vector<const Entry*> Log::lifted_stops_by(const PeerId& chair) const {
+  std::vector<const Entry*> lifted;
+  for (const auto& [subject, orders] : stops_) {
+    const Entry* stop = last_stop(subject);
+    const Entry* held = find(subject);
+    if (stop && stop->author == chair && held && held->order() > stop->order()) lifted.push_back(stop);
+  }
+  return lifted;
+}
+
 std::vector<Stop> stops_of(const Log& log, const PeerId& id, Date today) {
   std::vector<Stop> stops;
-  if (const Entry* order = log.last_stop({kTopic<Mute>, kEverybody}))
+  if (const Entry* order = log.stop_to_tell({kTopic<Mute>, kEverybody}))
     stops.push_back({order->id, !passed_by(log, *order, id, today), false});
-  if (const Entry* order = log.last_stop({kTopic<Mute>, id})) stops.push_back({order->id, true, false});
-  if (const Entry* order = log.last_stop({kTopic<CameraOrder>, id}))
+  if (const Entry* order = log.stop_to_tell({kTopic<Mute>, id})) stops.push_back({order->id, true, false});
+  if (const Entry* order = log.stop_to_tell({kTopic<CameraOrder>, id}))
     stops.push_back({order->id, false, true});
-  if (const Entry* order = log.last_stop({kTopic<Certificate>, id})) stops.push_back({order->id, true, true});
+  if (const Entry* order = log.stop_to_tell({kTopic<Certificate>, id}))
+    stops.push_back({order->id, true, true});
   return stops;
 }
 

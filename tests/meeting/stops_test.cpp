@@ -63,6 +63,87 @@ TEST_F(Stops, OrAnAdmission) {
   EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::remove), admit}), (Devices{"camera", "microphone"}));
 }
 
+TEST_F(Stops, AlsoIfTheDeputyWhoGaveItHasBeenDismissedSince) {
+  order(ada, Verb::appoint, di);
+  bo.side = cy.side = 1;
+  order(di, Verb::mute, bo);
+  order(di, on_bo(Verb::camera, Place::barred));
+  EXPECT_EQ(
+      stopped_after_a_cut({on_bo(Verb::unmute), on_bo(Verb::camera), {Verb::dismiss, di.id.to_string()}}),
+      (Devices{"camera", "microphone"}));
+  EXPECT_FALSE(bo.run->meeting.view(now).people.front().muted);
+}
+
+TEST_F(Stops, AVoidOneDoesNotHideAnEarlierOne) {
+  order(ada, Verb::appoint, di);
+  bo.side = cy.side = 1;
+  order(ada, Verb::mute, bo);
+  order(ada, Verb::unmute, bo);
+  di.side = 2;
+  order(di, Verb::mute, bo);
+  order(ada, Verb::dismiss, di);
+  di.side = 0;
+  push(ada, *ada.log().dismissal_of(di.id));
+  for (int steps = 0; steps < 100 && di.log().is_chair(di.id); ++steps) pass(step);
+  stop(ada);
+  bo.side = cy.side = 0;
+  pass(30s);
+  EXPECT_EQ(stopped(), microphone);
+}
+
+TEST_F(Stops, ADismissedDeputyCannotMakeOneUp) {
+  order(ada, Verb::appoint, di);
+  order(ada, Verb::unmute, bo);
+  order(ada, Verb::dismiss, di);
+  for (const Peer peer : di.run->mesh.linked())
+    di.run->mesh.post(peer, encode(Lifted{signed_by(di, today() - 500, Mute{bo.id, true})}));
+  pass(1s);
+  EXPECT_EQ(stopped(), Devices{});
+}
+
+// Di is appointed and stops Bo during a cut. The order that lifts that outruns the appointment.
+class StopsOfANewDeputy : public Stops {
+ protected:
+  void outrun_the_appointment_at(const Laptop& at) {
+    const Subject subject{kTopic<Mute>, bo.id};
+    bo.side = cy.side = 1;
+    order(ada, Verb::appoint, di);
+    order(di, Verb::mute, bo);
+    const Lifted lifted{*ada.log().find(subject)};
+    order(ada, Verb::unmute, bo);
+    Bytes letter = encode(Pushed{*ada.log().find(subject)});
+    Writer{letter}.bytes(encode(lifted));
+    Mesh& bearer = (&at == &bo ? cy : bo).run->mesh;
+    for (const Peer peer : bearer.linked()) bearer.post(peer, letter);
+    pass(1s);
+    EXPECT_EQ(stopped(), Devices{});
+    bo.side = cy.side = 0;
+    pass(30s);
+  }
+};
+
+TEST_F(StopsOfANewDeputy, AreToldOnceTheAppointmentHasCome) {
+  outrun_the_appointment_at(bo);
+  EXPECT_EQ(stopped(), microphone);
+}
+
+TEST_F(StopsOfANewDeputy, DISABLED_AlsoIfAnotherMemberPassesTheOrderOn) {
+  outrun_the_appointment_at(cy);
+  EXPECT_EQ(stopped(), microphone);
+}
+
+TEST_F(Stops, MutingAllStopsADismissedChairUnlessItWasUnmutedByName) {
+  for (const bool by_name : {false, true}) {
+    order(ada, Verb::appoint, bo);
+    order(ada, on_all(Verb::mute));
+    if (by_name) order(ada, Verb::unmute, bo);
+    order(ada, Verb::dismiss, bo);
+    const View view = bo.run->meeting.view(now);
+    EXPECT_EQ(view.people.front().muted, !by_name);
+    EXPECT_EQ(view.stops.at(0).microphone, !by_name);
+  }
+}
+
 TEST_F(Stops, ADeputyIsStoppedOnlyByName) {
   order(ada, Verb::appoint, bo);
   EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_all(Verb::unmute)}), Devices{});

@@ -226,6 +226,30 @@ test("a tab that is left on the air", async (t) => {
     tap.toPage = (message) => message;
   });
 
+  for (const inCut of [false, true]) await t.test(`a chair whom muting all had passed by is ${inCut ? "stopped if dismissed before" : "not stopped if dismissed after"} it is lifted`, async () => {
+    await goOnAir();
+    const chair = (...order: string[]) => tidemesh(state, "chair", ...order);
+    async function settle(title: string) {
+      await chair("title", title);
+      await eventually("it is told", async () => (await ada.title()) === title);
+    }
+    await chair("mute", "--all");
+    await settle("All muted");
+    assert.ok(await button(ada, "Mute").isVisible());
+    if (!inCut) await chair("unmute", "--all").then(() => settle("All unmuted"));
+    // As a node says of a former chair.
+    tap.toPage = (message, notice) => {
+      if (notice?.type !== "meeting") return message;
+      const told = JSON.parse(message.subarray(1).toString());
+      told.stops[0].microphone = true;
+      return told.all_muted ? null : jsonMessage(message[0]!, told);
+    };
+    if (inCut) await chair("unmute", "--all");
+    await settle("Dismissed");
+    await button(ada, inCut ? "Unmute" : "Mute").waitFor();
+    tap.toPage = (message) => message;
+  });
+
   await t.test("nor when the browser has kept it for the Back button", async () => {
     await goOnAir();
     // Whether a real visit elsewhere would keep it is the browser's choice.
