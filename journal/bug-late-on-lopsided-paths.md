@@ -34,6 +34,9 @@ At 30 ms two pairs broke promise 3, with 92 and 93%.
 | wrong, with `--prove-deadline` | 0 | 0 | 265 |
 | wrong, without it | 236 | 102 | 100 |
 
+At c352d88, 1,000 seeds from 34000001 gave 0 and 0 with right clocks, 0 and 0 with the flag, and 233 and 88 with wrong clocks and no flag.
+The seven simulated reproducers of late frames played none on 20 fresh seeds each.
+
 Of plain `chaos --lopsided`, 163 seeds with right wall clocks and 190 with wrong ones and the flag had no late frame and no negative margin.
 
 **With no witness,** a route of under a tenth of the deadline takes the whole proof, and so does a source with no peer within 180 ms there and back. Such a source is not seen at 150 ms,

@@ -193,6 +193,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [endless-announcements](bug-endless-announcements.md): One member that kept announcing itself took 1.7% of everybody's uplink.
 - [shared-allowance](bug-shared-allowance.md): One member's endless announcements held up another's.
 - [guest-behind-chat](bug-guest-behind-chat.md): A guest saw no recording sign while a long chat came, and took a part of it for the whole.
+- [appointment-stops-microphone](bug-appointment-stops-microphone.md): Appointing a deputy again can turn its microphone off (open).
 
 ## Late or wrong frames
 

@@ -144,6 +144,13 @@ TEST_F(Stops, MutingAllStopsADismissedChairUnlessItWasUnmutedByName) {
   }
 }
 
+TEST_F(Stops, DISABLED_NorOneWhoWasUnmutedByNameAndIsAppointedAgain) {
+  order(ada, Verb::appoint, bo);
+  order(ada, on_all(Verb::mute));
+  for (const Verb verb : {Verb::unmute, Verb::dismiss, Verb::appoint}) order(ada, verb, bo);
+  EXPECT_FALSE(bo.run->meeting.view(now).stops.at(0).microphone);
+}
+
 TEST_F(Stops, ADeputyIsStoppedOnlyByName) {
   order(ada, Verb::appoint, bo);
   EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_all(Verb::unmute)}), Devices{});
