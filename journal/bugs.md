@@ -302,3 +302,4 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [starved-run](bug-starved-run.md): A real run whose nodes starved for a core counted as valid.
 - [absent-figure-passes](bug-absent-figure-passes.md): A limit on `switch_s` was met by a run in which nobody switched.
 - [lenient-judge](bug-lenient-judge.md): The judge excused transfers, changes of size and guests more than was agreed.
+- [picture-test-race](bug-picture-test-race.md): The test of a held picture could begin before there was a picture.

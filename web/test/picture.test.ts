@@ -65,6 +65,8 @@ test("pictures", async (t) => {
   await t.test(
     "are held after a lost reference, with a note, until the key frame that the page asks for",
     async () => {
+      // Since its reload a busy page may have shown nothing yet, and no key frame will get through.
+      await sees(ben, ADA);
       const asked = toBen.requestsOfType(REQUEST_KEY_FRAME).length;
       let lost = false;
       const loseOne = (frame: Frame, message: Buffer) => {

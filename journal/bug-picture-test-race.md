@@ -1,0 +1,13 @@
+# The test of a held picture could begin before there was a picture
+
+**How it showed.** Once, on an overloaded machine, `page.picture` waited two minutes for the note "Picture held: a frame was lost".
+
+**Cause.** By reading: the case before it reloads the page. If no frame has been in time since, the tile still says "Connecting…", and this case then withholds every key frame.
+
+**Fix.** The case first waits until the picture moves. Its limits and assertions are unchanged.
+
+**Test.** `page.picture`. The failure was not reproduced, so the cause is not proved.
+
+**Cost.** None.
+
+**Found by** a run of the tests beside other work.
