@@ -1,13 +1,13 @@
-# The promises, checked at 3cbffca
+# The promises, checked at c352d88
 
 Every node was its own process, and what the clients sent and got was held against [the list](../promises/LIST.md). No part was run again to make it pass. Later commits were not checked here.
 
-The **first check** is `promises/all 15151 15152 15153`, with the list, probes, seeded runs and outside cases as they were first written, for b8965d0. The audit is that of 3cbffca. Its last line was:
+The **first check** is `promises/all 32101 32102 32103`, with the list, probes, seeded runs and outside cases as they were first written, for b8965d0. The audit is that of c352d88. Its last line was:
 
-    67 held, 18 with no evidence, 6 broken: P5 P8 P11 P17 P20 P33
+    68 held, 16 with no evidence, 7 broken: P5 P6 P8 P16 P17 P20 P30
 
-The **added checks** are the 25 newer probes of `promises/probes.py`, and `promises/check.py --seed 15154 --power-cuts`. They also broke P3.
-No run lost confirmed data, or played a frame that was wrong or out of order. Only `lopsided-blind` allowed late frames.
+The **added checks** are the 25 newer probes of `promises/probes.py`, and `promises/check.py --seed 32104 --power-cuts`. They also broke P3, P13 and P39.
+No run lost confirmed data, or played a frame that was wrong or out of order. Only `lopsided-blind` allowed late frames. One `tidemesh attendance` gave a part as the whole.
 
 ## The parts
 
@@ -15,46 +15,55 @@ No run lost confirmed data, or played a frame that was wrong or out of order. On
 | --- | --- | --- |
 | self-test | held: 44 judges, none judged wrongly | it has none |
 | the first 22 probes | all held | they have none |
-| seed 15151 | `mass-join` broke. 99.895% of covered frames were on time. | yes |
-| seed 15152 | `mass-join`, `steady`, `swing` and `full-rate` broke. 99.901% were on time. | yes |
-| seed 15153 | `mass-join` broke. 99.820% were on time. | yes |
-| the audit | 26 held, and its 11 judges of timing gave no evidence. | no: its own lag was 22 ms, and 10 are allowed |
-| the chaired audit | 15 held, and its 2 judges of timing gave no evidence. | no: 16 ms |
-| outside | 11 of 14 held. `control` and `cold` broke. `upload-first` kept its bounds, but gave no evidence. | yes, but for `upload-first`: 13 ms |
+| seed 32101 | `mass-join`, `recovery`, `recovery-pair` and `join` broke. 99.869% of covered frames were on time. | yes |
+| seed 32102 | `mass-join`, `recovery` and `recovery-pair` broke. 99.829% were on time. | yes |
+| seed 32103 | `mass-join`, `recovery`, `recovery-pair` and `join` broke. 99.844% were on time. | yes |
+| the audit | 33 held. `on-time`, `recovery`, `full-rate` and `mixes` broke. 99.799% were on time. | yes, just: its own lag was the 10 ms that are allowed |
+| the chaired audit | 15 held, and its 2 judges of timing gave no evidence. | no: 19 ms |
+| outside | 11 of 14 held. `faults`, `cold` and `thin-bursty` broke. | yes, though in those three 10 to 21% of the processors' time was stolen |
 | the 25 newer probes | 24 held. `lopsided-blind` broke. | they do not measure their own lag |
-| seed 15154, with power cuts | Every judge of data and answers that had evidence held. `order-kept`, `old-disk-accepts` and `leave` had none. | no: 13 ms |
+| seed 32104, with power cuts | `old-disk-answers` and `members` broke. The other judges of data and answers held, but `order-kept` and `leave` had no evidence. | no: 21 ms |
 
-The first check had eight cores set aside for it, on a machine that was otherwise full. The added checks shared theirs with other work.
+The first check had eight cores set aside for it, on a machine that was otherwise busy. The added checks shared theirs with other work.
 
 ## The breaches
 
-The known issues are those of [the README](../README.md#known-issues).
+The known issues are those of [the README](../README.md#known-issues) as it was at c352d88.
 
-- **P5 and P17, timing.** When 29 join at once through a thin host, some viewers miss frames after the 3 s that are allowed: 23 of 348 pairs, 17 of 351 and 80 of 338.
-  The worst picture missed 26 of 392 frames, and the worst thumbnail 7 of 57. Most of those pairs missed nothing after 5 s, and most were not at phones.
-  `known.outages/thin-host` covers it. Its line named only far phones, and was widened after this run.
-- **P8 and P20, timing.** In seed 15152 a camera was cut to 162 kbit/s in that rush, with 3.3 times the upload that was needed. It crept to 206, rested, and went back to 400 at 12.9 s.
-  The record does not show what cut it. No known issue covered it. The line of `known.outages/thin-host` now tells of it, but no test was written for it here.
-- **P8 and P11, timing.** In seed 15152, with three relays capped at 600 kbit/s, a camera rested at 356 kbit/s and stepped to 400 after 14 s, not within 10. It was one step, which the judge of swings counts too.
-  `known.limits/thin-relays` covers the low rate, and `known.limits/restless` the late move.
-- **P5 and P33, timing.** In the outside case `control`, which has no faults, 20 of 290 pairs played under 98%, and the worst 97.6%. In all, 99.67% were on time, against 99.9%. The loss came in the last 3 s.
-  No known issue covered it; it is now `known.faultless-dip`. Its cause was not found. The two worst pairs were of one camera, and each missed about 25 frames.
-  A stall of the machine may have set it off: the harness's delay line was up to 20 ms late, with a p99.9 of 11.6 ms, and a client up to 40 ms.
-  That is not proved. The case goes by its clients' p99.9, which was 5.9 ms, so it counts.
-- **`cold`, timing, in no row.** It played 96.08% of its first 30 s, against 98%: 42% in the first 2 s, and 100% from 4 s on. `known.limits/cold-start` covers it.
-- **P3, a wrong answer.** On lopsided paths with wrong wall clocks, 379 of 443 and 388 of 388 frames might be played late, by up to 33 and 68 ms.
+- **P13, a wrong answer.** In seed 32104 a node that had restarted from an old folder gave the attendance with exit 0, and without the visit of the host, who had been there for 33 s. **No known issue covers it.**
+  The old folder was not the cause: nobody but the host had that visit until about 43 s. In seed 32101 it took 54 s, but nobody was asked in that time. In the other two it took under 4 s. It did arrive each time; had the host lost its disk first, it would have been lost.
+  A traced run, in which it took 28 s, showed why. The host writes its visit while alone, so only a comparison can spread it. The crowd's visits fill its outbox's lane for history, which on a thin line drains at under 1 kB/s, and most steps of a comparison are dropped.
+  The others keep asking, since the host claims more, and its answers go ahead of that lane. It is what is left of [a visit that never spread](bug-visit-never-spreads.md).
+- **P39, a wrong answer by its judge.** In seed 32104, after 29 had joined at once, one node lacked three members until 10.6 s, which is 0.1 s more than is allowed. All others had everybody by 4.3 s. **No known issue covers it.**
+  Its cause was not found. The cores were overloaded, but that node answered its client throughout. The record does not show whether it called its list partial.
+- **P3, a wrong answer.** On lopsided paths with wrong wall clocks, 367 of 440 and 362 of 362 frames might be played late, by up to 33 and 68 ms.
   `promises/probes.py lopsided-blind` shows it, and `known.lopsided-and-wrong-clocks` covers it.
+- **P5 and P17, timing.** When 29 join at once through a thin host, some viewers miss frames after the 3 s that are allowed: 50 of 341 pairs, 49 of 347 and 21 of 345.
+  The worst picture missed 26 of 391 frames. Of those 120 pairs, 17 still missed a frame after 5.5 s. In the audit, 2 of 363 pairs played 95.8 and 97.5%, both at the host, whose misses were nearly all in the first 5 s.
+  `known.outages/thin-host` covers it.
+- **P6 and P16, timing.** In seed 32101, when 12 started at once with empty folders, one of them, a phone, missed 8 frames of a camera up to 4 s after its start. The line of `known.outages/thin-host` covers it.
+- **P6 and P16, timing.** In seed 32103, after everybody had restarted, `recovery` failed 35 of 868 checks, `recovery-pair` 36 of 3,579 and `join` 72 of 843. The worst pair missed 16 of 55 frames.
+  `known.limits/blackout` covers it, though the last misses came 5.9 s after the restart, and its line says 5.
+- **P6, timing.** In seed 32102, 2 to 3.3 s after the two busiest relays were cut one way, two viewers missed 8 and 7 of a camera's 60 frames, and `recovery` failed 5 of 1,133 checks. **No known issue covers it.**
+  It was seen at b8965d0 too. Its cause was not traced.
+- **P6 and P30, timing.** In the audit a phone played 464 of 480 frames, 5 s after a slow relay had turned quick again. Ten seconds later nobody was seen to send it mixes; twelve after that it had three guardians. **No known issue covers either.**
+  It missed next to nothing while unguarded. The audit counts only mixes of 14 frames or more, so it may have overlooked some.
+- **P20, timing.** In the audit, with two relays capped at 600 kbit/s, seven cameras had mean targets of 349 to 352 kbit/s, not 400. `known.limits/thin-relays` covers it.
+- **P5, timing.** In the outside case `faults`, one camera fell to 192 kbit/s when three cut-off relays came back, and was at 400 again within 8 s. Its mean was 386, against 390. No pair played under 99.8%.
+  **No known issue is shown to cover it.** It may be `known.rush-of-repairs`, but the record does not show what cut it.
+- **P8, timing.** In the outside case `thin-bursty`, with no change at all, one of ten cameras was 21% from its mean after the first 10 s, where 5% are allowed.
+  `known.thin-bursty` covers it. But its line says that this has not been seen since rates were made to rest, which is no longer true.
+- **`cold`, timing, in no row.** It played 96.32% of its first 30 s, against 98%: 43% in the first 2 s, and 100% from then on. `known.limits/cold-start` covers it.
 
 These failed where timing did not count, so they are in no row:
 
-- In the audit, 2 of 363 pairs played 97.2 and 97.7%. With two relays capped, three cameras had mean targets of 376 to 379 kbit/s, as in `known.limits/thin-relays`.
-- In seed 15154, `on-time` failed 154 of 364, `phones` 33 of 52, `recovery` 314 of 1,022, `recovery-pair` 370 of 4,380, `join` 249 of 773 and `mass-join` 86 of 348.
-  Its cores were overloaded. The worst of `recovery` and `join` came just after everybody restarted, as in `known.limits/blackout`.
+- In seed 32104, `on-time` failed 307 of 360, `phones` 50 of 56, `recovery` 421 of 943, `recovery-pair` 361 of 3,943, `join` 119 of 731, `mass-join` 309 of 343, `steady` 6 of 38, `swing` 2 of 8 and `full-rate` 18 of 30. Its cores were overloaded.
 
 ## Earlier runs
 
 | commit | seeds | what ran | outcome |
 | --- | --- | --- | --- |
+| 3cbffca | 15151 to 15153 | the first check | `67 held, 18 with no evidence, 6 broken: P5 P8 P11 P17 P20 P33`. The added checks, with seed 15154, also broke P3. It found [a dip with no fault](bug-faultless-dip.md). |
 | 9466a86 | 7321 to 7323 | the first check | `69 held, 16 with no evidence, 6 broken: P5 P8 P17 P20 P36 P68`. The added checks, with seed 8642, also broke P3, P6, P10, P16, P30 and P31. It found [numbers used up](bug-numbers-used-up.md), [Ctrl-C's exit 1](bug-ctrl-c-exits-one.md) and [flashing cameras](bug-flashing-cameras.md). |
 | f7cdc83 | 8431 to 8433 | probes, seeded runs and audit only | `65 held, 20 with no evidence, 6 broken: P5 P6 P8 P11 P17 P20` |
 | 00bffc7 | 9541 to 9543 | the same parts | `66 held, 20 with no evidence, 5 broken: P5 P6 P17 P20 P76`. P76 was an error in setting the check up. |
@@ -68,41 +77,41 @@ These failed where timing did not count, so they are in no row:
 | P2 | Each source's frames are played in send order, and none twice, across restarts too. | held | held |
 | P3 | No frame is played after its 150 ms deadline. Ever. | held | BROKEN: `lopsided-blind` |
 | P4 | A frame that is dropped is counted as missed. | held | held |
-| P5 | A receiver whose surviving paths have the capacity plays 98% of a source's frames on time. | BROKEN: `mass-join`, `control` | no evidence |
-| P6 | Within 2 s of a relay failing, that receiver is back to 98% of that source. | held | no evidence |
+| P5 | A receiver whose surviving paths have the capacity plays 98% of a source's frames on time. | BROKEN: `mass-join`, `on-time`, `faults` | no evidence |
+| P6 | Within 2 s of a relay failing, that receiver is back to 98% of that source. | BROKEN: `recovery-pair`, `recovery` | no evidence |
 | P7 | Within 10 s of a change, no peer's upload exceeds its cap. | held | no evidence |
-| P8 | Within 10 s of a change, source rates stop drifting. | BROKEN: `steady` | no evidence |
+| P8 | Within 10 s of a change, source rates stop drifting. | BROKEN: `drift` | no evidence |
 | P9 | Goodput does not collapse when many sources cross shared relays. | held | no evidence |
 | P10 | With 2% loss and slow peers, the tail of delay stays within the deadline. | held | no evidence |
-| P11 | Against congested relays, rates settle and do not swing. | BROKEN: `swing` | no evidence |
+| P11 | Against congested relays, rates settle and do not swing. | held | no evidence |
 | P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | held | held |
-| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. | held | held |
+| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. | held | BROKEN: `old-disk-answers` |
 | P14 | Data that was confirmed as saved is never lost. | held | held |
 | P15 | All this holds for 600 people in 12 regions with 40 cameras at 400 kbit/s, and for 1,000 in short runs. | no evidence | no evidence |
-| P16 | A node that starts or restarts, from any folder, plays and is played from 3 s on. | held | no evidence |
+| P16 | A node that starts or restarts, from any folder, plays and is played from 3 s on. | BROKEN: `join` | no evidence |
 | P17 | So too when many join at once, through a host with little upload. | BROKEN: `mass-join` | no evidence |
 | P18 | No second exceeds the cap, from 1 s after the node is told. Every byte counts. | held | no evidence |
 | P19 | A line that shrinks untold is respected within 10 s. | held | no evidence |
 | P20 | With enough upload in the meeting, a camera's target is its ceiling. | BROKEN: `full-rate` | no evidence |
 | P21 | A camera is stopped (target 0) only while there is no room for it, or no place. | held | no evidence |
 | P22 | A target is 0, or between the camera's floor and its ceiling. | held | held |
-| P23 | When upload runs short, all cameras are cut within about a second, and equally. | no evidence | no evidence |
+| P23 | When upload runs short, all cameras are cut within about a second, and equally. | held | no evidence |
 | P24 | A change of tile size never stops the picture. | held | no evidence |
 | P25 | With no flags a node measures its line, and keeps within it. | held | no evidence |
 | P26 | Other traffic on a member's line harms nobody else, and that member's camera goes on. | held | no evidence |
 | P27 | People in one office share one copy of each stream, with no setup. | held | no evidence |
 | P28 | Stalling lines, a longer path or a small MTU cut no rates. | held | no evidence |
-| P29 | A node that is short of processor time offers less, and others relay in its place. | no evidence | no evidence |
-| P30 | A viewer with no time to ask again is protected, also when its guardians fail. | held | no evidence |
+| P29 | A node that is short of processor time offers less, and others relay in its place. | held | no evidence |
+| P30 | A viewer with no time to ask again is protected, also when its guardians fail. | BROKEN: `mixes` | no evidence |
 | P31 | A short downlink is thinned, then given thumbnails, then shed. Speech goes on. | no evidence | held |
 | P32 | About 1.2 Mbit/s of uplink carries a camera at 400 kbit/s. | no evidence | held |
-| P33 | Members behind home routers need only that UDP gets out. | BROKEN: `control` | held |
+| P33 | Members behind home routers need only that UDP gets out. | held | held |
 | P34 | A node does not crash, and its memory is bounded. | held | held |
 | P35 | A node that runs keeps answering. | held | held |
 | P36 | `leave` and Ctrl-C stop the node, with exit 0. | held | no evidence |
 | P37 | The meeting goes on without its host, and any member can invite. | held | no evidence |
 | P38 | A node keeps its identity as long as it keeps its folder. | held | held |
-| P39 | The list of people has all who are there. The dead go, and the sides of a partition meet again. | held | held |
+| P39 | The list of people has all who are there. The dead go, and the sides of a partition meet again. | held | BROKEN: `members` |
 | P40 | A meeting lasts after everybody has stopped, with its link, chairs, orders, chat and attendance. | held | no evidence |
 | P41 | A link with DNS names outlasts addresses. | no evidence | held |
 | P42 | A damaged file or a full disk does not stop the call, and the node says so. | held | held |
