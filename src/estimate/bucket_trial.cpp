@@ -44,8 +44,9 @@ void BucketTrial::update(Instant now, const ByteLog& received, Rate line) {
   // What was asked for last has arrived meanwhile, and is no part of the load.
   const double push = saved_ < -line.bytes_in(kBeyondDoubt) ? kBoldPush : kPush;
   const double wanted = unused + std::exchange(asked_, 0) + line.bytes_in(now - since) * push;
-  owed_ = std::clamp(owed_ + wanted, -line.bytes_in(kRest),
-                     line.bytes_in(now - since) * (1 + push) + kDatagramBytes);
+  // Not std::clamp, as the upper bound can lie under the lower.
+  owed_ = std::min(std::max(owed_ + wanted, -line.bytes_in(kRest)),
+                   line.bytes_in(now - since) * (1 + push) + kDatagramBytes);
 }
 
 size_t BucketTrial::poll_padding() {
