@@ -33,7 +33,7 @@ known_breach(limits/blackout "3, (slow recovery|starved pair): at 1[45]\\." --th
 # At full size, and so only where there are the cores for it.
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
 if(cores GREATER_EQUAL 16)
-  set(full_size $<TARGET_FILE:tidemesh-lab> sim --threads 12)
+  set(full_size $<TARGET_FILE:tidemesh-lab> sim --threads 6)
   # A few pairs may play under 98%, but none under 90%. The relays that are slowed may play down to 70%: see
   # journal/bug-slowed-relay-freezes.md.
   known_bug(slow-tail sometimes
@@ -41,7 +41,7 @@ if(cores GREATER_EQUAL 16)
     ${full_size} scenarios/slow-tail.toml)
   known_bug(daily-call-waste sometimes "MISSED useless_share[^\n]*\nEvery promise held"
     ${full_size} scenarios/daily-call.toml --seed 9103)
-  set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 12)
+  set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 6)
 endif()
 
 known_breach(limits/new-on-a-trickle "4, over cap" --threads 1)

@@ -17,6 +17,6 @@ known_cpp_bug(speech-with-no-room sim Shortage SpeechGoesOnWhenThereIsNoRoomForT
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
 if(cores GREATER_EQUAL 16)
   known_bug(rate-swing-onset sometimes "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.).*slow recovery[^\n]* (mobile|slow)-"
-    $<TARGET_FILE:tidemesh-lab> sim scenarios/rate-swing-onset.toml --threads 12)
-  set_tests_properties(known.rate-swing-onset PROPERTIES PROCESSORS 12)
+    $<TARGET_FILE:tidemesh-lab> sim scenarios/rate-swing-onset.toml --threads 6)
+  set_tests_properties(known.rate-swing-onset PROPERTIES PROCESSORS 6)
 endif()
