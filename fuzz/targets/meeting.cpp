@@ -17,7 +17,7 @@ const Seed kAttacker{2};
 constexpr Date kToday = 1'800'000'000'000;
 constexpr Duration kStep = 5ms;
 
-enum Step : uint8_t { letter, signed_entry, saved_log, saved_record, kSteps };
+enum Step : uint8_t { letter, signed_entry, saved_log, saved_record, fetched_entry, lifted_entry, kSteps };
 
 // In an input, this stands for the term of the attacker's appointment.
 constexpr Stamp kPresentTerm = 1;
@@ -70,6 +70,13 @@ std::optional<Entry> sign(ByteView words, const Log& log) {
                      entry.term == kPresentTerm ? present_term(log) : entry.term);
 }
 
+void write_signed(Writer& out, Step step, Stamp stamp, const Body& body, Stamp term = 0) {
+  const Bytes whole = bytes_of({.stamp = stamp, .body = body, .term = term});
+  out.u8(step);
+  write_piece(out,
+              ByteView{whole}.subspan(sizeof(PeerId), whole.size() - sizeof(PeerId) - sizeof(Signature)));
+}
+
 // With a good checksum, which blind changes to a file never have.
 void append_body(Bytes& file, const Key& meeting, ByteView body) {
   Writer out{file};
@@ -112,9 +119,16 @@ void run(ByteView input) {
     const uint8_t what = in.u8() % kSteps;
     const ByteView piece = read_piece(in);
     if (what == letter) attacker.mesh.post(target, {piece.begin(), piece.end()});
-    if (const auto entry = what == signed_entry ? sign(piece, log) : std::nullopt)
-      attacker.mesh.post(target, encode(Message{Pushed{*entry}}));
-    if (Log scratch{secret}; what == saved_log) load_records(piece, scratch);
+    const bool signs = what == signed_entry || what == fetched_entry || what == lifted_entry;
+    if (const auto entry = signs ? sign(piece, log) : std::nullopt) {
+      attacker.mesh.post(target, encode(what == signed_entry    ? Message{Pushed{*entry}}
+                                        : what == fetched_entry ? Message{Fetched{*entry}}
+                                                                : Message{Lifted{*entry}}));
+    }
+    if (Log scratch{secret}; what == saved_log) {
+      load_records(piece, scratch);
+      TM_CHECK(damaged_bytes(piece, log.key()) > 0 || !has_lost_records(piece, log.key()));
+    }
     if (what == saved_record) append_body(odd_records, log.key(), piece);
   }
   TM_CHECK(chairs || log.hash(Section::orders) == orders);
@@ -127,6 +141,7 @@ void run(ByteView input) {
   Log loaded{secret};
   Bytes file = honest.meeting.take_unsaved().records;
   load_records(file, loaded);
+  TM_CHECK(!has_lost_records(file, log.key()));
   for (const Section section : {Section::orders, Section::signals, Section::chat, Section::visits})
     TM_CHECK(loaded.hash(section) == log.hash(section));
   if (odd_records.empty()) return;
@@ -161,14 +176,24 @@ std::vector<Bytes> seeds() {
                                                 Chat{kToday, "name", "text"},
                                                 Visit{{}, "name", kToday},
                                                 Departure{victim, {}, kToday},
+                                                Hosting{},
                                                 Acquaintance{roll.listed},
                                                 Tally{},
                                                 Dating{},
                                                 LostRemoval{victim}}) {
-        const Bytes whole = bytes_of({.author = victim, .stamp = stamp, .body = body, .term = term});
-        out.u8(signed_entry);
-        write_piece(
-            out, ByteView{whole}.subspan(sizeof(PeerId), whole.size() - sizeof(PeerId) - sizeof(Signature)));
+        write_signed(out, signed_entry, stamp, body, term);
+      }
+    }
+    // Orders, and then the stops that they took the place of.
+    Writer out{inputs.emplace_back(Bytes{chairs})};
+    for (const PeerId& who : {victim, Identity{kAttacker}.id(), Identity{Seed{4}}.id(), kEverybody}) {
+      for (const auto& [stop, lifting] : std::vector<std::pair<Body, Body>>{
+               {Mute{who, true}, Mute{who, false}},
+               {CameraOrder{who, Place::barred}, CameraOrder{who}},
+               {Removal{who, "name"}, Certificate{who, "name", kToday + kDay}}}) {
+        write_signed(out, fetched_entry, kToday + 5001, lifting);
+        write_signed(out, lifted_entry, kToday + 5000, stop);
+        write_signed(out, lifted_entry, kToday + 5000, stop, kToday + 4000);  // of a term that is not known
       }
     }
   }
@@ -185,6 +210,10 @@ std::vector<Bytes> seeds() {
            Entry::sign(Identity{Seed{1}}, key, locked_at, Door{DoorMode::locked, RollPage{}}), WasSent{1},
            Mark::keeps_sightings, Mark::chat_rush_ended, Mark::doubts_follow, OpenRoll{locked_at, kToday},
            OpenLink{{locked_at, kToday}, victim}, HeardOut{kToday, victim},
+           LeftOff{locked_at, kToday, Identity{kAttacker}.id(), kToday},
+           LeftOff{0, kToday, Identity{kAttacker}.id(), kToday, victim},
+           Entry::sign(Identity{Seed{1}}, key, locked_at, Mute{victim, false}), Mark::stop_follows,
+           Entry::sign(Identity{Seed{1}}, key, locked_at - 1, Mute{victim, true}),
            SavedDoubt{{Identity{kAttacker}.id(), RunTag{1}, 1, true}, false, locked_at}}) {
     Bytes file;
     append_record(file, key, record);
