@@ -412,7 +412,12 @@ bool Meeting::has_lost_run(const Pass& pass) const {
   return holder == guests_.holders.end() ? mesh_.is_nodes_run(pass.run) : holder->second != pass.who;
 }
 
-Stamp Meeting::next_stamp(Instant now) { return log_.next_stamp(Section::signals, moment(now).today); }
+// A guest's next pass must beat its last, whatever stamp the host of that one told it to give.
+Stamp Meeting::next_stamp(Instant now) {
+  const Date today = moment(now).today;
+  for (const auto& [id, hosting] : guests_.latest) log_.follow_clock(hosting.pass.since + 1, today);
+  return log_.next_stamp(Section::signals, today);
+}
 
 void Meeting::review_cameras() {
   cameras_stale_ = false;

@@ -115,6 +115,28 @@ TEST_F(Guests, AHandThatWasLoweredStaysDownWhenItIsRestatedAfterAFastClock) {
   EXPECT_TRUE(raise(guest.host->meeting().next_stamp(now)));
 }
 
+// A page stamps its pass as its host tells it to, and forgets that stamp when it is reloaded.
+TEST_F(Guests, AreNotKeptFromOtherHostsByOneThatToldThemALateStamp) {
+  Guest& guest = guests.emplace_back(kSecret, 0);
+  guest.pass.since = meeting::kLatestDate;
+  arrive(guest, 1);
+  run_for(1s);
+  guest.pass.since = nodes[2]->meeting().next_stamp(now) - 1;
+  arrive(guest, 2);
+  run_for(2s);
+  EXPECT_EQ(nodes[2]->guests().count(), 1u);
+  count();
+  EXPECT_EQ(guest.frames[Track::video], 25u);
+}
+
+TEST_F(Guests, PassesThatNoPageWouldSignMoveNobodysStamps) {
+  Guest& guest = guests.emplace_back(kSecret, 0);
+  guest.pass.since = 2 * meeting::kLatestDate - 2;
+  arrive(guest, 1);
+  run_for(1s);
+  EXPECT_LT(nodes[2]->meeting().next_stamp(now), meeting::kLatestDate);
+}
+
 TEST_F(Guests, CannotIgnoreAChair) {
   Guest& guest = add(1, true);
   run_for(2s);

@@ -138,6 +138,31 @@ test("a guest raises its hand again at a new host, unless it has seen a chair lo
   assert.equal(await signalsAtNewHost(), 1);
 });
 
+test("no host can make a guest sign a stamp that other nodes would refuse, or could not follow", async (t) => {
+  const now = 1_800_000_000_000;
+  t.mock.method(Date, "now", () => now);
+  const secret = createHash("sha256").digest();
+  const identity = await Identity.of(secret);
+  const endOf9999 = Date.UTC(9999, 11, 31, 23, 59, 59);
+  async function stampOfPass(stamp: number) {
+    const author = new Author(
+      identity,
+      { text: "", secret, deadlineMs: DEADLINE_MS, doors: [], ticket: null },
+      "Ben",
+    );
+    const sent: Uint8Array[] = [];
+    const greeting = { host: identity.id, hostRun: 1, run: 2 };
+    const send = (message: Uint8Array) => sent.push(message);
+    author.arrive({ greeting, fingerprint: secret, stamp, send } as unknown as Line);
+    await author["queue"];
+    const from = new Reader(sent[0]!.subarray(1));
+    from.bytes(32 + 4 + 4); // its key and the two runs
+    return from.varint();
+  }
+  for (const honest of [now, endOf9999 + now]) assert.equal(await stampOfPass(honest), honest);
+  assert.equal(await stampOfPass(2 ** 52), endOf9999 + now);
+});
+
 test("a guest who is admitted again begins a new visit, unless it was out for only a moment", async (t) => {
   let now = 1_000_000;
   t.mock.method(Date, "now", () => now);

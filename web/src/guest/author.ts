@@ -12,6 +12,8 @@ const MAX_NAME_BYTES = 64;
 const LONGEST_ABSENCE_MS = 60_000;
 /** The pages of a roll do not all come at once. */
 const SHUT_OUT_AFTER_MS = 5000;
+/** Nodes take no stamp beyond this plus today's date: see meeting/log.cpp. */
+const LATEST_DATE = 253_402_300_799_000;
 const [SIGNAL, TICKET, CHAT, VISIT] = [12, 13, 14, 15];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
@@ -141,7 +143,8 @@ export class Author {
 
   /** By the meeting's clock, since a phone's may be wrong. */
   private nextStamp(): number {
-    return (this.stamp = Math.max(this.stamp + 1, this.line?.stamp ?? 0));
+    const told = Math.min(this.line?.stamp ?? 0, LATEST_DATE + Date.now());
+    return (this.stamp = Math.max(this.stamp + 1, told));
   }
 
   private submit(stamp: number, ...body: Uint8Array[]): void {
