@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "mesh/greeter.h"
 #include "mesh/network.h"
 #include "wire/greeting.h"
 #include "wire/noise.h"
@@ -70,6 +71,30 @@ TEST_F(Stranger, GetsATrickleForAFloodOfReplays) {
   });
   EXPECT_LT(bytes_to_lair, 2000u);
   expect_undisturbed();
+}
+
+// Only a hello that the greeter passes is given to a handshake.
+TEST(ACookie, LetsAHelloInOnceFromOneAddressForThreeSeconds) {
+  const Seed secret{1};
+  const Address home = Address::v4(1, 1), lair = Address::v4(2, 1);
+  const Instant now{1000s};
+  Counters counters;
+  Greeter greeter{secret, RunTag{1}, Key{2}, counters};
+  greeter.answer(now, Knock{RunTag{7}, kAnyRun}, home, false);
+  Datagram out;
+  ASSERT_TRUE(greeter.poll_transmit(now, out));
+  const Cookie cookie = std::get<Answer>(GreetingSeal{secret}.open(out.view()).value().greeting).cookie;
+  const auto is_let_in = [&](const Cookie& shown, uint8_t number, const Address& from, Duration after) {
+    GreetingSeal{secret}.seal(Hello{RunTag{7}, Slot{}, shown, Bytes(200, number)}, 0, out);
+    return greeter.open(now + after, from, out.view()).has_value();
+  };
+  Cookie guess = cookie;
+  guess.back() ^= 1;
+  EXPECT_FALSE(is_let_in(guess, 1, home, 0s));
+  EXPECT_FALSE(is_let_in(cookie, 1, lair, 0s));
+  EXPECT_TRUE(is_let_in(cookie, 1, home, 2900ms));
+  EXPECT_FALSE(is_let_in(cookie, 1, home, 2900ms));
+  EXPECT_FALSE(is_let_in(cookie, 2, home, 3s));
 }
 
 Bytes knock_number(const Network& network, uint32_t number) {

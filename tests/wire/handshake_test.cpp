@@ -29,6 +29,22 @@ TEST_F(Handshake, GivesBothEndsMatchingKeysAndEachOthersIdentity) {
   EXPECT_FALSE(is_exchange_key_of(ann.id(), initiator.remote_static()));
 }
 
+// The thief has the secret and both identities, and lacks only the two keys that were thrown away.
+TEST_F(Handshake, GivesKeysThatNoLaterThiefCanMakeAgain) {
+  responder.read_hello(hello);
+  const Bytes welcome = *responder.write_welcome(Key{0, 4}, kWords);
+
+  Noise as_ann{Key{9}, kPrologue, ann.exchange_keys()};
+  as_ann.write_hello(Key{0, 5}, kWords);
+  EXPECT_FALSE(as_ann.read_welcome(welcome));
+
+  Noise as_bob{Key{9}, kPrologue, bob.exchange_keys()};
+  ASSERT_TRUE(as_bob.read_hello(hello));
+  ASSERT_TRUE(as_bob.write_welcome(Key{0, 5}, kWords));
+  EXPECT_NE(as_bob.keys().sending, responder.keys().sending);
+  EXPECT_NE(as_bob.keys().receiving, responder.keys().receiving);
+}
+
 TEST_F(Handshake, FailsWithoutTheMeetingsSecret) {
   EXPECT_FALSE(Noise(Key{8}, kPrologue, bob.exchange_keys()).read_hello(hello));
 }
