@@ -5,12 +5,14 @@ After a reload its passes were older than that one, so each honest host soon sai
 
 **Cause.** The page followed a stamp without a bound. And nodes followed the stamps of entries, but not those of the passes inside them.
 
-**Fix.** A page follows no stamp beyond the last that nodes take, by its own clock. A node's pongs are stamped after every pass that it holds, up to that same bound.
+**Fix.** A page follows no stamp beyond the last that nodes take, by its own clock. A node's pongs are stamped after the pass of every admitted guest, up to that same bound.
 
-**Tests.** `Guests.AreNotKeptFromOtherHostsByOneThatToldThemALateStamp`, `.PassesThatNoPageWouldSignMoveNobodysStamps`, and `page.guest_units`.
+**Tests.** `Guests.AreNotKeptFromOtherHostsByOneThatToldThemALateStamp`, `.PassesThatNoPageWouldSignMoveNobodysStamps`, `.NorDoThoseOfSomebodyWhoIsLockedOut`, and `page.guest_units`.
 
 **Cost.** No format changes. After a cheat has signed with the last stamp, a guest with a slow clock stamps its entries that much lower than others do.
 
-**What is left.** A host can keep a pass back and publish it later, which puts that guest out once, until it reloads. If the guest's clock is fast, a changed host can keep it out for as long as that is fast by.
+**What failed.** Following every pass let somebody who was locked out move the whole meeting's stamps to the ceiling.
+
+**What is left.** A guest who has yet to be admitted can still be held in this way: `known.waiting-guest-held`. A host can also keep a pass back and publish it later, which puts that guest out once, until it reloads. If the guest's clock is fast, a changed host can keep it out for as long as that is fast by.
 
 **Found by** a reader of docs/security.md, who checked what a host can make a guest sign.

@@ -163,7 +163,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [roll-holds-strangers](bug-roll-holds-strangers.md): A key that had never been in passed a new link and the lock.
 - [false-witness](bug-false-witness.md): A member can help a dismissed chair to remove somebody (open).
 - [false-host](bug-false-host.md): A removed member could pose as a host, and see and hear guests.
-- [guest-held-by-a-stamp](bug-guest-held-by-a-stamp.md): A host could keep its guest from every other host, by telling it a late stamp.
+- [guest-held-by-a-stamp](bug-guest-held-by-a-stamp.md): A host could keep its guest from every other host, by telling it a late stamp. It still can one who waits.
 - [guest-slander](bug-guest-slander.md): One node's word could keep a guest out, or draw it away from its host.
 - [advert](bug-advert.md): A long advert aborted the node.
 - [routes-filled](bug-routes-filled.md): One member's subscriptions could take all of a node's routes.

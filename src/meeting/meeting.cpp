@@ -412,10 +412,15 @@ bool Meeting::has_lost_run(const Pass& pass) const {
   return holder == guests_.holders.end() ? mesh_.is_nodes_run(pass.run) : holder->second != pass.who;
 }
 
-// A guest's next pass must beat its last, whatever stamp the host of that one told it to give.
+// A guest's next pass must beat its last, whatever stamp the host of that one told it to give. But
+// nobody who is outside may move the meeting's stamps.
 Stamp Meeting::next_stamp(Instant now) {
   const Date today = moment(now).today;
-  for (const auto& [id, hosting] : guests_.latest) log_.follow_clock(hosting.pass.since + 1, today);
+  const Stamp usual = log_.next_stamp(Section::signals, today);
+  for (const auto& [id, hosting] : guests_.latest) {
+    if (hosting.pass.since >= usual && standing(id) == Standing::admitted)
+      log_.follow_clock(hosting.pass.since + 1, today);
+  }
   return log_.next_stamp(Section::signals, today);
 }
 

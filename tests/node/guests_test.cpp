@@ -129,12 +129,35 @@ TEST_F(Guests, AreNotKeptFromOtherHostsByOneThatToldThemALateStamp) {
   EXPECT_EQ(guest.frames[Track::video], 25u);
 }
 
+TEST_F(Guests, DISABLED_NorIsOneWhoStillWaits) {
+  ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = meeting::DoorMode::waiting_room}));
+  run_for(1s);
+  Guest& guest = guests.emplace_back(kSecret, 0);
+  guest.pass.since = meeting::kLatestDate;
+  arrive(guest, 1);
+  run_for(1s);
+  guest.pass.since = nodes[2]->meeting().next_stamp(now) - 1;
+  arrive(guest, 2);
+  run_for(2s);
+  EXPECT_EQ(nodes[2]->guests().count(), 1u);
+}
+
 TEST_F(Guests, PassesThatNoPageWouldSignMoveNobodysStamps) {
   Guest& guest = guests.emplace_back(kSecret, 0);
   guest.pass.since = 2 * meeting::kLatestDate - 2;
   arrive(guest, 1);
   run_for(1s);
   EXPECT_LT(nodes[2]->meeting().next_stamp(now), meeting::kLatestDate);
+}
+
+TEST_F(Guests, NorDoThoseOfSomebodyWhoIsLockedOut) {
+  ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = meeting::DoorMode::locked}));
+  run_for(1s);
+  Guest& guest = guests.emplace_back(kSecret, 0);
+  guest.pass.since = meeting::kLatestDate;
+  arrive(guest, 1);
+  run_for(1s);
+  for (const size_t host : {1, 2}) EXPECT_LT(nodes[host]->meeting().next_stamp(now), meeting::kLatestDate);
 }
 
 TEST_F(Guests, CannotIgnoreAChair) {
