@@ -142,7 +142,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [damaged-history](bug-damaged-history.md): `chat` exited 0 without the messages of a damaged block.
 - [saved-but-unconfirmed](bug-saved-but-unconfirmed.md): A message that a node saved as it died was offered for sending again.
 - [overruled-mute-signed-again](bug-overruled-mute-signed-again.md): An unmute that `mute --all` had overruled came back, to settle a clash.
-- [hosts-visit-spreads-late](bug-hosts-visit-spreads-late.md): A thin host's own visit reaches the others only after half a minute or more (open).
+- [hosts-visit-spreads-late](bug-hosts-visit-spreads-late.md): A thin host's own visit reached the others only after half a minute or more.
 - [waiter-left-in-a-cut](bug-waiter-left-in-a-cut.md): A chair's waiting room shows somebody who left it during a cut (open).
 - [list-short-after-a-rush](bug-list-short-after-a-rush.md): After a mass join one node lacked three members for 10 s (open).
 

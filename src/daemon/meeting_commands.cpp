@@ -53,7 +53,9 @@ bool is_alone(const Json& state) {
 
 using Readiness = bool (*)(const Json& state);
 bool has_chat(const Json& state) { return state["chat_complete"] == true; }
-bool has_visits(const Json& state) { return state["attendance_complete"] == true; }
+bool has_attendance(const Json& state) { return state["attendance_complete"] == true; }
+// A roll has those who are present whether they have a visit or not.
+bool has_visits(const Json& state) { return has_attendance(state) || state.contains("attendance_lacks"); }
 bool has_people(const Json& state) { return !state.contains("people_partial"); }
 
 // Gives a node that has only just started the time to catch up, and then to make `is_ready` true, if given.
@@ -75,6 +77,12 @@ Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullpt
 Result<> check_complete(const Json& state, const char* complete, std::string_view what) {
   if (is_kept_out(state)) {
     fmt::print(stderr, "This node is not in the meeting, so this is only the {} that it had before.\n", what);
+  } else if (const Json lacking = state.value(fmt::format("{}_lacks", what), Json::array());
+             !lacking.empty()) {
+    return fail(
+        "the {} is incomplete: it lacks {} of those who are here, such as {}; try again in a moment, or once "
+        "they have gone",
+        what, lacking.size(), lacking.front().get<std::string>());
   } else if (state[complete] != true) {
     return fail(
         "the {} is incomplete: this node has yet to get it all from the others; try again in a moment", what);
@@ -245,7 +253,7 @@ Result<> print_saved_chat(const Path& state, bool as_json) {
 }
 
 Result<> print_attendance(NodePaths paths) {
-  Result<Following> following = follow_meeting(paths.socket, has_visits);
+  Result<Following> following = follow_meeting(paths.socket, has_attendance);
   if (!following) return tl::unexpected{following.error()};
   return following->client.ask<api::Attendance>(api::GetAttendance{})
       .and_then([&](const api::Attendance& held) {

@@ -196,6 +196,7 @@ std::string view_to_json(const View& view) {
               {"chat_trimmed", view.chat_trimmed},
               {"attendance_trimmed", view.attendance_trimmed}});
   if (view.people_partial) state["people_partial"] = true;
+  if (view.attendance_lacks) state["attendance_lacks"] = ids_to_json(*view.attendance_lacks);
   if (view.chat_missed) state["chat_missed"] = true;
   if (view.attendance_missed) state["attendance_missed"] = true;
   if (view.unmuting) state["unmuting"] = message_id(*view.unmuting);

@@ -102,6 +102,14 @@ std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved) {
   return one_row_each(attendees_of(all(kTopic<Visit>), all(kTopic<Departure>), {}));
 }
 
+std::vector<PeerId> without_a_visit(const Log& log, const Present& present) {
+  std::vector<PeerId> ids;
+  for (const Member* member : present) {
+    if (!log.find<Visit>(member->id, static_cast<uint32_t>(member->run))) ids.push_back(member->id);
+  }
+  return ids;
+}
+
 Goodbyes::Goodbyes(const Log& log, Date by) : by_(by) {
   for (const Entry& visit : log.all<Visit>()) {
     if (visit.as<Visit>()->left == 0 || visit.as<Visit>()->left > by) continue;

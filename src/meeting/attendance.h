@@ -25,6 +25,9 @@ std::vector<Attendee> one_row_each(std::vector<Attendee> attendees);
 // Both, from a disk's visits and departures, the latest about each subject. No name is vouched for.
 std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved);
 
+// Those of them who are in no row for this run yet.
+std::vector<PeerId> without_a_visit(const Log& log, const Present& present);
+
 // Whether its author had said goodbye by that date: to that visit, or else to one that followed it.
 class Goodbyes {
  public:

@@ -589,6 +589,12 @@ View Meeting::view(Instant now, const Member* guest) const {
   view.standing = guest && !unsure ? standing(guest->id) : standing(now);
   view.chat_complete = is_complete(Section::chat, now);
   view.attendance_complete = is_complete(Section::visits, now);
+  // Those who agree with this node may lack the same. With nobody to ask, it may not have attended itself.
+  if (view.attendance_complete && catch_up_.done()) {
+    std::vector<PeerId> lacking = without_a_visit(log_, present());
+    view.attendance_complete = lacking.empty() && !is_counting_heads();
+    if (!view.attendance_complete && inside) view.attendance_lacks = std::move(lacking);
+  }
   view.people_partial = inside && is_counting_heads();
   view.chat_trimmed = log_.is_trimmed(Section::chat);
   view.attendance_trimmed = log_.is_trimmed(Section::visits);

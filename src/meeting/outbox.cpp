@@ -14,13 +14,13 @@ constexpr Duration kBurst = 100ms;
 constexpr double kLeastBurstBytes = 4000;
 constexpr Duration kAMoment = 50ms;
 // By priority.
-constexpr std::array<Duration, 3> kLongestQueue{1s, 1s, 500ms};
+constexpr std::array<Duration, 4> kLongestQueue{1s, 1s, 1s, 500ms};
 constexpr double kLeastQueueBytes = 8000;
 // For each member. Four rolls of the largest meeting; and what it asks for in a few round trips.
 constexpr size_t kMostOrdersPassedOn = 2048;
 constexpr size_t kMostOrdersFetched = 128;
 // By lane: when all are busy, each gets bytes in inverse proportion to this.
-constexpr std::array<double, 5> kCostOfAByte{1, 1, 1, 4, 12};
+constexpr std::array<double, 6> kCostOfAByte{1, 1, 1, 4, 4, 12};
 constexpr size_t kHeaderBytes = kIpv4UdpBytes + kMaxDatagramBytes - kMaxLetterBytes;
 static_assert(kMaxLetterBytes >= kMaxChatBytes + kMaxLabelBytes + 128, "the longest entry must fit");
 
@@ -31,11 +31,11 @@ Rate Outbox::pace() const {
                     kMostPace);
 }
 
-void Outbox::send(Peer to, const Message& message, Priority priority) {
+bool Outbox::send(Peer to, const Message& message, Priority priority) {
   const auto rank = static_cast<size_t>(priority);
   Queue& queue = queues_[rank];
   if (static_cast<double>(queue.bytes) > std::max(pace().bytes_in(kLongestQueue[rank]), kLeastQueueBytes))
-    return;
+    return false;
   const Bytes bytes = encode(message);
   queue.bytes += bytes.size();
   Item* last = queue.items.empty() ? nullptr : &queue.items.back();
@@ -44,6 +44,7 @@ void Outbox::send(Peer to, const Message& message, Priority priority) {
   } else {
     queue.items.push_back({to, bytes});
   }
+  return true;
 }
 
 void Outbox::push_order(Peer to, const Entry& order, bool own) {
@@ -64,8 +65,9 @@ void Outbox::send_order(Peer to, const Entry& order, Urgency urgency) {
   fetched_.add(to, order, urgency, kMostOrdersFetched);
 }
 
-bool Outbox::is_backed_up() const {
-  return static_cast<double>(queues_[0].bytes) > std::max(credit_bytes_, 0.0) + pace().bytes_in(kAMoment);
+bool Outbox::is_backed_up(Priority priority) const {
+  return static_cast<double>(queues_[static_cast<size_t>(priority)].bytes) >
+         std::max(credit_bytes_, 0.0) + pace().bytes_in(kAMoment);
 }
 
 bool Outbox::has_history_for(Peer peer) const { return contains(queues_.back().items, peer, &Item::to); }
@@ -91,14 +93,16 @@ bool Outbox::is_waiting(Lane lane) const {
       return !fetched_.empty();
     case Lane::certificates:
       return !certificates_.empty();
-    case Lane::news:
+    case Lane::own:
       return !queues_[1].items.empty();
+    case Lane::news:
+      return !queues_[2].items.empty();
     case Lane::urgent:
       return !urgent_.empty();
     case Lane::history:
       break;
   }
-  return !queues_[2].items.empty();
+  return !queues_[3].items.empty();
 }
 
 std::optional<Outbox::Lane> Outbox::next_lane() const {
@@ -117,7 +121,7 @@ Outbox::Item Outbox::take(Lane lane) {
     item.to = orders.take_letter(item.bytes);
     return item;
   }
-  Queue& queue = queues_[lane == Lane::talk ? 0 : lane == Lane::news ? 1 : 2];
+  Queue& queue = queues_[lane == Lane::talk ? 0 : lane == Lane::own ? 1 : lane == Lane::news ? 2 : 3];
   item = std::move(queue.items.front());
   queue.items.pop_front();
   queue.bytes -= item.bytes.size();

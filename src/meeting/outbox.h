@@ -11,10 +11,11 @@ namespace tidemesh::meeting {
 // Holds all of the log's traffic to a small share of the uplink, whatever members say and however much a
 // newcomer has to fetch. Urgent new orders go before all else. The rest share what is left, orders most and
 // history least, so that none starves another: a crowd that asks for orders would, and so would a busy chat
-// on a thin line. A message that does not fit is dropped, and a later comparison makes up for it.
+// on a thin line. The first copies of what this node writes have a lane to themselves, since nobody else can
+// pass that on. A message that does not fit is dropped, and a later comparison makes up for it.
 class Outbox {
  public:
-  enum class Priority : uint8_t { order, news, history };
+  enum class Priority : uint8_t { order, own, news, history };
 
   Outbox(const Log& log, Mesh& mesh, Counters& counters, Instant now)
       : mesh_(mesh),
@@ -24,7 +25,8 @@ class Outbox {
         fetched_(log, false),
         filled_at_(now) {}
 
-  void send(Peer to, const Message& message, Priority priority);
+  // False if it does not fit.
+  bool send(Peer to, const Message& message, Priority priority);
   // For orders, which must be in the log by the next flush. This node's own are never dropped.
   void push_order(Peer to, const Entry& order, bool own);
   // Pushes it again, ahead of all else.
@@ -35,8 +37,8 @@ class Outbox {
     return urgent_.has_any_for(peer) || certificates_.has_any_for(peer);
   }
   bool is_talking() const { return is_waiting(Lane::talk); }
-  // More talk waits than can leave in a moment.
-  bool is_backed_up() const;
+  // More of that waits than can leave in a moment.
+  bool is_backed_up(Priority priority = Priority::order) const;
   bool has_history_for(Peer peer) const;
   // That member has been seen to have all the orders that this node has.
   void forget_orders_for(Peer peer);
@@ -57,8 +59,8 @@ class Outbox {
     std::deque<Item> items;
     size_t bytes = 0;
   };
-  enum class Lane : uint8_t { talk, fetched, certificates, news, history, urgent };
-  static constexpr size_t kSharingLanes = 5;  // all but the last
+  enum class Lane : uint8_t { talk, fetched, certificates, own, news, history, urgent };
+  static constexpr size_t kSharingLanes = 6;  // all but the last
 
   Rate pace() const;
   bool is_waiting(Lane lane) const;
@@ -68,7 +70,7 @@ class Outbox {
 
   Mesh& mesh_;
   Counters& counters_;
-  std::array<Queue, 3> queues_;  // by priority
+  std::array<Queue, 4> queues_;  // by priority
   OwedOrders urgent_;
   OwedOrders certificates_;
   OwedOrders fetched_;

@@ -1,5 +1,6 @@
 #include "meeting/replicator.h"
 
+#include "base/algorithms.h"
 #include "base/overloaded.h"
 #include "meeting/admission.h"
 #include "meeting/attendance.h"
@@ -35,6 +36,9 @@ constexpr Duration kShowTallyEvery = 2s;  // it is twice as long as the summary
 // One lights the sign, but a newcomer may have yet to hear of its author.
 constexpr size_t kMostRecordersShown = 4;
 constexpr size_t kMostAuthors = 4096;
+// However thin its line, a node gets what it writes to so many members, who pass it on.
+constexpr size_t kFirstHolders = 3;
+constexpr size_t kMostUnspread = 64;
 // A node that is catching up fetches different sixteenths of the orders from several members at once.
 constexpr size_t kAskedAtOnce = 3;
 constexpr size_t kBranchesAtOnce = 3;
@@ -93,12 +97,46 @@ void Replicator::push(Instant now, const Entry& entry, std::optional<Peer> from)
   std::vector<Peer> targets = mesh_.partners(now);
   // A node that has only just come has links, but no partners yet.
   if (targets.empty() && !from && !mesh_.linked().empty()) targets.push_back(mesh_.linked().front());
+  const Section section = entry.section();
+  Unspread own{section, entry.id};
   for (const Peer target : targets) {
     if (target == from || !may_tell(target, entry)) continue;
-    if (entry.section() == Section::orders) {
+    if (section == Section::orders) {
       outbox_.push_order(target, entry, !from);
-    } else {
-      outbox_.send(target, Pushed{entry}, priority_of(entry.section()));
+    } else if (from || !hand_out(target, Pushed{entry}, own)) {
+      // A push that waits for long is stale when it leaves, and keeps the comparisons back.
+      if (section == Section::visits && outbox_.is_backed_up(Priority::history)) continue;
+      outbox_.send(target, Pushed{entry}, priority_of(section));
+    }
+  }
+  if (from || section == Section::orders || own.holders.size() == kFirstHolders) return;
+  if (unspread_.size() == kMostUnspread) unspread_.pop_front();
+  unspread_.push_back(std::move(own));
+}
+
+// One who is catching up would drop it, or pass it on to nobody.
+bool Replicator::hand_out(Peer to, const Message& message, Unspread& own) {
+  const RunTag run = mesh_.member(to).run;
+  if (own.holders.size() == kFirstHolders || contains(own.holders, run) || !contact(to).has_caught_up ||
+      !outbox_.send(to, message, Priority::own))
+    return false;
+  own.holders.push_back(run);
+  return true;
+}
+
+// A visit, above all, is written when there may be nobody yet to push it to. A comparison takes several
+// letters, and on a thin line each of them waits or is dropped.
+void Replicator::hand_out_unspread(Peer to, const Summary& theirs) {
+  std::erase_if(unspread_, [&](const Unspread& own) {
+    return own.holders.size() == kFirstHolders || !log_.by_id(own.section).contains(own.id);
+  });
+  for (Unspread& own : unspread_) {
+    if (theirs.hashes[static_cast<size_t>(own.section)] == log_.hash(own.section)) {
+      if (!contains(own.holders, mesh_.member(to).run)) own.holders.push_back(mesh_.member(to).run);
+    } else if (may_compare(to, own.section)) {
+      // The rest may be history by now, and must count as that. But even a newcomer is to pass a visit on.
+      const Entry& entry = *log_.by_id(own.section).at(own.id);
+      hand_out(to, own.section == Section::visits ? Message{Pushed{entry}} : Fetched{entry}, own);
     }
   }
 }
@@ -208,6 +246,7 @@ bool Replicator::may_pass_on(Instant now, const Entry& entry, bool pushed) {
 void Replicator::handle(Instant now, Date today, Peer from, const Summary& theirs) {
   log_.follow_clock(theirs.clock, today);
   contact(from).is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
+  contact(from).has_caught_up = theirs.caught_up;
   contact(from).has_proof = theirs.has_proof;
   contact(from).is_blank = theirs.holdings[0].entries == 0;
   const bool was_catching_up = !catch_up_.done();
@@ -215,6 +254,7 @@ void Replicator::handle(Instant now, Date today, Peer from, const Summary& their
   if (was_catching_up && catch_up_.done()) compare_at_ = now;
   parting_.note(now, from, theirs);
   if (!theirs.caught_up) show_recorders(now, from, theirs);
+  if (theirs.caught_up) hand_out_unspread(from, theirs);
   if (theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders)) repeat_removals(now, from);
   const bool declines = theirs.question == Parting::kDoYouStay && parting_.has_begun();
   const bool has_same_orders = theirs.hashes[0] == log_.hash(Section::orders);

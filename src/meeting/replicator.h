@@ -49,15 +49,25 @@ class Replicator {
     Instant asked_at = kLongAgo;  // whether it has the same orders
     Instant shown_tally_at = kLongAgo;
     Instant shown_recorders_at = kLongAgo;
+    bool has_caught_up = false;  // by its last summary
     bool has_proof = false;
     bool is_blank = false;   // it could not check a tally, and gives up no claim
     bool is_behind = false;  // by its last summary, it is catching up and has other orders
+  };
+
+  // An entry of this node's own, or of a guest's, but no order.
+  struct Unspread {
+    Section section;
+    EntryId id;
+    std::vector<RunTag> holders{};  // they had it, or were sent it when they could take it
   };
 
   Contact& contact(Peer peer);
   void receive(Instant now, Date today, Peer from, Entry entry, bool pushed);
   void add(Instant now, Entry entry);
   void push(Instant now, const Entry& entry, std::optional<Peer> from);
+  bool hand_out(Peer to, const Message& message, Unspread& own);
+  void hand_out_unspread(Peer to, const Summary& theirs);
   void receive_lifted(Instant now, Peer from, const Entry& stop);
   bool may_pass_on(Instant now, const Entry& entry, bool pushed);
   bool may_tell(Peer peer, const Entry& entry) const;
@@ -93,6 +103,7 @@ class Replicator {
   std::array<bool, kSections> been_in_step_{};
   Instant visits_in_step_at_ = kLongAgo;
   std::vector<Entry> voided_;
+  std::deque<Unspread> unspread_;  // the latest that have too few holders
 
   Date today_ = 0;                                          // at the last tick
   std::deque<std::pair<EntryId, Instant>> fresh_removals_;  // and when each came

@@ -48,6 +48,7 @@ struct View {
   bool people_partial = false;
   bool chat_complete = false;
   bool attendance_complete = false;
+  std::optional<std::vector<PeerId>> attendance_lacks;
   bool chat_trimmed = false;
   bool attendance_trimmed = false;
   bool chat_missed = false;

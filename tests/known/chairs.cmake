@@ -8,6 +8,5 @@ known_cpp_bug(appointed-unawares meeting AppointedUnawares ItsOtherOrdersStandEv
 known_cpp_bug(lock-outlives-chair meeting TwoChairs OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft)
 known_cpp_bug(crash-behind-anothers-lock meeting TwoChairs OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft)
 
-# See journal/bug-hosts-visit-spreads-late.md and journal/bug-waiter-left-in-a-cut.md.
-known_cpp_bug(hosts-visit-spreads-late meeting ThinHost HasItsOwnVisitInEveryAttendanceSoonAfterACrowdHasJoined)
+# See journal/bug-waiter-left-in-a-cut.md.
 known_cpp_bug(waiter-left-in-a-cut meeting Waiter WhoLeftDuringACutIsNotListedOnceThatHasHealed)

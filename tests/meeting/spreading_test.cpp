@@ -4,27 +4,89 @@
 namespace tidemesh::meeting {
 namespace {
 
-using ThinHost = Room;
+struct ThinHost : Room {
+  void admit_crowd(int64_t hosts_kbps) {
+    start(ada);
+    ada.run->mesh.set_strength(now, Rate::from_kbps(hosts_kbps));
+    pass(400ms);
+    for (int count = 0; count < 29; ++count) {
+      crowd.push_back(&laptop("Member"));
+      start(*crowd.back());
+      crowd.back()->run->mesh.set_strength(now, Rate::from_kbps(count % 4 == 0 ? 1500 : 20'000));
+      pass(20ms);
+    }
+  }
+  void chat_for(Duration time) {
+    for (const Instant end = now + time; now < end; pass(100ms))
+      std::ignore = act(*crowd[turn++ % crowd.size()], {.verb = Verb::say, .text = std::string(100, 'x')});
+  }
 
-TEST_F(ThinHost, DISABLED_HasItsOwnVisitInEveryAttendanceSoonAfterACrowdHasJoined) {
-  start(ada);
-  ada.run->mesh.set_strength(now, Rate::from_kbps(1500));
-  pass(400ms);
   std::vector<Laptop*> crowd;
-  for (int count = 0; count < 29; ++count) {
-    crowd.push_back(&laptop("Member"));
-    start(*crowd.back());
-    crowd.back()->run->mesh.set_strength(now, Rate::from_kbps(count % 4 == 0 ? 1500 : 20'000));
-    pass(20ms);
-  }
-  for (size_t turn = 0; turn < 100; ++turn) {
-    std::ignore = act(*crowd[turn % crowd.size()], {.verb = Verb::say, .text = std::string(100, 'x')});
-    pass(100ms);
-  }
+  size_t turn = 0;
+};
+
+TEST_F(ThinHost, HasItsOwnVisitInEveryAttendanceSoonAfterACrowdHasJoined) {
+  admit_crowd(1500);
+  chat_for(10s);
   const auto lacks_host = [&](const Laptop* each) {
     return !contains(each->run->meeting.attendance(), ada.id, &Attendee::id);
   };
   EXPECT_EQ(std::ranges::count_if(crowd, lacks_host), 0);
+}
+
+TEST_F(ThinHost, IsHeardThoughItsLineIsFullOfOthersChat) {
+  admit_crowd(600);
+  chat_for(10s);
+  const EntryId message = act(ada, {.verb = Verb::say, .text = "Welcome"}).value();
+  ASSERT_TRUE(act(ada, {.verb = Verb::hand, .on = true}));
+  chat_for(3s);
+  for (const Laptop* each : crowd) {
+    EXPECT_TRUE(each->log().by_id(Section::chat).contains(message));
+    EXPECT_THAT(each->run->meeting.view(now).hands, testing::ElementsAre(ada.id));
+  }
+}
+
+TEST_F(ThinHost, IsInEveryAttendanceThatIsCalledComplete) {
+  admit_crowd(600);
+  for (const Instant end = now + 40s; now < end; chat_for(100ms)) {
+    for (const Laptop* each : crowd) {
+      const Meeting& meeting = each->run->meeting;
+      ASSERT_TRUE(!meeting.view(now).attendance_complete ||
+                  contains(meeting.attendance(), ada.id, &Attendee::id));
+    }
+  }
+  for (const Laptop* each : crowd) EXPECT_TRUE(each->run->meeting.view(now).attendance_complete);
+}
+
+// Mal is listed, but reads no letters, so it never catches up and writes no visit.
+struct WithoutAVisit : Room {
+  void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {
+    if (&to != &mal || hears) return Room::deliver(from, to, arrived, datagram);
+    to.run->mesh.handle_datagram(now, arrived, from.address,
+                                 MutableBytes{datagram.bytes}.first(datagram.size));
+    while (to.run->mesh.poll_letter()) continue;
+  }
+  bool hears = false;
+};
+
+TEST_F(WithoutAVisit, SomebodyWhoIsListedKeepsTheAttendanceIncompleteAndIsNamed) {
+  gather(ada, bo, cy);
+  ASSERT_TRUE(bo.run->meeting.view(now).attendance_complete);
+  gather(mal);
+  ASSERT_TRUE(contains(bo.run->meeting.view(now).people, mal.id, &Person::id));
+  EXPECT_FALSE(bo.run->meeting.view(now).attendance_complete);
+  EXPECT_EQ(bo.run->meeting.view(now).attendance_lacks, std::vector{mal.id});
+  hears = true;
+  pass(3s);
+  EXPECT_TRUE(bo.run->meeting.view(now).attendance_complete);
+  EXPECT_FALSE(bo.run->meeting.view(now).attendance_lacks);
+}
+
+TEST_F(WithoutAVisit, ItHoldsUpNoOrderAndItsRemovalEndsTheWait) {
+  gather(ada, bo, cy, mal);
+  order(ada, {.verb = Verb::new_link});
+  order(ada, Verb::remove, mal);
+  EXPECT_TRUE(ada.run->meeting.view(now).attendance_complete);
 }
 
 using Waiter = Room;

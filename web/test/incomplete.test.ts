@@ -32,6 +32,16 @@ test("the page does not give a part of the chat or the attendance as the whole",
   const download = page.getByRole("button", { name: "Download attendance" });
   assert.ok(await download.isDisabled());
 
+  const fields = JSON.parse(withComplete(lastState!, false).subarray(1).toString());
+  const lacking = JSON.stringify({ ...fields, attendance_lacks: ["somebody"] });
+  const passOn = tap.toPage;
+  const stateThatLacks = Buffer.concat([lastState!.subarray(0, 1), Buffer.from(lacking)]);
+  tap.toPage = (message, notice) => (notice?.type === "meeting" ? stateThatLacks : message);
+  tap.tell(stateThatLacks);
+  await eventually("a member without a visit does not keep it back", () => download.isEnabled());
+  assert.ok(await page.getByText("some people may be missing").isVisible());
+
+  tap.toPage = passOn;
   complete = true;
   tap.tell(withComplete(lastState!, true));
   await eventually("it can be downloaded", () => download.isEnabled());

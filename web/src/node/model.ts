@@ -94,6 +94,8 @@ export interface MeetingState {
   stops?: { id: string; microphone: boolean; camera: boolean }[];
   chatComplete: boolean;
   attendanceComplete: boolean;
+  /** Those who are here and whose visit nobody has shown, if that is all that the attendance lacks. */
+  attendanceLacks?: string[];
   /** There has been more than a node holds, so older messages may be missing. */
   chatTrimmed: boolean;
   attendanceTrimmed: boolean;
