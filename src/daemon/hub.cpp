@@ -193,6 +193,7 @@ void Hub::signal_flag(meeting::Signal::Kind kind) {
 Answer Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   meeting::Meeting& meeting = node_.meeting();
   if (request.verb == OrganiserKeyRequest::Verb::import_key) {
+    if (keeper_) keeper_->doubt_key_file();
     return once_saved(
         organiser_key_from_text(request.text)
             .and_then([&](const Seed& key) { return meeting.import_organiser_key(host_.now(), key); })

@@ -99,13 +99,14 @@ bool MeetingKeeper::tend(Instant now) {
 Result<> MeetingKeeper::finish(Instant now, const std::function<void()>& wait) {
   const auto await_write = [&] {
     while (!written_) wait();
-    take_outcome(now);
+    return take_outcome(now);
   };
   if (writing_.valid()) await_write();
-  wanted_ = 0;       // no chore may be left
-  cramped_ = false;  // nor any message, as there will be no more
-  start_writing(now);
-  await_write();
+  do {
+    wanted_ = 0;       // no chore may be left
+    cramped_ = false;  // nor any message, as there will be no more
+    start_writing(now);
+  } while (!await_write());
   return outcome_;
 }
 
@@ -126,7 +127,8 @@ bool MeetingKeeper::has_work(Instant now) const {
 void MeetingKeeper::start_writing(Instant now) {
   meeting::Meeting& meeting = node_.meeting();
   const size_t unhurried = chores_.size();
-  if (std::exchange(organiser_key_, meeting.organiser_key()) != organiser_key_)
+  const bool has_new_key = std::exchange(organiser_key_, meeting.organiser_key()) != organiser_key_;
+  if (std::exchange(doubts_key_file_, false) || has_new_key)
     chores_.push_back(
         [this, stored = stored_, key = organiser_key_] { folder_.save_organiser_key(stored, key); });
   if (std::exchange(stored_.ticket, meeting.ticket()) != stored_.ticket)
@@ -143,24 +145,25 @@ void MeetingKeeper::start_writing(Instant now) {
   const bool orders_only = cramped_ && !failed_;
   const bool afresh = !orders_only && log_bytes_ > fresh_log_bytes_ + StateFolder::kLongestLogBytes;
   meeting::Meeting::Unsaved news = orders_only ? meeting.unsaved_orders() : meeting.take_unsaved(failed_);
-  writing_ = std::async(
-      std::launch::async,
-      [this, afresh, orders_only, stored = stored_, chores = std::move(due), unsaved = std::move(news),
-       all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt,
-       barred = older_programs_would_undo(meeting.log())] {
-        if (barred) folder_.bar_older_programs();
-        for (const auto& chore : chores) chore();
-        const Written written{unsaved.version,
-                              folder_.save_owed(),
-                              save_log(stored, unsaved.records, all),
-                              folder_.owes(),
-                              afresh,
-                              orders_only,
-                              folder_.is_cramped(stored)};
-        written_ = true;
-        wake_();
-        return written;
-      });
+  writing_ = std::async(std::launch::async,
+                        [this, afresh, orders_only, before = log_bytes_, stored = stored_,
+                         chores = std::move(due), unsaved = std::move(news),
+                         all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt,
+                         barred = older_programs_would_undo(meeting.log())] {
+                          if (barred) folder_.bar_older_programs();
+                          for (const auto& chore : chores) chore();
+                          const Written written{unsaved.version,
+                                                folder_.save_owed(),
+                                                save_log(stored, unsaved.records, all),
+                                                folder_.owes(),
+                                                afresh,
+                                                orders_only,
+                                                folder_.is_cramped(stored),
+                                                all ? all->size() : before + unsaved.records.size()};
+                          written_ = true;
+                          wake_();
+                          return written;
+                        });
 }
 
 // A disk that has no room to begin the log afresh may still have some for what is new.
@@ -172,9 +175,18 @@ Result<size_t> MeetingKeeper::save_log(const Invitation& stored, const Bytes& ne
   return folder_.save_log(stored, news, false);
 }
 
-void MeetingKeeper::take_outcome(Instant now) {
+bool MeetingKeeper::take_outcome(Instant now) {
   const Written written = writing_.get();
   written_ = false;
+  // What was just added rests on what is gone, and would be refused at the next start. A write that follows a
+  // failure holds everything.
+  if (written.log_bytes && !failed_ && *written.log_bytes < written.least_bytes) {
+    spdlog::warn(
+        "the meeting's log has been removed or cut short; what this node still holds is written again");
+    failed_ = true;
+    ask_for_write();
+    return false;
+  }
   outcome_ = written.log_bytes.and_then([&](size_t) { return written.files; });
   ended_ = begun_;
   if (outcome_) succeeded_ = ended_;
@@ -188,6 +200,7 @@ void MeetingKeeper::take_outcome(Instant now) {
     spdlog::warn(
         "the disk is nearly full, so only orders are saved from now on; free some space, or move the "
         "meeting's .log.chat");
+  return true;
 }
 
 }  // namespace tidemesh

@@ -32,6 +32,8 @@ class MeetingKeeper {
 
   // Writes are numbered. This hurries the next, which will hold all that the node has now.
   uint64_t ask_for_write() { return wanted_ = begun_ + 1; }
+  // The next write saves the organiser's key even if that has not changed: its file may have.
+  void doubt_key_file() { doubts_key_file_ = true; }
   // Nothing until that write has ended. One that failed is made up for by any later one.
   std::optional<Result<>> outcome_of(uint64_t write) const;
 
@@ -44,13 +46,15 @@ class MeetingKeeper {
     bool afresh = false;  // that was tried
     bool orders_only = false;
     bool cramped = false;
+    size_t least_bytes = 0;  // what the log has now, unless somebody has tampered with it
   };
 
   void note_title();
   Result<size_t> save_log(const Invitation& stored, const Bytes& news, const std::optional<Bytes>& all);
   bool has_work(Instant now) const;
   void start_writing(Instant now);
-  void take_outcome(Instant now);
+  // False if the log must be written again before anything is known.
+  bool take_outcome(Instant now);
 
   StateFolder& folder_;
   Node& node_;
@@ -59,6 +63,7 @@ class MeetingKeeper {
   Invitation stored_;
   ChatRecaller recaller_;
   std::optional<Seed> organiser_key_;
+  bool doubts_key_file_ = false;
   std::string title_;
   std::string name_;
   KnownLines lines_;

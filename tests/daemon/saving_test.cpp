@@ -129,6 +129,44 @@ TEST(DamagedFiles, ASectorThatCannotBeReadCostsOnlyWhatWasInIt) {
   EXPECT_EQ(state_of(again)["title"], "Later");
 }
 
+TEST(DamagedFiles, AKeyThatIsImportedIsWrittenThoughTheNodeStillHasItInMemory) {
+  for (const char* damage : {"rm *.key", "echo x >$(ls *.key)"}) {
+    const ScratchFolder folder;
+    RunningNode host{kHost + kLocal, folder / "host"};
+    write_file(folder / "backup", tell(host, "chair export-key").out);
+    ASSERT_EQ(run("cd " + host.state() + "; " + damage).exit_code, 0);
+    ASSERT_EQ(tell(host, "chair import-key <" + folder / "backup").exit_code, 0);
+    stop(host, SIGKILL);
+    const RunningNode back{"tidemesh join" + kLocal, host.state()};
+    EXPECT_EQ(state_of(back)["organiser"], true) << damage;
+  }
+}
+
+TEST(DamagedFiles, ALogThatIsTakenFromARunningNodeIsWrittenAgainBeforeAnOrderIsDone) {
+  for (const char* damage : {"rm *.log", "truncate -s 0 *.log"}) {
+    const ScratchFolder folder;
+    RunningNode host{kHost + kLocal, folder / "host"};
+    ASSERT_EQ(tell(host, "chair title First").exit_code, 0);
+    ASSERT_EQ(run("cd " + host.state() + "; " + damage).exit_code, 0);
+    ASSERT_EQ(tell(host, "chair places 7").exit_code, 0);
+    stop(host, SIGKILL);
+    EXPECT_THAT(host.err(), HasSubstr("removed or cut short"));
+    const RunningNode back{"tidemesh join" + kLocal, host.state()};
+    EXPECT_EQ(state_of(back)["places"], 7) << damage;
+    EXPECT_EQ(state_of(back)["title"], "First") << damage;
+  }
+}
+
+TEST(DamagedFiles, AndAlsoAsTheNodeLeaves) {
+  const ScratchFolder folder;
+  RunningNode host{kHost + kLocal, folder / "host"};
+  ASSERT_EQ(tell(host, "chair places 7").exit_code, 0);
+  ASSERT_EQ(run("cd " + host.state() + "; rm *.log").exit_code, 0);
+  EXPECT_EQ(stop(host, SIGINT), 0);
+  const RunningNode back{"tidemesh join" + kLocal, host.state()};
+  EXPECT_EQ(state_of(back)["places"], 7);
+}
+
 TEST(Saving, ARecordingUnderNohupGoesOnWhenItsTerminalCloses) {
   const ScratchFolder folder;
   const RunningNode host{kHost + kLocal, folder / "host"};
