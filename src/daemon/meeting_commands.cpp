@@ -41,6 +41,9 @@ struct Following {
   Json state;
 };
 
+// It has run on through an upgrade. It says "done" before it has saved, and cannot say what it lacks.
+bool is_of_older_version(const Json& state) { return !state.contains("chat_complete"); }
+
 bool is_kept_out(const Json& state) {
   return state["standing"] != "admitted" && state["standing"] != "catching_up";
 }
@@ -66,10 +69,13 @@ Result<Following> follow_meeting(const Path& socket, Readiness is_ready = nullpt
   Json state;
   const Result<bool> waited = follow<api::MeetingState>(*client, kCatchUpPatience, [&](const Json& latest) {
     state = latest;
-    return is_kept_out(state) || (state["standing"] == "admitted" && (!is_ready || is_ready(state)));
+    return is_of_older_version(state) || is_kept_out(state) ||
+           (state["standing"] == "admitted" && (!is_ready || is_ready(state)));
   });
   if (!waited) return tl::unexpected{waited.error()};
   if (state.is_null()) return fail("the node does not answer; see whether it is paused");
+  if (is_of_older_version(state))
+    return fail("the running node is of an older version; stop it and start it again, then repeat this");
   return Following{std::move(*client), std::move(state)};
 }
 

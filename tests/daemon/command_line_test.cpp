@@ -1,5 +1,11 @@
-#include <nlohmann/json.hpp>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
 
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "client/codec.h"
 #include "daemon/meeting_json.h"
 #include "daemon/meeting_wording.h"
 #include "daemon/process.h"
@@ -18,6 +24,32 @@ void expect_one_line(const std::string& command, const std::string& words) {
   EXPECT_THAT(outcome.exit_code, testing::AnyOf(1, 2)) << command;
   EXPECT_THAT(outcome.err, HasSubstr(words)) << command;
   EXPECT_EQ(std::ranges::count(outcome.err, '\n'), 1) << outcome.err;
+}
+
+// A package can be upgraded while its node runs. Version 0.1.0 says "done" before it has saved an order.
+TEST(CommandLine, ANodeOfAnOlderVersionIsGivenNoOrderAndIsNamedAsSuch) {
+  const ScratchFolder folder;
+  sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
+  (folder / "api.sock").copy(address.sun_path, sizeof address.sun_path - 1);
+  const int door = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  ASSERT_EQ(bind(door, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  ASSERT_EQ(listen(door, 1), 0);
+  for (const char* command : {"chat", "attendance", "chair new-link", "chair remove Mal"}) {
+    std::string heard;
+    std::thread older{[&] {
+      const int client = accept4(door, nullptr, nullptr, SOCK_CLOEXEC);
+      Bytes answers;
+      api::encode(api::Notice{api::Welcome{}}, answers);
+      api::encode(api::Notice{api::MeetingState{R"({"standing":"admitted","people":[]})"}}, answers);
+      std::ignore = send(client, answers.data(), answers.size(), MSG_NOSIGNAL);
+      for (char byte = 0; !heard.ends_with("remove") && read(client, &byte, 1) == 1;) heard += byte;
+      close(client);
+    }};
+    expect_one_line(fmt::format("tidemesh {} --socket {}", command, address.sun_path), "an older version");
+    older.join();
+    EXPECT_THAT(heard, Not(HasSubstr("remove")));
+  }
+  close(door);
 }
 
 TEST(CommandLine, HelpNamesEveryCommandAndVersionIsOneLine) {
