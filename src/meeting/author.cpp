@@ -446,7 +446,8 @@ void Author::take_organiser_key(Moment at, const Seed& key, bool insist) {
   organiser_key_ = key;
   const Identity organiser{key};
   write_as(organiser, at, 0, founding_of(key));
-  if (log_.is_chair(identity_.id()) || (log_.latest_appointment(identity_.id()) && !insist)) return;
+  // If it insists it is appointed afresh, though its log says that it is a chair: that log may be old.
+  if (log_.latest_appointment(identity_.id()) && !insist) return;
   const Appointment appointment = appointment_of(log_, identity_.id());
   // Unless it insists, its stamp is the earliest that will do: a dismissal that it has yet to hear of wins.
   write_as(organiser, at,

@@ -287,6 +287,19 @@ TEST_F(Dismissing, AChairIsToldOfOneThatMayHaveVoidedItsOrderThoughItHasBeenAppo
   EXPECT_FALSE(bo.run->meeting.order_custody().has_lost_chair());
 }
 
+TEST_F(Dismissing, TheKeyMakesAChairOfADeputyWhoHasYetToHearOfItsDismissal) {
+  bo.side = 1;
+  order(ada, Verb::dismiss, bo);
+  pass(5s);
+  ASSERT_TRUE(bo.run->meeting.import_organiser_key(now, kOrganiserKey));
+  order(bo, Verb::remove, mal);
+  heal();
+  pass(15s);
+  EXPECT_TRUE(bo.log().is_chair(bo.id));
+  EXPECT_TRUE(cy.log().is_chair(bo.id));
+  EXPECT_EQ(standing(mal, cy), Standing::removed);
+}
+
 TEST_F(Dismissing, TwoCopiesOfTheKeyThatDismissAtOnceLoseNoRemovalAndEndAlike) {
   ASSERT_TRUE(di.run->meeting.import_organiser_key(now, kOrganiserKey));
   Laptop& eve = laptop("Eve");
