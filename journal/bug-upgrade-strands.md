@@ -10,6 +10,8 @@
 
 **Cost.** A made-up visit in a reporter's older log counts as seen, with a share of that member's credit.
 
-**Limits.** One of the two reporters has to have that visit, in its first run after the upgrade.
+**With two chairs** it still happened, as they are then the only reporters, and their logs lacked that visit. Now the other members step in for those whom no sighting lists, twice as many with each round. Their sightings are dated by the old log, so they pass no lock today. `Doors.SoItDoesWhereTwoChairsDoTheReportingButItPassesNoLock`.
 
-**Found by** a tester of the operator's tools.
+**Limits.** A member who has that visit must be in for some seconds of its first run after the upgrade, or for half a minute in the largest meetings.
+
+**Found by** a tester of the operator's tools, and the case of two chairs by another.

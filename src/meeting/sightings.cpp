@@ -32,12 +32,13 @@ std::pair<bool, Credit> rank_of(const Log& log, const Credits& credits, const Pe
 }
 
 // The chairs, and as many more as it takes.
-bool is_reporter(const Log& log, const Mesh& mesh, const Credits& credits, Date today) {
+bool is_reporter(const Log& log, const Mesh& mesh, const Credits& credits, Date today,
+                 size_t reporters = kReporters) {
   const auto rank = [&](const PeerId& id) { return std::pair{rank_of(log, credits, id, today), id}; };
   const auto own = rank(mesh.self().id);
   const auto ahead =
       std::ranges::count_if(mesh.members(), [&](Peer peer) { return rank(mesh.member(peer).id) < own; });
-  return log.is_chair(mesh.self().id) || static_cast<size_t>(ahead) < kReporters;
+  return log.is_chair(mesh.self().id) || static_cast<size_t>(ahead) < reporters;
 }
 
 }  // namespace
@@ -76,7 +77,10 @@ std::set<Fingerprint> discredited(const Log& log, const Seen& seen) {
 // An older log has no sightings, and its visits are all there is to go by.
 void Lookout::start(const Log& log, const std::set<PeerId>& visitors) {
   for (const Entry& visit : log.all<Visit>()) {
-    if (visitors.contains(visit.author)) note(visit.author, false);
+    if (!visitors.contains(visit.author)) continue;
+    note(visit.author, false);
+    older_.insert(fingerprint_of(visit.author));
+    older_until_ = std::max(older_until_, visit.as<Visit>()->arrived);
   }
 }
 
@@ -130,6 +134,9 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
 
   std::map<Fingerprint, std::set<PeerId>> lately_by;
   const auto note_reporter = [&](const PeerId& author, const Sighting& sighting) {
+    if (!older_.empty()) {
+      for (const Fingerprint& member : sighting.listed) older_.erase(member);
+    }
     if (sighting.time > today + kHour || sighting.time + kSightingLasts / 2 < today) return;
     for (const Fingerprint& member : sighting.listed) {
       if (!unreported_.contains(member)) continue;
@@ -159,6 +166,15 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
     reported_.insert(member);
     return true;
   });
+  if (reports_all) older_.clear();
+  // The reporters' own logs may lack some. Twice as many step in with each round, so that few say the same.
+  if (!older_.empty() && is_reporter(log, mesh, credits, today, older_reporters_ *= 2)) {
+    size_t place = 0;
+    for (const Fingerprint& member : std::exchange(older_, {})) {
+      if (place++ % RollPage::kMostListed == 0) sightings.push_back({std::min(older_until_, today)});
+      sightings.back().listed.push_back(member);
+    }
+  }
   return sightings;
 }
 

@@ -40,6 +40,9 @@ class Lookout {
   std::set<Fingerprint> reported_;          // by this node or enough others
   std::map<Fingerprint, Date> returned_;    // each one's last goodbye: what was seen before it is no report
   Date reported_since_ = 0;
+  std::set<Fingerprint> older_;  // visitors of an older log, whom no sighting lists
+  Date older_until_ = 0;         // when the last of them came
+  size_t older_reporters_ = 1;
   std::set<PeerId> last_members_;
   std::map<PeerId, Date> linked_at_;   // of those who have written sightings: when last
   std::optional<uint64_t> waited_at_;  // the sum of the sightings' ids, if some were unreported last time

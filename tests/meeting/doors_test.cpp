@@ -264,6 +264,20 @@ TEST_F(Doors, AVisitThatOnlyAMembersOlderLogHoldsStillCounts) {
   expect_everywhere(di, Standing::admitted);
 }
 
+TEST_F(Doors, SoItDoesWhereTwoChairsDoTheReportingButItPassesNoLock) {
+  order(ada, Verb::appoint, cy);
+  stop_all();
+  bo.disk.clear();
+  append_record(bo.disk, key, signed_by(di, today() - kDay, Visit{RunTag{1}, "Di", today() - kDay}));
+  gather(ada, cy);
+  gather(bo);
+  pass(8s);
+  order(ada, {Verb::new_link});
+  expect_everywhere(di, Standing::admitted);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  expect_everywhere(di, Standing::locked_out);
+}
+
 // Di might be a key of Bo's own: see journal/bug-unknown-witness.md.
 TEST_F(Doors, DISABLED_ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt) {
   order(ada, Verb::appoint, bo);
