@@ -145,6 +145,11 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [hosts-visit-spreads-late](bug-hosts-visit-spreads-late.md): A thin host's own visit reached the others only after half a minute or more.
 - [waiter-left-in-a-cut](bug-waiter-left-in-a-cut.md): A chair's waiting room shows somebody who left it during a cut (open).
 - [list-short-after-a-rush](bug-list-short-after-a-rush.md): After a mass join one node lacked three members for 10 s (open).
+- [new-command-old-node](bug-new-command-old-node.md): after an upgrade under a running node, commands aborted or said that an order was saved
+- [import-not-written](bug-import-not-written.md): `import-key` exited 0 without writing a key that the node still had in memory
+- [log-taken-while-running](bug-log-taken-while-running.md): orders that were confirmed after the log had been deleted were lost at the next start
+- [import-makes-no-chair](bug-import-makes-no-chair.md): the organiser's key made no chair of a deputy who had yet to hear of its dismissal
+- [stale-chair-turns-away](bug-stale-chair-turns-away.md): a chair that was itself catching up made a member believe that it still had to wait
 
 ## Security
 

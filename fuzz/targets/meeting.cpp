@@ -198,9 +198,10 @@ std::vector<Bytes> seeds() {
     }
   }
   Writer out{inputs.emplace_back(Bytes{0})};
-  for (const Message& message : std::vector<Message>{
-           Summary{}, Branches{}, Listing{Range{}.branch(3), {1, 2}}, Listing{}, AskReceipts{{1}},
-           Receipts{{1}}, TurnedAway{}, PassedOn{.ids = {1}}, BackedSummary{}, Fetched{}, Lifted{}}) {
+  for (const Message& message :
+       std::vector<Message>{Summary{}, Branches{}, Listing{Range{}.branch(3), {1, 2}}, Listing{},
+                            AskReceipts{{1}}, Receipts{{1}}, TurnedAway{}, PassedOn{.ids = {1}},
+                            BackedSummary{}, Fetched{}, Lifted{}, Doubted{}}) {
     out.u8(letter);
     write_piece(out, encode(message));
   }

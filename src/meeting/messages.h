@@ -94,6 +94,8 @@ struct Receipts {
 // As far as the sender knows, the receiver is not admitted. Its grounds come first, and it asks for the
 // receiver's.
 struct TurnedAway {};
+// The same from a node that has yet to catch up, so the receiver may have been admitted meanwhile.
+struct Doubted {};
 
 // Either of the two about receipts, between members who have no link. One who is linked to both passes it on.
 struct PassedOn {
@@ -105,7 +107,7 @@ struct PassedOn {
 };
 
 using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskReceipts, Receipts, TurnedAway,
-                             PassedOn, BackedSummary, Lifted>;
+                             PassedOn, BackedSummary, Lifted, Doubted>;
 
 // Of either kind, or null.
 const Summary* summary_in(const Message& message);

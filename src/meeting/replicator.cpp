@@ -160,6 +160,13 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
     if (outsider) turn_away(now, from);
     return !outsider;
   };
+  const auto show_own_grounds = [&] {
+    Instant& told_at = contact(from).told_grounds_at;
+    if (now < told_at + kTurnAwayEvery) return;
+    told_at = now;
+    send_grounds(from, mesh_.self().id);
+    if (!outsider) show_own_visit(now, today, from);
+  };
   std::visit(Overloaded{[&](Pushed& m) { receive(now, today, from, std::move(m.entry), true); },
                         [&](Fetched& m) { receive(now, today, from, std::move(m.entry), false); },
                         [&](const Lifted& m) { receive_lifted(now, from, m.entry); },
@@ -173,12 +180,9 @@ void Replicator::handle(Instant now, Date today, Peer from, Message message) {
                         },
                         [&](TurnedAway) {
                           if (!outsider) freshness_.note_turned_away(now, from);
-                          Instant& told_at = contact(from).told_grounds_at;
-                          if (now < told_at + kTurnAwayEvery) return;
-                          told_at = now;
-                          send_grounds(from, mesh_.self().id);
-                          if (!outsider) show_own_visit(now, today, from);
+                          show_own_grounds();
                         },
+                        [&](Doubted) { show_own_grounds(); },
                         [&](const auto& m) {
                           if constexpr (requires { m.range; }) {
                             if (!afford_answer() || !may_compare(from, m.range.section)) return;
@@ -364,7 +368,7 @@ void Replicator::turn_away(Instant now, Peer outsider) {
   if (now < turned_away_at + kTurnAwayEvery || !mesh_.has_link(outsider)) return;
   turned_away_at = now;
   send_grounds(outsider, mesh_.member(outsider).id);
-  outbox_.send(outsider, TurnedAway{}, Priority::news);
+  outbox_.send(outsider, catch_up_.done() ? Message{TurnedAway{}} : Message{Doubted{}}, Priority::news);
 }
 
 // An outsider compares logs with nobody. So if one of the two refuses the grounds that the other gives, only

@@ -50,6 +50,23 @@ TEST_F(Absence, OneWhoWasAdmittedWhileItWasOffDoesNotSayThatItWaits) {
   EXPECT_EQ(standing_after(Standing::catching_up, di), Standing::admitted);
 }
 
+TEST_F(Absence, NorIfAChairWhoHasMissedThatTooAnswersFirst) {
+  gather(ada, bo, cy);
+  order(ada, Verb::appoint, bo);
+  order(bo, {.verb = Verb::door, .door = DoorMode::waiting_room});
+  gather(di);
+  ASSERT_EQ(own_standing(di), Standing::waiting);
+  stop(di);
+  stop(bo);
+  admit_di();
+  bo.side = di.side = 1;
+  start(bo);
+  start(di);
+  pass(1200ms, [&] { ASSERT_EQ(own_standing(di), Standing::catching_up); });
+  bo.side = di.side = 0;
+  EXPECT_EQ(standing_after(Standing::catching_up, di), Standing::admitted);
+}
+
 TEST_F(Absence, NorDoesOneWhoWasAdmittedWhileItSlept) {
   let_di_wait();
   di.asleep = true;
