@@ -28,14 +28,15 @@ test("two browsers see and hear each other through relays at 2% loss, and carry 
     "--speakers 0 --guests 2 --strict-nat --offices 3 --loss 0.02 --deadline-ms 2000",
   );
   const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
+  const [toAda, adasAddress] = await Tap.before(t, demo.pages[0]);
   // Ada's node is made to say that every stream takes 64 ms.
-  (await Tap.on(ada)).toPage = (message, notice) => {
+  toAda.toPage = (message, notice) => {
     if (notice?.type !== "status") return message;
     const status = JSON.parse(message.subarray(1).toString());
     for (const stream of status.streams) stream.delay_ms = 64;
     return jsonMessage(STATUS, status);
   };
-  await Promise.all([joinAs(ada, demo.pages[0], ADA.name), joinAs(ben, demo.pages[1]!, BEN.name)]);
+  await Promise.all([joinAs(ada, adasAddress, ADA.name), joinAs(ben, demo.pages[1]!, BEN.name)]);
   const converse = () => Promise.all([sees(ada, BEN), hears(ada, BEN), sees(ben, ADA), hears(ben, ADA)]);
   await converse();
 

@@ -13,10 +13,10 @@ import { Tap } from "./harness/tap";
 test("Firefox sees and hears, is seen and heard, and shares its screen", async (t) => {
   const { host, guest } = await startPair(t, "Fox");
   const ada = await browserOf(t, ADA);
-  const toAda = await Tap.on(ada);
+  const [toAda, adasAddress] = await Tap.before(t, host.page);
   const frames: Frame[] = [];
   toAda.toPage = (message, notice) => (notice?.type === "frame" && frames.push(notice.frame), message);
-  await joinAs(ada, host.page, ADA.name);
+  await joinAs(ada, adasAddress, ADA.name);
 
   const fox = await openFirefox(t);
   await fox.goto(guest.page);

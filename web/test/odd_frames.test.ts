@@ -43,10 +43,10 @@ function watchDecoders(): void {
 test("a page", async (t) => {
   const { host, guest } = await startPair(t);
   const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
-  const toBen = await Tap.on(ben);
+  const [toBen, bensAddress] = await Tap.before(t, guest.page);
   for (const page of [ada, ben]) await page.addInitScript(installSlides);
   await ben.addInitScript(watchDecoders);
-  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, bensAddress, BEN.name)]);
   await button(ada, "Start camera").click();
   await open(ben, "Chat");
   await sees(ben, ADA);

@@ -34,9 +34,10 @@ function spyOnCodecs(): void {
 test("pictures", async (t) => {
   const { host, guest } = await startPair(t);
   const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
-  const [fromAda, toBen] = await Promise.all([Tap.on(ada), Tap.on(ben)]);
+  const [fromAda, adasAddress] = await Tap.before(t, host.page);
+  const [toBen, bensAddress] = await Tap.before(t, guest.page);
   await Promise.all([ada, ben].map((page) => page.addInitScript(spyOnCodecs)));
-  await Promise.all([joinAs(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await Promise.all([joinAs(ada, adasAddress, ADA.name), enter(ben, bensAddress, BEN.name)]);
   await button(ben, "Unmute").click();
   await sees(ben, ADA);
   t.afterEach(() => (fromAda.toPage = toBen.toPage = toBen.toNode = pass));

@@ -16,9 +16,9 @@ const pass = (message: Buffer) => message;
 test("a shared screen", async (t) => {
   const { host, guest } = await startPair(t);
   const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
-  const toBen = await Tap.on(ben);
+  const [toBen, bensAddress] = await Tap.before(t, guest.page);
   await Promise.all([ada, ben].map((page) => page.addInitScript(installSlides)));
-  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, bensAddress, BEN.name)]);
   const turnTo = (slide: number) => ada.evaluate((slide) => window.turnTo(slide), slide);
   const setCap = async (mbps: string) => {
     await ada.getByLabel("Upload cap").fill(mbps);
@@ -110,9 +110,9 @@ test("a shared screen", async (t) => {
 test("a recording shows the cameras once a shared screen has stopped coming", async (t) => {
   const { host, guest, guestState } = await startPair(t);
   const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
-  const fromAda = await Tap.on(ada);
+  const [fromAda, adasAddress] = await Tap.before(t, host.page);
   await Promise.all([ada, ben].map((page) => page.addInitScript(installSlides)));
-  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await Promise.all([enter(ada, adasAddress, ADA.name), enter(ben, guest.page, BEN.name)]);
   await button(ben, "Start camera").click();
   await button(ada, "Share screen").click();
   await reads(ben, 1);

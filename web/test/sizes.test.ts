@@ -30,7 +30,7 @@ function countBlanks(page: Page): Promise<void> {
 test("a tile", async (t) => {
   const { host, guest } = await startPair(t);
   const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
-  const toBen = await Tap.on(ben);
+  const [toBen, bensAddress] = await Tap.before(t, guest.page);
   let frames: Frame[] = [];
   toBen.toPage = (message, notice) => {
     if (notice?.type === "frame" && notice.frame.track !== "speech") frames.push(notice.frame);
@@ -42,7 +42,7 @@ test("a tile", async (t) => {
       () => frames.length >= 30 && frames.slice(-30).every(({ track }) => track === size),
     );
   await ben.setViewportSize({ width: 340, height: 640 });
-  await Promise.all([joinAs(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await Promise.all([joinAs(ada, host.page, ADA.name), enter(ben, bensAddress, BEN.name)]);
 
   await t.test("that is small shows the thumbnail, which is exact after any loss", async () => {
     await sees(ben, ADA);

@@ -1,7 +1,9 @@
-import type { Page, WebSocketRoute } from "playwright-core";
+import type { Page } from "playwright-core";
 import { Reader } from "../../src/node/bytes";
 import { type Notice, readNotices } from "../../src/node/messages";
 import type { Watched } from "../../src/node/model";
+import { type End, forward } from "./forwarder";
+import type { Owner } from "./patience";
 
 const WATCH_TILES = 17;
 
@@ -11,12 +13,22 @@ export class Tap {
   /** Each may alter the message, or give another or none. */
   toNode = (message: Buffer): Buffer | null => message;
   toPage = (message: Buffer, _notice: Notice | undefined): Buffer | null => message;
-  private page: WebSocketRoute | undefined;
+  private page: End | undefined;
 
+  /**
+   * Each message goes through the browser's debugging line, several times over. That cannot keep up with video on
+   * a busy machine, and what waits in it is late for good. Use `before` where pictures must be seen.
+   */
   static async on(page: Page): Promise<Tap> {
     const tap = new Tap();
-    await page.routeWebSocket(/\/api$/, (route) => tap.connect(route));
+    await page.routeWebSocket(/\/api$/, (route) => tap.connect(route, route.connectToServer()));
     return tap;
+  }
+
+  /** A tap on a port of its own, and the address to open in place of the node's. */
+  static async before(owner: Owner, address: string): Promise<[Tap, string]> {
+    const tap = new Tap();
+    return [tap, await forward(owner, address, (page, node) => tap.connect(page, node))];
   }
 
   /** As if the node had said them, all at once. */
@@ -34,8 +46,8 @@ export class Tap {
     return tiles.map((tile) => ({ source: tile.slice(0, 64), small: tile.endsWith("01") }));
   }
 
-  private connect(page: WebSocketRoute): void {
-    const node = (this.page = page).connectToServer();
+  private connect(page: End, node: End): void {
+    this.page = page;
     page.onMessage((bytes) => {
       const message = (bytes as Buffer).subarray(4);
       this.requests.push(message);
