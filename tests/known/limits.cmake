@@ -23,8 +23,9 @@ endfunction()
 foreach(scenario full-source rationed charge starved drowned-in-parity)
   known_breach(limits/${scenario} "3, starved" --threads 1)
 endforeach()
-# See journal/bug-shed-too-soon.md. With this timing one viewer still sheds, and never takes its cameras back.
-known_bug(shaken/left-shedding sometimes "(?s)^(?!.*BROKEN promise [124]).*worst_pair +0\\.[0-4]" --least on_time=0.95
+# See journal/bug-shed-too-soon.md. With some timings one viewer still sheds, and never takes its cameras back.
+# With the others the call only starves pairs as limits/rationed does, and that must not be red.
+known_bug(shaken/left-shedding sometimes "(?s)^(?!.*BROKEN promise [124]).*BROKEN promise 3, starved" --least on_time=0.95
   env TIDEMESH_SHAKE_US=-5 $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/rationed.toml --threads 1)
 # Its graces end at 14.3 and 15.3 s, so the misses must begin just after the restart.
 set(floors_limits/blackout on_time=0.97 worst_pair=0.8 rate_kbps=300)
