@@ -122,6 +122,9 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
 
   const std::vector<Unheard> unheard = ghosts_.unheard(
       action, *orders, {at.now, at.today}, common_date_.from(log_, at.today), replicator_.freshness());
+  if (const Entry* all = log_.find({kTopic<Mute>, kEverybody});
+      action.verb == Verb::mute && action.all && all && !all->as<Mute>()->on)
+    take_back_mutes(at, all->stamp);
   const uint64_t before = log_.version();
   const bool is_alone = mesh_.linked().empty();
   // A stamp that had to follow a wrong date only counts, and does not tell the time either.
@@ -150,6 +153,40 @@ Result<> Author::give_orders(Moment at, Present present, Present outside, const 
   if (is_one_order && has_roll(action)) write(at, dating_of(topic, closing));
   if (action.verb == Verb::new_link) take_ticket(ticket);
   return {};
+}
+
+// Muting everybody leaves a chair to its own order. One that had been overruled, by a chair who had yet to
+// hear of it, is taken back. That is dated by the order that overruled it, so that it lifts no mute given
+// since.
+void Author::take_back_mutes(Moment at, Stamp unmuted) {
+  std::vector<PeerId> chairs;
+  for (const Entry& order : log_.all<Mute>()) {
+    const Mute& own = *order.as<Mute>();
+    if (own.on && order.stamp < unmuted && log_.is_chair(own.who)) chairs.push_back(own.who);
+  }
+  for (const PeerId& chair : chairs) write_as(identity_, at, unmuted, Mute{chair, false});
+}
+
+// Such a mute may come only after everybody has been muted again. Where stamps may not tell the time, it
+// stands.
+void Author::take_back_late_mutes(Moment at) {
+  const PeerId& self = identity_.id();
+  if (!all_muted(log_) || log_.dismissal_of(self)) return;
+  bool has_muted_chair = false;
+  for (const Entry& order : log_.all<Mute>()) {
+    if (!order.as<Mute>()->on || !log_.is_chair(order.as<Mute>()->who)) continue;
+    if (log_.find<Dating>(order.author, order.id)) return;
+    has_muted_chair = true;
+  }
+  if (!has_muted_chair) return;
+  Stamp unmuted = 0;
+  for (const Entry* order : log_.overruled()) {
+    const Mute* mute = order->as<Mute>();
+    if (mute && mute->who == kEverybody && !mute->on && order->author == self &&
+        !log_.find<Dating>(self, order->id))
+      unmuted = std::max(unmuted, order->stamp);
+  }
+  take_back_mutes(at, unmuted);
 }
 
 void Author::take_ticket(const Seed& ticket) {
@@ -233,6 +270,7 @@ void Author::settle_clashes(Moment at) {
                        clash.verdict == own_is_safer ? Dating::State::unsure : Dating::State::again});
     }
   }
+  take_back_late_mutes(at);
 }
 
 void Author::keep_tally(Moment at, bool caught_up) {

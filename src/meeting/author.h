@@ -103,6 +103,8 @@ class Author {
   std::optional<EntryId> give_again(Moment at, const std::vector<Entry>& pages, Date given);
   void take_ticket(const Seed& ticket);
   void share_datings(Moment at);
+  void take_back_mutes(Moment at, Stamp unmuted);
+  void take_back_late_mutes(Moment at);
   void renew_hostings(Moment at);
   const Entry* own_visit() const;
   void record_own_departure(Moment at);

@@ -208,17 +208,6 @@ Orders dismiss(const Situation& at, const Named& person) {
   return pages;
 }
 
-// Muting everybody leaves a chair to its own order. So one that has since been overruled is taken back.
-Orders mute(const Log& log, const PeerId& who) {
-  std::vector<Body> orders{Mute{who, true}};
-  for (const Entry& order : log.all<Mute>()) {
-    const Mute& own = *order.as<Mute>();
-    if (who == kEverybody && own.on && log.is_chair(own.who) && !is_muted(log, own.who))
-      orders.push_back(Mute{own.who, false});
-  }
-  return orders;
-}
-
 // The next order about everybody replaces this one. Those who were muted by name must not be so again then,
 // as a chair would.
 Orders unmute(const Log& log, const PeerId& who) {
@@ -233,7 +222,7 @@ Orders unmute(const Log& log, const PeerId& who) {
 Orders about(const Situation& at, const Action& action, const Named& person) {
   switch (action.verb) {
     case Verb::mute:
-      return mute(at.log, person.id);
+      return one(Mute{person.id, true});
     case Verb::unmute:
       return unmute(at.log, person.id);
     case Verb::lower_hand:

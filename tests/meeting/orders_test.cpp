@@ -56,6 +56,49 @@ TEST_F(Muting, EverybodyHidesNoOrderThatUnmutesAMember) {
   EXPECT_LT(cy.log().find({kTopic<Mute>, bo.id})->stamp, cy.log().find({kTopic<Mute>, kEverybody})->stamp);
 }
 
+class MutingAcrossACut : public Room {
+ protected:
+  MutingAcrossACut() {
+    gather(ada, bo, cy, di);
+    order(ada, Verb::appoint, bo);
+    order(ada, Verb::appoint, cy);
+    pass(5s);
+  }
+  // Bo mutes Cy, and Ada then gives these orders about everybody without having heard of that.
+  void cross(std::initializer_list<Verb> verbs) {
+    bo.side = cy.side = 1;
+    order(bo, Verb::mute, cy);
+    for (const Verb verb : verbs) order(ada, {.verb = verb, .all = true});
+    bo.side = cy.side = 0;
+    pass(15s);
+  }
+  void expect_muted(bool muted) const {
+    for (const Laptop* at : {&ada, &bo, &cy, &di}) EXPECT_EQ(is_muted(at->log(), cy.id), muted) << at->name;
+  }
+};
+
+TEST_F(MutingAcrossACut, MutingEverybodyLiftsNoLaterMuteOfAChair) {
+  cross({Verb::unmute});
+  expect_muted(false);
+  cross({Verb::mute});
+  expect_muted(true);
+}
+
+TEST_F(MutingAcrossACut, NorBringsBackOneThatHadBeenLifted) {
+  cross({Verb::unmute, Verb::mute});
+  expect_muted(false);
+  EXPECT_TRUE(is_muted(cy.log(), di.id));
+  cross({});
+  expect_muted(true);
+}
+
+TEST_F(MutingAcrossACut, NorOneThatAnotherChairHadLifted) {
+  cross({Verb::unmute});
+  stop(ada);
+  order(bo, {.verb = Verb::mute, .all = true});
+  EXPECT_FALSE(is_muted(di.log(), cy.id));
+}
+
 using Spotlighting = Room;
 
 TEST_F(Spotlighting, LiftsAnEarlierBarOnlyWhileItLasts) {
