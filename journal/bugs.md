@@ -150,6 +150,9 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [log-taken-while-running](bug-log-taken-while-running.md): orders that were confirmed after the log had been deleted were lost at the next start
 - [import-makes-no-chair](bug-import-makes-no-chair.md): the organiser's key made no chair of a deputy who had yet to hear of its dismissal
 - [stale-chair-turns-away](bug-stale-chair-turns-away.md): a chair that was itself catching up made a member believe that it still had to wait
+- [mute-all-across-a-cut](bug-mute-all-across-a-cut.md): after a cut, `mute --all` could unmute a chair, or bring back a mute that had been lifted
+- [guest-attends-while-refused](bug-guest-attends-while-refused.md): a guest was in the attendance for all the time in which there was no room for it
+- [guest-gives-replaced-link](bug-guest-gives-replaced-link.md): a guest's *Invite* handed out a link that had been replaced
 
 ## Security
 

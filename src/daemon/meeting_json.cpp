@@ -199,6 +199,7 @@ std::string view_to_json(const View& view) {
   if (view.attendance_lacks) state["attendance_lacks"] = ids_to_json(*view.attendance_lacks);
   if (view.chat_missed) state["chat_missed"] = true;
   if (view.attendance_missed) state["attendance_missed"] = true;
+  if (view.ticket) state["ticket"] = view.ticket->to_string();
   if (view.unmuting) state["unmuting"] = message_id(*view.unmuting);
   if (view.unbarring) state["unbarring"] = message_id(*view.unbarring);
   for (const meeting::Stop& stop : view.stops) {

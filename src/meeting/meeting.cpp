@@ -609,6 +609,7 @@ View Meeting::view(Instant now, const Member* guest) const {
   if (const Entry* order = unbarring_of(log_, viewer.id)) view.unbarring = order->id;
   view.stops = stops_of(log_, viewer.id, author_.common_date().from(log_, today_));
   if (guest && !inside) view.removed.clear();
+  if (guest) view.ticket = current_ticket(log_);
   view.organiser = !guest && organiser_key().has_value();
   for (Person& person : view.people) {
     person.guest = person.id == viewer.id ? guest != nullptr : guests_.latest.contains(person.id);

@@ -45,6 +45,7 @@ struct View {
   std::optional<EntryId> unmuting;         // the orders in force that have ended a ban on the user
   std::optional<EntryId> unbarring;
   std::vector<Stop> stops;
+  std::optional<PeerId> ticket;  // only for a guest: of the link in force
   bool people_partial = false;
   bool chat_complete = false;
   bool attendance_complete = false;

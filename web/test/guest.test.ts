@@ -186,4 +186,15 @@ test("on a phone, from an HTTPS host, with a link that has been replaced", async
   assert.equal(await phone.evaluate(() => document.documentElement.scrollWidth), viewport.width);
   await assertAccessible(phone);
   assert.deepEqual([...new Set(fetched)], ["https://relief.example/call"]);
+
+  // It hands on its link only while that is in force.
+  await button(phone, "Invite").tap();
+  assert((await phone.locator("#invitation-line").inputValue()).endsWith(invitation));
+  await phone.keyboard.press("Escape");
+  await tidemesh(chair.state, "chair", "new-link");
+  await tidemesh(chair.state, "chair", "title", "Since the new link");
+  await phone.waitForFunction(() => document.body.textContent!.includes("Since the new link"));
+  await button(phone, "Invite").tap();
+  await phone.getByText("a chair has replaced the link").waitFor();
+  assert(await phone.locator("#invitation").isHidden());
 });

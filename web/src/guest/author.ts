@@ -32,6 +32,8 @@ export class Author {
   private stamp = 0;
   private arrived = 0;
   private shutOut = 0;
+  /** When it last heard from a host that had taken it in, and that it has lost. */
+  private absentSince = 0;
   private queue: Promise<unknown> = Promise.resolve();
   private readonly signals = new Map<SignalKind, { on: boolean; stamp: number }>();
   /** What the meeting has shown of its hand, since that was last signed. */
@@ -47,11 +49,8 @@ export class Author {
 
   /** Asks a node to take it in, or its host to change its name. */
   arrive(line: Line): void {
-    if (line !== this.line) {
-      if (this.line && Date.now() - this.line.heardDate > LONGEST_ABSENCE_MS) this.arrived = this.shutOut = 0;
-      // It is down at a new host until it is restated.
-      if (this.hand === "up") this.hand = "unseen";
-    }
+    // It is down at a new host until it is restated.
+    if (line !== this.line && this.hand === "up") this.hand = "unseen";
     this.line = line;
     const { host, hostRun, run } = line.greeting!;
     const pass = concat([
@@ -66,6 +65,15 @@ export class Author {
       const proof = await this.identity.sign(utf8("tidemesh 1 arrival"), line.fingerprint, u32(run));
       line.send(ask.arrive(concat([pass, signature]), proof));
     });
+  }
+
+  loseHost(): void {
+    this.absentSince = this.line?.heardDate ?? 0;
+  }
+
+  /** A node that only refuses it is no company, however well it answers. */
+  beTakenIn(): void {
+    if (Date.now() - this.absentSince > LONGEST_ABSENCE_MS) this.arrived = this.shutOut = 0;
   }
 
   showTicket(): void {

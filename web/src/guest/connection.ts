@@ -15,7 +15,7 @@ import type {
 import { Author } from "./author";
 import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
-import { type Bytes, type Identity, sha256 } from "./keys";
+import { type Bytes, Identity, sha256 } from "./keys";
 import { type Access, Line } from "./line";
 import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
@@ -47,6 +47,7 @@ export class GuestConnection extends Connection {
   private trouble = "";
   private refusedBy: Line | null = null;
   private admitted = false;
+  private ticketInForce: string | undefined;
   private tracks = new Map<Track, { seal: FrameSeal; number: number; sentAt: number }>();
   private readonly unsent = new Unsent();
   private everybody: Member[] = [];
@@ -98,9 +99,12 @@ export class GuestConnection extends Connection {
     if (this.admitted) this.author.noteVisit();
   }
 
-  /** Only the link that it came with. */
-  override requestInvitation(): void {
-    this.invitation.raise(this.access.invitation.text);
+  /** Only the link that it came with, unless that has been replaced. */
+  override async requestInvitation(): Promise<void> {
+    const { text, ticket } = this.access.invitation;
+    if (!this.ticketInForce || (ticket && (await Identity.of(ticket)).id === this.ticketInForce))
+      return this.invitation.raise(text);
+    this.noteRefusal(RequestType.act, "a chair has replaced the link; ask them for the new one");
   }
 
   async act(action: Action): Promise<boolean> {
@@ -196,6 +200,7 @@ export class GuestConnection extends Connection {
   }
 
   private moveTo(line: Line | null): void {
+    if (this.connected) this.author.loseHost();
     this.unsent.loseHost();
     this.tracks.clear();
     this.trouble = PROBLEMS.lost;
@@ -214,12 +219,14 @@ export class GuestConnection extends Connection {
   private settleIn(): void {
     if (this.connected) return;
     this.connected = true;
+    this.author.beTakenIn();
     this.author.showTicket();
     this.send(request.followMeeting());
     this.opened.raise();
   }
 
-  private followState({ standing, hands }: MeetingState): void {
+  private followState({ standing, hands, ticket }: MeetingState): void {
+    this.ticketInForce = ticket ?? this.ticketInForce;
     const admitted = standing === "admitted";
     if (admitted) this.author.followHand(hands.includes(this.identity.id));
     else if (standing !== "catching_up") this.author.noteShutOut();

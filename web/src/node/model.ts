@@ -86,12 +86,14 @@ export interface MeetingState {
   lostRemovals?: string[];
   /** What the user gave orders on that a dismissal has undone. */
   voidOrders?: string[];
-  /** The node has all of these that it knows how to get. */
+  /** For a guest: the public half of the key that the link in force carries, once a chair has replaced it. */
+  ticket?: string;
   /** The ids of the orders in force that have allowed the user's microphone, and camera, again. */
   unmuting?: string;
   unbarring?: string;
   /** The latest orders that stopped the user's devices, whether or not a chair has relented since. */
   stops?: { id: string; microphone: boolean; camera: boolean }[];
+  /** The node has all of these that it knows how to get. */
   chatComplete: boolean;
   attendanceComplete: boolean;
   /** Those who are here and whose visit nobody has shown, if that is all that the attendance lacks. */
