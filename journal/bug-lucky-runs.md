@@ -58,6 +58,17 @@ A second reader checked the earlier marks. No scenario's limits, workload or see
 - Five marks had no bound on how badly they may miss, and `limits/quick-restarts` no floor. They have now.
 - Two marks hid what the README did not say: the unsteady rates of `limits/jittery-policer`, and the starved pairs of `limits/quick-restarts`, which ab823ef had too.
 
+A third reader found the scenarios of these six marks unchanged since they were written, and mended five of the marks:
+
+| test | what was seen | what it now allows |
+| --- | --- | --- |
+| `limits/restart-overrun` | 3 of 33 runs, by 7, 11 and 20% | under 40%, and not 100%; only on the shrunken lines, from 20 to 30 s; no unsteady rate |
+| `nasty/bursty-loss` | 3 of 12 runs, one phone at 97.75 to 97.97%; earlier down to 96.6% | only phones, in five pairs at most, down to 96% and not 95%; 99.7% on time in all |
+| `slow-tail` | at worst 84%, in earlier runs | 80% for a slowed relay, and not 70% |
+| `shaken/long-loop` | | no pair under 90%, and no other expectation missed. It had neither bound. |
+| `shaken/left-shedding` | It was red whenever its viewer did *not* shed, since that call always starves some pairs. | that better run too. Its floor is the same. |
+| `limits/deep-bucket-false-cut` | | as before |
+
 **Cause.** Not traced one by one. These calls have no slack: they are at the limits of promises 3 and 4.
 
 **Tests.** tests/known/luck.cmake. A call that misses as it stands is marked, with its limits and seed untouched, and is still red if it misses by much. One that passes stays an ordinary test, and

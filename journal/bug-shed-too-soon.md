@@ -18,7 +18,7 @@ Before the mends of [shallow buffers](bug-shallow-buffer-unmeasured.md) it was 2
 **Tried.** Waiting for up to 10 s took `limits/spread-crossing`, where some are short for good, from 97.1% on time to 95.0%, under its floor of 97%. Waiting that long only in a mild shortage gave 96.9%, and 7 s gives 97.4%.
 Those are single runs, and its own run is an unlucky one: four shaken runs played over 99.9%, with no wait and with 10 s.
 
-**Still open.** A viewer who has begun to shed still goes on while the relays are only a little short. In `known.shaken/left-shedding` one does, whose room had stopped growing just under the bar.
+**Still open.** A viewer who has begun to shed still goes on while the relays are only a little short. In `known.shaken/left-shedding` one did, whose room had stopped growing just under the bar. Any change to the nodes decides afresh which shakes show it, so that test also allows a run in which nobody does.
 Two mends were thought through, and not tried. To take everything back at the bar at which shedding begins would flap in a meeting of few cameras. To shed only down to that bar would leave a meeting with no room overloaded.
 
 **Found by** the first run of several mends together. [An earlier entry](bug-drowned-in-parity.md) had seen the same freeze.

@@ -9,7 +9,7 @@
 - The ages that slowed gateways quote take over a second to rise, and their load falls. So it often moves to another of them.
 - A link that opens through the longer last mile knows its clock to only 80 to 130 ms. Such an upstream was not taken while the old one still answered. After 1.5 s it was given up and avoided, even if it was the source itself.
 
-**Test.** `known.slow-tail` allows these relays 70%. For everybody else its floor is 90% again.
+**Test.** `known.slow-tail` allows these relays 80%. For everybody else its floor is 90% again.
 
 **Tried.** On four seeds of the small meeting, whose longest freezes were 3.0 to 3.9 s:
 - Taking the new upstream with all its doubt once nothing has come in time for two deadlines: 2.8 to 3.3 s. But the worst pair of `limits/starved` then played 24 to 56% in four runs, against 49 to 62% in three without. Not kept.

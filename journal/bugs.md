@@ -303,6 +303,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [memory-with-newcomers](bug-memory-with-newcomers.md): Memory grows in a meeting that newcomers keep passing through.
 - [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.
 - [slow-recovery-one-way](bug-slow-recovery-one-way.md): After the busiest relays are cut one way, some viewers recover late (open).
+- [cut-as-a-cut-heals](bug-cut-as-a-cut-heals.md): A camera is cut when relays that were cut off come back (open).
+- [phone-without-guardians](bug-phone-without-guardians.md): A phone can lose its guardians after a relay has been slow (open).
 
 ## The tests
 
@@ -312,3 +314,5 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [absent-figure-passes](bug-absent-figure-passes.md): A limit on `switch_s` was met by a run in which nobody switched.
 - [lenient-judge](bug-lenient-judge.md): The judge excused transfers, changes of size and guests more than was agreed.
 - [picture-test-race](bug-picture-test-race.md): The test of a held picture could begin before there was a picture.
+- [tap-falls-behind](bug-tap-falls-behind.md): On a busy machine the page's tests delayed video until all of it was late.
+- [idle-cores](bug-idle-cores.md): The tests took 29 minutes, much of it with idle cores.

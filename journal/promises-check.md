@@ -46,7 +46,7 @@ The known issues are those of [the README](../README.md#known-issues) as it was 
   `known.limits/blackout` covers it, though the last misses came 5.9 s after the restart, and its line says 5.
 - **P6, timing.** In seed 32102, 2 to 3.3 s after the two busiest relays were cut one way, two viewers missed 8 and 7 of a camera's 60 frames, and `recovery` failed 5 of 1,133 checks. **No known issue covers it.**
   It was seen at b8965d0 too. Its cause was not traced.
-- **P6 and P30, timing.** In the audit a phone played 464 of 480 frames, 5 s after a slow relay had turned quick again. Ten seconds later nobody was seen to send it mixes; twelve after that it had three guardians. **No known issue covers either.**
+- **P6 and P30, timing.** In the audit a phone played 464 of 480 frames, 5 s after a slow relay had turned quick again. Ten seconds later nobody was seen to send it mixes; twelve after that it had three guardians. It now has [an entry and tests](bug-phone-without-guardians.md).
   It missed next to nothing while unguarded. The audit counts only mixes of 14 frames or more, so it may have overlooked some.
 - **P20, timing.** In the audit, with two relays capped at 600 kbit/s, seven cameras had mean targets of 349 to 352 kbit/s, not 400. `known.limits/thin-relays` covers it.
 - **P5, timing.** In the outside case `faults`, one camera fell to 192 kbit/s when three cut-off relays came back, and was at 400 again within 8 s. Its mean was 386, against 390. No pair played under 99.8%.

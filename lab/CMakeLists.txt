@@ -41,6 +41,7 @@ target_compile_options(tm_cheats PRIVATE -fno-access-control)
 tidemesh_module(sim tm_director tm_cheats tm_client tm_webrtc Threads::Threads)
 if(TARGET test_sim)
   target_link_libraries(test_sim PRIVATE tm_judge)
+  set_source_files_properties(${CMAKE_SOURCE_DIR}/tests/sim/guardians_test.cpp PROPERTIES COMPILE_OPTIONS -fno-access-control)
 endif()
 # See sim/signature_memo.cpp.
 target_link_options(tm_sim INTERFACE

@@ -35,11 +35,11 @@ known_breach(limits/blackout "3, (slow recovery|starved pair): at 1[45]\\." --th
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
 if(cores GREATER_EQUAL 16)
   set(full_size $<TARGET_FILE:tidemesh-lab> sim --threads 6)
-  # A few pairs may play under 98%, but none under 90%. The relays that are slowed may play down to 70%: see
+  # A few pairs may play under 98%, but none under 90%. The relays that are slowed may play down to 80%: see
   # journal/bug-slowed-relay-freezes.md.
   known_bug(slow-tail sometimes
-    "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-6]?[0-9]\\.)(?!.*, (?!office-|fibre-)[a-z]+-[0-9]+ [^\n]*only [78][0-9]\\.)(?!.*MISSED (?!worst_receiver_p99_ms)).*MISSED worst_receiver_p99_ms"
-    ${full_size} scenarios/slow-tail.toml)
+    "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-7]?[0-9]\\.)(?!.*, (?!office-|fibre-)[a-z]+-[0-9]+ [^\n]*only 8[0-9]\\.)(?!.*MISSED (?!worst_receiver_p99_ms)).*MISSED worst_receiver_p99_ms"
+    --least worst_pair=0.8 ${full_size} scenarios/slow-tail.toml)
   known_bug(daily-call-waste sometimes "MISSED useless_share[^\n]*\nEvery promise held"
     ${full_size} scenarios/daily-call.toml --seed 9103)
   set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 6)

@@ -10,10 +10,13 @@ known_bug(quick/gallery sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!download_kbps
   ${sim} scenarios/quick/gallery.toml)
 known_bug(quick/long-loop sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!fairness[^\n]* was 0\\.8[6-9])).*MISSED fairness"
   ${sim} scenarios/quick/long-loop.toml)
-known_bug(nasty/bursty-loss sometimes "(?s)^(?!.*BROKEN promise [124])(?!.*only (?!9[5-7])[0-9])(?!.*MISSED).*BROKEN promise 3"
-  ${sim} scenarios/nasty/bursty-loss.toml)
-# It is red if a line is offered twice its rate.
-known_bug(limits/restart-overrun sometimes "(?s)^(?!.*BROKEN promise [123])(?!.*MISSED)(?!.*[0-9][0-9][0-9]\\.[0-9]+% over).*BROKEN promise 4"
+# Only phones may miss, in no more pairs than are printed, and none may play under 96%.
+known_bug(nasty/bursty-loss sometimes
+  "(?s)^(?!.*BROKEN promise (?!3, starved pair: at [0-9.]+ s, mobile-[^\n]* only 9[67]\\.))(?!.*MISSED).*BROKEN promise 3"
+  --least on_time=0.997 ${sim} scenarios/nasty/bursty-loss.toml)
+# Only a shrunken line may be overrun, around the restart, and by under 40%.
+known_bug(limits/restart-overrun sometimes
+  "(?s)^(?!.*BROKEN promise (?!4, over cap: at 2[0-9]\\.[0-9]+ s, cable0-[^\n]* [1-3]?[0-9]\\.[0-9]+% over))(?!.*MISSED).*BROKEN promise 4"
   ${sim} scenarios/limits/restart-overrun.toml)
 # Regions of seven, with all their upload spent on parity.
 known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*BROKEN promise 3"
@@ -34,8 +37,9 @@ known_bug(shallow-cut-for-loss sometimes "(?s)^(?!.*: Failure.*: Failure).*actua
 known_bug(forging-gateway sometimes "(?s)^(?!.*: Failure.*: Failure)(?!.*from 11)(?!.*rate_kbps)(?!.* was (?!0\\.997)).*on_time from 8 to 18 s was"
   ${disabled} --gtest_filter=Forgery.DISABLED_AGatewayThatAlters*)
 
-# These pass as they stand, and are ordinary tests too. Here each is shaken so that it misses.
-known_bug(shaken/long-loop sometimes "(?s)^(?!.*BROKEN promise [124]).*(BROKEN promise 3|MISSED (fairness[^\n]* was 0\\.8|settle_s[^\n]* was [0-9][.,]))"
+# Each is shaken so that it misses. All but the first pass as they stand, and are ordinary tests too.
+known_bug(shaken/long-loop sometimes
+  "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MISSED (?!fairness[^\n]* was 0\\.8|settle_s[^\n]* was [0-9][.,])).*(BROKEN promise 3|MISSED)"
   env TIDEMESH_SHAKE_US=20 ${sim} scenarios/quick/long-loop.toml)
 known_bug(shaken/upload-first sometimes "(?s)^(?!.*BROKEN promise [12]).*(slow recovery|unsteady rate)"
   env TIDEMESH_SHAKE_US=30 ${sim} scenarios/lines/upload-first.toml)

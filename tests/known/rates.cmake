@@ -20,3 +20,7 @@ if(cores GREATER_EQUAL 16)
     $<TARGET_FILE:tidemesh-lab> sim scenarios/rate-swing-onset.toml --threads 6)
   set_tests_properties(known.rate-swing-onset PROPERTIES PROCESSORS 6)
 endif()
+
+# See journal/bug-cut-as-a-cut-heals.md.
+known_bug(limits/cut-heals sometimes "(?s)^(?!.*BROKEN).*MISSED rate_kbps" --least rate_kbps=375
+  $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/cut-heals.toml --threads 1)
