@@ -64,5 +64,11 @@ TEST_F(JustWoken, AndBeforeARequestThatComesSooner) {
   EXPECT_TRUE(knows_the_date());
 }
 
+// Frames and invitations wait for that.
+TEST_F(JustWoken, AndBeforeItSaysWhetherItHasCaughtUp) {
+  for (int tries = 0; tries < kTries; ++tries) std::ignore = loop.hub().check_caught_up();
+  EXPECT_TRUE(knows_the_date());
+}
+
 }  // namespace
 }  // namespace tidemesh

@@ -291,5 +291,21 @@ TEST(OwnAddress, OneMemberFarAwayOutweighsAnyNumberOfColleaguesIfItSeesTheForwar
   EXPECT_FALSE(address.is_symmetric());
 }
 
+TEST(OwnAddress, ThatAlsoUndoesADoubtAndOutlastsColleaguesWhoReportOneByOne) {
+  const auto at = [](const std::string& ip) { return *Address::parse(ip + ":7400"); };
+  OwnAddress address{{at("203.0.113.7"), at("192.168.1.2")}};
+  address.observe(Instant{1s}, {RunTag{3}, at("192.168.1.3"), at("192.168.1.2")}, 4);
+  address.observe(Instant{2s}, {RunTag{1}, at("192.0.2.1"), at("192.0.2.66")}, 4);
+  address.observe(Instant{2s}, {RunTag{6}, at("192.0.2.6"), at("192.0.2.67")}, 4);
+  ASSERT_TRUE(address.is_symmetric());
+  address.observe(Instant{3s}, {RunTag{2}, at("192.0.2.2"), at("203.0.113.7")}, 4);
+  EXPECT_FALSE(address.is_symmetric());
+  for (const uint32_t each : {3, 4, 5}) {
+    const Address colleague = at("192.168.1." + std::to_string(each));
+    address.observe(Instant{each * 100s}, {RunTag{each}, colleague, at("192.168.1.2")}, 4);
+    EXPECT_EQ(address.seen_at(), at("203.0.113.7"));
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::test
