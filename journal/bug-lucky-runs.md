@@ -62,8 +62,8 @@ A third reader found the scenarios of these six marks unchanged since they were 
 
 | test | what was seen | what it now allows |
 | --- | --- | --- |
-| `limits/restart-overrun` | 3 of 33 runs, by 7, 11 and 20% | under 40%, and not 100%; only on the shrunken lines, from 20 to 30 s; no unsteady rate |
-| `nasty/bursty-loss` | 3 of 12 runs, one phone at 97.75 to 97.97%; earlier down to 96.6% | only phones, in five pairs at most, down to 96% and not 95%; 99.7% on time in all |
+| `limits/restart-overrun` | 3 of 39 runs overran, by 7, 11 and 20%; in one a rate was 13% off | under 40%, and not 100%; only on the shrunken lines, from 20 to 30 s; only their cameras may be unsteady, by under 30% |
+| `nasty/bursty-loss` | 3 of 14 runs, one phone at 97.75 to 97.97%; earlier down to 96.6% | only phones, in five pairs at most, down to 96% and not 95%; 99.7% on time in all |
 | `slow-tail` | at worst 84%, in earlier runs | 80% for a slowed relay, and not 70% |
 | `shaken/long-loop` | | no pair under 90%, and no other expectation missed. It had neither bound. |
 | `shaken/left-shedding` | It was red whenever its viewer did *not* shed, since that call always starves some pairs. | that better run too. Its floor is the same. |

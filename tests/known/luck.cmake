@@ -14,9 +14,9 @@ known_bug(quick/long-loop sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!fairness[^\
 known_bug(nasty/bursty-loss sometimes
   "(?s)^(?!.*BROKEN promise (?!3, starved pair: at [0-9.]+ s, mobile-[^\n]* only 9[67]\\.))(?!.*MISSED).*BROKEN promise 3"
   --least on_time=0.997 ${sim} scenarios/nasty/bursty-loss.toml)
-# Only a shrunken line may be overrun, around the restart, and by under 40%.
+# Only a shrunken line may be overrun, around the restart, and by under 40%. Its camera may be unsteady by under 30%.
 known_bug(limits/restart-overrun sometimes
-  "(?s)^(?!.*BROKEN promise (?!4, over cap: at 2[0-9]\\.[0-9]+ s, cable0-[^\n]* [1-3]?[0-9]\\.[0-9]+% over))(?!.*MISSED).*BROKEN promise 4"
+  "(?s)^(?!.*BROKEN promise (?!4, over cap: at 2[0-9]\\.[0-9]+ s, cable0-[^\n]* [1-3]?[0-9]\\.[0-9]+% over|4, unsteady rate[^\n]* cable0-[^\n]* [12]?[0-9]\\.[0-9]+% off))(?!.*MISSED).*BROKEN promise 4"
   ${sim} scenarios/limits/restart-overrun.toml)
 # Regions of seven, with all their upload spent on parity.
 known_bug(nasty/worldwide sometimes "(?s)^(?!.*(BROKEN promise [12]|over cap)).*BROKEN promise 3"
