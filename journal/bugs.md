@@ -145,14 +145,14 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [hosts-visit-spreads-late](bug-hosts-visit-spreads-late.md): A thin host's own visit reached the others only after half a minute or more.
 - [waiter-left-in-a-cut](bug-waiter-left-in-a-cut.md): A chair's waiting room shows somebody who left it during a cut (open).
 - [list-short-after-a-rush](bug-list-short-after-a-rush.md): After a mass join one node lacked three members for 10 s (open).
-- [new-command-old-node](bug-new-command-old-node.md): after an upgrade under a running node, commands aborted or said that an order was saved
-- [import-not-written](bug-import-not-written.md): `import-key` exited 0 without writing a key that the node still had in memory
-- [log-taken-while-running](bug-log-taken-while-running.md): orders that were confirmed after the log had been deleted were lost at the next start
-- [import-makes-no-chair](bug-import-makes-no-chair.md): the organiser's key made no chair of a deputy who had yet to hear of its dismissal
-- [stale-chair-turns-away](bug-stale-chair-turns-away.md): a chair that was itself catching up made a member believe that it still had to wait
-- [mute-all-across-a-cut](bug-mute-all-across-a-cut.md): after a cut, `mute --all` could unmute a chair, or bring back a mute that had been lifted
-- [guest-attends-while-refused](bug-guest-attends-while-refused.md): a guest was in the attendance for all the time in which there was no room for it
-- [guest-gives-replaced-link](bug-guest-gives-replaced-link.md): a guest's *Invite* handed out a link that had been replaced
+- [new-command-old-node](bug-new-command-old-node.md): After an upgrade under a running node, commands aborted or said that an order was saved.
+- [import-not-written](bug-import-not-written.md): `import-key` exited 0 without writing a key that the node still had in memory.
+- [log-taken-while-running](bug-log-taken-while-running.md): Orders that were confirmed after the log had been deleted were lost at the next start.
+- [import-makes-no-chair](bug-import-makes-no-chair.md): The organiser's key made no chair of a deputy who had yet to hear of its dismissal.
+- [stale-chair-turns-away](bug-stale-chair-turns-away.md): A chair that was itself catching up made a member believe that it still had to wait.
+- [mute-all-across-a-cut](bug-mute-all-across-a-cut.md): After a cut, `mute --all` could unmute a chair, or bring back a mute that had been lifted.
+- [guest-attends-while-refused](bug-guest-attends-while-refused.md): A guest was in the attendance for all the time in which there was no room for it.
+- [guest-gives-replaced-link](bug-guest-gives-replaced-link.md): A guest's *Invite* handed out a link that had been replaced.
 
 ## Security
 
@@ -265,6 +265,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [slow-router](bug-slow-router.md): A router that took over 250 ms to answer was taken to open no port.
 - [invitation-names-only-the-lan](bug-invitation-names-only-the-lan.md): Once a colleague had joined, invitations named only private addresses.
 - [long-cut-never-heals](bug-long-cut-never-heals.md): A cut of over half an hour never healed once the doors had gone.
+- [firefox-guest-by-name](bug-firefox-guest-by-name.md): A guest in Firefox cannot get in by the DNS names in a link (open).
 
 ## Caps, steady rates and the 98%
 

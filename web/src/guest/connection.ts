@@ -30,6 +30,8 @@ const GARBAGE_BYTES = 2 ** 27;
 const PROBLEMS = {
   unreached:
     "Nobody in the meeting answers. It may not have begun, the link may be out of date, or this network may block it. This page keeps trying.",
+  byName:
+    "Nobody in the meeting answers at the addresses in this link, and Firefox cannot try the names in it. If the meeting has begun, open the link in Chrome or Edge, or ask for a fresh one. This page keeps trying.",
   lost: "The computer that brought you the meeting has gone. This page is looking for another.",
   full: "The meeting has no room for another guest: no member has upload to spare. The chair has been told, and this page goes on by itself when there is room.",
   displaced: "You have opened this meeting somewhere else. Reload this page to go on here.",
@@ -78,7 +80,9 @@ export class GuestConnection extends Connection {
 
   get problem(): string {
     if (this.connected || this.hosts.host?.closed === false) return "";
-    return this.trouble || (performance.now() - this.startedAt > COMPLAIN_AFTER_MS ? PROBLEMS.unreached : "");
+    if (this.trouble || performance.now() - this.startedAt <= COMPLAIN_AFTER_MS) return this.trouble;
+    const hasNames = this.access.invitation.doors.some(([host]) => !/^[\d.]+$|:/.test(host));
+    return hasNames && navigator.userAgent.includes("Firefox/") ? PROBLEMS.byName : PROBLEMS.unreached;
   }
 
   override setCamera(range: RateRange | null): void {
