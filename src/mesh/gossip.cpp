@@ -28,6 +28,11 @@ constexpr Rate kLeastStrengthToPush = Rate::from_kbps(2500);
 // As long as a watcher waits. If all have slept, word of the living takes some comparisons to get round.
 constexpr Duration kStaleConfirmedWithin = 10s;
 
+// After a cut the living refute within some 3 s, and those who are left take a few comparisons to ask after.
+constexpr Duration kSuspectsAskedAfterFor = 5s;
+constexpr size_t kSuspectsAskedAfterAtOnce = 32;
+constexpr Duration kGoodbyeFetchedIn = 600ms;  // two round trips
+
 constexpr size_t kHandful = 4;
 
 bool is_strong(const Member& member) { return member.strength >= kLeastStrengthToPush; }
@@ -183,7 +188,9 @@ void Gossip::learn(Instant now, Peer from, Announcement announcement) {
     return links_.gossip(*namesake, encode(announcement));
   const bool restarted = namesake.has_value();
   const bool pressing = (restarted || is_pressing(before, announcement)) && is_strong(self_.member());
+  const bool refutes = before && before->rumour().suspected && announcement.stage == Stage::present;
   if (!directory_.learn(now, announcement)) return;
+  if (refutes) healed_at_ = now;
   news_at_ = now;
   if (directory_.find(run) || announcement.stage == Stage::left)
     return spread(now, announcement, pressing, from);
@@ -252,7 +259,7 @@ void Gossip::handle(Instant now, Peer from, const Digest& digest) {
   std::vector<Rumour> rumours = living();
   Digest own = digest_of(rumours, digest.salt);
   if (own.hashes == digest.hashes) {
-    matched_at_ = now;
+    if (now >= back_at_ + kGoodbyeFetchedIn || suspects().empty()) matched_at_ = now;
     give_up_stale(now);
     return note_knows_everybody();
   }
@@ -289,6 +296,7 @@ void Gossip::link_came_up(Instant now, Peer peer) {
   const bool was_alone = std::ranges::none_of(links_.up(), [&](Peer other) {
     return other != peer && now - links_.view(other).heard_at < kAloneAfter;
   });
+  if (was_alone) healed_at_ = back_at_ = now;
   const bool knows_more = !has_strong_partner(now) && is_strong(directory_.member(peer));
   if (was_alone || knows_more || rumour.suspected || links_.is_partner(now, peer)) compare_with(now, peer);
 }
@@ -373,6 +381,25 @@ void Gossip::flush(Instant now) {
 void Gossip::compare_with(Instant now, Peer peer) {
   links_.send(peer, digest_of(living(), static_cast<uint16_t>(random_())));
   ask_after_stale(now, peer);
+  ask_after_suspects(now, peer);
+}
+
+std::vector<Peer> Gossip::suspects() const {
+  std::vector<Peer> peers;
+  std::ranges::copy_if(directory_.members(), std::back_inserter(peers),
+                       [&](Peer peer) { return directory_.entry(peer).rumour().suspected; });
+  return peers;
+}
+
+// No digest covers suspects either, so nothing else shows that one said goodbye beyond a cut.
+void Gossip::ask_after_suspects(Instant now, Peer peer) {
+  if (now >= healed_at_ + kSuspectsAskedAfterFor || links_.is_swamped(now)) return;
+  const std::vector<Peer> all = suspects();
+  const size_t first = all.size() > kSuspectsAskedAfterAtOnce ? random_.below(all.size()) : 0;
+  std::vector<Rumour> questions;
+  for (size_t i = 0; i < std::min(all.size(), kSuspectsAskedAfterAtOnce); ++i)
+    questions.push_back({directory_.member(all[(first + i) % all.size()]).run, 0, true});
+  tell(links_, peer, questions);
 }
 
 void Gossip::note_long_sleep() {

@@ -82,6 +82,8 @@ class Gossip {
   std::vector<Peer> stale_members();
   void ask_after_stale(Instant now, Peer peer);
   void give_up_stale(Instant now);
+  std::vector<Peer> suspects() const;
+  void ask_after_suspects(Instant now, Peer peer);
   // One for each member that is present and not suspected, this node among them.
   std::vector<Rumour> living() const;
 
@@ -105,6 +107,8 @@ class Gossip {
   Instant news_at_ = kLongAgo;
   Instant matched_at_ = kLongAgo;      // when another's digest was last the same as its own
   Instant first_matched_at_ = kNever;  // since the last long sleep
+  Instant healed_at_ = kLongAgo;       // when a cut last seemed to end
+  Instant back_at_ = kLongAgo;         // from being alone
   bool may_have_stale_ = false;
 };
 

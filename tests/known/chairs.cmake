@@ -7,6 +7,3 @@ known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNe
 known_cpp_bug(appointed-unawares meeting AppointedUnawares ItsOtherOrdersStandEvenWhileItIsAway)
 known_cpp_bug(lock-outlives-chair meeting TwoChairs OneWhomNoChairSawStaysInThoughTheChairWhoLockedHasLeft)
 known_cpp_bug(crash-behind-anothers-lock meeting TwoChairs OneWhoHasCrashedStaysInThoughTheChairWhoLockedHasLeft)
-
-# See journal/bug-waiter-left-in-a-cut.md.
-known_cpp_bug(waiter-left-in-a-cut meeting Waiter WhoLeftDuringACutIsNotListedOnceThatHasHealed)

@@ -91,7 +91,7 @@ TEST_F(WithoutAVisit, ItHoldsUpNoOrderAndItsRemovalEndsTheWait) {
 
 using Waiter = Room;
 
-TEST_F(Waiter, DISABLED_WhoLeftDuringACutIsNotListedOnceThatHasHealed) {
+TEST_F(Waiter, WhoLeftDuringACutIsNotListedOnceThatHasHealed) {
   gather(ada, bo, cy, di);
   order(ada, {.verb = Verb::door, .door = DoorMode::waiting_room});
   gather(mal);
@@ -105,6 +105,29 @@ TEST_F(Waiter, DISABLED_WhoLeftDuringACutIsNotListedOnceThatHasHealed) {
   ada.side = 0;
   pass(3s);
   EXPECT_TRUE(ada.run->meeting.view(now).waiting.empty());
+}
+
+using Leaver = Room;
+
+// Whoever the chair watches is suspected by then, and so is in no digest.
+TEST_F(Leaver, BeyondACutIsNotListedOnceThatHasHealedThoughItWasSuspected) {
+  gather(ada, bo, cy, di, mal);
+  for (const bool is_shared : {false, true}) {
+    for (Laptop* leaver : {&cy, &di, &mal}) {
+      ada.side = 1;
+      bo.side = is_shared;
+      pass(1s);
+      leaver->run->mesh.leave(now);
+      pass(400ms);
+      stop(*leaver);
+      pass(14s);
+      ada.side = bo.side = 0;
+      pass(3s);
+      for (const Laptop* at : {&ada, &bo})
+        EXPECT_EQ(at->run->meeting.view(now).people.size(), 4u) << leaver->name << " at " << at->name;
+      gather(*leaver);
+    }
+  }
 }
 
 }  // namespace
