@@ -11,8 +11,6 @@ And since [it tells of gaps](bug-recording-gap-untold.md), it told of lost speec
 
 **Cost.** One more key in the status. A member who crashes or sleeps brings the same warning, as nothing tells that from a cut. A packet that is really lost just after an unmute is not counted.
 
-**Still open.** Nobody is suspected for some 10 s, so a shorter cut is not told: `known.recorder-in-a-short-cut`. To tell of it, members would have to be watched more closely, or say afterwards that they spoke. Both change what nodes send, and neither was tried.
-
-**Also open.** A tester of the mend for false warnings found that it hides a true one: a chair unmutes somebody during a shared cut of 6 s, and that speech is missing with no word. It has no test yet.
+**Since then.** It did not tell of a shorter cut, and the mend for mutes hid a true warning. [Both have been mended](bug-recorder-in-a-short-cut.md), and that mend is gone.
 
 **Found by** a tester of the fix, with real cuts.

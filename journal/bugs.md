@@ -236,7 +236,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stale-mix](bug-stale-mix.md): After a gap, frames from mixes got the wrong number and were counted as corrupt.
 - [start-ignores-config](bug-start-ignores-config.md): A meeting that began on the start page ignored its settings, `prove-deadline` among them.
 - [recording-gap-untold](bug-recording-gap-untold.md): `record` said nothing when speech or a camera did not reach it.
-- [recorder-in-a-shared-cut](bug-recorder-in-a-shared-cut.md): `record` missed a shared cut, and warned of losses that were none. Short cuts are open.
+- [recorder-in-a-shared-cut](bug-recorder-in-a-shared-cut.md): `record` missed a shared cut, and warned of losses that were none.
+- [recorder-in-a-short-cut](bug-recorder-in-a-short-cut.md): `record` did not warn of a shared cut of a few seconds, nor of speech that it missed after an unmute. Cuts of under 2 s are partly open.
 - [several-pps](bug-several-pps.md): An H.264 key frame was given only the last of several parameter sets.
 
 ## Blackouts

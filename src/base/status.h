@@ -94,6 +94,7 @@ struct Status {
   size_t members = 0;
   size_t links = 0;
   size_t out_of_touch = 0;  // members who have fallen silent with no goodbye
+  uint64_t links_lost = 0;  // links that fell silent while this node needed them, since it started
   std::optional<Rate> cap;
   Rate capacity;               // what the node may use of its uplink; never above the cap
   Rate upload;                 // over the last second or so

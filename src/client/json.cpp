@@ -93,6 +93,7 @@ Status read_status(const Json& json) {
   for (const Json& id : json.value("site", Json::array())) status.site.push_back(read_id(id));
   if (!json.value("site_gateway", Json()).is_null()) status.site_gateway = read_id(json["site_gateway"]);
   status.out_of_touch = json.value("out_of_touch", size_t{0});
+  status.links_lost = json.value("links_lost", uint64_t{0});
   status.meeting = json.value("meeting", "");
   status.others_camera = json.value("others_camera", false);
   status.others_microphone = json.value("others_microphone", false);
@@ -123,6 +124,7 @@ std::string status_to_json(const Status& status) {
             {"members", status.members},
             {"links", status.links},
             {"out_of_touch", status.out_of_touch},
+            {"links_lost", status.links_lost},
             {"cap_kbps", status.cap ? Json(whole_kbps(*status.cap)) : Json()},
             {"capacity_kbps", whole_kbps(status.capacity)},
             {"upload_kbps", whole_kbps(status.upload)},

@@ -98,7 +98,7 @@ Result<> Hub::claim(ApiSession& session, Track track, bool on) {
 
 void Hub::echo(const ApiSession& publisher, const api::Publish& published, Instant handed_at,
                FrameNumber number) {
-  // A frame that is refused, for its rate or under a mute, keeps its number.
+  // A frame that is refused, as for its rate, may keep its number.
   const FrameNumber expected = std::exchange(next_echo_[static_cast<size_t>(published.track)], number + 1);
   for (ApiSession* session : sessions_) {
     if (session == &publisher || published.track == Track::thumbnail || !session->watch() ||

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kShunLasts = 60s;
 // Keys outlast a short cut or pause, after which the link is back in one round trip.
 constexpr Duration kKeysOutlastSilence = 8s;
+constexpr Duration kSuspectedWithin = 15s;  // by its watchers, if it stays silent
 constexpr Duration kSurveyEvery = 200ms;
 constexpr Duration kOwnUpEvery = 1s;
 // No last mile is as quick as the first. The second allows for Wi-Fi, and is less than most tunnels take.
@@ -76,6 +77,10 @@ bool Links::is_shunned(Instant now, Peer peer) const {
 bool Links::is_partner(Instant now, Peer peer) const {
   return view(peer).up && !is_outsider(peer) &&
          (now < ties_[index(peer)].partner_until || find(peer)->peer_gossips);
+}
+
+bool Links::is_lost(Instant now, Peer peer) const {
+  return index(peer) < ties_.size() && !view(peer).up && now < ties_[index(peer)].lost_at + kSuspectedWithin;
 }
 
 std::optional<Address> Links::address(Peer peer) const {
@@ -154,8 +159,18 @@ void Links::drop(Peer peer) {
   last_mile_.on_link_closed(eldest_opened);
 }
 
+void Links::note_if_lost(Instant now, Tie& own) {
+  const Instant lapses_at = up_until(own.view);
+  if (!own.view.up || now < lapses_at || own.outsider ||
+      std::max(own.wanted_until, own.link->used_at + kWantLasts) <= lapses_at)
+    return;
+  own.lost_at = now;
+  ++lost_;
+}
+
 void Links::refresh(Instant now, Peer peer) {
   Tie& own = ties_[index(peer)];
+  note_if_lost(now, own);
   const bool was_up = own.view.up;
   set_up(peer, own.link->meter.read_clock(now, own.view) && now < up_until(own.view));
   own.view.local = own.view.on_site ||
@@ -238,9 +253,12 @@ void Links::handle_timeout(Instant now) {
 }
 
 std::optional<Instant> Links::tend(Instant now, Peer peer) {
-  const Tie& own = ties_[index(peer)];
+  Tie& own = ties_[index(peer)];
   Link& link = *own.link;
-  if (now > std::max(own.view.confirmed_at, link.keyed_at) + kKeysOutlastSilence) return std::nullopt;
+  if (now > std::max(own.view.confirmed_at, link.keyed_at) + kKeysOutlastSilence) {
+    note_if_lost(now, own);  // this node was itself paused
+    return std::nullopt;
+  }
   refresh(now, peer);
   if (const std::optional<Address> candidate = link.path.unconfirmed(now)) check_path(now, peer, *candidate);
   if (!link.peer_wants &&

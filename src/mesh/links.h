@@ -96,6 +96,10 @@ class Links {
   const LinkView& view(Peer peer) const {
     return index(peer) < ties_.size() ? ties_[index(peer)].view : no_view_;
   }
+  // A link is lost if it falls silent while this node wants it: nobody closes such a link without a goodbye.
+  uint64_t lost() const { return lost_; }
+  // Its link was lost, so lately that nobody may suspect it yet, and is not back.
+  bool is_lost(Instant now, Peer peer) const;
   std::span<const Peer> up() const { return up_; }
   std::span<const Peer> on_site() const { return on_site_; }
   bool may_be_on_site(Peer peer) const {
@@ -119,6 +123,7 @@ class Links {
     Instant wanted_until = kLongAgo;
     Instant partner_until = kLongAgo;
     Instant shunned_until = kLongAgo;
+    Instant lost_at = kLongAgo;
     bool outsider = false;
     bool expected_on_site = false;
     std::optional<Address> on_site_at;
@@ -135,6 +140,7 @@ class Links {
   void seal(Instant now, Peer to, Session::Contents contents, Datagram& out);
   void queue_timing(Peer peer);
   void refresh(Instant now, Peer peer);
+  void note_if_lost(Instant now, Tie& own);
   void set_up(Peer peer, bool up);
   void survey_last_mile(Instant now);
   void own_up_to_drift(Instant now);
@@ -168,6 +174,7 @@ class Links {
   std::optional<Runaway> own_runaway_;
   Instant heard_at_ = kLongAgo;          // on any link
   Instant unanswered_since_ = kLongAgo;  // the latest question whose answer is overdue
+  uint64_t lost_ = 0;
   LinkView no_view_;
 };
 

@@ -153,6 +153,10 @@ size_t Mesh::cameras() const { return parts_->gate.cameras(); }
 const LinkView& Mesh::link(Peer peer) const { return is_outsider(peer) ? kNoLink : parts_->links.view(peer); }
 bool Mesh::is_stale(Peer peer) const { return parts_->directory.entry(peer).stale; }
 bool Mesh::is_suspected(Peer peer) const { return parts_->directory.entry(peer).suspected_at != kNever; }
+bool Mesh::is_out_of_touch(Instant now, Peer peer) const {
+  return (is_suspected(peer) && !link(peer).up) || parts_->links.is_lost(now, peer);
+}
+uint64_t Mesh::links_lost() const { return parts_->links.lost(); }
 std::optional<Peer> Mesh::find(RunTag run) const { return parts_->gate.hide(parts_->directory.find(run)); }
 std::optional<Peer> Mesh::find(const PeerId& id) const {
   return parts_->gate.hide(parts_->directory.find(id));

@@ -109,6 +109,10 @@ class Mesh {
   bool is_stale(Peer peer) const;
   // It has fallen silent with no goodbye, and has yet to be given up.
   bool is_suspected(Peer peer) const;
+  // It has no link, and is suspected or has lately fallen silent on one that this node wanted.
+  bool is_out_of_touch(Instant now, Peer peer) const;
+  // How often a wanted link to a member has fallen silent.
+  uint64_t links_lost() const;
   std::optional<Peer> find(RunTag run) const;
   std::optional<Peer> find(const PeerId& id) const;
   // The guests who are admitted, in the order of their runs. The meeting's log tells who they are.

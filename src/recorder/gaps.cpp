@@ -14,13 +14,12 @@ constexpr uint64_t kMissedWorthTelling = 15;
 
 void Gaps::note_played(const PlayFrame& frame) {
   if (track_of(frame.stream) != Track::speech) return;
-  if (!muted_.contains(frame.source)) interrupted_.erase(frame.source);
   const auto debt = debts_.find(frame.source);
   if (debt != debts_.end() && --debt->second == 0) debts_.erase(debt);
 }
 
 void Gaps::note_missed(const MissedFrames& missed) {
-  if (track_of(missed.stream) != Track::speech || interrupted_.contains(missed.source)) return;
+  if (track_of(missed.stream) != Track::speech) return;
   uint64_t& debt = debts_[missed.source];
   debt += (uint64_t{missed.last - missed.first} + 1) * kPlayedForEachMissed;
   if (debt < kMissedWorthTelling * kPlayedForEachMissed) return;
@@ -31,6 +30,9 @@ void Gaps::note_missed(const MissedFrames& missed) {
 // A stream that has stopped tells of no missed frames until it is back. Only what two in a row say counts, as
 // a stream passes through such states when it begins and ends.
 void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras) {
+  // Whoever is beyond that link may have begun to speak, and news of that would not have come either.
+  if (std::exchange(links_lost_, status.links_lost).value_or(status.links_lost) != status.links_lost)
+    found_.emplace(PeerId{}, Loss::out_of_touch);
   Losses losses;
   // A host counts as joined though it is alone. But those who leave are no longer listed.
   has_been_linked_ |= status.links > 0;
@@ -41,18 +43,12 @@ void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras)
     if (!contains(std::array{StreamState::shed, StreamState::too_far, StreamState::unreachable},
                   stream.state))
       continue;
-    if (stream.track == Track::speech && !muted_.contains(stream.source))
-      losses.emplace(stream.source, Loss::missed_speech);
+    if (stream.track == Track::speech) losses.emplace(stream.source, Loss::missed_speech);
     if (stream.track == Track::video && contains(cameras, stream.source))
       losses.emplace(stream.source, Loss::missed_video);
   }
   std::ranges::set_intersection(losses, in_last_status_, std::inserter(found_, found_.end()));
   in_last_status_ = std::move(losses);
-}
-
-void Gaps::note_muted(std::set<PeerId> muted) {
-  muted_ = std::move(muted);
-  interrupted_.insert(muted_.begin(), muted_.end());
 }
 
 void Gaps::note_standing(bool is_in) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <optional>
 
 #include "client/messages.h"
 #include "recorder/feed.h"
@@ -16,15 +16,12 @@ class Gaps {
   // About once a second. `cameras` are those that the recorder has asked for.
   void note_status(const Status& status, const std::vector<PeerId>& cameras);
   void note_standing(bool is_in);
-  void note_muted(std::set<PeerId> muted);
 
   Losses take() { return std::exchange(found_, {}); }
 
  private:
-  std::map<PeerId, uint64_t> debts_;  // of missed speech, which what is played pays off
-  std::set<PeerId> muted_;
-  // Muted since their last speech. What is refused meanwhile keeps its number, and so seems to be missed.
-  std::set<PeerId> interrupted_;
+  std::map<PeerId, uint64_t> debts_;    // of missed speech, which what is played pays off
+  std::optional<uint64_t> links_lost_;  // by the last status
   bool has_been_linked_ = false;
   Losses in_last_status_;
   Losses found_;

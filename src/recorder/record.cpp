@@ -60,9 +60,7 @@ class Listener {
   void handle(Status status) { gaps_.note_status(status, watch_.cameras); }
   void handle(api::MeetingState state) {
     meeting_ = std::move(state.json);
-    const std::optional<Scene> scene = scene_of(meeting_, grid_);
-    gaps_.note_standing(scene.has_value());
-    if (scene) gaps_.note_muted(scene->muted);
+    gaps_.note_standing(scene_of(meeting_, grid_).has_value());
     choose_scene();
   }
   void handle(const auto&) {}

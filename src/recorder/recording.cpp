@@ -133,7 +133,8 @@ void Recording::note_loss(const PeerId& source, Loss loss) {
         "this node is cut off or out of the meeting, and nobody else is recorded meanwhile");
   if (loss == Loss::out_of_touch)
     return warnings_.push_back(
-        "this node has lost touch with some members: if they are still there, they are not being recorded");
+        "this node has lost touch with some members: if they are still there, what they say meanwhile is not "
+        "recorded");
   const std::string& name = scene_.names[source];
   warnings_.push_back(fmt::format("some of what {} sends is not being recorded: {}",
                                   name.empty() ? source.to_string().substr(0, 8) : name, words_for(loss)));

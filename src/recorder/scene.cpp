@@ -21,7 +21,6 @@ Scene read_scene(const nlohmann::json& meeting, bool grid) {
   for (const nlohmann::json& person : meeting.at("people")) {
     const PeerId id = PeerId::parse(person.value("id", "")).value_or(PeerId{});
     scene.names[id] = person.value("name", "");
-    if (person.value("muted", false)) scene.muted.insert(id);
     const bool lit = person.at("id") == meeting.at("spotlight");
     if (!person.value("camera", false)) continue;
     if (person.value("screen", false)) screens.insert(lit ? screens.begin() : screens.end(), {id, true});

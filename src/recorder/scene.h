@@ -22,7 +22,6 @@ struct Scene {
 
   std::string title;
   std::map<PeerId, std::string> names;  // of everybody
-  std::set<PeerId> muted{};             // by a chair
   std::vector<Subject> subjects;
   std::vector<PeerId> left_out;  // for want of tiles
 };

@@ -231,7 +231,7 @@ TEST_F(ARecorderInASharedCut, SaysThatItHasLostTouch) {
   beyond.signal(SIGCONT);
 }
 
-TEST_F(ARecorderInASharedCut, DISABLED_AlsoIfItIsShort) {
+TEST_F(ARecorderInASharedCut, AlsoIfItIsShort) {
   beyond.signal(SIGSTOP);
   std::this_thread::sleep_for(4s);
   beyond.signal(SIGCONT);

@@ -6,4 +6,4 @@ known_bug(late-spoiler sometimes "(?s)^(?!.*: Failure.*: Failure).*frames_spoilt
 known_cpp_bug(going-back-in-a-copy daemon StateFolder SoIsACopyOfItsFiles)
 known_cpp_bug(appointment-stops-microphone meeting Stops NorOneWhoWasUnmutedByNameAndIsAppointedAgain)
 known_cpp_bug(stop-outruns-appointment meeting StopsOfANewDeputy AlsoIfAnotherMemberPassesTheOrderOn)
-known_cpp_bug(recorder-in-a-short-cut daemon ARecorderInASharedCut AlsoIfItIsShort)
+known_cpp_bug(first-words-in-a-blink node LostTouch SoDoFirstWordsInACutOfUnderASecond)

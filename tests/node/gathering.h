@@ -17,6 +17,9 @@ class Gathering {
     Bytes disk;
     uint8_t identity = 1;  // one of its own, whichever it is
     size_t played = 0;
+    size_t missed = 0;
+    int side = 0;  // of a cut
+    bool paused = false;
     bool disk_works = true;
     bool deaf = false;                  // nothing reaches it
     bool walled = false;                // nothing reaches it from another that is
@@ -50,12 +53,14 @@ class Gathering {
       for (; !flying_.empty() && flying_.front().at <= now; flying_.pop_front()) {
         auto& [at, from, datagram] = flying_.front();
         Machine& to = machines.at(datagram.to.v4_ip() - address_of(0).v4_ip());
-        if (to.walled && machines.at(from.v4_ip() - address_of(0).v4_ip()).walled) continue;
+        const Machine& sender = machines.at(from.v4_ip() - address_of(0).v4_ip());
+        if ((to.walled && sender.walled) || to.side != sender.side || to.paused) continue;
         if (to.node && !to.deaf && !to.node->has_left())
           to.node->handle_datagram(now, now, from, {datagram.bytes.data(), datagram.size});
       }
       for (size_t i = 0; i < machines.size(); ++i) {
-        if (machines[i].node && !machines[i].node->has_left()) take_turn(i, machines[i]);
+        if (machines[i].node && !machines[i].paused && !machines[i].node->has_left())
+          take_turn(i, machines[i]);
       }
     }
   }
@@ -78,8 +83,10 @@ class Gathering {
     Node& node = *machine.node;
     if (now >= node.next_wake()) node.handle_timeout(now);
     for (Datagram out; node.poll_transmit(now, out);) flying_.push_back({now + 10ms, address_of(index), out});
-    while (const std::optional<Event> event = node.poll_event())
+    while (const std::optional<Event> event = node.poll_event()) {
       machine.played += std::holds_alternative<PlayFrame>(*event);
+      if (const auto* gap = std::get_if<MissedFrames>(&*event)) machine.missed += gap->last - gap->first + 1;
+    }
     while (const std::optional<guest::Outgoing> outgoing = node.guests().poll_notice()) {
       if (const auto* receipt = std::get_if<guest::Receipt>(&outgoing->notice))
         machine.receipts.push_back(receipt->refusal);

@@ -57,16 +57,12 @@ TEST(Gaps, NorAMemberWhomAllTheOthersHaveLeft) {
   EXPECT_EQ(gaps.take(), Losses{});
 }
 
-TEST(Gaps, WhatAChairHasMutedIsNotMissedButWhatFollowsIs) {
+TEST(Gaps, ALinkThatIsLostIsToldOfThoughItIsBackButNotOneFromBeforeTheRecording) {
   Gaps gaps;
-  gaps.note_muted({kAda});
-  gaps.note_played({.source = kAda, .stream = kSpeech, .number = 99});
-  gaps.note_muted({});
-  gaps.note_missed({kAda, kSpeech, 100, 299});
-  gaps.note_played({.source = kAda, .stream = kSpeech, .number = 300});
+  for (int times = 0; times < 2; ++times) gaps.note_status({.joined = true, .links = 2, .links_lost = 3}, {});
   EXPECT_EQ(gaps.take(), Losses{});
-  gaps.note_missed({kAda, kSpeech, 301, 325});
-  EXPECT_EQ(gaps.take(), kAdasSpeech);
+  gaps.note_status({.joined = true, .links = 2, .links_lost = 4}, {});
+  EXPECT_EQ(gaps.take(), (Losses{{PeerId{}, Loss::out_of_touch}}));
 }
 
 TEST(Gaps, AHostIsCutOffIfItStillListsThoseWhomItHasLost) {
