@@ -1,11 +1,15 @@
-# Appointing a deputy again can turn its microphone off (open)
+# Appointing a deputy again could turn its microphone off
 
-**How it shows.** `appoint Ben`, `mute --all`, `unmute Ben`, `dismiss Ben`, `appoint Ben`. Ben's page turns his microphone off, though no chair muted him. He can turn it on again.
+**How it showed.** `appoint Ben`, `mute --all`, `unmute Ben`, `dismiss Ben`, `appoint Ben`. Ben's page turned his microphone off, though no chair muted him.
 
-**Cause.** Whether `mute --all` passed a chair by is judged by the latest appointment, which now comes after it. The fix for the stops of a dismissed deputy brought this about. That fix stays, as it keeps a device off the air.
+**Cause.** Whether `mute --all` passed a chair by was judged by the latest appointment, which now came after it. The log keeps no earlier one.
 
-**Left to try.** Go by the order that unmuted him, whatever the appointment. Nothing has been tried yet.
+**Fix.** The organiser's node knows when it signs, and says so in the *term* of the appointment or dismissal, whose value nothing read. That is the muting's stamp if it passed that chair by and has been overtaken. A dismissal has its own stamp there if it puts that member under a muting. The guess from the dates of the unmuting and the dismissal is gone.
 
-**Test.** `known.appointment-stops-microphone` is expected to fail.
+**Tests.** `Stops.NorOneWhoWasUnmutedByNameAndIsAppointedAgain`, `Stops.ButOneWhoWasNoChairThen...`, `DrawnStops`.
 
-**Found by** a tester of that fix.
+**Cost.** Up to 7 bytes in a dismissal, in a format that older programs read. If the organiser runs an older program, or had not heard of the unmuting, a dismissal turns the microphone off once needlessly.
+
+**Not taken.** Going by the order that unmuted him. If he was muted with all, unmuted, and only then appointed, dismissed and appointed, the log ends the same, and his microphone must go off.
+
+**Found by** a tester of the fix for the stops of a dismissed deputy.

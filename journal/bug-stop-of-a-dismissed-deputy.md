@@ -13,7 +13,6 @@ A node keeps up to 64 stops that do not count yet, and tells its own user and gu
 
 **Cost.** 16 bytes in a dismissal for each such stop, in the same format. A chair who is dismissed just after everybody was unmuted, both within one cut, has the microphone turned off needlessly.
 
-**Still open.** A stop that came early is neither saved nor passed on, so a member who gets the order only from such a node is not told: `known.stop-outruns-appointment`. With real processes the stop was missed in 9 of 60 trials, against 8 of 24 before. That this is why in all nine is by reading.
-The mend is to send those stops with the order too. It was not tried: it changes what nodes send, and there was no time left to run the simulated meetings again.
+**Since then.** A stop that came early was neither saved nor passed on, and with real processes it was still missed in 9 of 60 trials. [That has been mended](bug-stop-outruns-appointment.md), and so has the needless turning off.
 
 **Found by** a tester of the fix, with real cuts.

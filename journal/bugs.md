@@ -166,7 +166,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [wrong-company](bug-wrong-company.md): The page misjudged whether anybody else was still in the meeting.
 - [guest-out-of-connections](bug-guest-out-of-connections.md): A guest never came back after a long cut.
 - [stop-never-shown](bug-stop-never-shown.md): A device that a chair had stopped during a cut came back on, and a slow clock turned a presenter's camera off.
-- [stop-of-a-dismissed-deputy](bug-stop-of-a-dismissed-deputy.md): A stop was not told if its deputy was dismissed or new, or if it had first passed a chair by. Partly open.
+- [stop-of-a-dismissed-deputy](bug-stop-of-a-dismissed-deputy.md): A stop was not told if its deputy was dismissed or new, or if it had first passed a chair by.
+- [stop-outruns-appointment](bug-stop-outruns-appointment.md): A stop was lost if it came before an appointment or a dismissal, or among too many orders. One that another order hides is open.
 - [unmuted-while-away](bug-unmuted-while-away.md): A microphone that was muted and unmuted during a break came back on.
 - [on-air-unasked](bug-on-air-unasked.md): A tab put its camera, microphone and screen on the air unasked.
 - [hidden-namesake](bug-hidden-namesake.md): `appoint NAME` could make an unseen stranger a chair.
@@ -204,7 +205,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [endless-announcements](bug-endless-announcements.md): One member that kept announcing itself took 1.7% of everybody's uplink.
 - [shared-allowance](bug-shared-allowance.md): One member's endless announcements held up another's.
 - [guest-behind-chat](bug-guest-behind-chat.md): A guest saw no recording sign while a long chat came, and took a part of it for the whole.
-- [appointment-stops-microphone](bug-appointment-stops-microphone.md): Appointing a deputy again can turn its microphone off (open).
+- [appointment-stops-microphone](bug-appointment-stops-microphone.md): Appointing a deputy again could turn its microphone off.
 
 ## Late or wrong frames
 

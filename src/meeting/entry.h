@@ -244,6 +244,7 @@ struct Entry {
   std::optional<Countersignature> witness{};
   // Only on an order: the stamp of the appointment under which it was given. An appointment has its own.
   // Zero in older logs, and for the first appointment of one who holds the organiser's key.
+  // An appointment or a dismissal can have a muting's stamp here instead: see muting_outlived_by().
   Stamp term = 0;
 
   // `meeting` keeps an entry from being carried to another meeting. A roll is veiled.

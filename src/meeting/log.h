@@ -110,10 +110,12 @@ class Log {
   void note_missed_stop(const Entry& order);
   // The same, but its author may not say that as far as this node knows: an appointment may be on its way.
   bool is_early_stop(const Entry& order) const;
-  // It is neither saved nor passed on.
+  // It is not saved. Only older programs send a stop without its author's appointment.
   void note_early_stop(const Entry& order);
   // The last stop, or a later one that came early and has since been shown to count.
   const Entry* stop_to_tell(const Subject& subject) const;
+  // To go with an order that is held: that stop, and the latest that has yet to be shown to count.
+  std::vector<const Entry*> stops_lifted_by(const Entry& order) const;
   // The last stops that are that chair's, and have been lifted.
   std::vector<const Entry*> lifted_stops_by(const PeerId& chair) const;
   // Those that are new since the last call, or all.

@@ -1,7 +1,7 @@
 #include "meeting/owed_orders.h"
 
+#include "base/algorithms.h"
 #include "meeting/messages.h"
-#include "meeting/stops.h"
 #include "mesh/mesh.h"
 
 namespace tidemesh::meeting {
@@ -30,18 +30,29 @@ Peer OwedOrders::take_letter(Bytes& letter) {
   const Log::ById& orders = log_.by_id(Section::orders);
   std::set<Owed>& owed = turn->second;
   Bytes stops;  // they go last, since older programs read no further
+  std::vector<const Entry*> appointments;
   for (std::set<Owed>::iterator next; !owed.empty(); owed.erase(next)) {
     next = next_of(owed);
     const auto found = orders.find(std::get<2>(*next));
     if (found == orders.end()) continue;
     const Entry& order = *found->second;
-    const Bytes bytes = encode(pushed_ ? Message{Pushed{order}} : Message{Fetched{order}});
-    const Entry* stop = is_stop(order) ? nullptr : log_.last_stop(order.subject());
-    const Bytes lifted = stop ? encode(Lifted{*stop}) : Bytes{};
+    Bytes bytes, lifted;
+    const auto write = [&](const Entry& entry) {
+      Writer{bytes}.bytes(encode(pushed_ ? Message{Pushed{entry}} : Message{Fetched{entry}}));
+    };
+    // Nobody is sent an order twice, so whoever takes it must be able to check its stop there and then.
+    const Entry* appointment = nullptr;
+    for (const Entry* stop : log_.stops_lifted_by(order)) {
+      if (lifted.empty()) appointment = log_.latest_appointment(stop->author);
+      Writer{lifted}.bytes(encode(Lifted{*stop}));
+    }
+    if (appointment && !contains(appointments, appointment)) write(*appointment);
+    write(order);
     if (!letter.empty() && letter.size() + stops.size() + bytes.size() + lifted.size() > kMaxLetterBytes)
       break;
     Writer{letter}.bytes(bytes);
     Writer{stops}.bytes(lifted);
+    if (appointment) appointments.push_back(appointment);
     if (pushed_ && roll_of(order.body)) last_page_ = *next;
   }
   Writer{letter}.bytes(stops);

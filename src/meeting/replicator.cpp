@@ -153,7 +153,9 @@ bool Replicator::may_compare(Peer peer, Section section) const {
 
 void Replicator::handle(Instant now, Date today, Peer from, Message message) {
   Allowance& work = contact(from).work;
-  if (!work.has(now)) return;
+  // The stops at the end of a letter belong to the orders in it, which will not be sent again.
+  if (!work.has(now) && !(std::holds_alternative<Lifted>(message) && contact(from).took_order_at == now))
+    return;
   const bool outsider = mesh_.is_outsider(from);
   const auto afford_answer = [&] {
     work.spend(now, kAnswerCost);
@@ -216,6 +218,7 @@ void Replicator::receive(Instant now, Date today, Peer from, Entry entry, bool p
     ++counters_.bad_messages;
     return;
   }
+  if (entry.section() == Section::orders) contact(from).took_order_at = now;
   if (may_pass_on(now, entry, pushed)) push(now, entry, from);
   freshness_.note_taken(now, from, entry, pushed);
   if (!pushed && !outsider) {
@@ -390,9 +393,11 @@ void Replicator::welcome(Peer peer) {
 void Replicator::send_grounds(Peer to, const PeerId& about) {
   for (const Entry* entry : grounds_for(log_, about)) outbox_.send(to, Fetched{*entry}, Priority::news);
   // Whoever takes a certificate from here will not be sent it again.
-  if (const Entry* removal = log_.last_stop({kTopic<Certificate>, about});
-      removal && log_.find<Certificate>(about))
-    outbox_.send(to, Lifted{*removal}, Priority::news);
+  const Entry* removal = log_.last_stop({kTopic<Certificate>, about});
+  if (!removal || !log_.find<Certificate>(about)) return;
+  if (const Entry* appointment = log_.latest_appointment(removal->author))
+    outbox_.send(to, Fetched{*appointment}, Priority::news);
+  outbox_.send(to, Lifted{*removal}, Priority::news);
 }
 
 // The chair who has closed the door may not have heard that this node was in. See unheard.h.

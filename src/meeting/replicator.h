@@ -42,6 +42,7 @@ class Replicator {
   struct Contact {
     bool linked = false;
     Allowance work;  // the share of this node's time that its messages may take
+    Instant took_order_at = kLongAgo;
     Instant turned_away_at = kLongAgo;
     Instant told_grounds_at = kLongAgo;
     Instant repeated_at = kLongAgo;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "meeting/stops.h"
+
 namespace tidemesh::meeting {
 
 std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
@@ -32,9 +34,16 @@ std::vector<const Entry*> rivals_of(const Log& log, const Body& order) {
 
 Stamp term_for(const Log& log, const PeerId& signer, const Body& order, Stamp stamp) {
   const Entry* appointment = log.latest_appointment(signer);
-  const Stamp term = std::holds_alternative<Appointment>(order) ? stamp
-                     : appointment                              ? appointment->stamp
-                                                                : 0;
+  Stamp term = appointment ? appointment->stamp : 0;
+  if (const auto* appointed = std::get_if<Appointment>(&order))
+    term = stamp > kFirstAppointment ? muting_outlived_by(log, appointed->who, stamp).value_or(stamp) : 0;
+  if (const auto* dismissed = std::get_if<Dismissal>(&order)) {
+    // With its own stamp it is a stop: that member falls under a muting of everybody.
+    const Entry* own = log.find({kTopic<Mute>, dismissed->who});
+    const Entry* all = log.find({kTopic<Mute>, kEverybody});
+    const bool mutes = all && is_stop(*all) && (!own || own->order() < all->order());
+    term = mutes ? stamp : muting_outlived_by(log, dismissed->who, stamp).value_or(0);
+  }
   return term > kFirstAppointment ? term : 0;
 }
 

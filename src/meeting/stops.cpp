@@ -10,19 +10,14 @@ namespace {
 // They wait only for the moment that an appointment takes to come.
 constexpr size_t kMostEarlyStops = 64;
 
-bool was_unmuted_as_a_chair(const Log& log, const Entry& muting_of_all, const PeerId& id) {
-  const Entry* own = log.find({kTopic<Mute>, id});
-  const Entry* dismissal = log.dismissal_of(id);
-  return own && dismissal && !is_stop(*own) && muting_of_all.stamp < own->stamp &&
-         own->stamp < dismissal->stamp;
-}
-
 // An appointment whose date has yet to come says nothing of when it was given.
 bool passed_by(const Log& log, const Entry& muting_of_all, const PeerId& id, Date today) {
-  if (!log.latest_appointment(id)) return false;
-  if (!log.is_chair(id) && !was_unmuted_as_a_chair(log, muting_of_all, id)) return false;
-  const Stamp appointed = log.latest_appointment(id)->stamp;
-  return appointed < muting_of_all.stamp || appointed > today + kSlackMs;
+  const Entry* appointment = log.latest_appointment(id);
+  for (const Entry* word : {appointment, log.dismissal_of(id)}) {
+    if (word && word->term == muting_of_all.stamp && word->term != word->stamp) return true;
+  }
+  return log.is_chair(id) &&
+         (appointment->stamp < muting_of_all.stamp || appointment->stamp > today + kSlackMs);
 }
 
 }  // namespace
@@ -48,6 +43,19 @@ const Entry* Log::stop_to_tell(const Subject& subject) const {
     if (stop.subject() == subject && (!last || stop.order() > last->order()) && may_say(stop)) last = &stop;
   }
   return last;
+}
+
+std::vector<const Entry*> Log::stops_lifted_by(const Entry& order) const {
+  if (is_stop(order)) return {};
+  const Entry* counted = stop_to_tell(order.subject());
+  const Entry* latest = counted;
+  for (const Entry& stop : early_stops_) {
+    if (stop.subject() == order.subject() && (!latest || stop.order() > latest->order())) latest = &stop;
+  }
+  std::vector<const Entry*> stops;
+  if (counted) stops.push_back(counted);
+  if (latest != counted) stops.push_back(latest);
+  return stops;
 }
 
 bool Log::is_missed_stop(const Entry& order) const { return is_new_lifted_stop(order) && may_say(order); }
@@ -102,10 +110,26 @@ std::vector<const Entry*> Log::lifted_stops_by(const PeerId& chair) const {
   return lifted;
 }
 
+std::optional<Stamp> muting_outlived_by(const Log& log, const PeerId& id, Date today) {
+  const Entry* muting = log.stop_to_tell({kTopic<Mute>, kEverybody});
+  if (!muting || !passed_by(log, *muting, id, today)) return std::nullopt;
+  for (const PeerId& about : {id, kEverybody}) {
+    const Entry* order = log.find({kTopic<Mute>, about});
+    if (order && order->order() > muting->order()) return muting->stamp;
+  }
+  return std::nullopt;
+}
+
 std::vector<Stop> stops_of(const Log& log, const PeerId& id, Date today) {
   std::vector<Stop> stops;
-  if (const Entry* order = log.stop_to_tell({kTopic<Mute>, kEverybody}))
-    stops.push_back({order->id, !passed_by(log, *order, id, today), false});
+  if (const Entry* order = log.stop_to_tell({kTopic<Mute>, kEverybody})) {
+    // News of a dismissal may yet show that it did stop this member, and it must then be new.
+    const bool stopped = !passed_by(log, *order, id, today);
+    stops.push_back({stopped ? order->id : ~order->id, stopped, false});
+  }
+  // Every page of it has that stamp.
+  if (const Entry* page = log.dismissal_of(id); page && page->term == page->stamp)
+    stops.push_back({page->stamp, true, false});
   if (const Entry* order = log.stop_to_tell({kTopic<Mute>, id})) stops.push_back({order->id, true, false});
   if (const Entry* order = log.stop_to_tell({kTopic<CameraOrder>, id}))
     stops.push_back({order->id, false, true});

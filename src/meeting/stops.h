@@ -16,6 +16,9 @@ struct Stop {
 
   bool operator==(const Stop&) const = default;
 };
+// The stamp of the latest muting of everybody, if that passed this chair by and a later order has taken its
+// place. The log keeps no earlier terms, so an appointment or a dismissal says so for good.
+std::optional<Stamp> muting_outlived_by(const Log& log, const PeerId& id, Date today);
 // The latest of each kind about this member or everybody, whether or not it is still in force.
 std::vector<Stop> stops_of(const Log& log, const PeerId& id, Date today);
 

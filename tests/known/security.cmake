@@ -4,6 +4,5 @@ set_tests_properties(known.squatter-reload PROPERTIES FIXTURES_REQUIRED npm PROC
 known_bug(late-spoiler sometimes "(?s)^(?!.*: Failure.*: Failure).*frames_spoilt_by.record, 30s."
   $<TARGET_FILE:test_chaos> --gtest_also_run_disabled_tests --gtest_filter=DISABLED_Late/ARelayThatCorruptsSymbols.*)
 known_cpp_bug(going-back-in-a-copy daemon StateFolder SoIsACopyOfItsFiles)
-known_cpp_bug(appointment-stops-microphone meeting Stops NorOneWhoWasUnmutedByNameAndIsAppointedAgain)
-known_cpp_bug(stop-outruns-appointment meeting StopsOfANewDeputy AlsoIfAnotherMemberPassesTheOrderOn)
+known_cpp_bug(stop-behind-another meeting Stops AMutingOfAllIsToldThoughAnotherHasPassedTheNewChairBy)
 known_cpp_bug(first-words-in-a-blink node LostTouch SoDoFirstWordsInACutOfUnderASecond)

@@ -127,7 +127,7 @@ TEST_F(StopsOfANewDeputy, AreToldOnceTheAppointmentHasCome) {
   EXPECT_EQ(stopped(), microphone);
 }
 
-TEST_F(StopsOfANewDeputy, DISABLED_AlsoIfAnotherMemberPassesTheOrderOn) {
+TEST_F(StopsOfANewDeputy, AlsoIfAnotherMemberPassesTheOrderOn) {
   outrun_the_appointment_at(cy);
   EXPECT_EQ(stopped(), microphone);
 }
@@ -144,11 +144,68 @@ TEST_F(Stops, MutingAllStopsADismissedChairUnlessItWasUnmutedByName) {
   }
 }
 
-TEST_F(Stops, DISABLED_NorOneWhoWasUnmutedByNameAndIsAppointedAgain) {
+TEST_F(Stops, NorOneWhoWasUnmutedByNameAndIsAppointedAgain) {
   order(ada, Verb::appoint, bo);
   order(ada, on_all(Verb::mute));
   for (const Verb verb : {Verb::unmute, Verb::dismiss, Verb::appoint}) order(ada, verb, bo);
   EXPECT_FALSE(bo.run->meeting.view(now).stops.at(0).microphone);
+}
+
+TEST_F(Stops, ButOneWhoWasNoChairThenIsStoppedThoughTheLatestOrdersAreAlike) {
+  EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_bo(Verb::unmute), on_bo(Verb::appoint),
+                                 on_bo(Verb::dismiss), on_bo(Verb::appoint)}),
+            microphone);
+}
+
+TEST_F(Stops, ADismissalPutsAnOldMutingOfAllInForceAgain) {
+  order(ada, on_all(Verb::mute));
+  order(ada, Verb::appoint, bo);
+  ASSERT_EQ(stopped(), microphone);
+  EXPECT_EQ(stopped_after_a_cut({on_bo(Verb::dismiss), on_all(Verb::unmute)}), microphone);
+}
+
+TEST_F(Stops, AMutingOfAllThatOutrunsADismissalIsToldOnceThatHasCome) {
+  order(ada, Verb::appoint, bo);
+  bo.side = cy.side = 1;
+  order(ada, Verb::dismiss, bo);
+  order(ada, on_all(Verb::mute));
+  const Entry muting = *ada.log().find({kTopic<Mute>, kEverybody});
+  order(ada, on_all(Verb::unmute));
+  push(cy, muting);
+  push(cy, *ada.log().find({kTopic<Mute>, kEverybody}));
+  pass(200ms);
+  ASSERT_EQ(bo.run->meeting.view(now).stops.size(), 1u);
+  ASSERT_EQ(stopped(), Devices{});
+  EXPECT_EQ(stopped_after_a_cut({}), microphone);
+}
+
+// Each order costs some of the work that a node will do for one member, and that runs out within a letter.
+TEST_F(Stops, NoneIsDroppedAmongMoreOrdersThanANodeTakesAtOnce) {
+  for (Laptop* each : {&ada, &bo, &cy, &di}) each->run->mesh.set_strength(now, Rate::from_kbps(1'000'000));
+  Bytes junk;
+  Entry forged = signed_by(ada, today() + 1000, Title{"x"});
+  forged.signature = {};
+  for (int count = 0; count < 9; ++count) Writer{junk}.bytes(encode(Pushed{forged}));
+  const Peer to_bo = cy.run->mesh.find(bo.id).value();
+  bo.side = cy.side = 1;
+  order(ada, Verb::mute, bo);
+  const Entry stop = *ada.log().find({kTopic<Mute>, bo.id});
+  order(ada, Verb::unmute, bo);
+  const Entry lifting = *ada.log().find(stop.subject());
+  Bytes letter = encode(Pushed{lifting});
+  Writer{letter}.bytes(encode(Lifted{stop}));
+  step = 1ms;
+  pass(2s, [&] { cy.run->mesh.post(to_bo, junk); });
+  for (int count = 0; count < 100 && !bo.log().find(stop.subject()); ++count) {
+    cy.run->mesh.post(to_bo, count == 0 ? junk : letter);
+    pass(step);
+  }
+  ASSERT_TRUE(bo.log().find(stop.subject()));
+  EXPECT_EQ(stopped(), microphone);
+}
+
+TEST_F(Stops, DISABLED_AMutingOfAllIsToldThoughAnotherHasPassedTheNewChairBy) {
+  EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_bo(Verb::appoint), on_all(Verb::mute)}), microphone);
 }
 
 TEST_F(Stops, ADeputyIsStoppedOnlyByName) {
