@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Attacked.** A mute had no test. It holds: `SessionTest.AClientThatWatchesItsOwnNodeHearsNothingUnderAMuteAndIsToldOfTheGap`.
+**Attacked.** A mute had no test. It holds: `SessionTest.AClientThatWatchesItsOwnNodeHearsNothingUnderAMuteAndMissesNothingByIt`. Speech under a mute has [since](bug-recorder-in-a-short-cut.md) taken no numbers, so it leaves no gap.
 
 **Found by** the review of b8965d0, in its part on the core.

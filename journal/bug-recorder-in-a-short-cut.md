@@ -8,7 +8,7 @@
 A link that falls silent while the node wants it is *lost*. That takes under 2 s, and no goodbye or closing looks like it. The status counts them in `links_lost`, and the recorder warns whenever that rises. `out_of_touch` counts such a member at once, for a recording that begins during a cut.
 Speech that is refused under a mute gives its number back. So a gap in the numbers is always speech that the meeting was meant to hear.
 
-**Tests.** `LostTouch.*`, `Gaps.ALinkThatIsLost...`, `ARecorderInASharedCut.AlsoIfItIsShort`. `LostTouch.SpeechUnderAMute...` replaces `Gaps.WhatAChairHasMuted...`, which asked for the exception.
+**Tests.** `LostTouch.*`, `Gaps.ALinkThatIsLost...`, `ARecorderInASharedCut.AlsoIfItIsShort`. `LostTouch.SpeechUnderAMute...` replaces `Gaps.WhatAChairHasMuted...`, which asked for the exception. `SessionTest.AClientThatWatchesItsOwnNodeHearsNothingUnderAMute...` now asks for numbers with no gap, where it asked for a gap and word of it.
 
 **Cost.** One more key in the status. A linked member who stalls or drops out for 2 s brings the warning, though nobody may have spoken, and it is given only once. So can the loss of the message that closes a link, if the node wants that link again at once.
 A feed that an older program sends through a mute brings a needless warning. Speech that names a reference from before a mute would name another frame; Opus names none.

@@ -148,7 +148,7 @@ TEST_F(SessionTest, OnlyAClientThatWatchesItsOwnNodeByIdGetsWhatIsPublishedThere
   EXPECT_EQ(page.read_only<KeyFrameWanted>().size(), 1);
 }
 
-TEST_F(SessionTest, AClientThatWatchesItsOwnNodeHearsNothingUnderAMuteAndIsToldOfTheGap) {
+TEST_F(SessionTest, AClientThatWatchesItsOwnNodeHearsNothingUnderAMuteAndMissesNothingByIt) {
   const Seed organiser{3};
   Node own{{.identity = {1},
             .entropy = Seed{2},
@@ -174,10 +174,8 @@ TEST_F(SessionTest, AClientThatWatchesItsOwnNodeHearsNothingUnderAMuteAndIsToldO
   EXPECT_THAT(recorder.read_frame_numbers(), ElementsAre(0));
   speak_after(meeting::Action::Verb::unmute);
   const std::vector<api::Notice> notices = recorder.read();
-  ASSERT_EQ(notices.size(), 2);
-  EXPECT_EQ(get<MissedFrames>(notices[0]).first, 1);
-  EXPECT_EQ(get<MissedFrames>(notices[0]).last, 1);
-  EXPECT_EQ(get<api::Frame>(notices[1]).number, 2);
+  ASSERT_EQ(notices.size(), 1);
+  EXPECT_EQ(get<api::Frame>(notices[0]).number, 1);
 }
 
 TEST_F(SessionTest, AClientThatWatchesItsOwnNodeIsToldOfTheFramesThatWereRefused) {
