@@ -4,7 +4,7 @@
 
 **Cause.** Digests cover only the living. The chair suspected the leaver and the others knew that it had left, so both left it out, and the digests matched. Only the suspect's timer ended it: 15 s, or 75 s for a source.
 
-**Fix.** `src/mesh/gossip.cpp`. For 5 s after a node was alone, or a suspect has refuted, it asks after its suspects at each comparison, as it does after those that are stale. Whoever holds a goodbye answers with that. A node that was alone and has suspects does not take its list for whole in the first 0.6 s.
+**Fix.** `src/mesh/gossip.cpp`. For 5 s after a node was alone, or a suspect has refuted, or a lost link is made again, it asks after its suspects at each comparison, as it does after those that are stale. Whoever holds a goodbye answers with that. A node that was alone and has suspects does not take its list for whole in the first 0.6 s.
 
 **Tests.** `Waiter.*`, `Leaver.*`.
 

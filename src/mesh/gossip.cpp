@@ -280,8 +280,10 @@ std::optional<Peer> Gossip::admit(Instant now, Announcement announcement) {
   const Directory::Entry* before = directory_.recall(announcement.member.run);
   const bool is_news = announcement.stage == Stage::present &&
                        (!before || before->announcement.version < announcement.version);
+  const bool was_suspected = before && before->rumour().suspected;
   make_room(now);
   const std::optional<Peer> peer = directory_.admit(now, std::move(announcement));
+  if (peer && (was_suspected || links_.is_lost(now, *peer))) healed_at_ = now;
   if (peer && is_news) spread_rumour(now, directory_.entry(*peer).rumour(), peer);
   return peer;
 }

@@ -113,14 +113,15 @@ using Leaver = Room;
 TEST_F(Leaver, BeyondACutIsNotListedOnceThatHasHealedThoughItWasSuspected) {
   gather(ada, bo, cy, di, mal);
   for (const bool is_shared : {false, true}) {
-    for (Laptop* leaver : {&cy, &di, &mal}) {
+    for (int round = 0; round < 36; ++round) {  // each draws another ring
+      Laptop* leaver = std::array{&cy, &di, &mal}[static_cast<size_t>(round % 3)];
       ada.side = 1;
       bo.side = is_shared;
       pass(1s);
       leaver->run->mesh.leave(now);
       pass(400ms);
       stop(*leaver);
-      pass(14s);
+      pass(round < 24 ? 14s : 11s + round % 12 * 1s);
       ada.side = bo.side = 0;
       pass(3s);
       for (const Laptop* at : {&ada, &bo})
