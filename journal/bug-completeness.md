@@ -12,7 +12,7 @@ Instead every node, at any time, calls a section incomplete while comparisons br
 
 **Cost.** A summary that is an answer has up to 24 more bytes. After a partition `chat` and `attendance` wait for the fetch, and 3 s more. A member who floods backdated chat under its own key keeps its neighbours' chat incomplete for its first 1,024 messages, which is all that a log holds of one author (`Completeness.NorDoesOneWhoGoesOnBackdating...`). It used to be until it was removed.
 
-**Limits.** A node learns that there is more from the first eight entries, so a smaller remainder is not announced. With no witnesses at all, a trickle still prolongs the wait: a thin honest door sends the same bytes, so the node goes on saying that its chat is incomplete, until a chair or two members who have it all come, or that member is removed. That costs time and no right answer: the chat goes on, and `chat` prints what there is.
+**Limits.** A node learns that there is more from the first eight entries, so a smaller remainder was not announced ([since mended](bug-complete-while-coming.md)). With no witnesses at all, a trickle still prolongs the wait: a thin honest door sends the same bytes, so the node goes on saying that its chat is incomplete, until a chair or two members who have it all come, or that member is removed. That costs time and no right answer: the chat goes on, and `chat` prints what there is.
 
 **Tried, and failed.** Taking a run of fetched entries that were all new as agreement. Where pushes work, comparisons fetch too little to tell.
 Counting anybody's old entries made `chat` exit 1 during a flood by made-up keys: `Completeness.ButAFloodByMadeUpKeysDoesNotTakeItAway`.

@@ -143,6 +143,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [saved-but-unconfirmed](bug-saved-but-unconfirmed.md): A message that a node saved as it died was offered for sending again.
 - [overruled-mute-signed-again](bug-overruled-mute-signed-again.md): An unmute that `mute --all` had overruled came back, to settle a clash.
 - [hosts-visit-spreads-late](bug-hosts-visit-spreads-late.md): A thin host's own visit reached the others only after half a minute or more.
+- [complete-while-coming](bug-complete-while-coming.md): `chat` exited 0 with a part, while the rest trickled in from thin lines.
 - [waiter-left-in-a-cut](bug-waiter-left-in-a-cut.md): A chair's waiting room shows somebody who left it during a cut (open).
 - [hosts-visit-spreads-late](bug-hosts-visit-spreads-late.md): A thin host's own visit reaches the others only after half a minute or more (open).
 - [waiter-left-in-a-cut](bug-waiter-left-in-a-cut.md): Somebody who left during a cut, from the waiting room or the meeting, stayed listed after it had healed.

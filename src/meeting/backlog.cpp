@@ -24,12 +24,14 @@ void Backlog::follow_clock(Instant now, Stamp next) {
   news_from_ = std::exchange(last_reading_, next);
 }
 
-void Backlog::note_fetched(Instant now, const Entry& entry) {
+void Backlog::note_known(Instant now, const Entry& entry, bool pushed) {
   if (entry.stamp >= news_from_) return;
   if (counts_.size() >= kMostAuthors) counts_.clear();
   // No log holds more, so its author is making these up as it goes, and could do that for ever.
   if (++counts_[{entry.author, entry.body.index()}] > Log::kMostOfOneAuthor) return;
-  busy_until_ = std::min(std::max(busy_until_, now) + kEach, now + kMoreThanATrickle + kLongestGap);
+  if (is_history(entry)) came_at_ = now;
+  if (!pushed)
+    busy_until_ = std::min(std::max(busy_until_, now) + kEach, now + kMoreThanATrickle + kLongestGap);
 }
 
 void Backlog::note_taken(Instant now, const Entry& entry, bool pushed) {

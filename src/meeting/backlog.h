@@ -12,12 +12,15 @@ class Backlog {
  public:
   // Call often, with the stamp that a new entry would get.
   void follow_clock(Instant now, Stamp next);
-  void note_fetched(Instant now, const Entry& entry);
+  // Of an entry by somebody who is present, or a regular. What one member fetches, it pushes to the next.
+  void note_known(Instant now, const Entry& entry, bool pushed);
   // Of every entry that another member has brought, whoever wrote it.
   void note_taken(Instant now, const Entry& entry, bool pushed);
 
   // History is coming, as it does when a cut has healed. A trickle, which any member could keep up, is not.
   bool is_coming(Instant now) const;
+  // When an old message, visit or departure last came, be it pushed.
+  Instant came_at() const { return came_at_; }
   // More than a trickle has lately come late, be it only a flood.
   bool is_in_a_rush(Instant now) const;
   // What is stamped before this is history. Zero at first.
@@ -27,6 +30,7 @@ class Backlog {
   Instant read_at_ = kLongAgo;
   Stamp last_reading_ = 0;
   Stamp news_from_ = 0;
+  Instant came_at_ = kLongAgo;
   Instant busy_until_ = kLongAgo;
   Instant rush_until_ = kLongAgo;
   std::map<std::pair<PeerId, size_t>, size_t> counts_;  // of history, by author and kind

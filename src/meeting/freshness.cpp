@@ -20,6 +20,14 @@ constexpr Duration kAskHistoryEvery = 200ms;
 constexpr size_t kEnoughForHistory = 6;
 constexpr size_t kHashesRemembered = 32;
 constexpr size_t kMostLeftProofs = 16;
+// The longest wait in the history lane of a thin line that is full of talk is some 20 s.
+constexpr Duration kLongestLullInHistory = 30s;
+// Members compare a few times in either.
+constexpr Duration kHearsOfMoreWithin = 2s;
+constexpr Duration kHashCountsFor = 4s;
+// News that is on its way makes no greater difference, nor for longer.
+constexpr uint64_t kMostNewsInFlight = 8;
+constexpr Duration kNewsComesWithin = 1s;
 
 size_t place_of(Section section) { return static_cast<size_t>(section); }
 
@@ -64,6 +72,7 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
   const bool is_recent = absences_ == 0 || theirs.answers == question();
   orders_.set_blank(!log_.organiser());
   remember_hashes();
+  note_shown(now, from, theirs);
   if (theirs.hashes[place_of(Section::visits)] == log_.hash(Section::visits)) same_visits_.insert(from);
   if (const size_t place = place_of(Section::signals);
       theirs.caught_up && !may_have_waited(now, theirs) && contains(own_hashes_[place], theirs.hashes[place]))
@@ -94,6 +103,34 @@ void Freshness::note(Instant now, Date today, Peer from, const Summary& theirs) 
                             .vouched = certificate_of(log_, id, today) != nullptr,
                             .bare = !is_orders || !proofs_.contains(from)});
   }
+}
+
+void Freshness::note_shown(Instant now, Peer from, const Summary& theirs) {
+  for (const Section section : {Section::chat, Section::visits}) {
+    Shown& shown = shown_[{from, section}];
+    const bool was_ahead = shown.entries > log_.by_id(section).size();
+    const size_t place = place_of(section);
+    shown = {theirs.holdings[place].entries, theirs.hashes[place],
+             theirs.holdings[place].complete ? now : kLongAgo, was_ahead ? shown.ahead_since : now};
+  }
+}
+
+bool Freshness::is_short_of(Section section, Instant now) const {
+  const Backlog& backlog = backlogs_[place_of(section)];
+  if (now >= backlog.came_at() + kLongestLullInHistory) return false;
+  if (now < backlog.came_at() + kHearsOfMoreWithin) return true;
+  const uint64_t own = log_.by_id(section).size();
+  // Where there is news, hashes differ for that reason too.
+  const bool hashes_tell = now < backlog.came_at() + kHashCountsFor ||
+                           log_.hash_before(section, backlog.news_from()) == log_.hash(section);
+  return std::ranges::any_of(shown_, [&](const auto& each) {
+    const Shown& shown = each.second;
+    if (each.first.second != section) return false;
+    if (shown.entries > own + (now < shown.ahead_since + kNewsComesWithin ? kMostNewsInFlight : 0))
+      return true;
+    return hashes_tell && now < shown.at + kHashCountsFor && shown.hash != log_.hash(section) &&
+           !contains(own_hashes_[place_of(section)], shown.hash);
+  });
 }
 
 void Freshness::note_proof(Instant now, Peer from, Entry tally) {
@@ -163,10 +200,11 @@ void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool push
   backlogs_[place_of(section)].note_taken(now, entry, pushed);
   if (!pushed && section == Section::signals && mesh_.participant(entry.author))
     headcount_.note_fetched(now, entry.author);
-  if (pushed || section == Section::signals) return;
+  if (section == Section::signals) return;
   // A flood by made-up keys is not worth waiting for.
   if (mesh_.participant(entry.author) || log_.is_regular(entry.author))
-    backlogs_[place_of(section)].note_fetched(now, entry);
+    backlogs_[place_of(section)].note_known(now, entry, pushed);
+  if (pushed) return;
   // Only chairs can make orders, but anybody can make more of the rest. Once it has what the witnesses have,
   // it is as complete as they are, and is_fetching() tells of anything more.
   if (section != Section::orders && catch_up(section).has_witnesses()) return;
@@ -185,6 +223,7 @@ void Freshness::forget(Peer peer) {
     catch_up(section).forget(peer);
     differences_.erase({peer, section});
     same_history_.erase({peer, section});
+    shown_.erase({peer, section});
   }
 }
 

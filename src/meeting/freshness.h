@@ -63,6 +63,9 @@ class Freshness {
   bool is_fetching(Section section, Instant now) const {
     return backlogs_[static_cast<size_t>(section)].is_coming(now);
   }
+  // The same, however slowly it comes: old entries have lately come, and a member has shown that there are
+  // more. Its word alone counts for nothing.
+  bool is_short_of(Section section, Instant now) const;
   bool is_in_a_rush(Section section, Instant now) const {
     return backlogs_[static_cast<size_t>(section)].is_in_a_rush(now);
   }
@@ -79,6 +82,15 @@ class Freshness {
   uint64_t question() const { return absences_ + 1; }
 
  private:
+  // Of the chat or the visits, by a member's latest summary.
+  struct Shown {
+    uint64_t entries = 0;
+    uint64_t hash = 0;
+    Instant at = kLongAgo;  // if it had caught up with that section
+    Instant ahead_since = kLongAgo;
+  };
+
+  void note_shown(Instant now, Peer from, const Summary& theirs);
   const CatchUp& catch_up(Section section) const;
   CatchUp& catch_up(Section section);
   Difference* difference(Peer peer, Section section);
@@ -100,6 +112,7 @@ class Freshness {
   std::array<Backlog, kSections> backlogs_;
   std::optional<Stamp> told_news_from_;                    // when it last caught up with the orders
   std::map<std::pair<Peer, Section>, bool> same_history_;  // by each member's latest answer
+  std::map<std::pair<Peer, Section>, Shown> shown_;
   std::set<Peer> agreed_;
   std::set<Peer> same_visits_;
   Tallies tallies_{log_};

@@ -573,7 +573,8 @@ bool Meeting::is_complete(Section section, Instant now) const {
   if (freshness.is_cut_off() && !mesh_.members().empty()) return false;
   // With nobody to ask, its own disk is all that there is, unless it has never been in the meeting.
   if (!catch_up_.done()) return log_.organiser().has_value();
-  return freshness.is_complete(section) && !freshness.is_fetching(section, now);
+  return freshness.is_complete(section) && !freshness.is_fetching(section, now) &&
+         !freshness.is_short_of(section, now);
 }
 
 View Meeting::view(Instant now, const Member* guest) const {

@@ -58,6 +58,73 @@ TEST_F(ThinHost, IsInEveryAttendanceThatIsCalledComplete) {
   for (const Laptop* each : crowd) EXPECT_TRUE(each->run->meeting.view(now).attendance_complete);
 }
 
+struct ThinHolders : Room {
+  void SetUp() override {
+    gather(ada, bo);
+    for (Laptop* holder : {&ada, &bo}) holder->run->mesh.set_strength(now, Rate::from_kbps(500));
+    for (int count = 0; count < 8; ++count) others.push_back(&laptop("Member"));
+  }
+  void join(int64_t kbps) {
+    for (Laptop* each : others) {
+      start(*each);
+      each->run->mesh.set_strength(now, Rate::from_kbps(kbps));
+    }
+  }
+  void chat(std::initializer_list<Laptop*> talkers) {
+    for (int round = 0; round < 60; ++round, pass(500ms)) {
+      for (Laptop* each : talkers) {
+        ASSERT_TRUE(act(*each, {.verb = Verb::say, .text = std::string(150, 'x')}));
+        ++said;
+      }
+    }
+    pass(7s);
+  }
+  // The first that comes is how a node learns that there are more.
+  void expect_no_part_called_whole() {
+    const auto held = [](const Laptop* at) { return at->log().by_id(Section::chat).size(); };
+    const size_t before = held(others.front());
+    size_t parts = 0;
+    pass(240s, [&] {
+      for (const Laptop* each : others)
+        parts +=
+            held(each) > before && held(each) < said && each->run->meeting.is_complete(Section::chat, now);
+    });
+    EXPECT_EQ(parts, 0u);
+    for (const Laptop* each : others) {
+      EXPECT_EQ(held(each), said);
+      EXPECT_TRUE(each->run->meeting.is_complete(Section::chat, now));
+    }
+  }
+  void cut(bool is_cut) { ada.side = bo.side = is_cut; }
+
+  std::vector<Laptop*> others;
+  size_t said = 0;
+};
+
+TEST_F(ThinHolders, NoLatecomerCallsAPartOfTheirChatTheWhole) {
+  chat({&ada, &bo});
+  join(8000);
+  expect_no_part_called_whole();
+}
+
+TEST_F(ThinHolders, NorDoesAnybodyOnceACutHasHealed) {
+  join(8000);
+  pass(6s);
+  cut(true);
+  chat({&ada, &bo});
+  cut(false);
+  expect_no_part_called_whole();
+}
+
+TEST_F(ThinHolders, NorIfAsMuchWasSaidOnBothSides) {
+  join(500);
+  pass(6s);
+  cut(true);
+  chat({&ada, &bo, others[0], others[1]});
+  cut(false);
+  expect_no_part_called_whole();
+}
+
 // Mal is listed, but reads no letters, so it never catches up and writes no visit.
 struct WithoutAVisit : Room {
   void deliver(const Laptop& from, Laptop& to, Instant arrived, Datagram& datagram) override {

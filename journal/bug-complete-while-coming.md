@@ -1,0 +1,20 @@
+# `chat` exited 0 with a part, while the rest trickled in from thin lines
+
+**How it showed.** Real nodes with 1 Mbit/s held 120 messages. After a cut, a restart, or simply as latecomers, the others printed a part of them for 30 to 50 s, and exited 0.
+
+**Cause.** A node knew of a remainder only while its own comparisons brought [more than a trickle](bug-completeness.md). But a thin holder sends little to each, and what one member fetches reaches the rest as a push.
+Once it had called its chat complete, it no longer looked at how much the others said they had.
+
+**Fix.** An old entry by somebody who is present or a regular, fetched or pushed, is evidence that there may be more. The section is then incomplete for 2 s.
+It stays so for up to 30 s after the last one, while a member's summary counts more entries, or shows a hash that news does not explain. A claim alone still takes nothing away. Nodes send what they did.
+
+**Test.** `ThinHolders.*`.
+
+**Cost.** `chat` and `attendance` wait 2 s after an entry that came over 3 s late. After a heal they also wait, for up to 30 s, for members who still lack some of what this node has.
+A changed node that backdates a message under its own key every 2 s keeps the chat incomplete everywhere, and with one every 30 s at its neighbours, for its first 1,024 messages or until it is removed. `chat` still prints what there is.
+
+**Limits.** After a heal a node learns of the remainder from the first entry, so until then it calls its chat complete. The same holds if nothing comes for 30 s.
+
+**Tried, and failed.** Counts alone: where as much was said on both sides of a cut, the node that is furthest on has the highest count.
+
+**Found by** a tester of the meeting's core, with real nodes.
