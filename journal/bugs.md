@@ -156,6 +156,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [mute-all-across-a-cut](bug-mute-all-across-a-cut.md): After a cut, `mute --all` could unmute a chair, or bring back a mute that had been lifted.
 - [guest-attends-while-refused](bug-guest-attends-while-refused.md): A guest was in the attendance for all the time in which there was no room for it.
 - [guest-gives-replaced-link](bug-guest-gives-replaced-link.md): A guest's *Invite* handed out a link that had been replaced.
+- [previous-log-gone](bug-previous-log-gone.md): `chat` exited 0 without its oldest messages once `.log.previous` had been deleted.
 
 ## Security
 

@@ -313,13 +313,14 @@ Result<> StateFolder::check_log(const std::filesystem::path& path, const Invitat
 
 Result<> StateFolder::check_history(const std::filesystem::path& path, const Invitation& meeting) {
   const Key key = meeting::Log{meeting.secret}.key();
-  uintmax_t due = StateFolder{path, Folder::look_at(path)}.archived_bytes(meeting);
-  for (const char* suffix : kLogSuffixes) {
+  const StateFolder folder{path, Folder::look_at(path)};
+  for (const std::string suffix : kLogSuffixes) {
     const std::filesystem::path name = path / (stem_of(meeting) + suffix);
     std::error_code error;
     uintmax_t size = std::filesystem::file_size(name, error);
     if (error) size = 0;
-    if (size < std::exchange(due, 0)) return fail("{} has been moved or cut short", name.string());
+    if (size < folder.due_bytes(meeting, suffix))
+      return fail("{} has been moved or cut short", name.string());
     std::ifstream file{name, std::ios::binary};
     for (uintmax_t start = 0; file.is_open() && start < size; start += kLongestLogBytes) {
       const Records part =
@@ -338,7 +339,12 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
   if (!afresh) size = folder_.append(name, contents);
   if (afresh) {
     if (const Result<> archived = archive_chat(meeting); !archived) return tl::unexpected{archived.error()};
-    if (folder_.replace(name, contents, name + ".previous")) size = contents.size();
+    if (folder_.replace(name, contents, name + ".previous")) {
+      size = contents.size();
+      std::error_code error;
+      if (const uintmax_t aside = std::filesystem::file_size(path_ / (name + ".previous"), error); !error)
+        write(stem_of(meeting) + ".aside", std::to_string(aside), Need::handy);
+    }
   }
   if (!size) return note_failure();
   if (!owes() && std::exchange(warned_of_failure_, false))
@@ -351,21 +357,26 @@ Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records
 Result<> StateFolder::archive_chat(const Invitation& meeting) {
   const std::string name = stem_of(meeting) + ".log";
   const Records previous = read_records(path_ / (name + ".previous"));
-  if (previous.is_whole && previous.bytes.empty()) return {};
+  const bool is_short =
+      previous.is_whole &&
+      previous.bytes.size() < std::min<uintmax_t>(due_bytes(meeting, ".log.previous"), 8 * kLongestLogBytes);
+  if (previous.is_whole && previous.bytes.empty() && !is_short) return {};
   const Records current = read_records(path_ / name);
   // Then the fault is not the file's: the process may be out of descriptors for a moment.
   if (!previous.is_whole && !current.is_whole) return note_failure("its logs cannot be read");
   const Key key = meeting::Log{meeting.secret}.key();
   Bytes chat = meeting::history_only_in(previous.bytes, current.bytes, key);
   // A gap must not be forgotten with the file that had it.
-  if (meeting::has_lost_records(previous.bytes, key)) chat.resize(chat.size() + kBlockBytes);
+  if (is_short || meeting::has_lost_records(previous.bytes, key)) chat.resize(chat.size() + kBlockBytes);
   if (!chat.empty()) {
     const std::optional<size_t> size =
         folder_.append(name + ".chat", {reinterpret_cast<const char*>(chat.data()), chat.size()});
     if (!size) return note_failure();
-    const uintmax_t due = std::max<uintmax_t>(*size, archived_bytes(meeting) + chat.size());
+    const uintmax_t due = std::max<uintmax_t>(*size, due_bytes(meeting, ".log.chat") + chat.size());
     write(stem_of(meeting) + ".archived", std::to_string(due), Need::handy);
   }
+  owed_.erase(stem_of(meeting) + ".aside");
+  folder_.remove(stem_of(meeting) + ".aside");
   if (!previous.is_whole) return keep_unreadable(name + ".previous");
   // Its room may be needed for the next log. And if that fails, the next try must not move the same again.
   std::error_code ignored;
@@ -373,8 +384,10 @@ Result<> StateFolder::archive_chat(const Invitation& meeting) {
   return {};
 }
 
-uintmax_t StateFolder::archived_bytes(const Invitation& meeting) const {
-  return std::strtoull(read(stem_of(meeting) + ".archived").value_or("").c_str(), nullptr, 10);
+uintmax_t StateFolder::due_bytes(const Invitation& meeting, std::string_view suffix) const {
+  if (suffix == ".log") return 0;
+  const std::string note = stem_of(meeting) + (suffix == ".log.chat" ? ".archived" : ".aside");
+  return std::strtoull(read(note).value_or("").c_str(), nullptr, 10);
 }
 
 Result<> StateFolder::keep_unreadable(const std::string& name) {

@@ -134,7 +134,8 @@ class StateFolder {
   tl::unexpected<Error> note_failure() { return note_failure(folder_.why_not()); }
   Result<> archive_chat(const Invitation& meeting);
   // How long the archive would be, had nothing been taken from it.
-  uintmax_t archived_bytes(const Invitation& meeting) const;
+  // How long that log should be, so that it is missed if it is moved away.
+  uintmax_t due_bytes(const Invitation& meeting, std::string_view suffix) const;
   Result<> keep_unreadable(const std::string& name);
   void put_aside(const std::string& name, const std::string& suffix);
 

@@ -347,6 +347,7 @@ void Meeting::review_serving(Instant now) {
     const size_t place = section == Section::visits;
     mark_is_due_ |= complete[place] && !rushes[place] && (in_a_rush_[place] || !shown_complete_[place]) &&
                     log_.coverage(section).rushed() > Coverage::kLeastRush;
+    mark_is_due_ |= complete[place] && !shown_complete_[place] && owes_mark_[place];
   }
   changes_ += std::exchange(shown_complete_, complete) != complete;
   changes_ += std::exchange(shown_counting_, is_counting_heads()) != is_counting_heads();
@@ -707,12 +708,15 @@ Meeting::Unsaved Meeting::take_unsaved(bool everything) {
 std::optional<Mark> Meeting::take_mark(Section section, bool everything) {
   const bool of_chat = section == Section::chat;
   Coverage& coverage = log_.coverage(section);
+  // Without a mark after them, all those records would read as if they had come at one go.
+  owes_mark_[!of_chat] |= everything && !coverage.took_too_much();
   if (!shown_complete_[!of_chat] || coverage.took_too_much()) return std::nullopt;
+  const bool is_owed = std::exchange(owes_mark_[!of_chat], false);
   // One that is alone may have been cut off in the middle of a rush.
   const bool was_a_rush = coverage.rushed() > Coverage::kLeastRush;
   const bool may_go_on = in_a_rush_[!of_chat] || (mesh_.linked().empty() && was_a_rush);
   const bool is_calm = !may_go_on && !log_.may_have_gap(section);
-  if (!everything && !coverage.has_news() && !(is_calm && coverage.rushed() > 0)) return std::nullopt;
+  if (!is_owed && !coverage.has_news() && !(is_calm && coverage.rushed() > 0)) return std::nullopt;
   if (!everything && is_calm && was_a_rush) {
     coverage.note_lull();
     return end_of_rush(section);

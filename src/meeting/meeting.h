@@ -173,7 +173,8 @@ class Meeting {
   std::array<bool, 2> shown_complete_{};  // chat and visits
   std::array<bool, 2> in_a_rush_{};
   bool shown_counting_ = false;
-  bool mark_is_due_ = false;                   // a rush may have ended, and must not add up with the next
+  bool mark_is_due_ = false;  // a rush may have ended, and must not add up with the next
+  std::array<bool, 2> owes_mark_{};
   std::optional<std::vector<PeerId>> placed_;  // nothing while any camera may send
   std::set<EntryId> accepted_removals_;        // those on the disk, or held when it last could witness
   uint64_t removals_noted_ = 0;                // the hash of the orders then

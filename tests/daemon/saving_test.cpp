@@ -618,6 +618,19 @@ TEST_F(LongMeeting, AlsoIfTheArchiveIsMovedAwayUntilItIsPutBack) {
   expect_all_printed(0);
 }
 
+TEST_F(LongMeeting, AlsoIfThePreviousLogIsGoneAndOnceThatWouldHaveBeenReplaced) {
+  save_history(true);
+  std::string moved;
+  change(".log.previous", [&](std::string& bytes) { moved.swap(bytes); });
+  expect_told_of_a_gap("moved");
+  change(".log.previous", [&](std::string& bytes) { bytes = moved; });
+  expect_all_printed(0);
+  ASSERT_EQ(run("rm " + folder / "node" + "/*.log.previous").exit_code, 0);
+  expect_told_of_a_gap("moved");
+  begin_afresh();
+  expect_told_of_a_gap("damaged");
+}
+
 TEST_F(LongMeeting, IsPrintedWholeThoughCrashesHaveTornWrites) {
   save_history(true);
   for (const size_t written : {1, 2, 40}) {
