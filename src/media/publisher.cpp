@@ -32,6 +32,14 @@ void Publisher::publish(Track track, const FeedFrame& frame) {
     return;
   }
   if (info->key) stuck_since_.reset();
+  if (track == Track::video && info->key) key_frame_time_ = frame.time;
+  if (track == Track::video && frame.time - key_frame_time_ > kKeyFramePatience &&
+      !std::exchange(told_of_few_key_frames_, true)) {
+    fmt::print(stderr,
+               "tidemesh: the feed has had no key frame for {} s, and a new viewer sees nothing until one "
+               "comes; send one every 2 s (-g 60, and no intra refresh)\n",
+               kKeyFramePatience / 1s);
+  }
   info->capture_lead = std::max(info->capture_lead - (now - handed_at), Duration{});
   // The next frame's label depends on the answer, which takes well under a millisecond unless
   // the node is catching up.

@@ -31,6 +31,8 @@ class Publisher {
   std::optional<Instant> backed_up_since_;
   Instant warned_at_ = kLongAgo;
   std::optional<Instant> stuck_since_;  // video has been left out since then
+  Duration key_frame_time_{};           // of the camera's latest, by the feed's clock
+  bool told_of_few_key_frames_ = false;
 };
 
 }  // namespace tidemesh::media

@@ -52,6 +52,7 @@ bool Feed::wait_until(std::chrono::steady_clock::time_point time) {
   Painter::Painted painted = painting_.get();
   painted_ = std::move(painted.views);
   key_frame_wanted_ |= painted.key_frame_wanted;
+  if (painted.frozen && !loss_) loss_ = Loss::frozen;
   if (painted.undecodable) loss_ = Loss::undecodable;
   return true;
 }

@@ -15,6 +15,7 @@ inline Instant captured_at(const PlayFrame& frame) { return frame.sent_at - fram
 enum class Loss {
   too_slow,
   undecodable,
+  frozen,
   stalled_disk,
   burst,
   no_tile,

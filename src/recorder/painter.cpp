@@ -4,6 +4,14 @@
 #include <utility>
 
 namespace tidemesh::recorder {
+namespace {
+
+// A feed sends a key frame every 2 s, so the first wait or an odd loss can cost that much.
+constexpr Duration kFrozenWorthTelling = 3s;
+constexpr int kPlayedForEachFrozen = 10;
+constexpr Duration kLongestFrame = 1s;  // after that the camera may have been off
+
+}  // namespace
 
 Painter::Painted Painter::paint(const std::vector<PlayFrame>& frames, const Views& wanted) {
   bool whole = true;
@@ -21,7 +29,16 @@ Painter::Painted Painter::paint(const std::vector<PlayFrame>& frames, const View
   // Nor must a camera's last picture, when it is next shown.
   if (views_[false].box && !wanted[false].box) camera_.reset();
   for (const bool screen : {false, true}) fit(screen, wanted[screen].box);
-  return {views_, !whole, std::exchange(undecodable_, false)};
+  if (!wanted[false].box) frozen_for_ = {};
+  return {views_, !whole, std::exchange(undecodable_, false), frozen_for_ > kFrozenWorthTelling};
+}
+
+void Painter::note_camera_frame(const PlayFrame& frame, bool admitted) {
+  const Duration since =
+      std::clamp<Duration>(frame.sent_at - std::exchange(camera_frame_at_, frame.sent_at), 0s, kLongestFrame);
+  frozen_for_ =
+      std::max<Duration>(frozen_for_ + (waits_for_key_frame_ ? since : -since / kPlayedForEachFrozen), 0s);
+  if (admitted || frame.info.layer == 0) waits_for_key_frame_ = !admitted;
 }
 
 void Painter::resume() {
@@ -35,7 +52,9 @@ bool Painter::decode_camera(const PlayFrame& frame) {
     decoder_.emplace(codec == Codec::vp8 ? AV_CODEC_ID_VP8 : AV_CODEC_ID_H264);
     gate_.reset();
   }
-  if (!gate_.admit(frame)) return frame.info.layer != 0;
+  const bool admitted = gate_.admit(frame);
+  note_camera_frame(frame, admitted);
+  if (!admitted) return frame.info.layer != 0;
   if (Av<AVFrame> picture = decoder_->decode(frame.data)) {
     camera_ = std::move(picture);
     views_[false].picture.reset();

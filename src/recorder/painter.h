@@ -20,6 +20,7 @@ class Painter {
     Views views;
     bool key_frame_wanted = false;  // something was missed that only the source can make up for
     bool undecodable = false;       // the decoder refused a key frame
+    bool frozen = false;            // a camera that is shown has waited too much for key frames
   };
 
   // Decodes the frames, and returns a picture for each box. It may take seconds.
@@ -33,11 +34,15 @@ class Painter {
   // Each is false if something is missing.
   bool decode_camera(const PlayFrame& frame);
   bool decode_screen(const PlayFrame& frame);
+  void note_camera_frame(const PlayFrame& frame, bool admitted);
   void fit(bool screen, std::optional<Box> box);
 
   std::atomic<bool> broken_off_ = false;
   media::DecodeGate gate_;
   bool undecodable_ = false;
+  bool waits_for_key_frame_ = false;
+  Instant camera_frame_at_ = kLongAgo;
+  Duration frozen_for_{};  // what is played pays it off
   Codec codec_ = Codec::opaque;
   std::optional<Decoder> decoder_;
   Av<AVFrame> camera_;

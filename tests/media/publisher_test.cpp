@@ -42,6 +42,30 @@ TEST(Publisher, FramesThatCameWhileTheNodeKeptOneWaitingAreNotStampedAsFresh) {
   EXPECT_EQ(handed_at(), now);
 }
 
+TEST(Publisher, SaysOnceThatAFeedHasTooFewKeyFrames) {
+  int ends[2];
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);
+  const Fd node{ends[1]};
+  Client client{Fd{ends[0]}, [] { return Instant{100s}; }};
+  Publisher publisher{client};
+  ASSERT_TRUE(publisher.turn_on(Track::video, Codec::h264, Rate::from_kbps(400)));
+  FeedFrame frame{};
+  frame.data = Bytes(40);
+  const auto warnings_with_key_frames_every = [&](int seconds) {
+    testing::internal::CaptureStderr();
+    for (int second = 0; second < 20; ++second, frame.time += 1s) {
+      Bytes answer;
+      api::encode(api::Published{}, answer);
+      EXPECT_EQ(write(node.get(), answer.data(), answer.size()), std::ssize(answer));
+      frame.role = second % seconds == 0 ? Role::key : Role::reference;
+      publisher.publish(Track::video, frame);
+    }
+    return testing::internal::GetCapturedStderr();
+  };
+  EXPECT_EQ(warnings_with_key_frames_every(2), "");
+  EXPECT_THAT(warnings_with_key_frames_every(100), testing::MatchesRegex("[^\n]*no key frame[^\n]*\n"));
+}
+
 TEST(Publisher, FramesAreDatedRightlyAfterTheNodeHasKeptOneWaiting) {
   int ends[2];
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);

@@ -459,6 +459,39 @@ TEST_F(RecordingTest, SaysOnceWhoseVideoItDropsAndWhy) {
   EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(testing::ContainsRegex("Bo.*stalled")));
 }
 
+class FrozenCamera : public RecordingTest {
+ protected:
+  FrozenCamera() { recording.set_scene({.names = {{kAda, "Ada"}}, .subjects = {{kAda}}}); }
+  // Each frame refers to the one before.
+  void go_on_for(Duration time) {
+    for (const Instant end = now + time; now < end; run_for(100ms))
+      send(kAda, Track::video, {.codec = Codec::vp8, .refers_back = 1}, Bytes{1, 0, 0});
+  }
+  void lose_a_frame() { ++numbers[{kAda, Track::video}]; }
+  void expect_warning() {
+    run_for(1s);
+    EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(testing::ContainsRegex("Ada.*stands still")));
+  }
+};
+
+TEST_F(FrozenCamera, IsToldOfIfNoKeyFrameEverComes) {
+  go_on_for(4s);
+  expect_warning();
+}
+
+TEST_F(FrozenCamera, OrIfFramesKeepGettingLostButNotForTheFirstWaitOrTheOddLoss) {
+  const auto freeze_and_play = [&](Duration frozen, Duration played) {
+    lose_a_frame();
+    go_on_for(frozen);
+    show(kAda, 100);
+    go_on_for(played);
+  };
+  for (int times = 0; times < 3; ++times) freeze_and_play(2s, 20s);
+  EXPECT_THAT(recording.take_warnings(), testing::IsEmpty());
+  for (int times = 0; times < 5; ++times) freeze_and_play(1s, 1s);
+  expect_warning();
+}
+
 TEST(Decoder, ManyThatKeepHugePicturesShareOneStockOfMemoryAndLeaveUsualCamerasAlone) {
   av_log_set_level(AV_LOG_QUIET);
   const auto key_frame = [](int width, int height, int references) {
