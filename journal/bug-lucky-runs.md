@@ -64,7 +64,7 @@ A third reader found the scenarios of these six marks unchanged since they were 
 | --- | --- | --- |
 | `limits/restart-overrun` | 3 of 39 runs overran, by 7, 11 and 20%; in one a rate was 13% off | under 40%, and not 100%; only on the shrunken lines, from 20 to 30 s; only their cameras may be unsteady, by under 30% |
 | `nasty/bursty-loss` | 3 of 14 runs, one phone at 97.75 to 97.97%; earlier down to 96.6% | only phones, in five pairs at most, down to 96% and not 95%; 99.7% on time in all |
-| `slow-tail` | at worst 84%, in earlier runs | 80% for a slowed relay, and not 70% |
+| `slow-tail` | its own run breaks no promise, and one shake had a phone at 97.99%; at worst 84%, in earlier runs | 80% for a slowed relay, and not 70% |
 | `shaken/long-loop` | | no pair under 90%, and no other expectation missed. It had neither bound. |
 | `shaken/left-shedding` | It was red whenever its viewer did *not* shed, since that call always starves some pairs. | that better run too. Its floor is the same. |
 | `limits/deep-bucket-false-cut` | | as before |

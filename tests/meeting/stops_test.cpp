@@ -1,3 +1,5 @@
+#include "meeting/stops.h"
+
 #include "meeting/room.h"
 
 namespace tidemesh::meeting {
@@ -236,6 +238,8 @@ TEST_F(Stops, NorIfThoseWhoHeldItHaveRestarted) {
   order(ada, Verb::mute, bo);
   for (Laptop* each : {&ada, &di}) Writer{each->disk}.bytes(each->run->meeting.take_unsaved().records);
   order(ada, Verb::unmute, bo);
+  std::ignore =
+      di.run->meeting.take_unsaved();  // so that it is no longer news when the file is written afresh
   di.disk = di.run->meeting.take_unsaved(true).records;
   stop(ada);
   stop(di);
@@ -271,6 +275,14 @@ TEST_F(Stops, AnOrderThatLiftsNothingNewStopsNothingWhateverTheClocksSay) {
                                    on_all(Verb::unmute), on_bo(Verb::spotlight)}),
               Devices{});
   }
+}
+
+TEST_F(Stops, AnAppointmentWhoseDateHasYetToComeIsNotTakenToFollowAMutingOfAll) {
+  order(ada, on_all(Verb::mute));
+  pass(1min);
+  order(ada, Verb::appoint, bo);
+  EXPECT_TRUE(stops_of(bo.log(), bo.id, today()).at(0).microphone);
+  EXPECT_FALSE(stops_of(bo.log(), bo.id, today() - 60'000).at(0).microphone);
 }
 
 TEST_F(Stops, NobodyButAChairCanMakeOneUp) {

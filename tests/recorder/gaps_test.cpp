@@ -42,6 +42,29 @@ TEST(Gaps, SoIsAStreamThatHasStoppedIfTheRecorderWantsIt) {
   EXPECT_EQ(gaps.take(), (Losses{{kAda, Loss::missed_speech}, {kAda, Loss::missed_video}}));
 }
 
+TEST(Gaps, SoIsOneThatComesTooLate) {
+  Gaps gaps;
+  for (int times = 0; times < 2; ++times)
+    gaps.note_status({.joined = true, .links = 1, .streams = {{kAda, Track::speech, StreamState::too_far}}},
+                     {});
+  EXPECT_EQ(gaps.take(), kAdasSpeech);
+}
+
+TEST(Gaps, SoAreMembersWhoHaveFallenSilent) {
+  Gaps gaps;
+  for (int times = 0; times < 2; ++times)
+    gaps.note_status({.joined = true, .links = 1, .out_of_touch = 1}, {});
+  EXPECT_EQ(gaps.take(), (Losses{{PeerId{}, Loss::out_of_touch}}));
+}
+
+TEST(Gaps, SoIsANodeThatIsNotLetIn) {
+  Gaps gaps;
+  gaps.note_standing(true);
+  EXPECT_EQ(gaps.take(), Losses{});
+  gaps.note_standing(false);
+  EXPECT_EQ(gaps.take(), (Losses{{PeerId{}, Loss::out_of_meeting}}));
+}
+
 TEST(Gaps, SoIsANodeThatIsCutOffButNotAHostWhoWaitsAlone) {
   Gaps gaps;
   for (int times = 0; times < 2; ++times) gaps.note_status({.joined = true}, {});
