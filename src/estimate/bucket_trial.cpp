@@ -26,9 +26,9 @@ void BucketTrial::on_sample(const DelaySample& sample) {
   latest_[samples_++ % latest_.size()] = sample.queued;
 }
 
-void BucketTrial::update(Instant now, const ByteLog& received, Rate line) {
+void BucketTrial::update(Instant now, const ByteLog& received, Rate line, Rate others) {
   const Instant since = std::max(std::min(std::exchange(updated_at_, now), now), now - 1s);
-  const double unused = line.bytes_in(now - since) - received.between(since, now);
+  const double unused = (line - others).bytes_in(now - since) - received.between(since, now);
   saved_ = std::min(saved_ + unused, line.bytes_in(2 * kRest));
 
   // A thin line has few samples, and a whole reading of them would be half a second old.
@@ -44,9 +44,8 @@ void BucketTrial::update(Instant now, const ByteLog& received, Rate line) {
   // What was asked for last has arrived meanwhile, and is no part of the load.
   const double push = saved_ < -line.bytes_in(kBeyondDoubt) ? kBoldPush : kPush;
   const double wanted = unused + std::exchange(asked_, 0) + line.bytes_in(now - since) * push;
-  // Not std::clamp, as the upper bound can lie under the lower.
-  owed_ = std::min(std::max(owed_ + wanted, -line.bytes_in(kRest)),
-                   line.bytes_in(now - since) * (1 + push) + kDatagramBytes);
+  owed_ = std::clamp(owed_ + wanted, -line.bytes_in(kRest),
+                     line.bytes_in(now - since) * (1 + push) + kDatagramBytes);
 }
 
 size_t BucketTrial::poll_padding() {

@@ -15,8 +15,9 @@ namespace tidemesh {
 class BucketTrial {
  public:
   void on_sample(const DelaySample& sample);
-  // Call about ten times a second.
-  void update(Instant now, const ByteLog& received, Rate line);
+  // Call about ten times a second. `line` is the whole line's rate, and `others` what colleagues take of it,
+  // which can be more: on saved tokens, or by their word alone.
+  void update(Instant now, const ByteLog& received, Rate line, Rate others);
   // How many bytes to ask others for now.
   size_t poll_padding();
   bool has_found_room() const { return found_room_; }

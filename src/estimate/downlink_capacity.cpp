@@ -100,7 +100,7 @@ size_t DownlinkCapacity::poll_probe(Instant now) {
 }
 
 void DownlinkCapacity::look_for_room(Instant now) {
-  if (trial_) trial_->update(now, line_.passed(), line_.rate() + others_at_cut_ - others_);
+  if (trial_) trial_->update(now, line_.passed(), line_.rate() + others_at_cut_, others_);
   const bool room = trial_ ? trial_->has_found_room() : has_surged_twice(now);
   if (!room && now < line_.changed_at() + lasts_.wait()) return;
   seemed_to_have_room_ = room || trial_;

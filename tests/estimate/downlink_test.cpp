@@ -20,6 +20,7 @@ class Receiver {
   size_t wanted = 40;
   double burst_bytes = 0;  // the depth of the link's token bucket
   Rate colleagues;         // what they take of the line
+  Rate claimed;            // what they say that they take beyond that
 
   struct Outcome {
     size_t fewest = SIZE_MAX;
@@ -52,7 +53,7 @@ class Receiver {
       downlink_.on_sample({DelaySample::Direction::out, sample.peer, now_, longer, 1, 0});
     }
     if (now_.time_since_epoch() % 100ms == 0ms) {
-      downlink_.set_others(colleagues);
+      downlink_.set_others(colleagues + claimed);
       downlink_.update(now_);
       const std::optional<ShortDownlink> shortage = downlink_.shortage();
       taken_ = shortage ? std::min(wanted, static_cast<size_t>(shortage->allowance / kCamera)) : wanted;
@@ -145,6 +146,19 @@ TEST(Downlink, ABucketThatComesBackIsFoundHoweverLongItWasShort) {
     receiver.link = kbps(50'000);
     EXPECT_EQ(receiver.run(4500ms).last, 6u) << to_ms(short_for);
   }
+}
+
+TEST(Downlink, AColleaguesBurstDoesNotShowThatABucketHasGrown) {
+  Receiver receiver;
+  receiver.wanted = 6;
+  receiver.link = kbps(1500);
+  receiver.burst_bytes = 64'000;
+  const size_t fitting = receiver.run(20s).last;
+  ASSERT_LT(fitting, 6u);
+  receiver.claimed = kbps(3000);
+  EXPECT_EQ(receiver.run(100ms).last, fitting);
+  receiver.claimed = {};
+  EXPECT_EQ(receiver.run(5s).sheddings, 0);
 }
 
 TEST(Downlink, CamerasReturnEvenAfterAllWereShed) {
