@@ -16,6 +16,31 @@ the seconds over a line stayed at 90, and 51 break some promise where 58 did. Th
 
 **Cost.** Behind a deep bucket a line that has come back can be found up to 2 s later. One that comes back only in part can be overrated until real traffic meets a queue. No format changed.
 
-**Still open.** A bucket that holds a second or more is [still overfilled](bug-overrun-lines.md#what-cannot-be-mended) when there is no sure figure to keep within: by a node whose first look comes late, and in the rare looks for a better line. In `known.chaos/23000153` a node gets in 18 s after it started, and uses its cap until it has looked. What is left in `known.limits/deep-bucket-false-cut` was not traced.
+**Still open.** A bucket that holds a second or more is [still overfilled](bug-overrun-lines.md#what-cannot-be-mended) when there is no sure figure to keep within: by a node whose first look comes late, and in the rare looks for a better line. In `known.chaos/23000153` a node gets in 18 s after it started, and uses its cap until it has looked.
+
+## Whoever takes over a site's line
+Most of what was left in `known.limits/deep-bucket-false-cut` came when another colleague took over the measuring of the line. It had followed the first one's figures, but knew nothing of what the line was before a fall.
+It also went on with a round of probes that it had begun in its first second, for a guess of 3.5 Mbit/s. Now it follows falls as the one who measures does, and drops that round.
+The tests are `UplinkCapacity.WhoeverTakesOver*` and `NorDoesItGoOnWithARound*`. No format changed.
+
+Of 48 shaken runs 7 breach the cap where 16 did, in 13 seconds where it was 32. Fresh seeds show no change: 14 of 50 with `--lines` and 4 of 50 without break some promise, before and after,
+and of 60 small meetings with sites 11 do, three of them by an overrun. The worst run is no better, at over four times the line: one who takes over still does not know the bucket, and looks for it.
+
+**Tried.** Also taking the best figure so far for a hope of a better line: 25 of 48 breached. Sparing one who takes over its first look: 6 of 48, but behind a deep bucket it could then keep a needless cut for good.
+
+## A node that gets in late
+`known.chaos/23000153` went from 635% over its line at c3f8125 to 1,220% at 9563f32. That is the luck of its run. In 48 shaken runs of each, the middle one is 470 and 480% over, and the worst 2,330 and 2,390%.
+The node has a cap of 6.3 Mbit/s on a bucket of 247 kbit/s, and nobody to probe in its first 18 s. Nearly every run is 300% over before the bucket is empty, and until then nothing shows the line.
+The worse runs are those in which cuts and moves swallow its probes and its timings: the look ends with nothing, and the cap is believed.
+
+| tried, on 24 shaken runs | seconds over the line | worst |
+| --- | --- | --- |
+| as it is | 211 | 1,710% |
+| a long probe that is lost is followed by a short one, with no rise in the load meanwhile | 210 | 1,710% |
+| each lost probe halves the pace | 209 | 1,275% |
+| the same, with four more tries for two | 217 | 1,275% |
+| a node whose first look is late keeps to 500 kbit/s until that ends | 196 | 1,524% |
+
+None was kept. They gain less than runs vary, and the last three would slow ordinary joins.
 
 **Found by** a fixer, among fresh seeds of `chaos --lines`.

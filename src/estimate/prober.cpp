@@ -142,6 +142,11 @@ std::optional<Rate> Prober::caution_before_look(Instant now) const {
   return due ? std::optional{kUnseenPace} : std::nullopt;
 }
 
+void Prober::on_adopted(Instant now, const LineEstimator& line) {
+  round_.reset();
+  follow_estimate(now, line);
+}
+
 void Prober::follow_estimate(Instant now, const LineEstimator& line) {
   if (sure_ && line.rate() * kDeepFall < *sure_) before_fall_ = std::exchange(sure_, std::nullopt);
   if (before_fall_ && line.rate() * kDeepFall >= *before_fall_) before_fall_.reset();

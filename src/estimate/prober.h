@@ -36,6 +36,9 @@ class Prober {
     growth_check_at_ = kLongAgo;
     remembered_ = true;
   }
+  // The estimate is a colleague's, which voids any round that this node began. If it takes over later, it
+  // must know what the line was before a fall.
+  void on_adopted(Instant now, const LineEstimator& line);
   // What the node's own speech and camera need.
   void reserve(Rate own) { reserved_ = own; }
 

@@ -12,7 +12,11 @@ class UplinkCapacity {
   UplinkCapacity(std::optional<Rate> cap, std::optional<Rate> remembered, uint64_t seed);
 
   void set_cap(std::optional<Rate> cap);
-  void adopt(Rate estimate) { line_.adopt(estimate); }
+  // Follows the colleague who measures the line.
+  void adopt(Instant now, Rate estimate) {
+    line_.adopt(estimate);
+    prober_.on_adopted(now, line_);
+  }
   // What the node's own speech and camera need. They do not give way to other traffic.
   void reserve(Rate own) {
     reserved_ = own;

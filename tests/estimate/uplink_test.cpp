@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "estimate/uplink_model.h"
 
 namespace tidemesh {
@@ -217,6 +219,28 @@ TEST(UplinkCapacity, WithNoCapNoSecondHoldsMoreThan85PerCentOfALineThatIsWantedI
     model.run(3s);
     EXPECT_LT(model.run(20s).busiest_second / model.link, 0.85) << seed;
   }
+}
+
+TEST(UplinkCapacity, WhoeverTakesOverFromAColleagueKeepsItsProbesWithinWhatTheLineWas) {
+  UplinkModel model{std::nullopt, 8};
+  model.link = mbps(1);
+  model.burst_bytes = 220'000;
+  model.demand = mbps(0.05);
+  model.uplink().adopt(model.now(), model.link);
+  model.uplink().adopt(model.now(), mbps(0.1));
+  EXPECT_LE(model.run(2s).busiest_second.kbps(), 1000);
+  EXPECT_GT(model.run(6s).most_capacity.kbps(), 700);
+}
+
+TEST(UplinkCapacity, NorDoesItGoOnWithARoundFromBeforeItFollowedThatColleague) {
+  UplinkCapacity uplink{std::nullopt, std::nullopt, 1};
+  uplink.on_sent(Instant{}, 100);
+  ASSERT_FALSE(uplink.poll_probe(Instant{}).empty());
+  uplink.adopt(Instant{100ms}, mbps(1));
+  uplink.on_probe_result(Instant{700ms}, std::vector<ProbeDatagram>(25, {350, 0}));
+  // The round was for a guess of 3,500 kbit/s.
+  const std::vector<size_t> sizes = uplink.poll_probe(Instant{20s});
+  EXPECT_LE(std::accumulate(sizes.begin(), sizes.end(), 0.0), mbps(1).bytes_in(25ms));
 }
 
 TEST(UplinkCapacity, ANodeThatHasJustStartedTakesItsCapForUsedUntilThen) {
