@@ -14,7 +14,14 @@ Before a probe could be a third of a second of the cap, there were none. In `Pro
 
 **Cost.** A node with a thin cap may take its first look at its line up to a second later. No format changed.
 
-**Still open.** The third cause, by up to 40% for that one second: `known.limits/quick-restarts`. A probe behind a deep bucket can be most of a second's cap, so only a second of silence at every start would rule it out. That was not tried.
+**Second fix,** for the third cause. When a second's probes take more than 20 ms of the cap, the node stores that debt in the state folder's `cap-debt`. The next run waits for as long before it starts, or until that second is over.
+The wait comes before the node exists, so none of its own timers is shortened. Of 24 shaken runs of `limits/quick-restarts`, 3 exceed the cap where 15 did, in 3 seconds where it was 28.
+The tests are `ProbeDebt.NorIfTheNodeRestarts*`, `StateFolder.ANodeStoresWhatItsProbesOwe*` and `StateFolder.ANodeWaitsOut*`.
+
+**Its cost.** A node with a cap that restarts within a second of a long probe starts up to a second later. One with a cap under about 1.6 Mbit/s may write that small file every 3.5 s. Older programs ignore it.
+
+**Still open.** A node that is killed before the file is written, or that comes back without its folder. The simulator takes 20 ms for a write, and all three breaches that are left began that close to a kill.
+They were up to 19% for that one second: `known.limits/quick-restarts`. Only a probe that waits for the disk would close that gap, and a disk that hangs would then keep a line from being measured.
 
 **Tried.** Keeping to 60% of the cap in the first second still left 6 breaches, and slows every join. Two other ways were weighed and not built: bounding a probe to 350 ms of the cap and keeping silent for that long at each start, which delays every join with a cap; and sending a probe's padding at the cap's pace, so that it leaves no debt.
 

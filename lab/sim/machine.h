@@ -52,6 +52,7 @@ class Machine {
     Bytes log;
     std::optional<Address> nat;
     std::optional<Rate> uplink;
+    CapDebt cap_debt;
   };
   struct Process {
     Process(NodeConfig config, Instant now)
@@ -69,10 +70,13 @@ class Machine {
     Duration save_at{};
     std::optional<meeting::Meeting::Unsaved> writing;  // lost in a crash
     Duration written_at{};
+    Duration debt_written_at{};  // of the latest cap debt
+    CapDebt cap_debt;
     bool leaving = false;
   };
 
   Duration next_step() const { return std::min(next_wake(), line_.next_due()); }
+  Instant reading_in_run(Duration now) const { return clock_.reading(std::max(now, started_at_)); }
   void step(Duration now);
   Duration next_wake() const;
   void wake(Duration now);
@@ -84,6 +88,7 @@ class Machine {
   void sample_counters(Duration now);
   void save(Duration now);
   void write_log(Duration now);
+  void write_cap_debt(Duration now);
 
   const Cast& cast_;
   const PeerSpec& spec_;
@@ -99,6 +104,7 @@ class Machine {
   std::optional<Browser> browser_;
   bool frozen_ = false;
   Duration awake_from_{};  // the daemon is asleep, stopped or not yet started until then
+  Duration started_at_{};  // or will start, once it has waited out the cap debt of the run before
   Duration next_hiccup_{};
   StateFolder disk_;
   std::optional<StateFolder> old_disk_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "client/messages.h"
 #include "daemon/api_server.h"
 #include "daemon/door_finder.h"
@@ -291,6 +293,7 @@ Result<> run_node(const NodeOptions& options) {
   if (!folder) return tl::unexpected{folder.error()};
   Result<ChosenMeeting> meeting = choose_meeting(options, *folder);
   if (!meeting) return tl::unexpected{meeting.error()};
+  std::this_thread::sleep_for(folder->load_cap_debt().wait(api_now()));
   Result<UdpSocket> socket = UdpSocket::open(options.listen);
   if (!socket) return tl::unexpected{socket.error()};
   return Daemon{options, std::move(*folder), std::move(*socket), std::move(*meeting)}.run();

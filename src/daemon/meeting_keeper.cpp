@@ -4,6 +4,7 @@
 
 #include "base/algorithms.h"
 #include "meeting/meeting.h"
+#include "platform/clock.h"
 
 namespace tidemesh {
 namespace {
@@ -88,10 +89,19 @@ void MeetingKeeper::note_title() {
     chores_.push_back([this, meeting = stored_, text = title_] { folder_.save_title(meeting, text); });
 }
 
+// Only the latest is of any use, so none is queued behind a write.
+void MeetingKeeper::note_cap_debt() {
+  if (writing_.valid() || failed_ || cap_debt_ == node_.cap_debt()) return;
+  cap_debt_ = node_.cap_debt();
+  const CapDebt debt{cap_debt_.until + api_lead(), cap_debt_.length};
+  chores_.push_back([this, debt] { folder_.save_cap_debt(debt); });
+}
+
 bool MeetingKeeper::tend(Instant now) {
   recaller_.tend(now, node_.meeting());
   const bool ended = written_;
   if (ended) take_outcome(now);
+  note_cap_debt();
   if (!writing_.valid() && has_work(now)) start_writing(now);
   return ended;
 }
@@ -102,6 +112,7 @@ Result<> MeetingKeeper::finish(Instant now, const std::function<void()>& wait) {
     return take_outcome(now);
   };
   if (writing_.valid()) await_write();
+  note_cap_debt();
   do {
     wanted_ = 0;       // no chore may be left
     cramped_ = false;  // nor any message, as there will be no more

@@ -50,6 +50,7 @@ class MeetingKeeper {
   };
 
   void note_title();
+  void note_cap_debt();
   Result<size_t> save_log(const Invitation& stored, const Bytes& news, const std::optional<Bytes>& all);
   bool has_work(Instant now) const;
   void start_writing(Instant now);
@@ -68,6 +69,7 @@ class MeetingKeeper {
   std::string name_;
   KnownLines lines_;
   std::optional<Address> nat_;
+  CapDebt cap_debt_;
   std::vector<std::function<void()>> chores_;  // for the next write
   Instant doors_at_ = kLongAgo;
   Duration doors_gap_ = 500ms;

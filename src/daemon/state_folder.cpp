@@ -520,6 +520,18 @@ std::optional<std::string> StateFolder::read(const std::string& name) const {
   return try_read(name).value_or("");
 }
 
+CapDebt StateFolder::load_cap_debt() const {
+  std::istringstream text{read("cap-debt").value_or("")};
+  int64_t until_us = 0, length_us = 0;
+  if (!(text >> until_us >> length_us) || length_us < 0) return {};
+  return {Instant{Duration{until_us}}, Duration{length_us}};
+}
+
+void StateFolder::save_cap_debt(const CapDebt& debt) {
+  write("cap-debt", fmt::format("{} {}", debt.until.time_since_epoch().count(), debt.length.count()),
+        Need::handy);
+}
+
 void StateFolder::store(const std::string& name, File file) {
   if (const auto earlier = owed_.extract(name)) file.need = std::max(file.need, earlier.mapped().need);
   if (folder_.replace(name, file.contents, "")) return;

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/bytes.h"
+#include "base/cap_debt.h"
 #include "base/random.h"
 #include "base/result.h"
 #include "daemon/known_lines.h"
@@ -51,6 +52,10 @@ class StateFolder {
   void save_nat(const std::optional<Address>& nat) {
     store("nat", {nat ? nat->to_string() : "", Need::handy});
   }
+
+  // By the clock of the local API, which all processes share.
+  CapDebt load_cap_debt() const;
+  void save_cap_debt(const CapDebt& debt);
 
   struct KnownMeeting {
     Invitation invitation;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/cap_debt.h"
 #include "base/datagram.h"
 #include "base/frame.h"
 #include "base/result.h"
@@ -113,6 +114,8 @@ class Node {
   // node alone, and NodeConfig::earlier_nat.
   Invitation way_back(size_t doors) const;
   std::optional<Address> nat() const;
+  // A host stores this as soon as it changes, and waits it out before it starts the next run.
+  CapDebt cap_debt() const;
 
   // For tests and the lab, which play members that do not keep to the protocol.
   struct Insides {

@@ -63,6 +63,7 @@ class Uplink {
     pacer_.left_late(by);
     probe_debt_.left_late(by);
   }
+  CapDebt cap_debt() const { return probe_debt_.owed(); }
   Instant next_wake() const;
 
   // Guests' datagrams are queued elsewhere, but share the pace. While both wait, they have two turns in

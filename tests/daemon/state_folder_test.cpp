@@ -8,6 +8,7 @@
 #include "daemon/namespaces.h"
 #include "daemon/process.h"
 #include "meeting/saved.h"
+#include "platform/clock.h"
 
 namespace tidemesh {
 namespace {
@@ -28,6 +29,30 @@ TEST(StateFolder, IsPrivateToItsUser) {
   for (const fs::directory_entry& file : fs::directory_iterator{node.state()}) {
     EXPECT_EQ(file.status().permissions(), fs::perms{0600}) << file.path();
   }
+}
+
+TEST(StateFolder, ANodeStoresWhatItsProbesOweItsCap) {
+  const ScratchFolder scratch;
+  const Instant began = api_now();
+  const RunningNode host{kHost + kLocal, scratch / "host"};
+  RunningNode member{"tidemesh join " + host.invitation() +
+                         " --listen 127.0.0.1:0 --no-port-mapping --no-page --cap-kbps 150",
+                     scratch / "member"};
+  ASSERT_TRUE(eventually([&] { return fs::exists(member.state() + "/cap-debt"); }));
+  member.signal(SIGKILL);
+  member.wait();
+  const CapDebt debt = StateFolder::open(member.state())->load_cap_debt();
+  EXPECT_GT(debt.until, began);
+  EXPECT_LT(debt.until, api_now() + CapDebt::kLongest);
+  EXPECT_GT(debt.length, 20ms);
+}
+
+TEST(StateFolder, ANodeWaitsOutTheCapDebtOfTheRunBefore) {
+  const ScratchFolder scratch;
+  const CapDebt debt{api_now() + 1900ms, 1900ms};
+  StateFolder::open(scratch / "host")->save_cap_debt(debt);
+  const RunningNode host{kHost + kLocal, scratch / "host"};
+  EXPECT_GE(api_now(), debt.until);
 }
 
 TEST(StateFolder, RemembersANatUntilThereIsNone) {

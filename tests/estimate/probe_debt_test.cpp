@@ -65,5 +65,29 @@ TEST(ProbeDebt, NorIfALongerStallCameJustBeforeIt) {
   EXPECT_LE(sender.busiest, kLimit);
 }
 
+TEST(ProbeDebt, NorIfTheNodeRestartsWithinIt) {
+  for (const Duration lives_on : {0ms, 300ms, 580ms, 900ms, 1100ms}) {
+    Sender sender;
+    sender.run(2s, 300);
+    sender.debt.on_probe(sender.now, kLimit);
+    sender.debt.charge(sender.now, 400'000, kLimit);
+    sender.send(400'000);
+    sender.run(lives_on, 970);
+    const Duration wait = std::exchange(sender.debt, {}).owed().wait(sender.now);
+    EXPECT_LE(wait, lives_on > 1s ? 0ms : 410ms);
+    sender.now += wait;
+    sender.run(2s, 970);
+    EXPECT_LE(sender.busiest, kLimit) << to_ms(lives_on);
+  }
+}
+
+TEST(ProbeDebt, NobodyWaitsForAShortProbeOrForOneFromAnEarlierBoot) {
+  ProbeDebt debt;
+  debt.charge(Instant{1h}, 4000, kLimit);
+  EXPECT_EQ(debt.owed().wait(Instant{1h}), 0s);
+  debt.charge(Instant{1h}, 400'000, kLimit);
+  EXPECT_EQ(debt.owed().wait(Instant{20s}), 0s);
+}
+
 }  // namespace
 }  // namespace tidemesh
