@@ -23,9 +23,13 @@
   Until a line's probes have told, 25 to 60 ms more [come off the deadline](standing-queues.md), and for many they had not after 22 s. Viewers also [went by quotes](bug-flattering-quotes.md) and not by what came.
 - `2` and `25`: the same charge, of 70 to 80 ms, on direct paths of 85 ms. It lasts for some seconds after a restart or a pause, while the line is probed again.
 - `download-first`: the download's queue is older than the node. Half of it passes for age, 35 ms, and the clock's bound is about 65 ms. If that queue lay the other way, those frames would be late.
-- `60335` was not traced. It has the jitter of `70109`, and 38 restarts.
+- `60335` has the jitter of `70109`, and 38 restarts. Frames reach its thin viewers at 90 to 130 ms. Their doubt leaves them about 120 ms, and some only 95, so the slower part of each stream is dropped, and there is no time for a repair.
+- `thin-bottlenecks`: a camera on 900 kbit/s fills its own uplink, and while the strong relays are short, its frames take 80 to 100 ms. A frame that is late or lost on its first hop is then missed by nearly all, and two of those in 2 s break the promise.
+  In other runs one phone plays 97% of another. Of six shaken runs four keep every promise.
 
 **Tried.** The mends of [flattering quotes](bug-flattering-quotes.md) and of [viewers who left for worse](bug-left-for-worse.md). They help `70109` and `spread-crossing`, and mend neither for certain.
+For `60335`, a third of the detour that a relay may make: three shaken runs played 80 to 85%, against 82 to 85%.
+For `thin-bottlenecks`, more room for bursts on thin uplinks: one run of six kept every promise. Keeping parity until an uplink is 97% full: four of six, as before. None was kept.
 The charge was not lessened: no timing can tell such a queue from distance, and each [earlier shortcut](bug-needless-charge.md) could have made a frame late.
 
 **Found by** its fixer, on restoring a test that had been eased.

@@ -248,6 +248,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 
 - [crowd-at-a-thin-door](bug-crowd-at-a-thin-door.md): A crowd that joined through thin doors saw nothing for 20 s.
 - [slow-after-a-blackout](bug-slow-after-a-blackout.md): When all restart at once, pictures are whole after 4 to 5 s, not 2 (open).
+- [every-folder-lost](bug-every-folder-lost.md): When every node loses its state folder at once, the meeting is black for half a minute (open).
 - [false-open](bug-false-open.md): Members behind NATs passed for open, and never tested that again.
 - [false-cone](bug-false-cone.md): In a small meeting, open members who were far apart were taken for cones.
 - [false-dial-backs](bug-false-dial-backs.md): One member could misuse dial-backs to close every door.
@@ -285,6 +286,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [own-queue-shared](bug-own-queue-shared.md): A node took its own queue for another's transfer, and overran its line sevenfold.
 - [loss-or-overflow](bug-loss-or-overflow.md): A link that lost half was taken for a full one, and a full one for a link that loses.
 - [deep-bucket-false-cut](bug-deep-bucket-false-cut.md): After a needless cut, the probes that find a line again overfill its deep bucket.
+- [trial-bounds-crossed](bug-trial-bounds-crossed.md): A colleague's burst ended a downlink's trial, and crossed the bounds of a clamp.
 - [step-past-the-ceiling](bug-step-past-the-ceiling.md): Rates came back late after a shortage, or one camera leapt ahead of the rest.
 - [missed-step](bug-missed-step.md): A camera stays low for good after its limit has stepped up.
 - [restless-target](bug-restless-target.md): A camera's rate does not come to rest.

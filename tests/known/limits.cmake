@@ -30,6 +30,9 @@ known_bug(shaken/left-shedding sometimes "(?s)^(?!.*BROKEN promise [124]).*BROKE
 # Its graces end at 14.3 and 15.3 s, so the misses must begin just after the restart.
 set(floors_limits/blackout on_time=0.97 worst_pair=0.8 rate_kbps=300)
 known_breach(limits/blackout "3, (slow recovery|starved pair): at 1[45]\\." --threads 1)
+# See journal/bug-every-folder-lost.md.
+known_bug(chaos/24000133 always "(?s)^(?!.*over cap).*on_time 0\\.0000.* 0 could have been late, 0 broke promise 1 or 2, 0 crashed"
+  $<TARGET_FILE:tidemesh-lab> chaos --seed 24000133 --count 1 --threads 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos)
 
 # At full size, and so only where there are the cores for it.
 execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)

@@ -134,6 +134,17 @@ TEST(CatchUp, NorWhileItHasNothingAndAnybodyHasMore) {
   EXPECT_FALSE(node.done());
 }
 
+// The other may have been removed, and only say that it has nothing.
+TEST(CatchUp, OneWhoHasNothingWaitsHalfAMinuteForMoreThanAnotherWhoHasNothing) {
+  CatchUp node{false, kStart};
+  node.set_blank(true);
+  node.note(kStart, Peer{1}, {.in_step = true});
+  node.note(kStart + 29s, Peer{1}, {.in_step = true});
+  EXPECT_FALSE(node.done());
+  node.note(kStart + 30s, Peer{1}, {.in_step = true});
+  EXPECT_TRUE(node.done());
+}
+
 TEST(CatchUp, MadeUpMembersCannotHoldItUpForEver) {
   CatchUp node{false, kStart};
   for (uint16_t liar = 0; liar < 32; ++liar) node.note(kStart + liar * 1s, Peer{liar}, kBareClaim);
