@@ -22,6 +22,10 @@ enum Step : uint8_t { letter, signed_entry, saved_log, saved_record, fetched_ent
 // In an input, this stands for the term of the attacker's appointment.
 constexpr Stamp kPresentTerm = 1;
 
+// In an input's first byte. It gives a stop something to have been lifted by, though the attacker is no
+// chair.
+constexpr uint8_t kPresents = 2;
+
 struct Host {
   Host(const Seed& identity, const Invitation& invitation, Config config, Instant now)
       : address(Address::v4(0xc6120000u + identity[0], 7400)),
@@ -110,7 +114,11 @@ void run(ByteView input) {
   const std::string attacker_id = attacker.mesh.self().id.to_string();
 
   Reader in{input};
-  const bool chairs = in.u8() % 2;
+  const uint8_t role = in.u8();
+  const bool chairs = role % 2;
+  if (role & kPresents)
+    TM_CHECK(honest.meeting.act(
+        now, {.verb = Action::Verb::camera, .who = attacker_id, .place = Place::presenter}));
   if (chairs) TM_CHECK(honest.meeting.act(now, {Action::Verb::appoint, attacker_id}));
   const Log& log = honest.meeting.log();
   const uint64_t orders = log.hash(Section::orders);
@@ -191,13 +199,14 @@ std::vector<Bytes> seeds() {
                {Mute{who, true}, Mute{who, false}},
                {CameraOrder{who, Place::barred}, CameraOrder{who}},
                {Removal{who, "name"}, Certificate{who, "name", kToday + kDay}}}) {
-        write_signed(out, fetched_entry, kToday + 5001, lifting);
+        write_signed(out, fetched_entry, kToday + 5002, lifting);
         write_signed(out, lifted_entry, kToday + 5000, stop);
-        write_signed(out, lifted_entry, kToday + 5000, stop, kToday + 4000);  // of a term that is not known
+        write_signed(out, lifted_entry, kToday + 5001, stop, kToday + 4000);  // of a term that is not known
       }
     }
   }
-  Writer out{inputs.emplace_back(Bytes{0})};
+  Writer out{inputs.emplace_back(Bytes{kPresents})};
+  write_signed(out, lifted_entry, kToday - 1, CameraOrder{Identity{kAttacker}.id(), Place::barred});
   for (const Message& message :
        std::vector<Message>{Summary{}, Branches{}, Listing{Range{}.branch(3), {1, 2}}, Listing{},
                             AskReceipts{{1}}, Receipts{{1}}, TurnedAway{}, PassedOn{.ids = {1}},
