@@ -326,3 +326,4 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [picture-test-race](bug-picture-test-race.md): The test of a held picture could begin before there was a picture.
 - [tap-falls-behind](bug-tap-falls-behind.md): On a busy machine the page's tests delayed video until all of it was late.
 - [idle-cores](bug-idle-cores.md): The tests took 29 minutes, much of it with idle cores.
+- [dtls-tests-real-clock](bug-dtls-tests-real-clock.md): The tests of guests' handshakes failed if the machine held them up for 200 ms.
