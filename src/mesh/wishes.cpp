@@ -13,13 +13,17 @@ constexpr size_t kOwnAsks = 16;
 constexpr size_t kOwnWishes = kMaxListed;
 constexpr int kMaxTries = 4;
 constexpr Duration kAnswerGrace = 80ms;
+// A backlog of letters can stand for seconds. So one request in this time goes ahead of it, if it is for
+// somebody who is missing from the list. More would let made-up members keep everything else back.
+constexpr Duration kHurryEvery = 200ms;
 
 }  // namespace
 
-void Wishes::add(const Rumour& rumour, Peer holder) {
+void Wishes::add(const Rumour& rumour, Peer holder, bool is_unlisted) {
   if (wishes_.size() >= kMaxMembers && ++holders_[holder].wishes > kOwnWishes) return;
   const auto [found, is_new] = wishes_.try_emplace(rumour.run);
   Wish& wish = found->second;
+  wish.is_unlisted = is_unlisted;
   const bool better = wish.tries > 0 || links_.view(holder).rtt < links_.view(wish.holder).rtt;
   const bool let_down = wish.tries > 1 && holder != wish.holder;
   if (is_new || let_down || rumour.version > wish.version || (rumour.version == wish.version && better)) {
@@ -48,6 +52,7 @@ void Wishes::ask(Instant now) {
     asked += now < wish.overdue_at;
   }
   std::map<Peer, Want> wants;
+  std::optional<Peer> hurried;
   for (auto& [run, wish] : wishes_) {
     if (now < wish.overdue_at) continue;
     size_t& asks = holders_[wish.holder].asks;
@@ -56,8 +61,10 @@ void Wishes::ask(Instant now) {
     ++asks;
     wish.overdue_at = now + (links_.view(wish.holder).rtt + kAnswerGrace) * ++wish.tries;
     wants[wish.holder].runs.push_back(run);
+    if (wish.is_unlisted && now >= hurry_at_ && links_.has_backlog()) hurried = wish.holder;
   }
-  for (const auto& [holder, want] : wants) links_.send(holder, want);
+  if (hurried) hurry_at_ = now + kHurryEvery;
+  for (const auto& [holder, want] : wants) links_.send(holder, want, holder == hurried);
 }
 
 }  // namespace tidemesh

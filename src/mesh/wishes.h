@@ -9,7 +9,7 @@ class Wishes {
  public:
   explicit Wishes(Links& links) : links_(links) {}
 
-  void add(const Rumour& rumour, Peer holder);
+  void add(const Rumour& rumour, Peer holder, bool is_unlisted);
   void fulfil(RunTag run, Version version);
   // Asks for those not yet asked for, and again for those overdue.
   void ask(Instant now);
@@ -23,6 +23,7 @@ class Wishes {
     Peer holder{};
     Instant overdue_at = kLongAgo;
     int tries = 0;
+    bool is_unlisted = false;
   };
 
   struct Holder {
@@ -33,6 +34,7 @@ class Wishes {
   Links& links_;
   boost::container::flat_map<Peer, Holder> holders_;  // as of the last ask()
   std::map<RunTag, Wish> wishes_;
+  Instant hurry_at_ = kLongAgo;
 };
 
 }  // namespace tidemesh
