@@ -56,6 +56,14 @@ Each target had 600 s or more on a busy machine, and none found a fault. The fir
 
 One input with eleven nodes takes 160 s under libFuzzer, so that is hardly a search. No target fills the directory's 8,192 places.
 
+**After lifted stops.** `meeting` now signs the entries inside fetched and lifted letters, and has the records of lifted stops and of those left off a roll. Each target had 600 s at 9563f32 on a crowded machine, and none found a fault.
+
+| | `wire` | `records` | `timings` | `webrtc` | `media` | `scenario` | `meeting` | `mesh` | `node` | `api` | `guest` | `largest_call` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| inputs | 4,888,547 | 15,936,686 | 1,166,166 | 437,097 | 2,338,775 | 356,096 | 18,828 and 29,973 | 14,183 | 416 | 130,224 | 16,651 | 4 |
+
+`largest_call` spent all its time on loading its two seeds, and tried no mutation. So 120 random scripts were also played without sanitizers, 12 of them with eleven nodes, and none broke a check.
+
 They do not measure work. Reading found [a flood of mixes](bug-mix-flood.md) and [one of watches](bug-guest-port-stall.md).
 
 ## What it found

@@ -67,9 +67,12 @@ Then the packaged program is the only member with upload to spare, for 8 viewers
 | Windows, under Wine | 4 | 32 of 32 | 100% | 15 ms | 14.5 Mbit/s | 0 |
 | arm64, under qemu | 1 | 8 of 8 | 100% | 8 ms | 3.7 Mbit/s | 0 |
 
-**The last run under Wine failed, and the cause is not known.** It served 32 of 32 pairs (worst 99.9%), but 10 s after it was killed its UDP port was still taken, so it could not start again, and the steps after that
+**One run under Wine failed, and the cause is not known.** It served 32 of 32 pairs (worst 99.9%), but 10 s after it was killed its UDP port was still taken, so it could not start again, and the steps after that
 failed with it. The three earlier runs that got so far had restarted. The folder's lock had been let go, so the process was dead; Wine's server, which owns the sockets, may have kept one that was being polled. That is a guess.
 The check names a port. A node that is given none takes another if 7400 is not free.
+
+Just after 9563f32 both meetings passed every step, the restart too. Under Wine, a first try on overfull cores had served no pair.
+Of the C++ tests, 1,034 were run under Wine, and the 526 quickest under qemu, where the simulated meetings take 15 to 30 times as long. They found [a fault of the tests](bug-dtls-tests-real-clock.md), and none of the program.
 
 Tried by hand under Wine, in network namespaces: it opened a router's port by NAT-PMP and by UPnP, was reached through it, and closed it on leaving. Ctrl-C made it leave in good order. Closing its window did not, as Wine ends the process at once.
 
