@@ -8,6 +8,8 @@
 
 **Test.** `DamagedFiles.AKeyThatIsImportedIsWrittenThoughTheNodeStillHasItInMemory`.
 
+**What failed.** At first an import that was refused did so too. At a node without the key in memory that overwrote the file with "forgotten". A tester of the fix found it before any release. `DamagedFiles.AnImportThatIsRefusedLeavesTheKeysFileAlone`.
+
 **Cost.** None.
 
 **Found by** a tester of the operator's tools, with real processes.

@@ -8,6 +8,8 @@
 
 **Test.** `Absence.NorIfAChairWhoHasMissedThatTooAnswersFirst`.
 
+**What failed.** At first a host who had come back and found nobody also only doubted, so those who waited were not told for 30 s. A tester of the fix found that. Once it has searched, it now goes by its disk, as it does in all else. `Absence.AlsoIfTheHostHasComeBackAndIsAlone`.
+
 **Cost.** A new kind of letter, which earlier programs drop.
 
 **Found by** a tester of the operator's tools, with real processes.

@@ -193,11 +193,13 @@ void Hub::signal_flag(meeting::Signal::Kind kind) {
 Answer Hub::act(ApiSession&, const OrganiserKeyRequest& request) {
   meeting::Meeting& meeting = node_.meeting();
   if (request.verb == OrganiserKeyRequest::Verb::import_key) {
-    if (keeper_) keeper_->doubt_key_file();
     return once_saved(
         organiser_key_from_text(request.text)
             .and_then([&](const Seed& key) { return meeting.import_organiser_key(host_.now(), key); })
-            .map([] { return done_json(); }),
+            .map([&] {
+              if (keeper_) keeper_->doubt_key_file();
+              return done_json();
+            }),
         "the key is in use, but is not saved, so keep your copy");
   }
   if (!meeting.organiser_key()) return Answer{fail("this node does not hold the organiser's key")};

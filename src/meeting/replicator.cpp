@@ -371,7 +371,8 @@ void Replicator::turn_away(Instant now, Peer outsider) {
   if (now < turned_away_at + kTurnAwayEvery || !mesh_.has_link(outsider)) return;
   turned_away_at = now;
   send_grounds(outsider, mesh_.member(outsider).id);
-  outbox_.send(outsider, catch_up_.done() ? Message{TurnedAway{}} : Message{Doubted{}}, Priority::news);
+  const bool is_sure = catch_up_.done() || (mesh_.linked().empty() && catch_up_.is_alone(now));
+  outbox_.send(outsider, is_sure ? Message{TurnedAway{}} : Message{Doubted{}}, Priority::news);
 }
 
 // An outsider compares logs with nobody. So if one of the two refuses the grounds that the other gives, only

@@ -220,7 +220,8 @@ std::optional<Rumour> Gossip::weigh(Instant now, Peer from, const Rumour& rumour
   directory_.confirm(rumour);
   const Directory::Entry* known = directory_.recall(rumour.run);
   if (!known || known->announcement.version < rumour.version) {
-    if ((known || !rumour.suspected) && !vetting_.also_told_by(from, rumour)) wishes_.add(rumour, from, !directory_.find(rumour.run));
+    if ((known || !rumour.suspected) && !vetting_.also_told_by(from, rumour))
+      wishes_.add(rumour, from, !directory_.find(rumour.run));
     return std::nullopt;
   }
   if (known->rumour() > rumour)

@@ -142,6 +142,19 @@ TEST(DamagedFiles, AKeyThatIsImportedIsWrittenThoughTheNodeStillHasItInMemory) {
   }
 }
 
+TEST(DamagedFiles, AnImportThatIsRefusedLeavesTheKeysFileAlone) {
+  const ScratchFolder folder;
+  RunningNode host{kHost + kLocal, folder / "host"};
+  ASSERT_EQ(stop(host, SIGINT), 0);
+  const std::string in_state = "cd " + host.state() + "; ";
+  ASSERT_EQ(run(in_state + "mkdir ../safe; mv *.key ../safe").exit_code, 0);
+  RunningNode back{"tidemesh join" + kLocal, host.state()};
+  ASSERT_EQ(run(in_state + "cp ../safe/*.key .").exit_code, 0);
+  EXPECT_EQ(tell(back, "chair import-key </dev/null").exit_code, 1);
+  ASSERT_EQ(stop(back, SIGINT), 0);
+  EXPECT_EQ(run(in_state + "cmp *.key ../safe/*.key").exit_code, 0);
+}
+
 TEST(DamagedFiles, ALogThatIsTakenFromARunningNodeIsWrittenAgainBeforeAnOrderIsDone) {
   for (const char* damage : {"rm *.log", "truncate -s 0 *.log"}) {
     const ScratchFolder folder;

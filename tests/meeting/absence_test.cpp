@@ -106,6 +106,15 @@ TEST_F(Absence, OneWhoStillHasToWaitSaysSoOnceItHasSearched) {
   EXPECT_EQ(standing_after(Standing::catching_up, di, 2100ms), Standing::waiting);
 }
 
+TEST_F(Absence, AlsoIfTheHostHasComeBackAndIsAlone) {
+  let_di_wait();
+  stop_all();
+  start(ada, true);
+  pass(6s);
+  start(di);
+  EXPECT_EQ(standing_after(Standing::catching_up, di, 2100ms), Standing::waiting);
+}
+
 TEST_F(Absence, AndOneWhoFindsNobodyGoesByItsDisk) {
   let_di_wait();
   stop_all();
