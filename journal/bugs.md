@@ -310,7 +310,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stragglers](bug-stragglers.md): The last misses of an outage bought parity for ten seconds.
 - [behind-eased-tests](bug-behind-eased-tests.md): Tests that had been eased hid breaches of promises 3 and 4.
 - [faultless-dip](bug-faultless-dip.md): With no fault, some pairs played just under 98% (open).
-- [memory-with-newcomers](bug-memory-with-newcomers.md): Memory grows in a meeting that newcomers keep passing through.
+- [memory-with-newcomers](bug-memory-with-newcomers.md): Memory grows in a meeting that newcomers keep passing through. It is the attendance, and no leak.
 - [lucky-runs](bug-lucky-runs.md): Some simulated calls pass only by the luck of their run.
 - [slow-recovery-one-way](bug-slow-recovery-one-way.md): After the busiest relays are cut one way, some viewers recover late (open).
 - [cut-as-a-cut-heals](bug-cut-as-a-cut-heals.md): A camera is cut when relays that were cut off come back (open).

@@ -43,6 +43,7 @@ class Machine {
   PeerId id() const { return browser_ ? browser_->id() : process_->node.id(); }
   // Null while it is down, and for a guest.
   const Node* node() const { return process_ ? &process_->node : nullptr; }
+  size_t disk_bytes() const { return disk_.log.capacity() + (old_disk_ ? old_disk_->log.capacity() : 0); }
   std::optional<Status> status(Duration now) const;
 
  private:

@@ -48,6 +48,9 @@ struct SimOptions {
 
   // The callbacks are optional, and are called one at a time.
   std::function<void(Duration now)> on_second;
+  // Just before that, for each machine: its node, unless it has none running, and the heap that its disk
+  // takes.
+  std::function<void(const Node* node, size_t disk_bytes)> on_machine;
   // For each running node, at each of these moments.
   std::set<Duration> status_at;
   std::function<void(Duration now, PeerIndex peer, const Status& status)> on_status;

@@ -90,6 +90,9 @@ class Simulation {
   }
 
   void report() const {
+    if (options_.on_machine && now_ % 1s == 0s) {
+      for (const Machine& machine : machines_) options_.on_machine(machine.node(), machine.disk_bytes());
+    }
     if (options_.on_second && now_ % 1s == 0s) options_.on_second(now_);
     if (!options_.status_at.contains(now_)) return;
     for (PeerIndex peer = 0; peer < machines_.size(); ++peer) {

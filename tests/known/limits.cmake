@@ -93,8 +93,3 @@ known_bug(chaos/23000153 sometimes "(?s)^(?=.*on_time 0\\.[6-9])(?=.*over cap).*
   $<TARGET_FILE:tidemesh-lab> chaos --lines --seed 23000153 --count 1 --threads 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos)
 known_cpp_bug(shallow-stays-low estimate UplinkCapacity EvenIfThatBufferNeverLetItBeMeasured)
 known_cpp_bug(half-lost-one-way estimate UplinkCapacity ALossOfHalfOnTheWayOutAloneCostsOnlyAMoment)
-
-# See journal/bug-memory-with-newcomers.md. It takes ten minutes.
-known_bug(memory-with-newcomers always "FAILED +. Memory.DISABLED_StaysFlatThroughAnHourOfChurn"
-  sh -c "test -n \"$TIDEMESH_LONG_TESTS\" && exec \"$0\" --gtest_also_run_disabled_tests '--gtest_filter=Memory.*AnHour*' || exit 77"
-  $<TARGET_FILE:test_sim>)
