@@ -273,6 +273,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [slow-router](bug-slow-router.md): A router that took over 250 ms to answer was taken to open no port.
 - [invitation-names-only-the-lan](bug-invitation-names-only-the-lan.md): Once a colleague had joined, invitations named only private addresses.
 - [long-cut-never-heals](bug-long-cut-never-heals.md): A cut of over half an hour never healed once the doors had gone.
+- [guest-keeps-moving](bug-guest-keeps-moving.md): A guest with a full downlink changed host every few seconds.
 - [firefox-guest-by-name](bug-firefox-guest-by-name.md): A guest in Firefox cannot get in by the DNS names in a link (open).
 
 ## Caps, steady rates and the 98%

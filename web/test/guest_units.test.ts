@@ -10,6 +10,7 @@ import { deriveKey, Identity } from "../src/guest/keys";
 import type { Line } from "../src/guest/line";
 import type { SealedFrame } from "../src/guest/messages";
 import { readOrder } from "../src/guest/orders";
+import { RoundTrip } from "../src/guest/round_trip";
 import { FrameSeal } from "../src/guest/seal";
 import { Sequencer } from "../src/guest/sequencer";
 import { concat, fromHex, Reader } from "../src/node/bytes";
@@ -376,4 +377,43 @@ test("the organiser is known by a secret that is marked as proving its deadline,
   };
   assert.equal((await readWithChangeAt(24))?.kind, "founding");
   assert.equal(await readWithChangeAt(23), null);
+});
+
+test("two nodes behind one queue seem equally far, though one is pinged twice as often", () => {
+  const [host, standby] = [new RoundTrip(), new RoundTrip()];
+  for (let now = 0; now < 20_000; now += 100) {
+    const sampleMs = now < 1000 ? 30 : 430;
+    host.add(sampleMs, now);
+    if (now % 200 !== 0) continue;
+    standby.add(sampleMs, now);
+    assert(host.ms < 1.06 * standby.ms, `${host.ms} and ${standby.ms} at ${now}`);
+  }
+  assert.deepEqual([host.ms, standby.ms], [430, 430]);
+});
+
+test("a guest stays with a host that is slow for a moment, and leaves one that stays slow", () => {
+  const nodes = row(30, 35);
+  const { world, hostAfter } = search(nodes);
+  assert.equal(hostAfter(5000), 0);
+  for (let i = 0; i < 20; i++) {
+    nodes[0]!.rttMs = i % 2 ? 30 : 200;
+    hostAfter(1000);
+  }
+  assert.deepEqual([...world.hosts], [0]);
+  nodes[0]!.rttMs = 200;
+  assert.equal(hostAfter(3000), 1);
+});
+
+test("a guest on whose line every host's own traffic queues moves ever more rarely, but at once from a dead host", () => {
+  const nodes = row(30, 30, 30, 30);
+  const { hostAfter } = search(nodes);
+  let [host, moves] = [hostAfter(5000)!, 0];
+  for (let ms = 0; ms < 600_000; ms += 100) {
+    for (const [i, node] of nodes.entries()) node.rttMs = i === host ? 300 : 30;
+    const next = hostAfter(100)!;
+    [host, moves] = [next, moves + Number(next !== host)];
+  }
+  assert(moves <= 8, `${moves} moves`);
+  nodes[host]!.dead = true;
+  assert.notEqual(hostAfter(800) ?? host, host);
 });

@@ -27,6 +27,13 @@ const OVERBOOKED_MS = 10_000;
 const RTT_FOR_EACH_TRY_MS = 1;
 // A move stops the pictures for a moment.
 const WORTH_MOVING_MS = 10;
+// And by this share of what the host's round trip has risen: behind one queue, two figures are never quite alike.
+const DOUBT_OF_A_RISE = 0.25;
+// The other must be nearer for this long without a break, and twice as long after each such move: where the
+// host's own traffic queues on the guest's line, whichever node is the host seems the furthest.
+const NEARER_FOR_MS = 2000;
+// One that is under this share of the least that the host has shown needs no such wait.
+const PLAINLY_NEARER_BELOW = 0.5;
 // A node that reaches less than this share of what another does is on the wrong side of a cut.
 const STRANDED_BELOW = 0.7;
 // The standby may be cut off with the host, so the guest then looks at this many others.
@@ -76,6 +83,7 @@ export class Hosts<Line extends Candidate> {
   private lines: Line[] = [];
   private readonly doors = new Map<string, Known>();
   private readonly heardFrom = new WeakSet<Line>();
+  private readonly leastRttsMs = new WeakMap<Line, number>();
   private readonly refusals = new Set<number>();
   private readonly witnesses = new Witnesses<Line>(({ door }) => this.isOfLink(door));
   private mostReached = 0;
@@ -86,6 +94,8 @@ export class Hosts<Line extends Candidate> {
   private compareUntil = Infinity;
   private refused = false;
   private ticks = 0;
+  private nearerSince = Infinity;
+  private nearerForMs = NEARER_FOR_MS;
   /** Since it last lost a host. */
   private dialled = 0;
 
@@ -180,6 +190,7 @@ export class Hosts<Line extends Candidate> {
       if (known) known.cost = line.unanswered < SILENT_PINGS ? line.cost : Infinity;
       if (!line.answers) continue;
       if (known) known.rttMs = line.rttMs;
+      this.leastRttsMs.set(line, Math.min(this.leastRttsMs.get(line) ?? Infinity, line.rttMs));
       const { hostRun, doors } = line.greeting!;
       if (line.cost === Infinity) this.refusals.add(hostRun);
       for (const door of doors.splice(0)) this.learn(door, line.cost);
@@ -229,15 +240,22 @@ export class Hosts<Line extends Candidate> {
     const replaced = standby && silent && standby.heardAt - host.heardAt > SILENCE_MS / 2;
     const overbooked = standby && host.cost === Infinity && Math.random() < TICK_MS / OVERBOOKED_MS;
     const stranded = standby && this.willDo(standby) && this.isStranded(host);
-    const nearer =
+    const leastMs = this.leastRttsMs.get(host)!;
+    const doubtMs = DOUBT_OF_A_RISE * (host.rttMs - leastMs);
+    const seemsNearer =
       standby &&
       this.willDo(standby) &&
       this.rank(standby) >= this.rank(host) &&
       standby.cost < host.cost &&
-      standby.rttMs + WORTH_MOVING_MS < host.rttMs;
+      standby.rttMs + WORTH_MOVING_MS + doubtMs < host.rttMs;
+    this.nearerSince = seemsNearer ? Math.min(this.nearerSince, now) : Infinity;
+    const nearer =
+      seemsNearer &&
+      (now - this.nearerSince >= this.nearerForMs || standby.rttMs < PLAINLY_NEARER_BELOW * leastMs);
     const surer = standby && this.witnesses.doubts(host) && this.rank(standby) > Math.max(this.rank(host), 1);
     const lost = host.closed || this.witnesses.distrusts(host) || replaced || overbooked || stranded;
     if (lost) this.dialled = 0;
+    else if (nearer && isReady) this.nearerForMs *= 2;
     if (lost || ((nearer || surer) && isReady)) this.moveTo(standby ?? null);
   }
 
@@ -247,7 +265,7 @@ export class Hosts<Line extends Candidate> {
     this.refusals.clear();
     this.refused = this.hostIsCutOff = false;
     this.triesLeft = line?.company.lacking ? TRIES_WHEN_CUT_OFF : 0;
-    this.waitUntil = Infinity;
+    this.waitUntil = this.nearerSince = Infinity;
     this.moved.raise(line);
   }
 

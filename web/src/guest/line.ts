@@ -7,6 +7,7 @@ import type { Address, Invitation } from "./invitation";
 import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
 import { ask, type Company, type Door, type Greeting, NoticeStream, readTold, type Told } from "./messages";
 import { type Order, readOrder } from "./orders";
+import { RoundTrip } from "./round_trip";
 import type { Word } from "./witnesses";
 
 // Two machines' clocks, each up to 1,000 ppm out.
@@ -74,7 +75,6 @@ export class Line {
   heardDate = Date.now();
   /** Pings sent since then. */
   unanswered = 0;
-  rttMs = Infinity;
   /** Infinite if it has no room. */
   priceMs = Infinity;
   /** The earliest that an entry should bear. */
@@ -87,6 +87,7 @@ export class Line {
   private readonly api: RTCDataChannel;
   private readonly notices = new NoticeStream();
   private readonly pings = new Map<number, Reading>();
+  private readonly roundTrip = new RoundTrip();
   private nextPing = 0;
   private proving = false;
   private grounds = 0;
@@ -111,6 +112,10 @@ export class Line {
     };
     this.reliable.onclose = () => this.close();
     this.dial().catch(() => this.close());
+  }
+
+  get rttMs(): number {
+    return this.roundTrip.ms;
   }
 
   get answers(): boolean {
@@ -213,9 +218,7 @@ export class Line {
     }
     const asked = told?.type === "pong" && this.pings.get(told.number);
     if (asked) {
-      const rttMs = this.heardAt - asked.page;
-      // Near the least, so that a ping that was sent twice does not count.
-      this.rttMs = Math.min(rttMs, this.rttMs * 1.05 + 0.1);
+      this.roundTrip.add(this.heardAt - asked.page, this.heardAt);
       [this.priceMs, this.stamp] = [told.priceMs, told.stamp];
       this.clock.learn(asked, told.now, this.heardAt);
     }
