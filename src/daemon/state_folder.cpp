@@ -11,6 +11,7 @@
 #include "base/algorithms.h"
 #include "base/check.h"
 #include "base/text.h"
+#include "meeting/orders.h"
 #include "meeting/saved.h"
 #include "wire/keys.h"
 
@@ -441,17 +442,37 @@ Result<std::vector<meeting::Attendee>> StateFolder::read_attendance(const std::f
                                                                     const Invitation& meeting) {
   const Key key = meeting::Log{meeting.secret}.key();
   std::map<meeting::Subject, meeting::Entry> latest;
+  std::multimap<PeerId, meeting::Date> missed;
   const auto take = [&](const meeting::Entry& entry) {
-    if (!entry.as<meeting::Visit>() && !entry.as<meeting::Departure>()) return;
     const auto earlier = latest.find(entry.subject());
     if ((earlier == latest.end() || earlier->second.order() < entry.order()) && entry.is_authentic(key))
       latest.insert_or_assign(entry.subject(), entry);
   };
-  const Result<> read = read_logs(path, meeting, [&](ByteView part) {
-    meeting::for_each_entry(part, key, take);
-    return true;
+  const auto read = [&](const std::function<bool(const meeting::Entry&)>& wanted) {
+    return read_logs(path, meeting, [&](ByteView part) {
+      meeting::for_each_entry(part, key, [&](const meeting::Entry& entry) {
+        if (wanted(entry)) take(entry);
+      });
+      return true;
+    });
+  };
+  const auto is_of_a_visit = [&](const meeting::Entry& entry) {
+    const auto* departure = entry.as<meeting::Departure>();
+    if (departure) missed.emplace(departure->who, departure->time);
+    return departure || entry.as<meeting::Visit>() || entry.as<meeting::Certificate>() ||
+           entry.as<meeting::Removal>();
+  };
+  // The whole chat may be too much to hold.
+  const auto may_refute_a_departure = [&](const meeting::Entry& entry) {
+    const auto* message = entry.as<meeting::Chat>();
+    const auto [first, end] = missed.equal_range(entry.author);
+    return message && std::any_of(first, end, [&](const auto& each) {
+             return message->time > each.second && message->time < each.second + meeting::kLongestMeeting;
+           });
+  };
+  return read(is_of_a_visit).and_then([&] { return read(may_refute_a_departure); }).map([&] {
+    return meeting::attendance(latest);
   });
-  return read.map([&] { return meeting::attendance(latest); });
 }
 
 Result<> StateFolder::recall_chat(const std::filesystem::path& path, const Invitation& meeting,

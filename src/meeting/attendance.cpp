@@ -3,9 +3,15 @@
 #include <algorithm>
 
 #include "meeting/admission.h"
+#include "meeting/orders.h"
 
 namespace tidemesh::meeting {
 namespace {
+
+// A node can take a message a moment before it writes its visit.
+constexpr Date kVisitBeginsWithin = 1000;
+// The two sides of a cut miss each other within this.
+constexpr Date kMissedInTurnWithin = 2 * 60'000;
 
 // The owner's own word counts only if nobody saw it go. It may have been slow to learn that it was shut out.
 Date end_by(auto&& departures, const Entry& visit) {
@@ -34,19 +40,57 @@ Date end_with_goodbye(auto&& departures, const Entry& visit) {
   return missed > in_doubt_since.value_or(said) ? std::min(missed, said) : said;
 }
 
-std::vector<Attendee> attendees_of(auto&& visits, auto&& departures, const Present& present) {
+// Whether the last to see it go was beyond a cut: others missed that witness too, and the visit's owner wrote
+// a message afterwards. An owner who has said how it ended has allowed for that. `about` gives the entries of
+// a topic that are about the owner.
+bool went_on(auto&& departures, const Entry& visit, const std::map<PeerId, Date>& last_missed, auto&& about) {
+  const Entry* last = nullptr;
+  for (const Entry* each : departures) {
+    if (each->author == visit.author) return false;
+    if (!last || each->as<Departure>()->time > last->as<Departure>()->time) last = each;
+  }
+  const Date missed = last->as<Departure>()->time;
+  const auto witness = last_missed.find(last->author);
+  if (witness == last_missed.end() || witness->second + kMissedInTurnWithin < missed) return false;
+  // It may not have known that it was removed.
+  const Date arrived = visit.as<Visit>()->arrived;
+  for (const Entry& order : about(kTopic<Certificate>)) {
+    if (order.as<Removal>() || order.stamp > missed) return false;
+  }
+  Date next = missed + kLongestMeeting;
+  for (const Entry& other : about(kTopic<Visit>)) {
+    const Date began = other.as<Visit>()->arrived;
+    if (began > arrived || other.stamp > visit.stamp) next = std::min(next, began);
+  }
+  return std::ranges::any_of(about(kTopic<Chat>), [&](const Entry& message) {
+    const Date time = message.as<Chat>()->time;
+    return message.stamp > last->stamp && time > missed && time + kVisitBeginsWithin < next;
+  });
+}
+
+// `between` gives the entries from one subject up to another.
+std::vector<Attendee> attendees_of(auto&& between, const Present& present) {
+  const auto all = [&](size_t topic) { return between(Subject{topic}, Subject{topic + 1}); };
   // A member that was cut off for a while may have been seen to go more than once.
   std::multimap<std::pair<PeerId, RunTag>, const Entry*> seen_to_go;
-  for (const Entry& entry : departures)
-    seen_to_go.emplace(std::pair{entry.as<Departure>()->who, entry.as<Departure>()->run}, &entry);
+  std::map<PeerId, Date> last_missed;
+  for (const Entry& entry : all(kTopic<Departure>)) {
+    const auto& [who, run, time] = *entry.as<Departure>();
+    seen_to_go.emplace(std::pair{who, run}, &entry);
+    if (who != entry.author) last_missed[who] = std::max(last_missed[who], time);
+  }
   for (const Member* member : present) seen_to_go.erase({member->id, member->run});
 
   std::vector<Attendee> attendees;
-  for (const Entry& entry : visits) {
+  for (const Entry& entry : all(kTopic<Visit>)) {
     const Visit& visit = *entry.as<Visit>();
     const auto [first, end] = seen_to_go.equal_range({entry.author, visit.run});
     const auto of_its_run = std::ranges::subrange{first, end} | std::views::values;
-    const Date left = visit.left ? end_with_goodbye(of_its_run, entry) : end_by(of_its_run, entry);
+    const auto about = [&](size_t topic) {
+      return between(Subject{topic, entry.author}, Subject{topic, entry.author, UINT64_MAX});
+    };
+    Date left = visit.left ? end_with_goodbye(of_its_run, entry) : end_by(of_its_run, entry);
+    if (left != 0 && visit.left == 0 && went_on(of_its_run, entry, last_missed, about)) left = 0;
     attendees.push_back({entry.author, visit.run, visit.name, false, visit.arrived,
                          left ? std::max(left, visit.arrived) : 0, visit.left != 0, entry.stamp,
                          visit.ended});
@@ -72,7 +116,8 @@ void add_ended_visits(std::vector<Attendee>& rows) {
 }  // namespace
 
 std::vector<Attendee> attendance(const Log& log, const Present& present, Date today) {
-  std::vector<Attendee> attendees = attendees_of(log.all<Visit>(), log.all<Departure>(), present);
+  std::vector<Attendee> attendees =
+      attendees_of([&](const Subject& from, const Subject& to) { return log.between(from, to); }, present);
   for (Attendee& each : attendees) {
     const Certificate* certificate = certificate_of(log, each.id, today);
     each.vouched = certificate != nullptr;
@@ -95,11 +140,10 @@ std::vector<Attendee> one_row_each(std::vector<Attendee> attendees) {
 }
 
 std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved) {
-  const auto all = [&](size_t topic) {
-    return std::ranges::subrange{saved.lower_bound({topic}), saved.lower_bound({topic + 1})} |
-           std::views::values;
+  const auto between = [&](const Subject& from, const Subject& to) {
+    return std::ranges::subrange{saved.lower_bound(from), saved.lower_bound(to)} | std::views::values;
   };
-  return one_row_each(attendees_of(all(kTopic<Visit>), all(kTopic<Departure>), {}));
+  return one_row_each(attendees_of(between, {}));
 }
 
 std::vector<PeerId> without_a_visit(const Log& log, const Present& present) {

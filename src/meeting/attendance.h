@@ -22,7 +22,7 @@ std::vector<Attendee> attendance(const Log& log, const Present& present, Date to
 // A guest has a new run at each host, and keeps its time of arrival. The last of them stands for all.
 // A visit that is only named as ended by another gets a row too.
 std::vector<Attendee> one_row_each(std::vector<Attendee> attendees);
-// Both, from a disk's visits and departures, the latest about each subject. No name is vouched for.
+// Both, from a disk's entries, the latest about each subject. No name is vouched for.
 std::vector<Attendee> attendance(const std::map<Subject, Entry>& saved);
 
 // Those of them who are in no row for this run yet.

@@ -406,13 +406,26 @@ void Author::correct_last_visit(Moment at) {
 
 void Author::note_absence(Moment at, bool is_shut_out) {
   stay_.look_around(at.now, at.today, mesh_.linked().empty(), !mesh_.members().empty(), is_shut_out);
+  stay_.note_company(links_confirmed_at(), log_.next_stamp(Section::visits, at.today));
   record_own_departure(at);
+}
+
+Instant Author::links_confirmed_at() const {
+  Instant latest = kLongAgo;
+  for (const Peer peer : mesh_.linked()) latest = std::max(latest, mesh_.link(peer).confirmed_at);
+  return latest;
 }
 
 // That is no goodbye, so it keeps its place on a roll like one who has crashed.
 void Author::record_own_departure(Moment at) {
-  if (const std::optional<Date> left = stay_.take_end(); left && !left_)
-    write(at, Departure{identity_.id(), mesh_.self().run, *left});
+  const std::optional<Date> left = stay_.take_end();
+  if (!left || left_) return;
+  // It denies beforehand what was written beyond a cut while it still had company. Later witnesses count.
+  if (const auto& company = stay_.company(); company && own_visit()) {
+    replicator_.publish(at.now, at.today,
+                        Entry::sign(identity_, log_.key(), company->stamp - 1, own_visit()->body));
+  }
+  write(at, Departure{identity_.id(), mesh_.self().run, *left});
 }
 
 void Author::host(Moment at, const Hosting& guest) {
@@ -455,15 +468,17 @@ void Author::deny_departure(Moment at) {
   correct_last_visit(at);
   const Date missed_at = own_visit() && !left_ && !stay_.has_ended() ? end_of(log_, *own_visit()) : 0;
   if (missed_at == 0) return;
-  if (const std::optional<Date> back = stay_.note_given_up(missed_at)) begin_visit(at, *back);
+  if (const std::optional<Date> back = stay_.note_given_up(missed_at)) {
+    record_own_departure(at);
+    begin_visit(at, *back);
+  }
   if (!stay_.has_ended())
     write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), 0, ended_visit_});
 }
 
 void Author::leave(Moment at) {
-  Instant confirmed_at = kLongAgo;
-  for (const Peer peer : mesh_.linked()) confirmed_at = std::max(confirmed_at, mesh_.link(peer).confirmed_at);
-  const std::optional<Stay::Goodbye> goodbye = stay_.stop(at.today, confirmed_at);
+  if (stay_.is_just_back(at.today)) deny_departure(at);
+  const std::optional<Stay::Goodbye> goodbye = stay_.stop(at.today, links_confirmed_at());
   record_own_departure(at);
   if (std::exchange(left_, true) || !goodbye) return;
   write(at, Visit{mesh_.self().run, mesh_.self().name, stay_.arrived(), goodbye->left, ended_visit_});
@@ -473,6 +488,7 @@ void Author::leave(Moment at) {
 // Their clocks may be behind its own. But what it has heard of already is an absence that it came back from.
 void Author::defer_to_witnesses(Moment at, Date out_of_touch_since) {
   Date since = std::max(stay_.arrived(), out_of_touch_since - std::min(out_of_touch_since, kLongestAbsence));
+  if (stay_.company()) since = std::max(since, stay_.company()->gave_up_at);
   for (const Entry& each : log_.all<Departure>()) {
     const Departure& heard = *each.as<Departure>();
     if (heard.who == identity_.id() && heard.run == mesh_.self().run) since = std::max(since, heard.time);

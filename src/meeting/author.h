@@ -69,6 +69,8 @@ class Author {
   void witness(Moment at, const Departure& departure) { write(at, departure); }
   // Ends its visit if it has long been asleep, or is shut out. Call often, and before restate().
   void note_absence(Moment at, bool is_shut_out);
+  // The mesh has given up a member who said no goodbye.
+  void note_giving_up(Instant now) { stay_.note_giving_up(now); }
   // If a witness has given this run up, says that it is still here, or that it is back.
   void deny_departure(Moment at);
   void leave(Moment at);
@@ -107,6 +109,7 @@ class Author {
   void take_back_late_mutes(Moment at);
   void renew_hostings(Moment at);
   const Entry* own_visit() const;
+  Instant links_confirmed_at() const;
   void record_own_departure(Moment at);
   void defer_to_witnesses(Moment at, Date out_of_touch_since);
   void begin_visit(Moment at, Date arrived);

@@ -219,6 +219,7 @@ void Meeting::handle(Instant now, const MeshEvent& event) {
   outbox_.forget(event.peer);
   replicator_.forget(event.peer);
   if (mesh_.is_outsider(event.peer)) replicator_.turn_away(now, event.peer);
+  if (event.missed_for > Duration{}) author_.note_giving_up(now);
   witness_.look_around(now);
   if (standing(now) == Standing::admitted)
     witness_.see_go(now, moment(now).today, event.missed_for, mesh_.member(event.peer));

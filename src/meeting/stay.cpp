@@ -10,6 +10,8 @@ constexpr Duration kShutOutAfter = 5s;
 constexpr Duration kLongestLapse = 4s;
 // On some systems only the date shows a sleep. But then the links fail too, as they do not when it is set.
 constexpr Duration kSleepShowsWithin = 30s;
+// The witnesses' word has come by then, and has been answered.
+constexpr Date kHearsWitnessesWithin = 15'000;
 
 }  // namespace
 
@@ -30,9 +32,28 @@ void Stay::look_around(Instant now, Date today, bool is_alone, bool lists_others
   if (!is_shut_out) shut_out_.reset();
 
   if (is_alone && !alone_) alone_ = at;
-  if (!is_alone && alone_ && today > alone_->today + kLongestAbsence) found_company_ = today;
+  if (!is_alone && alone_ && today > alone_->today + kLongestAbsence) {
+    found_company_ = today;
+    cut_off_since_ = lost_touch_ ? std::optional{alone_->today} : std::nullopt;
+    earlier_company_ = company_;
+  }
   if (!is_alone) alone_.reset();
   lost_touch_ = is_alone && (lost_touch_ || lists_others);
+}
+
+void Stay::note_company(Instant confirmed_at, Stamp stamp) {
+  if (shut_out_) company_ = earlier_company_ = std::nullopt;
+  const auto [now, today] = *looked_;
+  if (shut_out_ || has_ended_ || leap_ || confirmed_at + kLongestLapse < now) return;
+  if (gave_up_at_ && confirmed_at >= *gave_up_at_) {
+    gave_up_at_.reset();
+    company_ = {.gave_up_at = today};
+  }
+  if (company_) company_ = {today, stamp, company_->gave_up_at};
+}
+
+bool Stay::is_just_back(Date today) const {
+  return cut_off_since_ && !shut_out_ && today < found_company_ + kHearsWitnessesWithin;
 }
 
 std::optional<Date> Stay::note_given_up(Date missed_at) {
@@ -40,6 +61,8 @@ std::optional<Date> Stay::note_given_up(Date missed_at) {
   // To be alone is not to be away, unless the meeting went on elsewhere.
   if (has_ended_ || missed_at < arrived_ || missed_at + kLongestAbsence >= found_company_)
     return std::nullopt;
+  company_ = earlier_company_;
+  if (company_) end(company_->until);
   has_ended_ = true;
   return found_company_;
 }
@@ -48,6 +71,7 @@ std::optional<Stay::Goodbye> Stay::stop(Date today, Instant confirmed_at) {
   if (shut_out_) settle();
   if (arrived_ == 0 || has_ended_) return std::nullopt;
   if (leap_) return Goodbye{confirmed_at >= leap_->now ? today : leap_->today, leap_->today};
+  if (is_just_back(today)) return Goodbye{today, cut_off_since_};
   return lost_touch_ ? Goodbye{today, alone_->today} : Goodbye{today};
 }
 
@@ -67,6 +91,9 @@ void Stay::begin(Date today) {
   has_ended_ = false;
   leap_.reset();
   found_company_ = 0;
+  cut_off_since_.reset();
+  gave_up_at_.reset();
+  company_ = earlier_company_ = std::nullopt;
 }
 
 }  // namespace tidemesh::meeting
