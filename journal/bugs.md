@@ -75,6 +75,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [ghosts](bug-ghosts.md): Somebody who left yesterday was recorded as leaving today.
 - [sleeper-attends-all-days](bug-sleeper-attends-all-days.md): A laptop that slept between calls was shown as present on the days that it missed.
 - [attendance-ends-at-a-cut](bug-attendance-ends-at-a-cut.md): People were shown as leaving when two others were cut off. Open for those who crash without a word.
+- [old-link-forgets](bug-old-link-forgets.md): A new link sent people who had long been away to the waiting room.
 - [half-told-return](bug-half-told-return.md): A member who came back for a moment could lose its first visit, or that visit's end.
 - [removed-time-counted](bug-removed-time-counted.md): The attendance counted the time that somebody spent removed.
 - [offline-goodbye](bug-offline-goodbye.md): A node that was stopped while offline overwrote its true time of leaving.

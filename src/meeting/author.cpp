@@ -341,7 +341,10 @@ void Author::keep_lookout(Moment at, bool last) {
   lookout_.look(mesh_);
   if (at.now < report_at_ && !last) return;
   report_at_ = at.now + kReportEvery;
-  for (Sighting& sighting : lookout_.report(log_, mesh_, at.today)) write(at, std::move(sighting));
+  std::vector<Sighting> report = lookout_.report(log_, mesh_, at.today);
+  if (report.empty()) return;
+  for (Sighting& sighting : renewals(log_, identity_.id(), at.today)) write(at, std::move(sighting));
+  for (Sighting& sighting : report) write(at, std::move(sighting));
 }
 
 void Author::restate(Moment at, bool admitted) {

@@ -9,6 +9,9 @@ namespace {
 // Nobody is forgotten because the one member who saw them is removed later.
 constexpr size_t kReporters = 2;
 constexpr size_t kMostNoted = 16'384;
+// The oldest so many of a full share are soon to go. One report adds far fewer.
+constexpr size_t kSoonToGo = 64;
+constexpr size_t kMostRenewals = 8;
 
 bool is_known_to_chairs(const Log& log, const PeerId& id, Date today) {
   return log.latest_appointment(id) || certificate_of(log, id, today);
@@ -72,6 +75,44 @@ std::set<Fingerprint> discredited(const Log& log, const Seen& seen) {
     }
   }
   return claimed;
+}
+
+std::vector<Sighting> renewals(const Log& log, const PeerId& author, Date today) {
+  std::vector<const Entry*> own;
+  for (const Entry& entry : log.between({kTopic<Sighting>, author}, {kTopic<Sighting>, author, UINT64_MAX}))
+    own.push_back(&entry);
+  if (own.size() + kSoonToGo <= Log::kMostOfOneAuthor) return {};
+  std::ranges::sort(own, {}, &Entry::order);
+  const auto only_in_oldest = [&](size_t count) {
+    std::set<Fingerprint> names;
+    for (const Entry* entry : own | std::views::take(count)) {
+      // A renewal has one date for all, so it is only for sightings too old to count for a door.
+      const Sighting& sighting = *entry->as<Sighting>();
+      if (sighting.time + kDay < today) names.insert(sighting.listed.begin(), sighting.listed.end());
+    }
+    for (size_t place = own.size(); place > count && !names.empty(); --place) {
+      for (const Fingerprint& name : own[place - 1]->as<Sighting>()->listed) names.erase(name);
+    }
+    return names;
+  };
+  if (only_in_oldest(own.size() + kSoonToGo - Log::kMostOfOneAuthor).empty()) return {};
+
+  // It looks further ahead, so that renewals are few and full.
+  std::set<Fingerprint> names = only_in_oldest(2 * kSoonToGo);
+  std::vector<Sighting> renewed;
+  for (const Entry* entry : own | std::views::take(2 * kSoonToGo)) {
+    const Sighting& sighting = *entry->as<Sighting>();
+    for (const Fingerprint& name : sighting.listed) {
+      if (sighting.time + kDay >= today || names.erase(name) == 0) continue;
+      if (renewed.empty() || renewed.back().listed.size() == RollPage::kMostListed) {
+        if (renewed.size() == kMostRenewals) return renewed;
+        renewed.emplace_back();
+      }
+      renewed.back().time = std::max(renewed.back().time, sighting.time);
+      renewed.back().listed.push_back(name);
+    }
+  }
+  return renewed;
 }
 
 // An older log has no sightings, and its visits are all there is to go by.

@@ -19,6 +19,10 @@ Seen seen_in(const Log& log, const Present& present, Date today);
 // Visitors whom no chair knows, and for whom there is only word that does not count, or no longer does.
 std::set<Fingerprint> discredited(const Log& log, const Seen& seen);
 
+// The log holds only so many sightings by one author. These say again, with an old date, whom that author
+// has listed only in those that are soon to go, so that a new link's roll still has them.
+std::vector<Sighting> renewals(const Log& log, const PeerId& author, Date today);
+
 // Notes whom this node sees, and decides when it falls to this node to say so.
 class Lookout {
  public:
