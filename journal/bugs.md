@@ -243,6 +243,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [recording-gap-untold](bug-recording-gap-untold.md): `record` said nothing when speech or a camera did not reach it.
 - [recorder-in-a-shared-cut](bug-recorder-in-a-shared-cut.md): `record` missed a shared cut, and warned of losses that were none.
 - [frozen-camera-untold](bug-frozen-camera-untold.md): `record` and `publish` said nothing of a camera that stood still or never showed, for want of a key frame.
+- [silent-camera-untold](bug-silent-camera-untold.md): `record` said nothing of a camera that was on but sent no frames.
 - [recorder-in-a-short-cut](bug-recorder-in-a-short-cut.md): `record` did not warn of a shared cut of a few seconds, nor of speech that it missed after an unmute. Cuts of under 2 s are partly open.
 - [several-pps](bug-several-pps.md): An H.264 key frame was given only the last of several parameter sets.
 

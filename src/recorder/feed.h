@@ -16,6 +16,7 @@ enum class Loss {
   too_slow,
   undecodable,
   frozen,
+  no_pictures,
   stalled_disk,
   burst,
   no_tile,

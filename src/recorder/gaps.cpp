@@ -1,6 +1,7 @@
 #include "recorder/gaps.h"
 
 #include "base/algorithms.h"
+#include "media/screen.h"
 
 namespace tidemesh::recorder {
 namespace {
@@ -9,10 +10,17 @@ namespace {
 // twenty.
 constexpr uint64_t kPlayedForEachMissed = 20;
 constexpr uint64_t kMissedWorthTelling = 15;
+// Statuses come a second apart, so this is 3 to 4 s. A feed that loses a frame is back within 2 s. Time is
+// counted in statuses so that nobody is blamed when this program is held up.
+constexpr int kStatusesForNextFrame = 4;
+// A stream takes a while to connect, and a feed is turned on before its encoder is started.
+constexpr int kStatusesForFirstFrame = 11;
 
 }  // namespace
 
 void Gaps::note_played(const PlayFrame& frame) {
+  if (track_of(frame.stream) == Track::video && !media::is_screen(frame) && patience_.contains(frame.source))
+    patience_[frame.source] = kStatusesForNextFrame;
   if (track_of(frame.stream) != Track::speech) return;
   const auto debt = debts_.find(frame.source);
   if (debt != debts_.end() && --debt->second == 0) debts_.erase(debt);
@@ -47,8 +55,22 @@ void Gaps::note_status(const Status& status, const std::vector<PeerId>& cameras)
     if (stream.track == Track::video && contains(cameras, stream.source))
       losses.emplace(stream.source, Loss::missed_video);
   }
+  // A source that holds its frames back leaves no gap in their numbers, and its stream counts as playing.
+  for (auto& [source, left] : patience_) {
+    const bool explained =
+        losses.contains({PeerId{}, Loss::out_of_meeting}) || losses.contains({source, Loss::missed_video});
+    if (!explained && left > 0 && --left == 0) found_.emplace(source, Loss::no_pictures);
+  }
   std::ranges::set_intersection(losses, in_last_status_, std::inserter(found_, found_.end()));
   in_last_status_ = std::move(losses);
+}
+
+void Gaps::note_scene(const Scene& scene) {
+  std::map<PeerId, int> shown;
+  for (const auto& [id, screen] : scene.subjects) {
+    if (!screen) shown[id] = patience_.contains(id) ? patience_[id] : kStatusesForFirstFrame;
+  }
+  patience_ = std::move(shown);
 }
 
 void Gaps::note_standing(bool is_in) {

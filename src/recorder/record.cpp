@@ -78,6 +78,7 @@ class Listener {
     // Watching its own node brings what this user says and shows.
     Watch watch{{self_}};
     for (const Scene::Subject& subject : scene.subjects) watch.cameras.push_back(subject.id);
+    gaps_.note_scene(scene);
     const bool is_first = watch_.cameras.empty();
     handover_.put(std::move(scene), is_first ? kLongAgo : now);
     if (std::exchange(watch_, watch) != watch) client_.send(watch);  // a failure shows at the next wait

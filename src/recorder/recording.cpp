@@ -27,6 +27,8 @@ const char* words_for(Loss loss) {
   if (loss == Loss::undecodable) return "their camera's pictures are damaged, or need too much memory";
   if (loss == Loss::frozen)
     return "their camera stands still or is blank, because frames are lost or it sends too few key frames";
+  if (loss == Loss::no_pictures)
+    return "their camera stands still or is blank, because it has stopped, has no room or awaits a key frame";
   if (loss == Loss::no_tile) return "there are more cameras and screens than the picture has tiles";
   if (loss == Loss::burst) return "more of their speech came at once than there is time for";
   if (loss == Loss::missed_speech) return "their speech did not reach this program in time";

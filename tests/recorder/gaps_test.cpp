@@ -97,5 +97,57 @@ TEST(Gaps, AHostIsCutOffIfItStillListsThoseWhomItHasLost) {
   }
 }
 
+class SilentCamera : public testing::Test {
+ protected:
+  SilentCamera() { gaps.note_scene(scene); }
+  void play(Track track, FrameInfo info, Bytes data = {}) {
+    gaps.note_played({.source = kAda, .stream = stream_of(RunTag{2}, track), .info = info, .data = data});
+  }
+  void picture() { play(Track::video, {.codec = Codec::h264}); }
+  Losses after_seconds(int seconds) {
+    for (; seconds > 0; --seconds) gaps.note_status(status, {kAda, kBo});
+    return gaps.take();
+  }
+
+  const Losses told{{kAda, Loss::no_pictures}};
+  const Scene scene{.subjects = {{kBo, true}, {kAda}}};  // Bo's screen never sends anything
+  Status status{.joined = true, .members = 3, .links = 2};
+  Gaps gaps;
+};
+
+TEST_F(SilentCamera, IsToldOfThoughItsOwnerSpeaksAndSharesAScreen) {
+  picture();
+  EXPECT_EQ(after_seconds(3), Losses{});
+  play(Track::speech, {.codec = Codec::opus});
+  play(Track::video, {}, {'T', 'M', 'S', '1'});
+  gaps.note_scene(scene);
+  EXPECT_EQ(after_seconds(1), told);
+}
+
+TEST_F(SilentCamera, HasLongerForItsFirstPicture) {
+  EXPECT_EQ(after_seconds(10), Losses{});
+  EXPECT_EQ(after_seconds(1), told);
+}
+
+TEST_F(SilentCamera, IsNotToldOfForShortGapsOrOnceItIsOff) {
+  for (int times = 0; times < 20; ++times) {
+    picture();
+    EXPECT_EQ(after_seconds(3), Losses{});
+  }
+  gaps.note_scene({});
+  picture();
+  EXPECT_EQ(after_seconds(60), Losses{});
+  gaps.note_scene(scene);
+  EXPECT_EQ(after_seconds(10), Losses{});
+}
+
+TEST_F(SilentCamera, IsNotBlamedForWhatThisNodeCannotFetch) {
+  picture();
+  status.streams = {{kAda, Track::video, StreamState::shed}};
+  EXPECT_EQ(after_seconds(20), (Losses{{kAda, Loss::missed_video}}));
+  status = {.joined = true, .members = 3};
+  EXPECT_EQ(after_seconds(20), (Losses{{PeerId{}, Loss::out_of_meeting}}));
+}
+
 }  // namespace
 }  // namespace tidemesh::recorder
