@@ -162,7 +162,7 @@ Result<> ApiSession::handle(const api::RequestKeyFrame& request) {
 }
 
 Result<> ApiSession::handle(const api::SetCap& request) {
-  hub_.node().set_cap(hub_.host().now(), request.cap);
+  hub_.set_cap(request.cap);
   return {};
 }
 

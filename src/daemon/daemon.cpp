@@ -43,7 +43,7 @@ class Daemon {
                .invitation = invitation_,
                .name = options.name.value_or(folder_.load_name().value_or(user_name()))
                            .substr(0, api::kMaxNameBytes),
-               .cap = options.cap,
+               .cap = options.cap ? options.cap : folder_.load_cap(),
                .remembered_uplink = folder_.load_lines().uplink(name_network(addresses_)),
                .local_addresses = addresses_,
                .meeting = std::move(meeting.config),
@@ -65,6 +65,8 @@ class Daemon {
                     [this] { asio::post(io_, [this] { loop_.turn_soon(); }); });
     loop_.hub().save_with(*keeper_);
     spdlog::info("listening on UDP {}", bound_.to_string());
+    if (const std::optional<Rate> cap = loop_.hub().status().cap; cap && !options_.cap)
+      spdlog::info("keeping the cap of {:.0f} kbit/s that was set on the page", cap->kbps());
     if (page_ && options_.on_page) options_.on_page(page_->url());
     if (options_.hosts && !is_new_)
       show(

@@ -41,6 +41,11 @@ void Hub::report_leaving(const Result<>& outcome) {
 
 bool Hub::was_asked_to_leave() const { return std::ranges::any_of(sessions_, &ApiSession::asked_to_leave); }
 
+void Hub::set_cap(std::optional<Rate> cap) {
+  node_.set_cap(host_.now(), cap);
+  if (keeper_) keeper_->keep_cap(cap);
+}
+
 Result<> Hub::check_caught_up() {
   host_.read_date();
   const Instant now = host_.now();

@@ -44,6 +44,7 @@ class Hub {
   Result<> set_microphone(ApiSession& session, bool on);
   bool publishes(const ApiSession& session, Track track) const;
   bool has_published(Track track) const { return next_echo_[static_cast<size_t>(track)] > 0; }
+  void set_cap(std::optional<Rate> cap);
   Result<> check_caught_up();
   void merge_watches();
   Answer act(ApiSession& session, const meeting::Action& action);

@@ -128,7 +128,7 @@ std::optional<Result<>> MeetingKeeper::outcome_of(uint64_t write) const {
 
 bool MeetingKeeper::has_work(Instant now) const {
   const meeting::Meeting& meeting = node_.meeting();
-  if (!chores_.empty() || meeting.organiser_key() != organiser_key_) return true;
+  if (!chores_.empty() || unsaved_cap_ || meeting.organiser_key() != organiser_key_) return true;
   if (wanted_ > begun_) return !failed_ || now >= written_at_ + kRetryGap;
   const bool pressing = !failed_ && pressing_hash(meeting) != pressing_hash_;
   return (failed_ || owing_ || meeting.has_unsaved()) &&
@@ -137,6 +137,8 @@ bool MeetingKeeper::has_work(Instant now) const {
 
 void MeetingKeeper::start_writing(Instant now) {
   meeting::Meeting& meeting = node_.meeting();
+  if (const auto cap = std::exchange(unsaved_cap_, std::nullopt))
+    chores_.push_back([this, cap] { folder_.save_cap(*cap); });
   const size_t unhurried = chores_.size();
   const bool has_new_key = std::exchange(organiser_key_, meeting.organiser_key()) != organiser_key_;
   if (std::exchange(doubts_key_file_, false) || has_new_key)

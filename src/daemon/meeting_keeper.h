@@ -27,6 +27,8 @@ class MeetingKeeper {
   bool tend(Instant now);
   // Call about once a second. `own` are this node's addresses, which are no use to it as doors.
   void look_around(Instant now, const Status& status, const std::vector<Address>& own);
+  // For the next run.
+  void keep_cap(std::optional<Rate> cap) { unsaved_cap_.emplace(cap); }
   // Waits until everything is on the disk, by calling `wait`, which should return soon after `wake`.
   Result<> finish(Instant now, const std::function<void()>& wait);
 
@@ -67,6 +69,7 @@ class MeetingKeeper {
   bool doubts_key_file_ = false;
   std::string title_;
   std::string name_;
+  std::optional<std::optional<Rate>> unsaved_cap_;
   KnownLines lines_;
   std::optional<Address> nat_;
   CapDebt cap_debt_;

@@ -64,7 +64,7 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
           "What others see you as (default: as last time, or your user name)")
       ->check(check_name);
   add_number(command, "--cap-kbps", {api::kMinCap.kbps(), 1e8},
-             "Never upload more than this (default: find out what the link can spare)",
+             "Never upload more than this (default: as set on the page, or what the link can spare)",
              [&](double kbps) { options.cap = Rate::from_kbps(kbps); });
   add_number(
       command, "--guests", {0, 64},

@@ -4,6 +4,7 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -11,6 +12,7 @@
 #include "base/algorithms.h"
 #include "base/check.h"
 #include "base/text.h"
+#include "client/messages.h"
 #include "meeting/orders.h"
 #include "meeting/saved.h"
 #include "wire/keys.h"
@@ -176,6 +178,17 @@ Result<std::optional<Seed>> StateFolder::load_secret(const std::string& name, co
 std::optional<std::string> StateFolder::load_name() const {
   const std::optional<std::string> name = read("name");
   return name && printable(*name) == *name ? name : std::nullopt;
+}
+
+std::optional<Rate> StateFolder::load_cap() const {
+  const std::string text = read("cap").value_or("");
+  uint32_t kbps = 0;
+  std::from_chars(text.data(), text.data() + text.size(), kbps);
+  return kbps > 0 ? std::optional{std::max(Rate::from_kbps(kbps), api::kMinCap)} : std::nullopt;
+}
+
+void StateFolder::save_cap(std::optional<Rate> cap) {
+  write("cap", cap ? fmt::format("{:.0f}", cap->kbps()) : "", Need::handy);
 }
 
 std::vector<StateFolder::KnownMeeting> StateFolder::known_meetings(const std::filesystem::path& path) {

@@ -45,6 +45,10 @@ class StateFolder {
   std::optional<std::string> load_name() const;
   void save_name(const std::string& name) { write("name", name, Need::handy); }
 
+  // The cap that a client last set, such as the page. Nothing if it lifted the cap.
+  std::optional<Rate> load_cap() const;
+  void save_cap(std::optional<Rate> cap);
+
   KnownLines load_lines() const { return KnownLines{read("lines").value_or("")}; }
   void save_lines(const KnownLines& lines) { store("lines", {lines.to_text(), Need::handy}); }
 

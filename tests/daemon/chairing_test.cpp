@@ -390,6 +390,28 @@ TEST_F(ChairingTest, NoNameLooksLikeAVouchedOne) {
       [&] { return testing::Value(tell(bo, "chair").out, testing::ContainsRegex(id + "  - +Ada +chair")); }));
 }
 
+TEST(StandingMeeting, ACapThatAClientHasSetOutlastsACrashUnlessAFlagGivesAnother) {
+  const ScratchFolder folder;
+  const std::string command = kHost + " --listen 127.0.0.1:0 --no-port-mapping --no-page";
+  const auto cap_with = [&](const std::string& flags) {
+    return RunningNode{command + flags, folder / "host"}.status().cap;
+  };
+  const auto set_and_crash = [&](std::optional<Rate> cap, const std::string& saved) {
+    RunningNode host{command, folder / "host"};
+    Client client = host.connect();
+    client.send(api::SetCap{cap});
+    EXPECT_TRUE(eventually([&] { return read_file(folder / "host/cap") == saved; }));
+    stop(host, SIGKILL);
+  };
+  EXPECT_EQ(cap_with(" --cap-kbps 9000"), Rate::from_kbps(9000));
+  EXPECT_EQ(cap_with(""), std::nullopt);
+  set_and_crash(Rate::from_kbps(500), "500\n");
+  EXPECT_EQ(cap_with(""), Rate::from_kbps(500));
+  EXPECT_EQ(cap_with(" --cap-kbps 9000"), Rate::from_kbps(9000));
+  set_and_crash(std::nullopt, "\n");
+  EXPECT_EQ(cap_with(""), std::nullopt);
+}
+
 TEST(StandingMeeting, HostGoesBackToItWithoutItsKey) {
   const ScratchFolder folder;
   const auto secret_after = [&](const std::string& flags) {
