@@ -99,3 +99,31 @@ test("a chair", async (t) => {
     });
   });
 });
+
+test("somebody who chooses another camera keeps their place, and gives it up if that one fails", async (t) => {
+  const { host, guest, hostState } = await startPair(t);
+  const [ada, ben] = await Promise.all([browserOf(t, ADA), browserOf(t, BEN)]);
+  await Promise.all([enter(ada, host.page, ADA.name), enter(ben, guest.page, BEN.name)]);
+  await tidemesh(hostState, "chair", "places", "1");
+  await button(ada, "Start camera").click();
+  await sees(ben, ADA);
+  await button(ben, "Start camera").click();
+  const waiting = ben.locator("#notices").getByText("You are number 1 in the line");
+  await waiting.waitFor();
+  const chooseCamera = (works: boolean) =>
+    ada.evaluate(async (works) => {
+      navigator.mediaDevices.getUserMedia = async (wish) => {
+        await new Promise((done) => setTimeout(done, 1000));
+        if (!works) throw new Error();
+        return MediaDevices.prototype.getUserMedia.call(navigator.mediaDevices, wish);
+      };
+      document.querySelector("#camera-device")!.dispatchEvent(new Event("change"));
+      await new Promise((done) => setTimeout(done, 2000));
+    }, works);
+
+  await chooseCamera(true);
+  assert(await waiting.isVisible(), "Ben has taken her place");
+  await sees(ben, ADA);
+  await chooseCamera(false);
+  await sees(ada, BEN);
+});

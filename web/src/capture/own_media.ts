@@ -29,6 +29,8 @@ export class OwnMedia {
   targetKbps: number | null = null;
 
   private video: VideoSender | null = null;
+  /** It is sending, or has been and is changing device: to tell the node of that gap would cost the place. */
+  private hasCamera = false;
   private readonly layers = { video: new Layers(), thumbnail: new Layers() };
   private onAir = false;
   private announced = { showing: false, audible: false, sharing: false };
@@ -91,11 +93,11 @@ export class OwnMedia {
   }
 
   get shares(): { camera: number; screen: number } {
-    return divide(this.targetKbps ?? 0, this.video !== null, this.sharing !== null);
+    return divide(this.targetKbps ?? 0, this.hasCamera, this.sharing !== null);
   }
 
   private get showing(): boolean {
-    return this.onAir && (this.video !== null || this.sharing !== null);
+    return this.onAir && (this.hasCamera || this.sharing !== null);
   }
 
   private get anyWanted(): boolean {
@@ -124,7 +126,8 @@ export class OwnMedia {
   }
 
   private followCamera(): void {
-    const { track, wanted, device } = this.camera;
+    const { track, wanted, device, problem } = this.camera;
+    this.hasCamera = track !== null || (this.hasCamera && wanted && !problem);
     this.video?.stop();
     this.video = track && new VideoSender(track, this.layers, (frame) => this.publish(frame));
     remember("camera", wanted);
@@ -154,8 +157,8 @@ export class OwnMedia {
     this.setTarget(this.targetKbps);
     const [audible, sharing] = [this.onAir && this.speech !== null, showing && this.sharing !== null];
     // A page that has turned nothing on says nothing, since the tracks may be another tab's.
-    if (sharing || announced.sharing) void node.act({ do: "screen", on: sharing, only: !this.video });
-    if (showing) node.setThumbnail(this.video ? THUMBNAIL.kbps : 0);
+    if (sharing || announced.sharing) void node.act({ do: "screen", on: sharing, only: !this.hasCamera });
+    if (showing) node.setThumbnail(this.hasCamera ? THUMBNAIL.kbps : 0);
     if (showing || announced.showing) node.setCamera(showing ? rangeFor(sharing) : null);
     if (audible || announced.audible) node.setMicrophone(audible);
     this.announced = { showing, audible, sharing };
