@@ -157,6 +157,8 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stale-chair-turns-away](bug-stale-chair-turns-away.md): A chair that was itself catching up made a member believe that it still had to wait.
 - [mute-all-across-a-cut](bug-mute-all-across-a-cut.md): After a cut, `mute --all` could unmute a chair, or bring back a mute that had been lifted.
 - [guest-attends-while-refused](bug-guest-attends-while-refused.md): A guest was in the attendance for all the time in which there was no room for it.
+- [guest-falsely-elsewhere](bug-guest-falsely-elsewhere.md): A guest who had reloaded was told that the meeting was open somewhere else.
+- [camera-change-loses-place](bug-camera-change-loses-place.md): Choosing another camera lost one's camera place.
 - [guest-gives-replaced-link](bug-guest-gives-replaced-link.md): A guest's *Invite* handed out a link that had been replaced.
 - [previous-log-gone](bug-previous-log-gone.md): `chat` exited 0 without its oldest messages once `.log.previous` had been deleted.
 
@@ -277,6 +279,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [invitation-names-only-the-lan](bug-invitation-names-only-the-lan.md): Once a colleague had joined, invitations named only private addresses.
 - [long-cut-never-heals](bug-long-cut-never-heals.md): A cut of over half an hour never healed once the doors had gone.
 - [guest-keeps-moving](bug-guest-keeps-moving.md): A guest with a full downlink changed host every few seconds.
+- [crashed-camera-keeps-place](bug-crashed-camera-keeps-place.md): A crashed camera keeps its place for a minute and a half (open).
 - [firefox-guest-by-name](bug-firefox-guest-by-name.md): A guest in Firefox cannot get in by the DNS names in a link (open).
 
 ## Caps, steady rates and the 98%
@@ -303,6 +306,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [swallowers-return](bug-swallowers-return.md): Members who swallowed their work got all of it back when their verdicts lapsed.
 - [phones-after-a-shortage](bug-phones-after-a-shortage.md): Phones played under 98% just after an untold shortage.
 - [lifted-cap](bug-lifted-cap.md): A node whose low cap was lifted stayed at that rate for minutes.
+- [cap-lost-at-restart](bug-cap-lost-at-restart.md): A cap that was set on the page was lost at a restart.
 - [needless-cuts](bug-needless-cuts.md): Rates are cut where full rate might fit.
 - [speech-with-no-room](bug-speech-with-no-room.md): Speech loses frames when a meeting has no room for its cameras.
 - [one-viewers-key-frames](bug-one-viewers-key-frames.md): One viewer could force 22 key frames a minute, not 18.

@@ -406,10 +406,15 @@ Result<> Meeting::submit(Instant now, Entry entry) {
 
 bool Meeting::is_outdated(const Pass& pass) const {
   const auto latest = guests_.latest.find(pass.who);
-  return latest != guests_.latest.end() && latest->second.pass.since > pass.since;
+  if (latest == guests_.latest.end() || latest->second.pass.since <= pass.since) return false;
+  // A page that was reloaded beyond a cut can have signed a lower stamp than its last. An admitted guest's
+  // next will do: see next_stamp().
+  return latest->second.stage != Hosting::Stage::gone || standing(pass.who) != Standing::admitted;
 }
 
 bool Meeting::has_lost_run(const Pass& pass) const {
+  const auto latest = guests_.latest.find(pass.who);
+  if (latest != guests_.latest.end() && latest->second.pass.since > pass.since) return true;
   const auto holder = guests_.holders.find(pass.run);
   return holder == guests_.holders.end() ? mesh_.is_nodes_run(pass.run) : holder->second != pass.who;
 }

@@ -142,6 +142,52 @@ TEST_F(Guests, DISABLED_NorIsOneWhoStillWaits) {
   EXPECT_EQ(nodes[2]->guests().count(), 1u);
 }
 
+TEST_F(Guests, DISABLED_GetTheCameraPlaceOfAMemberThatHasCrashed) {
+  nodes[3]->set_camera(now, kCamera);
+  ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::places, .count = 2}));
+  run_for(1s);
+  const Guest& guest = add(1, true);
+  run_for(1s);
+  guest.send(now, guest.entry(now, meeting::Signal{meeting::Signal::Kind::camera, guest.pass.run, true}));
+  run_for(2s);
+  if (guest.target > Rate{}) std::abort();  // it must wait, or the test shows nothing
+  nodes[3].reset();
+  run_for(30s);
+  EXPECT_GT(guest.target, Rate{});
+  run_for(60s);
+  if (guest.target == Rate{}) std::abort();  // worse than what is known
+}
+
+// Its first host's stamps are ahead, and the second hears of that pass too late, as across a cut.
+class AGuestWithALaterPass : public Guests {
+ protected:
+  std::optional<Verdict> verdict_at_second_host(bool has_left_first) {
+    guest.pass.since = nodes[1]->meeting().next_stamp(now) + 3'600'000;
+    arrive(guest, 1);
+    if (has_left_first) guest.send(now, guest::Depart{});
+    guest.pass.since = nodes[2]->meeting().next_stamp(now);
+    arrive(guest, 2);
+    run_for(2s);
+    return guest.verdict;
+  }
+
+  Guest& guest = guests.emplace_back(kSecret, 0);
+};
+
+TEST_F(AGuestWithALaterPass, IsSentOnAndNotToldThatItIsElsewhereIfThatPageHasGone) {
+  ASSERT_EQ(verdict_at_second_host(true), Verdict::no_room);
+  guest.pass.since = nodes[3]->meeting().next_stamp(now) - 1;
+  arrive(guest, 3);
+  run_for(2s);
+  EXPECT_EQ(guest.verdict, Verdict::taken_in);
+  count();
+  EXPECT_EQ(guest.frames[Track::video], 25u);
+}
+
+TEST_F(AGuestWithALaterPass, IsToldSoIfThatPageIsStillOpen) {
+  EXPECT_EQ(verdict_at_second_host(false), Verdict::displaced);
+}
+
 TEST_F(Guests, PassesThatNoPageWouldSignMoveNobodysStamps) {
   Guest& guest = guests.emplace_back(kSecret, 0);
   guest.pass.since = 2 * meeting::kLatestDate - 2;
