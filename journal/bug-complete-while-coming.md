@@ -13,6 +13,10 @@ It stays so for up to 30 s after the last one, while a member's summary counts m
 **Cost.** `chat` and `attendance` wait 2 s after an entry that came over 3 s late. After a heal they also wait, for up to 30 s, for members who still lack some of what this node has.
 A changed node that backdates a message under its own key every 2 s keeps the chat incomplete everywhere, and with one every 30 s at its neighbours, for its first 1,024 messages or until it is removed. `chat` still prints what there is.
 
+**Later.** A tester of the fix showed the same where the writers had left and no chair had noted them. Their entries now count too if a sighting lists them, up to 8,192 in each section and run for all such keys together. `ThinHolders.NorIfWritersWhomNoChairHasNotedLeftDuringACut`.
+
+**Still open** where those sightings are themselves on their way: `known.crowd-trusts-itself` and `known.strangers-beyond-a-cut`. To count every author mends both, but lets a flood by made-up keys keep the chat incomplete, which two tests in `Completeness` forbid.
+
 **Limits.** After a heal a node learns of the remainder from the first entry, so until then it calls its chat complete. The same holds if nothing comes for 30 s.
 
 **Tried, and failed.** Counts alone: where as much was said on both sides of a cut, the node that is furthest on has the highest count.

@@ -8,6 +8,8 @@
 
 **Test.** `Dismissing.TheKeyMakesAChairOfADeputyWhoHasYetToHearOfItsDismissal`.
 
+**What failed.** At first the new appointment made a `mute --all` count against that chair, whose page then turned its microphone off. A tester of the fix found that. `Stops.NorAChairWhoImportsTheKey`.
+
 **Cost.** One more entry. A dismissal that is dated after the import, by a clock that is ahead, still wins; the node then says so, and a second import mends it.
 
 **Found by** a tester of the operator's tools, with real processes.

@@ -10,4 +10,6 @@
 
 **Cost.** That one answer takes 200 ms longer. What was only in the deleted file, and no longer in memory, is gone.
 
+**Later.** A tester of the fix showed that `chat` then called the rest whole. If memory no longer holds all, the node now leaves a gap in its archive, and `chat` and `attendance` exit 1 there from then on. `LongMeeting.AlsoIfItsLogWasTakenWhileItRan`.
+
 **Found by** a tester of the operator's tools, with real processes.

@@ -10,7 +10,9 @@
 
 **Cost.** A made-up visit in a reporter's older log counts as seen, with a share of that member's credit.
 
-**With two chairs** it still happened, as they are then the only reporters, and their logs lacked that visit. Now the other members step in for those whom no sighting lists, twice as many with each round. Their sightings are dated by the old log, so they pass no lock today. `Doors.SoItDoesWhereTwoChairsDoTheReportingButItPassesNoLock`.
+**With two chairs** it still happened, as they are then the only reporters, and their logs lacked that visit. Now the other members step in for those whom no sighting lists, twice as many with each round. `Doors.SoItDoesWhereTwoChairsDoTheReportingButItPassesNoLock`.
+
+**Dates.** These sightings were dated today, or by the last arrival of anybody in the old log. A tester of the fix showed that a visitor of three days ago then passed today's lock. Each is now dated by its own last visit. `Doors.NorBecauseSomebodyElseInThatLogCameToday`.
 
 **Limits.** A member who has that visit must be in for some seconds of its first run after the upgrade, or for half a minute in the largest meetings.
 

@@ -196,6 +196,9 @@ bool MeetingKeeper::take_outcome(Instant now) {
   if (written.log_bytes && !failed_ && *written.log_bytes < written.least_bytes) {
     spdlog::warn(
         "the meeting's log has been removed or cut short; what this node still holds is written again");
+    const meeting::Log& log = node_.meeting().log();
+    if (log.is_trimmed(meeting::Section::chat) || log.is_trimmed(meeting::Section::visits))
+      folder_.note_lost_history();
     failed_ = true;
     ask_for_write();
     return false;

@@ -349,6 +349,9 @@ Result<> StateFolder::check_history(const std::filesystem::path& path, const Inv
 Result<size_t> StateFolder::save_log(const Invitation& meeting, ByteView records, bool afresh) {
   const std::string name = stem_of(meeting) + ".log";
   const std::string_view contents{reinterpret_cast<const char*>(records.data()), records.size()};
+  if (has_lost_history_ && !folder_.append(name + ".chat", std::string(kBlockBytes, '\0')))
+    return note_failure();
+  has_lost_history_ = false;
   std::optional<size_t> size;
   if (!afresh) size = folder_.append(name, contents);
   if (afresh) {

@@ -94,6 +94,8 @@ class StateFolder {
   static Result<> check_history(const std::filesystem::path& path, const Invitation& meeting);
   // Appends, and waits for the disk. Returns the log's size.
   Result<size_t> save_log(const Invitation& meeting, ByteView records, bool afresh);
+  // The next save leaves a gap in the archive, for check_history() to find.
+  void note_lost_history() { has_lost_history_ = true; }
   // Call before saving orders that they would skip, and so undo.
   void bar_older_programs() { folder_.bar_older_programs(); }
   // Old chat is never cut, so a flood would fill the disk. It has come so near that the rest is for orders.
@@ -153,6 +155,7 @@ class StateFolder {
   std::map<std::string, File> owed_;     // by name
   std::map<std::string, Seed> secrets_;  // each stays the same for the whole run
   bool warned_of_failure_ = false;
+  bool has_lost_history_ = false;
 };
 
 }  // namespace tidemesh

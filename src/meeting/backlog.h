@@ -14,6 +14,9 @@ class Backlog {
   void follow_clock(Instant now, Stamp next);
   // Of an entry by somebody who is present, or a regular. What one member fetches, it pushes to the next.
   void note_known(Instant now, const Entry& entry, bool pushed);
+  // Of one by somebody who has gone. Sightings can be made up, so all these together count only for a log's
+  // worth.
+  void note_once_seen(Instant now, const Entry& entry);
   // Of every entry that another member has brought, whoever wrote it.
   void note_taken(Instant now, const Entry& entry, bool pushed);
 
@@ -31,6 +34,7 @@ class Backlog {
   Stamp last_reading_ = 0;
   Stamp news_from_ = 0;
   Instant came_at_ = kLongAgo;
+  size_t once_seen_ = 0;
   Instant busy_until_ = kLongAgo;
   Instant rush_until_ = kLongAgo;
   std::map<std::pair<PeerId, size_t>, size_t> counts_;  // of history, by author and kind

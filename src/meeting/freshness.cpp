@@ -204,6 +204,8 @@ void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool push
   // A flood by made-up keys is not worth waiting for.
   if (mesh_.participant(entry.author) || log_.is_regular(entry.author))
     backlogs_[place_of(section)].note_known(now, entry, pushed);
+  else if (log_.has_been_seen(entry.author))
+    backlogs_[place_of(section)].note_once_seen(now, entry);
   if (pushed) return;
   // Only chairs can make orders, but anybody can make more of the rest. Once it has what the witnesses have,
   // it is as complete as they are, and is_fetching() tells of anything more.

@@ -81,6 +81,10 @@ Credits Log::credits() const {
   return credits;
 }
 
+bool Log::has_been_seen(const PeerId& id) const {
+  return !is_removed(id) && credits_by_sightings().contains(fingerprint_of(id));
+}
+
 Credit Log::credit_of(const Entry& entry) const {
   if (is_removed(entry.author)) return is_there_(entry) ? kCreditOfListed : kCreditOfRemoved;
   if (latest_appointment(entry.author) || find<Certificate>(entry.author)) return kFullCredit;

@@ -123,6 +123,8 @@ class Log {
   bool is_removed(const PeerId& id) const;
   // A chair has vouched for it or seen it take part, and it has not been removed.
   bool is_regular(const PeerId& id) const;
+  // By a member whose word counts, and not removed since.
+  bool has_been_seen(const PeerId& id) const;
 
   // The entries added since the last call, oldest first. They are on the disk once confirm_saved() has been
   // given the version at that call.

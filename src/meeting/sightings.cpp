@@ -119,9 +119,9 @@ std::vector<Sighting> renewals(const Log& log, const PeerId& author, Date today)
 void Lookout::start(const Log& log, const std::set<PeerId>& visitors) {
   for (const Entry& visit : log.all<Visit>()) {
     if (!visitors.contains(visit.author)) continue;
-    note(visit.author, false);
-    older_.insert(fingerprint_of(visit.author));
-    older_until_ = std::max(older_until_, visit.as<Visit>()->arrived);
+    const Visit& was = *visit.as<Visit>();
+    Date& last = older_[fingerprint_of(visit.author)];
+    last = std::max({last, was.arrived, was.left});
   }
 }
 
@@ -171,7 +171,7 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
   }
   note(mesh.self().id, false);
   const bool is_beyond_a_cut = has_lost_reporters(log, mesh, today);
-  if (unreported_.empty() || !log.organiser()) return {};
+  if ((unreported_.empty() && older_.empty()) || !log.organiser()) return {};
 
   std::map<Fingerprint, std::set<PeerId>> lately_by;
   const auto note_reporter = [&](const PeerId& author, const Sighting& sighting) {
@@ -207,13 +207,22 @@ std::vector<Sighting> Lookout::report(const Log& log, const Mesh& mesh, Date tod
     reported_.insert(member);
     return true;
   });
-  if (reports_all) older_.clear();
   // The reporters' own logs may lack some. Twice as many step in with each round, so that few say the same.
-  if (!older_.empty() && is_reporter(log, mesh, credits, today, older_reporters_ *= 2)) {
-    size_t place = 0;
-    for (const Fingerprint& member : std::exchange(older_, {})) {
-      if (place++ % RollPage::kMostListed == 0) sightings.push_back({std::min(older_until_, today)});
-      sightings.back().listed.push_back(member);
+  if (!older_.empty() && is_reporter(log, mesh, credits, today, older_reporters_ *= 2))
+    std::ranges::move(take_older(today), std::back_inserter(sightings));
+  return sightings;
+}
+
+// Each is dated by its own last visit, to the hour, so that a lock passes only those of today.
+std::vector<Sighting> Lookout::take_older(Date today) {
+  std::map<Date, std::vector<Fingerprint>> by_hour;
+  for (const auto& [member, last] : std::exchange(older_, {}))
+    by_hour[std::clamp(last - last % kHour, today - std::min(today, kDay), today)].push_back(member);
+  std::vector<Sighting> sightings;
+  for (const auto& [hour, members] : by_hour) {
+    for (size_t place = 0; place < members.size(); ++place) {
+      if (place % RollPage::kMostListed == 0) sightings.push_back({hour});
+      sightings.back().listed.push_back(members[place]);
     }
   }
   return sightings;
@@ -242,6 +251,9 @@ bool Lookout::has_lost_reporters(const Log& log, const Mesh& mesh, Date today) {
 }
 
 void Lookout::add_to(Seen& seen, Date today) const {
+  for (const auto& [member, last] : older_) {
+    if (!seen.contains(member)) seen[member] = {std::min(last, today), kFullCredit};
+  }
   for (const auto& [member, own_guest] : unreported_) seen[member] = {today, kFullCredit};
 }
 

@@ -38,14 +38,14 @@ class Lookout {
  private:
   void note(const PeerId& id, bool own_guest);
   void note_return(const Log& log, const PeerId& id, const Visit& visit);
+  std::vector<Sighting> take_older(Date today);
   bool has_lost_reporters(const Log& log, const Mesh& mesh, Date today);
 
   std::map<Fingerprint, bool> unreported_;  // true for a guest of this node
   std::set<Fingerprint> reported_;          // by this node or enough others
   std::map<Fingerprint, Date> returned_;    // each one's last goodbye: what was seen before it is no report
   Date reported_since_ = 0;
-  std::set<Fingerprint> older_;  // visitors of an older log, whom no sighting lists
-  Date older_until_ = 0;         // when the last of them came
+  std::map<Fingerprint, Date> older_;  // visitors of an older log whom no sighting lists: when last in
   size_t older_reporters_ = 1;
   std::set<PeerId> last_members_;
   std::map<PeerId, Date> linked_at_;   // of those who have written sightings: when last

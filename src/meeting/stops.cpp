@@ -113,6 +113,7 @@ std::vector<const Entry*> Log::lifted_stops_by(const PeerId& chair) const {
 std::optional<Stamp> muting_outlived_by(const Log& log, const PeerId& id, Date today) {
   const Entry* muting = log.stop_to_tell({kTopic<Mute>, kEverybody});
   if (!muting || !passed_by(log, *muting, id, today)) return std::nullopt;
+  if (log.is_chair(id)) return muting->stamp;  // it is appointed afresh as it imports the key
   for (const PeerId& about : {id, kEverybody}) {
     const Entry* order = log.find({kTopic<Mute>, about});
     if (order && order->order() > muting->order()) return muting->stamp;

@@ -644,6 +644,15 @@ TEST_F(LongMeeting, AlsoIfThePreviousLogIsGoneAndOnceThatWouldHaveBeenReplaced) 
   expect_told_of_a_gap("damaged");
 }
 
+TEST_F(LongMeeting, AlsoIfItsLogWasTakenWhileItRan) {
+  save_history(true);
+  RunningNode node{kHost + kLocal, folder / "node"};
+  ASSERT_EQ(tell(node, "chair places 7").exit_code, 0);
+  ASSERT_EQ(run("rm " + node.state() + "/*.log").exit_code, 0);
+  ASSERT_EQ(stop(node, SIGINT), 0);
+  expect_told_of_a_gap("damaged");
+}
+
 TEST_F(LongMeeting, IsPrintedWholeThoughCrashesHaveTornWrites) {
   save_history(true);
   for (const size_t written : {1, 2, 40}) {

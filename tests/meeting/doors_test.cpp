@@ -278,6 +278,18 @@ TEST_F(Doors, SoItDoesWhereTwoChairsDoTheReportingButItPassesNoLock) {
   expect_everywhere(di, Standing::locked_out);
 }
 
+TEST_F(Doors, NorBecauseSomebodyElseInThatLogCameToday) {
+  stop_all();
+  bo.disk.clear();
+  append_record(bo.disk, key, signed_by(di, today() - 3 * kDay, Visit{RunTag{1}, "Di", today() - 3 * kDay}));
+  append_record(bo.disk, key, signed_by(mal, today() - kHour, Visit{RunTag{2}, "Mal", today() - kHour}));
+  gather(ada, bo);
+  pass(8s);
+  order(ada, {.verb = Verb::door, .door = DoorMode::locked});
+  expect_everywhere(di, Standing::locked_out);
+  expect_everywhere(mal, Standing::admitted);
+}
+
 // Di might be a key of Bo's own: see journal/bug-unknown-witness.md.
 TEST_F(Doors, DISABLED_ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt) {
   order(ada, Verb::appoint, bo);

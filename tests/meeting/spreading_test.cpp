@@ -107,11 +107,50 @@ TEST_F(ThinHolders, NoLatecomerCallsAPartOfTheirChatTheWhole) {
   expect_no_part_called_whole();
 }
 
+TEST_F(ThinHolders, NorIfWritersWhomNoChairHasNotedLeftDuringACut) {
+  stop(ada);
+  gather(cy, di);
+  join(8000);
+  pass(60s);
+  cy.side = di.side = 1;
+  cut(true);
+  chat({&cy, &di});
+  for (Laptop* writer : {&cy, &di}) stop(*writer);
+  pass(100s);
+  cut(false);
+  expect_no_part_called_whole();
+}
+
+// See journal/bug-complete-while-coming.md.
+TEST_F(ThinHolders, DISABLED_NorIfTheWritersHaveLeftAndNoChairHasNotedThem) {
+  stop(ada);
+  gather(cy, di);
+  chat({&cy, &di});
+  for (Laptop* writer : {&cy, &di}) stop(*writer);
+  pass(100s);
+  join(8000);
+  expect_no_part_called_whole();
+}
+
 TEST_F(ThinHolders, NorDoesAnybodyOnceACutHasHealed) {
   join(8000);
   pass(6s);
   cut(true);
   chat({&ada, &bo});
+  cut(false);
+  expect_no_part_called_whole();
+}
+
+// See journal/bug-complete-while-coming.md.
+TEST_F(ThinHolders, DISABLED_NorIfTheWritersCameAndLeftBeyondTheCut) {
+  join(8000);
+  pass(6s);
+  cut(true);
+  cy.side = di.side = 1;
+  gather(cy, di);
+  chat({&cy, &di});
+  for (Laptop* writer : {&cy, &di}) stop(*writer);
+  pass(100s);
   cut(false);
   expect_no_part_called_whole();
 }

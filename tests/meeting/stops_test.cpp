@@ -153,6 +153,15 @@ TEST_F(Stops, NorOneWhoWasUnmutedByNameAndIsAppointedAgain) {
   EXPECT_FALSE(bo.run->meeting.view(now).stops.at(0).microphone);
 }
 
+TEST_F(Stops, NorAChairWhoImportsTheKey) {
+  order(ada, Verb::appoint, bo);
+  order(ada, on_all(Verb::mute));
+  ASSERT_EQ(stopped(), Devices{});
+  ASSERT_TRUE(bo.run->meeting.import_organiser_key(now, kOrganiserKey));
+  pass(1s);
+  EXPECT_EQ(stopped(), Devices{});
+}
+
 TEST_F(Stops, ButOneWhoWasNoChairThenIsStoppedThoughTheLatestOrdersAreAlike) {
   EXPECT_EQ(stopped_after_a_cut({on_all(Verb::mute), on_bo(Verb::unmute), on_bo(Verb::appoint),
                                  on_bo(Verb::dismiss), on_bo(Verb::appoint)}),

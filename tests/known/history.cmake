@@ -1,0 +1,2 @@
+known_cpp_bug(crowd-trusts-itself meeting ThinHolders NorIfTheWritersHaveLeftAndNoChairHasNotedThem)
+known_cpp_bug(strangers-beyond-a-cut meeting ThinHolders NorIfTheWritersCameAndLeftBeyondTheCut)
