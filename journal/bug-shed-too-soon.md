@@ -19,6 +19,7 @@ Before the mends of [shallow buffers](bug-shallow-buffer-unmeasured.md) it was 2
 Those are single runs, and its own run is an unlucky one: four shaken runs played over 99.9%, with no wait and with 10 s.
 
 **Still open.** A viewer who has begun to shed still goes on while the relays are only a little short. In `known.shaken/left-shedding` one did, whose room had stopped growing just under the bar. Any change to the nodes decides afresh which shakes show it, so that test also allows a run in which nobody does.
+Its own shake no longer does. Of 20 others one did, which is `known.shaken/left-without-a-camera`.
 Two mends were thought through, and not tried. To take everything back at the bar at which shedding begins would flap in a meeting of few cameras. To shed only down to that bar would leave a meeting with no room overloaded.
 
 **Found by** the first run of several mends together. [An earlier entry](bug-drowned-in-parity.md) had seen the same freeze.

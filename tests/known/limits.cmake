@@ -27,6 +27,9 @@ endforeach()
 # With the others the call only starves pairs as limits/rationed does, and that must not be red.
 known_bug(shaken/left-shedding sometimes "(?s)^(?!.*BROKEN promise [124]).*BROKEN promise 3, starved" --least on_time=0.95
   env TIDEMESH_SHAKE_US=-5 $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/rationed.toml --threads 1)
+# That timing no longer shows it. This one does: its worst pair plays 2%.
+known_bug(shaken/left-without-a-camera sometimes "(?s)^(?!.*BROKEN promise [124]).*BROKEN promise 3, starved" --least on_time=0.95
+  env TIDEMESH_SHAKE_US=20 $<TARGET_FILE:tidemesh-lab> sim scenarios/limits/rationed.toml --threads 1)
 # Its graces end at 14.3 and 15.3 s, so the misses must begin just after the restart.
 set(floors_limits/blackout on_time=0.97 worst_pair=0.8 rate_kbps=300)
 known_breach(limits/blackout "3, (slow recovery|starved pair): at 1[45]\\." --threads 1)

@@ -33,7 +33,7 @@ size_t entries_of(const meeting::Log& log) {
   return entries;
 }
 
-// By what a fresh log takes for the same, so that nothing which a log leaks is put down to its entries.
+// By what a fresh log takes for the same. That includes whatever it leaks as it adds them, so it has a bound.
 size_t heap_for_each_entry(const meeting::Log& log) {
   meeting::Log copy{Seed{}};
   const size_t before = heap_in_use();
@@ -46,7 +46,7 @@ size_t heap_for_each_entry(const meeting::Log& log) {
 
 // Who came and went is the attendance, which every node must keep, up to the log's own bounds. So that is
 // held to a size for each visit, and all else must stay flat. The machines' disks are no node's memory.
-void expect_flat(Duration duration) {
+void expect_flat(Duration duration, size_t most_visit_bytes) {
   if (mallinfo2().uordblks == 0) GTEST_SKIP() << "a sanitizer's allocator does not say what is in use";
   Scenario scenario = load_scenario(TIDEMESH_SOURCE_DIR "/scenarios/hour.toml").value();
   scenario.duration = duration;
@@ -89,13 +89,15 @@ void expect_flat(Duration duration) {
   for (const size_t peak : peaks) fmt::print("{:.2f} MB\n", static_cast<double>(peak) / 1e6);
   EXPECT_LT(peaks[5], std::max(peaks[1], peaks[2]) * 11 / 10);
   EXPECT_GT(visit_bytes, 0u);
-  EXPECT_LT(visit_bytes, 4000u);  // 2.6 kB after six minutes, 3.3 kB after an hour
+  EXPECT_LT(entry_bytes, 870u);  // a tenth more than it is
+  EXPECT_LT(visit_bytes, most_visit_bytes);
 }
 
-TEST(Memory, StaysFlatThroughMinutesOfChurn) { expect_flat(6min); }
+// A visit takes 2.6 kB after six minutes, and 3.3 kB after an hour.
+TEST(Memory, StaysFlatThroughMinutesOfChurn) { expect_flat(6min, 3000); }
 
-// Takes a few minutes: run it with --gtest_also_run_disabled_tests.
-TEST(Memory, DISABLED_StaysFlatThroughAnHourOfChurn) { expect_flat(1h); }
+// Takes ten minutes: run it with --gtest_also_run_disabled_tests.
+TEST(Memory, DISABLED_StaysFlatThroughAnHourOfChurn) { expect_flat(1h, 3700); }
 
 }  // namespace
 }  // namespace tidemesh::lab
