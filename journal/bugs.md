@@ -146,8 +146,6 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [overruled-mute-signed-again](bug-overruled-mute-signed-again.md): An unmute that `mute --all` had overruled came back, to settle a clash.
 - [hosts-visit-spreads-late](bug-hosts-visit-spreads-late.md): A thin host's own visit reached the others only after half a minute or more.
 - [complete-while-coming](bug-complete-while-coming.md): `chat` exited 0 with a part, while the rest trickled in from thin lines.
-- [waiter-left-in-a-cut](bug-waiter-left-in-a-cut.md): A chair's waiting room shows somebody who left it during a cut (open).
-- [hosts-visit-spreads-late](bug-hosts-visit-spreads-late.md): A thin host's own visit reaches the others only after half a minute or more (open).
 - [waiter-left-in-a-cut](bug-waiter-left-in-a-cut.md): Somebody who left during a cut, from the waiting room or the meeting, stayed listed after it had healed.
 - [list-short-after-a-rush](bug-list-short-after-a-rush.md): After a mass join one node lacked three members for 10 s (open).
 - [new-command-old-node](bug-new-command-old-node.md): After an upgrade under a running node, commands aborted or said that an order was saved.
