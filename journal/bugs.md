@@ -8,6 +8,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [output-not-written](bug-output-not-written.md): A command whose output could not be written exited 0, or aborted.
 - [ctrl-c-exits-one](bug-ctrl-c-exits-one.md): Ctrl-C exited 1 on a full disk.
 - [done-before-disk](bug-done-before-disk.md): An order or a key that was reported as done was lost to kill -9.
+- [chores-pile-up](bug-chores-pile-up.md): On a slow disk, stale writes of small files piled up in a busy spell, and a later order timed out.
 - [orders-left-behind](bug-orders-left-behind.md): A chair who left soon after an order took it along.
 - [leaving-together](bug-leaving-together.md): Two members who left together each counted on the other to keep an order.
 - [order-looks-refused](bug-order-looks-refused.md): An order whose command had exited 1 took effect.

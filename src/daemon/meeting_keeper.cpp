@@ -62,15 +62,14 @@ MeetingKeeper::MeetingKeeper(StateFolder& folder, Node& node, Invitation meeting
 }
 
 void MeetingKeeper::look_around(Instant now, const Status& status, const std::vector<Address>& own) {
-  if (chores_.size() > 16) return;  // the disk has hung
   if (std::exchange(name_, status.name) != name_)
-    chores_.push_back([this, name = name_] { folder_.save_name(name); });
+    renew_chore(File::name, [this, name = name_] { folder_.save_name(name); });
   if (std::exchange(nat_, node_.nat()) != nat_)
-    chores_.push_back([this, nat = nat_] { folder_.save_nat(nat); });
+    renew_chore(File::nat, [this, nat = nat_] { folder_.save_nat(nat); });
   if (now < doors_at_) return;
   const std::string network = name_network(own);
   if (lines_.note(network, uplink_to_remember(status, lines_.uplink(network))))
-    chores_.push_back([this, lines = lines_] { folder_.save_lines(lines); });
+    renew_chore(File::lines, [this, lines = lines_] { folder_.save_lines(lines); });
   Invitation fresh = node_.way_back(kStoredDoors);
   std::erase_if(fresh.doors, [&](const Address& door) { return contains(own, door); });
   if (fresh.doors.empty()) return;
@@ -78,15 +77,21 @@ void MeetingKeeper::look_around(Instant now, const Status& status, const std::ve
 
   // Old doors stay while there is room: a node that is cut off knows few, and must not forget the rest.
   stored_ = with_doors_of(std::move(fresh), stored_);
-  chores_.push_back([this, meeting = stored_] { folder_.save_meeting(meeting); });
+  renew_chore(File::meeting, [this, meeting = stored_] { folder_.save_meeting(meeting); });
   doors_at_ = now + doors_gap_;
   doors_gap_ = std::min(doors_gap_ * 2, kLongestDoorsGap);
+}
+
+void MeetingKeeper::renew_chore(File file, std::function<void()> write) {
+  std::erase_if(chores_, [&](const Chore& chore) { return chore.file == file; });
+  chores_.emplace_back(file, std::move(write));
 }
 
 void MeetingKeeper::note_title() {
   const meeting::Title* title = node_.meeting().log().find<meeting::Title>();
   if (title && std::exchange(title_, title->text) != title_)
-    chores_.push_back([this, meeting = stored_, text = title_] { folder_.save_title(meeting, text); });
+    chores_.emplace_back(File::title,
+                         [this, meeting = stored_, text = title_] { folder_.save_title(meeting, text); });
 }
 
 // Only the latest is of any use, so none is queued behind a write.
@@ -94,7 +99,7 @@ void MeetingKeeper::note_cap_debt() {
   if (writing_.valid() || failed_ || cap_debt_ == node_.cap_debt()) return;
   cap_debt_ = node_.cap_debt();
   const CapDebt debt{cap_debt_.until + api_lead(), cap_debt_.length};
-  chores_.push_back([this, debt] { folder_.save_cap_debt(debt); });
+  renew_chore(File::cap_debt, [this, debt] { folder_.save_cap_debt(debt); });
 }
 
 bool MeetingKeeper::tend(Instant now) {
@@ -142,16 +147,17 @@ void MeetingKeeper::start_writing(Instant now) {
   const size_t unhurried = chores_.size();
   const bool has_new_key = std::exchange(organiser_key_, meeting.organiser_key()) != organiser_key_;
   if (std::exchange(doubts_key_file_, false) || has_new_key)
-    chores_.push_back(
-        [this, stored = stored_, key = organiser_key_] { folder_.save_organiser_key(stored, key); });
+    chores_.emplace_back(File::organiser_key, [this, stored = stored_, key = organiser_key_] {
+      folder_.save_organiser_key(stored, key);
+    });
   if (std::exchange(stored_.ticket, meeting.ticket()) != stored_.ticket)
-    chores_.push_back([this, stored = stored_] { folder_.save_meeting(stored); });
+    chores_.emplace_back(File::meeting, [this, stored = stored_] { folder_.save_meeting(stored); });
   note_title();  // --title chooses by it as soon as the order is confirmed
   pressing_hash_ = pressing_hash(meeting);
   written_at_ = now;
   // On a slow disk, doors and names must not hold up an answer. Chores keep their order, so all go or none.
   const bool hurried = wanted_ == ++begun_ && chores_.size() == unhurried;
-  std::vector<std::function<void()>> due;
+  std::vector<Chore> due;
   if (!hurried) due.swap(chores_);
 
   // After a failure nothing is known of what reached the disk, so all of it is appended again.
@@ -164,7 +170,7 @@ void MeetingKeeper::start_writing(Instant now) {
                          all = afresh ? std::optional{meeting.take_unsaved(true).records} : std::nullopt,
                          barred = older_programs_would_undo(meeting.log())] {
                           if (barred) folder_.bar_older_programs();
-                          for (const auto& chore : chores) chore();
+                          for (const Chore& chore : chores) chore.write();
                           const Written written{unsaved.version,
                                                 folder_.save_owed(),
                                                 save_log(stored, unsaved.records, all),

@@ -51,6 +51,15 @@ class MeetingKeeper {
     size_t least_bytes = 0;  // what the log has now, unless somebody has tampered with it
   };
 
+  // Each chore writes the whole of one small file.
+  enum class File { name, nat, lines, meeting, title, organiser_key, cap_debt };
+  struct Chore {
+    File file;
+    std::function<void()> write;
+  };
+
+  // In place of any that waits for the same file, or they would pile up behind hurried writes.
+  void renew_chore(File file, std::function<void()> write);
   void note_title();
   void note_cap_debt();
   Result<size_t> save_log(const Invitation& stored, const Bytes& news, const std::optional<Bytes>& all);
@@ -73,7 +82,7 @@ class MeetingKeeper {
   KnownLines lines_;
   std::optional<Address> nat_;
   CapDebt cap_debt_;
-  std::vector<std::function<void()>> chores_;  // for the next write
+  std::vector<Chore> chores_;  // for the next write
   Instant doors_at_ = kLongAgo;
   Duration doors_gap_ = 500ms;
 
