@@ -143,7 +143,7 @@ bool MeetingKeeper::has_work(Instant now) const {
 void MeetingKeeper::start_writing(Instant now) {
   meeting::Meeting& meeting = node_.meeting();
   if (const auto cap = std::exchange(unsaved_cap_, std::nullopt))
-    chores_.push_back([this, cap] { folder_.save_cap(*cap); });
+    chores_.emplace_back(File::cap, [this, cap] { folder_.save_cap(*cap); });
   const size_t unhurried = chores_.size();
   const bool has_new_key = std::exchange(organiser_key_, meeting.organiser_key()) != organiser_key_;
   if (std::exchange(doubts_key_file_, false) || has_new_key)

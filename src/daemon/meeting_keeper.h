@@ -52,7 +52,7 @@ class MeetingKeeper {
   };
 
   // Each chore writes the whole of one small file.
-  enum class File { name, nat, lines, meeting, title, organiser_key, cap_debt };
+  enum class File { name, nat, lines, meeting, title, organiser_key, cap, cap_debt };
   struct Chore {
     File file;
     std::function<void()> write;
