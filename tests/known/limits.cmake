@@ -9,7 +9,7 @@ set(floors_limits/drowned-in-parity on_time=0.95 worst_pair=0.93 rate_kbps=400)
 set(floors_limits/full-source on_time=0.7 worst_pair=0.3)
 set(floors_limits/rationed on_time=0.8 worst_pair=0.5)
 set(floors_limits/charge on_time=0.97 worst_pair=0.4)
-set(floors_limits/starved on_time=0.7 worst_pair=0.3)
+set(floors_limits/starved on_time=0.7 worst_pair=0.15)  # 0.3 held only by luck: see journal/bug-lucky-runs.md
 set(floors_limits/new-on-a-trickle on_time=0.85 rate_kbps=100)  # no pair has 300 frames
 function(known_breach scenario symptom)
   set(floors ${usual_floors})

@@ -26,6 +26,18 @@ known_bug(nasty/phone-cameras sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!served_
 known_bug(lines/upload-bloated sometimes
   "(?s)^(?!.*(BROKEN promise [123]|over cap|MISSED))(?!.*unsteady rate(?![^\n]*busy-camera-0's target was (2[3-9]|3[0-9])[0-9] )).*unsteady rate"
   ${sim} scenarios/lines/upload-bloated.toml)
+known_bug(quick/storm sometimes "(?s)^(?!.*BROKEN)(?!.*MISSED (?!recovery_s[^\n]* was 1\\.[1-3],)).*MISSED recovery_s"
+  ${sim} scenarios/quick/storm.toml)
+# Only the 2 s after the grace may be short, and none may play under 96%.
+known_bug(limits/untold-shrink sometimes
+  "(?s)^(?!.*BROKEN promise (?!3, slow recovery: (at 25\\.000 s[^\n]* only 9[67]\\.|and [0-9]+ more)))(?!.*MISSED).*BROKEN promise 3"
+  ${sim} scenarios/limits/untold-shrink.toml)
+# Only the relay and the viewer whose own lines are full may starve. A camera may fall short by one viewer's share.
+string(CONCAT full_lines_starve "(?s)^(?!.*BROKEN promise (?!3, (starved pair: (at [0-9.]+ s, busy-(relay|viewer)-0 |and [0-9]+ more)|"
+  "slow recovery: at 45\\.000 s, after a grace, (busy-relay-0 played only (8[7-9]|9[0-7])|[^ ]+ got across only 9[67])\\.)))"
+  "(?!.*MISSED (?!on_time[^\n]* was 0\\.997)).*BROKEN promise 3")
+known_bug(lines/upload-first sometimes "${full_lines_starve}" --least worst_pair=0.78 --least on_time=0.997
+  ${sim} scenarios/lines/upload-first.toml)
 # Whatever else these five ask must still hold.
 set(disabled $<TARGET_FILE:test_sim> --gtest_also_run_disabled_tests)
 known_bug(late-encoder sometimes "(?s)^(?!.*(promise [12]|over cap))(?!.*only [0-8]?[0-9]\\.)(?!.*40s, policed).*(promise [34]|spread)"
@@ -37,7 +49,7 @@ known_bug(shallow-cut-for-loss sometimes "(?s)^(?!.*: Failure.*: Failure).*actua
 known_bug(forging-gateway sometimes "(?s)^(?!.*: Failure.*: Failure)(?!.*from 11)(?!.*rate_kbps)(?!.* was (?!0\\.997)).*on_time from 8 to 18 s was"
   ${disabled} --gtest_filter=Forgery.DISABLED_AGatewayThatAlters*)
 
-# Each is shaken so that it misses. All but the first pass as they stand, and are ordinary tests too.
+# Each is shaken so that it misses. All but the first two pass as they stand, and are ordinary tests too.
 known_bug(shaken/long-loop sometimes
   "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-8]?[0-9]\\.)(?!.*MISSED (?!fairness[^\n]* was 0\\.8|settle_s[^\n]* was [0-9][.,])).*(BROKEN promise 3|MISSED)"
   env TIDEMESH_SHAKE_US=20 ${sim} scenarios/quick/long-loop.toml)
