@@ -15,10 +15,15 @@ A changed node that backdates a message under its own key every 2 s keeps the ch
 
 **Later.** A tester of the fix showed the same where the writers had left and no chair had noted them. Their entries now count too if a sighting lists them, up to 8,192 in each section and run for all such keys together. `ThinHolders.NorIfWritersWhomNoChairHasNotedLeftDuringACut`.
 
-**Still open** where those sightings are themselves on their way: `known.crowd-trusts-itself` and `known.strangers-beyond-a-cut`. To count every author mends both, but lets a flood by made-up keys keep the chat incomplete, which two tests in `Completeness` forbid.
+**Later still.** Those sightings can be on their way themselves. Eight newcomers agreed on the visits before the holder's count was above theirs. Its visits then waited 30 s behind its chat, and no message counted as evidence. The same held for 2 s after a heal.
+Now an old entry by anybody counts while a member has yet to show the same visits: for 30 s after it was listed, or 5 minutes if it has a link, and for 8,192 entries in each section and run. While old messages come and such a member counts more visits, the attendance is incomplete too. Nodes send what they did.
+Tests: `ThinHolders.NorIfTheWritersHaveLeftAndNoChairHasNotedThem`, `.NorIfTheWritersCameAndLeftBeyondTheCut`, `.NorIsTheAttendanceCalledWholeWhileItWaitsBehindTheChat`, and for the bound `Completeness.NorDoesOneWhoAlsoClaimsVisitsThatNeverCome`.
+The cost: a backdated flood by made-up keys keeps the chat incomplete while it falls within those times, so where people keep joining, until those 8,192 are used up.
+A crowd can still take its visits for whole in the 3 s before the first old message comes. `attendance` then waits only because it lacks the holder's own visit. A node with no link to the holder counts unseen writers for 30 s only.
 
 **Limits.** After a heal a node learns of the remainder from the first entry, so until then it calls its chat complete. The same holds if nothing comes for 30 s.
 
 **Tried, and failed.** Counts alone: where as much was said on both sides of a cut, the node that is furthest on has the highest count.
+To count every author at all times: a flood by made-up keys then keeps the chat incomplete. To go by linked members alone: after a heal, pushes come before the links do.
 
 **Found by** a tester of the meeting's core, with real nodes.

@@ -38,6 +38,10 @@ void Backlog::note_once_seen(Instant now, const Entry& entry) {
   if (entry.stamp < news_from_ && is_history(entry) && ++once_seen_ <= kChatCapacity) came_at_ = now;
 }
 
+void Backlog::note_unseen(Instant now, const Entry& entry) {
+  if (entry.stamp < news_from_ && is_history(entry) && ++unseen_ <= kChatCapacity) came_at_ = now;
+}
+
 void Backlog::note_taken(Instant now, const Entry& entry, bool pushed) {
   if (pushed && entry.stamp >= news_from_) return;
   rush_until_ = std::min(std::max(rush_until_, now) + kEach, now + kMoreThanATrickle + kLongestLull);

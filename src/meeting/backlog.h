@@ -17,6 +17,8 @@ class Backlog {
   // Of one by somebody who has gone. Sightings can be made up, so all these together count only for a log's
   // worth.
   void note_once_seen(Instant now, const Entry& entry);
+  // Of one by somebody whose sighting may be on its way. These have a log's worth of their own.
+  void note_unseen(Instant now, const Entry& entry);
   // Of every entry that another member has brought, whoever wrote it.
   void note_taken(Instant now, const Entry& entry, bool pushed);
 
@@ -35,6 +37,7 @@ class Backlog {
   Stamp news_from_ = 0;
   Instant came_at_ = kLongAgo;
   size_t once_seen_ = 0;
+  size_t unseen_ = 0;
   Instant busy_until_ = kLongAgo;
   Instant rush_until_ = kLongAgo;
   std::map<std::pair<PeerId, size_t>, size_t> counts_;  // of history, by author and kind

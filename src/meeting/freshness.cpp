@@ -22,6 +22,8 @@ constexpr size_t kHashesRemembered = 32;
 constexpr size_t kMostLeftProofs = 16;
 // The longest wait in the history lane of a thin line that is full of talk is some 20 s.
 constexpr Duration kLongestLullInHistory = 30s;
+// Visits wait behind the chat there. A member who never shows the same ones is believed for no longer.
+constexpr Duration kVisitsComeWithin = 300s;
 // Members compare a few times in either.
 constexpr Duration kHearsOfMoreWithin = 2s;
 constexpr Duration kHashCountsFor = 4s;
@@ -115,19 +117,38 @@ void Freshness::note_shown(Instant now, Peer from, const Summary& theirs) {
   }
 }
 
+bool Freshness::counts_more(const Shown& shown, Section section, Instant now) const {
+  const uint64_t in_flight = now < shown.ahead_since + kNewsComesWithin ? kMostNewsInFlight : 0;
+  return shown.entries > log_.by_id(section).size() + in_flight;
+}
+
+bool Freshness::may_know_others(Peer peer, Instant now) const {
+  if (same_visits_.contains(peer)) return false;
+  const auto listed = listed_at_.find(peer);
+  // One without a link shows nothing, but what it has comes through others.
+  return listed == listed_at_.end() ||
+         now < listed->second + (mesh_.link(peer).up ? kVisitsComeWithin : kLearnsWhoCameIn);
+}
+
 bool Freshness::is_short_of(Section section, Instant now) const {
+  // No visit need come for as long as old messages fill a thin holder's line.
+  if (section == Section::visits &&
+      now < backlogs_[place_of(Section::chat)].came_at() + kLongestLullInHistory &&
+      std::ranges::any_of(shown_, [&](const auto& each) {
+        const auto [peer, shown_of] = each.first;
+        return shown_of == section && may_know_others(peer, now) && counts_more(each.second, section, now);
+      }))
+    return true;
   const Backlog& backlog = backlogs_[place_of(section)];
   if (now >= backlog.came_at() + kLongestLullInHistory) return false;
   if (now < backlog.came_at() + kHearsOfMoreWithin) return true;
-  const uint64_t own = log_.by_id(section).size();
   // Where there is news, hashes differ for that reason too.
   const bool hashes_tell = now < backlog.came_at() + kHashCountsFor ||
                            log_.hash_before(section, backlog.news_from()) == log_.hash(section);
   return std::ranges::any_of(shown_, [&](const auto& each) {
     const Shown& shown = each.second;
     if (each.first.second != section) return false;
-    if (shown.entries > own + (now < shown.ahead_since + kNewsComesWithin ? kMostNewsInFlight : 0))
-      return true;
+    if (counts_more(shown, section, now)) return true;
     return hashes_tell && now < shown.at + kHashCountsFor && shown.hash != log_.hash(section) &&
            !contains(own_hashes_[place_of(section)], shown.hash);
   });
@@ -206,6 +227,8 @@ void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool push
     backlogs_[place_of(section)].note_known(now, entry, pushed);
   else if (log_.has_been_seen(entry.author))
     backlogs_[place_of(section)].note_once_seen(now, entry);
+  else if (std::ranges::any_of(mesh_.members(), [&](Peer peer) { return may_know_others(peer, now); }))
+    backlogs_[place_of(section)].note_unseen(now, entry);
   if (pushed) return;
   // Only chairs can make orders, but anybody can make more of the rest. Once it has what the witnesses have,
   // it is as complete as they are, and is_fetching() tells of anything more.
@@ -216,6 +239,7 @@ void Freshness::note_taken(Instant now, Peer from, const Entry& entry, bool push
 void Freshness::forget(Peer peer) {
   agreed_.erase(peer);
   same_visits_.erase(peer);
+  listed_at_.erase(peer);
   // The mesh gives a member up by a timer too.
   if (auto proof = proofs_.extract(peer); proof && left_proofs_.size() < kMostLeftProofs)
     left_proofs_.insert_or_assign(mesh_.member(peer).id, std::move(proof.mapped()));
@@ -293,6 +317,7 @@ void Freshness::resume(Instant now) {
   headcount_ = Headcount{false};
   agreed_.clear();
   same_visits_.clear();
+  listed_at_.clear();
   orders_shown_.clear();
   told_news_from_.reset();
   same_history_.clear();
@@ -303,6 +328,10 @@ void Freshness::tick(Instant now, Date today, bool admitted) {
   review_search(now);
   for (std::set<Peer>* peers : {&agreed_, &same_visits_})
     std::erase_if(*peers, [&](Peer peer) { return !mesh_.link(peer).up; });
+  for (const Peer peer : mesh_.outsiders()) listed_at_.erase(peer);
+  if (listed_at_.size() != mesh_.members().size()) {
+    for (const Peer peer : mesh_.members()) listed_at_.try_emplace(peer, now);
+  }
   std::erase_if(differences_, [&](const auto& each) {
     const auto [peer, section] = each.first;
     return !mesh_.link(peer).up ||

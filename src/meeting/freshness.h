@@ -91,6 +91,10 @@ class Freshness {
   };
 
   void note_shown(Instant now, Peer from, const Summary& theirs);
+  bool counts_more(const Shown& shown, Section section, Instant now) const;
+  // It was listed fairly lately, and has yet to show the same visits, so it may know of people whom this node
+  // does not.
+  bool may_know_others(Peer peer, Instant now) const;
   const CatchUp& catch_up(Section section) const;
   CatchUp& catch_up(Section section);
   Difference* difference(Peer peer, Section section);
@@ -115,6 +119,7 @@ class Freshness {
   std::map<std::pair<Peer, Section>, Shown> shown_;
   std::set<Peer> agreed_;
   std::set<Peer> same_visits_;
+  std::map<Peer, Instant> listed_at_;  // or when this node came back, if that is later
   Tallies tallies_{log_};
   std::map<Peer, Entry> proofs_;         // of orders that this node still lacks, by who has shown them
   std::map<PeerId, Entry> left_proofs_;  // the same from those who have gone, if they prove a barrier

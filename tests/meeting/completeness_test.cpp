@@ -118,6 +118,25 @@ TEST_F(Completeness, AMemberWhoMakesUpAMessageEverySecondDoesNotPutItOffForEver)
   EXPECT_TRUE(bo->is_complete(Section::chat, now));
 }
 
+TEST_F(Completeness, NorDoesOneWhoAlsoClaimsVisitsThatNeverCome) {
+  add_strong();
+  Machine &bo = add_strong(), &mal = add_strong();
+  run_for(3s);
+  mal.mute = true;
+  start(bo);
+  for (uint64_t step = 0; step < 345; ++step, run_for(1s)) {
+    Summary claim{.hashes = {bo->log().hash(Section::orders), 1, 2, 3}, .caught_up = true};
+    claim.holdings.fill({1'000'000, true});
+    if (const std::optional<Peer> victim = mal.run->mesh.find(bo.id())) {
+      mal.run->mesh.post(*victim, encode(claim));
+      mal.run->mesh.post(*victim, encode(Fetched{made_up_message(step)}));
+    }
+  }
+  ASSERT_GT(messages(bo), 300u);
+  EXPECT_TRUE(bo->is_complete(Section::chat, now));
+  EXPECT_TRUE(bo->is_complete(Section::visits, now));
+}
+
 TEST_F(Completeness, NorDoesOneWhoGoesOnBackdatingItsOwn) {
   Machine &ada = add_strong(), &mal = add_strong();
   run_for(10s);

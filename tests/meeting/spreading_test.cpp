@@ -121,8 +121,7 @@ TEST_F(ThinHolders, NorIfWritersWhomNoChairHasNotedLeftDuringACut) {
   expect_no_part_called_whole();
 }
 
-// See journal/bug-complete-while-coming.md.
-TEST_F(ThinHolders, DISABLED_NorIfTheWritersHaveLeftAndNoChairHasNotedThem) {
+TEST_F(ThinHolders, NorIfTheWritersHaveLeftAndNoChairHasNotedThem) {
   stop(ada);
   gather(cy, di);
   chat({&cy, &di});
@@ -130,6 +129,28 @@ TEST_F(ThinHolders, DISABLED_NorIfTheWritersHaveLeftAndNoChairHasNotedThem) {
   pass(100s);
   join(8000);
   expect_no_part_called_whole();
+}
+
+TEST_F(ThinHolders, NorIsTheAttendanceCalledWholeWhileItWaitsBehindTheChat) {
+  stop(ada);
+  gather(cy, di);
+  chat({&cy, &di});
+  for (Laptop* writer : {&cy, &di}) stop(*writer);
+  pass(100s);
+  join(8000);
+  pass(10s);  // the first old message is how they learn that the line is taken up
+  size_t parts = 0;
+  pass(60s, [&] {
+    for (const Laptop* each : others) {
+      const Meeting& meeting = each->run->meeting;
+      const View view = meeting.view(now);
+      parts += (view.attendance_complete || view.attendance_lacks) &&
+               !(contains(meeting.attendance(), cy.id, &Attendee::id) &&
+                 contains(meeting.attendance(), di.id, &Attendee::id));
+    }
+  });
+  EXPECT_EQ(parts, 0u);
+  for (const Laptop* each : others) EXPECT_TRUE(each->run->meeting.view(now).attendance_complete);
 }
 
 TEST_F(ThinHolders, NorDoesAnybodyOnceACutHasHealed) {
@@ -141,8 +162,7 @@ TEST_F(ThinHolders, NorDoesAnybodyOnceACutHasHealed) {
   expect_no_part_called_whole();
 }
 
-// See journal/bug-complete-while-coming.md.
-TEST_F(ThinHolders, DISABLED_NorIfTheWritersCameAndLeftBeyondTheCut) {
+TEST_F(ThinHolders, NorIfTheWritersCameAndLeftBeyondTheCut) {
   join(8000);
   pass(6s);
   cut(true);

@@ -1,2 +1,0 @@
-known_cpp_bug(crowd-trusts-itself meeting ThinHolders NorIfTheWritersHaveLeftAndNoChairHasNotedThem)
-known_cpp_bug(strangers-beyond-a-cut meeting ThinHolders NorIfTheWritersCameAndLeftBeyondTheCut)
