@@ -8,6 +8,6 @@
 
 **Tests.** `AGuestWithALaterPass.*`.
 
-**Cost.** One move. The page must still be reloaded if the cut heals before the first host has noticed that the old page has gone, or if the guest is not yet admitted: see [guest-held-by-a-stamp](bug-guest-held-by-a-stamp.md).
+**Cost.** One move. The page must still be reloaded if the cut heals before the first host has noticed that the old page has gone, or if the guest is not yet admitted: see [guest-held-by-a-stamp](bug-guest-held-by-a-stamp.md). `known.waiting-guest-elsewhere` shows the second.
 
 **Found by** a tester.

@@ -12,6 +12,6 @@
 
 **Not taken.** Going by a chair's acquaintances, which last longer: they take any host's word for a guest, so a removed member's made-up keys would pass.
 
-**Limits.** What has already gone is not brought back. Nor is a sighting renewed whose author writes 1,024 more within a day, or stays away while others fill all 8,192 places. And the roll still needs a visit in the log.
+**Limits.** What has already gone is not brought back. Nor is a sighting renewed whose author writes 1,024 more within a day, or stays away while others fill all 8,192 places. And the roll still needs a visit in the log. `known.old-link-forgets` shows the case of one day.
 
 **Found by** a reading of the log's limits.

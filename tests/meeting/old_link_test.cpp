@@ -28,5 +28,23 @@ TEST_F(AnOldLink, StillWorksForSomebodyWhoWasLastInOverAThousandCallsAgo) {
   expect_everywhere(cy, Standing::locked_out);
 }
 
+// Sightings of today are not renewed: see journal/bug-old-link-forgets.md.
+TEST_F(AnOldLink, DISABLED_AlsoIfThoseWhoSawThemHaveWrittenAThousandSightingsSinceInOneDay) {
+  gather(ada, bo, cy);
+  pass(30s);
+  stop_all();
+  now += 6h;
+  for (Laptop* holder : {&ada, &bo}) {
+    for (Date time = today() - Log::kMostOfOneAuthor * 2500; time < today(); time += 2500) {
+      for (const Laptop* author : {&ada, &bo})
+        append_record(holder->disk, key, signed_by(*author, time, Sighting{time, {fingerprint_of(bo.id)}}));
+    }
+  }
+  gather(ada, bo);
+  pass(30s);
+  order(ada, {.verb = Verb::new_link});
+  expect_everywhere(cy, Standing::admitted);
+}
+
 }  // namespace
 }  // namespace tidemesh::meeting

@@ -184,6 +184,13 @@ TEST_F(AGuestWithALaterPass, IsSentOnAndNotToldThatItIsElsewhereIfThatPageHasGon
   EXPECT_EQ(guest.frames[Track::video], 25u);
 }
 
+// See journal/bug-guest-falsely-elsewhere.md.
+TEST_F(AGuestWithALaterPass, DISABLED_NorIfItStillWaitsAtTheDoor) {
+  ASSERT_TRUE(chair().meeting().act(now, {.verb = Verb::door, .door = meeting::DoorMode::waiting_room}));
+  run_for(1s);
+  EXPECT_NE(verdict_at_second_host(true), Verdict::displaced);
+}
+
 TEST_F(AGuestWithALaterPass, IsToldSoIfThatPageIsStillOpen) {
   EXPECT_EQ(verdict_at_second_host(false), Verdict::displaced);
 }

@@ -1,0 +1,1 @@
+known_cpp_bug(old-link-forgets meeting AnOldLink AlsoIfThoseWhoSawThemHaveWrittenAThousandSightingsSinceInOneDay)
