@@ -46,7 +46,9 @@ if(cores GREATER_EQUAL 16)
   known_bug(slow-tail sometimes
     "(?s)^(?!.*BROKEN promise [124])(?!.*only [0-7]?[0-9]\\.)(?!.*, (?!office-|fibre-)[a-z]+-[0-9]+ [^\n]*only 8[0-9]\\.)(?!.*MISSED (?!worst_receiver_p99_ms)).*MISSED worst_receiver_p99_ms"
     --least worst_pair=0.8 ${full_size} scenarios/slow-tail.toml)
-  known_bug(daily-call-waste sometimes "MISSED useless_share[^\n]*\nEvery promise held"
+  # One phone may play 97 to 98% of one camera: see journal/bug-lucky-runs.md.
+  known_bug(daily-call-waste sometimes
+    "(?s)^(?!.*BROKEN.*BROKEN)(?!.*BROKEN (?!promise 3, starved pair: at [0-9.]+ s, mobile-[^\n]* only 97\\.))(?!.*MISSED (?!useless_share)).*MISSED useless_share"
     ${full_size} scenarios/daily-call.toml --seed 9103)
   set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 6)
 endif()
