@@ -21,4 +21,6 @@ can lose the time of that crash, if its witness has been missed too.
 Writing every visit again a minute after anybody is given up would mend it, but a crash looks like a cut, so each would cost 600 entries in a full call.
 Voiding all the word of a witness who was missed itself would take the true time from those whose witness crashes just after them.
 
+**What failed.** A tester of the fix found two wrong times that it had caused. A witness who was missed at any later time counted as having been beyond the cut, which erased a true time of leaving; it must now have been missed within two minutes. And a fast clock stamped the denial so late that it voided a true witness; it now goes by the common date. `ALongCut.OfAWitnessLongAfterwardsErasesNoTimeThatItHadSeen` and `IsNotCoveredByAFastClockEither`.
+
 **Found by** a tester of the core promises.

@@ -40,18 +40,20 @@ Date end_with_goodbye(auto&& departures, const Entry& visit) {
   return missed > in_doubt_since.value_or(said) ? std::min(missed, said) : said;
 }
 
-// Whether the last to see it go was beyond a cut: others missed that witness too, and the visit's owner wrote
-// a message afterwards. An owner who has said how it ended has allowed for that. `about` gives the entries of
-// a topic that are about the owner.
-bool went_on(auto&& departures, const Entry& visit, const std::map<PeerId, Date>& last_missed, auto&& about) {
+// Whether the last to see it go was beyond a cut: others missed that witness then too, and the visit's owner
+// wrote a message afterwards. An owner who has said how it ended has allowed for that. `about` gives the
+// entries of a topic that are about the owner.
+bool went_on(auto&& departures, const Entry& visit, const std::set<std::pair<PeerId, Date>>& ever_missed,
+             auto&& about) {
   const Entry* last = nullptr;
   for (const Entry* each : departures) {
     if (each->author == visit.author) return false;
     if (!last || each->as<Departure>()->time > last->as<Departure>()->time) last = each;
   }
   const Date missed = last->as<Departure>()->time;
-  const auto witness = last_missed.find(last->author);
-  if (witness == last_missed.end() || witness->second + kMissedInTurnWithin < missed) return false;
+  const auto witness =
+      ever_missed.lower_bound({last->author, missed - std::min(missed, kMissedInTurnWithin)});
+  if (witness == ever_missed.upper_bound({last->author, missed + kMissedInTurnWithin})) return false;
   // It may not have known that it was removed.
   const Date arrived = visit.as<Visit>()->arrived;
   for (const Entry& order : about(kTopic<Certificate>)) {
@@ -73,11 +75,11 @@ std::vector<Attendee> attendees_of(auto&& between, const Present& present) {
   const auto all = [&](size_t topic) { return between(Subject{topic}, Subject{topic + 1}); };
   // A member that was cut off for a while may have been seen to go more than once.
   std::multimap<std::pair<PeerId, RunTag>, const Entry*> seen_to_go;
-  std::map<PeerId, Date> last_missed;
+  std::set<std::pair<PeerId, Date>> ever_missed;
   for (const Entry& entry : all(kTopic<Departure>)) {
     const auto& [who, run, time] = *entry.as<Departure>();
     seen_to_go.emplace(std::pair{who, run}, &entry);
-    if (who != entry.author) last_missed[who] = std::max(last_missed[who], time);
+    if (who != entry.author) ever_missed.emplace(who, time);
   }
   for (const Member* member : present) seen_to_go.erase({member->id, member->run});
 
@@ -90,7 +92,7 @@ std::vector<Attendee> attendees_of(auto&& between, const Present& present) {
       return between(Subject{topic, entry.author}, Subject{topic, entry.author, UINT64_MAX});
     };
     Date left = visit.left ? end_with_goodbye(of_its_run, entry) : end_by(of_its_run, entry);
-    if (left != 0 && visit.left == 0 && went_on(of_its_run, entry, last_missed, about)) left = 0;
+    if (left != 0 && visit.left == 0 && went_on(of_its_run, entry, ever_missed, about)) left = 0;
     attendees.push_back({entry.author, visit.run, visit.name, false, visit.arrived,
                          left ? std::max(left, visit.arrived) : 0, visit.left != 0, entry.stamp,
                          visit.ended});

@@ -409,7 +409,9 @@ void Author::correct_last_visit(Moment at) {
 
 void Author::note_absence(Moment at, bool is_shut_out) {
   stay_.look_around(at.now, at.today, mesh_.linked().empty(), !mesh_.members().empty(), is_shut_out);
-  stay_.note_company(links_confirmed_at(), log_.next_stamp(Section::visits, at.today));
+  // A stamp by a fast clock would void the word of those who then see it go.
+  const Date today = std::min(at.today, common_date_.from(log_, at.today));
+  stay_.note_company(links_confirmed_at(), log_.next_stamp(Section::visits, today));
   record_own_departure(at);
 }
 

@@ -151,6 +151,40 @@ TEST_F(ALongCut, IsNotCoveredByWhatSomebodySaysAloneBeforeItSleepsOrLeaves) {
   for (Laptop* each : {&bo, &cy}) expect_times(*each, about(went), 0u);
 }
 
+TEST_F(ALongCut, IsNotCoveredByAFastClockEither) {
+  leave(bo);
+  bo.ahead_ms = 60'000;
+  gather(bo);
+  pass(90s);
+  stop(cy);
+  pass(150s);
+  const Date went = today();
+  bo.side = 1;
+  pass(150s);
+  bo.asleep = true;
+  pass(320s);
+  bo.asleep = false;
+  heal();
+  EXPECT_THAT(times_in(ada.run->meeting.attendance(), bo), ElementsAre(testing::_, Le(went + 30'000), 0u));
+}
+
+TEST_F(ALongCut, OfAWitnessLongAfterwardsErasesNoTimeThatItHadSeen) {
+  const Date went = today();
+  cy.side = 1;
+  pass(40s);
+  say(cy);
+  stop(cy);
+  pass(200s);
+  start(cy);
+  heal();
+  for (Laptop* witness : {&ada, &bo, &di, &mal}) {
+    witness->side = 1;
+    pass(100s);
+    heal();
+  }
+  expect_times(cy, about(went), 0u);
+}
+
 TEST_F(ALongCut, DoesNotLetSomebodyWhoWasRemovedProlongItsVisitBySpeaking) {
   const Date went = today();
   bo.side = cy.side = 1;
