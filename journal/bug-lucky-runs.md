@@ -85,8 +85,8 @@ and the worst pair of `limits/starved` [played 56%](bug-starved-eligible-pairs.m
 there `upload-first` starves pairs in 7 shaken runs of 8, down to 85%, and the worst pair of `limits/starved` plays 24 to 59% in five. The commits that did it were not looked for.
 
 `known.daily-call-waste` now also breaks promise 3 on its own run: a phone in Boston plays 97.7% of a camera in London, and the call's longest freeze is 1 s. That is one pair of 23,960.
-Its mark was widened to allow one such pair, at 97% or more. **That miss was not seen at 9563f32,** in five shaken runs, whose worst pairs play 99.3 to 99.6%. Nor is it in three shaken runs after, with 99.1 to 99.6%.
-So it is rare, and these samples cannot say whether the last mends caused it. It was not traced.
+Its mark was widened to allow one such pair, at 97% or more. **That miss was not seen at 9563f32,** in eleven shaken runs, whose worst pairs play 99.3 to 99.7% and whose longest freeze is 225 ms. Nor is it in three shaken runs after, with 99.1 to 99.6% and 319 ms.
+That is none of 11 runs before and one of 4 after, which cannot say whether the last mends caused it. It was not traced.
 
 **Cause.** Not traced one by one. These calls have no slack: they are at the limits of promises 3 and 4.
 
