@@ -23,4 +23,6 @@ It exits 1, after printing the rest, while somebody is listed who has written no
 That holds up no order, and the page still offers the download, with a note.
 Behind a host with 600 kbit/s some nodes still take half a minute to call their attendance complete, as they did before.
 
+**A test raced with it.** `ChairingTest.WhatIsBadOrNotAllowedGetsOneLineAndChangesNothing` compares the whole state before and after, and could take the first before the attendance was complete. It now waits for that.
+
 **Found by** the outside check of the promises at c352d88.

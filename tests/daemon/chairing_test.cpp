@@ -79,6 +79,7 @@ class ChairingTest : public testing::Test {
 };
 
 TEST_F(ChairingTest, WhatIsBadOrNotAllowedGetsOneLineAndChangesNothing) {
+  for (const char* part : {"chat_complete", "attendance_complete"}) ASSERT_TRUE(comes_to(ada, part, true));
   const Json before = state_of(ada);
   for (const auto& [node, words, answer] :
        {std::tuple{&bo, "chair mute Cy", "only a chair"},
