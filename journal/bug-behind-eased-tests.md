@@ -6,7 +6,7 @@
 
 | test | how it misses |
 | --- | --- |
-| `known.chaos/700007`, `known.chaos/20051` | Nodes offered up to seven times what a line carries, over 10 s after it shrank untold. In the first, 10% is lost in runs, and the buffers hold 10 ms. That one is [traced, and mostly mended](bug-loss-or-overflow.md). The second shows only on some runs. |
+| `Found/ChaosSeed` 700007 and 20051, no longer marked | Nodes offered up to seven times what a line carries, over 10 s after it shrank untold. In the first, 10% is lost in runs, and the buffers hold 10 ms. That one is [traced, and mostly mended](bug-loss-or-overflow.md). The second shows only on some runs. |
 | `known.chaos/70109` | After 38 of 81 have left, with 20 ms of jitter, some pairs play no speech at all, and the meeting 60% of its video. |
 | `known.chaos/60335`, `known.chaos/25`, `known.chaos/2` | Pairs, or a source after a grace, play 86 to 97.5%. |
 | `known.lines/download-first` | The viewers of a camera whose line a download filled before it joined play as little as 69%. The judge had excused them. |

@@ -12,6 +12,8 @@ The browsers' tests now come together at the end, so each reserves three cores a
 
 **Cost.** A new long test has to be listed, or it starts late.
 
+**The limit for a hung test** under the sanitizers went from 900 to 1,800 s. The longest took 464 s there on quiet cores, but the long ones now run all at once, and eight of them passed 900 s on a machine with two or three jobs for each core. They run in virtual time, so this changes no verdict.
+
 **Tried.** One ctest for both builds would save under a minute more, by the same replay. `daily-call` and `daily-call-waste` have different seeds, so they cannot share a run.
 
 **Found by** timing the tests.

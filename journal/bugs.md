@@ -76,7 +76,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [ghosts](bug-ghosts.md): Somebody who left yesterday was recorded as leaving today.
 - [sleeper-attends-all-days](bug-sleeper-attends-all-days.md): A laptop that slept between calls was shown as present on the days that it missed.
 - [attendance-ends-at-a-cut](bug-attendance-ends-at-a-cut.md): People were shown as leaving when two others were cut off. Open for those who crash without a word.
-- [old-link-forgets](bug-old-link-forgets.md): A new link sent people who had long been away to the waiting room.
+- [old-link-forgets](bug-old-link-forgets.md): A new link sent people who had long been away to the waiting room (partly open).
 - [half-told-return](bug-half-told-return.md): A member who came back for a moment could lose its first visit, or that visit's end.
 - [removed-time-counted](bug-removed-time-counted.md): The attendance counted the time that somebody spent removed.
 - [offline-goodbye](bug-offline-goodbye.md): A node that was stopped while offline overwrote its true time of leaving.
@@ -156,7 +156,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [stale-chair-turns-away](bug-stale-chair-turns-away.md): A chair that was itself catching up made a member believe that it still had to wait.
 - [mute-all-across-a-cut](bug-mute-all-across-a-cut.md): After a cut, `mute --all` could unmute a chair, or bring back a mute that had been lifted.
 - [guest-attends-while-refused](bug-guest-attends-while-refused.md): A guest was in the attendance for all the time in which there was no room for it.
-- [guest-falsely-elsewhere](bug-guest-falsely-elsewhere.md): A guest who had reloaded was told that the meeting was open somewhere else.
+- [guest-falsely-elsewhere](bug-guest-falsely-elsewhere.md): A guest who had reloaded was told that the meeting was open somewhere else (partly open).
 - [camera-change-loses-place](bug-camera-change-loses-place.md): Choosing another camera lost one's camera place.
 - [guest-gives-replaced-link](bug-guest-gives-replaced-link.md): A guest's *Invite* handed out a link that had been replaced.
 - [previous-log-gone](bug-previous-log-gone.md): `chat` exited 0 without its oldest messages once `.log.previous` had been deleted.

@@ -30,7 +30,7 @@ had gained after a run failed (N6 to N14). A test that begins with `known.` is e
 | N3 | each size was a pair of its own | One pair, with nothing unscored at a change. | `TwoSizes.*` |
 | N4 | guests made members ineligible | They no longer do. | `APair.WhatGuestsWatch…` |
 | N5 | no switch met a limit on `switch_s` | [It misses it](bug-absent-figure-passes.md). | `Figures.ALimitOnSwitching…` |
-| N6 | promise 4 excepted a link that shrinks untold | The exception is gone. Mended [in part](bug-overrun-lines.md). | `call.caps/*`; `known.limits/own-queue`, `known.chaos/700007` |
+| N6 | promise 4 excepted a link that shrinks untold | The exception is gone. Mended [in part](bug-overrun-lines.md). | `call.caps/*`; `known.limits/own-queue`, and `Found/ChaosSeed` 700007 |
 | N7 | creeping room broke steadiness once | The exception is gone. Mended [in part](bug-restless-target.md). | `known.limits/untold-shrink`; `known.limits/restless` |
 | N8 | rates rest up to a third low | Still so, and said in docs/rates.md. It breaks none of the four promises. | `Camera.IsNotLeftFarBelow…` bounds it |
 | N9 | mostly walled meetings starve; loss of a half stops a camera | The first is an [open bug](bug-behind-eased-tests.md) now, and the second is [mostly mended](bug-loss-or-overflow.md). | `call.nasty/mostly-walled`; `call.limits/half-lost`, `known.limits/rationed`, `known.walled-unsteady` |

@@ -9,7 +9,7 @@ set(floors_limits/drowned-in-parity on_time=0.95 worst_pair=0.93 rate_kbps=400)
 set(floors_limits/full-source on_time=0.7 worst_pair=0.3)
 set(floors_limits/rationed on_time=0.8 worst_pair=0.5)
 set(floors_limits/charge on_time=0.97 worst_pair=0.4)
-set(floors_limits/starved on_time=0.7 worst_pair=0.15)  # 0.3 held only by luck: see journal/bug-lucky-runs.md
+set(floors_limits/starved on_time=0.7 worst_pair=0.2)  # it was 0.3: see journal/bug-lucky-runs.md
 set(floors_limits/new-on-a-trickle on_time=0.85 rate_kbps=100)  # no pair has 300 frames
 function(known_breach scenario symptom)
   set(floors ${usual_floors})
@@ -48,7 +48,7 @@ if(cores GREATER_EQUAL 16)
     --least worst_pair=0.8 ${full_size} scenarios/slow-tail.toml)
   # One phone may play 97 to 98% of one camera: see journal/bug-lucky-runs.md.
   known_bug(daily-call-waste sometimes
-    "(?s)^(?!.*BROKEN.*BROKEN)(?!.*BROKEN (?!promise 3, starved pair: at [0-9.]+ s, mobile-[^\n]* only 97\\.))(?!.*MISSED (?!useless_share)).*MISSED useless_share"
+    "(?s)^(?!.*BROKEN.*BROKEN)(?!.*BROKEN (?!promise 3, starved pair: at [0-9.]+ s, mobile-[^\n]* only 97\\.))(?!.*MISSED (?!useless_share [^\n]* was 0\\.0[56])).*MISSED useless_share"
     ${full_size} scenarios/daily-call.toml --seed 9103)
   set_tests_properties(known.slow-tail known.daily-call-waste PROPERTIES PROCESSORS 6)
 endif()
