@@ -189,8 +189,10 @@ test("on a phone, from an HTTPS host, with a link that has been replaced", async
 
   // It hands on its link only while that is in force.
   await button(phone, "Invite").tap();
+  await phone.locator("#invitation").waitFor();
   assert((await phone.locator("#invitation-line").inputValue()).endsWith(invitation));
   await phone.keyboard.press("Escape");
+  await phone.locator("#invitation").waitFor({ state: "hidden" });
   await tidemesh(chair.state, "chair", "new-link");
   await tidemesh(chair.state, "chair", "title", "Since the new link");
   await phone.waitForFunction(() => document.body.textContent!.includes("Since the new link"));
