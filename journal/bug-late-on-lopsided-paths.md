@@ -36,6 +36,7 @@ At 30 ms two pairs broke promise 3, with 92 and 93%.
 
 At c352d88, 1,000 seeds from 34000001 gave 0 and 0 with right clocks, 0 and 0 with the flag, and 233 and 88 with wrong clocks and no flag.
 The seven simulated reproducers of late frames played none on 20 fresh seeds each.
+At 5ad00bc, 1,000 seeds from 45000000 gave 0 and 0 with right clocks, and 1,000 from 46000000 gave the same with the flag. The daily call served 100% and kept every promise on seeds 43201 to 43203.
 
 Of plain `chaos --lopsided`, 163 seeds with right wall clocks and 190 with wrong ones and the flag had no late frame and no negative margin.
 
