@@ -160,6 +160,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [camera-change-loses-place](bug-camera-change-loses-place.md): Choosing another camera lost one's camera place.
 - [guest-gives-replaced-link](bug-guest-gives-replaced-link.md): A guest's *Invite* handed out a link that had been replaced.
 - [previous-log-gone](bug-previous-log-gone.md): `chat` exited 0 without its oldest messages once `.log.previous` had been deleted.
+- [equal-words-taken](bug-equal-words-taken.md): Words that no node had saved left the box, because an equal message had been.
 
 ## Security
 
@@ -334,3 +335,4 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [tap-falls-behind](bug-tap-falls-behind.md): On a busy machine the page's tests delayed video until all of it was late.
 - [idle-cores](bug-idle-cores.md): The tests took 29 minutes, much of it with idle cores.
 - [dtls-tests-real-clock](bug-dtls-tests-real-clock.md): The tests of guests' handshakes failed if the machine held them up for 200 ms.
+- [crowded-browsers](bug-crowded-browsers.md): Two of the page's tests failed when ten browsers' tests ran at once.

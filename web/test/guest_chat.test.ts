@@ -41,8 +41,11 @@ test("a guest's words stay in the box until a node has them, and one disk is not
   const box = ben.getByLabel("Write to everybody");
   const messages = ben.locator("#chat-list .message");
   await box.fill("Hello");
-  await box.press("Enter");
-  await eventually("the box is empty", async () => (await box.inputValue()) === "");
+  // A page that has no host at that moment rightly keeps the words.
+  await eventually("the box is empty", async () => {
+    await box.press("Enter");
+    return (await box.inputValue()) === "";
+  });
 
   await box.fill("The bridge is down");
   await stop(host.child, "SIGKILL");

@@ -98,6 +98,31 @@ test("words that a node saved as it died do not stay in the box, to be sent twic
   assert.equal(await box.inputValue(), "");
 });
 
+test("nor are words taken from it for an equal message that was confirmed, but not yet listed", async (t) => {
+  const state = scratchFolder();
+  const node = await startNode(t, state, "host");
+  const page = await browserOf(t, ADA);
+  const tap = await Tap.on(page);
+  await enter(page, node.page, ADA.name);
+  await open(page, "Chat");
+  const box = page.locator("#chat-text");
+  const say = () => box.fill("Yes").then(() => box.press("Enter"));
+  tap.toPage = (message, notice) => (notice?.type === "chat" ? null : message);
+  await say();
+  await eventually("it is taken", async () => (await box.inputValue()) === "");
+  let hasGone = false;
+  tap.toNode = (message) => (message.includes('"say"') ? ((hasGone = true), null) : message);
+  await say();
+  await eventually("it has gone", () => hasGone);
+  await stop(node.child, "SIGKILL");
+  await page.getByText("Tidemesh is not running").waitFor();
+  tap.toPage = (message) => message;
+  await startNode(t, state, "host");
+  await page.locator("#chat-list .message").waitFor();
+  await page.locator("#chat-incomplete").waitFor({ state: "hidden" });
+  assert.equal(await box.inputValue(), "Yes");
+});
+
 test("a browser without WebCodecs is told so", async (t) => {
   const node = await startNode(t, scratchFolder(), "host");
   const page = await browserOf(t, ADA);

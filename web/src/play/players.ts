@@ -65,6 +65,8 @@ export class Players {
   private take(frame: Frame): void {
     // Without a reading of the node's clock, as after sleep, no frame can be known to be in time.
     if (!this.listening || frame.playBy === -Infinity) return;
+    // A decoder's chunk throws on any other timestamp.
+    if (!(Math.abs(frame.capturedAt * 1000) <= Number.MAX_SAFE_INTEGER)) return;
     const source = this.sources.get(frame.source) ?? this.add(frame.source);
     if (this.playerFor(frame, source)?.take(frame) === false) source.dropped++;
   }

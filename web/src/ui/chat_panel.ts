@@ -59,14 +59,22 @@ class Entry {
   }
 }
 
+/** What was typed, and the ids of the messages that there were before. */
+interface Words {
+  typed: string;
+  before: Set<string>;
+}
+
 export class ChatPanel {
   private readonly scroller = byId("chat-log");
   private readonly text = byId<HTMLTextAreaElement>("chat-text");
   private readonly list: List<ChatMessage>;
   private shown = SHOWN_AT_FIRST;
   private sending = false;
-  /** Words that were not confirmed, and the ids of the messages that there were before them. */
-  private unconfirmed: { typed: string; before: Set<string> } | null = null;
+  /** Words that were not confirmed, and how many messages with them came earlier but were not yet listed. */
+  private unconfirmed: (Words & { earlier: number }) | null = null;
+  /** The node confirms a message before it lists it. */
+  private lastConfirmed: Words | null = null;
 
   constructor(private readonly meeting: Meeting) {
     this.list = new List(byId("chat-list"), (message) => new Entry(message));
@@ -106,9 +114,12 @@ export class ChatPanel {
     if (!typed.trim() || this.sending) return;
     this.sending = true;
     const before = new Set(this.meeting.chat.messages.map(({ id }) => id));
+    const last = this.lastConfirmed;
+    const earlier = Number(last?.typed.trim() === typed.trim() && this.countListed(last) === 0);
     const done = await this.meeting.node.act({ do: "say", text: typed.trim() });
     this.sending = false;
-    this.unconfirmed = done ? null : this.unconfirmed?.typed === typed ? this.unconfirmed : { typed, before };
+    this.unconfirmed = done ? null : this.unconfirmed?.typed === typed ? this.unconfirmed : { typed, before, earlier };
+    if (done) this.lastConfirmed = { typed, before };
     if (done) this.takeFromBox(typed);
     this.scroller.scrollTop = 0;
   }
@@ -117,11 +128,15 @@ export class ChatPanel {
   private noticeIfSaved(): void {
     const { meeting, unconfirmed } = this;
     if (!unconfirmed || !meeting.node.connected || meeting.chat.moreFollows) return;
-    const { typed, before } = unconfirmed;
-    const isIt = ({ id, from, text }: ChatMessage) => text === typed.trim() && meeting.isSelf(from) && !before.has(id);
-    if (!meeting.chat.messages.some(isIt)) return;
-    this.takeFromBox(typed);
+    if (this.countListed(unconfirmed) <= unconfirmed.earlier) return;
+    this.takeFromBox(unconfirmed.typed);
     this.unconfirmed = null;
+  }
+
+  private countListed({ typed, before }: Words): number {
+    const { meeting } = this;
+    const isIt = ({ id, from, text }: ChatMessage) => text === typed.trim() && meeting.isSelf(from) && !before.has(id);
+    return meeting.chat.messages.filter(isIt).length;
   }
 
   private takeFromBox(typed: string): void {
