@@ -6,7 +6,7 @@
 
 **Fix.** An order by name that is signed again says what a later order about everybody says of that person.
 
-**What the fix broke.** A tester of it found that a deputy's earlier `unmute --all`, with a fast clock's stamp, then turned the organiser's later mute into an unmute. Now only a chair's own order about everybody can do that. Another's can only mute, which is the safe side of [a wrong date that has passed](../README.md#known-issues).
+**What the fix broke.** A tester of it found that a deputy's earlier `unmute --all`, with a fast clock's stamp, then turned the organiser's later mute into an unmute. Now only a chair's own order about everybody can do that. Another's can only mute, which is the safe side of [a wrong date that has passed](../docs/known-issues.md).
 
 **Tests.** `WrongDate.OfOneChairDoesNotMakeAnOrderByNameBeatALaterOneAboutEverybody`, and `WrongDate.OfAnEarlierOrderAboutEverybodyDoesNotTurnAMuteRound`.
 

@@ -1,6 +1,6 @@
 # The bugs
 
-One entry for each: how it showed, its cause, the fix, its test, and what the fix cost. Many leave a part open, and [the README](../README.md#known-issues) lists all that is.
+One entry for each: how it showed, its cause, the fix, its test, and what the fix cost. Many leave a part open, and [the README](../docs/known-issues.md) lists all that is.
 
 ## The meeting's record
 

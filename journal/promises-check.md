@@ -31,7 +31,7 @@ The first check had eight cores set aside for it, on a machine that was otherwis
 
 ## The breaches
 
-The known issues are those of [the README](../README.md#known-issues) as it was at a85b432.
+The known issues are those of [the README](../docs/known-issues.md) as it was at a85b432.
 
 - **P3, a wrong answer.** On lopsided paths with wrong wall clocks, 393 of 444 and 379 of 379 frames might be played late, by up to 33 and 68 ms. At 1cb360e it was 390 of 444 and 388 of 388, by as much.
   `promises/probes.py lopsided-blind` shows it, and `known.lopsided-and-wrong-clocks` covers it.
