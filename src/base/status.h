@@ -39,6 +39,19 @@ struct Counters {
   uint64_t repair_requests = 0;
   uint64_t route_changes = 0;
   uint64_t policed_frames = 0;  // refused because the application ignored its target
+
+  // What the governor was asked for, by cause: see governor/grant.h.
+  uint64_t failovers_granted = 0, failovers_refused = 0;
+  uint64_t escapes_granted = 0, escapes_refused = 0;
+  uint64_t moves_granted = 0, moves_refused = 0;
+  uint64_t handovers_granted = 0, handovers_refused = 0;
+  uint64_t reroutes_granted = 0, reroutes_refused = 0;
+  uint64_t dials_granted = 0, dials_refused = 0;
+  uint64_t spare_dials_granted = 0, spare_dials_refused = 0;
+  uint64_t announcements_granted = 0, announcements_refused = 0;
+  uint64_t inquiries_granted = 0, inquiries_refused = 0;
+  uint64_t probes_granted = 0, probes_refused = 0;
+  uint64_t spares_granted = 0, spares_refused = 0;
 };
 
 struct MemberStatus {

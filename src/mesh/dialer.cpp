@@ -16,11 +16,9 @@ constexpr Duration kWakeSpacing = 10ms;
 
 }  // namespace
 
-void Dialer::want(Instant now, Peer peer, std::optional<Peer> via) {
+void Dialer::want(Instant now, Peer peer, std::optional<Peer> via, Cause cause) {
   links_.want(now, peer);
-  if (links_.view(peer).up || !directory_.is_listed(peer)) return;
-  Dial& waiting = dial(now, peer);
-  if (via) waiting.via = via;
+  if (!links_.view(peer).up && directory_.is_listed(peer)) dial(now, peer, via, cause);
 }
 
 void Dialer::want_partner(Instant now, Peer peer) {
@@ -28,15 +26,23 @@ void Dialer::want_partner(Instant now, Peer peer) {
   want(now, peer);
 }
 
-Dialer::Dial& Dialer::dial(Instant now, Peer peer) {
-  const auto [found, is_new] = dials_.try_emplace(peer, Dial{.since = now, .knock_at = now});
-  if (is_new) next_wake_ = now;
-  return found->second;
+// One that is refused is asked for again as long as the link is wanted.
+void Dialer::dial(Instant now, Peer peer, std::optional<Peer> via, Cause cause) {
+  if (const auto found = dials_.find(peer); found != dials_.end()) {
+    if (via) found->second.via = via;
+  } else if (std::optional<Grant> grant = governor_.ask(now, cause)) {
+    begin(now, peer, via, std::move(*grant));
+  }
+}
+
+void Dialer::begin(Instant now, Peer peer, std::optional<Peer> via, Grant) {
+  dials_.emplace(peer, Dial{.since = now, .knock_at = now, .via = via});
+  next_wake_ = now;
 }
 
 void Dialer::link_changed(Instant now, Peer peer) {
   if (!links_.view(peer).up) {
-    if (links_.is_wanted(now, peer)) dial(now, peer);
+    if (links_.is_wanted(now, peer)) dial(now, peer, std::nullopt, Cause::dial);
     return;
   }
   const auto finished = dials_.extract(peer);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "governor/governor.h"
 #include "mesh/handshakes.h"
 #include "mesh/reachability.h"
 
@@ -9,14 +10,15 @@ namespace tidemesh {
 class Dialer {
  public:
   Dialer(const Directory& directory, Links& links, Knocker& knocker, Handshakes& handshakes,
-         const Reachability& reachability)
+         const Reachability& reachability, Governor& governor)
       : directory_(directory),
         links_(links),
         knocker_(knocker),
         handshakes_(handshakes),
-        reachability_(reachability) {}
+        reachability_(reachability),
+        governor_(governor) {}
 
-  void want(Instant now, Peer peer, std::optional<Peer> via = std::nullopt);
+  void want(Instant now, Peer peer, std::optional<Peer> via = std::nullopt, Cause cause = Cause::dial);
   void want_partner(Instant now, Peer peer);
   bool could_link(Peer peer) const {
     return reaches_allow_link(reachability_.reach(), directory_.reach(peer));
@@ -41,7 +43,8 @@ class Dialer {
     uint32_t hellos = 0;
   };
 
-  Dial& dial(Instant now, Peer peer);
+  void dial(Instant now, Peer peer, std::optional<Peer> via, Cause cause);
+  void begin(Instant now, Peer peer, std::optional<Peer> via, Grant grant);
   void knock(Instant now, Peer peer, Dial& dial);
   void hurry(Instant now, Dial& dial);
 
@@ -50,6 +53,7 @@ class Dialer {
   Knocker& knocker_;
   Handshakes& handshakes_;
   const Reachability& reachability_;
+  Governor& governor_;
   std::map<Peer, Dial> dials_;
   Instant next_wake_ = kNever;
   Instant hurried_all_at_ = kLongAgo;

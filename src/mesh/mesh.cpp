@@ -121,9 +121,9 @@ std::optional<MeshEvent> Mesh::poll_event() { return parts_->gate.poll_event(); 
 
 std::optional<DelaySample> Mesh::poll_delay_sample() { return parts_->links.last_mile().poll_delay_sample(); }
 
-void Mesh::want_link(Instant now, Peer peer, std::optional<Peer> via) {
+void Mesh::want_link(Instant now, Peer peer, std::optional<Peer> via, Cause cause) {
   if (!parts_->directory.is_listed(peer) || is_outsider(peer)) return;
-  parts_->dialer.want(now, peer, via);
+  parts_->dialer.want(now, peer, via, cause);
   parts_->next_wake = std::min(parts_->next_wake, parts_->dialer.next_wake());
 }
 
@@ -144,6 +144,7 @@ bool Mesh::is_shunned(Instant now, Peer peer) const { return parts_->links.is_sh
 
 void Mesh::vouch_for(Peer peer) { parts_->vetting.vouch_for(member(peer).run); }
 Budgets& Mesh::budgets() { return parts_->budgets; }
+Governor& Mesh::governor() const { return parts_->governor; }
 
 const Member& Mesh::self() const { return parts_->self.member(); }
 const Identity& Mesh::identity() const { return parts_->self.identity(); }

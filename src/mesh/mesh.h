@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/datagram.h"
+#include "governor/grant.h"
 #include "mesh/budgets.h"
 #include "mesh/earned_run.h"
 #include "mesh/hidden_queue.h"
@@ -12,6 +13,8 @@
 #include "wire/keys.h"
 
 namespace tidemesh {
+
+class Governor;
 
 // The most that the layers above can put in one datagram.
 inline constexpr size_t kMaxPayloadBytes = kMaxDatagramBytes - 24;
@@ -78,7 +81,8 @@ class Mesh {
 
   // Opens a link, and keeps it open and measured for the next few seconds. Cheap to repeat. It keeps trying
   // through a cut. `via`, if given, is linked to both ends and can help them through their NATs.
-  void want_link(Instant now, Peer peer, std::optional<Peer> via = std::nullopt);
+  // The governor may put off the first dial.
+  void want_link(Instant now, Peer peer, std::optional<Peer> via = std::nullopt, Cause cause = Cause::dial);
   // Asks for an immediate answer, which moves the link's `confirmed_at`.
   void probe(Instant now, Peer peer);
   // It has left probes unanswered, so it will not do as an anchor until it answers.
@@ -91,6 +95,8 @@ class Mesh {
   void vouch_for(Peer peer);
   // For the control records of the layers above.
   Budgets& budgets();
+  // For the work that this node sets itself, in any layer.
+  Governor& governor() const;
 
   const Member& self() const;
   const Identity& identity() const;

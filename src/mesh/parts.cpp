@@ -54,7 +54,7 @@ Mesh::Parts::Parts(MeshConfig config, Counters& all_counters, Instant now)
       knocker(self, directory, greeter, links, secrets.next_u64()),
       reachability(self.run(), std::move(config.local_addresses), config.earlier_nat, directory, links,
                    greeter, knocker, secrets.next_u64(), now),
-      dialer(directory, links, knocker, handshakes, reachability),
+      dialer(directory, links, knocker, handshakes, reachability, governor),
       site_finder(directory, links, dialer, reachability.address(),
                   derive_key(config.entropy.seed(), "tidemesh 1 site")),
       seeker(invitation, self.run(), directory, links, gate, greeter, handshakes, secrets.next_u64(), now),

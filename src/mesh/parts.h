@@ -1,5 +1,6 @@
 #pragma once
 
+#include "governor/governor.h"
 #include "mesh/gate.h"
 #include "mesh/load_probe.h"
 #include "mesh/mesh.h"
@@ -30,6 +31,7 @@ struct Mesh::Parts {
   void member_gone(Instant now, Peer peer);
 
   Counters& counters;
+  Governor governor{counters};
   Instant next_wake = kNever;
   Invitation invitation;
   SecretSource secrets;

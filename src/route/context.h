@@ -5,6 +5,7 @@
 #include "base/tuning.h"
 #include "control/downlink_room.h"
 #include "estimate/failure_detector.h"
+#include "governor/governor.h"
 #include "mesh/mesh.h"
 #include "route/messages.h"
 #include "route/stream_route.h"
@@ -131,6 +132,16 @@ struct RouteContext {
     std::ranges::sort(stalls);
     usual_stalls = stalls.empty() ? 0 : stalls[stalls.size() / 4];
   }
+
+  // Call ten times a second.
+  void measure_lateness(Instant now) {
+    std::vector<Duration> queues;
+    for (const Peer peer : mesh.neighbours())
+      queues.push_back(mesh.link(peer).rtt - mesh.link(peer).base_rtt);
+    if (!queues.empty()) governor().observe(now, *median(std::move(queues)));
+  }
+
+  Governor& governor() const { return mesh.governor(); }
 
   Duration one_way(Peer peer) const { return mesh.link(peer).rtt / 2; }
 

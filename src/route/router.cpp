@@ -225,6 +225,7 @@ void Router::handle_timeout(Instant now, const Offer& uplink) {
   const bool tenth = tenth_.due(now);
   if (half) context_.measure_usual_loss();
   if (tenth) {
+    context_.measure_lateness(now);
     pool_.measure_loads(now);
     crossings_.review(now);
     audience_.review(now);
