@@ -46,6 +46,7 @@ Conditions::Effect Conditions::draw_effect(PeerIndex peer, const Fault& fault, c
   if (const auto* step = get_if<StepClock>(&action)) effect.clock_step = from_ms(draw(step->by_ms, random));
   if (const auto* flood = get_if<Flood>(&action)) effect.flood_per_second = draw(flood->pps, random);
   if (const auto* bulk = get_if<Bulk>(&action)) effect.bulk = *bulk;
+  if (const auto* slow = get_if<Slow>(&action)) effect.host_speed = slow->speed;
   return effect;
 }
 
@@ -60,16 +61,19 @@ Cue::What Conditions::sum_up(PeerIndex peer, FaultKind kind) const {
   cue::MoveTo move;
   cue::WallClock clock;
   cue::Flooding flooding;
+  cue::HostSpeed host;
   for (const auto& [number, effect] : peers_[peer].effects) {
     cut.peers.insert(cut.peers.end(), effect.cut_off.begin(), effect.cut_off.end());
     move.place = effect.place.value_or(move.place);
     clock.stepped_by += effect.clock_step;
     flooding.per_second += effect.flood_per_second;
+    host.speed = std::min(host.speed, effect.host_speed);
   }
   if (kind == FaultKind::cut) return cut;
   if (kind == FaultKind::move) return move;
   if (kind == FaultKind::step_clock) return clock;
   if (kind == FaultKind::flood) return flooding;
+  if (kind == FaultKind::slow) return host;
   return link_of(peer);
 }
 

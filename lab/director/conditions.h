@@ -8,8 +8,8 @@
 
 namespace tidemesh::lab {
 
-// The events that can overlap on one peer (cut, set, move, step_clock, flood and bulk), and what they add up
-// to. Each is known by its place in the list of faults, so a later one has a higher number.
+// The events that can overlap on one peer (cut, set, move, step_clock, flood, bulk and slow), and what they
+// add up to. Each is known by its place in the list of faults, so a later one has a higher number.
 class Conditions {
  public:
   explicit Conditions(const Cast& cast) : cast_(cast), peers_(cast.peers.size()) {}
@@ -35,6 +35,7 @@ class Conditions {
     std::optional<Place> place;
     Duration clock_step{};
     double flood_per_second = 0;
+    double host_speed = 1;
   };
   struct Peer {
     std::map<size_t, Effect> effects;

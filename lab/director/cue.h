@@ -74,6 +74,10 @@ struct WallClock {
 struct Flooding {
   double per_second = 0;
 };
+// For SharedHost::set_speed.
+struct HostSpeed {
+  double speed = 1;
+};
 
 }  // namespace cue
 
@@ -83,7 +87,7 @@ Watch watch_for(const cue::Watching& watching, const std::function<std::optional
 struct Cue {
   using What = std::variant<cue::Start, cue::Kill, cue::Quit, cue::TurnCheat, cue::Freeze, cue::Thaw,
                             cue::CameraOn, cue::CameraOff, cue::Watching, cue::Link, cue::CutOff, cue::MoveTo,
-                            cue::WallClock, cue::Flooding>;
+                            cue::WallClock, cue::Flooding, cue::HostSpeed>;
   PeerIndex peer = 0;
   What what;
 };

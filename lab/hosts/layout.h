@@ -4,11 +4,10 @@
 #include <vector>
 
 #include "base/address.h"
-#include "scenario/cast.h"
+#include "scenario/placement.h"
 
 namespace tidemesh::lab {
 
-using HostIndex = uint32_t;
 // It keeps true time, gathers the record and judges it.
 inline constexpr HostIndex kFirstHost = 0;
 inline constexpr uint16_t kUsualHostPort = 7390;

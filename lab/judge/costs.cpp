@@ -23,7 +23,14 @@ double rise(const std::vector<Sample>& samples, const Spans& runs, Span window, 
     double before = 0;
     // A node that was told to leave is sampled once more, after its run has ended.
     const Duration next_run = run + 1 < runs.size() ? runs[run + 1].from : kOpenEnded;
-    for (const Sample& sample : during(samples, {since + 1us, next_run})) {
+    const auto all = during(samples, {since + 1us, next_run});
+    // Of those before the window, only the last one counts.
+    const auto within = std::ranges::lower_bound(all, window.from, {}, &Sample::at);
+    const auto first = within == all.begin()
+                           ? within
+                           : std::ranges::lower_bound(all, std::prev(within)->at, {}, &Sample::at);
+    for (const Sample& sample : std::span{first, all.end()}) {
+      if (since >= window.to) break;
       if (sample.at == since) continue;
       const auto total = static_cast<double>(total_of(sample));
       sum +=
@@ -80,6 +87,35 @@ Downloads downloads(const Record& record, Span window) {
   }
   if (all_time > 0s) found.mean_kbps = Rate::of(all_bytes, all_time).kbps();
   return found;
+}
+
+DownlinkLoad downlink_load(const Record& record, PeerIndex first_on_line, Span window) {
+  const std::vector<PeerIndex> sharers = record.cast.on_line_of(first_on_line);
+  DownlinkLoad load;
+  double all_offered = 0;
+  double all_carried = 0;
+  for (Duration from = window.from; from + 1s <= window.to; from += 1s) {
+    double bytes = 0;
+    for (const PeerIndex peer : sharers)
+      bytes += static_cast<double>(record.peers[peer].inbound.total({from, from + 1s}));
+    const double offered = Rate::of(bytes, 1s).kbps();
+    const double carried = std::max(link_at(record, first_on_line, from).down,
+                                    link_at(record, first_on_line, from + 1s - 1us).down)
+                               .kbps();
+    all_offered += offered;
+    all_carried += carried;
+    load = {all_offered / all_carried, std::max(load.busiest_second, offered / carried)};
+  }
+  return load;
+}
+
+std::optional<double> worst_downlink_load(const Record& record, Span window) {
+  std::optional<double> worst;
+  for (PeerIndex peer = 0; peer < record.peers.size() && window.to - window.from >= 1s; ++peer) {
+    if (record.cast.first_on_line_of(peer) == peer)
+      keep_highest(worst, {downlink_load(record, peer, window).busiest_second});
+  }
+  return worst;
 }
 
 Duration running_time(const PeerLog& log, Span window) {

@@ -30,4 +30,13 @@ struct Downloads {
 };
 Downloads downloads(const Record& record, Span window);
 
+// What all senders together offered a line's downlink, over what it carries, in the window's whole seconds.
+struct DownlinkLoad {
+  double mean = 0;
+  double busiest_second = 0;
+};
+DownlinkLoad downlink_load(const Record& record, PeerIndex first_on_line, Span window);
+// The busiest second of any line.
+std::optional<double> worst_downlink_load(const Record& record, Span window);
+
 }  // namespace tidemesh::lab

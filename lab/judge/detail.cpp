@@ -46,6 +46,21 @@ Detail::Upload add_upload(const Evidence& evidence, PeerIndex peer, std::vector<
   return upload;
 }
 
+void add_load(const Record& record, std::vector<Detail::Second>& seconds) {
+  for (size_t i = 0; i < seconds.size(); ++i) {
+    seconds[i].counters = counted(record, second_at(i));
+    seconds[i].downlink_load = worst_downlink_load(record, second_at(i));
+    for (const PeerLog& log : record.peers) {
+      const auto played_by = [&](Duration at) {
+        return std::ranges::lower_bound(log.played, at, {}, &PlayedFrame::at);
+      };
+      seconds[i].played += played_by(second_at(i).to) - played_by(second_at(i).from);
+      seconds[i].running_time +=
+          running_time(log, {second_at(i).from, std::min(second_at(i).to, record.scenario.duration)});
+    }
+  }
+}
+
 }  // namespace
 
 Detail make_detail(const Evidence& evidence, Scorer::Totals totals) {
@@ -65,6 +80,7 @@ Detail make_detail(const Evidence& evidence, Scorer::Totals totals) {
     return std::tuple{*pair.frames.share(), -pair.p50_ms, pair.receiver, pair.source};
   });
   add_fates(evidence, totals, detail);
+  add_load(record, detail.seconds);
   for (CameraIndex camera = 0; camera < record.cast.cameras.size(); ++camera) {
     detail.by_source[record.cast.cameras[camera].peer] = totals.by_camera[camera];
     for (size_t i = 0; i < detail.seconds.size(); ++i) {
@@ -74,6 +90,7 @@ Detail make_detail(const Evidence& evidence, Scorer::Totals totals) {
   for (PeerIndex peer = 0; peer < record.peers.size(); ++peer) {
     detail.uploads.push_back(add_upload(evidence, peer, detail.seconds));
     detail.running_time += running_time(record.peers[peer], run);
+    if (record.cast.first_on_line_of(peer) == peer) detail.downlinks[peer] = downlink_load(record, peer, run);
   }
   return detail;
 }

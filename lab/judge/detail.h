@@ -1,5 +1,6 @@
 #pragma once
 
+#include "judge/costs.h"
 #include "judge/scorer.h"
 
 namespace tidemesh::lab {
@@ -12,6 +13,11 @@ struct Detail {
     std::vector<std::optional<double>> target_kbps;  // for each camera
     Rate upload;                                     // of all peers together
     Rate cap;
+    // These are for the warm-up too.
+    Duration running_time{};
+    uint64_t played = 0;  // frames of any track, by when they were played
+    Counters counters;
+    std::optional<double> downlink_load;
   };
   struct Upload {  // as shares of a peer's cap
     double mean = 0;
@@ -26,7 +32,8 @@ struct Detail {
   Delays delays;    // of eligible frames
   Delays shortest;  // the same frames, had each taken the shortest path with no queue
   std::vector<Second> seconds;
-  std::vector<Upload> uploads;  // for each peer
+  std::vector<Upload> uploads;                  // for each peer
+  std::map<PeerIndex, DownlinkLoad> downlinks;  // by the first peer on each line
   Counters counters;
   uint64_t offered_bytes = 0;
   uint64_t useful_bytes = 0;

@@ -78,6 +78,7 @@ Figures make_figures(const Evidence& evidence, Span window, const WindowScore& s
       {"switch_s", in_units(switching, to_seconds)},
       {"download_kbps", download.mean_kbps},
       {"worst_download_kbps", download.worst_kbps},
+      {"downlink_load", worst_downlink_load(record, window)},
   }};
 }
 

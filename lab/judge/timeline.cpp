@@ -10,7 +10,7 @@ namespace {
 
 Duration grace_of(FaultKind kind) {
   if (kind == FaultKind::step_clock || kind == FaultKind::flood) return {};
-  return kind == FaultKind::set || kind == FaultKind::bulk ? rules::kGraceAfterSet : rules::kGrace;
+  return hits_whole_line(kind) || kind == FaultKind::slow ? rules::kGraceAfterSet : rules::kGrace;
 }
 
 std::vector<Spans> find_awake(const Record& record) {

@@ -5,6 +5,7 @@ namespace {
 
 constexpr uint64_t kPortDraws = 0x706f7274;
 constexpr uint64_t kStallDraws = 0x77696669;
+constexpr uint64_t kBeatDraws = 0x62656174;
 
 }  // namespace
 
@@ -19,7 +20,8 @@ Port::Port(const Scenario& scenario, const Cast& cast, PeerIndex peer, AddressPl
       random_(scramble(scenario.seed ^ kPortDraws) + peer),
       nat_(cast, peer, plan),
       line_(first_on_line ? first_on_line->line_ : std::make_shared<AccessLine>()),
-      stalls_(cast.peers[peer], scenario.duration, Random{scramble(scenario.seed ^ kStallDraws) + peer}) {
+      stalls_(cast.peers[peer], scenario.duration, Random{scramble(scenario.seed ^ kStallDraws) + peer}),
+      clumps_(cast.peers[peer].clump, Random{scramble(scenario.seed ^ kBeatDraws) + peer}) {
   line_->set(0s, link_);
   const PeerSpec& self = cast.peers[peer];
   paths_.reserve(cast.peers.size());
@@ -80,7 +82,7 @@ std::optional<Duration> Port::receive(const Envelope& envelope, MutableBytes byt
     const uint64_t bit = random_.below(bytes.size() * 8);
     bytes[bit / 8] ^= static_cast<uint8_t>(1 << bit % 8);
   }
-  return stalls_.release(*passed + link_.access);
+  return clumps_.release(stalls_.release(*passed + link_.access));
 }
 
 void Port::set_link(Duration now, const LinkSpec& link) {

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "network/access_line.h"
+#include "network/clumps.h"
 #include "network/nat.h"
 #include "network/path_loss.h"
 #include "network/stalls.h"
@@ -17,7 +18,7 @@
 // line only, so lines can be spread over threads or hosts without a lock:
 //
 //   sender's Port::send       NAT, uplink queue, last mile, cuts, loss, the path's delay, jitter, duplicates
-//   receiver's Port::receive  loss, downlink queue, last mile, NAT, corruption, stalls
+//   receiver's Port::receive  loss, downlink queue, last mile, NAT, corruption, stalls, clumps
 //
 // Every moment is true time since the start of the run.
 namespace tidemesh::lab {
@@ -102,6 +103,7 @@ class Port {
   std::shared_ptr<AccessLine> line_;
   DropTail lan_;
   Stalls stalls_;
+  Clumps clumps_;
   std::vector<Path> paths_;  // by receiver
 };
 

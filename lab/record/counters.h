@@ -10,24 +10,25 @@ namespace tidemesh::lab {
 struct CounterField {
   std::string_view name;
   uint64_t Counters::*member;
+  bool by_second = false;  // the report shows it for each second
 
   // Whether it is one of those that add up to all bytes offered.
   constexpr bool is_upload() const { return name.starts_with("sent_"); }
 };
 
 inline constexpr auto kCounterFields = std::to_array<CounterField>({
-    {"sent_symbol_bytes", &Counters::sent_symbol_bytes},
-    {"sent_parity_bytes", &Counters::sent_parity_bytes},
-    {"sent_repair_bytes", &Counters::sent_repair_bytes},
-    {"sent_routing_bytes", &Counters::sent_routing_bytes},
-    {"sent_mesh_bytes", &Counters::sent_mesh_bytes},
+    {"sent_symbol_bytes", &Counters::sent_symbol_bytes, true},
+    {"sent_parity_bytes", &Counters::sent_parity_bytes, true},
+    {"sent_repair_bytes", &Counters::sent_repair_bytes, true},
+    {"sent_routing_bytes", &Counters::sent_routing_bytes, true},
+    {"sent_mesh_bytes", &Counters::sent_mesh_bytes, true},
     {"sent_guest_bytes", &Counters::sent_guest_bytes},
     {"sent_header_bytes", &Counters::sent_header_bytes},
     {"meeting_bytes_sent", &Counters::meeting_bytes_sent},
     {"lan_bytes", &Counters::lan_bytes},
     {"media_bytes_received", &Counters::media_bytes_received},
     {"useless_bytes_received", &Counters::useless_bytes_received},
-    {"datagrams_sent", &Counters::datagrams_sent},
+    {"datagrams_sent", &Counters::datagrams_sent, true},
     {"datagrams_received", &Counters::datagrams_received},
     {"bad_datagrams", &Counters::bad_datagrams},
     {"bad_messages", &Counters::bad_messages},
@@ -35,7 +36,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"members_shunned", &Counters::members_shunned},
     {"expired_symbols", &Counters::expired_symbols},
     {"repair_requests", &Counters::repair_requests},
-    {"route_changes", &Counters::route_changes},
+    {"route_changes", &Counters::route_changes, true},
     {"policed_frames", &Counters::policed_frames},
     {"failovers_granted", &Counters::failovers_granted},
     {"failovers_refused", &Counters::failovers_refused},

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 
@@ -28,10 +29,21 @@ struct HostLinks {
   uint64_t lost = 0;             // those that were sent to it and never came
 };
 
+// One second of a host's work.
+struct HostSecond {
+  static constexpr Duration kLateAfter = 10ms;
+
+  uint64_t datagrams = 0;  // that it moved
+  uint64_t late = 0;       // of those
+  uint64_t dropped = 0;
+  double busy_cores = 0;
+};
+
 struct HostLog {
   std::string name;
   HostUsage usage;
   HostLinks links;
+  std::vector<HostSecond> seconds;  // from the start of the run
 };
 
 }  // namespace tidemesh::lab

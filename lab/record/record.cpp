@@ -8,7 +8,7 @@ namespace tidemesh::lab {
 
 std::string_view name_of(FaultKind kind) {
   constexpr std::array<std::string_view, std::variant_size_v<Action>> kNames{
-      "crash", "leave", "pause", "cut", "set", "move", "step_clock", "flood", "bulk", "cheat"};
+      "crash", "leave", "pause", "cut", "set", "move", "step_clock", "flood", "bulk", "cheat", "slow"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

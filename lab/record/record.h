@@ -11,7 +11,7 @@
 namespace tidemesh::lab {
 
 // In the order of Action's alternatives, so `FaultKind(action.index())` converts.
-enum class FaultKind : uint8_t { crash, leave, pause, cut, set, move, step_clock, flood, bulk, cheat };
+enum class FaultKind : uint8_t { crash, leave, pause, cut, set, move, step_clock, flood, bulk, cheat, slow };
 
 // The word after `do =`.
 std::string_view name_of(FaultKind kind);
@@ -53,10 +53,10 @@ struct Record {
   bool real_processes = false;
   std::vector<Fault> faults;  // in the order in which they were done
   std::vector<PeerLog> peers;
+  std::vector<HostLog> hosts;  // real ones, or those that simulated peers shared
 
   // For real processes only.
   LagHistogram lag;
-  std::vector<HostLog> hosts;
   std::vector<std::string> deaths;   // a line for each node that ended unbidden
   std::vector<std::string> remarks;  // what befell the hosts, and how it was judged
 };

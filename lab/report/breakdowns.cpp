@@ -3,6 +3,8 @@
 #include <map>
 
 #include "record/counters.h"
+#include "report/hosts_table.h"
+#include "report/load_tables.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -273,21 +275,25 @@ Table limits(const Record& record, const Detail& detail) {
 std::vector<Table> make_breakdowns(const Record& record, const Detail& detail) {
   const Sorting groups = by_group(record);
   const Sorting regions = by_region(record);
-  return {seconds(detail),
-          slices(record, "receiver", detail.by_receiver, groups),
-          slices(record, "source", detail.by_source, groups),
-          slices(record, "receiver", detail.by_receiver, regions),
-          slices(record, "source", detail.by_source, regions),
-          floors(record, detail),
-          frame_kinds(detail),
-          worst_pairs(record, detail),
-          worst_peers(record, "receiver", detail.by_receiver),
-          slowest_receivers(record, detail.by_receiver),
-          worst_peers(record, "source", detail.by_source),
-          uploads(record, detail, groups),
-          uploads(record, detail, regions),
-          counters(detail),
-          limits(record, detail)};
+  std::vector<Table> tables{seconds(detail),
+                            load_by_second(detail),
+                            slices(record, "receiver", detail.by_receiver, groups),
+                            slices(record, "source", detail.by_source, groups),
+                            slices(record, "receiver", detail.by_receiver, regions),
+                            slices(record, "source", detail.by_source, regions),
+                            floors(record, detail),
+                            frame_kinds(detail),
+                            worst_pairs(record, detail),
+                            worst_peers(record, "receiver", detail.by_receiver),
+                            slowest_receivers(record, detail.by_receiver),
+                            worst_peers(record, "source", detail.by_source),
+                            uploads(record, detail, groups),
+                            uploads(record, detail, regions),
+                            download_by_group(record, detail),
+                            counters(detail),
+                            limits(record, detail)};
+  if (!record.hosts.empty()) tables.push_back(hosts_by_second(record));
+  return tables;
 }
 
 }  // namespace tidemesh::lab

@@ -44,7 +44,7 @@ std::string format_figure(const Figures::Figure& figure) {
   if (ends("_frames", "_misses", "_breaches")) return format_number(figure.value, 0);
   if (ends("_ms", "_kbps", "_mb")) return format_number(figure.value, 1);
   if (ends("_s")) return format_number(figure.value, 2);
-  if (ends("_useful", "cores", "_peer", "fairness")) return format_number(figure.value, 3);
+  if (ends("_useful", "cores", "_peer", "_load", "fairness")) return format_number(figure.value, 3);
   return format_number(figure.value, 5);
 }
 

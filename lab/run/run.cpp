@@ -166,6 +166,8 @@ Result<> run_scenario(Record& record, const RunOptions& options) {
   }
   if (std::ranges::any_of(record.cast.peers, &PeerSpec::guest))
     return fail("{}: only `sim` can play guests", record.scenario.file);
+  if (record.scenario.hosts)
+    return fail("{}: only `sim` can play [hosts]; real ones are named with --hosts", record.scenario.file);
   record.real_processes = true;
   const Interrupts interrupts;
   // On a thread of its own, so that its raised priority ends with it.

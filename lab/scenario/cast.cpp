@@ -16,6 +16,7 @@ constexpr Range kUsualStartSeconds{0.25, 5};
 // Real lines have dice of their own, so that a scenario without them draws the cast that it always did.
 constexpr uint64_t kRealLineDraws = 0x6c696e65;
 constexpr uint64_t kWallClockDraws = 0x77616c6c;  // and so do wall clocks
+constexpr uint64_t kClumpDraws = 0x636c756d;      // and clumps
 
 // The numbers 0 to count - 1 in a random order. std::shuffle's order differs between standard libraries.
 std::vector<uint32_t> permutation(size_t count, Random& random) {
@@ -140,6 +141,11 @@ void add_wall_clocks(const Scenario& scenario, Cast& cast) {
   }
 }
 
+void add_clumps(const Scenario& scenario, Cast& cast) {
+  Random random{scenario.seed ^ kClumpDraws};
+  for (PeerSpec& peer : cast.peers) peer.clump = from_ms(draw(scenario.groups[peer.group].clump_ms, random));
+}
+
 Camera draw_camera(const CameraSpec& spec, PeerIndex peer, Random& random) {
   const Rate max = Rate::from_kbps(draw(spec.max_kbps, random));
   Camera camera{.peer = peer,
@@ -193,6 +199,7 @@ Result<Cast> draw_cast(const Scenario& scenario) {
   Cast cast;
   add_peers(scenario, cast, random);
   add_wall_clocks(scenario, cast);
+  add_clumps(scenario, cast);
   Random real_lines{scenario.seed ^ kRealLineDraws};
   add_real_lines(scenario, cast, real_lines);
   for (size_t i = 0; i < scenario.cameras.size(); ++i) {

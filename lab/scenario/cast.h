@@ -71,6 +71,7 @@ struct PeerSpec {
   std::optional<uint32_t> large;  // how many of its tiles; none means all
   bool guest = false;             // a browser, with no node of its own
   uint32_t pins = 0;              // how many of those are its own choice
+  Duration clump{};               // it is handed its datagrams this often; zero: as they come
 
   // What its node is told when it starts.
   std::optional<Rate> first_cap() const {

@@ -8,8 +8,8 @@ namespace {
 constexpr size_t kMaxRepeats = 100'000;
 
 // In the order of Action's alternatives.
-const std::vector<std::string> kActionNames{"crash", "leave",      "pause", "cut",  "set",
-                                            "move",  "step_clock", "flood", "bulk", "cheat"};
+const std::vector<std::string> kActionNames{"crash",      "leave", "pause", "cut",   "set", "move",
+                                            "step_clock", "flood", "bulk",  "cheat", "slow"};
 
 std::vector<uint32_t> read_indexes(Fields& fields, std::string_view key,
                                    const std::vector<std::string>& known) {
@@ -64,6 +64,12 @@ Action read_action(Fields& fields, const Scenario& scenario) {
     fields.require({"how"});
     if (fields.has("for_s")) fields.reject("for_s", "\"cheat\" cannot be undone");
     return TurnCheat{kWaysToCheat[fields.choice("how", kWaysToCheat).value_or(0)]};
+  }
+  if (name == "slow") {
+    fields.require({"speed"});
+    if (!scenario.hosts || !(scenario.hosts->pps || scenario.hosts->cores))
+      fields.reject("do", "\"slow\" needs [hosts] with pps or cores");
+    return Slow{fields.number("speed", {0.01, 1}).value_or(1)};
   }
   fields.require({"pps"});
   return Flood{fields.range("pps", {1, 1e6}).value_or(Range{})};

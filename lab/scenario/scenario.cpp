@@ -19,7 +19,8 @@ constexpr std::string_view kFigures[] = {
     "watchable", "freeze_ms", "delay_p50_ms", "delay_p99_ms", "worst_receiver_p99_ms", "excess_p99_ms",
     "upload_per_useful", "useless_share", "recovery_s", "settle_s", "join_s", "wrong_frames",
     "misordered_frames", "late_frames", "unreported_misses", "cap_breaches", "cores_per_peer", "max_cores",
-    "max_rss_mb", "lab_lag_ms", "site_copies", "switch_s", "download_kbps", "worst_download_kbps"};
+    "max_rss_mb", "lab_lag_ms", "site_copies", "switch_s", "download_kbps", "worst_download_kbps",
+    "downlink_load"};
 // clang-format on
 
 std::vector<double> read_region_weights(Fields& group, const std::vector<std::string>& regions) {
@@ -55,6 +56,16 @@ void read_real_line(Fields& fields, Group& group) {
   read("stall_ms", kDelay, group.stall_ms);
   read("stall_every_s", {0.1, kPeriod.max}, group.stall_every_s);
   read("hiccup_ms", {0, 1000}, group.hiccup_ms);
+  read("clump_ms", {0, 100}, group.clump_ms);
+}
+
+HostsSpec read_hosts(Fields fields) {
+  fields.require({"count"});
+  const HostsSpec hosts{.count = static_cast<uint32_t>(fields.integer("count", kPeerCount).value_or(1)),
+                        .pps = fields.number("pps", {100, 1e9}),
+                        .cores = fields.number("cores", {0.001, 1000})};
+  fields.finish();
+  return hosts;
 }
 
 Group read_group(Fields fields, const Scenario& scenario) {
@@ -167,11 +178,14 @@ Scenario read_scenario(Fields fields, const std::filesystem::path& file) {
 
   const std::filesystem::path folder = file.parent_path();
   if (const auto network = fields.table("network")) scenario.network = read_network(*network, folder);
+  if (const auto hosts = fields.table("hosts")) scenario.hosts = read_hosts(*hosts);
   uint64_t peers = 0;
   for (const Fields& table : fields.tables("group")) {
     peers += scenario.groups.emplace_back(read_group(table, scenario)).count;
   }
   if (static_cast<double>(peers) > kPeerCount.max) fields.reject("group", "there are too many peers in all");
+  if (scenario.hosts && scenario.hosts->count > peers)
+    fields.reject("hosts", "there are more hosts than peers");
   for (const Fields& table : fields.tables("camera"))
     scenario.cameras.push_back(read_camera(table, scenario, folder));
   read_events(fields, scenario);

@@ -43,6 +43,16 @@ struct NetworkSpec {
   }
 };
 
+// Machines that the simulated peers share, so that one's work delays another's. The limits are each host's.
+// They make the simulator collapse as 600 real processes did. Off, since members have a machine each. Set
+// them after a change to anything that lateness sets off. See journal/shared-hosts.md.
+struct HostsSpec {
+  uint32_t count = 1;
+  std::optional<double>
+      pps;  // datagrams a second, in and out together. To a node that wait is the network's.
+  std::optional<double> cores;  // for all its nodes' turns. A node can see that wait.
+};
+
 // What a node is told of its upload: its line's rate, nothing, or a number.
 enum class Cap : uint8_t { line, none, fixed };
 
@@ -81,6 +91,7 @@ struct Group {
   uint32_t pins = 0;  // how many of those are its own choice
   std::optional<Range> wall_error_ms;
   Range slew_ppm;
+  Range clump_ms;
 };
 
 enum class Role : uint8_t { any, source, relay, invite };
@@ -150,7 +161,11 @@ struct TurnCheat {
 struct Bulk {
   bool up = true;
 };
-using Action = std::variant<Crash, Leave, Pause, Cut, SetLink, Move, StepClock, Flood, Bulk, TurnCheat>;
+// The shared host of each peer that it hits works at this share of its speed.
+struct Slow {
+  double speed = 1;
+};
+using Action = std::variant<Crash, Leave, Pause, Cut, SetLink, Move, StepClock, Flood, Bulk, TurnCheat, Slow>;
 
 // The word after `do =`.
 std::string_view name_of(const Action& action);
@@ -183,6 +198,7 @@ struct Scenario {
   bool proves_deadline = false;
   Duration spotlight_every{};  // zero: there is no spotlight
   NetworkSpec network;
+  std::optional<HostsSpec> hosts;
   std::vector<Group> groups;
   std::vector<CameraSpec> cameras;
   std::vector<ScenarioEvent> events;  // by time, then in the order of the file

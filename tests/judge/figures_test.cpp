@@ -40,6 +40,17 @@ TEST(Figures, OneMissSpoilsThePictureUntilTheNextKeyFrame) {
   EXPECT_EQ(figures["freeze_ms"], 80);
 }
 
+TEST(Figures, ADownlinksLoadIsThatOfItsBusiestSecond) {
+  FlawlessCall call;
+  const double bytes_a_second = call.record.cast.peers[5].link.down.kbps() * 125;
+  call.record.peers[5].inbound.add(3s, static_cast<size_t>(9 * bytes_a_second));  // in the warm-up
+  call.record.peers[5].inbound.add(20100ms, static_cast<size_t>(bytes_a_second));
+  call.record.peers[5].inbound.add(20900ms, static_cast<size_t>(bytes_a_second / 2));
+  const Verdict verdict = judge(call.record, 2);
+  EXPECT_THAT(verdict.figures["downlink_load"], about(1.5));
+  EXPECT_THAT(verdict.detail.seconds[3].downlink_load, about(9));
+}
+
 TEST(Figures, AMissCountsAsASecondOfDelay) {
   FlawlessCall call;
   call.miss_all(5, {20s, 20500ms});

@@ -48,6 +48,21 @@ class RealLines : public testing::Test {
   Envelope last;
 };
 
+TEST_F(RealLines, ClumpsHideTheGapsOfAFullLineAndLoseNothing) {
+  connect("clump_ms = 4");
+  std::vector<Duration> arrivals;
+  for (int i = 0; i < 40; ++i) arrivals.push_back(send(1s, kOutsider, ports[1].outside()).value());
+  int clumps = 1;
+  for (size_t i = 1; i < arrivals.size(); ++i) {
+    const Duration gap = arrivals[i] - arrivals[i - 1];
+    EXPECT_TRUE((gap > 0us && gap < 10us) || gap > 3900us) << gap.count();
+    clumps += gap > 1ms;
+  }
+  EXPECT_NEAR(clumps, 10, 1);
+  EXPECT_GE(arrivals.back(), 45ms);
+  EXPECT_LT(arrivals.back(), 50ms);
+}
+
 TEST_F(RealLines, ColleaguesQueueBehindEachOtherAndShowOneAddress) {
   connect("site = 4, nat = 'cone'");
   const Duration first = send_out(0s, 1).value();

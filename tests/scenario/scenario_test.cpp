@@ -40,6 +40,9 @@ TEST(Scenario, AMistakeNamesTheFileAndTheKey) {
   const std::string event = kCall + "[[event]]\nat_s = 12\n";
   const std::pair<std::string, std::string> mistakes[] = {
       {kCall + "speed = 1", "group[1].speed: unknown key"},
+      {kCall + "[hosts]\npps = 1000", "hosts.count: is missing"},
+      {kCall + "[hosts]\ncount = 11", "hosts: there are more hosts than peers"},
+      {event + "do = 'slow'\nspeed = 0.5", "event[1].do: \"slow\" needs [hosts]"},
       {kCall + "loss = 1.5", "group[1].loss: 1.5 is out of range"},
       {kCall + "loss = nan", "group[1].loss: nan is out of range"},
       {kCall + "access_ms = [7, 3]", "group[1].access_ms: must be [low, high]"},
