@@ -22,8 +22,9 @@ TEST(Chaos, SeedsDrawValidScenariosOfEverySizeWithEveryFault) {
   }
   EXPECT_EQ(*sizes.begin(), 2u);
   EXPECT_GT(*sizes.rbegin(), 100u);
-  // Transfers are drawn only for real lines, and cheats never.
+  // Transfers are drawn only for real lines, shocks only for shared hosts, and cheats never.
   EXPECT_TRUE(faults.insert(Action{Bulk{}}.index()).second);
+  EXPECT_TRUE(faults.insert(Action{Slow{}}.index()).second);
   EXPECT_TRUE(faults.insert(Action{TurnCheat{}}.index()).second);
   EXPECT_EQ(faults.size(), std::variant_size_v<Action>);
 }
