@@ -76,10 +76,12 @@ void Painter::fit(bool screen, std::optional<Box> box) {
   if (std::exchange(view.box, box) != box) view.picture.reset();
   const AVFrame* from = !screen ? camera_.get() : screen_.picture() ? &screen_.picture()->frame() : nullptr;
   if (!from || !box || view.picture) return;
-  const double scale = std::min(1.0 * box->width / from->width, 1.0 * box->height / from->height);
-  const auto even = [&](int side) { return std::max(static_cast<int>(side * scale + 0.5) & ~1, 2); };
-  view.picture =
-      std::make_shared<Picture>(scalers_[screen].scale(*from, even(from->width), even(from->height)));
+  // Analogue cameras' pixels are not square (H.264, annex E). Most feeds give no shape.
+  const AVRational shape = from->sample_aspect_ratio;
+  const double width = from->width * (shape.num > 0 && shape.den > 0 ? av_q2d(shape) : 1);
+  const double scale = std::min(box->width / width, 1.0 * box->height / from->height);
+  const auto even = [&](double side) { return std::max(static_cast<int>(side * scale + 0.5) & ~1, 2); };
+  view.picture = std::make_shared<Picture>(scalers_[screen].scale(*from, even(width), even(from->height)));
 }
 
 }  // namespace tidemesh::recorder

@@ -40,13 +40,14 @@ Bytes encode(AVCodecContext& encoder, const AVFrame& frame, bool last) {
 }
 
 // One grey picture, as a key frame of "libvpx" or as a file of "libwebp".
-Bytes grey(const char* codec, uint8_t level, int width = 128, int height = 72) {
+Bytes grey(const char* codec, uint8_t level, int width = 128, int height = 72, AVRational pixel = {}) {
   Picture picture{width, height};
   picture.fill(picture.box(), level);
   const auto encoder = open_encoder(codec, [&](AVCodecContext& it) {
     it.width = width;
     it.height = height;
     it.max_b_frames = 0;
+    if (pixel.num > 0) it.sample_aspect_ratio = picture.frame().sample_aspect_ratio = pixel;
     it.pix_fmt = AV_PIX_FMT_YUV420P;
   });
   picture.frame().pts = 0;
@@ -457,6 +458,15 @@ TEST_F(RecordingTest, SaysOnceWhoseVideoItDropsAndWhy) {
   while (handover.put({kBo, stream_of(RunTag{2}, Track::video), 0, {}, now, now, Bytes(1 << 20)})) continue;
   handover.exchange_with(recording);
   EXPECT_THAT(recording.take_warnings(), testing::ElementsAre(testing::ContainsRegex("Bo.*stalled")));
+}
+
+TEST_F(RecordingTest, PixelsThatAreNotSquareGiveThePictureItsTrueShape) {
+  recording.set_scene({.subjects = {{kAda}}});
+  send(kAda, Track::video, {.key = true, .codec = Codec::h264}, grey("libx264", 200, 352, 288, {16, 11}));
+  run_for(1s);
+  const Movie movie = finish();
+  // At 16:9 it fills the recording. With square pixels it would leave 100 at each side.
+  for (const int x : {20, kSize.width - 20}) EXPECT_NEAR(movie.grey_at(500ms, x, 100), 200, 5);
 }
 
 class FrozenCamera : public RecordingTest {
