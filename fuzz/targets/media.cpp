@@ -31,10 +31,11 @@ void as_rtp(const Format& format, ByteView input) {
   RtpReader reader{format};
   Labeller labeller{format.codec};
   for (Reader in{input}; !in.empty();) {
-    const Result<std::optional<FeedFrame>> frame = reader.read(read_piece(in));
-    if (!frame) return;
-    if (*frame) labeller.label(**frame, Instant{1000s});
+    const Result<RtpReader::Frames> frames = reader.read(read_piece(in));
+    if (!frames) return;
+    for (const FeedFrame& frame : *frames) labeller.label(frame, Instant{1000s});
   }
+  (void)reader.flush();
 }
 
 void as_frame(const Format& format, ByteView frame) {

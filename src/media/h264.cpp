@@ -18,13 +18,28 @@ constexpr std::array<uint8_t, 3> kStartCode{0, 0, 1};
 constexpr uint8_t kForbidden = 0x80;
 constexpr uint8_t kImportance = 0x60;  // zero if nothing refers to it
 constexpr uint8_t kTypeBits = 0x1f;
-enum UnitType : uint8_t { kSlice = 1, kKeySlice = 5, kSps = 7, kPps = 8, kBundle = 24, kFragment = 28 };
+enum UnitType : uint8_t {
+  kSlice = 1,
+  kKeySlice = 5,
+  kSei = 6,
+  kSps = 7,
+  kPps = 8,
+  kDelimiter = 9,
+  kPrefix = 14,
+  kSubsetSps = 15,
+  kBundle = 24,
+  kFragment = 28,
+  kFirstReserved = 30,
+};
 
 // A fragment's second byte.
 constexpr uint8_t kFirstFragment = 0x80;
 constexpr uint8_t kLastFragment = 0x40;
 
 uint8_t type_of(ByteView unit) { return unit[0] & kTypeBits; }
+
+// RFC 6184, 5.4: a receiver ignores these.
+bool is_reserved(uint8_t type) { return type == 0 || type >= kFirstReserved; }
 
 auto not_h264() { return fail("it is not H.264; with ffmpeg, encode it with -c:v libx264"); }
 
@@ -105,6 +120,7 @@ Result<> unpack_fragment(ByteView payload, Bytes& frame) {
 
 Result<> unpack(ByteView payload, Bytes& frame) {
   if (payload.empty() || (payload[0] & kForbidden)) return not_h264();
+  if (is_reserved(type_of(payload))) return {};
   if (type_of(payload) == kBundle) return unpack_bundle(Reader{payload.subspan(1)}, frame);
   if (type_of(payload) == kFragment) return unpack_fragment(payload, frame);
   if (type_of(payload) > kBundle) return fail("it is interleaved; send it with packetization-mode 0 or 1");
@@ -140,6 +156,35 @@ std::vector<Bytes> pack(ByteView frame) {
 
 const Format kH264{Codec::h264,  Track::video,           "H.264", 90'000, 97,
                    "H264/90000", "packetization-mode=1", unpack,  pack,   inspect};
+
+// H.264, 7.4.1.2.3. A PPS opens nothing, since it may stand between two slices of one picture.
+PayloadPlace place_in_h264(ByteView payload) {
+  PayloadPlace place{.is_picture = false};
+  if (payload.empty()) return place;
+  place.is_cut = type_of(payload) == kFragment && payload.size() > 1 && !(payload[1] & kLastFragment);
+  Bytes begun;
+  if (!unpack(payload, begun)) return place;  // so is a later fragment, whose first has told all
+  for (const ByteView unit : units_of(begun)) {
+    const uint8_t type = type_of(unit);
+    if (type == kSlice || type == kKeySlice) {
+      place.opens |= SliceStart{unit}.starts_picture;
+      place.continues = !place.opens;
+    }
+    place.opens |= type == kSei || type == kSps || type == kDelimiter || type == kPrefix;
+    // What is of no known kind counts too, so that another codec is found out.
+    place.is_picture = type < kSei || type > kSubsetSps;
+    if (place.is_picture) break;
+  }
+  return place;
+}
+
+std::string h264_profile_of(ByteView frame) {
+  for (const ByteView unit : units_of(frame)) {
+    if (type_of(unit) == kSps && unit.size() > 3)
+      return fmt::format("{:02x}{:02x}{:02x}", unit[1], unit[2], unit[3]);
+  }
+  return {};
+}
 
 Result<> H264Parameters::complete(Bytes& frame) {
   const std::vector<ByteView> units = units_of(frame);

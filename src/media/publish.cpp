@@ -1,5 +1,7 @@
 #include "media/publish.h"
 
+#include <algorithm>
+
 #include "media/ivf.h"
 #include "media/loopback.h"
 #include "media/publisher.h"
@@ -59,13 +61,15 @@ struct RtpFeed {
   uint16_t port;
   LoopbackSocket socket;
   RtpReader reader{format};
+  Instant pause_at = kNever;
 
-  Result<> publish_one(Publisher& publisher, MutableBytes buffer) {
+  Result<> publish_next(Publisher& publisher, MutableBytes buffer) {
     const std::optional<ByteView> datagram = socket.receive(buffer);
-    if (!datagram) return {};
-    const Result<std::optional<FeedFrame>> frame = reader.read(*datagram);
-    if (!frame) return fail("cannot publish what comes to port {}: {}", port, frame.error().message);
-    if (*frame) publisher.publish(track, **frame);
+    if (!datagram && host_now() < pause_at) return {};
+    pause_at = datagram ? host_now() + RtpReader::kPause : kNever;
+    const Result<RtpReader::Frames> frames = datagram ? reader.read(*datagram) : reader.flush();
+    if (!frames) return fail("cannot publish what comes to port {}: {}", port, frames.error().message);
+    for (const FeedFrame& frame : *frames) publisher.publish(track, frame);
     return {};
   }
 };
@@ -79,9 +83,10 @@ Result<> run_rtp(Publisher& publisher, std::span<RtpFeed> feeds) {
   }
   Bytes buffer(kReadBytes);
   while (true) {
-    if (const Result<> waited = publisher.wait(sockets); !waited) return waited;
+    const Instant pause_at = std::ranges::min_element(feeds, {}, &RtpFeed::pause_at)->pause_at;
+    if (const Result<> waited = publisher.wait(sockets, pause_at); !waited) return waited;
     for (RtpFeed& feed : feeds) {
-      if (const Result<> published = feed.publish_one(publisher, buffer); !published) return published;
+      if (const Result<> published = feed.publish_next(publisher, buffer); !published) return published;
     }
   }
 }

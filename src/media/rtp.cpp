@@ -12,6 +12,10 @@ constexpr uint8_t kHasPadding = 0x20;
 constexpr uint8_t kHasExtension = 0x10;
 constexpr uint8_t kMarker = 0x80;
 constexpr uint8_t kSenderReportType = 200;
+constexpr uint8_t kDescriptionType = 202;
+// The item CNAME, and the zeros that end the list and fill its word. All tracks have the same name, which
+// tells a receiver to play them in step (RFC 3550, 6.1 and 6.5.1).
+constexpr std::array<uint8_t, 12> kName{1, 8, 't', 'i', 'd', 'e', 'm', 'e', 's', 'h', 0, 0};
 
 }  // namespace
 
@@ -61,6 +65,11 @@ Bytes write_rtcp(const SenderReport& report) {
   Writer writer{datagram};
   writer.u16(htons(words.size()));
   for (const uint32_t word : words) writer.u32(htonl(word));
+  writer.u8(kVersion2 | 1);  // of one sender
+  writer.u8(kDescriptionType);
+  writer.u16(htons(1 + kName.size() / 4));
+  writer.u32(htonl(report.sender));
+  writer.bytes(kName);
   return datagram;
 }
 

@@ -13,74 +13,108 @@ constexpr uint8_t kFirstDynamicType = 96;  // those below name other codecs
 constexpr int kDistrustPerError = 10;
 constexpr int kMaxDistrust = 100;
 
+Error too_large() { return {fmt::format("a frame has over {} bytes; lower the bit rate", kMaxFrameBytes)}; }
+
 }  // namespace
 
-Result<std::optional<FeedFrame>> RtpReader::read(ByteView datagram) {
-  if (is_rtcp(datagram)) return std::nullopt;
+Result<RtpReader::Frames> RtpReader::read(ByteView datagram) {
+  Frames done;
+  const auto take = [&](const RtpPacket& packet) -> Result<> {
+    if (packet.payload_type < kFirstDynamicType) {
+      return tolerate(
+          {fmt::format("it has RTP payload type {}, which is not {}", packet.payload_type, format_.name)});
+    }
+    const PayloadPlace place = format_.codec == Codec::h264 ? place_in_h264(packet.payload) : PayloadPlace{};
+    return follow(packet, place, done).and_then([&] { return assemble(packet, place, done); });
+  };
+  if (is_rtcp(datagram)) return done;
   const Result<RtpPacket> packet = parse_rtp(datagram);
-  if (!packet) return tolerate(packet.error());
-  if (packet->payload_type < kFirstDynamicType) {
-    return tolerate(
-        {fmt::format("it has RTP payload type {}, which is not {}", packet->payload_type, format_.name)});
-  }
-  follow(*packet);
-  if (skipping_ || packet->payload.empty()) return std::nullopt;
+  return (packet ? take(*packet) : tolerate(packet.error())).map([&] { return std::move(done); });
+}
 
-  Result<std::optional<FeedFrame>> frame = assemble(*packet);
-  if (frame) return frame;
-  abandon_frame();
-  return after_gap_ ? std::nullopt : tolerate(frame.error());
+Result<RtpReader::Frames> RtpReader::flush() {
+  Frames done;
+  if (!has_picture_ || is_cut_ || (has_marked_ && !marked_)) return done;
+  return finish_frame(done).map([&] { return std::move(done); });
 }
 
 // Notices gaps, a new sender, and where frames begin.
-void RtpReader::follow(const RtpPacket& packet) {
+Result<> RtpReader::follow(const RtpPacket& packet, const PayloadPlace& place, Frames& done) {
   const bool same_sender = last_ && last_->sender == packet.sender;
   const bool in_turn = same_sender && packet.sequence == static_cast<uint16_t>(last_->sequence + 1);
-  const bool new_frame =
-      !same_sender || last_->marker || last_->timestamp != packet.timestamp || format_.track == Track::speech;
-  if (!same_sender) h264_parameters_ = {};  // they were another encoder's
-  if (!in_turn || (new_frame && !frame_.empty())) abandon_frame();
+  const bool same_time = same_sender && last_->timestamp == packet.timestamp;
+  const bool opens =
+      format_.codec == Codec::h264 ? place.opens && (has_picture_ || marked_) : same_sender && last_->marker;
+  const bool new_frame = !same_time || opens || format_.track == Track::speech;
+  if (!same_sender) {
+    h264_parameters_ = {};  // they were another encoder's
+    markers_ = format_.codec == Codec::h264 ? Markers::untried : Markers::right;
+    has_marked_ = false;
+  }
+  Result<> outcome;
+  if (!in_turn) {
+    abandon_frame();
+  } else if (new_frame && has_picture_) {
+    outcome = finish_frame(done);
+  } else if (!new_frame && place.continues && !skipping_) {
+    if (marked_) markers_ = Markers::wrong;
+    if (!has_picture_ && marked_) abandon_frame();  // its start has gone out as if it were all
+  }
   if (new_frame) {
-    skipping_ = false;
+    skipping_ = marked_ = false;
     after_gap_ = !in_turn;
   }
   if (same_sender) ticks_ += static_cast<int32_t>(packet.timestamp - last_->timestamp);
   last_ = packet;
   last_->payload = {};
+  return outcome;
 }
 
-Result<std::optional<FeedFrame>> RtpReader::assemble(const RtpPacket& packet) {
-  if (const Result<> unpacked = format_.unpack(packet.payload, frame_); !unpacked) {
-    return tl::unexpected{unpacked.error()};
-  }
-  const bool last = packet.marker || format_.track == Track::speech;
-  if (last && format_.codec == Codec::h264) {
+Result<> RtpReader::assemble(const RtpPacket& packet, const PayloadPlace& place, Frames& done) {
+  if (skipping_) marked_ |= packet.marker;
+  if (skipping_ || packet.payload.empty()) return {};
+  if (const Result<> unpacked = format_.unpack(packet.payload, frame_); !unpacked)
+    return reject_frame(unpacked.error());
+  if (frame_.size() > kMaxFrameBytes) return reject_frame(too_large());
+  has_picture_ |= place.is_picture;
+  is_cut_ = place.is_cut;
+  if (!has_picture_ || is_cut_ || !(packet.marker || format_.track == Track::speech)) return {};
+  marked_ = has_marked_ = true;
+  return markers_ == Markers::right ? finish_frame(done) : Result<>{};
+}
+
+Result<> RtpReader::finish_frame(Frames& done) {
+  if (format_.codec == Codec::h264) {
     if (const Result<> completed = h264_parameters_.complete(frame_); !completed) {
       distrust_ += kMaxDistrust;  // no frame is of any use without them
-      return tl::unexpected{completed.error()};
+      return reject_frame(completed.error());
     }
   }
-  if (frame_.size() > kMaxFrameBytes)
-    return fail("a frame has over {} bytes; lower the bit rate", kMaxFrameBytes);
-  return last ? finish_frame() : std::nullopt;
-}
-
-Result<std::optional<FeedFrame>> RtpReader::finish_frame() {
+  if (frame_.size() > kMaxFrameBytes) return reject_frame(too_large());
   const Result<Role> role = format_.inspect(frame_);
-  if (!role) return tl::unexpected{role.error()};
+  if (!role) return reject_frame(role.error());
+  if (markers_ == Markers::untried && marked_ && role == Role::key) markers_ = Markers::right;
   distrust_ = std::max(0, distrust_ - 1);
+  has_picture_ = false;
   const Duration time = from_seconds(static_cast<double>(ticks_) / format_.ticks_per_second);
-  return FeedFrame{std::exchange(frame_, {}), *role, time, std::exchange(after_loss_, false)};
+  done.push_back({std::exchange(frame_, {}), *role, time, std::exchange(after_loss_, false)});
+  return {};
 }
 
-Result<std::optional<FeedFrame>> RtpReader::tolerate(Error error) {
+Result<> RtpReader::reject_frame(Error error) {
+  abandon_frame();
+  return after_gap_ ? Result<>{} : tolerate(std::move(error));
+}
+
+Result<> RtpReader::tolerate(Error error) {
   distrust_ += kDistrustPerError;
   if (distrust_ >= kMaxDistrust) return tl::unexpected{std::move(error)};
-  return std::nullopt;
+  return {};
 }
 
 void RtpReader::abandon_frame() {
   frame_.clear();
+  has_picture_ = false;
   skipping_ = true;
   after_loss_ = true;
 }

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <map>
 
+#include "media/h264.h"
 #include "media/ivf.h"
 #include "media/loopback.h"
 #include "media/rtp_writer.h"
@@ -49,6 +50,7 @@ class RtpSink final : public Sink {
       if (format.track != outlets_.begin()->first) return Outcome::not_ready;  // video first, if it is wanted
       origin_ = captured;
       outlets_.at(format.track).track.format = &format;
+      if (format.codec == Codec::h264) outlets_.at(format.track).track.profile = h264_profile_of(frame);
       if (const Result<Outcome> told = announce(); told != Outcome::taken) return told;
     }
     Outlet& outlet = outlets_.at(format.track);
@@ -57,6 +59,14 @@ class RtpSink final : public Sink {
                   format.name);
     }
     return outlet.send(frame, captured, *origin_, outlets_.contains(Track::video));
+  }
+
+  void tend() override {
+    for (auto& [track, outlet] : outlets_) {
+      if (!outlet.writer) continue;
+      // A reader that has gone shows at the next frame.
+      for (const Bytes& packet : outlet.writer->poll(host_now())) outlet.media.send(packet);
+    }
   }
 
  private:
@@ -72,7 +82,7 @@ class RtpSink final : public Sink {
       const bool first = !writer;
       if (first) writer.emplace(*track.format, origin, beside_video);
       const std::vector<Bytes> packets = writer->write(frame, captured, host_now());
-      if (packets.empty() && track.format->track == Track::speech && !std::exchange(told_of_cut, true))
+      if (writer->has_cut() && !std::exchange(told_of_cut, true))
         fmt::print(
             stderr,
             "tidemesh: speech came in a burst, and some is left out to stay in step with the picture\n");

@@ -18,6 +18,9 @@ class Sink {
   virtual ~Sink() = default;
   // Video begins with a key frame.
   virtual Result<Outcome> write(const Format& format, ByteView frame, Instant captured) = 0;
+  // Sends what it has held back, once that is due. Call it every kTendGap.
+  virtual void tend() {}
+  static constexpr Duration kTendGap = 100ms;
 };
 
 // VP8 on standard output.

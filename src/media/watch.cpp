@@ -57,8 +57,9 @@ class Watcher {
   Result<> run() {
     if (const Result<> sent = client_.send(wants_video_ ? Watch{{source_}} : Watch{}); !sent) return sent;
     while (true) {
-      const Result<std::optional<api::Notice>> notice = client_.wait(1s);
+      const Result<std::optional<api::Notice>> notice = client_.wait(Sink::kTendGap);
       if (!notice) return tl::unexpected{notice.error()};
+      sink_.tend();
       // A node hands over its own speech only to a watch that names it.
       const auto* welcome = *notice ? std::get_if<api::Welcome>(&**notice) : nullptr;
       if (welcome && welcome->id == source_)

@@ -13,6 +13,7 @@ import signal
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -96,13 +97,13 @@ class Meeting(unittest.TestCase):
             time.sleep(0.1)
         return found
 
-    def send(self, name):
+    def send(self, name, change=str):
         self.output_of(MAKE_CLIP)
         into_files = COMMANDS[name]
         for pattern, replacement in INTO_FILES:
             into_files = re.sub(pattern, replacement, into_files)
         self.output_of(into_files)
-        self.start("Drone", COMMANDS[name])
+        self.start("Drone", change(COMMANDS[name]))
 
     def record_until_interrupted(self, name, file):
         recorder = self.start("Desk", COMMANDS[name])
@@ -176,6 +177,44 @@ class H264(Meeting):
         self.output_of(COMMANDS["record-video"])
         self.assert_same_pictures("recording.mkv")
         self.assertIn("IVF holds only VP8", self.run_as("Desk", COMMANDS["record-ivf"]).stderr)
+
+
+class OddSenders(Meeting):
+    def listen(self, port, take):
+        """Hands on each datagram that comes to that port, until the test ends."""
+        listener = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        listener.bind(("127.0.0.1", self.ports[port]))
+
+        def read():
+            with contextlib.suppress(OSError):
+                while True:
+                    take(listener, listener.recv(2000))
+
+        threading.Thread(target=read, daemon=True).start()
+
+    def test_pictures_are_whole_though_every_slice_is_marked(self):
+        def mark(by, packet):
+            by.sendto(packet[:1] + bytes([packet[1] | 0x80]) + packet[2:], ("127.0.0.1", self.ports["5004"]))
+
+        self.listen("5006", mark)
+        self.send("send-h264", lambda command: command.replace(":5004", ":5006"))
+        self.output_of(COMMANDS["record-video"])
+        self.assert_same_pictures("recording.mkv")
+
+    def test_the_first_long_batch_of_sound_is_heard_whole(self):
+        pictures, heard = [], []
+        self.listen("6004", lambda _, packet: pictures.append(packet))
+        self.listen("6006", lambda _, packet: heard.append(packet[13]))
+        self.start("Drone", "tidemesh publish --vp8 5004 --opus 5006")
+        self.start("Drone", "ffmpeg -v error -re -f lavfi -i color=size=64x36 -c:v libvpx -g 5 -lag-in-frames 0 -f rtp rtp://127.0.0.1:5004")
+        self.start("Drone", "tidemesh watch Drone --video 6004 --speech 6006 > /dev/null")
+        self.wait_for(lambda: pictures)
+        sender = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        for number in range(100):
+            header = b"\x80\x6f" + number.to_bytes(2, "big") + (960 * number).to_bytes(4, "big") + bytes(4)
+            sender.sendto(header + bytes([0xFC, number]), ("127.0.0.1", self.ports["5006"]))
+        self.wait_for(lambda: len(heard) == 100)
+        self.assertEqual(heard, list(range(100)))
 
 
 class Gstreamer(Meeting):

@@ -25,13 +25,14 @@ struct Pipe {
     for (size_t i = 0; i < packets.size(); ++i) {
       if (i != lost_packet) result = take(packets[i]);
     }
-    return result;
+    return result ? result : last_of(reader.flush());
   }
 
-  std::optional<FeedFrame> take(const Bytes& datagram) {
-    const Result<std::optional<FeedFrame>> read = reader.read(datagram);
-    if (!read) error = read.error().message;
-    return read.value_or(std::nullopt);
+  std::optional<FeedFrame> take(const Bytes& datagram) { return last_of(reader.read(datagram)); }
+
+  std::optional<FeedFrame> last_of(const Result<RtpReader::Frames>& frames) {
+    if (!frames) error = frames.error().message;
+    return frames && !frames->empty() ? std::optional{frames->back()} : std::nullopt;
   }
 };
 
@@ -108,6 +109,7 @@ TEST(Rtp, ANewSenderIsNotGivenTheParametersOfTheLast) {
     packet[8] ^= 1;
     EXPECT_FALSE(pipe.take(packet));
   }
+  EXPECT_FALSE(pipe.last_of(pipe.reader.flush()));
   EXPECT_THAT(pipe.error, HasSubstr("lack SPS and PPS"));
 }
 
@@ -154,12 +156,42 @@ TEST(Rtp, ShortBatchesAreSoonInStepAgainAfterAStall) {
   EXPECT_LE(lag, 600ms);
 }
 
-TEST(Rtp, LongBatchesBesideAPictureAreKeptOnceTheyAreKnownForThat) {
-  RtpWriter writer{kOpus, Instant{}};
-  for (int packet = 0; packet < 1000; ++packet) {
-    const bool kept = !writer.write(opus_20ms(), Instant{packet / 100 * 2s}).empty();
-    ASSERT_TRUE(kept || packet < 100) << packet;
+TEST(Rtp, LongBatchesBesideAPictureAreAllKeptInOrderAndSoIsTheFirstAfterLiveSpeech) {
+  for (const int live : {0, 100}) {
+    RtpWriter writer{kOpus, Instant{}};
+    uint32_t written = 0;
+    for (int packet = 0; packet < 1000; ++packet) {
+      const Instant at{packet < live ? packet * 20ms : packet / 100 * 2s};
+      for (const Bytes& datagram : writer.write(opus_20ms(), at, at + (packet < live ? 0s : 2s)))
+        ASSERT_EQ(parse_rtp(datagram)->timestamp, 960 * written++);
+    }
+    EXPECT_EQ(written, 1000);
+    EXPECT_FALSE(writer.has_cut());
   }
+}
+
+TEST(Rtp, ALoneBatchGoesOutBeforeItsFirstHalfSecondHasPlayed) {
+  RtpWriter writer{kOpus, Instant{}};
+  size_t written = 0;
+  for (int packet = 0; packet < 500; ++packet) written += writer.write(opus_20ms(), Instant{}).size();
+  EXPECT_THAT(writer.poll(Instant{200ms}), testing::IsEmpty());
+  EXPECT_EQ(written + writer.poll(Instant{300ms}).size(), 500);
+}
+
+TEST(Rtp, ABacklogThatLiveSpeechFollowsIsLeftOutForGoodAndTold) {
+  RtpWriter writer{kOpus, Instant{}};
+  for (int packet = 0; packet < 150; ++packet) writer.write(opus_20ms(), Instant{});
+  for (Duration at = 20ms; at < 1s; at += 20ms) writer.write(opus_20ms(), Instant{at});
+  EXPECT_THAT(writer.poll(Instant{5s}), testing::IsEmpty());
+  EXPECT_TRUE(writer.has_cut());
+}
+
+TEST(Rtp, AReportNamesItsSenderAndTheDescriptionGivesTheProfile) {
+  const Bytes report = write_rtcp({.sender = 97});
+  EXPECT_EQ(Bytes(report.begin() + 28, report.end()),
+            (Bytes{0x81, 202, 0, 4, 0, 0, 0, 97, 1, 8, 't', 'i', 'd', 'e', 'm', 'e', 's', 'h', 0, 0}));
+  EXPECT_THAT(describe(std::array{RtpTrack{&kH264, 5004, h264_profile_of(h264_key(1))}}),
+              HasSubstr("a=fmtp:97 packetization-mode=1;profile-level-id=42c01e\r\n"));
 }
 
 std::string complaint(Pipe pipe, const Bytes& frame) {
