@@ -10,12 +10,14 @@
 #include "daemon/commands.h"
 #include "daemon/config_file.h"
 #include "daemon/daemon.h"
+#include "daemon/invitation_input.h"
 #include "daemon/media_flags.h"
 #include "daemon/meeting_commands.h"
 #include "daemon/node_flags.h"
 #include "daemon/page_files.h"
 #include "daemon/start_page.h"
 #include "platform/output.h"
+#include "wire/pasted_invitation.h"
 
 namespace tidemesh {
 namespace {
@@ -41,16 +43,6 @@ std::vector<std::string> arguments_to_parse(int argc, char** argv) {
     arguments.push_back(needs_mark ? kLiteralMark + word : word);
   }
   return arguments;
-}
-
-// Also takes the whole `tidemesh join ...` line, as pasted from a message.
-std::string last_word_of_first_line(std::istream& in) {
-  std::array<char, 8192> line{};
-  in.getline(line.data(), line.size());
-  std::istringstream words{line.data()};
-  std::string last;
-  for (std::string word; words >> word;) last = word;
-  return last;
 }
 
 class CommandLine {
@@ -206,21 +198,15 @@ class CommandLine {
   }
 
   Result<> read_invitation() {
-    if (invitation_ == "-") {
-      invitation_ = last_word_of_first_line(std::cin);
-    } else if (!invitation_file_.empty()) {
-      std::ifstream file{invitation_file_};
-      if (!file)
-        return fail("cannot read {} ({}); check --invitation-file", invitation_file_.string(), errno_text());
-      invitation_ = last_word_of_first_line(file);
-    } else if (!app_.get_subcommand("join")->count("invitation")) {
+    const auto take = [this](Invitation invitation) { options_.invitation = std::move(invitation); };
+    if (invitation_ == "-") return read_invitation_from_input().map(take);
+    if (!invitation_file_.empty()) return read_invitation_file(invitation_file_).map(take);
+    if (!app_.get_subcommand("join")->count("invitation")) {
       const char* variable = std::getenv(kInvitationVariable);
       if (!variable || !*variable) return {};
       invitation_ = variable;
     }
-    // A link for guests has it after the #.
-    return Invitation::parse(invitation_.substr(invitation_.find('#') + 1))
-        .map([this](Invitation invitation) { options_.invitation = std::move(invitation); });
+    return find_invitation(invitation_).map(take);
   }
 
   // The file's values go through the same checks as flags, and flags win.

@@ -11,7 +11,6 @@
 namespace tidemesh {
 namespace {
 
-constexpr std::string_view kPrefix = "tidemesh1_";
 constexpr int kAlphabet = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 constexpr size_t kChecksumBytes = 4;
 constexpr size_t kMarkBytes = 8;

@@ -29,6 +29,8 @@ Seed marked_as_proving(Seed secret);
 
 // All that a newcomer needs: the meeting's secret and settings, and some members to knock at.
 struct Invitation {
+  static constexpr std::string_view kPrefix = "tidemesh1_";
+
   Seed secret{};
   Duration deadline = 150ms;
   std::vector<Address> doors;  // none for the founder
@@ -39,6 +41,7 @@ struct Invitation {
   bool proves_deadline = false;  // frames are played only if causality alone shows them to be in time
 
   std::string to_string() const;  // one shell-safe word, with a checksum
+  // Only that word. find_invitation() reads what people give.
   static Result<Invitation> parse(std::string_view text);
 };
 

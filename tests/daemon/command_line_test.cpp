@@ -133,6 +133,19 @@ TEST(CommandLine, AnInvitationMayComeByFileStandardInputOrEnvironment) {
   EXPECT_TRUE(host.comes_to_know(4));
 }
 
+TEST(CommandLine, AnInvitationMayBeWrappedOrInUtf16AndItsInputMayStayOpen) {
+  const ScratchFolder folder;
+  const RunningNode host{kHost + kLocal, folder / "host"};
+  const std::string mail = fmt::format("echo 'Dear all,\ntidemesh join {}.' | fold -w 30", host.invitation());
+  const std::string file = folder / "invitation";
+  ASSERT_EQ(run(fmt::format("{} | iconv -t UTF-16 >{}", mail, file)).exit_code, 0);
+  const RunningNode by_file{"tidemesh join --invitation-file " + file + kLocal, folder / "file"};
+  ASSERT_EQ(run(fmt::format("mkfifo {0}.pipe {0}.open", file)).exit_code, 0);
+  const Process writer{fmt::format("cat <({}) - <>{}.pipe >{}.open", mail, file, file)};
+  const RunningNode by_input{fmt::format("tidemesh join - <{}.open {}", file, kLocal), folder / "input"};
+  EXPECT_TRUE(host.comes_to_know(3));
+}
+
 TEST(CommandLine, AGuestsLinkIsAnInvitationToo) {
   const ScratchFolder folder;
   const RunningNode host{kHost + kLocal, folder / "host"};
