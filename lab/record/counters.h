@@ -37,6 +37,7 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"expired_symbols", &Counters::expired_symbols},
     {"repair_requests", &Counters::repair_requests},
     {"route_changes", &Counters::route_changes, true},
+    {"links_opened", &Counters::links_opened},
     {"policed_frames", &Counters::policed_frames},
     {"failovers_granted", &Counters::failovers_granted},
     {"failovers_refused", &Counters::failovers_refused},

@@ -38,6 +38,7 @@ struct Counters {
   uint64_t expired_symbols = 0;  // dropped from the uplink because they could no longer arrive in time
   uint64_t repair_requests = 0;
   uint64_t route_changes = 0;
+  uint64_t links_opened = 0;    // new links to members, whoever dialled
   uint64_t policed_frames = 0;  // refused because the application ignored its target
 
   // What the governor was asked for, by cause: see governor/grant.h.

@@ -49,6 +49,7 @@ inline constexpr CounterField kCounterFields[] = {
     {"expired_symbols", &Counters::expired_symbols, "Symbols dropped because they could not arrive in time."},
     {"repair_requests", &Counters::repair_requests, "Requests for repair."},
     {"route_changes", &Counters::route_changes, "Changes of route."},
+    {"links_opened", &Counters::links_opened, "Links opened to members, whoever dialled."},
     {"policed_frames", &Counters::policed_frames,
      "Frames refused because the application ignored its target."},
     {"failovers_granted", &Counters::failovers_granted,

@@ -124,6 +124,7 @@ void Links::attach(Instant now, Peer peer, const NewSession& fresh) {
   Tie& own = tie(peer);
   if (!own.link) {
     own.link = std::make_unique<Link>(now, peer, fresh.address, fresh.arrived - fresh.timing.sent_at);
+    ++counters_.links_opened;
     alarms_.push_back({now, peer});
     next_wake_ = std::min(next_wake_, now + kWakeSpacing);
   }
