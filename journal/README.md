@@ -128,6 +128,7 @@ All the other entries follow, by subject.
 - [two-viewers](two-viewers.md): a relay for one viewer, which saved nothing.
 - [fuzzing](fuzzing.md): fuzzing a whole call from inside it.
 - [eased-tests](eased-tests.md): what became of each test that was eased, and each promise that was narrowed.
+- [scoreboard](scoreboard.md): a table of figures over several seeds, in place of marks on the wording of reports.
 - [audit](audit.md): the promises, checked by code written from the documents alone.
 - [drawn-meetings](drawn-meetings.md): orders, chat and visits among faults, drawn from a seed.
 - [promises-check](promises-check.md): the last check of every promise with real processes, row by row.

@@ -50,7 +50,7 @@ TEST(Chaos, TheMarginIsThatOfTheMostLopsidedLastMileWhateverTheRealOne) {
 
 class ChaosSeed : public testing::TestWithParam<uint64_t> {};
 
-// These break promise 3 or 4. tests/known/eased.cmake plays them for that.
+// These break promise 3 or 4. ./dev scoreboard plays them for that.
 const std::set<uint64_t> kKnownBugs{2, 25, 60335, 70109};
 
 TEST_P(ChaosSeed, KeepsThePromises) {

@@ -1,8 +1,7 @@
-"""Runs a command that shows a known bug: expect_failure.py always|sometimes SYMPTOM [--least FIGURE=VALUE]... COMMAND...
+"""Runs a command that shows a known bug: expect_failure.py always|sometimes SYMPTOM COMMAND...
 
 The bug is there if the command exits 1 and prints something that matches SYMPTOM. That is reported as skipped, and
 ./dev lists it as a known bug. Any other failure fails the test. So does a pass, unless the bug shows only sometimes.
-And so does a figure that the command prints under its least: the bug has grown worse than what is owned up to.
 """
 
 import re
@@ -12,25 +11,11 @@ import sys
 SKIPPED = 77
 
 
-def shortfall(output, floor):
-    figure, least = floor.split("=")
-    printed = re.search(rf"\b{figure} +([0-9.]+)", output)
-    if not printed:
-        return f"It did not print {figure}."
-    return float(printed[1]) < float(least) and f"It is much worse than is known: {figure} is {printed[1]}, under {least}."
-
-
 def main(how_often, symptom, *command):
     if how_often not in ("always", "sometimes"):
         sys.exit(__doc__)
-    floors = []
-    while command[0] == "--least":
-        floors, command = [*floors, command[1]], command[2:]
     done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace")
     print(done.stdout, end="")
-    if shortfalls := list(filter(None, (shortfall(done.stdout, floor) for floor in floors))):
-        print("\n".join(shortfalls))
-        return 1
     if done.returncode == 1 and re.search(symptom, done.stdout):
         print("KNOWN BUG: it is still there.")
         return SKIPPED
@@ -43,7 +28,7 @@ def main(how_often, symptom, *command):
     if how_often == "sometimes":
         print("KNOWN BUG: it did not show this time.")
         return SKIPPED
-    print("It passes now. Make it an ordinary test, and take it out of tests/known and the README's known issues.")
+    print("It passes now. Make it an ordinary test, and take it out of tests/known and docs/known-issues.md.")
     return 1
 
 

@@ -8,9 +8,9 @@ from pathlib import Path
 from expect_failure import SKIPPED
 
 
-def outcome(how_often, script, *flags):
+def outcome(how_often, script):
     command = [sys.executable, "-B", Path(__file__).with_name("expect_failure.py"), how_often, "was lost"]
-    return subprocess.run([*command, *flags, "sh", "-c", script], capture_output=True).returncode
+    return subprocess.run([*command, "sh", "-c", script], capture_output=True).returncode
 
 
 class ExpectFailure(unittest.TestCase):
@@ -22,16 +22,6 @@ class ExpectFailure(unittest.TestCase):
         for how_often in ("always", "sometimes"):
             for script in ("echo it was late; exit 1", "echo it was lost; exit 2", "echo it was lost; kill -ABRT $$"):
                 self.assertEqual(outcome(how_often, script), 1, script)
-
-    def test_the_known_failure_grown_much_worse_is_red(self):
-        floors = "--least", "on_time=0.8", "--least", "worst_pair=0.5"
-        for figures, due in (
-            ("on_time 0.9 worst_pair 0.5", SKIPPED),
-            ("speech_on_time 0.9 on_time 0.1 worst_pair 0.5", 1),
-            ("on_time 0.9 worst_pair 0.0", 1),
-            ("on_time - worst_pair -", 1),
-        ):
-            self.assertEqual(outcome("sometimes", f"echo {figures} it was lost; exit 1", *floors), due, figures)
 
     def test_a_pass_is_noticed(self):
         self.assertEqual(outcome("always", "true"), 1)

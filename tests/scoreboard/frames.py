@@ -1,0 +1,27 @@
+"""frames.py LAB NAME: the part of a scoreboard scenario that ./dev test holds it to, on its own seed.
+
+No frame may be wrong, late, misordered or missed without a report, and no node may crash. A call that played
+nothing would keep all that, so it must also play nearly as much as the table's worst seed.
+"""
+
+import sys
+from pathlib import Path
+
+from runs import HERE, listed_scenarios, play
+from table import read_table
+
+# Far more than any harmless change of timing moves it: see journal/scoreboard.md.
+ON_TIME_ALLOWANCE = 0.1
+
+
+def main(lab: str, name: str) -> int:
+    run = play(Path(lab), next(each for each in listed_scenarios() if each.name == name))
+    rows = [row for key, row in read_table(HERE / "table.csv").items() if key[0] == name]
+    floor = min(row.figures["on_time"] or 0 for row in rows) - ON_TIME_ALLOWANCE
+    on_time = run.figures.get("on_time") or 0
+    print(*run.faults, f"on_time is {on_time:.4f}, and must be at least {floor:.4f}.", sep="\n")
+    return 1 if run.faults or on_time < floor else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
