@@ -17,6 +17,10 @@ struct RunFlags {
   std::optional<std::filesystem::path> logs;
   std::vector<std::string> hosts;
   HostIndex host_index = kFirstHost;
+  // Larger packets between hosts carry several datagrams each. Not the route's own by default, since a
+  // narrower hop further on would lose them. Raise it on one network with jumbo frames. See
+  // journal/shared-hosts.md.
+  size_t mtu = kUsualMtu;
 };
 
 // One line that is rewritten on a terminal, and one for each 10 s elsewhere.
@@ -46,7 +50,7 @@ Result<int> run_for_real(const RunFlags& flags) {
                      .logs = flags.logs,
                      .on_second = std::bind_front(show_progress, std::cref(*record))};
   if (!flags.hosts.empty()) {
-    const Result<HostList> hosts = resolve_hosts(flags.hosts, flags.host_index);
+    const Result<HostList> hosts = resolve_hosts(flags.hosts, flags.host_index, flags.mtu);
     if (!hosts) return tl::unexpected{hosts.error()};
     options.hosts = *hosts;
   }
@@ -77,6 +81,10 @@ Command add_run_command(CLI::App& app) {
           ->allow_extra_args(false);
   auto* index = parser->add_option("--host-index", flags->host_index,
                                    "Which of them this is, from 0; the first reports");
+  parser->add_option("--mtu", flags->mtu, "The largest IP packet to send to the other hosts")
+      ->check(CLI::Range(kUsualMtu, kLargestMtu))
+      ->capture_default_str()
+      ->needs(hosts);
   hosts->needs(index);
   index->needs(hosts);
   return {parser, [flags] { return run_for_real(*flags); }};

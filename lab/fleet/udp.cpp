@@ -78,6 +78,18 @@ Result<Fd> open_udp(uint16_t port, bool shared) {
   return fd;
 }
 
+Result<size_t> route_mtu(const Address& to) {
+  const Fd fd{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  const sockaddr_in address = to_sockaddr(to);
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      getsockopt(fd.get(), IPPROTO_IP, IP_MTU, &mtu, &size) != 0) {
+    return fail("{}", errno_text());
+  }
+  return static_cast<size_t>(mtu);
+}
+
 uint64_t overflow_count(const Fd& socket) {
   uint32_t counts[SK_MEMINFO_VARS] = {};
   socklen_t size = sizeof counts;
@@ -88,7 +100,7 @@ uint64_t overflow_count(const Fd& socket) {
 std::span<const Received> UdpReader::read(const Fd& socket) {
   for (size_t i = 0; i < kBatchSize; ++i) {
     Slot& slot = slots_[i];
-    slot.part = {slot.bytes, sizeof slot.bytes};
+    slot.part = {&bytes_[i * longest_], longest_};
     messages_[i].msg_hdr = {&slot.from, sizeof slot.from, &slot.part, 1, slot.control, sizeof slot.control};
   }
   const int count = recvmmsg(socket.get(), messages_.data(), kBatchSize, MSG_DONTWAIT, nullptr);
@@ -99,7 +111,7 @@ std::span<const Received> UdpReader::read(const Fd& socket) {
   for (int i = 0; i < count; ++i) {
     msghdr& message = messages_[i].msg_hdr;
     Received& received = received_[i];
-    received = {to_address(slots_[i].from), 0, now, {slots_[i].bytes, messages_[i].msg_len}};
+    received = {to_address(slots_[i].from), 0, now, {&bytes_[i * longest_], messages_[i].msg_len}};
     for (cmsghdr* control = CMSG_FIRSTHDR(&message); control; control = CMSG_NXTHDR(&message, control)) {
       if (control->cmsg_level == IPPROTO_IP) {
         received.to_ip = ntohl(content_of<in_pktinfo>(control).ipi_addr.s_addr);

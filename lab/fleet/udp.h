@@ -22,6 +22,8 @@ Address to_address(const sockaddr_in& address);
 
 // Bound to `port` on all addresses. Sockets that are `shared` take one port together, in the order opened.
 Result<Fd> open_udp(uint16_t port, bool shared);
+// The largest IP packet that this machine's route to `to` takes. It sends nothing.
+Result<size_t> route_mtu(const Address& to);
 // How many datagrams the kernel has dropped because nobody read them in time.
 uint64_t overflow_count(const Fd& socket);
 
@@ -34,6 +36,9 @@ struct Received {
 
 class UdpReader {
  public:
+  // A longer datagram is cut short.
+  explicit UdpReader(size_t longest = 2048) : longest_(longest), bytes_(kBatchSize * longest) {}
+
   // Never blocks. What it gives is good until the next call.
   std::span<const Received> read(const Fd& socket);
 
@@ -42,9 +47,10 @@ class UdpReader {
     sockaddr_in from;
     iovec part;
     alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in_pktinfo))];
-    uint8_t bytes[2048];
   };
 
+  size_t longest_;
+  Bytes bytes_;  // of all slots
   std::array<Slot, kBatchSize> slots_;
   std::array<mmsghdr, kBatchSize> messages_;
   std::array<Received, kBatchSize> received_;

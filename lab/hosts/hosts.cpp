@@ -127,8 +127,8 @@ size_t Hosts::count_in_touch() {
   return count;
 }
 
-void Hosts::report(Duration now, const HostUsage& usage) {
-  give_account({.complete_until = now, .usage = usage});
+void Hosts::report(Duration now, const HostUsage& usage, const std::vector<HostSecond>& seconds) {
+  give_account({.complete_until = now, .usage = usage, .seconds = seconds});
 }
 
 void Hosts::give_account(HostAccount account) {
@@ -149,9 +149,10 @@ bool Hosts::is_gone(HostIndex host) {
   return streams_.has_hung_up(host) || trunk_.quiet_for(host) > kGoneAfter;
 }
 
-Result<> Hosts::part(const HostUsage& usage, const Check& check) {
+Result<> Hosts::part(const HostUsage& usage, const std::vector<HostSecond>& seconds, const Check& check) {
   if (const Result<> waited = wait_until([] { return false; }, kLastParcels, check); !waited) return waited;
-  give_account({.complete_until = record_.scenario.duration, .final = true, .usage = usage});
+  give_account(
+      {.complete_until = record_.scenario.duration, .final = true, .usage = usage, .seconds = seconds});
 
   if (list_.own != kFirstHost) {
     const Result<> waited =

@@ -30,9 +30,9 @@ class Hosts {
   size_t count_in_touch();
 
   // Passes on what the record has gained. It must be complete up to `now`.
-  void report(Duration now, const HostUsage& usage);
+  void report(Duration now, const HostUsage& usage, const std::vector<HostSecond>& seconds);
   // After the end. The first host waits for the others' last instalments and merges them into the record.
-  Result<> part(const HostUsage& usage, const Check& check);
+  Result<> part(const HostUsage& usage, const std::vector<HostSecond>& seconds, const Check& check);
 
  private:
   Hosts(const HostList& list, Record& record, TrueClock& clock, Streams streams, Fd socket);

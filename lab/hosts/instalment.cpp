@@ -14,7 +14,7 @@ static auto fields(TrunkTally& t) {
   return std::tie(t.sent, t.received, t.late, t.silences, t.clock_uncertainty, t.delay);
 }
 static auto fields(HostAccount& a) {
-  return std::tie(a.complete_until, a.final, a.usage, a.trunk, a.lag.bins, a.faults, a.deaths);
+  return std::tie(a.complete_until, a.final, a.usage, a.seconds, a.trunk, a.lag.bins, a.faults, a.deaths);
 }
 
 namespace {

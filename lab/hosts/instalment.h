@@ -14,6 +14,7 @@ struct HostAccount {
   Duration complete_until{};
   bool final = false;
   HostUsage usage;
+  std::vector<HostSecond> seconds;
   TrunkTally trunk;
   LagHistogram lag;
   std::vector<Fault> faults;

@@ -29,13 +29,15 @@ Result<Address> resolve(const std::string& name) {
 
 }  // namespace
 
-Result<HostList> resolve_hosts(const std::vector<std::string>& names, HostIndex own) {
+Result<HostList> resolve_hosts(const std::vector<std::string>& names, HostIndex own, size_t mtu) {
   if (names.size() < 2 || names.size() > kMaxHosts) return fail("--hosts must name 2 to {} hosts", kMaxHosts);
   if (own >= names.size()) return fail("--host-index counts from 0, so it must be below {}", names.size());
-  HostList list{.own = own};
+  HostList list{.own = own, .mtu = mtu};
   for (const std::string& name : names) {
     const Result<Address> address = resolve(name);
     if (!address) return tl::unexpected{address.error()};
+    if (const Result<size_t> most = route_mtu(*address); mtu > kUsualMtu && most && mtu > *most)
+      return fail("--mtu: the route to {} takes packets of {} bytes at most", name, *most);
     list.all.push_back({name, *address});
   }
   return list;
@@ -44,6 +46,12 @@ Result<HostList> resolve_hosts(const std::vector<std::string>& names, HostIndex 
 std::vector<HostIndex> lay_out(const Cast& cast, size_t hosts) {
   std::map<RegionIndex, size_t> sizes;
   for (const PeerSpec& peer : cast.peers) ++sizes[peer.region];
+  if (hosts - 1 > sizes.size()) {
+    std::vector<HostIndex> layout = spread_over_hosts(cast, hosts - 1);
+    for (HostIndex& host : layout) ++host;
+    return layout;
+  }
+
   std::vector<std::pair<RegionIndex, size_t>> largest_first{sizes.begin(), sizes.end()};
   std::ranges::stable_sort(largest_first, std::greater{}, [](const auto& region) { return region.second; });
 

@@ -11,6 +11,8 @@ namespace tidemesh::lab {
 // It keeps true time, gathers the record and judges it.
 inline constexpr HostIndex kFirstHost = 0;
 inline constexpr uint16_t kUsualHostPort = 7390;
+inline constexpr size_t kUsualMtu = 1500;
+inline constexpr size_t kLargestMtu = UINT16_MAX;
 
 struct HostList {
   struct Host {
@@ -19,13 +21,15 @@ struct HostList {
   };
   std::vector<Host> all;
   HostIndex own = 0;
+  size_t mtu = kUsualMtu;  // of the packets that this host sends to the others
 };
 
-// Each name is NAME or NAME:PORT, and must have an IPv4 address.
-Result<HostList> resolve_hosts(const std::vector<std::string>& names, HostIndex own);
+// Each name is NAME or NAME:PORT, and must have an IPv4 address. An `mtu` above the usual must fit the route
+// to it.
+Result<HostList> resolve_hosts(const std::vector<std::string>& names, HostIndex own, size_t mtu);
 
-// The host of each peer: whole regions, as evenly as they go. The first host has other work, so it is served
-// last, and gets no peers if there are more hosts than regions.
+// The host of each peer. The first host has other work, so it is served last, and gets no peers if there are
+// more hosts than regions. Regions stay whole unless that would leave another host idle.
 std::vector<HostIndex> lay_out(const Cast& cast, size_t hosts);
 std::vector<PeerIndex> peers_on(HostIndex host, const std::vector<HostIndex>& layout);
 

@@ -139,7 +139,7 @@ void merge_accounts(const HostList& hosts, const std::vector<HostIndex>& layout,
   Duration first_loss = kOpenEnded;
   for (HostIndex host = 0; host < accounts.size(); ++host) {
     const HostAccount& account = accounts[host];
-    record.hosts.push_back({hosts.all[host].name, account.usage, links_of(host, accounts)});
+    record.hosts.push_back({hosts.all[host].name, account.usage, links_of(host, accounts), account.seconds});
     record.lag.merge(account.lag);
     record.deaths.insert(record.deaths.end(), account.deaths.begin(), account.deaths.end());
     if (account.final) continue;

@@ -14,8 +14,6 @@ constexpr size_t kMaxSilences = 1000;
 constexpr size_t kSamplesToTrust = 20;
 // 500 ppm, which outruns any real drift and never shows as a step.
 constexpr Duration kMostNudge = 10us;
-// What a 1,500-byte MTU leaves for UDP.
-constexpr size_t kMaxPacketBytes = 1472;
 
 // A packet is its kind, the index of the host that sends it, and then a beat or a batch.
 enum Kind : uint8_t { kBeat, kParcels };
@@ -41,7 +39,7 @@ void Trunk::send(ByteView batch) {
     if (host == hosts_.own) return;
     auto packet = std::ranges::find_if(packets, [&](const auto& open) {
       return open.first == host &&
-             open.second.size() + sizeof(ParcelHeader) + datagram.size() <= kMaxPacketBytes;
+             open.second.size() + sizeof(ParcelHeader) + datagram.size() <= hosts_.mtu - kPacketHeaderBytes;
     });
     if (packet == packets.end())
       packet = packets.insert(packet, {host, {kParcels, static_cast<uint8_t>(hosts_.own)}});

@@ -75,7 +75,7 @@ class Trunk {
   Fd socket_;
   TrueClock& clock_;
   Accept accept_;
-  UdpReader reader_;
+  UdpReader reader_{kLargestMtu};
   std::vector<Far> far_;
   std::vector<Silence> silences_;
   uint64_t late_ = 0;

@@ -37,6 +37,9 @@ struct HostSecond {
   uint64_t late = 0;       // of those
   uint64_t dropped = 0;
   double busy_cores = 0;
+  Duration core_wait{};  // about the longest that a node waited for a core
+
+  bool is_late() const { return late * 100 > datagrams; }
 };
 
 struct HostLog {

@@ -109,7 +109,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OfferedBytes, slots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostUsage, peers, cores, busy_cores, lab_cores, memory_bytes, delivered,
                                    dropped, lag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLinks, clock_uncertainty, delay, received, late, lost)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSecond, datagrams, late, dropped, busy_cores)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSecond, datagrams, late, dropped, busy_cores, core_wait)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostLog, name, usage, links, seconds)
 // Played frames are too many for JSON, and have a file of their own.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerLog, runs, cameras, watches, links, targets, sent, missed, offered,

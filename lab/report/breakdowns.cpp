@@ -277,6 +277,7 @@ std::vector<Table> make_breakdowns(const Record& record, const Detail& detail) {
   const Sorting regions = by_region(record);
   std::vector<Table> tables{seconds(detail),
                             load_by_second(detail),
+                            remedies_by_second(detail),
                             slices(record, "receiver", detail.by_receiver, groups),
                             slices(record, "source", detail.by_source, groups),
                             slices(record, "receiver", detail.by_receiver, regions),

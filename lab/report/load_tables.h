@@ -8,6 +8,7 @@
 namespace tidemesh::lab {
 
 Table load_by_second(const Detail& detail);
+Table remedies_by_second(const Detail& detail);
 Table download_by_group(const Record& record, const Detail& detail);
 
 }  // namespace tidemesh::lab

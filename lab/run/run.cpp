@@ -8,6 +8,7 @@
 #include "run/busiest.h"
 #include "run/crew.h"
 #include "run/interrupts.h"
+#include "run/second_meter.h"
 #include "run/usage_meter.h"
 
 namespace tidemesh::lab {
@@ -34,6 +35,7 @@ class Production {
 
   Result<> run() {
     Result<> going = set_up().and_then([&] { return await_zero(); });
+    by_second_ = {};  // leaves out the wait for the other hosts
     while (going && clock_.now() < record_.scenario.duration) going = turn();
     return going.and_then([&] { return wind_up(); });
   }
@@ -111,14 +113,15 @@ class Production {
     for (const std::string& death : fleet_->poll_deaths()) {
       record_.deaths.push_back(fmt::format("at {:.1f} s {}", to_seconds(now), death));
     }
-    take_stock();
+    take_stock(now);
     if (before < record_.scenario.warmup && now >= record_.scenario.warmup) meter_.restart();
     if (before / 1s != now / 1s) options_.on_second(now, usage_);
-    if (hosts_) hosts_->report(now, usage_);
+    if (hosts_) hosts_->report(now, usage_, by_second_.seconds());
   }
 
-  void take_stock() {
+  void take_stock(Duration now) {
     SwitchTally tally = network_->tally();
+    by_second_.update(now, tally, crew_->nodes_lag());
     tally.lag.merge(crew_->users_lag());
     tally.lag.merge(crew_->nodes_lag());
     tally.lag.add(Duration::max(), tally.dropped);  // never moved at all
@@ -137,8 +140,8 @@ class Production {
     // The run is worth more than its logs, so it is reported all the same.
     if (const Result<> kept = options_.logs ? crew_->keep_logs(*options_.logs) : Result<>{}; !kept)
       record_.remarks.push_back(kept.error().message);
-    if (hosts_) return hosts_->part(usage_, Interrupts::check);
-    record_.hosts = {{"this machine", usage_}};
+    if (hosts_) return hosts_->part(usage_, by_second_.seconds(), Interrupts::check);
+    record_.hosts = {{.name = "this machine", .usage = usage_, .seconds = by_second_.seconds()}};
     return {};
   }
 
@@ -148,6 +151,7 @@ class Production {
   Director director_;
   Busiest busiest_;
   UsageMeter meter_;
+  SecondMeter by_second_;
   HostUsage usage_;
   Duration collected_at_{};
 

@@ -23,8 +23,11 @@ void SharedHost::set_speed(PeerIndex peer, double speed) {
 }
 
 Duration SharedHost::compute(Duration now, Duration work) {
-  second_at(now).busy_cores += to_seconds(work);
-  return spec_.cores ? serve(cores_busy_until_, now, work / *spec_.cores) : now;
+  const Duration done = spec_.cores ? serve(cores_busy_until_, now, work / *spec_.cores) : now;
+  HostSecond& second = second_at(now);
+  second.busy_cores += to_seconds(work);
+  second.core_wait = std::max(second.core_wait, done - now);
+  return done;
 }
 
 std::optional<Duration> SharedHost::forward(Duration now) {

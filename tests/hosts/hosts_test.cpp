@@ -27,6 +27,10 @@ TEST(Layout, RegionsStayWholeAndTheFirstHostIsSpared) {
   EXPECT_THAT(lay_out(cast, 4), ElementsAre(3, 2, 1, 3, 2, 1));
 }
 
+TEST(Layout, RegionsAreSplitRatherThanLeaveAHostIdle) {
+  EXPECT_THAT(lay_out(empty_record().cast, 7), ElementsAre(1, 3, 5, 2, 4, 6));
+}
+
 TEST(OffsetGauge, ExchangesThatQueuedDoNotMoveTheEstimate) {
   OffsetGauge gauge;
   const auto exchange = [&](Instant asked, Duration out, Duration back) {

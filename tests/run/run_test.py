@@ -31,8 +31,8 @@ class Story(unittest.TestCase):
         self.scratch = self.folder / "tmp"
         self.scratch.mkdir()
 
-    def start(self, scenario, *flags, wrapper=(), **options):
-        command = [*wrapper, LAB, "run", scenario, "--json", self.folder / "report.json", *flags]
+    def start(self, scenario, *flags, wrapper=(), program=LAB, **options):
+        command = [*wrapper, program, "run", scenario, "--json", self.folder / "report.json", *flags]
         lab = self.enterContext(subprocess.Popen(command, env={**os.environ, "TMPDIR": str(self.scratch)}, **options))
         self.addCleanup(lab.kill)
         return lab
@@ -159,31 +159,31 @@ class BadInput(Story):
 
 
 class SeveralHosts(Story):
-    """Each host is a network namespace, joined to the others by a bridge with a 1,500-byte MTU."""
-
-    HOSTS = [f"192.0.2.{number}" for number in (1, 2, 3)]
+    """Each host is a network namespace, joined to the others by a bridge."""
 
     def ip(self, words):
         subprocess.run(["ip", *words.split()], check=True)
 
-    def start_hosts(self, scenario):
+    def start_hosts(self, scenario, *flags, count=3, mtu=1500, program=LAB):
         self.ip("link add name bridge0 up type bridge")
         self.addCleanup(self.ip, "link delete bridge0")
-        return [self.start_host(scenario, index) for index in range(len(self.HOSTS))]
+        hosts = [f"192.0.2.{index + 1}" for index in range(count)]
+        return [self.start_host(scenario, flags, hosts, index, mtu, program) for index in range(count)]
 
-    def start_host(self, scenario, index):
+    def start_host(self, scenario, flags, hosts, index, mtu, program):
         script = (
             "echo; read plugged_in; ip link set lo up; ip link set eth0 up; "
-            f'ip address add {self.HOSTS[index]}/24 dev eth0; exec "$@"'
+            f'ip address add {hosts[index]}/24 dev eth0; exec "$@"'
         )
         lab = self.start(
             scenario,
-            *("--hosts", ",".join(self.HOSTS), "--host-index", str(index)),
+            *("--hosts", ",".join(hosts), "--host-index", str(index), *flags),
+            program=program,
             wrapper=("unshare", "--net", "sh", "-ec", script, "sh"),
             **dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True),
         )
         lab.stdout.readline()
-        self.ip(f"link add name cable{lab.pid} up master bridge0 type veth peer name eth0 netns {lab.pid}")
+        self.ip(f"link add name cable{lab.pid} up mtu {mtu} master bridge0 type veth peer name eth0 mtu {mtu} netns {lab.pid}")
         print(file=lab.stdin, flush=True)
         return lab
 
@@ -197,6 +197,26 @@ class SeveralHosts(Story):
         self.assertTrue(all(host["from_hosts"] > 0 and host["lost"] == 0 for host in hosts), hosts)
         if report["valid"]:
             self.assertEqual(report["remarks"], [])
+
+    def test_a_bundle_spreads_one_region_and_its_sites_over_hosts_with_large_packets(self):
+        bundle = self.folder / "a bundle"
+        subprocess.run([HERE.parents[1] / "lab/bundle", LAB.parent, bundle], check=True)
+        labs = self.start_hosts(HERE / "one-town.toml", "--mtu", "9000", count=4, mtu=9000, program=bundle / LAB.name)
+        print(*labs[0].communicate(timeout=300))
+        report = self.report_of(labs[0])
+        self.assertEqual([lab.wait(timeout=60) for lab in labs[1:]], [0, 0, 0])
+        first, *others = report["detail"]["hosts"]
+        self.assertEqual(first["peers"], 0)
+        self.assertTrue(all(3 <= host["peers"] <= 5 and host["lost"] == 0 for host in others), others)
+        seconds = report["detail"]["hosts_by_second"]
+        self.assertEqual(len(seconds), 14)
+        self.assertAlmostEqual(3 * sum(s["datagrams"] for s in seconds), sum(host["datagrams"] for host in others))
+        self.expect_all_held(report)
+
+    def test_packets_that_the_route_cannot_take_are_refused(self):
+        for lab in self.start_hosts(THREE_TOWNS, "--mtu", "9000"):
+            self.assertIn("1500 bytes at most", lab.communicate(timeout=60)[1])
+            self.assertEqual(lab.returncode, 2)
 
     def test_one_host_is_cut_off_and_another_is_killed(self):
         labs = self.start_hosts(THREE_TOWNS)
