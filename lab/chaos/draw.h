@@ -28,4 +28,10 @@ std::string draw_late_queue_scenario(uint64_t seed);
 enum class WallClocks : uint8_t { right, wrong };
 std::string make_lopsided(std::string_view scenario, uint64_t seed, WallClocks walls);
 
+// The same meeting, in which most groups are handed their datagrams in clumps.
+std::string add_clumps(std::string_view scenario, uint64_t seed);
+// The same meeting on hosts that its healthy load fills to between 50 and 90%, half of the time with a shock.
+// It simulates the meeting to learn that load, so a seed's limits follow the protocol.
+std::string put_on_shared_hosts(std::string_view scenario, uint64_t seed);
+
 }  // namespace tidemesh::lab

@@ -79,6 +79,7 @@ Figures make_figures(const Evidence& evidence, Span window, const WindowScore& s
       {"download_kbps", download.mean_kbps},
       {"worst_download_kbps", download.worst_kbps},
       {"downlink_load", worst_downlink_load(record, window)},
+      {"unexcused_freeze_ms", in_units(score.unexcused_freeze, to_ms)},
   }};
 }
 

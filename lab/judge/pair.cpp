@@ -120,8 +120,14 @@ uint64_t Pair::played_bytes(Span window) const {
   return bytes;
 }
 
-std::optional<Duration> Pair::longest_freeze(Span window) const {
-  std::optional<Duration> longest;
+void Pair::add_freezes(WindowScore& score, Span window) const {
+  const auto add = [&](Span freeze) {
+    keep_highest(score.freeze, {freeze.to - freeze.from});
+    if (score.unexcused_freeze >= freeze.to - freeze.from) return;
+    Duration unexcused{};
+    for (const Span& part : without({freeze}, evidence_.timeline.grace)) unexcused += part.to - part.from;
+    keep_highest(score.unexcused_freeze, {unexcused});
+  };
   for (const Span& stretch : intersection(eligible_, {window})) {
     Duration since = stretch.from;
     const Span captured{stretch.from - evidence_.record.scenario.deadline, stretch.to};
@@ -133,10 +139,9 @@ std::optional<Duration> Pair::longest_freeze(Span window) const {
       }
     }
     std::ranges::sort(times);
-    for (const Duration played : times) keep_highest(longest, {played - std::exchange(since, played)});
-    keep_highest(longest, {stretch.to - since});
+    for (const Duration played : times) add({std::exchange(since, played), played});
+    add({since, stretch.to});
   }
-  return longest;
 }
 
 void Pair::add_to(WindowScore& score, Span window) const {
@@ -160,7 +165,7 @@ void Pair::add_to(WindowScore& score, Span window) const {
   if (const Tally tally = promised(window); tally.all >= rules::kLeastFrames) {
     keep_lowest(score.worst_pair, tally.share());
   }
-  keep_highest(score.freeze, longest_freeze(window));
+  add_freezes(score, window);
   score.played_bytes += played_bytes(window);
   if (source().thumbnail) add_switches(score, window);
 }

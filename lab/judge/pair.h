@@ -37,7 +37,7 @@ class Pair {
   void add_frames(uint32_t index, const Spans& scored);
   uint64_t played_bytes(Span window) const;
   void add_switches(WindowScore& score, Span window) const;
-  std::optional<Duration> longest_freeze(Span window) const;
+  void add_freezes(WindowScore& score, Span window) const;
 
   const Evidence& evidence_;
   std::vector<uint32_t> feeds_;  // a thumbnail comes second

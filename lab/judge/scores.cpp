@@ -22,6 +22,7 @@ WindowScore& WindowScore::operator+=(const WindowScore& other) {
   keep_lowest(worst_pair, other.worst_pair);
   keep_highest(worst_receiver_p99_ms, other.worst_receiver_p99_ms);
   keep_highest(freeze, other.freeze);
+  keep_highest(unexcused_freeze, other.unexcused_freeze);
   switches.insert(switches.end(), other.switches.begin(), other.switches.end());
   joins.insert(joins.end(), other.joins.begin(), other.joins.end());
   return *this;

@@ -21,6 +21,7 @@ struct WindowScore {
   std::optional<double> worst_pair;
   std::optional<double> worst_receiver_p99_ms;
   std::optional<Duration> freeze;
+  std::optional<Duration> unexcused_freeze;  // with its time in grace left out
   std::vector<Duration> joins;
   std::vector<Duration> switches;  // from each change to a large tile until a key frame of it is played
 

@@ -5,6 +5,7 @@
 
 #include "chaos/draw.h"
 #include "chaos/trial.h"
+#include "sim/simulation.h"
 
 namespace tidemesh::lab {
 namespace {
@@ -27,6 +28,39 @@ TEST(Chaos, SeedsDrawValidScenariosOfEverySizeWithEveryFault) {
   EXPECT_TRUE(faults.insert(Action{Slow{}}.index()).second);
   EXPECT_TRUE(faults.insert(Action{TurnCheat{}}.index()).second);
   EXPECT_EQ(faults.size(), std::variant_size_v<Action>);
+}
+
+TEST(Chaos, ClumpsLeaveTheMeetingAsItWas) {
+  size_t clumped = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const Cast plain = parse_scenario(draw_scenario(seed)).and_then(draw_cast).value();
+    const Cast cast = parse_scenario(add_clumps(draw_scenario(seed), seed)).and_then(draw_cast).value();
+    EXPECT_TRUE(std::ranges::equal(plain.peers, cast.peers, {}, &PeerSpec::start, &PeerSpec::start));
+    EXPECT_TRUE(std::ranges::equal(plain.cameras, cast.cameras, {}, &Camera::peer, &Camera::peer));
+    clumped += std::ranges::any_of(cast.peers, [](const PeerSpec& peer) { return peer.clump > 0s; });
+  }
+  EXPECT_GE(clumped, 10);
+}
+
+TEST(Chaos, SharedHostsAreSizedToTheMeetingsHealthyLoad) {
+  constexpr std::string_view kMeeting = R"(
+duration_s = 16
+warmup_s = 10
+group = [{ name = "all", count = 6, up_kbps = 50000, down_kbps = 100000, access_ms = 2 }]
+camera = [{ max_kbps = 1500 }]
+network = { regions = ["a"], rtt_ms = [[4]] }
+)";
+  Scenario scenario = parse_scenario(put_on_shared_hosts(kMeeting, 2)).value();
+  const HostsSpec limits = scenario.hosts.value();
+  scenario.hosts = {.count = limits.count};
+  scenario.events.clear();
+  Record record{scenario, draw_cast(scenario).value()};
+  simulate(record, {});
+  const HostSecond second = record.hosts.front().seconds[12];
+  const double share = limits.pps ? static_cast<double>(second.datagrams) / *limits.pps
+                                  : second.busy_cores / limits.cores.value();
+  EXPECT_GT(share, 0.45);
+  EXPECT_LT(share, 0.8);
 }
 
 Duration margin_with(std::string_view asymmetry_ms) {

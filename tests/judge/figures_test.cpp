@@ -51,6 +51,16 @@ TEST(Figures, ADownlinksLoadIsThatOfItsBusiestSecond) {
   EXPECT_THAT(verdict.detail.seconds[3].downlink_load, about(9));
 }
 
+TEST(Figures, GraceExcusesOnlyItsOwnPartOfAFreeze) {
+  FlawlessCall call;
+  call.miss(5, 1, {20s, 25s});
+  EXPECT_EQ(judge(call.record, 2).figures["unexcused_freeze_ms"], 5040);
+  call.record.faults.push_back({FaultKind::move, {21s}, {7}});
+  const Figures figures = judge(call.record, 2).figures;
+  EXPECT_EQ(figures["freeze_ms"], 5040);
+  EXPECT_EQ(figures["unexcused_freeze_ms"], 3040);
+}
+
 TEST(Figures, AMissCountsAsASecondOfDelay) {
   FlawlessCall call;
   call.miss_all(5, {20s, 20500ms});
