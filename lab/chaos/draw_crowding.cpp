@@ -41,9 +41,10 @@ Load healthy_load(Scenario scenario, uint32_t hosts) {
   Load most;
   for (HostLog& host : record.hosts) {
     const auto seconds = std::span{host.seconds}.subspan(scenario.warmup / 1s);
+    const size_t rank = seconds.size() * 3 / 4;
     const auto upper_quartile = [&](auto member) {
       std::ranges::sort(seconds, {}, member);
-      return static_cast<double>(seconds[seconds.size() * 3 / 4].*member);
+      return static_cast<double>(seconds[rank].*member);
     };
     most = {std::max(most.pps, upper_quartile(&HostSecond::datagrams)),
             std::max(most.cores, upper_quartile(&HostSecond::busy_cores))};
