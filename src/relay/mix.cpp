@@ -18,6 +18,10 @@ MutableBytes add_labels(Bytes& sum, const FrameHeader& header, ByteView weights,
   return MutableBytes{sum}.subspan(kLabelBytes, symbol_bytes);
 }
 
+uint16_t hash_with(uint16_t hash, StreamId stream) {
+  return static_cast<uint16_t>(scramble(static_cast<uint64_t>(stream) << 16 ^ hash));
+}
+
 }  // namespace
 
 Label label_of(const FrameHeader& header) {
@@ -56,9 +60,19 @@ void add_to_mix(Bytes& sum, const FrameHeader& header, const Generation& frame, 
     field::add_multiple(payloads, weights[at], frame.data().subspan(at * bytes, bytes));
 }
 
+bool has_same_streams(const Mix& mix, std::span<const StreamId> seats) {
+  uint16_t hash = mix.seed;
+  for (const Mix::Part& part : mix.parts) {
+    if (part.seat >= seats.size()) return false;
+    hash = hash_with(hash, seats[part.seat]);
+  }
+  return hash == mix.streams_hash;
+}
+
 void add_part(Mix& mix, Bytes& sum, uint8_t seat, const Assembly& frame) {
   const size_t symbols = frame.layout().symbols;
   add_to_mix(sum, frame.header(), frame.generation(0), weights_in_mix(mix.seed, mix.parts.size(), symbols));
+  mix.streams_hash = hash_with(mix.parts.empty() ? mix.seed : mix.streams_hash, frame.header().stream);
   mix.parts.push_back({seat, static_cast<uint8_t>(symbols), static_cast<uint8_t>(frame.header().number)});
 }
 

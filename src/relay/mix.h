@@ -23,6 +23,10 @@ void add_to_mix(Bytes& sum, const FrameHeader& header, ByteView weights, ByteVie
 // The same, for a complete frame. In this field, adding twice takes it out again.
 void add_to_mix(Bytes& sum, const FrameHeader& header, const Generation& frame, const Coefficients& weights);
 
+// Whether `seats` give each part the stream that its sender meant. A seat can change hands while a mix is on
+// its way.
+bool has_same_streams(const Mix& mix, std::span<const StreamId> seats);
+
 // Makes a complete frame, of at most kMaxMixedSymbols, the next part of a mix.
 void add_part(Mix& mix, Bytes& sum, uint8_t seat, const Assembly& frame);
 

@@ -68,7 +68,7 @@ std::optional<Symbol> read_symbol(uint8_t first, Reader& in) {
 
 std::optional<MediaRecord> read_mix(size_t parts, Reader& in) {
   if (parts == 0 || parts > kMaxMixParts) return std::nullopt;
-  Mix mix{.seed = in.u16()};
+  Mix mix{.seed = in.u16(), .streams_hash = in.u16()};
   while (mix.parts.size() < parts) {
     const uint8_t first = in.u8();
     const auto symbols = static_cast<uint8_t>(first >> kSeatBits);
@@ -155,6 +155,7 @@ void write_ask(Writer& out, const Ask& ask) {
 void write_mix(Writer& out, const Mix& mix) {
   out.u8(static_cast<uint8_t>(kMix | mix.parts.size()));
   out.u16(mix.seed);
+  out.u16(mix.streams_hash);
   for (const Mix::Part& part : mix.parts) {
     out.u8(static_cast<uint8_t>(part.symbols << kSeatBits | part.seat));
     out.u8(part.number);

@@ -114,6 +114,7 @@ struct Mix {
     uint8_t number;  // its low byte
   };
   uint16_t seed = 0;
+  uint16_t streams_hash = 0;  // of the streams that its sender had in those seats
   boost::container::static_vector<Part, kMaxMixParts> parts;
   ByteView sum;
 };

@@ -92,8 +92,9 @@ void Unmixer::retire_if(const auto& spent) {
 void Unmixer::add(Instant now, Peer from, const Mix& mix, std::span<const StreamId> seats) {
   if (mixes_.size() == kMaxHeldMixes) drop_older_than(mixes_.front().since + 1us);
   Held& held = mixes_.emplace_back(Held{from, now, {}, {mix.sum.begin(), mix.sum.end()}});
+  const bool readable = has_same_streams(mix, seats);
   for (const auto& [seat, symbols, low_byte] : mix.parts) {
-    const StreamFrames* frames = seat < seats.size() ? streams_.find(seats[seat]) : nullptr;
+    const StreamFrames* frames = readable ? streams_.find(seats[seat]) : nullptr;
     if (!frames || !frames->landmark) {
       held.parts.clear();
       break;

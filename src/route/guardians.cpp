@@ -109,7 +109,7 @@ bool Guardians::needs_guard(Instant now, const StreamRoute& stream) const {
 }
 
 // Returns whether they changed. Seats are given out in turn, so a mix on its way seldom names a reused one.
-// If it does, what comes of it fails its seal.
+// If it does, it is dropped.
 bool Guardians::assign_seats(Instant now) {
   std::vector<StreamId> tight;
   for (const StreamRoute& stream : context_.streams) {

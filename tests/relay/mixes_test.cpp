@@ -140,6 +140,15 @@ TEST_F(Mixes, OneThatIsNotNeededCostsASingleSymbol) {
   EXPECT_EQ(counters_.useless_bytes_received, kLabelBytes + kMaxSymbolBytes);
 }
 
+TEST_F(Mixes, OneThatNamesASeatsLastHolderYieldsNothing) {
+  push_frames({{1, 0}});
+  const StreamId newcomer{100};
+  streams_.obtain(newcomer, Seed{}, PeerId{}, newcomer).landmark = Landmark{kNumber - 3};
+  seats_[1] = newcomer;
+  push_mix();
+  EXPECT_EQ(done_frame(streams_, newcomer, kNumber), nullptr);
+}
+
 TEST_F(Mixes, TheFullestFitsInADatagram) {
   Mix mix;
   Bytes sum, record;

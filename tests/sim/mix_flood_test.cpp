@@ -20,10 +20,10 @@ camera = [{ who = { group = "office", count = 12 } }]
 )";
 
 // As many copies as fit of a mix of one false frame, which any of them is enough to work out.
-Bytes false_mixes(Instant sent_at) {
+Bytes false_mixes(StreamId stream, Instant sent_at) {
   Mix mix;
   Bytes sum, payload;
-  add_part(mix, sum, 0, {FrameHeader{{}, 200, 1, Stamp::of(sent_at)}, Bytes(1)});
+  add_part(mix, sum, 0, {FrameHeader{stream, 200, 1, Stamp::of(sent_at)}, Bytes(1)});
   mix.sum = sum;
   for (Writer out{payload}; payload.size() + 20 < kMaxPayloadBytes;) write_mix(out, mix);
   return payload;
@@ -33,18 +33,19 @@ Bytes false_mixes(Instant sent_at) {
 TEST(MixFlood, ADatagramOfAHundredMixesIsSolvedThreeTimesAtMost) {
   const Scenario scenario = parse_scenario(kCall).value();
   Record record{scenario, draw_cast(scenario).value()};
-  std::map<PeerIndex, Duration> clocks;  // how far each is ahead
+  std::map<StreamId, Duration> clocks;  // how far each source's is ahead
   std::set<PeerIndex> flooded;
   uint64_t most_checks = 0;
   SimOptions options;
   options.on_turn = [&](Duration now, PeerIndex index, Node& node, Instant reading) {
-    clocks[index] = reading.time_since_epoch() - now;
+    clocks[stream_of(node.insides().mesh.self().run, Track::video)] = reading.time_since_epoch() - now;
     if (now < 11s || most_checks > 0 || !flooded.insert(index).second) return;
-    // It is not known here who its guardians are, nor whose clock the stream in the first seat goes by.
+    // It is not known here who its guardians are, nor which stream has the first seat.
     for (const Peer peer : node.insides().mesh.linked()) {
-      for (const auto& [source, ahead] : clocks) {
+      for (const auto& [stream, ahead] : clocks) {
         const uint64_t before = node.status(reading).counters.corrupt_frames;
-        node.insides().delivery.handle_payload(reading, reading, peer, false_mixes(Instant{now + ahead}));
+        const Bytes flood = false_mixes(stream, Instant{now + ahead});
+        node.insides().delivery.handle_payload(reading, reading, peer, flood);
         most_checks = std::max(most_checks, node.status(reading).counters.corrupt_frames - before);
       }
     }
