@@ -13,7 +13,15 @@ Such witnesses were dropped only if their links had opened in time, which far on
 
 **Cost.** A node behind a firewall with no NAT is found out up to a second later, or in a small meeting only by dial-backs, after some seconds.
 
-**Still open.** A node whose address is translated is judged as before, since nearly all of those are cones, and routing needs to know that at once. A newcomer that is told of it can still show it to be open.
+**A forwarded port** has a translated address, as nearly every cone has, and routing needs a verdict at once. Two ways were tried:
+
+| | `OpenMembers.NorAreThoseWithForwardedPorts` | cost |
+| --- | --- | --- |
+| Every node waits for far witnesses, as one with no NAT does. | passes | Every cone of a small meeting is unknown until dial-backs refute it, 7 s or more. One other test of reach failed. |
+| A cone is only presumed if every witness had been sent to. | fails at 150 ms one way | The witnesses were sent to just after the verdict. |
+| **That, or if two round trips take longer than the test.** A dial-back then tries the verdict once. | passes | up to twelve knocks for such a node |
+
+A dial-back that arrives makes the reach unknown, and not open, since a NAT that lets in any port of a known host passes it too. Invitations name such a node, after the open ones.
 
 **The check's own network** (`promises/wan.cpp`) was suspected first. It did give every dial-back the usual port, so that none counted. It now keeps their ports, which did not change this bug.
 

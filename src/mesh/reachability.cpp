@@ -18,6 +18,7 @@ constexpr int kTestRounds = 3;
 constexpr Duration kTestRoundEvery = 70ms;
 // A greeting that comes later than this still counts, but costs an announcement.
 constexpr Duration kLastRoundLasts = 140ms;
+constexpr Duration kWholeTest = (kTestRounds - 1) * kTestRoundEvery + kLastRoundLasts;
 constexpr Duration kLongestWaitForWitnesses = 1s;
 constexpr Duration kYouth = 2s;
 constexpr Duration kFirstTestPause = 1s;
@@ -153,11 +154,16 @@ void Reachability::follow_dial_backs(Instant now) {
   const std::optional<DialBacks::Verdict> verdict = dial_backs_.poll_verdict();
   const bool may_be_open = greeted_by_stranger_ && !may_have_holes(now);
   if (verdict == DialBacks::Verdict::shut_out && filter_ == Reach::open) refute_open();
-  if (verdict == DialBacks::Verdict::shut_out && filter_ == Reach::unknown) set_cone();
+  if (verdict == DialBacks::Verdict::shut_out && filter_ != Reach::open) set_cone();
   if (verdict == DialBacks::Verdict::arrived && filter_ != Reach::open && may_be_open &&
       open_check_.has_hardly_any_witnesses(now))
     set_open(now);
-  dial_backs_.set_wanted(now, (filter_ != Reach::cone || may_be_open) && !address_.is_symmetric());
+  if (verdict == DialBacks::Verdict::arrived && std::exchange(cone_is_presumed_, false)) {
+    filter_ = Reach::unknown;
+    changed_ = true;
+  }
+  dial_backs_.set_wanted(
+      now, (filter_ != Reach::cone || may_be_open || cone_is_presumed_) && !address_.is_symmetric());
 }
 
 void Reachability::refute_open() {
@@ -194,7 +200,7 @@ void Reachability::note_member(Instant now) {
 void Reachability::set_open(Instant now) {
   filter_ = Reach::open;
   changed_ = proven_open_here_ = true;
-  greeted_in_doubt_ = shut_out_ = false;
+  greeted_in_doubt_ = shut_out_ = cone_is_presumed_ = false;
   witnesses_.clear();
   open_check_.start(now);
 }
@@ -202,7 +208,7 @@ void Reachability::set_open(Instant now) {
 void Reachability::set_cone() {
   filter_ = Reach::cone;
   changed_ = true;
-  proven_open_here_ = false;
+  proven_open_here_ = cone_is_presumed_ = false;
   open_check_.stop();
 }
 
@@ -258,25 +264,36 @@ Duration Reachability::longest_round_trip() const {
   return longest;
 }
 
+// Its greeting counts for nothing once this node has sent to it.
+bool Reachability::is_spoilt_witness(Peer peer) const {
+  return !directory_.is_listed(peer) ||
+         std::ranges::any_of(directory_.entry(peer).announcement.addresses,
+                             [&](const Address& address) { return contacted_.contains(address); });
+}
+
 void Reachability::test_filter(Instant now) {
   // The walled use ports that no earlier run can have sent to.
   if (greeted_in_doubt_ && is_linked_to_the_walled()) set_open(now);
   const bool finished = test_rounds_ == kTestRounds;
   // A small meeting has no witnesses for a second test. So a node with no NAT, which is most likely open,
-  // waits for far ones, and does not go by those whose greetings could not have counted.
+  // waits for far ones, and does not go by those whose greetings could not have counted. One with a NAT is
+  // presumed to be behind a cone, as routing needs an answer, until a dial-back has tried that.
   if (finished && filter_ == Reach::unknown && address_.is_untranslated() && !witnesses_.empty()) {
     test_at_ = witnesses_asked_at_ + std::min(2 * longest_round_trip(), kLongestWaitForWitnesses);
     if (now < test_at_) return;
-    std::erase_if(witnesses_, [&](Peer peer) {
-      return !directory_.is_listed(peer) ||
-             std::ranges::any_of(directory_.entry(peer).announcement.addresses,
-                                 [&](const Address& address) { return contacted_.contains(address); });
-    });
+    std::erase_if(witnesses_, [&](Peer peer) { return is_spoilt_witness(peer); });
   }
   // One that was open where it came from gets a second test: its witnesses may have moved along with it.
   const bool failed = finished && !witnesses_.empty() && !proven_open_here_;
-  if (failed && (filter_ != Reach::open || (test_pause_ > kFirstTestPause && !is_linked_to_the_walled())))
+  if (failed && (filter_ != Reach::open || (test_pause_ > kFirstTestPause && !is_linked_to_the_walled()))) {
+    const bool untried =
+        (filter_ == Reach::unknown || cone_is_presumed_) && !dial_backs_.has_lately_arrived(now);
+    const bool had_no_chance =
+        2 * longest_round_trip() > kWholeTest ||
+        std::ranges::all_of(witnesses_, [&](Peer peer) { return is_spoilt_witness(peer); });
     set_cone();
+    cone_is_presumed_ = untried && had_no_chance;
+  }
   if (test_rounds_ == 0 && !address_.is_symmetric() && !proven_open_here_) choose_witnesses();
   std::erase_if(witnesses_,
                 [&](Peer peer) { return finished || !directory_.is_listed(peer) || links_.address(peer); });

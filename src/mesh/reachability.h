@@ -63,6 +63,7 @@ class Reachability {
   void choose_witnesses();
   bool is_linked_to_the_walled() const;
   Duration longest_round_trip() const;
+  bool is_spoilt_witness(Peer peer) const;
   void test_filter(Instant now);
 
   RunTag own_run_;
@@ -83,6 +84,7 @@ class Reachability {
   Instant contacts_reviewed_at_ = kLongAgo;
   Reach filter_ = Reach::unknown;
   bool proven_open_here_ = false;
+  bool cone_is_presumed_ = false;  // no witness could have shown otherwise
   // Until then, a stranger may get in at that address by a hole that this run knows nothing of.
   std::optional<Address> holes_at_;
   Instant holes_until_;

@@ -189,7 +189,17 @@ void expect_no_cones_far_apart(HostSpec spec) {
 // Here only hosts with IPv6 are seen at their own addresses.
 TEST(OpenMembers, AreNotTakenForConesInASmallMeetingFarApart) { expect_no_cones_far_apart({.ipv6 = true}); }
 
-TEST(OpenMembers, DISABLED_NorAreThoseWithForwardedPorts) { expect_no_cones_far_apart({}); }
+TEST(OpenMembers, NorAreThoseWithForwardedPorts) { expect_no_cones_far_apart({}); }
+
+TEST(Cones, StayConesInASmallMeetingFarApart) {
+  Network network;
+  for (int door = 0; door < 8; ++door) network.add({.access = 75ms});
+  network.run_for(5s);
+  const size_t host = network.add({.access = 75ms, .nat = Reach::cone});
+  network.run_for(4s);
+  for (int second = 0; second < 40; ++second, network.run_for(1s))
+    ASSERT_EQ(network[host].mesh->self().reach, Reach::cone) << second;
+}
 
 TEST(Firewalls, AreFoundInASmallMeetingFarApart) {
   Network network;
