@@ -39,6 +39,8 @@ inline constexpr auto kCounterFields = std::to_array<CounterField>({
     {"route_changes", &Counters::route_changes, true},
     {"links_opened", &Counters::links_opened},
     {"policed_frames", &Counters::policed_frames},
+    {"older_version_greetings", &Counters::older_version_greetings},
+    {"newer_version_greetings", &Counters::newer_version_greetings},
     {"failovers_granted", &Counters::failovers_granted},
     {"failovers_refused", &Counters::failovers_refused},
     {"escapes_granted", &Counters::escapes_granted},

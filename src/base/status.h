@@ -40,6 +40,9 @@ struct Counters {
   uint64_t route_changes = 0;
   uint64_t links_opened = 0;    // new links to members, whoever dialled
   uint64_t policed_frames = 0;  // refused because the application ignored its target
+  // From programs that this one cannot link to.
+  uint64_t older_version_greetings = 0;
+  uint64_t newer_version_greetings = 0;
 
   // What the governor was asked for, by cause: see governor/grant.h.
   uint64_t failovers_granted = 0, failovers_refused = 0;

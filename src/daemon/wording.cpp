@@ -148,6 +148,17 @@ std::string describe_reach(const Status& status) {
   return "\n";
 }
 
+std::string describe_other_versions(const Status& status) {
+  if (status.counters.newer_version_greetings > 0) {
+    return status.joined
+               ? "somebody with a newer version of Tidemesh could not get in: the members must upgrade"
+               : "this meeting runs a newer version of Tidemesh: upgrade yours to get in";
+  }
+  if (status.counters.older_version_greetings == 0) return "";
+  return status.joined ? "somebody with an older version of Tidemesh was refused: tell them to upgrade"
+                       : "this meeting runs an older version of Tidemesh: ask its members to upgrade";
+}
+
 std::string describe_status(const Status& status, const std::vector<MemberStatus>& members) {
   std::string text =
       fmt::format("Node      {} ({})\n", printable(status.name), status.id.to_string().substr(0, 8));
@@ -155,6 +166,8 @@ std::string describe_status(const Status& status, const std::vector<MemberStatus
               ? fmt::format("Meeting   {} in it, {} with a camera on; deadline {:.0f} ms\n", status.members,
                             std::ranges::count_if(members, &MemberStatus::camera), to_ms(status.deadline))
               : "Meeting   no member answers; still trying\n";
+  if (const std::string versions = describe_other_versions(status); !versions.empty())
+    text += fmt::format("Versions  {}\n", versions);
   text += fmt::format("Links     {}\nReach     {}", status.links, describe_reach(status));
   text += fmt::format("Upload    {} of {} ({}); streams brought in for others: {}\n", describe(status.upload),
                       describe(status.capacity), status.cap ? "cap " + describe(*status.cap) : "no cap",

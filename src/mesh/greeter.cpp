@@ -29,6 +29,13 @@ uint64_t hash_of(const Address& address) {
   return scramble(first + in.u64());
 }
 
+// A hello or a welcome follows only an answer that gave a cookie.
+uint8_t version_of(const Greeting& greeting) {
+  if (const auto* knock = std::get_if<Knock>(&greeting)) return knock->version;
+  if (const auto* answer = std::get_if<Answer>(&greeting)) return answer->version;
+  return kWireVersion;
+}
+
 }  // namespace
 
 bool Greeter::Seen::insert(uint64_t fingerprint) {
@@ -53,6 +60,10 @@ std::optional<Greeter::Arrival> Greeter::open(Instant now, const Address& from, 
   std::optional<GreetingSeal::Opened> opened = seal_.open(datagram);
   std::optional<Arrival> arrival = opened ? admit(now, from, std::move(*opened)) : std::nullopt;
   counters_.bad_datagrams += !arrival;
+  const uint8_t version = arrival ? version_of(arrival->greeting) : kWireVersion;
+  counters_.older_version_greetings += version < kWireVersion;
+  counters_.newer_version_greetings += version > kWireVersion;
+  if (version != kWireVersion && std::holds_alternative<Answer>(arrival->greeting)) return std::nullopt;
   return arrival;
 }
 
@@ -115,9 +126,9 @@ void Greeter::dial_back(RunTag run, const Address& address, Instant token) {
 }
 
 void Greeter::answer(Instant now, const Knock& knock, const Address& seen, bool passed_on) {
-  enqueue({Answer{run_, knock.from, knock.sent_at, passed_on, seen,
-                  cookie_for(wrapping_ms(now), knock.from, seen), door_keys_at(now).shown},
-           seen});
+  const Cookie cookie =
+      knock.version == kWireVersion ? cookie_for(wrapping_ms(now), knock.from, seen) : Cookie{};
+  enqueue({Answer{run_, knock.from, knock.sent_at, passed_on, seen, cookie, door_keys_at(now).shown}, seen});
 }
 
 bool Greeter::is_backed_up() const { return waiting_.size() >= kBacklog; }

@@ -21,6 +21,7 @@ class Greeter {
   };
 
   // Nothing for a forgery, a hello without a good cookie, or all but a few copies of earlier greetings.
+  // Another version's answer is only counted, and its knock is answered with no cookie.
   std::optional<Arrival> open(Instant now, const Address& from, ByteView datagram);
   void seal(const Greeting& greeting, const Address& to, Datagram& out);
 

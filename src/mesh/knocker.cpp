@@ -50,7 +50,8 @@ std::optional<Peer> Knocker::linked(RunTag run) const {
 }
 
 void Knocker::handle(Instant now, const Address& from, const Knock& knock) {
-  if (knock.to == self_.run() || knock.to == kAnyRun) return greeter_.answer(now, knock, from, false);
+  if (knock.to == self_.run() || knock.to == kAnyRun || knock.version != kWireVersion)
+    return greeter_.answer(now, knock, from, false);
   handle(now, PassedKnock{knock, from});
 }
 

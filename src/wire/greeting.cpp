@@ -8,17 +8,18 @@ namespace {
 
 static_assert(std::variant_size_v<Greeting> == kFirstSlot);
 
-// What an answer to an IPv6 address holds beyond a knock's fields. Padding knocks by it rules out amplifying.
-constexpr size_t kKnockPaddingBytes = 1 + 19 + sizeof(Cookie) + sizeof(Key);
+// What an answer to an IPv6 address holds beyond a knock's. Padding knocks by it rules out amplifying.
+constexpr size_t kKnockPaddingBytes = 19 + sizeof(Cookie) + sizeof(Key);
 
 void write(Writer& out, const Knock& knock) {
   write_knock(out, knock);
+  out.u8(static_cast<uint8_t>(knock.version << 1));
   out.bytes(std::array<uint8_t, kKnockPaddingBytes>{});
 }
 
 void write(Writer& out, const Answer& answer) {
   write_knock(out, {answer.from, answer.to, answer.knocked_at});
-  out.u8(answer.passed_on);
+  out.u8(static_cast<uint8_t>(answer.version << 1 | answer.passed_on));
   write_address(out, answer.seen);
   out.bytes(answer.cookie);
   out.bytes(answer.door_key);
@@ -50,10 +51,13 @@ Cookie read_cookie(Reader& in) {
 Greeting read(uint16_t kind, Reader& in) {
   if (kind == 2) return Hello{RunTag{in.u32()}, Slot{in.u16()}, read_cookie(in), read_rest(in)};
   if (kind == 3) return Welcome{Slot{in.u16()}, read_rest(in)};
-  const Knock knock = read_knock(in);
+  Knock knock = read_knock(in);
+  const uint8_t flags = in.u8();
+  knock.version = flags >> 1;
   if (kind == 1) {
-    Answer answer{knock.from, knock.to, knock.sent_at, in.u8() != 0, read_address(in), read_cookie(in)};
+    Answer answer{knock.from, knock.to, knock.sent_at, (flags & 1) != 0, read_address(in), read_cookie(in)};
     in.fill(answer.door_key);
+    answer.version = knock.version;
     return answer;
   }
   in.bytes(kKnockPaddingBytes);

@@ -12,6 +12,10 @@ namespace tidemesh {
 // Shows that whoever sends a hello can lately receive at the address that it comes from.
 using Cookie = std::array<uint8_t, 16>;
 
+// Nodes link only to those of the same version, since another could not obey the chairs' orders. Knocks and
+// answers keep their layout in all versions, so that each end can tell its user. Up to 0.2.0 it was 0.
+inline constexpr uint8_t kWireVersion = 1;
+
 // Stands for whoever lives at a door.
 inline constexpr RunTag kAnyRun{};
 
@@ -20,6 +24,7 @@ struct Knock {
   RunTag from{};
   RunTag to{};
   Instant sent_at;
+  uint8_t version = kWireVersion;
 
   // One that names its target twice comes from a port that nobody listens at. It only shows that it arrives.
   bool is_dial_back() const { return from == to; }
@@ -37,6 +42,7 @@ struct Answer {
   Address seen;            // where the knock came from
   Cookie cookie{};
   Key door_key{};  // an X25519 key that its sender throws away within seconds, to hide a hello under
+  uint8_t version = kWireVersion;
 };
 
 struct Hello {

@@ -97,6 +97,30 @@ TEST(ACookie, LetsAHelloInOnceFromOneAddressForThreeSeconds) {
   EXPECT_FALSE(is_let_in(cookie, 2, home, 3s));
 }
 
+TEST(AnotherVersion, IsCountedAndToldThisOneButGetsNoCookie) {
+  const Seed secret{1};
+  const Address home = Address::v4(1, 1);
+  const Instant now{1000s};
+  for (const uint8_t version : {kWireVersion - 1, kWireVersion + 1}) {
+    Counters counters;
+    Greeter greeter{secret, RunTag{1}, Key{2}, counters};
+    Datagram out;
+    const auto open = [&](const Greeting& greeting) {
+      GreetingSeal{secret}.seal(greeting, 0, out);
+      return greeter.open(now, home, out.view());
+    };
+    EXPECT_FALSE(open(Answer{.seen = home, .version = version}));
+    greeter.answer(now, std::get<Knock>(open(Knock{RunTag{7}, kAnyRun, now, version}).value().greeting), home,
+                   false);
+    ASSERT_TRUE(greeter.poll_transmit(now, out));
+    const auto answer = std::get<Answer>(GreetingSeal{secret}.open(out.view()).value().greeting);
+    EXPECT_EQ(answer.version, kWireVersion);
+    EXPECT_FALSE(open(Hello{RunTag{7}, Slot{}, answer.cookie, Bytes(200)}));
+    EXPECT_EQ(counters.older_version_greetings, version < kWireVersion ? 2u : 0u);
+    EXPECT_EQ(counters.newer_version_greetings, version > kWireVersion ? 2u : 0u);
+  }
+}
+
 Bytes knock_number(const Network& network, uint32_t number) {
   Datagram out;
   GreetingSeal{network.invitation.secret}.seal(Knock{RunTag{7}, kAnyRun, Instant{1us * number}}, 0, out);
