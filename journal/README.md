@@ -84,6 +84,7 @@ All the other entries follow, by subject.
 - [sites](sites.md): many people behind one line, and why one of them fetches for all.
 - [stalls](stalls.md): Wi-Fi and busy laptops, and the three rules that mistook them.
 - [small-mtus](small-mtus.md): why every datagram fits a path of 1,280 bytes, and what that costs.
+- [versions](versions.md): refusing a program that could not obey the orders.
 - [sealing](sealing.md): handshakes and ciphers that need no clock and no disk.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.
 - [time](time.md): never late, with no common clock.

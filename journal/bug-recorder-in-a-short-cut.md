@@ -13,7 +13,18 @@ Speech that is refused under a mute gives its number back. So a gap in the numbe
 **Cost.** One more key in the status. A linked member who stalls or drops out for 2 s brings the warning, though nobody may have spoken, and it is given only once. So can the loss of the message that closes a link, if the node wants that link again at once.
 A feed that an older program sends through a mute brings a needless warning. Speech that names a reference from before a mute would name another frame; Opus names none.
 
-**Still open.** A cut of under 2 s may take no link down, and in a large meeting a cut may cross none of the recorder's links. Speech that begins beyond it is then told of only if the node hears that speaker before and after: `known.first-words-in-a-blink`.
-The first number that it hears says nothing, as the speaker may have spoken before this node came. Each source would have to announce how much it has said, which changes the announcement.
+**Shorter cuts.** One of under 2 s may take no link down, and in a large meeting a cut may cross none of the recorder's links. Speech beyond it was told of only if the node heard that speaker before and after.
+The first number that it hears says nothing, as the speaker may have spoken before this node came.
+
+| option | why not |
+| --- | --- |
+| Each frame says how many have come since the microphone went on. | It misses whatever is said wholly inside the cut, and costs a byte or two fifty times a second. |
+| The recorder compares counts from the list of members. | Every other client would have to do the same. |
+| **A member announces its count when its microphone goes on or off,** and the node reports the difference as missed (`node/unheard_speech`). | chosen: it announces then anyway, so this costs one to three bytes |
+
+A microphone that was open before the node came has no count to start from. Its first frame says when the one before was sent. If that was after the node had had time to connect, all since the announced count is reported, which can be too much.
+The tests are `LostTouch.SoDoFirstWordsInACutOfUnderASecond` and the three after it. The words that are lost while viewers subscribe to a microphone are now reported on its first use too, as they were on later ones.
+
+**Still open.** A guest's host announces no count. And if all of an open microphone's first speech falls in a cut, and a long pause follows, nothing shows it.
 
 **Found by** testers of the earlier fixes, with real cuts.

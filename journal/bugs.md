@@ -218,6 +218,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [late-on-lopsided-paths](bug-late-on-lopsided-paths.md): Frames were played late on a path that is slower one way.
 - [inconclusive-probe](bug-inconclusive-probe.md): A load probe that was too light or too noisy to tell counted as a pass.
 - [false-wall-witness](bug-false-wall-witness.md): A wrong wall clock could lengthen a deadline, and so make frames late.
+- [reused-seats](bug-reused-seats.md): Honest nodes counted corrupt frames.
 - [outvoted-clocks](bug-outvoted-clocks.md): Wrong wall clocks nearby silenced the right ones at the ends of a lopsided path.
 - [stepped-wall-clock](bug-stepped-wall-clock.md): Frames were played late on a lopsided path once a right wall clock was stepped.
 - [runaway-clock](bug-runaway-clock.md): Frames were played late before a clock that runs away was noticed.

@@ -46,6 +46,8 @@ struct ClockSpec {
   // And it slews by this all through the run: the wall clock, and each other clock that it can.
   double slew_ppm = 0;
 
+  // One that is right with no such key is taken to be held too.
+  bool is_synchronised() const { return wall_error || (offset == Duration{} && drift_ppm == 0); }
   Duration wall_offset() const { return wall_error.value_or(offset); }
   double wall_drift_ppm() const { return (wall_error ? 0 : drift_ppm) + slew_ppm; }
 };

@@ -217,6 +217,7 @@ class Daemon {
       spdlog::warn("a chair has replaced the link that was printed above; ask them for the new one");
     }
     report_progress(status);
+    loop_.node().set_wall_clock_synchronised(is_wall_clock_synchronised());
     chores_.expires_after(kChoreGap);
     chores_.async_wait([this](ErrorCode) { do_chores(); });
   }
@@ -243,7 +244,9 @@ class Daemon {
     const bool was_joined = std::exchange(joined_, status.joined);
     if (joined_ && !was_joined && status.members > 1)
       spdlog::info("in the meeting, with {} members", status.members);
-    if (joined_) {
+    const std::string versions = describe_other_versions(status);
+    if (std::exchange(versions_, versions) != versions) spdlog::warn("{}", versions);
+    if (joined_ || !versions.empty()) {
       complain_at_ = host_now() + kKnockPatience;
     } else if (host_now() >= complain_at_) {
       complain_at_ = kNever;
@@ -280,6 +283,7 @@ class Daemon {
   bool knows_addresses_ = false;
   bool invited_ = false;
   bool link_shown_ = false;
+  std::string versions_;  // what was last said of other versions
   bool joined_ = false;
   int stops_ = 0;  // that were asked for by Ctrl-C or the like
   std::optional<Instant> finishing_since_;

@@ -45,6 +45,7 @@ void write_signed_part(Writer& out, const Announcement& announcement) {
   out.bytes({reinterpret_cast<const uint8_t*>(member.name.data()), member.name.size()});
   out.u8(static_cast<uint8_t>(member.anchors.size() | (member.silent ? kSilentFlag : 0)));
   for (const RunTag anchor : member.anchors) out.u32(static_cast<uint32_t>(anchor));
+  out.varint(member.speech_frames);
   out.u8(static_cast<uint8_t>(announcement.addresses.size()));
   for (const Address& address : announcement.addresses) write_address(out, address);
   if (earlier.empty()) return;
@@ -99,6 +100,9 @@ Announcement Announcement::read(Reader& in) {
   member.anchors.resize(anchors % kSilentFlag);
   if (member.anchors.size() > kMaxAnchors) in.reject();
   for (RunTag& anchor : member.anchors) anchor = RunTag{in.u32()};
+  const uint64_t speech_frames = in.varint();
+  if (speech_frames > UINT32_MAX) in.reject();
+  member.speech_frames = static_cast<uint32_t>(speech_frames);
   result.addresses.resize(read_up_to(in, kMaxAddresses));
   for (Address& address : result.addresses) address = read_address(in);
   if (strength & kEarlierRunsFlag) {

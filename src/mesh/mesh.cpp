@@ -229,6 +229,7 @@ ClockOffset Mesh::clock_from(Peer peer, Duration its_hidden_queue) const {
 }
 
 void Mesh::set_wall_lead(Instant now, Duration lead) { parts_->wall_witness.set_lead(now, lead); }
+void Mesh::set_wall_synchronised(bool synchronised) { parts_->wall_witness.set_synchronised(synchronised); }
 WallLeads Mesh::wall_leads() const { return parts_->wall_witness.leads(); }
 
 // A member whose own key is unsound gets one that anybody could work out, which harms only that member.
@@ -257,9 +258,9 @@ void Mesh::set_stalls(Instant now, double share) {
   parts_->propagate(now);
 }
 
-void Mesh::set_tracks(Instant now, bool camera, bool microphone, bool thumbnail) {
+void Mesh::set_tracks(Instant now, bool camera, bool microphone, bool thumbnail, uint32_t speech_frames) {
   parts_->load_probe.set_source(camera || microphone);
-  parts_->self.set_tracks(camera, microphone, thumbnail);
+  parts_->self.set_tracks(camera, microphone, thumbnail, speech_frames);
   parts_->propagate(now);
 }
 

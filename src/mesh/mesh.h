@@ -166,6 +166,7 @@ class Mesh {
   ClockOffset clock_from(Peer peer, Duration its_hidden_queue) const;
   // By how much this host's wall clock is ahead of its host clock.
   void set_wall_lead(Instant now, Duration lead);
+  void set_wall_synchronised(bool synchronised);
   WallLeads wall_leads() const;
   // The queue that is usual on this node's own downlink.
   Duration downlink_strain() const;
@@ -178,7 +179,8 @@ class Mesh {
   void set_pace(Rate pace);
   void set_short_downlink(std::optional<Rate> rate);
   void set_stalls(Instant now, double share);
-  void set_tracks(Instant now, bool camera, bool microphone, bool thumbnail = false);
+  void set_tracks(Instant now, bool camera, bool microphone, bool thumbnail = false,
+                  uint32_t speech_frames = 0);
   void set_silent(Instant now, bool silent);
   void set_name(Instant now, std::string name);
   void set_local_addresses(Instant now, std::vector<Address> addresses);

@@ -65,10 +65,11 @@ void OwnAnnouncement::set_stalls(double share) {
   change(draft_.member.stalls, step, step > draft_.member.stalls ? Haste::prompt : Haste::leisurely);
 }
 
-void OwnAnnouncement::set_tracks(bool camera, bool microphone, bool thumbnail) {
+void OwnAnnouncement::set_tracks(bool camera, bool microphone, bool thumbnail, uint32_t speech_frames) {
   change(draft_.member.camera, camera, Haste::at_once);
   change(draft_.member.microphone, microphone, Haste::at_once);
   change(draft_.member.thumbnail, thumbnail, Haste::at_once);
+  change(draft_.member.speech_frames, speech_frames, Haste::at_once);
 }
 
 void OwnAnnouncement::set_silent(bool silent) {

@@ -31,7 +31,7 @@ class OwnAnnouncement {
   void set_name(std::string name);
   void set_strength(Rate upload, bool replaces_guess = false);
   void set_stalls(double share);
-  void set_tracks(bool camera, bool microphone, bool thumbnail = false);
+  void set_tracks(bool camera, bool microphone, bool thumbnail = false, uint32_t speech_frames = 0);
   void set_silent(bool silent);
   void set_reach(Reach reach, std::vector<Address> addresses);
   void set_anchors(std::vector<RunTag> anchors);

@@ -34,7 +34,7 @@ WallWitness::Exchange& WallWitness::exchange(Peer peer) {
 }
 
 WallLeads WallWitness::leads() const {
-  return {of_present_.is_witness ? clock_.present() : std::nullopt,
+  return {synchronised_ || of_present_.is_witness ? clock_.present() : std::nullopt,
           of_former_.is_witness ? clock_.former() : std::nullopt};
 }
 

@@ -10,13 +10,15 @@ namespace tidemesh {
 //
 // The two ends of each link tell each other what their wall clocks read. Together those imply a clock offset,
 // which causality allows or refutes. A clock that is right is refuted only by one that is wrong, so one that
-// is refuted on many links is wrong itself, and would cost frames for nothing.
+// is refuted on many links is wrong itself, and would cost frames for nothing. But the many may be the ones
+// that are wrong, so a clock that a time daemon holds is a witness whatever they say.
 class WallWitness {
  public:
   explicit WallWitness(Links& links) : links_(links) {}
 
   // By how much the wall clock is ahead of the host clock.
   void set_lead(Instant now, Duration lead) { clock_.read(now, lead); }
+  void set_synchronised(bool synchronised) { synchronised_ = synchronised; }
   // Those of its readings that are witnesses.
   WallLeads leads() const;
 
@@ -47,6 +49,7 @@ class WallWitness {
   Links& links_;
   std::vector<Exchange> exchanges_;  // by peer
   WallClock clock_;
+  bool synchronised_ = false;
   Verdict of_present_;
   Verdict of_former_;
   Instant review_at_ = kLongAgo;

@@ -63,6 +63,8 @@ class Node {
   void handle_timeout(Instant now);
   // What the wall clock reads at `now`, since 1970. Tell it in every turn. It can only shorten deadlines.
   void set_wall_clock(Instant now, Duration reading);
+  // Whether a time daemon holds it. The members around cannot outvote such a clock.
+  void set_wall_clock_synchronised(bool synchronised);
   // For each turn that the host takes while its processors cannot keep up. The node then takes on less work.
   void report_overrun();
 

@@ -18,6 +18,7 @@ class OwnTrack {
   Result<Numbered> accept(Instant handed_at, const FrameInfo& info, ByteView data);
   // Of the frame that has just been accepted, and will not be sent.
   void take_back_number() { --next_number_; }
+  FrameNumber next_number() const { return next_number_; }
 
   bool on = false;
   bool sent = false;  // it is on, and the meeting allows it

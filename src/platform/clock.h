@@ -29,4 +29,7 @@ Instant api_now();
 // api_now() less host_now(), at one moment.
 Duration api_lead();
 
+// The system says that a time daemon keeps its wall clock right.
+bool is_wall_clock_synchronised();
+
 }  // namespace tidemesh

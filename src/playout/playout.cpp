@@ -41,6 +41,17 @@ void Playout::stop(StreamId stream) {
   update_wake();
 }
 
+void Playout::miss_start(const PeerId& source, StreamId stream, FrameNumber first, FrameNumber end) {
+  if (first < end && !runs_.find(stream)) events_.emplace_back(MissedFrames{source, stream, first, end - 1});
+}
+
+void Playout::miss_end(Instant now, const PeerId& source, StreamId stream, FrameNumber end) {
+  Run* run = runs_.find(stream);
+  if (!run || run->sequencer.source() != source) return;
+  run->sequencer.end_before(now, end);
+  update_wake();
+}
+
 void Playout::handle_timeout(Instant now) {
   if (now < wake_) return;
   for (Sequencer* sequencer : holding_) sequencer->release(now);

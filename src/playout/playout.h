@@ -24,6 +24,10 @@ class Playout {
   void skip(Instant now, StreamId stream, FrameNumber number);
   // Drops what is held. If the watch is taken up again, the frames in between are reported as missed.
   void stop(StreamId stream);
+  // Reports the numbers from `first` and below `end` as missed, if no frame of the stream has been offered.
+  void miss_start(const PeerId& source, StreamId stream, FrameNumber first, FrameNumber end);
+  // The stream has stopped short of `end`. Reports all that has not come since its last frame as missed.
+  void miss_end(Instant now, const PeerId& source, StreamId stream, FrameNumber end);
 
   void handle_timeout(Instant now);
   void expect_turn() const { runs_.prefetch_keys(); }

@@ -46,6 +46,11 @@ void Sequencer::flush(Instant now) {
   while (!held_.empty()) release_first(now);
 }
 
+void Sequencer::end_before(Instant now, FrameNumber end) {
+  while (!held_.empty() && held_.front().frame.number < end) release_first(now);
+  if (end > next_) miss_until(end);
+}
+
 Instant Sequencer::next_wake() const {
   return held_.empty() ? kNever : std::ranges::min_element(held_, {}, &Held::until)->until;
 }

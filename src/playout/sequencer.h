@@ -35,6 +35,8 @@ class Sequencer {
   // Lets go of the held frames that have waited long enough; or, with flush(), of all.
   void release(Instant now);
   void flush(Instant now);
+  // No more frames will come whose number is under `end`.
+  void end_before(Instant now, FrameNumber end);
 
   Instant next_wake() const;
   const PeerId& source() const { return source_; }

@@ -9,6 +9,8 @@
 
 namespace tidemesh {
 
+inline constexpr Duration kMaxSincePrevious = 16'383ms;  // the most that two bytes hold
+
 // A frame as its source wrote it.
 struct PlainFrame {
   FrameInfo info;

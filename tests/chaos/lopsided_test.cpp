@@ -185,8 +185,8 @@ TEST(Lopsided, NorDoTwoWhoTellTheSameLikelyTale) {
 
 // Its way takes 150 ms there and 10 back. But every reading is as in
 // WallClocksThatTheirNeighboursRefuteCostNothing, where the viewer's is the wrong clock and its frames are
-// due.
-TEST(Lopsided, DISABLED_NorDoThreeWhoseClocksWereSetOverTheSamePath) {
+// due. The one difference is that a time daemon holds this viewer's.
+TEST(Lopsided, NorDoThreeWhoseClocksWereSetOverTheSamePath) {
   expect_nothing_late(R"(
 duration_s = 24
 warmup_s = 12
@@ -321,7 +321,7 @@ network = { regions = ["west", "east"], rtt_ms = [[4, 160], [160, 4]], jitter_ms
 group = [
   { name = "west", count = 3, regions = { west = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
   { name = "east", count = 3, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1 },
-  { name = "wrong", count = 1, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, wall_error_ms = 70 },
+  { name = "wrong", count = 1, regions = { east = 1 }, up_kbps = 20000, down_kbps = 100000, access_ms = 1, clock_offset_ms = 70 },
 ]
 camera = [{ who = { group = "west", count = 1 } }]
 )";

@@ -1,4 +1,3 @@
 known_cpp_bug(lopsided-and-wrong-clocks chaos Lopsided NothingIsLateThoughTheWallClocksWereSetOverTheSamePath)
-known_cpp_bug(outvoted-clocks chaos Lopsided NorDoThreeWhoseClocksWereSetOverTheSamePath)
 known_cpp_bug(sudden-runaway mesh LinkClock AllowsForAClockThatSuddenlyRunsAwayUnderJitter)
 known_cpp_bug(clock-set-right chaos SteppedClocks GiveAPictureBackThatTheyHadCost)

@@ -5,4 +5,3 @@ known_bug(late-spoiler sometimes "(?s)^(?!.*: Failure.*: Failure).*frames_spoilt
   $<TARGET_FILE:test_chaos> --gtest_also_run_disabled_tests --gtest_filter=DISABLED_Late/ARelayThatCorruptsSymbols.*)
 known_cpp_bug(going-back-in-a-copy daemon StateFolder SoIsACopyOfItsFiles)
 known_cpp_bug(stop-behind-another meeting Stops AMutingOfAllIsToldThoughAnotherHasPassedTheNewChairBy)
-known_cpp_bug(first-words-in-a-blink node LostTouch SoDoFirstWordsInACutOfUnderASecond)

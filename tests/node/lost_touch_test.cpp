@@ -88,7 +88,7 @@ TEST(LostTouch, SpeechUnderAMuteIsNotMissedButWhatFollowsAnUnmuteBeyondACutIs) {
   }
 }
 
-TEST(LostTouch, DISABLED_SoDoFirstWordsInACutOfUnderASecond) {
+TEST(LostTouch, SoDoFirstWordsInACutOfUnderASecond) {
   Gathering call{4};
   cut(call, true);
   call[0].set_microphone(call.now, true);
@@ -96,6 +96,55 @@ TEST(LostTouch, DISABLED_SoDoFirstWordsInACutOfUnderASecond) {
   cut(call, false);
   speak(call, 3s);
   EXPECT_GT(call.machines[3].missed + status_of(call, 3).links_lost, 0u);
+}
+
+TEST(LostTouch, EveryFrameIsPlayedOrMissedThoughTheFirstOrLastWordsFallInACut) {
+  for (const Duration before_cut : {0s, 2s}) {
+    Gathering call{4};
+    call.run_for(2s);
+    cut(call, before_cut == 0s);
+    call[0].set_microphone(call.now, true);
+    size_t spoken = speak(call, before_cut);
+    cut(call, true);
+    spoken += speak(call, 700ms);
+    call[0].set_microphone(call.now, false);
+    call.run_for(200ms);
+    cut(call, false);
+    call.run_for(5s);
+    EXPECT_GE(call.machines[3].missed, 35u);
+    EXPECT_EQ(call.machines[3].played + call.machines[3].missed, spoken);
+  }
+}
+
+TEST(LostTouch, ANewcomerMissesNothingThatWasSaidBeforeItCame) {
+  for (const bool still_speaking : {false, true}) {
+    Gathering call{4};
+    call.machines[3].node.reset();
+    call[0].set_microphone(call.now, true);
+    speak(call, 3s);
+    call[0].set_microphone(call.now, still_speaking);
+    call.run_for(1s);
+    call.start(3);
+    if (!still_speaking) call.run_for(4s);
+    call[0].set_microphone(call.now, true);
+    speak(call, 5s);
+    EXPECT_GT(call.machines[3].played, 100u);
+    EXPECT_LT(call.machines[3].missed, 15u);  // a recorder tells of so many
+  }
+}
+
+TEST(LostTouch, FirstWordsInACutShowThoughTheMicrophoneWasOpenBeforeThisNodeCame) {
+  Gathering call{4};
+  call.machines[3].node.reset();
+  call[0].set_microphone(call.now, true);
+  speak(call, 1s);
+  call.start(3);
+  call.run_for(5s);
+  cut(call, true);
+  speak(call, 700ms);
+  cut(call, false);
+  speak(call, 3s);
+  EXPECT_GE(call.machines[3].missed, 15u);
 }
 
 }  // namespace

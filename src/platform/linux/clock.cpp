@@ -1,5 +1,7 @@
 #include "platform/clock.h"
 
+#include <sys/timex.h>
+
 #include <algorithm>
 #include <atomic>
 
@@ -51,6 +53,12 @@ Duration api_lead() {
     const Instant host = host_now();
     if (api_now() - before < kOneMoment || tries == kMostTries) return before - host;
   }
+}
+
+bool is_wall_clock_synchronised() {
+  timex state{};
+  const int outcome = adjtimex(&state);
+  return outcome >= 0 && outcome != TIME_ERROR;
 }
 
 }  // namespace tidemesh

@@ -19,4 +19,7 @@ Instant host_now() { return Instant{steady_now()}; }
 Instant api_now() { return host_now(); }
 Duration api_lead() { return {}; }
 
+// Its time service sets a home computer's clock too seldom to hold it within milliseconds.
+bool is_wall_clock_synchronised() { return false; }
+
 }  // namespace tidemesh
