@@ -30,10 +30,17 @@ Character first_of(std::string_view text) {
   return code < kLeast[bytes - 2] || code > 0x10ffff || surrogate ? Character{} : Character{code, bytes};
 }
 
-// C0, DEL and C1; line and paragraph separators; embeddings, overrides and isolates of direction.
+bool ends_line(char32_t code) {
+  return (code >= '\n' && code <= '\r') || code == 0x85 || code == 0x2028 || code == 0x2029;
+}
+
+// Embeddings, overrides and isolates of direction.
+bool reorders(char32_t code) {
+  return (code >= 0x202a && code <= 0x202e) || (code >= 0x2066 && code <= 0x2069);
+}
+
 bool is_control(char32_t code) {
-  return code < 0x20 || (code >= 0x7f && code <= 0x9f) || (code >= 0x2028 && code <= 0x202e) ||
-         (code >= 0x2066 && code <= 0x2069);
+  return code < 0x20 || (code >= 0x7f && code <= 0x9f) || ends_line(code) || reorders(code);
 }
 
 }  // namespace
@@ -43,6 +50,23 @@ std::string printable(std::string_view text) {
   while (!text.empty()) {
     const Character next = first_of(text);
     result += is_control(next.code) ? "?" : text.substr(0, next.bytes);
+    text.remove_prefix(next.bytes);
+  }
+  return result;
+}
+
+std::string as_typed(std::string_view text, bool several_lines) {
+  std::string result;
+  while (!text.empty()) {
+    if (text.starts_with("\r\n")) text.remove_prefix(1);
+    const Character next = first_of(text);
+    if (ends_line(next.code)) {
+      result += several_lines ? '\n' : ' ';
+    } else if (next.code == '\t' && !several_lines) {
+      result += ' ';
+    } else if (!reorders(next.code)) {
+      result += text.substr(0, next.bytes);
+    }
     text.remove_prefix(next.bytes);
   }
   return result;

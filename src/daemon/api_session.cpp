@@ -4,6 +4,7 @@
 #include <boost/locale/utf.hpp>
 #include <utility>
 
+#include "base/text.h"
 #include "daemon/hub.h"
 
 namespace tidemesh {
@@ -168,7 +169,7 @@ Result<> ApiSession::handle(const api::SetCap& request) {
 
 Result<> ApiSession::handle(const api::SetName& request) {
   if (!is_utf8(request.name)) return fail("a name must be UTF-8");
-  hub_.node().set_name(hub_.host().now(), request.name);
+  hub_.node().set_name(hub_.host().now(), as_typed(request.name));
   return {};
 }
 

@@ -96,6 +96,7 @@ Action take_action(Action::Verb verb, Fields& fields) {
   if (verb == door) fields.choose("door", action.door, kDoors);
   if (verb == admit) fields.take("name", action.text);
   if (verb == admit) fields.take("days", action.days);
+  action.text = as_typed(action.text, verb == say);
   return action;
 }
 

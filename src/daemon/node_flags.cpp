@@ -45,7 +45,9 @@ void add_switch(CLI::App& command, const std::string& name, bool& value, const s
 }
 
 std::string check_name(const std::string& name) {
-  return name.size() <= api::kMaxNameBytes ? "" : fmt::format("use at most {} bytes", api::kMaxNameBytes);
+  const std::string typed = as_typed(name);
+  if (typed.size() > api::kMaxNameBytes) return fmt::format("use at most {} bytes", api::kMaxNameBytes);
+  return printable(typed) == typed ? "" : "use plain text";
 }
 
 }  // namespace
@@ -60,7 +62,7 @@ void add_network_flags(CLI::App& command, NodeOptions& options) {
 void add_node_flags(CLI::App& command, NodeOptions& options) {
   command
       .add_option_function<std::string>(
-          "--name", [&](const std::string& name) { options.name = name; },
+          "--name", [&](const std::string& name) { options.name = as_typed(name); },
           "What others see you as (default: as last time, or your user name)")
       ->check(check_name);
   add_number(command, "--cap-kbps", {api::kMinCap.kbps(), 1e8},
@@ -86,9 +88,10 @@ void add_node_flags(CLI::App& command, NodeOptions& options) {
 }
 
 void add_title_flag(CLI::App& command, NodeOptions& options, const char* help) {
-  command.add_option("--title", options.title, help)->check(check_name)->check([](const std::string& title) {
-    return printable(title) == title ? "" : "use plain text";
-  });
+  command
+      .add_option_function<std::string>(
+          "--title", [&](const std::string& title) { options.title = as_typed(title); }, help)
+      ->check(check_name);
 }
 
 void add_meeting_flags(CLI::App& command, NodeOptions& options) {

@@ -86,7 +86,7 @@ class StartPage {
       options.deadline.reset();
       options.proves_deadline = false;
     } else if (const Json title = field("host"); title.is_string()) {
-      options.title = printable(title.get<std::string>());
+      options.title = printable(as_typed(title.get<std::string>()));
       if (options.title.size() > api::kMaxNameBytes) return fail("that title is too long; shorten it");
       options.hosts = options.new_meeting = true;
     } else {

@@ -300,7 +300,9 @@ Ticket make_ticket(const Seed& ticket_key, const PeerId& holder) {
 }
 
 bool is_plain_text(std::string text, bool several_lines) {
-  if (several_lines) std::ranges::replace(text, '\n', ' ');
+  if (several_lines)
+    std::ranges::replace_if(
+        text, [](char c) { return c == '\n' || c == '\t'; }, ' ');
   return printable(text) == text;
 }
 
