@@ -14,7 +14,7 @@ struct ScreenPatch {
   int row = 0;
   int columns = 0;
   int rows = 0;
-  ByteView webp;
+  ByteView file;  // WebP, PNG or JPEG
 };
 
 struct ScreenFrame {

@@ -16,6 +16,12 @@ Box box_of(int column, int row) {
   return {column * kScreenBlockPx, row * kScreenBlockPx, kScreenBlockPx, kScreenBlockPx};
 }
 
+// By the first byte of its signature. The decoder checks the rest.
+AVCodecID codec_of(ByteView file) {
+  const uint8_t first = file.empty() ? 0 : file.front();
+  return first == 0x89 ? AV_CODEC_ID_PNG : first == 0xff ? AV_CODEC_ID_MJPEG : AV_CODEC_ID_WEBP;
+}
+
 }  // namespace
 
 void ScreenCopy::paint(const media::ScreenFrame& frame, Instant sent_at) {
@@ -37,7 +43,7 @@ void ScreenCopy::paint(const media::ScreenFrame& frame, Instant sent_at) {
 void ScreenCopy::paint(const media::ScreenFrame& frame, const media::ScreenPatch& patch) {
   // A patch is stretched, never shrunk. A WebP of 28 bytes can have any size.
   const int64_t most_pixels = int64_t{patch.columns} * patch.rows * kScreenBlockPx * kScreenBlockPx;
-  const Av<AVFrame> decoded = Decoder{AV_CODEC_ID_WEBP, most_pixels}.decode(patch.webp);
+  const Av<AVFrame> decoded = Decoder{codec_of(patch.file), most_pixels}.decode(patch.file);
   if (!decoded) return;
   const Box corner = box_of(patch.column, patch.row);
   const Picture stretched =

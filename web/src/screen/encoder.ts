@@ -1,6 +1,6 @@
 import { areaOf, blocksOf, type Patch, pixelsOf, type Size, writeScreenFrame } from "./format";
 import { Schedule } from "./schedule";
-import { encodeDraft, encodeSharp, penFor } from "./webp";
+import { encodeDraft, encodeSharp, penFor } from "./pictures";
 
 /** Turns the pictures of a screen of one size into frames. Call it one step at a time. */
 export class ScreenEncoder {
@@ -40,15 +40,15 @@ export class ScreenEncoder {
       patches.push({
         ...area,
         sharp: false,
-        webp: await encodeDraft(this.pen.canvas, pixelsOf(size, area), bytes),
+        file: await encodeDraft(this.pen.canvas, pixelsOf(size, area), bytes),
       });
       for (const block of schedule.changed) schedule.sent(block, false, performance.now());
     } else {
       const queue = schedule.queue(performance.now());
       for (const { block } of queue.filter((each) => each.idle === queue[0]!.idle)) {
-        const webp = await this.sharpPicture(block);
-        if ((bytes -= webp.length) < 0 && patches.length > 0) break;
-        patches.push({ ...areaOf(size, [block]), sharp: true, webp });
+        const file = await this.sharpPicture(block);
+        if ((bytes -= file.length) < 0 && patches.length > 0) break;
+        patches.push({ ...areaOf(size, [block]), sharp: true, file });
         schedule.sent(block, true, performance.now());
       }
     }

@@ -2,6 +2,7 @@
 
 import { concat, Reader, write } from "../node/bytes";
 import type { Frame } from "../node/model";
+import { pixelsIn } from "./picture_file";
 
 export const SCREEN_FPS = 8;
 export const BLOCK_PX = 128;
@@ -19,7 +20,8 @@ export interface Area {
 export interface Patch extends Area {
   /** Otherwise it is a draft, to be stretched over its area until the sharp blocks come. */
   sharp: boolean;
-  webp: Uint8Array;
+  /** See picture_file.ts. */
+  file: Uint8Array;
 }
 
 export interface Size {
@@ -65,20 +67,12 @@ export const isScreen = ({ codec, data }: Pick<Frame, "codec" | "data">): boolea
 
 export function writeScreenFrame({ share, width, height, versions, patches }: ScreenFrame): Uint8Array {
   const { u8, u16 } = write;
-  const each = patches.flatMap(({ sharp, column, row, columns, rows, webp }) => [
+  const each = patches.flatMap(({ sharp, column, row, columns, rows, file }) => [
     ...[sharp, column, row, columns, rows].map(u8),
-    u16(webp.length),
-    webp,
+    u16(file.length),
+    file,
   ]);
   return concat([SIGNATURE, u16(share), u16(width), u16(height), versions, ...each]);
-}
-
-/** What a simple WebP file says of its size. A few bytes could otherwise ask for a gigabyte. */
-function pixelsIn(webp: Uint8Array): number {
-  const kind = String.fromCharCode(...webp.subarray(0, 4), ...webp.subarray(8, 16));
-  const sides = new Reader(webp.subarray(kind.endsWith("L") ? 21 : 26)).u32();
-  if (kind === "RIFFWEBPVP8L") return ((sides & 0x3fff) + 1) * (((sides >> 14) & 0x3fff) + 1);
-  return kind === "RIFFWEBPVP8 " ? (sides & 0x3fff) * ((sides >> 16) & 0x3fff) : Infinity;
 }
 
 /** Null if it makes no sense: any member can send anything. */
@@ -97,9 +91,9 @@ export function readScreenFrame(data: Uint8Array): ScreenFrame | null {
         area.column + area.columns <= columnsOf(frame) && (area.row + area.rows) * columnsOf(frame) <= blocks;
       covered += area.columns * area.rows;
       if (!inside || area.columns * area.rows === 0 || covered > blocks) return null;
-      const webp = from.bytes(from.u16());
-      if (pixelsIn(webp) > area.columns * area.rows * BLOCK_PX ** 2) return null;
-      frame.patches.push({ ...area, sharp, webp });
+      const file = from.bytes(from.u16());
+      if (pixelsIn(file) > area.columns * area.rows * BLOCK_PX ** 2) return null;
+      frame.patches.push({ ...area, sharp, file });
     }
     return frame.versions.length === blocks ? frame : null;
   } catch {

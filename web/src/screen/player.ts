@@ -1,6 +1,7 @@
 import type { Frame } from "../node/model";
 import { areaOf, blocksOf, pixelsOf, readScreenFrame, type ScreenFrame } from "./format";
 import { Holdings } from "./holdings";
+import { typeOf } from "./picture_file";
 
 const MAX_DECODING = 16;
 const ASK_AGAIN_MS = 1000;
@@ -58,7 +59,7 @@ export class ScreenPlayer {
     const frame = readScreenFrame(data);
     if (!frame) return true;
     this.decoding++;
-    const pictures = Promise.all(frame.patches.map(({ webp }) => decode(webp)));
+    const pictures = Promise.all(frame.patches.map(({ file }) => decode(file)));
     this.painting = this.painting.then(async () => {
       this.paint(frame, await pictures);
       this.decoding--;
@@ -102,5 +103,5 @@ export class ScreenPlayer {
   }
 }
 
-const decode = (webp: Uint8Array): Promise<ImageBitmap | null> =>
-  createImageBitmap(new Blob([webp.slice()], { type: "image/webp" })).catch(() => null);
+const decode = (file: Uint8Array): Promise<ImageBitmap | null> =>
+  createImageBitmap(new Blob([file.slice()], { type: typeOf(file) })).catch(() => null);

@@ -1,6 +1,6 @@
-// Small pictures, through the browser's own WebP encoder.
+// Small pictures, through the browser's own encoders.
 
-import { concat, Reader, write } from "../node/bytes";
+import { withoutProfile } from "./picture_file";
 
 const LOSSLESS = 1;
 const PHOTO_QUALITY = 0.7;
@@ -15,26 +15,14 @@ const SHADE_STEP = 32;
 export const penFor = (width: number, height: number): OffscreenCanvasRenderingContext2D =>
   new OffscreenCanvas(width, height).getContext("2d", { alpha: false, willReadFrequently: true })!;
 
-/** Chromium adds a colour profile of 480 bytes, more than many a block. This keeps the picture alone. */
-function withoutProfile(file: Uint8Array): Uint8Array {
-  for (const from = new Reader(file.subarray(12)); !from.empty; ) {
-    const [name, length] = [from.bytes(4), from.u32()];
-    const body = from.bytes(length + (length % 2));
-    if (!/^VP8[ L]$/.test(String.fromCharCode(...name))) continue;
-    return concat([
-      file.subarray(0, 4),
-      write.u32(12 + body.length),
-      file.subarray(8, 12),
-      name,
-      write.u32(length),
-      body,
-    ]);
-  }
-  throw new Error("this browser cannot make WebP");
-}
+// Safari cannot write WebP, and gives a PNG for it. That serves for text, and a JPEG for the rest.
+let lossyType = "image/webp";
 
 async function encode(pen: OffscreenCanvasRenderingContext2D, quality: number): Promise<Uint8Array> {
-  const blob = await pen.canvas.convertToBlob({ type: "image/webp", quality });
+  const type = quality === LOSSLESS ? "image/webp" : lossyType;
+  let blob = await pen.canvas.convertToBlob({ type, quality });
+  if (blob.type !== type && quality !== LOSSLESS)
+    blob = await pen.canvas.convertToBlob({ type: (lossyType = "image/jpeg"), quality });
   return withoutProfile(new Uint8Array(await blob.arrayBuffer()));
 }
 
