@@ -14,6 +14,11 @@ interface EncodedVideoChunkMetadata {
   svc?: { temporalLayerId?: number };
 }
 
+interface VideoFrame {
+  readonly rotation?: number;
+  readonly flip?: boolean;
+}
+
 interface AudioContext {
   setSinkId?(device: string): Promise<void>;
   readonly playbackStats?: { readonly underrunDuration: number };

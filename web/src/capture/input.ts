@@ -4,42 +4,53 @@ import { FPS } from "./video_plan";
 
 export type InputKind = "camera" | "microphone" | "screen";
 
-function open(kind: InputKind, device: string): Promise<MediaStream> {
-  // A wish and no demand, so that another device stands in for one that was unplugged.
-  const deviceId = device ? { ideal: device } : undefined;
+function ask(kind: InputKind, deviceId?: ConstrainDOMString): Promise<MediaStream> {
   switch (kind) {
     case "camera":
       return navigator.mediaDevices.getUserMedia({
         video: { deviceId, width: 640, height: 360, frameRate: FPS },
       });
-    case "microphone":
-      return navigator.mediaDevices.getUserMedia({
-        audio: { deviceId, echoCancellation: true, noiseSuppression: true, autoGainControl: true },
-      });
+    case "microphone": {
+      // Left to itself, Firefox keeps both channels, and its processing then all but loses a voice that is on one.
+      const processed = { echoCancellation: true, noiseSuppression: true, autoGainControl: true };
+      return navigator.mediaDevices.getUserMedia({ audio: { deviceId, channelCount: 1, ...processed } });
+    }
     case "screen":
       return navigator.mediaDevices.getDisplayMedia({ video: { frameRate: { max: SCREEN_FPS } } });
   }
 }
 
+const nameOf = (error: unknown) => (error as Partial<Error> | null)?.name;
+
+/** Browsers ignore a mere wish for a device. The default one stands in only for one that is not plugged in. */
+async function open(kind: InputKind, device: string): Promise<MediaStream> {
+  try {
+    return await ask(kind, device ? { exact: device } : undefined);
+  } catch (error) {
+    const isGone = nameOf(error) === "OverconstrainedError" || nameOf(error) === "NotFoundError";
+    if (device && isGone) return ask(kind);
+    throw error;
+  }
+}
+
 function explain(kind: InputKind, error: unknown): string {
-  const name = error instanceof Error ? error.name : "";
+  const name = nameOf(error);
   if (kind === "screen") return name === "NotAllowedError" ? "" : "Your screen could not be shared.";
-  const meanwhile = "You can still see and hear the others.";
   if (name === "NotAllowedError")
-    return `The browser is blocking your ${kind}. Allow it with the icon in the address bar. ${meanwhile}`;
-  if (name === "NotFoundError") return `No ${kind} was found. ${meanwhile}`;
-  return `Your ${kind} would not start. Another program may be using it. ${meanwhile}`;
+    return `The browser is blocking your ${kind}. Allow it with the icon in the address bar, and it goes on.`;
+  if (name === "NotFoundError") return `No ${kind} was found. It goes on when you plug one in.`;
+  return `Your ${kind} would not start. Another program may be using it. Close that, or choose another under Devices.`;
 }
 
 /** A camera, a microphone or a shared screen. While it is off, the device is released. */
 export class Input {
   readonly changed = new Signal();
   track: MediaStreamTrack | null = null;
-  /** Why there is no track although the user wants one, in words for the user. */
+  /** Why there is no track although the user asked for one, in words for the user. */
   problem = "";
   /**
-   * Off until a person turns the device on, so that nobody is on the air unasked. There is no gain to
-   * measure. See journal/bug-on-air-unasked.md.
+   * It is on, or goes on as soon as it can. Off until a person turns the device on, so that nobody is on the
+   * air unasked. There is no gain to measure. See journal/bug-on-air-unasked.md.
    */
   wanted = false;
   private attempts = 0;
@@ -49,12 +60,19 @@ export class Input {
     public device = "",
   ) {
     if (kind === "screen") return;
-    const retry = () => this.problem && void this.turn(this.wanted);
-    navigator.mediaDevices.addEventListener("devicechange", retry);
+    navigator.mediaDevices.addEventListener("devicechange", () => {
+      this.retry();
+      void this.returnToChosen();
+    });
     navigator.permissions.query({ name: kind }).then(
-      (permission) => permission.addEventListener("change", retry),
+      (permission) => permission.addEventListener("change", () => this.retry()),
       () => {}, // a browser that cannot tell us leaves the retry to the user
     );
+  }
+
+  /** A camera that looks at the user is shown to them as a mirror would. One on a phone's back is not. */
+  get facesUser(): boolean {
+    return this.kind === "camera" && this.track?.getSettings().facingMode !== "environment";
   }
 
   async turn(on: boolean): Promise<void> {
@@ -68,19 +86,33 @@ export class Input {
       track.addEventListener("ended", () => void this.turn(this.kind !== "screen"));
       this.settle(track, "");
     } catch (error) {
-      if (attempt === this.attempts) this.settle(null, explain(this.kind, error));
+      if (attempt !== this.attempts) return;
+      // Only a click can ask for a screen again.
+      this.wanted = this.kind !== "screen";
+      this.settle(null, explain(this.kind, error));
     }
   }
 
+  /** A second press takes the first back, whether or not the device has started. */
   toggle(): void {
-    // A second press while the device is still starting takes the first back.
-    void this.turn(!this.wanted || (!this.track && (this.problem !== "" || this.kind === "screen")));
+    void this.turn(!this.wanted);
+  }
+
+  retry(): void {
+    if (this.wanted && this.problem) void this.turn(true);
   }
 
   choose(device: string): void {
     this.device = device;
     if (this.wanted) void this.turn(true);
     else this.changed.raise();
+  }
+
+  /** Ends a stand-in's turn once the chosen device is plugged in again. */
+  private async returnToChosen(): Promise<void> {
+    const all = await navigator.mediaDevices.enumerateDevices();
+    const isBack = this.device !== "" && all.some(({ deviceId }) => deviceId === this.device);
+    if (isBack && this.track && this.track.getSettings().deviceId !== this.device) await this.turn(true);
   }
 
   private settle(track: MediaStreamTrack | null, problem: string): void {

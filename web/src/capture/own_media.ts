@@ -1,18 +1,22 @@
 import { recall, remember } from "../memory";
 import type { Connection } from "../node/connection";
 import type { OwnFrame, Status } from "../node/model";
+import { isScreen } from "../screen/format";
 import { ScreenSender } from "../screen/sender";
 import { Signal } from "../signal";
 import { Sitting } from "../sitting";
 import { Company } from "./company";
 import { Input } from "./input";
 import { Layers } from "./layers";
+import { RateMeter } from "./rate_meter";
 import { SpeechSender } from "./speech_sender";
 import { divide, rangeFor, THUMBNAIL } from "./video_plan";
 import { VideoSender } from "./video_sender";
 
 const RETRY_MS = 1000;
 const CHECK_MS = 1000;
+// A guest's new host, like a node that has just started, says zero until it has reckoned. A camera starts as slowly.
+const SETTLES_MS = 3000;
 
 /** What this user sends. The camera and a shared screen take turns in the member's one video stream. */
 export class OwnMedia {
@@ -21,13 +25,17 @@ export class OwnMedia {
   readonly microphone = new Input("microphone", recall("microphoneDevice"));
   readonly screen = new Input("screen");
   readonly sitting = new Sitting(() => this.endSitting());
-  /** What was on has been turned off after a long break, and the user has turned nothing on since. */
-  lapsed = false;
+  /** Why what was on has been turned off, if the user has turned nothing on since. */
+  lapsed: "away" | "alone" | null = null;
+  /** What has really left this page. */
+  readonly sent = { camera: new RateMeter(), screen: new RateMeter() };
   speech: SpeechSender | null = null;
   sharing: ScreenSender | null = null;
   /** For the camera and the screen together. Null until the node has set one. */
   targetKbps: number | null = null;
 
+  /** When the target last began or ceased to be zero, or the camera was changed. */
+  private changedAt = 0;
   private video: VideoSender | null = null;
   /** It is sending, or has been and is changing device: to tell the node of that gap would cost the place. */
   private hasCamera = false;
@@ -89,7 +97,12 @@ export class OwnMedia {
   setOnAir(onAir: boolean): void {
     this.turnAllOff();
     this.onAir = onAir;
-    this.lapsed = false;
+    this.lapsed = null;
+  }
+
+  /** The target has had time to be believed, and the camera to meet it. */
+  get isSettled(): boolean {
+    return performance.now() - this.changedAt > SETTLES_MS;
   }
 
   get shares(): { camera: number; screen: number } {
@@ -116,19 +129,23 @@ export class OwnMedia {
     if (!this.onAir || !this.anyWanted) return;
     this.turnAllOff();
     this.company.forget();
-    this.lapsed = true;
+    this.lapsed = this.cutOff && this.node.inTouch ? "alone" : "away";
   }
 
   private publish(frame: OwnFrame): void {
     // When a computer wakes, a device may be quicker than any timer.
     this.sitting.check();
-    if (this.onAir && !this.lapsed) this.node.publish(frame);
+    if (!this.onAir || this.lapsed) return;
+    this.node.publish(frame);
+    if (frame.track === "video" && this.node.connected)
+      this.sent[isScreen(frame) ? "screen" : "camera"].add(frame.data.length, performance.now());
   }
 
   private followCamera(): void {
     const { track, wanted, device, problem } = this.camera;
     this.hasCamera = track !== null || (this.hasCamera && wanted && !problem);
     this.video?.stop();
+    this.changedAt = performance.now();
     this.video = track && new VideoSender(track, this.layers, (frame) => this.publish(frame));
     remember("camera", wanted);
     remember("cameraDevice", device);
@@ -153,7 +170,7 @@ export class OwnMedia {
 
   private announce(): void {
     const { showing, node, announced } = this;
-    if (this.anyWanted) this.lapsed = false;
+    if (this.anyWanted) this.lapsed = null;
     this.setTarget(this.targetKbps);
     const [audible, sharing] = [this.onAir && this.speech !== null, showing && this.sharing !== null];
     // A page that has turned nothing on says nothing, since the tracks may be another tab's.
@@ -166,7 +183,9 @@ export class OwnMedia {
   }
 
   private setTarget(kbps: number | null): void {
-    this.targetKbps = this.showing ? kbps : null;
+    const target = this.showing ? kbps : null;
+    if (Math.sign(target ?? -1) !== Math.sign(this.targetKbps ?? -1)) this.changedAt = performance.now();
+    this.targetKbps = target;
     this.video?.setTarget(this.shares.camera);
     this.sharing?.setTarget(this.shares.screen);
   }

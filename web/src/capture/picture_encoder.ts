@@ -45,7 +45,13 @@ export class PictureEncoder {
     const keyFrame = capturedAt >= this.keyFrameDue;
     if (keyFrame) this.keyFrameDue = capturedAt + KEY_FRAME_EVERY_MS;
     const stamped = new VideoFrame(picture, { timestamp: Math.round(capturedAt * 1000) });
-    encoder.encode(stamped, { keyFrame });
+    try {
+      encoder.encode(stamped, { keyFrame });
+    } catch (error) {
+      // It might refuse all that follows too, so the next picture gets a new one.
+      console.warn(error);
+      this.stop();
+    }
     stamped.close();
   }
 

@@ -1,4 +1,5 @@
 import { FETCH_AGAIN_MS, scriptAt } from "../scripts";
+import { Upright } from "./upright";
 
 export const canCapture = (): boolean => "VideoEncoder" in window && "AudioEncoder" in window;
 
@@ -26,46 +27,57 @@ export class CaptureClock {
 /** Is lent each piece of a track, even while the tab is hidden. */
 type Take<Piece> = (piece: Piece, capturedAt: number) => void;
 
+/** A piece that cannot be made or taken is lost alone: the next may be fine. */
 function lender<Piece extends VideoFrame | AudioData>(stop: AbortSignal, take: Take<Piece>) {
   const clock = new CaptureClock();
-  return (piece: Piece) => {
+  return (make: () => Piece) => {
+    let piece: Piece | undefined;
     try {
+      piece = make();
       if (!stop.aborted) take(piece, clock.capturedAt(piece.timestamp / 1000, performance.now()));
-    } finally {
-      piece.close();
+    } catch (error) {
+      console.warn(error);
     }
+    piece?.close();
   };
 }
 
 async function readDirectly<Piece extends VideoFrame | AudioData>(
   track: MediaStreamTrack,
   stop: AbortSignal,
-  lend: (piece: Piece) => void,
+  takeOver: (piece: Piece) => void,
 ): Promise<void> {
   const reader = new MediaStreamTrackProcessor<Piece>({ track }).readable.getReader();
   stop.addEventListener("abort", () => void reader.cancel());
-  for (let next = await reader.read(); !next.done; next = await reader.read()) lend(next.value);
+  for (let next = await reader.read(); !next.done; next = await reader.read()) takeOver(next.value);
 }
 
-// Firefox has no MediaStreamTrackProcessor. There, pictures are copied from a video, and sound from a worklet.
+// Firefox and Safari have no MediaStreamTrackProcessor. There, pictures are copied from a video, and sound from
+// a worklet.
 const canReadDirectly = () => "MediaStreamTrackProcessor" in window;
 
+/** An iPhone plays a video in place only if it is told to. */
+export const mutedVideo = (): HTMLVideoElement =>
+  Object.assign(document.createElement("video"), { muted: true, autoplay: true, playsInline: true });
+
+/** Each picture is upright. */
 export async function readPictures(
   track: MediaStreamTrack,
   fps: number,
   stop: AbortSignal,
   take: Take<VideoFrame>,
 ): Promise<void> {
-  const lend = lender(stop, take);
-  if (canReadDirectly()) return readDirectly(track, stop, lend);
-  const video = document.createElement("video");
-  Object.assign(video, { muted: true, srcObject: new MediaStream([track]) });
+  const [lend, upright] = [lender(stop, take), new Upright()];
+  if (canReadDirectly())
+    return readDirectly<VideoFrame>(track, stop, (frame) => lend(() => upright.ofFrame(frame)));
+  const video = Object.assign(mutedVideo(), { srcObject: new MediaStream([track]) });
   const timer = setInterval(() => {
-    if (video.readyState >= video.HAVE_CURRENT_DATA && video.videoWidth > 0)
-      lend(new VideoFrame(video, { timestamp: Math.round(performance.now() * 1000) }));
+    // A phone pauses it for a call or another app. The next tick tries again.
+    if (video.paused) video.play().catch(() => {});
+    else if (video.readyState >= video.HAVE_CURRENT_DATA && video.videoWidth > 0)
+      lend(() => upright.ofVideo(video, Math.round(performance.now() * 1000)));
   }, 1000 / fps);
   stop.addEventListener("abort", () => clearInterval(timer));
-  await video.play().catch(() => {}); // the track was stopped meanwhile
 }
 
 export async function readSound(
@@ -74,7 +86,7 @@ export async function readSound(
   take: Take<AudioData>,
 ): Promise<void> {
   const lend = lender(stop, take);
-  if (canReadDirectly()) return readDirectly(track, stop, lend);
+  if (canReadDirectly()) return readDirectly<AudioData>(track, stop, (sound) => lend(() => sound));
   const context = new AudioContext();
   try {
     await context.audioWorklet.addModule(scriptAt("sound.js"));
@@ -90,7 +102,7 @@ export async function readSound(
   const ear = new AudioWorkletNode(context, "listening", mono);
   context.createMediaStreamSource(new MediaStream([track])).connect(ear);
   ear.port.onmessage = ({ data: { samples, timestamp } }) =>
-    lend(monoSound(samples, context.sampleRate, timestamp));
+    lend(() => monoSound(samples, context.sampleRate, timestamp));
 }
 
 export const monoSound = (

@@ -6,6 +6,16 @@ const BITRATE = 32_000; // 80 bytes in each 20 ms packet
 // Opus gives out sound this much later than it takes it in.
 const LOOKAHEAD_MS = 6.5;
 
+/** A voice may be on any one channel, if the browser has kept several. */
+function mixDown(sound: AudioData): Float32Array<ArrayBuffer> {
+  const [mix, channel] = [new Float32Array(sound.numberOfFrames), new Float32Array(sound.numberOfFrames)];
+  for (let planeIndex = 0; planeIndex < sound.numberOfChannels; planeIndex++) {
+    sound.copyTo(channel, { planeIndex, format: "f32-planar" });
+    channel.forEach((sample, i) => (mix[i]! += sample / sound.numberOfChannels));
+  }
+  return mix;
+}
+
 /** Encodes a microphone as Opus, and hands on the packets that hold speech. */
 export class SpeechSender {
   /** Of the newest sound, in dB below full scale. */
@@ -14,6 +24,7 @@ export class SpeechSender {
   private readonly stopped = new AbortController();
   private readonly gate = new VoiceGate();
   private encoder: AudioEncoder | null = null;
+  private sampleRate = 0;
   // The encoder invents its own timestamps, so a packet's capture time is counted back from the newest sound.
   private newestAt = 0;
   private insideEncoderMs = 0;
@@ -31,17 +42,22 @@ export class SpeechSender {
 
   stop(): void {
     this.stopped.abort();
+    this.closeEncoder();
+  }
+
+  private closeEncoder(): void {
     if (this.encoder?.state === "configured") this.encoder.close();
   }
 
   /** `endAt` is when the last sample was captured: sound cannot arrive before it is complete. */
   private encode(sound: AudioData, endAt: number): void {
-    const samples = new Float32Array(sound.numberOfFrames);
-    sound.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
+    const samples = mixDown(sound);
     this.level = levelOf(samples);
     this.gate.hear(this.level, endAt);
 
     const { sampleRate, numberOfFrames, timestamp } = sound;
+    // A wireless headset changes its rate with its mode.
+    if (sampleRate !== this.sampleRate) this.closeEncoder();
     if (this.encoder?.state !== "configured") this.encoder = this.openEncoder(sampleRate);
     const mono = monoSound(samples, sampleRate, timestamp);
     this.newestAt = endAt;
@@ -53,7 +69,7 @@ export class SpeechSender {
   private openEncoder(sampleRate: number): AudioEncoder {
     const encoder = new AudioEncoder({ output: (chunk) => this.emit(chunk), error: console.warn });
     encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate: BITRATE });
-    this.insideEncoderMs = 0;
+    [this.sampleRate, this.insideEncoderMs] = [sampleRate, 0];
     return encoder;
   }
 
