@@ -3,14 +3,16 @@
 
 import { join } from "node:path";
 import { button, enter, launch, openTab } from "../test/harness/browser";
+import { open } from "../test/harness/chairing";
 import { execute, program, scratchFolder, start, startDemo, stop } from "../test/harness/nodes";
 import { installSlides, reads } from "../test/harness/slides";
 import { owning } from "./script";
 
 const EVERYTHING = process.argv[2];
-const [LAPTOP, PHONE] = [
+const [LAPTOP, PHONE, SIDEWAYS] = [
   { width: 1280, height: 720 },
   { width: 390, height: 780 },
+  { width: 780, height: 350 },
 ];
 const NAMES = ["Grace Mwangi", "Tomás Herrera", "Yara Haddad", "Ian Brooks"] as const;
 
@@ -36,6 +38,8 @@ await owning(async (owner) => {
   await shoot("lobby");
   await chair!.setViewportSize(PHONE);
   await shoot("lobby-phone");
+  await chair!.setViewportSize(SIDEWAYS);
+  await shoot("lobby-sideways");
   await chair!.setViewportSize(LAPTOP);
   for (const [i, page] of [chair!, sharer!, ...others].entries())
     await enter(page, demo.pages[i]!, NAMES[i]!);
@@ -80,5 +84,17 @@ await owning(async (owner) => {
   await shoot("people-phone");
   await button(chair!, "People").click();
   await shoot("screen-phone", true);
+  await button(chair!, "More").click();
+  await shoot("more-phone");
+  await open(chair!, "Health");
+  await shoot("health-phone");
+  await chair!.setViewportSize(SIDEWAYS);
+  await open(chair!, "Chat");
+  await shoot("chat-sideways");
+  await button(chair!, "Chat").click();
+  await shoot("screen-sideways", true);
+  await button(sharer!, "Stop sharing").click();
+  await button(chair!, "More").click();
+  await shoot("more-sideways");
   await stop(recorder.child);
 });

@@ -1,7 +1,6 @@
 import type { Connection } from "./node/connection";
 import type { ChatMessage } from "./node/model";
 
-export const MAX_MESSAGE_BYTES = 1000;
 const MOST_IN_A_NOTICE = 500;
 // More than a node holds at once. Under a flood it passes on new ones for ever.
 export const MOST_KEPT = 20_000;
@@ -47,14 +46,4 @@ export class Chat {
   get isComplete(): boolean {
     return this.nodeHasAll && !this.moreFollows;
   }
-}
-
-/** Cuts text into plain parts and web addresses. An address leaves out the punctuation of its sentence. */
-export function splitLinks(text: string): { text: string; link: boolean }[] {
-  // Marks that turn the direction of writing could make an address look like another.
-  const address = /(https?:\/\/(?:[^\s<>"()\p{C}]|\([^\s<>"()\p{C}]*\))+(?<![.,;:!?']))/u;
-  return text
-    .split(address)
-    .map((part, i) => ({ text: part, link: i % 2 === 1 }))
-    .filter((part) => part.text);
 }

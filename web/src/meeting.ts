@@ -1,10 +1,13 @@
 import { OwnMedia } from "./capture/own_media";
 import { Chat } from "./chat";
+import { Hand } from "./hand";
 import { recall, remember } from "./memory";
+import { News } from "./news";
 import type { Connection } from "./node/connection";
 import type { Action, MeetingState, Member, PeerId, Person, Status, StreamStatus } from "./node/model";
 import { Players } from "./play/players";
 import { Signal } from "./signal";
+import { isolated } from "./text";
 
 const UNKNOWN: MeetingState = {
   title: "",
@@ -56,6 +59,8 @@ export class Meeting {
   readonly own: OwnMedia;
   readonly players: Players;
   readonly chat: Chat;
+  readonly hand: Hand;
+  readonly news = new News();
   state = UNKNOWN;
   status: Status | null = null;
   /** By name. */
@@ -72,6 +77,10 @@ export class Meeting {
   audioOnly = recall("audioOnly") ?? false;
   /** When a chair last gave the user leave to speak. */
   unmutedAt = -Infinity;
+  /** Empty until the node has said. */
+  id = "";
+  /** As in the last state that the page was sure of. */
+  private wasChair: boolean | undefined;
   private heardAt = -Infinity;
   /** When a break ended of which no state has told yet. */
   private awayAt = -Infinity;
@@ -84,6 +93,7 @@ export class Meeting {
     this.own = new OwnMedia(node);
     this.players = new Players(node);
     this.chat = new Chat(node);
+    this.hand = new Hand(this);
     this.own.changed.listen(() => {
       // After a reload, a browser lets a page play sound once it is capturing.
       if (this.joined) this.players.loudspeaker.unblock();
@@ -98,6 +108,7 @@ export class Meeting {
     });
     node.opened.listen(() => (this.awayAt = performance.now()));
     node.opened.listen(() => this.introduce());
+    node.opened.listen(() => this.news.withdraw("not done"));
     node.members.listen((members) => this.merge(members, this.state));
     node.meeting.listen((state) => this.follow(state));
     node.status.listen((status) => {
@@ -105,6 +116,7 @@ export class Meeting {
       this.changed.raise();
     });
     void node.meetingId.then((id) => {
+      this.id = id;
       if (this.own.sitting.beginIn(id) && recall("joined") && !this.joined) this.carryOn();
       remember("joined", this.joined);
     });
@@ -119,12 +131,19 @@ export class Meeting {
     return this.state.standing !== "admitted" && this.state.standing !== "catching_up";
   }
 
-  get handUp(): boolean {
-    return this.state.hands.some((id) => this.isSelf(id));
+  /** How far in the user had been when a chair shut them out, if this tab saw it. */
+  get reached(): "waiting" | "admitted" | undefined {
+    const reached = recall("reached");
+    return reached?.meeting === this.id ? reached.standing : undefined;
   }
 
   person(id: PeerId): Person | undefined {
     return this.byId.get(id);
+  }
+
+  /** For use inside a sentence. */
+  nameOf(id: PeerId): string {
+    return isolated(this.person(id)?.name || "somebody");
   }
 
   join(name: string): void {
@@ -134,14 +153,21 @@ export class Meeting {
   }
 
   leave(): void {
-    if (this.handUp) this.act({ do: "hand", on: false });
+    if (this.hand.isUp) this.act({ do: "hand", on: false });
     this.act({ do: "present", on: false });
     this.setJoined(false);
   }
 
   /** A refusal is shown as a notice. */
   act(action: Action): void {
-    void this.node.act(action);
+    void this.node.act(action).then((done) => {
+      if (!done && !this.node.connected) this.tellNotDone("That may not have been done");
+    });
+  }
+
+  /** Whatever the user presses gets an answer. */
+  tellNotDone(what: string): void {
+    if (this.joined) this.news.tell("not done", "warn", `${what}: this page is not connected.`);
   }
 
   setAudioOnly(on: boolean): void {
@@ -160,9 +186,8 @@ export class Meeting {
   }
 
   isSpeaking(id: PeerId, now: number): boolean {
-    return (
-      (this.isSelf(id) ? this.own.speech?.speaking : this.players.of(id)?.speech.isSpeaking(now)) ?? false
-    );
+    if (this.isSelf(id)) return this.node.inTouch && (this.own.speech?.speaking ?? false);
+    return this.players.of(id)?.speech.isSpeaking(now) ?? false;
   }
 
   /** A face may come as a thumbnail, and a screen only as video. */
@@ -183,6 +208,7 @@ export class Meeting {
 
   private setJoined(joined: boolean): void {
     remember("joined", (this.joined = joined));
+    this.hand.forget();
     this.players.listen(joined);
     this.own.setOnAir(joined);
   }
@@ -195,10 +221,12 @@ export class Meeting {
   }
 
   private follow(state: MeetingState): void {
+    const isAnswered = this.hand.wasJustUp && !!state.unmuting && state.unmuting !== this.allowedBy?.unmuting;
     const missed = this.missedOrders(state);
     const wasMuted = this.self?.muted || (this.joined && missed.mute);
     this.merge(this.members, state);
-    if (wasMuted && this.self && !this.self.muted) this.unmutedAt = performance.now();
+    if ((wasMuted || isAnswered) && this.self && !this.self.muted) this.unmutedAt = performance.now();
+    this.followRole(state);
     // What a chair has stopped stays off, so that a chair who relents cannot turn it on.
     const [self] = state.people;
     const { microphone, camera, screen } = this.own;
@@ -211,6 +239,20 @@ export class Meeting {
     // After a reload, this state can come before the page has carried on.
     if (missed.mute) remember("microphone", false);
     if (missed.camera) remember("camera", false);
+  }
+
+  private followRole({ standing, chair }: MeetingState): void {
+    if (standing === "waiting" || standing === "admitted")
+      remember("reached", { meeting: this.id, standing });
+    if (standing !== "admitted") return;
+    if (this.wasChair === false && chair)
+      this.news.tell(
+        "role",
+        "good",
+        "You are now a chair. Your orders are under Chair, and beside each name in People.",
+      );
+    if (this.wasChair && !chair) this.news.tell("role", "warn", "You are no longer a chair.");
+    this.wasChair = chair;
   }
 
   /** A stop that is news, or an order from during a break that may have lifted one which the node never heard of. */
@@ -232,7 +274,9 @@ export class Meeting {
   /** Those in the first state are from before the user came. One that passes a chair by can stop it until it is lifted. */
   private newStops({ stops = [], allMuted }: MeetingState): NonNullable<MeetingState["stops"]> {
     const seen = this.stopsSeen;
-    const ids = stops.filter(({ microphone, camera }) => microphone || camera || !allMuted).map(({ id }) => id);
+    const ids = stops
+      .filter(({ microphone, camera }) => microphone || camera || !allMuted)
+      .map(({ id }) => id);
     this.stopsSeen = [...(seen ?? []).filter((id) => !ids.includes(id)), ...ids].slice(-MOST_STOPS_SEEN);
     remember("stopsSeen", this.stopsSeen);
     return seen ? stops.filter(({ id }) => !seen.includes(id)) : [];

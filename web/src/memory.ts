@@ -8,6 +8,12 @@ export interface Choices {
   allowedBy: { unmuting?: string; unbarring?: string };
   /** The ids of the stops that the page has been told of, the latest last. */
   stopsSeen: string[];
+  /** When the user's hand was last known to be up, by the wall clock. */
+  handUpAt: number;
+  /** What is in the chat's box. */
+  draft: { meeting: string; text: string };
+  /** How far in the user has been, before any removal. */
+  reached: { meeting: string; standing: "waiting" | "admitted" };
   camera: boolean;
   microphone: boolean;
   cameraDevice: string;
@@ -22,14 +28,37 @@ export interface Choices {
 }
 
 // What is on the air lasts as long as the tab, so that a reload can carry on. sitting.ts says when it may.
-const OF_THIS_TAB: (keyof Choices)[] = ["joined", "sitting", "company", "allowedBy", "stopsSeen", "camera", "microphone", "name"];
+const OF_THIS_TAB: (keyof Choices)[] = [
+  "joined",
+  "sitting",
+  "company",
+  "allowedBy",
+  "stopsSeen",
+  "camera",
+  "microphone",
+  "name",
+  "handUpAt",
+  "draft",
+  "reached",
+];
 const storeOf = (key: keyof Choices) => (OF_THIS_TAB.includes(key) ? sessionStorage : localStorage);
 
+/** What the browser would not store, because that is blocked or full. It lasts until a reload. */
+const unsaved: Partial<Choices> = {};
+
 export function recall<Key extends keyof Choices>(key: Key): Choices[Key] | undefined {
-  const text = storeOf(key).getItem(key);
-  return text === null ? undefined : JSON.parse(text);
+  try {
+    return unsaved[key] ?? JSON.parse(storeOf(key).getItem(key) ?? "");
+  } catch {
+    return undefined;
+  }
 }
 
 export function remember<Key extends keyof Choices>(key: Key, value: Choices[Key]): void {
-  storeOf(key).setItem(key, JSON.stringify(value));
+  try {
+    storeOf(key).setItem(key, JSON.stringify(value));
+    delete unsaved[key];
+  } catch {
+    unsaved[key] = value;
+  }
 }

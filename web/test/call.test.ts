@@ -41,7 +41,7 @@ test("two browsers see and hear each other through relays at 2% loss, and carry 
   await converse();
 
   await ada.keyboard.press("h");
-  await ada.getByText(/Mouth to ear \d+ ms, of which 64 ms in the network/).waitFor();
+  await ada.getByText(/Their voice takes \d+ ms, of which 64 ms in the network/).waitFor();
   await ada.keyboard.press("Escape");
 
   // Until one is left, so that no relay which the call began with can be what saves it.

@@ -188,7 +188,7 @@ test("on a phone, from an HTTPS host, with a link that has been replaced", async
   assert.deepEqual([...new Set(fetched)], ["https://relief.example/call"]);
 
   // It hands on its link only while that is in force.
-  await button(phone, "Invite").tap();
+  for (const name of ["More", "Invite"]) await button(phone, name).tap();
   await phone.locator("#invitation").waitFor();
   assert((await phone.locator("#invitation-line").inputValue()).endsWith(invitation));
   await phone.keyboard.press("Escape");
@@ -196,7 +196,7 @@ test("on a phone, from an HTTPS host, with a link that has been replaced", async
   await tidemesh(chair.state, "chair", "new-link");
   await tidemesh(chair.state, "chair", "title", "Since the new link");
   await phone.waitForFunction(() => document.body.textContent!.includes("Since the new link"));
-  await button(phone, "Invite").tap();
+  for (const name of ["More", "Invite"]) await button(phone, name).tap();
   await phone.getByText("a chair has replaced the link").waitFor();
   assert(await phone.locator("#invitation").isHidden());
 });

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { assertAccessible } from "./harness/accessibility";
 import { ADA, button, launch, openTab, tileOf } from "./harness/browser";
+import { press } from "./harness/chairing";
 import { scratchFolder, startNode } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { jsonMessage, Tap } from "./harness/tap";
@@ -23,14 +24,15 @@ const QUEUES = {
   waiting: [{ id: "f".repeat(64), name: "Stranger" }],
   places: 40,
 };
-const STREAMS = ["playing", "too_far", "shed"].map((state, i) => ({
-  source: OTHERS[i]!.id,
-  track: "video",
-  state,
-  delay_ms: state === "too_far" ? 212 : 64,
-  frames_played: 997,
-  frames_missed: 3,
-}));
+const streamsAt = (tick: number) =>
+  ["playing", "too_far", "shed"].map((state, i) => ({
+    source: OTHERS[i]!.id,
+    track: "video",
+    state,
+    delay_ms: state === "too_far" ? 212 : 64,
+    frames_played: 997 * tick,
+    frames_missed: 33 * tick,
+  }));
 const LINE = {
   line: { up_kbps: 9997, down_kbps: null, busy_up: true, busy_down: false },
   site: [OTHERS[8]!.id, OTHERS[7]!.id],
@@ -47,10 +49,11 @@ test("in a meeting of 600", async (t) => {
     "clipboard-write",
   ]);
   const tap = await Tap.on(page);
+  let ticks = 0;
   tap.toPage = (message, notice) => {
     if (notice?.type === "members") return jsonMessage(MEMBERS, [...notice.members, ...OTHERS]);
     if (notice?.type === "status")
-      return jsonMessage(STATUS, { ...notice.status, ...LINE, streams: STREAMS });
+      return jsonMessage(STATUS, { ...notice.status, ...LINE, streams: streamsAt(++ticks) });
     if (notice?.type === "meeting")
       return jsonMessage(MEETING, {
         ...notice.state,
@@ -152,9 +155,13 @@ test("in a meeting of 600", async (t) => {
 
   await t.test("an order that the node refuses is explained, and changes nothing", async () => {
     await page.keyboard.press("o");
-    await page.getByLabel("The meeting's name").fill("é".repeat(60));
+    // The page itself would not send a name that is too long.
+    tap.toNode = (message) =>
+      message[0] === ACT ? jsonMessage(ACT, { do: "title", text: "é".repeat(60) }) : message;
+    await page.getByLabel("The meeting's name").fill("Short");
     await page.keyboard.press("Enter");
     await page.getByText("Tidemesh refused").waitFor();
+    tap.toNode = (message) => message;
     assert.equal(await page.title(), "Tidemesh");
     await page.keyboard.press("Escape");
   });
@@ -163,7 +170,7 @@ test("in a meeting of 600", async (t) => {
     for (const width of [360, 1280]) {
       await page.setViewportSize({ width, height: 720 });
       for (const panel of ["People", "Chat", "Chair", "Devices", "Health"]) {
-        await button(page, panel).click();
+        await press(page, panel);
         await assertAccessible(page);
       }
       await page.keyboard.press("Escape");
@@ -175,7 +182,7 @@ test("in a meeting of 600", async (t) => {
     await tileOf(page, "Too far away for the deadline").getByText("Person 1").waitFor();
     await page.keyboard.press("h");
     await page.getByText("their video takes 212 ms and the deadline is 150 ms").waitFor();
-    await page.getByText("missed 3 of 1,000 frames").first().waitFor();
+    await page.getByText("3% of their video came too late").first().waitFor();
     await page.getByText("of your 20 Mbit/s cap").waitFor();
     await page.getByLabel("Upload cap").fill("2.5");
     await page.keyboard.press("Enter");

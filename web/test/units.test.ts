@@ -6,7 +6,8 @@ import { Layers } from "../src/capture/layers";
 import { CaptureClock } from "../src/capture/read_track";
 import { Overspend } from "../src/capture/video_plan";
 import { VoiceGate } from "../src/capture/voice_gate";
-import { Chat, MOST_KEPT, splitLinks } from "../src/chat";
+import { Chat, MOST_KEPT } from "../src/chat";
+import { splitLinks } from "../src/text";
 import { NodeClock } from "../src/node/clock";
 import type { Connection } from "../src/node/connection";
 import type { ChatMessage, MeetingState } from "../src/node/model";
@@ -272,7 +273,7 @@ test("a screen's frame that is cut short, or whose picture claims to be huge, is
       width: 200,
       height: 100,
       versions: Uint8Array.of(1, 1),
-      patches: [{ sharp: true, column, row: 0, columns: 1, rows: 1, webp: webp(side) }],
+      patches: [{ sharp: true, column, row: 0, columns: 1, rows: 1, file: webp(side) }],
     });
   assert.equal(readScreenFrame(frame(128))?.patches.length, 1);
   for (const bad of [frame(16_000), frame(128, 2), frame(128).subarray(0, 11), frame(128).subarray(0, 16)])
@@ -289,9 +290,9 @@ test("Health names the weakest thing that a deadline rests on, and the deadline 
     framesMissed: 9,
   } as const;
   const proven = { ...stream, deadlineRestsOn: "proof" } as const;
-  assert.match(describeBasis([proven]), /Proven/);
-  assert.match(describeBasis([proven, { ...stream, deadlineRestsOn: "timings" }]), /as quick both ways/);
-  assert.match(describeBasis([{ ...stream, deadlineRestsOn: "host" }]), /member who serves you/);
+  assert.match(describeBasis([proven]), /not depend on any clock/);
+  assert.match(describeBasis([proven, { ...stream, deadlineRestsOn: "timings" }]), /assumes that the way there and the way back/);
+  assert.match(describeBasis([{ ...stream, deadlineRestsOn: "host" }]), /computer that brings you the meeting/);
   assert.equal(describeBasis([stream]), "");
   assert.match(explainStream({ ...proven, deadlineNeededMs: 250 }, 150), /longer deadline, of about 250 ms/);
 });

@@ -1,13 +1,12 @@
 // What a guest signs about itself: see "The meeting's log" and "Guests" in docs/protocol.md.
 
-import { MAX_MESSAGE_BYTES } from "../chat";
 import { concat, utf8, write } from "../node/bytes";
+import { asTyped, MAX_MESSAGE_BYTES, MAX_NAME_BYTES } from "../text";
 import { type Bytes, deriveKey, Identity } from "./keys";
 import type { Line } from "./line";
 import { ask } from "./messages";
 import type { Invitation } from "./invitation";
 
-const MAX_NAME_BYTES = 64;
 /** A guest who finds another host sooner has not left. */
 const LONGEST_ABSENCE_MS = 60_000;
 /** The pages of a roll do not all come at once. */
@@ -18,12 +17,9 @@ const [SIGNAL, TICKET, CHAT, VISIT] = [12, 13, 14, 15];
 const SIGNALS = ["hand", "camera", "present", "screen", "screen_only"] as const;
 export type SignalKind = (typeof SIGNALS)[number];
 
-// No entry may hold one of these, but for the ends of a message's lines.
-const CONTROLS = /[\p{Cc}\u2028-\u202e\u2066-\u2069]/gu;
-
 const { u8, u32, id, varint } = write;
 const counted = (bytes: Uint8Array) => concat([varint(bytes.length), bytes]);
-const label = (name: string) => counted(write.text(name.replace(CONTROLS, ""), MAX_NAME_BYTES));
+const label = (name: string) => counted(write.text(asTyped(name), MAX_NAME_BYTES));
 
 /** Signs this guest's passes and entries, and hands them to its host in the order of their making. */
 export class Author {
@@ -108,7 +104,14 @@ export class Author {
   noteVisit(): void {
     if (!this.line) return;
     const write = (run: number, left: number) =>
-      this.submit(this.nextStamp(), u8(VISIT), u32(run), label(this.name), varint(this.arrived), varint(left));
+      this.submit(
+        this.nextStamp(),
+        u8(VISIT),
+        u32(run),
+        label(this.name),
+        varint(this.arrived),
+        varint(left),
+      );
     // The log holds one visit for each run, so the one that has ended moves to a run that is made up for it.
     const hasEnded = this.shutOut !== 0 && Date.now() - this.shutOut > SHUT_OUT_AFTER_MS;
     if (hasEnded) write(crypto.getRandomValues(new Uint32Array(1))[0]!, this.shutOut);
@@ -129,13 +132,12 @@ export class Author {
   /** Signs a chat message. `send` hands it to whoever is the host by then. */
   say(text: string): { stamp: number; send: () => void } {
     const stamp = this.nextStamp();
-    const plain = text.replace(CONTROLS, (control) => (control === "\n" ? control : " "));
     const message = this.sign(
       stamp,
       u8(CHAT),
       varint(Date.now()),
       label(this.name),
-      counted(write.text(plain, MAX_MESSAGE_BYTES)),
+      counted(write.text(asTyped(text, true), MAX_MESSAGE_BYTES)),
     );
     const send = () => {
       const { line } = this;

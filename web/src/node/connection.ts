@@ -16,6 +16,8 @@ import type {
 
 const MEMBERS_EVERY_MS = 200;
 const REFUSAL_SHOWN_MS = 8000;
+// The page hears from its node or host at least twice a second.
+const OUT_OF_TOUCH_MS = 3000;
 
 /** The page's line to a node: its own, or as a guest somebody else's. It turns the node's times into the page's. */
 export abstract class Connection {
@@ -43,6 +45,16 @@ export abstract class Connection {
   abstract readonly meetingId: Promise<string>;
   private membersStale = false;
   private refused = { reason: "", at: -Infinity };
+  private heardAt = -Infinity;
+
+  constructor() {
+    this.heard.listen(() => (this.heardAt = performance.now()));
+  }
+
+  /** What the node last said is still news. A frozen one stays connected. */
+  get inTouch(): boolean {
+    return this.connected && performance.now() - this.heardAt < OUT_OF_TOUCH_MS;
+  }
 
   /** Why the meeting cannot be reached, for the user; empty if it can. */
   abstract get problem(): string;

@@ -1,7 +1,7 @@
 // The messages of docs/api.md that the page uses.
 
 import { contain } from "../signal";
-import { concat, Reader, write } from "./bytes";
+import { concat, Reader, utf8, write } from "./bytes";
 import type {
   Action,
   ChatMessage,
@@ -19,7 +19,6 @@ import type {
 } from "./model";
 
 const VERSION = 1;
-const MAX_NAME_BYTES = 64;
 const MAX_CAPTURE_LEAD_MS = 1000;
 export const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
 export const TRACKS: Track[] = ["video", "speech", "thumbnail"];
@@ -33,7 +32,7 @@ function message(type: number, ...fields: Uint8Array[]): Uint8Array<ArrayBuffer>
   return concat([write.u32(length), write.u8(type), ...fields]);
 }
 
-const { u8, u16, u32, time, id, text } = write;
+const { u8, u16, u32, time, id } = write;
 
 export const request = {
   hello: () => message(RequestType.hello, u16(VERSION)),
@@ -56,7 +55,7 @@ export const request = {
     message(17, u8(false), ...cameras.flatMap(({ source, small }) => [id(source), u8(small)])),
   requestKeyFrame: (source: PeerId) => message(6, id(source)),
   setCap: (kbps: number | null) => message(7, u8(kbps !== null), u32(kbps ?? 0)),
-  setName: (name: string) => message(8, text(name, MAX_NAME_BYTES)),
+  setName: (name: string) => message(8, utf8(name)),
   getMembers: () => message(9),
   getStatus: () => message(10),
   getInvitation: () => message(11),

@@ -4,6 +4,7 @@ import { isScreen } from "../screen/format";
 import { ScreenPlayer } from "../screen/player";
 import { Signal } from "../signal";
 import { Loudspeaker } from "./loudspeaker";
+import { Reception } from "./reception";
 import { SpeechPlayer } from "./speech_player";
 import { Timeline } from "./timeline";
 import { VideoPlayer } from "./video_player";
@@ -16,13 +17,12 @@ export interface SourcePlayer {
   screen: ScreenPlayer | null;
   /** The sharing that was on show when they last stopped. */
   stoppedSharing?: string;
-  /** Frames that the node delivered in time, and that this computer was then too slow for. */
-  dropped: number;
 }
 
 /** Plays all speech, and the video of the cameras that are watched. */
 export class Players {
   readonly loudspeaker = new Loudspeaker();
+  readonly reception = new Reception();
   /** Its one listener takes the picture over. */
   readonly pictureDue = new Signal<{ source: PeerId; picture: VideoFrame }>();
   private readonly sources = new Map<PeerId, SourcePlayer>();
@@ -32,6 +32,7 @@ export class Players {
 
   constructor(private readonly node: Connection) {
     node.frame.listen((frame) => this.take(frame));
+    node.status.listen(({ streams }) => this.reception.note(streams, performance.now()));
     node.opened.listen(() => node.watch(this.watched));
     node.members.listen((members) => this.keepOnly(new Set(members.map(({ id }) => id))));
     node.meeting.listen(({ people }) => this.followScreens(people));
@@ -68,7 +69,8 @@ export class Players {
     // A decoder's chunk throws on any other timestamp.
     if (!(Math.abs(frame.capturedAt * 1000) <= Number.MAX_SAFE_INTEGER)) return;
     const source = this.sources.get(frame.source) ?? this.add(frame.source);
-    if (this.playerFor(frame, source)?.take(frame) === false) source.dropped++;
+    if (this.playerFor(frame, source)?.take(frame) === false)
+      this.reception.noteDrop(frame.source, performance.now());
   }
 
   private playerFor(frame: Frame, source: SourcePlayer) {
@@ -94,7 +96,6 @@ export class Players {
       speech: new SpeechPlayer(timeline, this.loudspeaker),
       video: null,
       screen: null,
-      dropped: 0,
     };
     this.sources.set(id, source);
     return source;

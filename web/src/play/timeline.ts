@@ -32,8 +32,6 @@ export class Timeline {
   private readonly packets = new Lateness(0.99);
   private speech = { number: NaN, delay: 0, end: -Infinity };
   private shortenedAt = -Infinity;
-  /** How much speech has been played, and how much had to be made up because its packet was late or lost. */
-  readonly total = { playedMs: 0, concealedMs: 0 };
 
   /** `earliest` is the soonest that it can be seen. */
   notePicture(capturedAt: number, earliest: number): void {
@@ -73,8 +71,6 @@ export class Timeline {
       this.speech = { ...last, number };
       return null;
     }
-    if (unbroken) this.total.concealedMs += start - last.end;
-    this.total.playedMs += durationMs;
     this.speech = { number, delay: start - capturedAt, end: start + durationMs };
     return start;
   }

@@ -1,7 +1,9 @@
-import { MAX_MESSAGE_BYTES, splitLinks } from "../chat";
 import type { Meeting } from "../meeting";
+import { recall, remember } from "../memory";
 import type { ChatMessage } from "../node/model";
-import { byId, element, List, setAttribute, setHidden, setText, vouchedMark } from "./dom";
+import { asTyped, MAX_MESSAGE_BYTES, splitLinks } from "../text";
+import { byId, element, List, nameElement, setAttribute, setHidden, setText, vouchedMark } from "./dom";
+import { limit } from "./text_box";
 
 const SHOWN_AT_FIRST = 200;
 
@@ -23,6 +25,7 @@ function when(time: number): string {
 function link(address: string): HTMLAnchorElement {
   return Object.assign(element("a", "", address), {
     href: address,
+    dir: "ltr",
     target: "_blank",
     rel: "noopener noreferrer",
   });
@@ -37,7 +40,7 @@ class Entry {
     const head = element(
       "p",
       "named",
-      element("b", "name", name),
+      nameElement("b", name),
       this.vouched,
       element("time", "", when(time)),
       this.state,
@@ -47,7 +50,6 @@ class Entry {
       "text",
       ...splitLinks(text).map((part) => (part.link ? link(part.text) : part.text)),
     );
-    body.dir = "auto";
     this.root = element("li", "message", head, body);
   }
 
@@ -68,6 +70,7 @@ interface Words {
 export class ChatPanel {
   private readonly scroller = byId("chat-log");
   private readonly text = byId<HTMLTextAreaElement>("chat-text");
+  private readonly checkLength = limit(this.text, MAX_MESSAGE_BYTES);
   private readonly list: List<ChatMessage>;
   private shown = SHOWN_AT_FIRST;
   private sending = false;
@@ -88,17 +91,21 @@ export class ChatPanel {
       event.preventDefault();
       this.text.form!.requestSubmit();
     });
-    this.text.addEventListener("input", () => {
-      const excess = new TextEncoder().encode(this.text.value).length - MAX_MESSAGE_BYTES;
-      this.text.setCustomValidity(
-        excess > 0 ? `This is too long for one message, by up to ${excess} letters.` : "",
-      );
-    });
+    void meeting.node.meetingId.then((id) => this.keepDraft(id));
+  }
+
+  /** Through a reload, and in this meeting only. */
+  private keepDraft(meeting: string): void {
+    const draft = recall("draft");
+    if (draft?.meeting === meeting) this.text.value ||= draft.text;
+    this.checkLength();
+    addEventListener("pagehide", () => remember("draft", { meeting, text: this.text.value }));
   }
 
   update(): void {
     const { chat, state } = this.meeting;
     this.noticeIfSaved();
+    setText(byId("chat-send"), this.sending ? "Sending…" : "Send");
     if (!document.hidden) chat.unread = [];
     // The log is laid out from its end, so it stays at the newest message unless the user has scrolled.
     this.list.show(chat.messages.slice(-this.shown));
@@ -111,16 +118,25 @@ export class ChatPanel {
   /** The words leave the box only once the node has them. */
   private async send(): Promise<void> {
     const typed = this.text.value;
-    if (!typed.trim() || this.sending) return;
+    const text = asTyped(typed, true);
+    if (!text || this.sending) return;
+    if (!this.meeting.node.connected) return this.meeting.tellNotDone("Your message was not sent");
     this.sending = true;
     const before = new Set(this.meeting.chat.messages.map(({ id }) => id));
     const last = this.lastConfirmed;
-    const earlier = Number(last?.typed.trim() === typed.trim() && this.countListed(last) === 0);
-    const done = await this.meeting.node.act({ do: "say", text: typed.trim() });
+    const earlier = Number(
+      last !== null && asTyped(last.typed, true) === text && this.countListed(last) === 0,
+    );
+    const done = await this.meeting.node.act({ do: "say", text });
     this.sending = false;
-    this.unconfirmed = done ? null : this.unconfirmed?.typed === typed ? this.unconfirmed : { typed, before, earlier };
+    this.unconfirmed = done
+      ? null
+      : this.unconfirmed?.typed === typed
+        ? this.unconfirmed
+        : { typed, before, earlier };
     if (done) this.lastConfirmed = { typed, before };
     if (done) this.takeFromBox(typed);
+    else if (!this.meeting.node.connected) this.meeting.tellNotDone("Your message may not have been sent");
     this.scroller.scrollTop = 0;
   }
 
@@ -135,11 +151,13 @@ export class ChatPanel {
 
   private countListed({ typed, before }: Words): number {
     const { meeting } = this;
-    const isIt = ({ id, from, text }: ChatMessage) => text === typed.trim() && meeting.isSelf(from) && !before.has(id);
+    const isIt = ({ id, from, text }: ChatMessage) =>
+      text === asTyped(typed, true) && meeting.isSelf(from) && !before.has(id);
     return meeting.chat.messages.filter(isIt).length;
   }
 
   private takeFromBox(typed: string): void {
     if (this.text.value.startsWith(typed)) this.text.value = this.text.value.slice(typed.length);
+    this.checkLength();
   }
 }

@@ -1,13 +1,15 @@
 import type { Input } from "../capture/input";
 import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
-import { element, icon, setAttribute, setHidden, setIcon, setText } from "./dom";
+import { byId, element, icon, setAttribute, setHidden, setIcon, setText } from "./dom";
 import type { PanelName, Panels } from "./panels";
 
 interface Face {
   icon: string;
   label: string;
-  look?: "off" | "active";
+  /** For a phone, if the label is too long there. */
+  short?: string;
+  look?: "off" | "active" | "pending";
   expanded?: boolean;
   /** How many things wait behind it, and what they are. */
   badge?: [number, string];
@@ -22,34 +24,16 @@ interface Control {
   run(): void;
 }
 
-function controlsOf(meeting: Meeting, panels: Panels): Control[] {
+/** Whatever is on, or will go on by itself, says so and can be stopped. */
+function device(input: Input, key: string, barred: () => boolean | undefined, on: Face, off: Face): Control {
+  const pending: Face = { ...off, label: `Cancel ${input.kind}`, short: "Cancel", look: "pending" };
+  const face = () =>
+    input.track ? on : input.wanted ? pending : { ...off, disabled: !canCapture() || barred() };
+  return { action: input.kind, key, face, run: () => input.toggle() };
+}
+
+function deviceControls(meeting: Meeting): Control[] {
   const { microphone, camera, screen } = meeting.own;
-  const device = (
-    input: Input,
-    key: string,
-    barred: () => boolean | undefined,
-    on: Face,
-    off: Face,
-  ): Control => ({
-    action: input.kind,
-    key,
-    face: () => ({ ...(input.track ? on : off), disabled: !canCapture() || barred() }),
-    run: () => input.toggle(),
-  });
-  const panel = (
-    action: PanelName,
-    label: string,
-    key: string,
-    more = (): Partial<Face> => ({}),
-  ): Control => ({
-    action,
-    key,
-    face: () => {
-      const expanded = panels.open === action;
-      return { icon: action, label, look: expanded ? "active" : undefined, expanded, ...more() };
-    },
-    run: () => panels.toggle(action),
-  });
   return [
     device(
       microphone,
@@ -61,25 +45,45 @@ function controlsOf(meeting: Meeting, panels: Panels): Control[] {
     device(
       camera,
       "v",
-      () => meeting.self?.cameraBarred || meeting.audioOnly,
-      { icon: "camera", label: "Stop camera" },
-      { icon: "camera-off", label: "Start camera", look: "off" },
+      () => meeting.self?.cameraBarred,
+      { icon: "camera", label: "Stop camera", short: "Camera" },
+      { icon: "camera-off", label: "Start camera", short: "Camera", look: "off" },
     ),
     device(
       screen,
       "s",
-      () => meeting.self?.cameraBarred || !navigator.mediaDevices.getDisplayMedia,
-      { icon: "screen", label: "Stop sharing", look: "active" },
-      { icon: "screen", label: "Share screen" },
+      () => meeting.self?.cameraBarred,
+      { icon: "screen", label: "Stop sharing", short: "Stop", look: "active" },
+      // No phone's browser can.
+      { icon: "screen", label: "Share screen", hidden: !("getDisplayMedia" in navigator.mediaDevices) },
     ),
+  ];
+}
+
+function otherControls(meeting: Meeting, panels: Panels, more: More): Control[] {
+  const panel = (
+    action: PanelName,
+    label: string,
+    key: string,
+    extra = (): Partial<Face> => ({}),
+  ): Control => ({
+    action,
+    key,
+    face: () => {
+      const expanded = panels.open === action;
+      return { icon: action, label, look: expanded ? "active" : undefined, expanded, ...extra() };
+    },
+    run: () => panels.toggle(action),
+  });
+  return [
     {
       action: "hand",
       key: "r",
       face: () =>
-        meeting.handUp
-          ? { icon: "hand", label: "Lower hand", look: "active" }
-          : { icon: "hand", label: "Raise hand" },
-      run: () => meeting.act({ do: "hand", on: !meeting.handUp }),
+        meeting.hand.isUp
+          ? { icon: "hand", label: "Lower hand", short: "Hand", look: "active" }
+          : { icon: "hand", label: "Raise hand", short: "Hand" },
+      run: () => meeting.hand.toggle(),
     },
     panel("people", "People", "p", () => {
       const { hands, waiting, chair } = meeting.state;
@@ -93,10 +97,43 @@ function controlsOf(meeting: Meeting, panels: Panels): Control[] {
       action: "invite",
       key: "i",
       face: () => ({ icon: "invite", label: "Invite" }),
-      run: () => meeting.node.requestInvitation(),
+      run: () =>
+        meeting.node.connected || meeting.node.isGuest
+          ? meeting.node.requestInvitation()
+          : meeting.tellNotDone("There is no link to give"),
+    },
+    {
+      action: "more",
+      face: () => ({
+        icon: "more",
+        label: "More",
+        expanded: more.isOpen,
+        look: more.isOpen ? "active" : undefined,
+      }),
+      run: () => more.show(!more.isOpen),
     },
     { action: "leave", face: () => ({ icon: "leave", label: "Leave" }), run: () => meeting.leave() },
   ];
+}
+
+/** The controls for which a small screen has no room. On a large one the style puts them in the row. */
+class More {
+  isOpen = false;
+  private readonly menu = byId("more");
+  private readonly opener = document.querySelector<HTMLElement>('[data-action="more"]')!;
+
+  constructor(private readonly changed: () => void) {
+    document.addEventListener("click", ({ target }) => {
+      if (!this.opener.contains(target as Node)) this.show(false);
+    });
+  }
+
+  show(open: boolean): void {
+    if (open === this.isOpen) return;
+    if (this.menu.contains(document.activeElement)) this.opener.focus();
+    this.menu.classList.toggle("open", (this.isOpen = open));
+    this.changed();
+  }
 }
 
 /** Brings one button to life, and returns what redraws it. */
@@ -109,6 +146,7 @@ function bind(button: HTMLButtonElement, control: Control): () => void {
     const face = control.face();
     setIcon(picture, face.icon);
     setText(words, face.label);
+    setAttribute(button, "data-short", face.short ?? face.label);
     const [waiting, what] = face.badge ?? [0, ""];
     setAttribute(badge, "data-count", String(waiting));
     setHidden(button, face.hidden ?? false);
@@ -121,21 +159,28 @@ function bind(button: HTMLButtonElement, control: Control): () => void {
   };
 }
 
+/** The key's own letter, or on a keyboard of another script, the Latin letter in its place. */
+const letterOf = ({ key, code }: KeyboardEvent): string =>
+  (/^[\0-\x7f]*$/.test(key) ? key : code.replace("Key", "")).toLowerCase();
+
 /** The buttons of the meeting, and the keys that stand for them. */
 export class Controls {
   private readonly controls: Control[];
   private readonly redraws: (() => void)[];
+  private readonly more = new More(() => this.meeting.changed.raise());
 
   constructor(
     private readonly meeting: Meeting,
     private readonly panels: Panels,
   ) {
-    this.controls = controlsOf(meeting, panels);
+    this.controls = [...deviceControls(meeting), ...otherControls(meeting, panels, this.more)];
     this.redraws = this.controls.flatMap((control) => {
       const buttons = document.querySelectorAll<HTMLButtonElement>(`[data-action="${control.action}"]`);
       return Array.from(buttons, (button) => bind(button, control));
     });
     document.addEventListener("keydown", (event) => this.press(event));
+    byId("summary").addEventListener("click", () => panels.toggle("health"));
+    byId("audio-only-chip").addEventListener("click", () => panels.toggle("devices"));
   }
 
   update(): void {
@@ -144,12 +189,12 @@ export class Controls {
 
   private press(event: KeyboardEvent): void {
     if (!this.meeting.joined || this.meeting.keptOut || document.querySelector("dialog[open]")) return;
-    if (event.key === "Escape") return this.panels.close();
+    if (event.key === "Escape") return this.more.isOpen ? this.more.show(false) : this.panels.close();
     const typing = (event.target as Element).matches(
       "textarea, select, input:not([type=checkbox], [type=radio])",
     );
     if (event.ctrlKey || event.metaKey || event.altKey || event.repeat || typing) return;
-    const control = this.controls.find(({ key }) => key === event.key.toLowerCase());
+    const control = this.controls.find(({ key }) => key === letterOf(event));
     if (!control || control.face().disabled || control.face().hidden) return;
     event.preventDefault();
     control.run();

@@ -1,4 +1,5 @@
 import type { Member } from "../node/model";
+import { initialsOf } from "../text";
 
 export function byId<Type extends HTMLElement = HTMLElement>(id: string): Type {
   return document.getElementById(id) as Type;
@@ -14,6 +15,10 @@ export function element<Tag extends keyof HTMLElementTagNameMap>(
   made.append(...children);
   return made;
 }
+
+/** It is laid out in the direction of its own script. */
+export const nameElement = (tag: "span" | "b", name = ""): HTMLElement =>
+  Object.assign(element(tag, "name", name), { dir: "auto" });
 
 /** One of the symbols at the top of index.html. */
 export function icon(name: string): SVGElement {
@@ -71,8 +76,7 @@ export function setAvatar(
   { id, name }: Pick<Member, "id" | "name">,
   number?: number,
 ): void {
-  const initials = name.split(/\s+/, 2).map((word) => [...word][0] ?? "");
-  setText(avatar, String(number ?? initials.join("").toUpperCase()));
+  setText(avatar, String(number ?? initialsOf(name)));
   avatar.style.setProperty("--hue", String(parseInt(id.slice(0, 4), 16) % 360));
   avatar.ariaHidden = "true";
 }
@@ -107,23 +111,49 @@ export class Views<Thing extends { id: string }, View> {
   }
 }
 
+interface Row<Thing> {
+  root: HTMLElement;
+  update(thing: Thing, place: number): void;
+}
+
 /** A list in the page, with a row for each thing. */
 export class List<Thing extends { id: string }> {
-  private readonly rows: Views<Thing, { root: Element; update(thing: Thing, place: number): void }>;
+  private readonly rows: Views<Thing, Row<Thing>>;
+  private shown: [Thing, Row<Thing>][] = [];
 
   constructor(
     private readonly parent: Element,
-    make: (thing: Thing) => { root: Element; update(thing: Thing, place: number): void },
+    make: (thing: Thing) => Row<Thing>,
   ) {
     this.rows = new Views(make);
   }
 
-  show(things: Thing[]): void {
-    const rows = this.rows.of(things);
-    rows.forEach(([thing, row], place) => row.update(thing, place));
+  get isEmpty(): boolean {
+    return this.shown.length === 0;
+  }
+
+  /**
+   * The rows that begin above `heldDownTo` keep their places, and one whose thing has gone stays as a ghost. If
+   * that is infinite, none is added either.
+   */
+  show(things: Thing[], heldDownTo = -Infinity): void {
+    const places = new Map(things.map(({ id }, place) => [id, place]));
+    const held =
+      heldDownTo === -Infinity
+        ? []
+        : this.shown.filter(([, { root }]) => root.getBoundingClientRect().top <= heldDownTo);
+    const rest =
+      heldDownTo === Infinity ? [] : things.filter(({ id }) => !held.some(([thing]) => thing.id === id));
+    this.shown = this.rows.of([...held.map(([thing]) => thing), ...rest]).map(([thing, row]) => {
+      const place = places.get(thing.id);
+      row.root.toggleAttribute("inert", place === undefined);
+      if (place === undefined) return [thing, row];
+      row.update(things[place]!, place);
+      return [things[place]!, row];
+    });
     setChildren(
       this.parent,
-      rows.map(([, row]) => row.root),
+      this.shown.map(([, row]) => row.root),
     );
   }
 }

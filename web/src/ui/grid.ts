@@ -1,9 +1,12 @@
 import { type Meeting, takesPart } from "../meeting";
 import type { Person } from "../node/model";
 import { byId, setChildren, setHidden, Views } from "./dom";
-import { arrange, capacity, compose, type Scene, type Subject, watched } from "./layout";
+import { arrange, capacity, compose, type Scene, screenKey, type Subject, watched } from "./layout";
 import { Pager } from "./pager";
 import { Tile } from "./tile";
+
+// As in style/phone.css.
+const SIDEWAYS = "(max-height: 500px) and (orientation: landscape)";
 
 /** The tiles. It watches those that can be seen, each in the size that it needs, and no others. */
 export class Grid {
@@ -11,6 +14,9 @@ export class Grid {
   private readonly large = byId("large");
   private readonly tiles = new Views((subject: Subject) => new Tile(this.meeting, subject));
   private readonly pager: Pager;
+  private readonly sideways = matchMedia(SIDEWAYS);
+  /** Those whose shared screen has no tile just now. */
+  unseenSharers: Person[] = [];
   private box = { width: 0, height: 0 };
   private columns = 1;
   private tileWidth = 0;
@@ -37,6 +43,8 @@ export class Grid {
     const wishes = { self: status?.id, pinned, spotlight: state.spotlight, lastSpokeAt };
     const people = joined && status && !keptOut ? this.candidates() : [];
     const scene = compose(people, wishes, capacity(this.box.width, this.box.height), this.pager.page);
+    // Every pixel of a phone is needed to read a map.
+    if (this.sideways.matches && scene.large?.screen) Object.assign(scene, { small: [], pages: 1 });
     this.pager.update(scene.pages);
 
     const before = this.tiles.all;
@@ -44,6 +52,9 @@ export class Grid {
       tile.update(subject, now);
     for (const [id, tile] of before) if (!this.tiles.all.has(id)) tile.close();
     this.place(scene);
+    this.unseenSharers = people.filter(
+      ({ id, screen }) => screen && id !== status?.id && !this.tiles.all.has(screenKey(id)),
+    );
     players.watch(document.hidden || audioOnly ? [] : watched(scene, wishes, this.tileWidth));
   }
 

@@ -1,10 +1,11 @@
 import { type Meeting, takesPart } from "../meeting";
 import { byId, setAttribute, setHidden, setText } from "./dom";
 import { showsFace } from "./layout";
-import { count, summarise } from "./words";
+import { judge } from "./verdict";
+import { count } from "./words";
 
 export function recordingNote(meeting: Meeting): string {
-  const names = meeting.state.recording.map((id) => meeting.person(id)?.name ?? "somebody");
+  const names = meeting.state.recording.map((id) => meeting.nameOf(id));
   return names.length > 0 ? `This meeting is being recorded by ${names.join(" and ")}.` : "";
 }
 
@@ -15,14 +16,19 @@ export function updateHeader(meeting: Meeting, now: number): void {
   if (document.title !== title) document.title = title;
 
   const [present, cameras] = [people.filter(takesPart).length, people.filter(showsFace).length];
-  setText(byId("headcount"), `${count(present, "person", "people")} · ${count(cameras, "camera")}`);
-  const speaking = people.filter(({ id }) => meeting.isSpeaking(id, now)).map(({ name }) => name);
+  const isKnown = meeting.node.inTouch && present > 0;
+  setText(
+    byId("headcount"),
+    isKnown ? `${count(present, "person", "people")} · ${count(cameras, "camera")}` : "",
+  );
+  const speaking = people.filter(({ id }) => meeting.isSpeaking(id, now)).map(({ id }) => meeting.nameOf(id));
   setText(byId("speaking"), speaking.length > 0 ? `Speaking: ${speaking.join(", ")}` : "");
 
   setHidden(byId("recording"), state.recording.length === 0);
   setAttribute(byId("recording"), "title", recordingNote(meeting));
   setHidden(byId("locked"), state.door !== "locked");
-  const { tone, text } = summarise(meeting, now);
+  setHidden(byId("audio-only-chip"), !meeting.audioOnly);
+  const { tone, text } = judge(meeting, now);
   setText(byId("summary"), text);
   setAttribute(byId("summary"), "data-tone", tone);
 }

@@ -1,8 +1,10 @@
 import { type Meeting, withoutReplaced } from "../meeting";
-import type { Member, Status } from "../node/model";
-import type { SourcePlayer } from "../play/players";
-import { byId, element, List, setAttribute, setText } from "./dom";
+import type { Tone } from "../news";
+import type { Status } from "../node/model";
+import type { Tally } from "../play/reception";
+import { byId, element, List, nameElement, setAttribute, setHidden, setText } from "./dom";
 import { describeBasis, explainStream } from "./stream_words";
+import { isTooFar, judge, missedShare, type Quality, type Source, sourcesOf } from "./verdict";
 import {
   count,
   describeConnection,
@@ -10,73 +12,67 @@ import {
   describeLine,
   describeOwnVideo,
   describeUpload,
-  type Tone,
 } from "./words";
 
-// The share of frames that the meeting promises to deliver is 98%.
-const ACCEPTABLE_MISSES = 0.02;
+/** The worst first. */
+const QUALITIES: [Quality, string, Tone | ""][] = [
+  ["lost", "Not coming through", "bad"],
+  ["broken", "Breaking up", "warn"],
+  ["rough", "A few gaps", "warn"],
+  ["clear", "Clear", "good"],
+  ["quiet", "Nothing just now", ""],
+];
+const rankOf = ({ quality }: Source) =>
+  QUALITIES.findIndex(([each]) => each === quality.speech || each === quality.video);
 
-function describeDelay({ timeline }: SourcePlayer, networkMs: number): string {
-  const now = performance.now();
-  const [speech, picture] = [timeline.speechDelay(now), timeline.pictureDelay(now)];
-  const network = `of which ${Math.round(networkMs)} ms in the network`;
-  if (speech === null) return picture > 0 ? `Camera to screen ${Math.round(picture)} ms, ${network}.` : "";
-  const concealed = (100 * timeline.total.concealedMs) / timeline.total.playedMs;
-  return `Mouth to ear ${Math.round(speech)} ms, ${network}. ${concealed.toFixed(1)}% of the speech was filled in.`;
+function describeMisses(what: string, tally: Tally): string {
+  if (tally.missed === 0) return "";
+  const percent = 100 * missedShare(tally);
+  const share = tally.played === 0 ? "All" : percent < 1 ? "Under 1%" : `${Math.floor(percent)}%`;
+  return `${share} of their ${what} came too late, or not at all.`;
 }
 
-/** How well one source is coming through. */
-class Reception {
-  private readonly name = element("span", "name");
-  private readonly figures = element("span", "quiet");
-  private readonly delay = element("p", "quiet");
-  private readonly basis = element("p", "quiet");
-  private readonly reason = element("p", "quiet");
-  readonly root = element(
-    "li",
-    "reception",
-    element("div", "", this.name, this.figures),
-    this.delay,
-    this.basis,
-    this.reason,
-  );
+/** How well one person is coming through. */
+class Row {
+  private readonly name = nameElement("span");
+  private readonly quality = element("span", "quality");
+  private readonly detail = element("p", "quiet");
+  readonly root = element("li", "reception", element("div", "", this.name, this.quality), this.detail);
 
   constructor(private readonly meeting: Meeting) {}
 
-  update(member: Member): void {
-    const [status, player] = [this.meeting.status!, this.meeting.players.of(member.id)];
-    const dropped = player?.dropped ?? 0;
-    const streams = status.streams.filter(({ source }) => source === member.id);
-    const played = streams.reduce((sum, { framesPlayed }) => sum + framesPlayed, 0);
-    const missed = streams.reduce((sum, { framesMissed }) => sum + framesMissed, 0);
-    const delayMs = Math.max(0, ...streams.map((stream) => stream.delayMs));
+  update(source: Source): void {
+    const { id, streams, tooBusy, dropped } = source;
+    const [, words, tone] = QUALITIES[rankOf(source)]!;
     const coming = withoutReplaced(streams);
-    const reasons = coming.map((stream) => explainStream(stream, status.deadlineMs)).filter(Boolean);
-    if (coming.length < streams.length) reasons.push("Shown less sharp, to fit your download.");
+    const sentences = [
+      ...coming.map((stream) => explainStream(stream, this.meeting.status!.deadlineMs)),
+      describeMisses("speech", source.speech),
+      describeMisses("video", source.video),
+      coming.length < streams.length ? "Shown less sharp, to fit your download." : "",
+      tooBusy ? `This device was too busy to play ${count(dropped, "frame")} in time.` : "",
+      this.describeDelay(source),
+    ];
+    setText(this.name, this.meeting.person(id)?.name ?? "Somebody");
+    setText(this.quality, tooBusy && tone === "good" ? "A few gaps" : words);
+    setText(this.detail, sentences.filter(Boolean).join(" "));
+    setAttribute(this.root, "data-tone", tooBusy && tone === "good" ? "warn" : tone);
+  }
 
-    let tone: Tone = reasons.length > 0 || missed + dropped > ACCEPTABLE_MISSES * played ? "warn" : "good";
-    if (streams.some(({ state }) => state === "too_far" || state === "unreachable")) tone = "bad";
-    if (dropped > ACCEPTABLE_MISSES * played)
-      reasons.push(`This computer was too busy to play ${count(dropped, "frame")} in time.`);
-    if (member.camera && !streams.some(({ track }) => track !== "speech"))
-      reasons.push("Their video is not fetched while their tile is out of sight.");
-
-    setText(this.name, member.name);
-    setText(
-      this.figures,
-      played + missed > 0 ? `missed ${missed} of ${count(played + missed, "frame")}` : "",
-    );
-    setText(this.delay, player ? describeDelay(player, delayMs) : "");
-    setText(this.basis, describeBasis(coming));
-    setText(this.reason, reasons.join(" "));
-    setAttribute(this.root, "data-tone", tone);
+  private describeDelay({ id, streams }: Source): string {
+    const [timeline, now] = [this.meeting.players.of(id)?.timeline, performance.now()];
+    const speech = timeline?.speechDelay(now);
+    const ms = speech ?? timeline?.pictureDelay(now);
+    const networkMs = Math.round(Math.max(...streams.map(({ delayMs }) => delayMs)));
+    const what = speech ? "voice" : "picture";
+    return ms ? `Their ${what} takes ${Math.round(ms)} ms, of which ${networkMs} ms in the network.` : "";
   }
 }
 
 /** How the meeting is going for this user, and why. */
 export class Health {
   private readonly cap = byId<HTMLInputElement>("cap");
-  private readonly receptions = new List<Member>(byId("health-list"), () => new Reception(this.meeting));
+  private readonly rows = new List<Source>(byId("health-list"), () => new Row(this.meeting));
   private shownCapKbps: number | null = null;
 
   constructor(private readonly meeting: Meeting) {
@@ -87,25 +83,43 @@ export class Health {
   }
 
   update(): void {
-    const { status, people } = this.meeting;
-    if (!status) return;
-    setText(
-      byId("health-connection"),
-      status.guest ? describeHost(this.meeting) : describeConnection(status),
-    );
+    const { meeting } = this;
+    const { tone, text, detail } = judge(meeting, performance.now());
+    setAttribute(byId("health-verdict"), "data-tone", tone);
+    setText(byId("health-verdict-title"), text);
+    setText(byId("health-verdict-detail"), detail);
+    // What a node said before it fell silent is no longer so.
+    const status = meeting.node.inTouch ? meeting.status : null;
+    setHidden(byId("health-figures"), !status);
+    if (!status) return setText(byId("health-connection"), "");
+
+    setText(byId("health-connection"), status.guest ? describeHost(meeting) : describeConnection(status));
     setText(
       byId("health-line"),
-      describeLine(status, (id) => this.meeting.person(id)?.name),
+      describeLine(status, (id) => meeting.nameOf(id)),
     );
-    setText(byId("health-camera"), describeOwnVideo(this.meeting));
+    setText(byId("health-camera"), describeOwnVideo(meeting));
     this.updateUpload(status);
+    this.updateSources(status);
+  }
 
-    const sources = people.filter(({ id, camera, microphone }) => (camera || microphone) && id !== status.id);
-    this.receptions.show(sources);
-    const deadline = `A frame that takes longer than ${status.deadlineMs} ms to reach you is missed, never played late.`;
+  private updateSources(status: Status): void {
+    const places = new Map(this.meeting.people.map(({ id }, place) => [id, place]));
+    const placeOf = ({ id }: Source) => places.get(id) ?? places.size;
+    // By name, but for those who are in real trouble: a row must not jump at every pause or lost frame.
+    const trouble = (source: Source) => Math.min(rankOf(source), 2);
+    const sources = sourcesOf(this.meeting).sort(
+      (a, b) => trouble(a) - trouble(b) || placeOf(a) - placeOf(b),
+    );
+    this.rows.show(isTooFar(status) ? [] : sources);
+    const none = isTooFar(status)
+      ? "Nothing."
+      : "Nobody else has a microphone on, or a camera that is in sight.";
+    setText(byId("health-none"), sources.length > 0 && !isTooFar(status) ? "" : none);
+    const playing = status.streams.filter(({ state }) => state === "playing" || state === "thinned");
     setText(
       byId("health-deadline"),
-      sources.length > 0 ? deadline : "Nobody else has a camera or a microphone on.",
+      `Whatever takes longer than ${status.deadlineMs} ms to reach you is left out, so that the call never lags. ${describeBasis(playing)}`,
     );
   }
 

@@ -4,6 +4,8 @@ import type { PeerId, Person, Watched } from "../node/model";
 const MAX_TILES = 42;
 // People without a camera get a tile only while the grid is this small.
 const ROOMY_GRID = 6;
+// A meeting with no cameras shows this many, who then still have names that can be read.
+const CAMERALESS_GRID = 12;
 const GAP_PX = 6;
 // Smaller tiles show no face, so the grid is cut into pages instead.
 const MIN_TILE_PX = 140;
@@ -46,7 +48,8 @@ export interface Subject {
 }
 
 const faceOf = (person: Person): Subject => ({ id: person.id, person, screen: false });
-const screenOf = (person: Person): Subject => ({ id: `${person.id}/screen`, person, screen: true });
+export const screenKey = (id: PeerId): string => `${id}/screen`;
+const screenOf = (person: Person): Subject => ({ id: screenKey(person.id), person, screen: true });
 export const showsFace = ({ camera, screenOnly }: Person): boolean => camera && !screenOnly;
 
 export interface Wishes {
@@ -91,20 +94,22 @@ export function compose(people: Person[], wishes: Wishes, room: number, wantedPa
     ...faces.filter(leads),
     ...faces.filter((face) => !leads(face) && shown(face)),
   ].filter((subject) => subject !== large);
+  // A place is kept for whoever speaks without having a tile.
+  const spare = Number(faces.some((face) => face !== large && !all.includes(face)));
   const perPage = Math.max(1, room - 1);
-  const pages = all.length <= room ? 1 : Math.ceil(all.length / perPage);
+  const pages = all.length + spare <= room ? 1 : Math.ceil(all.length / perPage);
   const page = Math.min(wantedPage, pages - 1);
-  const small = pages > 1 ? all.slice(page * perPage, (page + 1) * perPage) : all;
+  const small = pages > 1 ? all.slice(page * perPage, (page + 1) * perPage) : [...all];
 
   const placed = new Set([large, ...small]);
   const [speaker] = byLastSpoken(
     faces.filter((face) => !placed.has(face) && wishes.lastSpokeAt(face.id) > -Infinity),
     wishes,
   );
-  if (speaker) small.push(speaker);
   // A meeting with no cameras shows some of those who are in it.
-  if (!large && all.length === 0)
-    small.push(...faces.filter((face) => face !== speaker).slice(0, ROOMY_GRID - small.length));
+  if (!large && all.length === 0) small.push(...faces.slice(0, Math.min(room, CAMERALESS_GRID)));
+  if (speaker && !small.includes(speaker))
+    small.splice(all.length === 0 && !large ? -1 : Infinity, 1, speaker);
   return { large, small, page, pages };
 }
 

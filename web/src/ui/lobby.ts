@@ -1,8 +1,11 @@
 import { canCapture } from "../capture/read_track";
 import { type Meeting, takesPart } from "../meeting";
 import { recall } from "../memory";
+import { asTyped, MAX_NAME_BYTES } from "../text";
+import { AnotherLink } from "./another_link";
 import { byId, setHidden, setText, showTrack } from "./dom";
 import { recordingNote } from "./header";
+import { limit } from "./text_box";
 import { count } from "./words";
 
 const OUTSIDE = {
@@ -18,12 +21,25 @@ const OUTSIDE = {
     "A chair has removed you",
     "You can no longer see, hear or speak in this meeting. Only a chair can let you back in.",
   ],
+  refused: [
+    "A chair did not let you in",
+    "Nobody has seen or heard you. This page goes on by itself if they change their mind.",
+  ],
+  shut_out: ["A chair has removed you, or did not let you in", "Only a chair can let you in now."],
 } as const;
+
+/** A refusal at the door is a removal too, and only this page knows which it was. */
+function whyOutside({ state: { standing }, reached }: Meeting): readonly [title: string, text: string] {
+  if (standing === "removed" && reached !== "admitted") return OUTSIDE[reached ? "refused" : "shut_out"];
+  return standing in OUTSIDE ? OUTSIDE[standing as keyof typeof OUTSIDE] : ["", ""];
+}
 
 /** Where the user checks name and devices before anything is sent, and where they wait if they are kept out. */
 export class Lobby {
   private readonly name = byId<HTMLInputElement>("name");
   private readonly check = byId<HTMLButtonElement>("check");
+  private readonly checkName = limit(this.name, MAX_NAME_BYTES);
+  private readonly anotherLink = new AnotherLink();
   private named = false;
 
   constructor(private readonly meeting: Meeting) {
@@ -37,7 +53,7 @@ export class Lobby {
     });
     byId("join").addEventListener("submit", (event) => {
       event.preventDefault();
-      meeting.join(this.name.value.trim());
+      meeting.join(asTyped(this.name.value));
     });
     byId("outside-back").addEventListener("click", () => meeting.leave());
   }
@@ -48,10 +64,12 @@ export class Lobby {
 
   update(): void {
     const { own, status, state, self, joined } = this.meeting;
-    const [title, text] = OUTSIDE[state.standing as keyof typeof OUTSIDE] ?? ["", ""];
+    const [title, text] = whyOutside(this.meeting);
     setText(byId("outside-title"), title);
     setText(byId("outside-text"), text);
     showTrack(byId("preview"), joined ? null : own.camera.track);
+    byId("preview").classList.toggle("mirrored", own.camera.facesUser);
+    this.anotherLink.update(this.meeting);
     if (joined) return;
 
     if (!this.named && status) {
@@ -61,6 +79,7 @@ export class Lobby {
     }
     this.name.readOnly = self?.vouched ?? false;
     if (self?.vouched) this.name.value = self.name;
+    this.checkName();
     const starting = own.camera.wanted && !own.camera.problem;
     const note = starting ? "Waiting for your camera…" : "Your camera is off";
     setText(byId("preview-note"), own.camera.track ? "" : note);
@@ -72,10 +91,10 @@ export class Lobby {
   }
 
   private whoIsThere(): string {
-    const { people, status, state } = this.meeting;
+    const { people, status, state, node } = this.meeting;
     if (state.standing === "waiting") return "A chair will let you in.";
-    if (this.meeting.keptOut) return `${OUTSIDE[state.standing as keyof typeof OUTSIDE][0]}.`;
-    if (!status?.joined) return "Looking for the meeting…";
+    if (this.meeting.keptOut) return `${whyOutside(this.meeting)[0]}.`;
+    if (!status?.joined || !node.inTouch) return "Looking for the meeting…";
     const others = people.filter((person) => takesPart(person) && person.id !== status.id).length;
     return others > 0
       ? `${count(others, "other person is", "other people are")} here.`

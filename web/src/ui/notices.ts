@@ -1,13 +1,24 @@
 import { canCapture } from "../capture/read_track";
 import type { Meeting } from "../meeting";
+import type { Tone } from "../news";
 import { button, byId, element, icon, setChildren } from "./dom";
+import type { Grid } from "./grid";
+import { screenKey } from "./layout";
 import type { Panels } from "./panels";
-import { count, ownVideoTrouble, sentFromElsewhere, type Tone } from "./words";
+import { isTooFar } from "./verdict";
+import { count, ownVideoTrouble, sentFromElsewhere } from "./words";
 
 const LEAVE_SHOWN_MS = 20_000;
 
+const LAPSES = {
+  away: "This page was away from the meeting, so it has turned your camera, microphone and screen off.",
+  alone:
+    "The others have left, or cannot be reached, so this page has turned your camera, microphone and screen off.",
+};
+
 interface Notice {
   tone: Tone;
+  /** Empty if there is nothing to say. */
   text: string;
   /** A button, and what it does. */
   offer?: [string, () => void];
@@ -15,64 +26,99 @@ interface Notice {
   stays?: boolean;
 }
 
-function noticesOf(meeting: Meeting, panels: Panels): Notice[] {
-  const { node, own, players, joined, state, self } = meeting;
-  const warn = [node.refusal, own.camera.problem, own.microphone.problem, own.screen.problem];
-  const news: Notice[] = [];
-  if (!canCapture())
-    warn.push(
-      "In this browser you can watch and listen. To be seen and heard, use a recent Chrome, Edge or Firefox.",
-    );
-  if (joined && !meeting.keptOut) {
-    warn.push(ownVideoTrouble(meeting));
-    if (own.lapsed)
-      warn.push(
-        "This page was away from the meeting, so it has turned your camera, microphone and screen off.",
-      );
-    if (players.loudspeaker.blocked)
-      warn.push("The browser is holding back the sound. Click or press any key to hear the meeting.");
-    if (self?.muted) warn.push("A chair has muted you. Raise your hand to ask to speak.");
-    else if (!own.microphone.wanted && performance.now() - meeting.unmutedAt < LEAVE_SHOWN_MS)
-      news.push({
-        tone: "good",
-        text: "A chair says that you may speak.",
-        offer: ["Turn my microphone on", () => own.microphone.toggle()],
-      });
-    if (self?.cameraBarred) warn.push("A chair has stopped your camera and screen.");
-    const sharer = meeting.audioOnly && meeting.people.find(({ id, screen }) => screen && id !== self?.id);
-    if (sharer)
-      news.push({
-        tone: "good",
-        text: `${sharer.name} is sharing a screen, and you have chosen audio only.`,
-        offer: ["Show video", () => meeting.setAudioOnly(false)],
-      });
-    if (state.chair && state.noRoom.length > 0)
-      warn.push(
-        `${count(state.noRoom.length, "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
-      );
-    for (const subject of state.unsureOrders ?? [])
-      warn.push(`Two chairs gave orders on ${subject}, one with a wrong date. Give the right one again.`);
-    for (const words of state.lostRemovals ?? [])
-      warn.push(
-        `A dismissed chair had removed ${words}. That has lapsed: remove them again if it should stand.`,
-      );
-    if (state.voidOrders)
-      warn.push(
-        `You had been dismissed, so your orders on these are void: ${state.voidOrders.join(", ")}. A chair can give them again.`,
-      );
-    if (state.chair && state.waiting.length > 0 && panels.open !== "people")
-      news.push({
-        tone: "good",
-        text: `${count(state.waiting.length, "person is", "people are")} waiting to be let in.`,
-        offer: ["See who", () => panels.toggle("people")],
-      });
-  }
+const warning = (text: string | false | null | undefined): Notice => ({ tone: "warn", text: text || "" });
+const offering = (text: string, label: string, run: () => void): Notice => ({
+  tone: "good",
+  text,
+  offer: [label, run],
+});
+
+/** These hold in the lobby too. */
+function aboutThisPage(meeting: Meeting): Notice[] {
+  const { node, own } = meeting;
   return [
-    { tone: "bad", text: node.problem } as Notice,
-    { tone: "warn", text: sentFromElsewhere(meeting), stays: true } as Notice,
-    ...warn.map((text): Notice => ({ tone: "warn", text })),
-    ...news,
-  ].filter(({ text }) => text);
+    // A guest who is early has done nothing wrong.
+    { tone: node.isGuest ? "warn" : "bad", text: node.problem },
+    { ...warning(sentFromElsewhere(meeting)), stays: true },
+    warning(node.refusal),
+    ...[own.camera, own.microphone].map(
+      (input): Notice => ({ ...warning(input.problem), offer: ["Try again", () => input.retry()] }),
+    ),
+    warning(own.screen.problem),
+    warning(
+      !canCapture() && "In this browser you can watch and listen. To be seen and heard, use a newer one.",
+    ),
+  ];
+}
+
+function aboutTheUser(meeting: Meeting): Notice[] {
+  const { own, players, self, status, news } = meeting;
+  const maySpeak = !self?.muted && performance.now() - meeting.unmutedAt < LEAVE_SHOWN_MS;
+  const leave = maySpeak ? "A chair says that you may speak." : "";
+  return [
+    warning(
+      status && isTooFar(status) && "You are too far away to hear or see this meeting. Chat still works.",
+    ),
+    warning(ownVideoTrouble(meeting)),
+    warning(own.lapsed && LAPSES[own.lapsed]),
+    warning(
+      players.loudspeaker.blocked &&
+        "The browser is holding back the sound. Click or press any key to hear the meeting.",
+    ),
+    warning(self?.muted && "A chair has muted you. Raise your hand to ask to speak."),
+    warning(self?.cameraBarred && "A chair has stopped your camera and screen."),
+    own.microphone.wanted
+      ? {
+          tone: "good",
+          text: leave && `${leave} Your microphone is ${own.microphone.track ? "on" : "not on yet"}.`,
+        }
+      : offering(leave, "Turn my microphone on", () => void own.microphone.turn(true)),
+    ...news.recent,
+  ];
+}
+
+function aboutScreens(meeting: Meeting, grid: Grid): Notice[] {
+  const sharer = meeting.audioOnly && meeting.people.find(({ id, screen }) => screen && !meeting.isSelf(id));
+  if (sharer) {
+    const text = `${meeting.nameOf(sharer.id)} is sharing a screen, and you have chosen audio only.`;
+    return [offering(text, "Show video", () => meeting.setAudioOnly(false))];
+  }
+  return grid.unseenSharers
+    .slice(0, 1)
+    .map(({ id }) =>
+      offering(`${meeting.nameOf(id)} is sharing a screen.`, "Show it", () =>
+        meeting.togglePin(screenKey(id)),
+      ),
+    );
+}
+
+function forChairs({ state }: Meeting, panels: Panels): Notice[] {
+  const { chair, noRoom, waiting, unsureOrders = [], lostRemovals = [], voidOrders } = state;
+  const atTheDoor = chair && waiting.length > 0 && panels.open !== "people";
+  return [
+    warning(
+      chair &&
+        noRoom.length > 0 &&
+        `${count(noRoom.length, "guest", "guests")} cannot get in: no member that browsers can reach has upload to spare. Raise an upload cap, or start Tidemesh on a well-connected computer.`,
+    ),
+    ...unsureOrders.map((subject) =>
+      warning(`Two chairs gave orders on ${subject}, one with a wrong date. Give the right one again.`),
+    ),
+    ...lostRemovals.map((words) =>
+      warning(
+        `A dismissed chair had removed ${words}. That has lapsed: remove them again if it should stand.`,
+      ),
+    ),
+    warning(
+      voidOrders &&
+        `You had been dismissed, so your orders on these are void: ${voidOrders.join(", ")}. A chair can give them again.`,
+    ),
+    offering(
+      atTheDoor ? `${count(waiting.length, "person is", "people are")} waiting to be let in.` : "",
+      "See who",
+      () => panels.toggle("people"),
+    ),
+  ];
 }
 
 /** Says what is wrong for as long as it is wrong, or until the user dismisses it. */
@@ -82,10 +128,15 @@ export class Notices {
   constructor(
     private readonly meeting: Meeting,
     private readonly panels: Panels,
+    private readonly grid: Grid,
   ) {}
 
   update(): void {
-    const notices = noticesOf(this.meeting, this.panels);
+    const { meeting, panels, grid } = this;
+    const all = aboutThisPage(meeting);
+    if (meeting.joined && !meeting.keptOut)
+      all.push(...aboutTheUser(meeting), ...aboutScreens(meeting, grid), ...forChairs(meeting, panels));
+    const notices = all.filter(({ text }) => text);
     this.shown = new Map(notices.map((notice) => [notice.text, this.shown.get(notice.text) ?? make(notice)]));
     setChildren(byId("notices"), [...this.shown.values()]);
   }

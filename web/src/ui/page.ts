@@ -9,6 +9,8 @@ import { showInvitations } from "./invitation";
 import { Lobby } from "./lobby";
 import { Notices } from "./notices";
 import { Panels } from "./panels";
+import { guardDoubleClicks } from "./pointer";
+import { updateStageNote } from "./stage_note";
 
 // Who is speaking and which picture is held change with time alone. Pictures are painted apart from this.
 const REDRAW_MS = 150;
@@ -17,22 +19,27 @@ const REDRAW_MS = 150;
 function showPart(shown: "lobby" | "outside" | "meeting"): void {
   if (!byId(shown).hidden) return;
   for (const part of ["lobby", "outside", "meeting"]) setHidden(byId(part), part !== shown);
+  // In the meeting, notices go where they move no list.
+  if (shown === "meeting") byId("stage").before(byId("notices"));
+  else document.body.prepend(byId("notices"));
   byId(shown).querySelector<HTMLElement>("#name, h1[tabindex]")?.focus();
 }
 
 /** Keeps the whole page in step with the meeting. */
 export function showMeeting(meeting: Meeting): void {
   const panels = new Panels(meeting);
+  const grid = new Grid(meeting);
   const views = [
-    new Notices(meeting, panels),
+    new Notices(meeting, panels, grid),
     new Lobby(meeting),
     new Devices(meeting),
     panels,
     new Controls(meeting, panels),
-    new Grid(meeting),
+    grid,
     new Announcer(meeting),
   ];
   showInvitations(meeting.node);
+  guardDoubleClicks();
 
   let pending = false;
   const redraw = () => {
@@ -41,6 +48,7 @@ export function showMeeting(meeting: Meeting): void {
     showPart(!meeting.joined ? "lobby" : meeting.keptOut ? "outside" : "meeting");
     updateHeader(meeting, now);
     for (const view of views) view.update(now);
+    updateStageNote(meeting);
   };
   meeting.changed.listen(() => {
     if (!pending) queueMicrotask(redraw);

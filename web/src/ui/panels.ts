@@ -28,8 +28,12 @@ export class Panels {
   toggle(name: PanelName): void {
     this.open = this.open === name ? null : name;
     for (const each of NAMES) setHidden(byId(each), each !== this.open);
-    const first = byId(name).querySelector<HTMLElement>("#search, #chat-text") ?? byId(name);
-    (this.open ? first : document.querySelector<HTMLElement>(`[data-action="${name}"]`))?.focus();
+    // On a phone a box would bring up the keyboard, over what the user came to read.
+    const box = matchMedia("(pointer: coarse)").matches
+      ? null
+      : byId(name).querySelector<HTMLElement>("#search, #chat-text");
+    const openers = document.querySelectorAll<HTMLElement>(`[data-action="${name}"], [data-action="more"]`);
+    (this.open ? (box ?? byId(name)) : [...openers].find((opener) => opener.offsetWidth > 0))?.focus();
     this.meeting.changed.raise();
   }
 

@@ -1,11 +1,13 @@
 import { type Meeting, takesPart } from "../meeting";
 import type { PeerId, Person, Standing } from "../node/model";
+import { isolated } from "../text";
 import {
   button,
   byId,
   element,
   icon,
   List,
+  nameElement,
   setAttribute,
   setAvatar,
   setHidden,
@@ -15,9 +17,13 @@ import {
 import { showsFace } from "./layout";
 import { Pager } from "./pager";
 import { PersonMenu } from "./person_menu";
+import { Aim } from "./pointer";
 import { count } from "./words";
 
 const PER_PAGE = 50;
+/** From the top. */
+const SECTIONS = ["waiting", "hands", "line", "people"] as const;
+type Section = (typeof SECTIONS)[number];
 
 /** So that "jose" finds José. */
 const plain = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
@@ -41,7 +47,7 @@ function describe(person: Partial<Person>): string {
 
 export class PersonRow {
   private readonly avatar = element("div", "avatar");
-  private readonly name = element("span", "name");
+  private readonly name = nameElement("span");
   private readonly vouched = vouchedMark();
   private readonly detail = element("p", "detail");
   private readonly microphone = icon("mic");
@@ -72,7 +78,7 @@ export class PersonRow {
 
   update(person: Standing & Partial<Person>, place: number): void {
     const { meeting, options } = this;
-    const name = meeting.isSelf(person.id) ? `${person.name} (you)` : person.name;
+    const name = meeting.isSelf(person.id) ? `${isolated(person.name)} (you)` : person.name;
     const camera = showsFace(person as Person);
     setAvatar(this.avatar, person, options.numbered ? place + 1 : undefined);
     setText(this.name, name);
@@ -97,14 +103,16 @@ export class PersonRow {
 export class People {
   private readonly search = byId<HTMLInputElement>("search");
   private readonly pager: Pager;
-  private readonly lists: Record<"waiting" | "hands" | "line" | "people", List<Standing>>;
+  private readonly aim = new Aim(byId("people-lists"));
+  private readonly lists: Record<Section, List<Standing>>;
 
   constructor(private readonly meeting: Meeting) {
     const menu = new PersonMenu(meeting);
     const list = (name: string, options: ConstructorParameters<typeof PersonRow>[2]) =>
       new List<Standing>(byId(`${name}-list`), ({ id }) => new PersonRow(meeting, id, options));
     const letSpeak = (who: PeerId) => {
-      if (meeting.person(who)?.muted) meeting.act({ do: "unmute", who });
+      // It is also what tells somebody who was not muted.
+      meeting.act({ do: "unmute", who });
       meeting.act({ do: "lower_hand", who });
     };
     this.lists = {
@@ -123,10 +131,12 @@ export class People {
       people: list("people", { menu }),
     };
     this.pager = new Pager(byId("people-pager"), "people", () => {
+      this.aim.release();
       meeting.changed.raise();
       byId("people-count").scrollIntoView();
     });
     this.search.addEventListener("input", () => {
+      this.aim.release();
       this.pager.page = 0;
       meeting.changed.raise();
     });
@@ -138,16 +148,17 @@ export class People {
     const query = plain(this.search.value.trim());
     const matches = ({ name }: Standing) => !query || plain(name).includes(query);
     const known = (ids: PeerId[]) => ids.flatMap((id) => this.meeting.person(id) ?? []);
-    this.showQueue("waiting", "Waiting room", state.chair ? state.waiting.filter(matches) : []);
+    const held = this.heldDownTo();
+    this.showQueue("waiting", "Waiting room", state.chair ? state.waiting.filter(matches) : [], held);
     setHidden(byId("admit-all"), query !== "" || state.waiting.length < 2);
-    this.showQueue("hands", "Hands up", query ? [] : known(state.hands));
-    this.showQueue("line", "Waiting for a camera place", query ? [] : known(state.line));
+    this.showQueue("hands", "Hands up", query ? [] : known(state.hands), held);
+    this.showQueue("line", "Waiting for a camera place", query ? [] : known(state.line), held);
 
     // Whoever can be heard comes before the silent hundreds, so a chair finds a barking dog at once.
     const rank = (person: Person) => (person.chair ? 0 : person.microphone ? 1 : takesPart(person) ? 2 : 3);
     const found = people.filter(matches).sort((a, b) => rank(a) - rank(b));
     this.pager.update(Math.ceil(found.length / PER_PAGE));
-    this.lists.people.show(found.slice(this.pager.page * PER_PAGE).slice(0, PER_PAGE));
+    this.lists.people.show(found.slice(this.pager.page * PER_PAGE).slice(0, PER_PAGE), held.people);
     const present = people.filter(takesPart).length;
     const relays = present < people.length ? ` · ${people.length - present} only relaying` : "";
     setText(
@@ -156,9 +167,20 @@ export class People {
     );
   }
 
-  private showQueue(name: "waiting" | "hands" | "line", title: string, people: Standing[]): void {
-    this.lists[name].show(people.slice(0, PER_PAGE));
-    setHidden(byId(name), people.length === 0);
+  /** Nothing may move under the pointer, so a section above the one that it is in may not even grow. */
+  private heldDownTo(): Record<Section, number> {
+    const { y } = this.aim;
+    const begins = (name: Section) => byId(`${name}-list`).parentElement!.getBoundingClientRect().top <= y;
+    const aimed = SECTIONS.map(
+      (name) => y > -Infinity && !this.lists[name].isEmpty && begins(name),
+    ).lastIndexOf(true);
+    const pairs = SECTIONS.map((name, i) => [name, i < aimed ? Infinity : i === aimed ? y : -Infinity]);
+    return Object.fromEntries(pairs);
+  }
+
+  private showQueue(name: Section, title: string, people: Standing[], held: Record<Section, number>): void {
+    this.lists[name].show(people.slice(0, PER_PAGE), held[name]);
+    setHidden(byId(name), this.lists[name].isEmpty);
     setText(byId(`${name}-title`), `${title} · ${people.length}`);
   }
 }

@@ -1,11 +1,14 @@
 import type { Meeting } from "../meeting";
 import type { Action, PeerId, Person } from "../node/model";
+import { asTyped, isolated, MAX_NAME_BYTES } from "../text";
 import { confirm } from "./confirm";
 import { button, byId, setHidden, setText } from "./dom";
+import { limit } from "./text_box";
 
 /** All that the user can do about one person. */
 export class PersonMenu {
   private readonly dialog = byId<HTMLDialogElement>("person");
+  private readonly checkName = limit(byId<HTMLInputElement>("vouch-name"), MAX_NAME_BYTES);
 
   constructor(private readonly meeting: Meeting) {}
 
@@ -23,7 +26,8 @@ export class PersonMenu {
       choice(this.meeting.pinned === id ? "Unpin" : "Pin for me", () => this.meeting.togglePin(id)),
       ...this.orders(person).map(([label, action]) => choice(label, () => this.meeting.act(action))),
     ];
-    if (this.meeting.state.chair && !this.meeting.isSelf(id))
+    // A chair has to be dismissed first.
+    if (this.meeting.state.chair && !person.chair)
       choices.push(choice("Remove from the meeting", () => this.remove(person), "danger"));
     byId("person-choices").replaceChildren(...choices);
     this.offerToVouch(person);
@@ -36,10 +40,11 @@ export class PersonMenu {
     const [form, box] = [byId("vouch"), byId<HTMLInputElement>("vouch-name")];
     setHidden(form, !this.meeting.state.chair);
     box.value = name;
+    this.checkName();
     form.onsubmit = (event) => {
       event.preventDefault();
       this.dialog.close();
-      this.meeting.act({ do: "admit", who: id, name: box.value.trim() });
+      this.meeting.act({ do: "admit", who: id, name: asTyped(box.value) });
     };
   }
 
@@ -76,7 +81,11 @@ export class PersonMenu {
       ? " They still have the link: to keep them from coming back as somebody else, replace it."
       : "";
     if (
-      await confirm(`Remove ${name}?`, `They stop seeing and hearing the meeting at once.${more}`, "Remove")
+      await confirm(
+        `Remove ${isolated(name)}?`,
+        `They stop seeing and hearing the meeting at once.${more}`,
+        "Remove",
+      )
     )
       this.meeting.act({ do: "remove", who: id });
   }

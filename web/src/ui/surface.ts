@@ -1,3 +1,4 @@
+import { mutedVideo } from "../capture/read_track";
 import { element, showTrack } from "./dom";
 
 /** Where a tile's pictures go. Each stays until the next. */
@@ -7,9 +8,6 @@ export interface Surface {
   show(picture: VideoFrame): void;
   close(): void;
 }
-
-export const mutedVideo = (): HTMLVideoElement =>
-  Object.assign(element("video"), { muted: true, autoplay: true });
 
 /** The browser converts and scales a video off the page's thread, which forty canvases would fill. */
 function videoSurface(): Surface {

@@ -1,8 +1,11 @@
+import { mutedVideo } from "../capture/read_track";
 import type { Meeting } from "../meeting";
+import { isolated } from "../text";
 import {
   button,
   element,
   icon,
+  nameElement,
   setAttribute,
   setAvatar,
   setChildren,
@@ -12,8 +15,8 @@ import {
   vouchedMark,
 } from "./dom";
 import { showsFace, type Subject } from "./layout";
-import { makeSurface, mutedVideo, type Surface } from "./surface";
-import { tileNote } from "./words";
+import { makeSurface, type Surface } from "./surface";
+import { ownTileNote, tileNote } from "./words";
 
 function fullScreenButton(tile: HTMLElement): HTMLButtonElement {
   const toggle = () => (document.fullscreenElement ? document.exitFullscreen() : tile.requestFullscreen());
@@ -31,7 +34,7 @@ export class Tile {
   readonly root = element("div", "tile");
 
   private readonly avatar = element("div", "avatar");
-  private readonly name = element("span");
+  private readonly name = nameElement("span");
   private readonly vouched = vouchedMark();
   private readonly muted = icon("mic-off");
   private readonly hand = icon("hand");
@@ -49,7 +52,6 @@ export class Tile {
     { id, person, screen }: Subject,
   ) {
     this.preview = meeting.isSelf(person.id) ? mutedVideo() : null;
-    this.preview?.classList.toggle("mirrored", !screen);
     this.surface = this.preview || screen ? null : makeSurface();
     this.picture.append(this.preview ?? this.surface?.element ?? "");
     this.picture.ariaHidden = "true";
@@ -65,8 +67,8 @@ export class Tile {
     const { meeting } = this;
     const { person, screen } = subject;
     const hasPicture = this.preview ? this.updateOwn(this.preview, screen) : this.updateOther(subject, now);
-    const own = screen ? "Your screen" : `${person.name} (you)`;
-    const name = this.preview ? own : screen ? `${person.name}’s screen` : person.name;
+    const own = screen ? "Your screen" : `${isolated(person.name)} (you)`;
+    const name = this.preview ? own : screen ? `${isolated(person.name)}’s screen` : person.name;
     setHidden(this.picture, !hasPicture);
     setHidden(this.avatar, hasPicture);
     setAvatar(this.avatar, person);
@@ -94,11 +96,10 @@ export class Tile {
   }
 
   private updateOwn(video: HTMLVideoElement, screen: boolean): boolean {
-    const { own, state, status } = this.meeting;
-    const { track } = screen ? own.screen : own.camera;
+    const { track, facesUser } = this.meeting.own[screen ? "screen" : "camera"];
     showTrack(video, track);
-    const why = state.line.includes(status!.id) ? "waiting for a place" : "the meeting has no room";
-    setText(this.note, track && own.targetKbps === 0 ? `Not sent: ${why}` : "");
+    video.classList.toggle("mirrored", facesUser);
+    setText(this.note, track ? ownTileNote(this.meeting) : "");
     return track !== null;
   }
 

@@ -1,12 +1,10 @@
 // What the page says about the state of things, in words for someone who is not an engineer.
 
 import { hasReachedMeeting } from "../capture/company";
-import { type Meeting, withoutReplaced } from "../meeting";
+import type { Meeting } from "../meeting";
 import type { PeerId, Status, StreamState } from "../node/model";
 import type { PictureState } from "../play/video_player";
 import type { ScreenState } from "../screen/player";
-
-export type Tone = "good" | "warn" | "bad";
 
 export const count = (n: number, one: string, many = `${one}s`): string =>
   `${n.toLocaleString("en")} ${n === 1 ? one : many}`;
@@ -29,6 +27,14 @@ export function tileNote(picture: PictureState | ScreenState, stream: StreamStat
   }[picture];
 }
 
+/** The same for the user's own. */
+export function ownTileNote({ own, state, status, node }: Meeting): string {
+  if (!node.inTouch) return "Not sent: not connected";
+  if (own.targetKbps !== 0) return "";
+  if (state.line.includes(status!.id)) return "Not sent: waiting for a place";
+  return own.isSettled ? "Not sent: the meeting has no room" : "";
+}
+
 export function describeConnection({ joined, links, reach }: Status): string {
   if (!joined) return "Tidemesh has not reached anybody in the meeting yet. It keeps trying.";
   if (links === 0) return "Nobody else is connected yet.";
@@ -44,9 +50,8 @@ export function describeConnection({ joined, links, reach }: Status): string {
 /** What the node has found out about its line, and who shares it. */
 export function describeLine(
   { id, line, site = [], siteGateway }: Status,
-  nameOf: (id: PeerId) => string | undefined,
+  name: (id: PeerId) => string,
 ): string {
-  const name = (who: PeerId) => nameOf(who) || "somebody";
   const sentences: string[] = [];
   if (line?.upKbps) sentences.push(`Your line carries ${rate(line.upKbps)} upward.`);
   if (line?.downKbps)
@@ -66,7 +71,7 @@ export function describeLine(
 export function describeHost(meeting: Meeting): string {
   const { host, rttMs, forged } = meeting.status!.guest!;
   if (!host) return "You are a guest, and no member's computer has taken you in yet.";
-  const whose = `${meeting.person(host)?.name || "A member"}’s computer`;
+  const whose = `${meeting.person(host) ? meeting.nameOf(host) : "A member"}’s computer`;
   const checks =
     forged > 0 ? `${count(forged, "frame")} failed, and none of those was played` : "none has failed";
   return `You are a guest. ${whose}, ${Math.round(rttMs)} ms away, brings you the meeting. Every frame’s signature is checked here; ${checks}.`;
@@ -84,15 +89,15 @@ export function describeUpload(status: Status): string {
       : "That includes whatever you pass on for others.";
   const slower =
     capKbps !== null && !heldByCap(status) ? ` Your line seems to carry only ${rate(capacityKbps)}.` : "";
-  return `${rate(uploadKbps)} ${cap}. ${relaying}${slower}`;
+  return `You upload ${rate(uploadKbps)} ${cap}. ${relaying}${slower}`;
 }
 
 // Below this, a page of text takes more than ten seconds to become sharp.
 const SLOW_SCREEN_KBPS = 150;
 
 /** Why the user's camera or screen does not get through as it should; nothing if it does. */
-export function ownVideoTrouble({ own, state, status }: Meeting): string {
-  if (!status || own.targetKbps === null) return "";
+export function ownVideoTrouble({ own, state, status, node }: Meeting): string {
+  if (!status || !node.inTouch || own.targetKbps === null) return "";
   const what = own.sharing ? "screen" : "camera";
   const place = state.line.indexOf(status.id);
   if (place >= 0)
@@ -100,6 +105,9 @@ export function ownVideoTrouble({ own, state, status }: Meeting): string {
   if (own.sharing?.failed) return "Your screen is not getting through: this browser cannot encode it.";
   if (!hasReachedMeeting(status, state.people))
     return `Your ${what} is not getting through: Tidemesh has not reached the meeting.`;
+  if (!own.isSettled) return "";
+  if (own.camera.track && own.shares.camera > 0 && own.sent.camera.kbps(performance.now()) === 0)
+    return "Your camera is on, but gives no picture. Choose another under Devices.";
 
   // The target is the lower of what this uplink and what the viewers' relays can bear.
   const why =
@@ -127,35 +135,12 @@ export function sentFromElsewhere({ node, status, self }: Meeting): string {
 }
 
 export function describeOwnVideo(meeting: Meeting): string {
-  const { camera, screen, targetKbps, shares } = meeting.own;
+  const { camera, screen, targetKbps, sent, isSettled } = meeting.own;
   if (meeting.status?.othersCamera) return sentFromElsewhere(meeting);
   if (!camera.track && !screen.track) return "Your camera is off.";
-  if (targetKbps === null) return "Your video is starting.";
-  const sentences = [
-    shares.camera > 0 ? `Your video goes out at ${rate(shares.camera)}.` : "",
-    shares.screen > 0 ? `Your screen goes out at up to ${rate(shares.screen)}.` : "",
-  ];
+  if (targetKbps === null || !isSettled) return "Your video is starting.";
+  const now = performance.now();
+  const goesOut = (what: string, kbps: number) => (kbps > 0 ? `Your ${what} goes out at ${rate(kbps)}.` : "");
+  const sentences = [goesOut("video", sent.camera.kbps(now)), goesOut("screen", sent.screen.kbps(now))];
   return [...sentences, ownVideoTrouble(meeting)].join(" ").trim();
-}
-
-// Beyond this people talk over each other (ITU-T G.114).
-const AWKWARD_DELAY_MS = 400;
-
-export function summarise(
-  { status, node, people, players }: Meeting,
-  now: number,
-): { tone: Tone; text: string } {
-  if (!node.connected || !status) return { tone: "bad", text: "Not connected" };
-  if (!hasReachedMeeting(status, people)) return { tone: "warn", text: "Looking for the meeting…" };
-  if (status.guest?.cutOff) return { tone: "warn", text: "Cut off from part of the meeting" };
-  const off = withoutReplaced(status.streams).filter(({ state }) =>
-    ["shed", "too_far", "unreachable"].includes(state),
-  );
-  const sources = new Set(off.map(({ source }) => source)).size;
-  if (sources > 0) return { tone: "warn", text: `${count(sources, "person", "people")} not coming through` };
-  const delayMs = Math.max(0, ...people.map(({ id }) => players.of(id)?.timeline.speechDelay(now) ?? 0));
-  if (delayMs === 0) return { tone: "good", text: "Connected" };
-  // In steps, so that it stands still enough to be read.
-  const text = `Mouth to ear ${5 * Math.round(delayMs / 5)} ms`;
-  return { tone: delayMs > AWKWARD_DELAY_MS ? "warn" : "good", text };
 }

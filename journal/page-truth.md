@@ -1,0 +1,45 @@
+# The page says only what it has measured, and a click lands where it was aimed
+
+**Decision:** every claim comes from a measurement of the last seconds, through one function that looks for the worst thing first.
+A button shows what is on the air *or will be*. A list holds still at and above the pointer.
+
+## The problem
+A new user's trial of 0.2.0 found some twenty false words and unasked actions. They had four causes.
+
+| cause | what it did |
+| --- | --- |
+| The last status was taken for the present one. | "Linked" and "Your video goes out" with the node stopped. That rate was the target, and not what was sent. |
+| Green was the default, left only for three named states of a stream. | *Connected* while every frame was missed, since such a stream is "connecting". Misses were counted from the node's start, so a good hour hid a dead minute. |
+| A button showed the track, and a press toggled something else. | With a busy device the button said *Unmute* both before and after a press, and the second press was a retry. Plugging anything in then put it on the air. |
+| Lists closed up at once, and notices pushed the whole page down. | A double click on *Admit* let in two. |
+
+## Claims
+`ui/verdict.ts` goes from no connection, through speech and video, down to the delay. `play/reception.ts` turns the node's totals into the last 10 s.
+A guest who is too far has nothing to count, since its host sends nothing that cannot be in time, and silence looks the same. So it compares its round trip with the deadline.
+
+We first wanted to disable the controls whenever the node had been silent for 3 s. A busy page stalls that long by itself, and would have dropped presses.
+So silence only withdraws claims. A press is refused, with an answer, only when the line is really down.
+
+## Devices that will not start
+| option | why not |
+| --- | --- |
+| Forget the wish when the device fails. | The commonest failure is the browser's permission. People allow it in the address bar, and expect to be heard. |
+| Keep the wish for a minute. | One more timer, and in that minute the button would still be wrong. |
+| **Show the wish:** an amber *Cancel*, and a notice with *Try again*. | Chosen. One flag, `wanted`, is both what the button shows and what a press toggles. A wanted device's button is never disabled. |
+
+## Lists
+| option | why not |
+| --- | --- |
+| Ignore the second click of a double click. | It leaves the worse case: another chair admits somebody just as you press *Refuse*. |
+| Ignore a click on a row that has just moved. | The chair must notice that nothing happened. |
+| Freeze the panel while the pointer is over it. | A mouse that is left there would hide every new hand. |
+| **Hold what is at and above the pointer,** for 2 s after it moved and for as long as it rests on a button. | Chosen. Whoever has gone stays as a grey row with no buttons. Everything below, and every count, stays live. |
+
+The first option is kept too, for the whole page: the second click is dropped if it falls on another button than the first. That mends the siblings, such as
+*Remove from the meeting* with *Remove* under it, and on a phone *Join meeting* with a control under it. Notices moved from the top of the page to under the tiles, where they move no list.
+
+## Events
+Being made a chair, or a press that was not done, are not states, so `news.ts` shows them for 12 s. *Let speak* now always gives the order to unmute, whose id is what tells the other page.
+A refusal at the door is a removal in the log, so the tab remembers how far in it had been. A tab that does not know says both.
+
+**Tests.** `page.truthful`, `page.devices`, `page.phone`, `page.words`.

@@ -1,0 +1,22 @@
+// Long enough to be noticed by somebody who was looking at the speaker.
+const SHOWN_MS = 12_000;
+
+export type Tone = "good" | "warn" | "bad";
+
+/** What has just happened to the user. Unlike a state it cannot stop being true, so it is shown for a while. */
+export class News {
+  private readonly bySubject = new Map<string, { tone: Tone; text: string; at: number }>();
+
+  get recent(): { tone: Tone; text: string }[] {
+    return [...this.bySubject.values()].filter(({ at }) => performance.now() - at < SHOWN_MS);
+  }
+
+  /** It replaces the last on that subject. */
+  tell(subject: string, tone: Tone, text: string): void {
+    this.bySubject.set(subject, { tone, text, at: performance.now() });
+  }
+
+  withdraw(subject: string): void {
+    this.bySubject.delete(subject);
+  }
+}

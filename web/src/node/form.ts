@@ -1,0 +1,10 @@
+/** Asks the program behind `tidemesh start`. Throws its refusal, in words for the user. */
+export async function post(form: object): Promise<string> {
+  // With no referrer, Firefox would also hide the origin, which the server checks.
+  const request: RequestInit = { method: "POST", body: JSON.stringify(form), referrerPolicy: "same-origin" };
+  const response = await fetch("form", request).catch(() => {
+    throw new Error("Tidemesh has stopped, or is in a meeting already; start it again");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.text();
+}

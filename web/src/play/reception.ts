@@ -1,0 +1,60 @@
+import type { PeerId, StreamStatus } from "../node/model";
+
+/** Long enough to span the pauses in speech, and short enough that a mended line soon shows as mended. */
+export const RECENT_MS = 10_000;
+
+export interface Tally {
+  played: number;
+  /** They came too late, or never. */
+  missed: number;
+}
+
+/** Of one source, in the last seconds. */
+export interface Recent {
+  speech: Tally;
+  video: Tally;
+  /** Frames that came in time, and that this computer was too slow for. */
+  dropped: number;
+}
+
+type Step = Tally & { at: number; source: PeerId; kind: "speech" | "video" };
+
+/** What has come through of late. A node counts from its start, which would hide a bad minute after a good hour. */
+export class Reception {
+  private totals = new Map<string, StreamStatus>();
+  private steps: Step[] = [];
+  private drops: { at: number; source: PeerId }[] = [];
+
+  note(streams: StreamStatus[], now: number): void {
+    const keyOf = ({ source, track }: StreamStatus) => `${source} ${track}`;
+    this.steps = this.steps.filter(({ at }) => now - at < RECENT_MS);
+    this.drops = this.drops.filter(({ at }) => now - at < RECENT_MS);
+    for (const stream of streams) {
+      const before = this.totals.get(keyOf(stream)) ?? stream;
+      const played = stream.framesPlayed - before.framesPlayed;
+      const missed = stream.framesMissed - before.framesMissed;
+      const kind = stream.track === "speech" ? "speech" : "video";
+      // The counts begin again when either node restarts.
+      if (played >= 0 && missed >= 0)
+        this.steps.push({ at: now, source: stream.source, kind, played, missed });
+    }
+    this.totals = new Map(streams.map((stream) => [keyOf(stream), stream]));
+  }
+
+  noteDrop(source: PeerId, now: number): void {
+    this.drops.push({ at: now, source });
+  }
+
+  /** Of each source that has a stream now. */
+  bySource(): Map<PeerId, Recent> {
+    const all = new Map<PeerId, Recent>();
+    for (const { source } of this.totals.values())
+      all.set(source, { speech: { played: 0, missed: 0 }, video: { played: 0, missed: 0 }, dropped: 0 });
+    for (const { source, kind, played, missed } of this.steps) {
+      const tally = all.get(source)?.[kind];
+      if (tally) [tally.played, tally.missed] = [tally.played + played, tally.missed + missed];
+    }
+    for (const { source } of this.drops) if (all.has(source)) all.get(source)!.dropped++;
+    return all;
+  }
+}

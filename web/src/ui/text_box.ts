@@ -1,0 +1,21 @@
+import { asTyped, lettersOver } from "../text";
+import { element, setText } from "./dom";
+import { count } from "./words";
+
+/**
+ * Says under a box when its text is too long, and keeps its form from being sent. `maxlength` would cut what is
+ * pasted without a word, and counts in another unit. Returns the check, for when a script has filled the box.
+ */
+export function limit(box: HTMLInputElement | HTMLTextAreaElement, maxBytes: number): () => void {
+  const complaint = element("p", "complaint");
+  complaint.role = "alert";
+  (box.closest(".row, label") ?? box).after(complaint);
+  const check = () => {
+    const over = lettersOver(asTyped(box.value, box instanceof HTMLTextAreaElement), maxBytes);
+    const words = over > 0 ? `This is ${count(over, "letter")} too long.` : "";
+    box.setCustomValidity(words);
+    setText(complaint, words);
+  };
+  box.addEventListener("input", check);
+  return check;
+}

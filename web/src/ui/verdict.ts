@@ -1,0 +1,126 @@
+// How the call is going for this user, from what was measured in the last seconds. Nothing is good by default.
+
+import { hasReachedMeeting } from "../capture/company";
+import { type Meeting, withoutReplaced } from "../meeting";
+import type { Tone } from "../news";
+import type { PeerId, Status, StreamStatus } from "../node/model";
+import type { Recent, Tally } from "../play/reception";
+import { count } from "./words";
+
+// The meeting promises 98% of frames. The header speaks up only where anybody would notice.
+const ACCEPTABLE_MISSES = 0.02;
+const NOTICEABLE_MISSES = 0.1;
+// Fewer than this are a hiccup, whatever share they are of the few frames that a short word has.
+const LEAST_MISSES = 5;
+// Beyond this people talk over each other (ITU-T G.114).
+const AWKWARD_DELAY_MS = 400;
+
+/** `quiet`: nothing was due. */
+export type Quality = "lost" | "broken" | "rough" | "clear" | "quiet";
+
+export interface Source extends Recent {
+  id: PeerId;
+  streams: StreamStatus[];
+  quality: { speech: Quality; video: Quality };
+  tooBusy: boolean;
+}
+
+export const missedShare = ({ played, missed }: Tally): number => missed / (played + missed);
+
+function qualityOf(tally: Tally, streams: StreamStatus[]): Quality {
+  if (streams.some(({ state }) => ["shed", "too_far", "unreachable"].includes(state))) return "lost";
+  if (tally.missed < LEAST_MISSES) return tally.played > 0 ? "clear" : "quiet";
+  if (tally.played === 0) return "lost";
+  const share = missedShare(tally);
+  return share > NOTICEABLE_MISSES ? "broken" : share > ACCEPTABLE_MISSES ? "rough" : "clear";
+}
+
+/** All whose speech or video this page has asked for. */
+export function sourcesOf({ status, players }: Meeting): Source[] {
+  return [...players.reception.bySource()].map(([id, recent]) => {
+    const streams = status?.streams.filter(({ source }) => source === id) ?? [];
+    const of = (speech: boolean) =>
+      withoutReplaced(streams).filter(({ track }) => (track === "speech") === speech);
+    const quality = { speech: qualityOf(recent.speech, of(true)), video: qualityOf(recent.video, of(false)) };
+    const played = recent.speech.played + recent.video.played;
+    const tooBusy = recent.dropped >= Math.max(LEAST_MISSES, NOTICEABLE_MISSES * played);
+    return { ...recent, id, streams, quality, tooBusy };
+  });
+}
+
+/** A guest allows for the whole way to its host and back. Its host then sends nothing, so no frame tells of this. */
+export const isTooFar = ({ guest, deadlineMs }: Status): boolean => !!guest && guest.rttMs >= deadlineMs;
+
+export interface Verdict {
+  tone: Tone;
+  /** For the header. */
+  text: string;
+  /** What it means, and what to do. */
+  detail: string;
+}
+
+const verdict = (tone: Tone, text: string, detail: string): Verdict => ({ tone, text, detail });
+
+function judgeConnection({ status, node, people, players }: Meeting): Verdict | undefined {
+  if (!node.inTouch || !status)
+    return verdict("bad", "Not connected", "You see and hear nobody, and nobody sees or hears you.");
+  if (!hasReachedMeeting(status, people))
+    return verdict("warn", "Looking for the meeting…", "Nobody in it can be reached. Tidemesh keeps trying.");
+  if (isTooFar(status))
+    return verdict(
+      "bad",
+      "Too far away",
+      `You cannot hear or see the others: your line takes ${Math.round(status.guest!.rttMs)} ms there and back, and this meeting allows ${status.deadlineMs} ms. Chat still works. Try another line, or ask the organiser for a longer deadline.`,
+    );
+  if (status.guest?.cutOff)
+    return verdict("warn", "Cut off from part of the meeting", "This page is looking for a way to the rest.");
+  if (players.loudspeaker.blocked)
+    return verdict("warn", "Sound is held back", "Click or press any key, and the browser lets it play.");
+  return undefined;
+}
+
+function judgeReception(meeting: Meeting): Verdict | undefined {
+  const sources = sourcesOf(meeting);
+  const whose = (kind: "speech" | "video", quality: Quality) =>
+    sources.filter((source) => source.quality[kind] === quality);
+  const [unheard, unseen] = [whose("speech", "lost"), whose("video", "lost")];
+  const late = "Some of it comes too late. A cable, or Audio only under Devices, may help.";
+  if (unheard[0]) {
+    const who =
+      unheard.length === 1 ? meeting.nameOf(unheard[0].id) : count(unheard.length, "person", "people");
+    return verdict("bad", `Cannot hear ${who}`, "Their speech does not reach you in time.");
+  }
+  if (whose("speech", "broken").length > 0) return verdict("warn", "Sound is breaking up", late);
+  if (unseen.length > 0)
+    return verdict(
+      "warn",
+      `${count(unseen.length, "camera")} not coming through`,
+      "The list below says why.",
+    );
+  if (whose("video", "broken").length > 0) return verdict("warn", "Video is breaking up", late);
+  if (sources.some(({ tooBusy }) => tooBusy))
+    return verdict(
+      "warn",
+      "This device is too busy",
+      "Close other programs, or choose Audio only under Devices.",
+    );
+  return undefined;
+}
+
+function judgeDelay({ people, players }: Meeting, now: number): Verdict {
+  const slowest = Math.max(0, ...people.map(({ id }) => players.of(id)?.timeline.speechDelay(now) ?? 0));
+  if (slowest === 0) return verdict("good", "Connected", "Nobody has been heard in the last few seconds.");
+  // In steps, so that it stands still enough to be read.
+  const ms = 5 * Math.round(slowest / 5);
+  return slowest > AWKWARD_DELAY_MS
+    ? verdict("warn", `Long delay · ${ms} ms`, "Voices reach you late. Leave a pause before you answer.")
+    : verdict(
+        "good",
+        `Clear sound · ${ms} ms`,
+        "That is how long a voice takes from their mouth to your ear.",
+      );
+}
+
+/** The worst thing that is so. */
+export const judge = (meeting: Meeting, now: number): Verdict =>
+  judgeConnection(meeting) ?? judgeReception(meeting) ?? judgeDelay(meeting, now);
