@@ -110,6 +110,9 @@ All the other entries follow, by subject.
 - [thumbnails](thumbnails.md): a small picture beside each camera, and one key frame for 600 who switch.
 - [page-playout](page-playout.md): when the page plays a frame, and lip sync.
 - [mouth-to-ear](mouth-to-ear.md): from 198 ms to 141, without touching the overlay.
+- [page-truth](page-truth.md): saying only what was measured, and lists that hold still under the pointer.
+- [page-devices](page-devices.md): turned cameras, one-sided microphones, screens without WebP, and a phone's layout.
+- [pasted-text](pasted-text.md): tabs, direction marks, long names and where a link ends.
 - [screen](screen.md): a shared screen as blocks that stand alone, and not as video.
 - [guests](guests.md): a browser in the meeting, with no signalling server, and an SCTP that random loss does not slow.
 - [recorder](recorder.md): a film that outlives its recorder.

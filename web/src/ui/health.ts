@@ -91,7 +91,8 @@ export class Health {
     // What a node said before it fell silent is no longer so.
     const status = meeting.node.inTouch ? meeting.status : null;
     setHidden(byId("health-figures"), !status);
-    if (!status) return setText(byId("health-connection"), "");
+    const hasNoHost = meeting.status?.guest?.host === "";
+    if (!status) return setText(byId("health-connection"), hasNoHost ? describeHost(meeting) : "");
 
     setText(byId("health-connection"), status.guest ? describeHost(meeting) : describeConnection(status));
     setText(
