@@ -32,7 +32,7 @@ std::optional<PortMapping> try_mapping(uint16_t port) {
 std::optional<Address> check_router(uint16_t port) {
   const std::optional<PortMapping> mapping = try_mapping(port);
   if (!mapping) {
-    fmt::print("Router    opens no port by NAT-PMP or UPnP\n");
+    fmt::print("Router    opens no port by NAT-PMP, PCP or UPnP\n");
     return std::nullopt;
   }
   const bool useful = scope_of(mapping->outside) == Scope::internet;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/algorithms.h"
+#include "daemon/interfaces.h"
 #include "platform/socket_address.h"
 
 namespace tidemesh {
@@ -13,7 +14,7 @@ constexpr Duration kGapWhileAlone = 2s;
 constexpr Duration kGapInCompany = 30s;
 constexpr size_t kMostForAName = 16;
 
-std::vector<Address> look_up(const DoorName& name) {
+std::vector<Address> ask_dns(const DoorName& name) {
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
   if (getaddrinfo(name.host.c_str(), std::to_string(name.port).c_str(), &hints, &found) != 0) return {};
@@ -25,7 +26,21 @@ std::vector<Address> look_up(const DoorName& name) {
   return addresses;
 }
 
+// Beside a NAT64 the DNS gives IPv6 addresses for IPv4 doors, and their answers come as from the latter.
+std::vector<Address> look_up(const DoorName& name) {
+  std::vector<Address> addresses = ask_dns(name);
+  if (const std::optional<Nat64> nat64 = addresses.empty() ? std::nullopt : look_up_nat64()) {
+    for (Address& address : addresses) address = nat64->to_v4(address);
+    sort_unique(addresses);
+  }
+  return addresses;
+}
+
 }  // namespace
+
+std::optional<Nat64> look_up_nat64() {
+  return has_only_ipv6() ? Nat64::from_answers(ask_dns({Nat64::kName})) : std::nullopt;
+}
 
 DoorFinder::DoorFinder(const std::vector<DoorName>& names) {
   for (const DoorName& name : names) lookups_.push_back({name});

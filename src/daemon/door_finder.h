@@ -2,9 +2,13 @@
 
 #include <future>
 
+#include "base/nat64.h"
 #include "wire/invitation.h"
 
 namespace tidemesh {
+
+// That of a network with only IPv6. It may wait for the DNS, but not while there is a route for IPv4.
+std::optional<Nat64> look_up_nat64();
 
 // Looks a link's names up in the DNS, again and again, since their addresses may change. Each has a thread
 // of its own, so a server that does not answer holds up nothing.

@@ -1,11 +1,10 @@
 #include "daemon/interfaces.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "platform/inet.h"
-#include "platform/network.h"
 #include "platform/socket_address.h"
-#include "platform/sockets.h"
 
 namespace tidemesh {
 namespace {
@@ -23,20 +22,9 @@ Scope scope_of_v4(uint32_t ip) {
   return inside ? Scope::network : Scope::internet;
 }
 
-bool is_any(const Address& address) {
-  return address.is_v4() ? address.v4_ip() == 0 : address.ip == Address{}.ip;
-}
-
-// The one from which IPv4 would leave for the internet. Connecting a UDP socket sends nothing.
-std::optional<Address> outgoing_address() {
-  const Fd socket = open_udp(AF_INET);
-  SocketAddress address = to_socket_address(Address::v4(0xc0000201, 9), AF_INET);  // set aside for examples
-  socklen_t size = sizeof address.v4;
-  if (!socket || connect(socket.get(), &address.any, size) != 0 ||
-      getsockname(socket.get(), &address.any, &size) != 0)
-    return std::nullopt;
-  return to_address(address.any);
-}
+// Set aside for examples, so only a default route leads there.
+constexpr uint32_t kAnyIpv4Host = 0xc0000201;
+constexpr Address kAnyIpv6Host{{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}, 9};
 
 }  // namespace
 
@@ -49,24 +37,38 @@ Scope scope_of(const Address& address) {
 
 std::vector<Address> addresses_of(const Address& bound) {
   if (!is_any(bound)) return {bound};
-  std::vector<Address> found;
-  for (const Address& own : interface_addresses()) {
-    if (scope_of(own) != Scope::machine && (own.is_v4() || !bound.is_v4()))
-      found.push_back({own.ip, bound.port});
-  }
-
-  // The LAN's comes before those of containers and virtual machines.
-  const std::optional<Address> outgoing = outgoing_address();
-  std::ranges::stable_sort(found, std::greater{}, [&](const Address& a) {
-    return std::tuple{scope_of(a), a.is_v4(), outgoing && a.has_ip_of(*outgoing)};
+  std::vector<InterfaceAddress> all = interface_addresses();
+  std::erase_if(all, [&](const InterfaceAddress& own) {
+    return scope_of(own.address) == Scope::machine || (bound.is_v4() && !own.address.is_v4());
   });
-  // A machine may have many IPv6 addresses, and some peers have no IPv6: keep a place for IPv4.
-  const auto v4 = std::ranges::find_if(found, &Address::is_v4);
-  if (v4 != found.end() && v4 - found.begin() > 1) std::rotate(found.begin() + 1, v4, v4 + 1);
+  return choose_addresses(std::move(all), source_towards(Address::v4(kAnyIpv4Host, 9)), bound.port);
+}
+
+std::vector<Address> choose_addresses(std::vector<InterfaceAddress> all,
+                                      const std::optional<Address>& outgoing, uint16_t port) {
+  const auto is_outgoing = [&](const Address& own) { return outgoing && own.has_ip_of(*outgoing); };
+  std::ranges::stable_sort(all, std::greater{}, [&](const InterfaceAddress& own) {
+    const Address& address = own.address;
+    return std::tuple{scope_of(address), address.is_v4(), own.has_router, own.is_hardware,
+                      is_outgoing(address)};
+  });
+  // Each kind serves other people, so the best of each comes before the second of any: the internet's two
+  // families, the LAN, and then a VPN that has the default route.
+  std::vector<Address> found, rest;
+  for (const InterfaceAddress& own : all) {
+    const auto is_alike = [&](const Address& other) {
+      return scope_of(other) == scope_of(own.address) && other.is_v4() == own.address.is_v4();
+    };
+    const bool leads = is_outgoing(own.address) || std::ranges::none_of(found, is_alike);
+    (leads ? found : rest).push_back({own.address.ip, port});
+  }
+  found.insert(found.end(), rest.begin(), rest.end());
   if (found.size() > kMaxAddresses) found.resize(kMaxAddresses);
-  if (found.empty()) found.push_back(Address::v4(INADDR_LOOPBACK, bound.port));
+  if (found.empty()) found.push_back(Address::v4(INADDR_LOOPBACK, port));
   return found;
 }
+
+bool has_only_ipv6() { return !source_towards(Address::v4(kAnyIpv4Host, 9)) && source_towards(kAnyIpv6Host); }
 
 bool could_use_mapping(const std::vector<Address>& addresses) {
   return std::ranges::any_of(addresses,

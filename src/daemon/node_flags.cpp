@@ -56,7 +56,7 @@ void add_network_flags(CLI::App& command, NodeOptions& options) {
   add_addresses(command, "--listen", "Where to listen for UDP (default: everywhere, on port 7400 if free)",
                 [&](Address address) { options.listen = address; });
   add_switch(command, "port-mapping", options.port_mapping,
-             "Ask the router to open the port, by NAT-PMP or UPnP");
+             "Ask the router to open the port, by NAT-PMP, PCP or UPnP");
 }
 
 void add_node_flags(CLI::App& command, NodeOptions& options) {

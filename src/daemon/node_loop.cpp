@@ -68,6 +68,7 @@ void NodeLoop::turn() {
   const Instant now = host_now();
   if (now >= node_.next_wake()) node_.handle_timeout(now);
   guests_.tend(now);
+  if (nat64_.poll(now)) socket_.set_nat64(nat64_.found());
   transmit();
   // What follows may ask for another: a held frame that is published now has yet to be sent.
   turn_wanted_ = datagrams >= kMaxDatagramsPerTurn;
@@ -90,9 +91,14 @@ size_t NodeLoop::receive() {
   for (bool more = true; more && count < kMaxDatagramsPerTurn;) {
     const std::span<const UdpSocket::Arrival> arrivals = socket_.receive();
     const Instant now = host_now();
-    for (const UdpSocket::Arrival& arrival : arrivals) node_.expect_datagram(arrival.bytes);
+    // Only a browser sends more.
+    const auto may_be_members = [](ByteView bytes) { return bytes.size() <= kMaxDatagramBytes; };
+    for (const UdpSocket::Arrival& arrival : arrivals) {
+      if (may_be_members(arrival.bytes)) node_.expect_datagram(arrival.bytes);
+    }
     for (const auto& [from, at, bytes] : arrivals) {
-      if (!guests_.handle_datagram(now, from, bytes)) node_.handle_datagram(now, at, from, bytes);
+      if (!guests_.handle_datagram(now, from, bytes) && may_be_members(bytes))
+        node_.handle_datagram(now, at, from, bytes);
     }
     count += arrivals.size();
     more = arrivals.size() == UdpSocket::kBatch;

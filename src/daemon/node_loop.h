@@ -8,6 +8,7 @@
 #include "daemon/batch.h"
 #include "daemon/guest_port.h"
 #include "daemon/hub.h"
+#include "daemon/nat64_finder.h"
 #include "platform/metronome.h"
 #include "platform/udp_socket.h"
 
@@ -47,6 +48,7 @@ class NodeLoop {
   asio::io_context& io_;
   asio::executor_work_guard<asio::io_context::executor_type> never_out_of_work_{io_.get_executor()};
   UdpSocket socket_;
+  Nat64Finder nat64_{socket_.bound()};
   Node node_;
   Hub hub_;
   GuestPort guests_;

@@ -6,14 +6,9 @@
 #include <optional>
 #include <thread>
 
-#include "base/address.h"
+#include "daemon/port_lease.h"
 
 namespace tidemesh {
-
-struct PortMapping {
-  Address outside;
-  const char* protocol;  // "NAT-PMP" or "UPnP"
-};
 
 // Asks the router to forward a UDP port to this machine, keeps that up, and undoes it when destroyed.
 // The libraries block, so all this happens on a thread of its own.

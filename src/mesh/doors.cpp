@@ -82,13 +82,13 @@ std::vector<Address> choose_doors(size_t count, const Directory& directory, cons
       doors.insert(doors.begin(), *door);
     doors.resize(std::min(doors.size(), count));
   }
-  // Many routers do not forward their own LAN's datagrams, so colleagues need the address behind that one.
+  // Many routers do not forward their own LAN's datagrams, and a LAN's people may not be on the VPN or have
+  // IPv6. So they need this node's address there, whichever other it is named by.
   const std::vector<Address>& own = reachability.address().local();
   const auto is_on_lan = [](const Address& address) { return address.is_v4() && address.is_private(); };
   const auto behind = std::ranges::find_if(own, is_on_lan);
-  const bool is_forwarded = std::ranges::any_of(
-      own, [&](const Address& each) { return is_for_the_world(each) && contains(doors, each); });
-  if (doors.size() < count && is_forwarded && behind != own.end() && !contains(doors, *behind))
+  const bool is_named = std::ranges::any_of(own, [&](const Address& each) { return contains(doors, each); });
+  if (doors.size() < count && is_named && behind != own.end() && !contains(doors, *behind))
     doors.push_back(*behind);
   return doors;
 }

@@ -14,6 +14,11 @@ union SocketAddress {
   sockaddr_in6 v6;
 };
 
+// Whether a socket that is bound to it takes what comes to any of the machine's addresses.
+inline bool is_any(const Address& address) {
+  return address.is_v4() ? address.v4_ip() == 0 : address.ip == Address{}.ip;
+}
+
 // `family` is the socket's: an IPv6 socket reaches IPv4 through mapped addresses.
 inline SocketAddress to_socket_address(const Address& address, int family) {
   SocketAddress out{.v6 = {AF_INET6, htons(address.port)}};

@@ -1,6 +1,7 @@
 #include "platform/udp_socket.h"
 
 #include "base/check.h"
+#include "platform/clock.h"
 #include "platform/socket_address.h"
 #include "platform/sockets.h"
 
@@ -17,6 +18,7 @@ Result<UdpSocket> UdpSocket::open(const std::optional<Address>& address) {
     Fd fd = open_udp(family);
     if (fd && family == AF_INET6) set_socket_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     if (fd) set_options(fd);
+    if (fd && is_any(choice)) report_asked_addresses(fd, family);
     SocketAddress own = to_socket_address(choice, family);
     socklen_t size = sizeof own;
     if (fd && bind(fd.get(), &own.any, size) == 0) {
@@ -31,12 +33,13 @@ Result<UdpSocket> UdpSocket::open(const std::optional<Address>& address) {
   return tl::unexpected{error};
 }
 
-void UdpSocket::send_from_fresh_port(const Datagram& datagram) const {
+void UdpSocket::send_from_fresh_port(const Datagram& datagram) {
+  const UdpPaths::Path path = paths_.path_to(host_now(), datagram.to);
   const Fd fd = open_udp(family_);
-  if (!fd || (family_ == AF_INET && !datagram.to.is_v4())) return;
+  if (!fd || (family_ == AF_INET && !path.to.is_v4())) return;
   if (family_ == AF_INET6) set_socket_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  const SocketAddress own = to_socket_address({bound_.ip, 0}, family_);
-  const SocketAddress to = to_socket_address(datagram.to, family_);
+  const SocketAddress own = to_socket_address({path.from.value_or(bound_).ip, 0}, family_);
+  const SocketAddress to = to_socket_address(path.to, family_);
   if (bind(fd.get(), &own.any, sizeof own) != 0) return;
   sendto(fd.get(), reinterpret_cast<const char*>(datagram.bytes.data()), static_cast<uint16_t>(datagram.size),
          0, &to.any, sizeof to);

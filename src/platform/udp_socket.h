@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "platform/descriptor.h"
+#include "platform/udp_paths.h"
 
 namespace boost::asio {
 class io_context;
@@ -22,6 +23,9 @@ inline constexpr uint16_t kUsualPort = 7400;
 class UdpSocket {
  public:
   static constexpr size_t kBatch = 32;
+  // A browser chooses the size of what it sends (RFC 6347, 4.1.1.1). This is far more than a path across the
+  // internet carries in one piece, and nothing of a longer datagram is given.
+  static constexpr size_t kLargestReceived = 4096;
 
   struct Arrival {
     Address from;
@@ -39,7 +43,8 @@ class UdpSocket {
   // Up to kBatch datagrams. Any that the kernel refuses are lost, as they might have been further on.
   void send(std::span<const Datagram> datagrams);
   // From another port at the same address, which is closed again at once.
-  void send_from_fresh_port(const Datagram& datagram) const;
+  void send_from_fresh_port(const Datagram& datagram);
+  void set_nat64(const std::optional<Nat64>& nat64) { paths_.set_nat64(nat64); }
 
   // Has `io` call `on_readable` once, when there is something to receive. Does nothing if it is waiting
   // already.
@@ -54,11 +59,13 @@ class UdpSocket {
   struct State;  // each system's own
   UdpSocket(Fd fd, int family, const Address& bound);
   static void set_options(const Fd& fd);
+  static void report_asked_addresses(const Fd& fd, int family);
   static bool port_was_taken();
 
   Fd fd_;
   int family_;
   Address bound_;
+  UdpPaths paths_;
   std::unique_ptr<State> state_;
 };
 

@@ -26,6 +26,24 @@ ipv6_machine() { # NAME N
   plug_in "$1" "2001:db8::$2/64"
 }
 
+only_answers_come_in() { # NAME
+  ip netns exec "$1" nft 'table inet own { chain input { type filter hook input priority 0; meta l4proto udp ct state new drop; }; }'
+}
+
+# NAME has only IPv6. Its router NAME-gw takes 64:ff9b::DOOR for nat64.py, and its names are those of a DNS64.
+nat64_machine() { # NAME N DOOR
+  plug_in "$1-gw" "11.0.0.$2/24"
+  machine "$1"
+  ip -n "$1-gw" link add lan up type veth peer name eth netns "$1"
+  ip -n "$1-gw" address add 2001:db8:64::1/64 dev lan
+  ip -n "$1-gw" address add "64:ff9b::$3/128" dev lo
+  ip -n "$1" address add 2001:db8:64::2/64 dev eth
+  ip -n "$1" link set eth up
+  ip -n "$1" route add default via 2001:db8:64::1
+  printf '64:ff9b::192.0.0.170 ipv4only.arpa\n64:ff9b::%s call.example.org\n' "$3" >/run/hosts
+  mount --bind /run/hosts /etc/hosts
+}
+
 # A home: NAME at 192.168.1.2 behind NAME-gw, a Linux NAT that lets in nothing unasked.
 # It keeps source ports, as a cone NAT does, or with `fully-random` picks one for each destination.
 home_machine() { # NAME N [fully-random]
@@ -52,7 +70,7 @@ END
 }
 
 # Becomes the port-mapping server of NAME's router.
-serve_mappings() { # NAME natpmp|upnp
+serve_mappings() { # NAME natpmp|upnp [SETTING]
   local natpmp=no upnp=no
   declare "$2=yes"
   cat >/run/miniupnpd.conf <<END
@@ -65,6 +83,7 @@ uuid=5d0c1b52-6f0e-4a4e-9d57-0a1b2c3d4e5f
 upnp_table_name=filter
 upnp_nat_table_name=filter
 allow 1024-65535 192.168.1.0/24 1024-65535
+${3:-}
 END
   exec ip netns exec "$1-gw" miniupnpd -d -f /run/miniupnpd.conf -P /run/miniupnpd.pid
 }

@@ -135,6 +135,71 @@ TEST_F(NatTest, TheAddressOnTheLanComesBeforeThatOfAContainersBridge) {
   EXPECT_EQ(Invitation::parse(host.invitation())->doors.at(0), Address::parse("192.168.1.2:7400"));
 }
 
+TEST_F(NatTest, TheAddressOnTheLanIsNamedBesideAVpnAndAheadOfBridgesAndSpareIpv6Addresses) {
+  build(
+      "home_machine home 2; ip -n home link add vpn up type veth peer name far; ip -n home link set far up;"
+      "for n in 17 18 19; do ip -n home address add 172.$n.0.1/16 dev lo; done;"
+      "for n in 1 2 3; do ip -n home address add 2001:db8:1::$n/64 dev eth; done;"
+      "ip -n home address add 10.8.0.2/24 dev vpn; ip -n home route add 128.0.0.0/1 dev vpn");
+  const RunningNode host = start("home", kHost + " --no-port-mapping");
+  EXPECT_TRUE(eventually([&] {
+    const std::vector<Address> doors = Invitation::parse(host.invitation())->doors;
+    return doors.size() == 3 && !doors[0].is_v4() && doors[1] == Address::parse("192.168.1.2:7400") &&
+           doors[2] == Address::parse("10.8.0.2:7400");
+  }));
+}
+
+TEST_F(NatTest, AndStillIsOnceSomebodyHasJoinedThroughTheVpn) {
+  build(
+      "home_machine home 2; machine office; ip -n home link add vpn up type veth peer name vpn netns office;"
+      "ip -n office address add 10.8.0.1/24 dev vpn; ip -n office link set vpn up;"
+      "ip -n home address add 10.8.0.2/24 dev vpn; ip -n home route add 128.0.0.0/1 dev vpn");
+  const RunningNode host = start("home", kHost + " --no-port-mapping");
+  ASSERT_TRUE(eventually([&] { return Invitation::parse(host.invitation())->doors.size() == 2; }));
+  const RunningNode office = start("office", "tidemesh join --no-port-mapping " + host.invitation());
+  ASSERT_TRUE(eventually([&] { return host.status().seen_at && host.status().links == 1; }));
+  EXPECT_THAT(Invitation::parse(host.invitation())->doors,
+              testing::IsSupersetOf({*Address::parse("10.8.0.2:7400"), *Address::parse("192.168.1.2:7400")}));
+}
+
+TEST_F(NatTest, AHostAnswersFromTheAddressThatWasAsked) {
+  build(
+      "plug_in office 11.0.0.1/24 11.0.0.9/24 2001:db8::1/64; home_machine home 2; ipv6_machine six 3;"
+      "ip -n office address add 2001:db8::9/64 dev wan preferred_lft 0; only_answers_come_in six");
+  for (const auto& [listen, door, machine] : {std::array{"0.0.0.0", "11.0.0.9", "home"},
+                                              {"[::]", "11.0.0.9", "home"},
+                                              {"[::]", "[2001:db8::9]", "six"}}) {
+    const ScratchFolder folder;
+    const std::string flags = " --no-page --no-port-mapping --cap-kbps 50000";
+    const RunningNode host{fmt::format("ip netns exec office {} --listen {}:7400 --advertise {}:7400 {}",
+                                       kHost, listen, door, flags),
+                           folder / "host"};
+    const RunningNode member{
+        fmt::format("ip netns exec {} tidemesh join {} {}", machine, host.invitation(), flags),
+        folder / "member"};
+    ASSERT_TRUE(member.comes_to_know(2)) << listen << " " << door;
+    expect_all_see_each_other({&host, &member});
+  }
+}
+
+TEST_F(NatTest, SomeoneBehindANat64JoinsByAnIpv4AddressOrByAName) {
+  build("open_machine office 1; nat64_machine phone 2 11.0.0.1");
+  const Process nat64{"ip netns exec phone-gw python3 " TIDEMESH_SOURCE_DIR
+                      "/tests/daemon/nat64.py 11.0.0.1"};
+  ASSERT_TRUE(eventually([&] { return !nat64.out().empty(); })) << nat64.err();
+  const RunningNode office = start("office", kHost + " --listen 11.0.0.1:7400");
+  Invitation by_name = Invitation::parse(office.invitation()).value();
+  by_name.doors.clear();
+  by_name.names = {{"call.example.org", 7400}};
+  for (const std::string& link : {office.invitation(), by_name.to_string()}) {
+    const ScratchFolder folder;
+    const RunningNode phone{"ip netns exec phone tidemesh join --no-page --cap-kbps 50000 " + link,
+                            folder / "phone"};
+    ASSERT_TRUE(eventually([&] { return phone.status().links > 0; })) << phone.err();
+    expect_all_see_each_other({&office, &phone});
+  }
+}
+
 class PortMappingTest : public NatTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(PortMappingTest, AHostAtHomeHasItsRouterLetOthersInUntilItLeaves) {

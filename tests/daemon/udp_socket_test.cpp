@@ -46,7 +46,7 @@ TEST(ArrivalClock, ASlewedWallClockMakesAnArrivalLateByNoMoreThanItHasGained) {
 }
 
 TEST(UdpSocket, CanSendFromAnotherPortAtItsOwnAddress) {
-  const UdpSocket sender = UdpSocket::open(at("127.0.0.2:0")).value();
+  UdpSocket sender = UdpSocket::open(at("127.0.0.2:0")).value();
   UdpSocket receiver = UdpSocket::open(at("127.0.0.1:0")).value();
   sender.send_from_fresh_port({.to = receiver.bound(), .size = 3, .bytes = {}});
   std::array awaited{Awaited{receiver.fd()}};
@@ -87,6 +87,24 @@ TEST(UdpSocket, AFullDatagramStillCrossesANarrowPath) {
     const auto arrivals = socket.receive();
     return !arrivals.empty() && arrivals.front().bytes.size() == kMaxDatagramBytes;
   }));
+}
+
+TEST(UdpSocket, GoesOnAnsweringWhenTheAddressThatWasAskedHasGone) {
+  if (const Result<> entered = enter_own_namespaces(); !entered) GTEST_SKIP() << entered.error().message;
+  ASSERT_EQ(run("ip address add 192.0.2.1/32 dev lo && ip address add 192.0.2.9/32 dev lo").exit_code, 0);
+  UdpSocket host = UdpSocket::open(at("[::]:7400")).value();
+  UdpSocket peer = UdpSocket::open(at("192.0.2.1:7401")).value();
+  const auto sender_at = [](UdpSocket& socket) {
+    std::span<const UdpSocket::Arrival> arrivals;
+    return eventually([&] { return !(arrivals = socket.receive()).empty(); }) ? arrivals[0].from : Address{};
+  };
+  peer.send(std::vector<Datagram>{{at("192.0.2.9:7400"), 1}});
+  ASSERT_EQ(sender_at(host), peer.bound());
+  host.send(std::vector<Datagram>{{peer.bound(), 1}});
+  EXPECT_EQ(sender_at(peer), at("192.0.2.9:7400"));
+  ASSERT_EQ(run("ip address del 192.0.2.9/32 dev lo").exit_code, 0);
+  host.send(std::vector<Datagram>{{peer.bound(), 1}});
+  EXPECT_EQ(sender_at(peer), at("192.0.2.1:7400"));
 }
 
 TEST(UdpSocket, ADatagramArrivesWhenTheKernelTookItNotWhenItIsRead) {

@@ -186,6 +186,24 @@ TEST_F(Platform, DatagramsComeInOrderAndWakeTheirWatcherThoughAPeerHasGone) {
   }
 }
 
+TEST_F(Platform, ASocketAtEveryAddressAnswersFromTheOneThatWasAsked) {
+  for (const Address& everywhere : {Address::v4(0, 0), Address{}}) {
+    UdpSocket host = UdpSocket::open(everywhere).value();
+    UdpSocket peer = UdpSocket::open(kLoopback).value();
+    const auto sender_at = [](UdpSocket& socket) {
+      std::span<const UdpSocket::Arrival> arrivals;
+      for (int tries = 0; tries < 10'000 && (arrivals = socket.receive()).empty(); ++tries)
+        std::this_thread::sleep_for(1ms);
+      return arrivals.empty() ? Address{} : arrivals[0].from;
+    };
+    const Address asked = Address::v4(0x7f000009, host.bound().port);
+    peer.send(std::vector<Datagram>{{asked, 1}});
+    ASSERT_EQ(sender_at(host), peer.bound());
+    host.send(std::vector<Datagram>{{peer.bound(), 1}});
+    EXPECT_EQ(sender_at(peer).to_string(), asked.to_string());
+  }
+}
+
 TEST_F(Platform, ADatagramIsStampedWhenItComesNotWhenItIsRead) {
 #ifdef SO_TIMESTAMPNS
   if (!set_socket_option(open_udp(AF_INET), SOL_SOCKET, SO_TIMESTAMPNS, 1))
@@ -218,7 +236,8 @@ TEST_F(Platform, AMetronomeBeatsNoFasterThanItIsSetAndStartsAgain) {
 }
 
 TEST_F(Platform, TheMachineKnowsItsOwnAddresses) {
-  EXPECT_THAT(interface_addresses(), testing::Contains(testing::Field(&Address::ip, kLoopback.ip)));
+  EXPECT_THAT(interface_addresses(),
+              testing::Contains(testing::Field(&InterfaceAddress::address, kLoopback)));
 }
 
 }  // namespace

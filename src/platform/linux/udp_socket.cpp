@@ -17,12 +17,43 @@ namespace {
 // call.
 constexpr int kBufferBytes = 4 << 20;
 
-std::optional<Duration> stamp_of(msghdr& header) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  if (!control || control->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
-  timespec stamp;
-  std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
-  return to_duration(stamp);
+struct Control {
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes;
+};
+
+template <typename Value>
+std::optional<Value> find_control(msghdr& header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value;
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
+// An IPv6 socket gives and takes IPv4 addresses in their mapped form here too.
+std::optional<Address> asked_address(msghdr& header, int family) {
+  if (family == AF_INET) {
+    const auto info = find_control<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO);
+    return info ? std::optional{Address::v4(ntohl(info->ipi_spec_dst.s_addr), 0)} : std::nullopt;
+  }
+  const auto info = find_control<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO);
+  return info ? std::optional{Address{std::to_array(info->ipi6_addr.s6_addr)}} : std::nullopt;
+}
+
+void name_source(msghdr& header, Control& room, const Address& source, int family) {
+  const auto write = [&](int level, int type, const auto& info) {
+    const cmsghdr control{.cmsg_len = CMSG_LEN(sizeof info), .cmsg_level = level, .cmsg_type = type};
+    room = {};
+    std::memcpy(room.bytes.data(), &control, sizeof control);
+    std::memcpy(room.bytes.data() + CMSG_LEN(0), &info, sizeof info);
+    header.msg_control = room.bytes.data();
+    header.msg_controllen = CMSG_SPACE(sizeof info);
+  };
+  const SocketAddress own = to_socket_address(source, family);
+  if (family == AF_INET) return write(IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = own.v4.sin_addr});
+  write(IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = own.v6.sin6_addr});
 }
 
 }  // namespace
@@ -31,8 +62,8 @@ struct UdpSocket::State {
   struct Slot {
     SocketAddress from;
     iovec vector;
-    alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(timespec))];
-    std::array<uint8_t, kMaxDatagramBytes> bytes;
+    Control control;
+    std::array<uint8_t, kLargestReceived> bytes;
   };
 
   // The kernel overwrites the lengths of the slots that it fills.
@@ -44,7 +75,7 @@ struct UdpSocket::State {
                             .msg_namelen = sizeof slot.from,
                             .msg_iov = &slot.vector,
                             .msg_iovlen = 1,
-                            .msg_control = slot.control,
+                            .msg_control = slot.control.bytes.data(),
                             .msg_controllen = sizeof slot.control};
     }
   }
@@ -53,6 +84,7 @@ struct UdpSocket::State {
   std::array<mmsghdr, kBatch> headers;
   std::array<Arrival, kBatch> arrivals;
   ArrivalClock clock;
+  Instant read_at;
   bool fragments = false;
   std::optional<asio::posix::stream_descriptor> readable;  // holds the socket only while it is watched
   bool awaiting = false;
@@ -67,6 +99,11 @@ void UdpSocket::set_options(const Fd& fd) {
     set_socket_option(fd, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
   if (!set_socket_option(fd, SOL_SOCKET, SO_SNDBUFFORCE, kBufferBytes))
     set_socket_option(fd, SOL_SOCKET, SO_SNDBUF, kBufferBytes);
+}
+
+void UdpSocket::report_asked_addresses(const Fd& fd, int family) {
+  if (family == AF_INET) set_socket_option(fd, IPPROTO_IP, IP_PKTINFO, 1);
+  if (family == AF_INET6) set_socket_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
 bool UdpSocket::port_was_taken() { return errno == EADDRINUSE; }
@@ -87,15 +124,18 @@ std::span<const UdpSocket::Arrival> UdpSocket::receive() {
       static_cast<size_t>(std::max(recvmmsg(fd(), state_->headers.data(), kBatch, 0, nullptr), 0));
   timespec wall;
   clock_gettime(CLOCK_REALTIME, &wall);
-  const Instant now = host_now();
+  const Instant now = state_->read_at = host_now();
   state_->clock.after_read(to_duration(wall), now, count < kBatch, api_now() - now);
 
   for (size_t i = 0; i < count; ++i) {
     State::Slot& slot = state_->slots[i];
-    const std::optional<Duration> stamp = stamp_of(state_->headers[i].msg_hdr);
-    state_->arrivals[i] = {.from = to_address(slot.from.any),
-                           .at = stamp ? state_->clock.arrival(*stamp) : now,
-                           .bytes = MutableBytes{slot.bytes}.first(state_->headers[i].msg_len)};
+    msghdr& header = state_->headers[i].msg_hdr;
+    const auto stamp = find_control<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
+    const size_t size = header.msg_flags & MSG_TRUNC ? 0 : state_->headers[i].msg_len;
+    state_->arrivals[i] = {
+        .from = paths_.on_arrival(now, to_address(slot.from.any), asked_address(header, family_)),
+        .at = stamp ? state_->clock.arrival(to_duration(*stamp)) : now,
+        .bytes = MutableBytes{slot.bytes}.first(size)};
   }
   state_->reset(count);
   return std::span{state_->arrivals}.first(count);
@@ -106,15 +146,18 @@ void UdpSocket::send(std::span<const Datagram> datagrams) {
   std::array<SocketAddress, kBatch> addresses;
   std::array<iovec, kBatch> vectors;
   std::array<mmsghdr, kBatch> headers;
+  std::array<Control, kBatch> controls;
   unsigned count = 0;
   for (const Datagram& datagram : datagrams) {
-    if (family_ == AF_INET && !datagram.to.is_v4()) continue;
-    addresses[count] = to_socket_address(datagram.to, family_);
+    const UdpPaths::Path path = paths_.path_to(state_->read_at, datagram.to);
+    if (family_ == AF_INET && !path.to.is_v4()) continue;
+    addresses[count] = to_socket_address(path.to, family_);
     vectors[count] = {const_cast<uint8_t*>(datagram.bytes.data()), datagram.size};
     headers[count].msg_hdr = {.msg_name = &addresses[count],
                               .msg_namelen = sizeof(SocketAddress),
                               .msg_iov = &vectors[count],
                               .msg_iovlen = 1};
+    if (path.from) name_source(headers[count].msg_hdr, controls[count], *path.from, family_);
     ++count;
   }
   // For good, once some path has proved too narrow for a whole datagram. False if they were allowed already.
@@ -126,6 +169,11 @@ void UdpSocket::send(std::span<const Datagram> datagrams) {
   for (unsigned done = 0; done < count;) {
     const int sent = sendmmsg(fd(), &headers[done], count - done, 0);
     if (sent < 0 && errno == EMSGSIZE && allow_fragments()) continue;
+    if (sent < 0 && (errno == EINVAL || errno == ENETUNREACH) &&
+        std::exchange(headers[done].msg_hdr.msg_controllen, 0) > 0) {
+      paths_.forget(to_address(addresses[done].any));
+      continue;
+    }
     done += static_cast<unsigned>(std::max(sent, 1));
   }
 }
