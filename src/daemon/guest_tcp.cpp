@@ -17,7 +17,6 @@ using Tcp = asio::ip::tcp;
 // Well within the descriptors that a process may have.
 constexpr size_t kMostStreams = 256;
 constexpr Duration kStrangersPatience = 3s;
-constexpr size_t kLongestPacket = 1500;
 // 5 Mbit/s over 100 ms. Whatever the system holds beyond that is late, and cannot be taken back.
 constexpr int kSystemBufferBytes = 64 << 10;
 constexpr size_t kMostWaitingBytes = 16 << 10;
@@ -38,7 +37,7 @@ struct GuestTcp::Stream {
   Tcp::socket socket;
   Address address;
   Instant opened_at = host_now();
-  std::array<uint8_t, kLongestPacket> input{};
+  Bytes input = Bytes(2);
   Bytes waiting;
   Bytes writing;
 
@@ -102,7 +101,9 @@ void GuestTcp::read(const std::shared_ptr<Stream>& stream) {
   asio::async_read(stream->socket, asio::buffer(stream->input, 2), [this, stream](ErrorCode error, size_t) {
     if (!stream->goes_on_after(error)) return;
     const size_t length = size_t{stream->input[0]} << 8 | stream->input[1];
-    if (length == 0 || length > kLongestPacket) return stream->close();
+    // The length may be any, and zero is a packet that says nothing (RFC 4571, 2).
+    if (length == 0) return read(stream);
+    stream->input.resize(std::max(stream->input.size(), length));
     asio::async_read(stream->socket, asio::buffer(stream->input, length),
                      [this, stream](ErrorCode failure, size_t size) {
                        if (!stream->goes_on_after(failure)) return;

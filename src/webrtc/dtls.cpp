@@ -103,6 +103,7 @@ Dtls::Dtls(const Certificate& certificate, Role role) : ssl_(SSL_new(certificate
 }
 
 bool Dtls::may_read(ByteView datagram) const {
+  if (datagram.size() > kLongestText) return false;  // OpenSSL would read it as two
   if (failed_ || datagram.empty() || may_have_short_record(datagram, is_established())) return false;
   if (is_established() || !SSL_is_server(ssl_.get())) return true;
   return (had_hello_ || read_client_hello(datagram)) && fits_clients_handshake(datagram, had_hello_);
@@ -112,7 +113,7 @@ std::vector<Bytes> Dtls::open(ByteView datagram) {
   std::vector<Bytes> texts;
   if (!may_read(datagram)) return texts;
   BIO_write(SSL_get_rbio(ssl_.get()), datagram.data(), static_cast<int>(datagram.size()));
-  std::array<uint8_t, 2048> text;
+  std::array<uint8_t, kLongestText> text;
   ERR_clear_error();
   if (SSL_is_server(ssl_.get()) && !had_hello_) {
     // One with a cookie is the second of its handshake, and only this makes OpenSSL number its own to match.
@@ -129,6 +130,11 @@ std::vector<Bytes> Dtls::open(ByteView datagram) {
 
 Bytes Dtls::seal(ByteView text) {
   SSL_write(ssl_.get(), text.data(), static_cast<int>(text.size()));
+  return take_output();
+}
+
+Bytes Dtls::close() {
+  SSL_shutdown(ssl_.get());
   return take_output();
 }
 

@@ -27,6 +27,7 @@ class Certificate {
 class Dtls {
  public:
   static constexpr size_t kOverheadBytes = 37;
+  static constexpr size_t kLongestText = 16 << 10;
   enum class Role : uint8_t { server, client };
   Dtls(const Certificate& certificate, Role role);
 
@@ -34,6 +35,8 @@ class Dtls {
   std::vector<Bytes> open(ByteView datagram);
   // Only once established.
   Bytes seal(ByteView text);
+  // The alert that ends it (RFC 5246, 7.2.1).
+  Bytes close();
   // The next of the handshake's datagrams, or none. Call it every few tens of milliseconds until established.
   Bytes poll_handshake();
 

@@ -190,7 +190,7 @@ void Endpoint::handle_timeout(Instant now) {
     if (Bytes flight = connection.dtls.poll_handshake(); !flight.empty())
       connection.handshake = std::move(flight);
   }
-  for (const Id id : silent) close(id);
+  for (const Id id : silent) forget(id);  // it no longer consents even to an alert
 }
 
 std::optional<Endpoint::Packet> Endpoint::poll_packet(Instant now, const CanTake& can_take) {
@@ -238,9 +238,19 @@ Sctp* Endpoint::association(Id id) {
 void Endpoint::close(Id id) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;
-  for (const Path& path : found->second.paths) paths_.erase(path);
-  if (found->second.announced) events_.push_back({Event::Kind::closed, id});
-  connections_.erase(found);
+  Connection& connection = found->second;
+  if (connection.dtls.is_established() && answers_.size() < kMostAnswers) {
+    if (Bytes alert = connection.dtls.close(); !alert.empty())
+      answers_.push_back({connection.path, std::move(alert)});
+  }
+  forget(id);
+}
+
+void Endpoint::forget(Id id) {
+  const Connection& connection = connections_.at(id);
+  for (const Path& path : connection.paths) paths_.erase(path);
+  if (connection.announced) events_.push_back({Event::Kind::closed, id});
+  connections_.erase(id);
 }
 
 }  // namespace tidemesh::webrtc

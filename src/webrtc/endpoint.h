@@ -62,6 +62,7 @@ class Endpoint {
 
   // Null once it has closed.
   Sctp* association(Id id);
+  // It tells the browser, which then stops sending at once (RFC 7675, 5.2).
   void close(Id id);
 
  private:
@@ -69,7 +70,9 @@ class Endpoint {
     size_t name;  // a hash of its user name
     Dtls dtls;
     Sctp sctp;
-    Path path;               // where its last authentic packet came from
+    // Where its last authentic packet came from. A browser sends by the pair that it has nominated, so this
+    // follows USE-CANDIDATE (RFC 8445, 7.3.2) without believing a check, which anybody can copy.
+    Path path;
     std::deque<Path> paths;  // those that have passed a check
     Instant heard_at;
     Bytes handshake;  // to send
@@ -90,6 +93,7 @@ class Endpoint {
   void handle_records(Instant now, Id id, const Path& from, ByteView packet);
   void handle_text(Instant now, Connection& connection, Id id, ByteView text);
   bool make_room(Instant now);
+  void forget(Id id);
 
   Certificate certificate_;
   std::string password_;

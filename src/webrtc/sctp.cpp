@@ -35,6 +35,8 @@ size_t Sctp::handle_packet(Instant now, ByteView packet) {
     const uint8_t flags = in.u8();
     const ByteView body = read_padded(in, static_cast<uint16_t>(read16(in) - 4));
     steps += type == Chunk::sack ? sender_.in_flight() : receiver_.held();
+    // Beyond the standard's own, a type's top bit says whether the rest can be read without it (3.2).
+    if (type > Chunk::shutdown_complete && static_cast<uint8_t>(type) < 0x80) break;
     if (in.ok()) handle_chunk(now, type, flags, Reader{body});
   }
   return steps - std::min(steps, kUsualSteps);

@@ -8,6 +8,14 @@ namespace tidemesh::webrtc {
 // As much of SCTP (RFC 9260) as carries data channels that both ends have agreed on beforehand. It runs
 // inside DTLS, which has proved who is at the other end and that its packets are whole. A value with no
 // clock.
+//
+// What it leaves out, and why:
+// - Checking the tag and the checksum (8.5, 6.8). One DTLS connection carries one association, and guards
+//   it better. RFC 9653 drops the checksum for the same reason.
+// - The exchange that follows SHUTDOWN (9.2). Either end closes DTLS, whose alert says the same.
+// - Resetting one stream (RFC 8831, 6.7). It is not offered, and the page closes only all channels at once.
+// - Doing without FORWARD TSN. Every peer with data channels must have it (RFC 8831, 6.1).
+// - Reporting unknown chunks (3.2). A peer may send only the extensions that were offered.
 class Sctp {
  public:
   explicit Sctp(uint32_t random) : tag_(random | 1), sender_(tag_) {}

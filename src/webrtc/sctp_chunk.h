@@ -5,7 +5,9 @@
 
 namespace tidemesh::webrtc {
 
-// What is left of a datagram inside DTLS, in whole words.
+// What is left of a datagram inside DTLS, in whole words. Over IPv4 that makes 1,257 bytes, where RFC 8831, 5
+// would begin at 1,200 and probe upwards. Browsers send as much and never probe, so a narrower path fails
+// either way. Both ends therefore begin with a full packet, and the page turns to TCP if one does not come.
 inline constexpr size_t kMaxPacketBytes = 1192;
 inline constexpr size_t kPacketHeaderBytes = 12;
 inline constexpr size_t kDataHeaderBytes = 16;
@@ -22,6 +24,7 @@ enum class Chunk : uint8_t {
   shutdown = 7,
   cookie_echo = 10,
   cookie_ack = 11,
+  shutdown_complete = 14,
   forward_tsn = 192,
 };
 

@@ -12,7 +12,8 @@
 namespace tidemesh::webrtc {
 
 // Cuts messages into fragments, and sends each again until it has come or has expired. It has no congestion
-// window, which random loss would close: its user paces it, and offers less when the reports call for that.
+// window (RFC 9260, 7), which random loss would close: its user paces it, and offers less when the reports
+// call for that, as RFC 8085, 3.1 lets a media flow do. journal/guests.md has the figures for both.
 class SctpSender {
  public:
   explicit SctpSender(Tsn first) : first_(first), next_(first) {}

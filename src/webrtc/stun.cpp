@@ -11,7 +11,6 @@ namespace tidemesh::webrtc {
 namespace {
 
 constexpr size_t kHeaderBytes = 20;
-constexpr size_t kLongestCheck = 512;
 constexpr uint32_t kMagic = 0x2112a442;
 constexpr uint32_t kFingerprintMask = 0x5354554e;
 enum Type : uint16_t { request = 0x0001, success = 0x0101 };
@@ -44,13 +43,24 @@ Bytes begin(Type type, const Check& check) {
   return message;
 }
 
+// Of all that comes before the attribute that carries it.
+uint32_t fingerprint_of(ByteView before) {
+  boost::crc_32_type crc;
+  crc.process_bytes(before.data(), before.size());
+  return crc.checksum() ^ kFingerprintMask;
+}
+
+bool ends_in_its_fingerprint(ByteView packet) {
+  const ByteView before = packet.first(packet.size() - 8);
+  Reader in{packet.last(8)};
+  return read16(in) == fingerprint && read16(in) == 4 && read32(in) == fingerprint_of(before);
+}
+
 Bytes finish(Bytes message, std::string_view password) {
   append(message, integrity, integrity_of(message, password));
   overwrite16(message, 2, message.size() - kHeaderBytes + 8);
-  boost::crc_32_type crc;
-  crc.process_bytes(message.data(), message.size());
   Bytes value;
-  write32(value, crc.checksum() ^ kFingerprintMask);
+  write32(value, fingerprint_of(message));
   append(message, fingerprint, value);
   return message;
 }
@@ -63,7 +73,7 @@ bool looks_like_check(ByteView packet) {
 }
 
 std::optional<Check> read_check(ByteView packet, std::string_view password) {
-  if (!looks_like_check(packet) || packet.size() > kLongestCheck) return std::nullopt;
+  if (!looks_like_check(packet) || !ends_in_its_fingerprint(packet)) return std::nullopt;
   Check check;
   Reader in{packet.subspan(8)};
   in.fill(check.transaction);

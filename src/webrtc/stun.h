@@ -7,6 +7,9 @@
 #include "base/bytes.h"
 
 // All the STUN that an ICE-lite agent needs (RFC 8445, 8489): it answers checks, and makes none.
+//
+// It sends none of the errors of RFC 8489, 6.3.1 and 9.1.3. A stranger must get no answer at all, lest the
+// port be found or made to reflect. And the one client, the page, has the password and nothing to correct.
 namespace tidemesh::webrtc {
 
 using Transaction = std::array<uint8_t, 12>;
@@ -17,7 +20,8 @@ struct Check {
 };
 
 bool looks_like_check(ByteView packet);
-// Nothing unless it is a binding request from somebody who knows the password.
+// Nothing unless it is a binding request from somebody who knows the password. Attributes that are of no
+// use here are passed over, however long: Chromium may put its whole ClientHello in one.
 std::optional<Check> read_check(ByteView packet, std::string_view password);
 Bytes write_check(const Check& check, std::string_view password);
 Bytes write_answer(const Check& check, const Address& from, std::string_view password);

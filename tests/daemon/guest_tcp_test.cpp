@@ -48,6 +48,28 @@ TEST(GuestsByTcp, OneThatHasYetToSpeakOutlastsAStrangersConnections) {
 
 TEST(GuestsByTcp, ThoughTheStrangerHasAnAddressForEach) { EXPECT_TRUE(guest_outlasts_stranger_with(300)); }
 
+TEST(GuestsByTcp, AStreamOutlastsEmptyPacketsAndCarriesTheLongest) {
+  asio::io_context io;
+  Tcp::socket reserved{io, Tcp::v4()};
+  reserved.set_option(Tcp::socket::reuse_address{true});
+  reserved.bind({asio::ip::address_v4::loopback(), 0});
+  std::vector<size_t> sizes;
+  const GuestTcp tcp{io,
+                     Address::v4(INADDR_LOOPBACK, reserved.local_endpoint().port()),
+                     {.on_packet = [&](const Address&, ByteView packet) { sizes.push_back(packet.size()); },
+                      .on_room = [] {},
+                      .is_known = [](const Address&) { return true; },
+                      .is_proven = [](const Address&) { return true; }}};
+  Bytes stream{0, 0, 0xff, 0xff};
+  stream.resize(stream.size() + 0xffff);
+  Writer{stream}.bytes(Bytes{0, 0, 0, 1, 7});
+  Tcp::socket guest{io};
+  guest.connect(reserved.local_endpoint());
+  asio::async_write(guest, asio::buffer(stream), [](ErrorCode, size_t) {});
+  while (sizes.size() < 2 && io.run_one_for(5s) > 0) continue;
+  EXPECT_EQ(sizes, (std::vector<size_t>{0xffff, 1}));
+}
+
 TEST(GuestsByTcp, AHomesManyNetworksOfIpv6AreMoreCrowdedThanAnOfficeNextDoor) {
   Crowding crowding;
   Address home = Address::parse("[2001:db8:0:100::1]:1").value();

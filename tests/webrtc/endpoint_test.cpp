@@ -105,6 +105,36 @@ TEST_F(AnEndpoint, NeitherAnswersNorRemembersAStranger) {
   EXPECT_TRUE(endpoint.is_idle());
 }
 
+TEST_F(AnEndpoint, AnswersACheckOfAnyLengthButNotOneWithAWrongFingerprint) {
+  Bytes packet = write_check({std::string(3000, 'x')}, Endpoint::password_of(kSecret));
+  packet.back() ^= 1;
+  endpoint.handle_packet(now, kHome, packet);
+  EXPECT_TRUE(sent().empty());
+  packet.back() ^= 1;
+  endpoint.handle_packet(now, kHome, packet);
+  EXPECT_EQ(sent().size(), 1);
+}
+
+TEST_F(AnEndpoint, TellsTheBrowserWhenItCloses) {
+  endpoint.close(connect());
+  for (const Endpoint::Packet& packet : sent()) dtls.open(packet.bytes);
+  EXPECT_TRUE(dtls.has_failed());
+}
+
+TEST_F(AnEndpoint, ReadsOnPastAnUnknownChunkOnlyIfItsTypeAllows) {
+  connect();
+  for (const uint8_t type : {0x3f, 0xbf}) {
+    Bytes packet(kPacketHeaderBytes);
+    write_chunk(packet, Chunk{type}, 0, [] {});
+    write_chunk(packet, Chunk::data, kBegins | kEnds, [&] {
+      write32(packet, 3);
+      packet.resize(packet.size() + 9);
+    });
+    endpoint.handle_packet(now, kHome, dtls.seal(packet));
+    EXPECT_EQ(count_messages(), type >> 7);
+  }
+}
+
 TEST_F(AnEndpoint, MovesAConnectionOnlyForAnAuthenticPacket) {
   const Endpoint::Id id = connect();
   const auto destination = [&] {
