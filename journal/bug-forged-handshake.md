@@ -15,4 +15,6 @@ This is open for a forger who sees the guest's packets: `known.forged-handshake`
 **Still open.** A forged message of the kind that comes next still spoils it, from the guest's address or from one whose copy of a check came before the original.
 Keeping a state for each version of each message could mend that at the node, but not at the other end. The same forger can write to the browser in the node's name, and a page has no say in how its browser takes that.
 
+The page [now tries TCP next, and says that handshakes are failing](guest-dialling.md).
+
 **Found by** somebody during the round's mending. Who it was is not recorded.

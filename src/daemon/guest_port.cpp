@@ -12,6 +12,8 @@ constexpr size_t kTcpExtraBytes = 26;
 // A guest who is this far behind is told nothing new. One that goes on asking is cut off.
 constexpr size_t kBehindBytes = 16 << 10;
 constexpr size_t kMostUnreadBytes = 4 << 20;
+// The type of a message that either end passes over.
+constexpr uint8_t kPadding = 0xff;
 
 }  // namespace
 
@@ -54,6 +56,9 @@ void GuestPort::take_events(Instant now) {
     if (kind == Kind::opened) {
       guests.connect(id, fingerprint);
       sessions_.try_emplace(id, node_, id);
+      // The greeting waits behind this, so a path that drops large packets fails now, and not in the call.
+      if (webrtc::Sctp* association = endpoint_.association(id))
+        association->send({guest::reliable_channel, Bytes(webrtc::kMaxFragmentBytes, kPadding)});
     } else if (kind == Kind::closed) {
       guests.disconnect(now, id);
       sessions_.erase(id);

@@ -23,6 +23,8 @@ export interface Choices {
   name: string;
   guestName: string;
   guestKey: string;
+  /** The latest meeting first. */
+  guestDoors: { meeting: string; doors: [host: string, port: number][][] }[];
   /** Where the organisation keeps the guests' page. */
   guestPage: string;
 }

@@ -13,9 +13,11 @@ import type {
   Watched,
 } from "../node/model";
 import { Author } from "./author";
+import { Dialling } from "./dialling";
 import { Hosts, TICK_MS } from "./hosts";
 import { Inbox } from "./inbox";
 import { type Bytes, Identity, sha256 } from "./keys";
+import { keepDoors } from "./known_doors";
 import { type Access, Line } from "./line";
 import { ask, type Door, type Told } from "./messages";
 import { FrameSeal } from "./seal";
@@ -28,10 +30,6 @@ const COMPLAIN_AFTER_MS = 8000;
 const GARBAGE_BYTES = 2 ** 27;
 
 const PROBLEMS = {
-  unreached:
-    "Nobody in the meeting answers. It may not have begun, the link may be out of date, or this network may block it. This page keeps trying.",
-  byName:
-    "Nobody in the meeting answers at the addresses in this link, and Firefox cannot try the names in it. If the meeting has begun, open the link in Chrome or Edge, or ask for a fresh one. This page keeps trying.",
   lost: "The computer that brought you the meeting has gone. This page is looking for another.",
   full: "The meeting has no room for another guest: no member has upload to spare. The chair has been told, and this page goes on by itself when there is room.",
   displaced: "You have opened this meeting somewhere else. Reload this page to go on here.",
@@ -42,6 +40,7 @@ export class GuestConnection extends Connection {
   readonly isGuest = true;
   readonly meetingId: Promise<string>;
   private readonly hosts: Hosts<Line>;
+  private readonly dialling: Dialling;
   private readonly author: Author;
   private readonly inbox: Inbox;
   private readonly timer: number;
@@ -66,10 +65,12 @@ export class GuestConnection extends Connection {
     this.meetingId = sha256(utf8(invitation.text)).then(toHex);
     this.author = new Author(identity, invitation, recall("guestName") ?? "Guest");
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
+    this.dialling = new Dialling(invitation.doors);
     this.hosts = new Hosts(
       invitation.doors.map((address) => ({ addresses: [address] })),
       (door) => this.dial(door),
     );
+    void this.meetingId.then((meeting) => keepDoors(meeting, this.hosts));
     this.hosts.moved.listen((line) => this.moveTo(line));
     this.hosts.full.listen((line) => this.beRefusedBy(line));
     this.timer = window.setInterval(() => this.hosts.tick(performance.now()), TICK_MS);
@@ -80,9 +81,10 @@ export class GuestConnection extends Connection {
 
   get problem(): string {
     if (this.connected || this.hosts.host?.closed === false) return "";
-    if (this.trouble || performance.now() - this.startedAt <= COMPLAIN_AFTER_MS) return this.trouble;
-    const hasNames = this.access.invitation.doors.some(([host]) => !/^[\d.]+$|:/.test(host));
-    return hasNames && navigator.userAgent.includes("Firefox/") ? PROBLEMS.byName : PROBLEMS.unreached;
+    const now = performance.now();
+    if (this.trouble && this.trouble !== PROBLEMS.lost) return this.trouble;
+    const guess = now - this.startedAt > COMPLAIN_AFTER_MS ? this.dialling.guess() : "";
+    return this.dialling.fault(now) || this.trouble || guess;
   }
 
   override setCamera(range: RateRange | null): void {
@@ -167,7 +169,7 @@ export class GuestConnection extends Connection {
    */
   private dial(door: Door): Line | null {
     try {
-      return this.listenTo(new Line(this.access, door));
+      return this.listenTo(new Line(this.access, door, this.dialling.next(door, performance.now())));
     } catch {
       void new ArrayBuffer(GARBAGE_BYTES);
       return null;

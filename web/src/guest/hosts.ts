@@ -1,5 +1,5 @@
 import { Signal } from "../signal";
-import type { Company, Door } from "./messages";
+import { type Company, type Door, nameOf } from "./messages";
 import { type Witness, Witnesses } from "./witnesses";
 
 export const TICK_MS = 100;
@@ -67,9 +67,8 @@ interface Known {
   cost: number;
   /** As last measured. */
   rttMs?: number;
+  distrusted?: boolean;
 }
-
-const nameOf = ({ addresses }: Door) => String(addresses[0]);
 
 /** Chooses the node that takes this guest in, by its distance and its price, and keeps a second one ready.
  * The simulator has a copy, lab/sim/guest_hosts.cpp, in which to try a change first. */
@@ -131,6 +130,20 @@ export class Hosts<Line extends Candidate> {
     this.host?.close();
   }
 
+  /** The doors that nodes have told of, the cheapest first. */
+  get learnt(): Door[] {
+    return [...this.doors.values()]
+      .filter(({ door, distrusted }) => !distrusted && !this.isOfLink(door))
+      .sort((a, b) => a.cost - b.cost || 0)
+      .map(({ door }) => door);
+  }
+
+  /** Those of an earlier visit. They are of no use once a node answers, since it tells of better ones. */
+  recall(doors: Door[]): void {
+    if (this.host || this.others.length > 0) return;
+    for (const door of doors) if (!this.doors.has(nameOf(door))) this.learn(door, Infinity);
+  }
+
   /** The nodes that answer, but for the host, the cheapest first. */
   private get others(): Line[] {
     return this.lines.filter((line) => line !== this.host && line.answers && line.unanswered < SILENT_PINGS);
@@ -189,7 +202,7 @@ export class Hosts<Line extends Candidate> {
       const known = this.doors.get(nameOf(line.door));
       if (known) known.cost = line.unanswered < SILENT_PINGS ? line.cost : Infinity;
       if (!line.answers) continue;
-      if (known) known.rttMs = line.rttMs;
+      if (known) [known.rttMs, known.distrusted] = [line.rttMs, this.witnesses.distrusts(line)];
       this.leastRttsMs.set(line, Math.min(this.leastRttsMs.get(line) ?? Infinity, line.rttMs));
       const { hostRun, doors } = line.greeting!;
       if (line.cost === Infinity) this.refusals.add(hostRun);

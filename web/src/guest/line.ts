@@ -3,7 +3,8 @@ import { NodeClock, readClocks, type Reading } from "../node/clock";
 import { type Notice, readNotices } from "../node/messages";
 import type { PeerId } from "../node/model";
 import { Signal } from "../signal";
-import type { Address, Invitation } from "./invitation";
+import type { Attempt } from "./dialling";
+import type { Invitation } from "./invitation";
 import { type Bytes, deriveKey, isSignedBy, macOf } from "./keys";
 import { ask, type Company, type Door, type Greeting, NoticeStream, readTold, type Told } from "./messages";
 import { type Order, readOrder } from "./orders";
@@ -27,10 +28,20 @@ export interface Access {
   fingerprint: Uint8Array;
 }
 
-/** The answer that a signalling server would have brought. UDP comes first, and TCP serves where that is blocked. */
-function describeHost({ invitation, fingerprint }: Access, addresses: Address[], mid: string): string {
+/**
+ * The answer that a signalling server would have brought. UDP comes first, and TCP serves where that is blocked.
+ *
+ * A host may be a DNS name, which a browser is free to ignore (RFC 8839, 5.1), and Firefox does. A page has no
+ * resolver of its own, and to ask one on the web would bring in a server. So the page names the cause, and
+ * remembers the addresses that it has learnt.
+ */
+function describeHost(
+  { invitation, fingerprint }: Access,
+  { addresses, tcpOnly }: Attempt,
+  mid: string,
+): string {
   const candidates = addresses.flatMap(([host, port], i) => [
-    `a=candidate:${2 * i} 1 udp ${2130706431 - i} ${host} ${port} typ host`,
+    ...(tcpOnly ? [] : [`a=candidate:${2 * i} 1 udp ${2130706431 - i} ${host} ${port} typ host`]),
     `a=candidate:${2 * i + 1} 1 tcp ${1015021823 - i} ${host} ${port} typ host tcptype passive`,
   ]);
   return [
@@ -97,6 +108,7 @@ export class Line {
   constructor(
     private readonly access: Access,
     readonly door: Door,
+    private readonly attempt: Attempt,
   ) {
     const { deadlineMs } = access.invitation;
     const tell = (bytes: Bytes) => this.take(readTold(bytes));
@@ -107,10 +119,18 @@ export class Line {
         for (const notice of readNotices(whole)) this.notice.raise(notice);
     });
     this.reliable.onopen = () => {
+      // All else waits behind this, so a path that drops large packets fails now, and not in the call.
+      this.send(ask.padding());
       this.greet();
       this.send(ask.challenge());
     };
     this.reliable.onclose = () => this.close();
+    this.peer.oniceconnectionstatechange = () => {
+      attempt.reached ||= ["connected", "completed"].includes(this.peer.iceConnectionState);
+    };
+    this.peer.onicecandidate = ({ candidate }) => {
+      attempt.hasNoSource = candidate ? false : (attempt.hasNoSource ?? true);
+    };
     this.dial().catch(() => this.close());
   }
 
@@ -183,7 +203,7 @@ export class Line {
     await this.peer.setLocalDescription();
     const { sdp } = this.peer.localDescription!;
     this.fingerprint = fromHex(sdp.match(/a=fingerprint:sha-256 (\S+)/)![1]!.replace(/:/g, ""));
-    const answer = describeHost(this.access, this.door.addresses, sdp.match(/a=mid:(\S+)/)![1]!);
+    const answer = describeHost(this.access, this.attempt, sdp.match(/a=mid:(\S+)/)![1]!);
     await this.peer.setRemoteDescription({ type: "answer", sdp: answer });
   }
 
@@ -213,6 +233,7 @@ export class Line {
     if (told?.type === "word")
       void this.reading.then(() => this.words.length < MOST_WORDS && this.words.push(told.word));
     if (told?.type === "greeting") {
+      this.attempt.greetedAt ??= this.heardAt;
       this.greeting = { ...(this.greeting ?? told.greeting), doors: told.greeting.doors };
       this.ping();
     }

@@ -19,6 +19,8 @@ export const ask = {
   depart: () => concat([u8(5)]),
   challenge: () => concat([u8(6)]),
   inquire: (about: PeerId) => concat([u8(7), write.id(about)]),
+  /** It fills a packet, and the node passes it over. */
+  padding: () => new Uint8Array(1200).fill(0xff),
 };
 
 /** A node that may take guests. Those in an invitation have no known run. */
@@ -26,6 +28,8 @@ export interface Door {
   run?: number;
   addresses: Address[];
 }
+
+export const nameOf = ({ addresses }: Door): string => String(addresses[0]);
 
 export interface Greeting {
   host: PeerId;

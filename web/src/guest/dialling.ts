@@ -1,0 +1,87 @@
+// How a door is dialled after the last try has failed, and what the failures say of their cause.
+
+import type { Address } from "./invitation";
+import { type Door, nameOf } from "./messages";
+
+// Until after two more dials, of five seconds each.
+const STALL_REMEMBERED_MS = 15_000;
+const PRIVATE =
+  /^(10\.|192\.168\.|172\.(1[6-9]|2\d|3[01])\.|169\.254\.|100\.(6[4-9]|[7-9]\d|1[01]\d|12[0-7])\.|f[cd]\w\w:)/;
+const IPV4 = /^[\d.]+$/;
+
+const SILENT = "Nobody in the meeting answers";
+const KEEPS_TRYING = "This page keeps trying.";
+const CAUSES = {
+  handshake:
+    "A computer of the meeting answers, but the handshakes with it keep failing. Something on the way, such as a VPN or a firewall, drops or alters packets. Try without the VPN, or on another network.",
+  offline: `${SILENT}, because this device is offline.`,
+  noWebRtc: `${SILENT}. This browser seems to allow no direct connections: a setting, an extension or a policy has turned WebRTC off. Try another browser.`,
+  byName: `${SILENT} at the addresses in this link, and Firefox cannot try the names in it. If the meeting has begun, open the link in Chrome or Edge, or ask for a fresh one.`,
+  inside: `${SILENT}. This link leads only into a private network, so you must be on that network or its VPN.`,
+  unknown: `${SILENT}. It may not have begun, the link may be out of date, or this network may block it.`,
+};
+const PERMISSION =
+  "If you are on the host's own network, allow this site access to the local network in your browser's settings.";
+
+/** One try at one door. Its line fills in how far it gets. */
+export interface Attempt {
+  /** For a path that takes UDP's small packets and drops or spoils the rest. */
+  readonly tcpOnly: boolean;
+  readonly addresses: Address[];
+  /** The node has answered the browser's check. */
+  reached?: boolean;
+  greetedAt?: number;
+  /** The browser has found no address of its own to dial from. */
+  hasNoSource?: boolean;
+}
+
+/**
+ * On a network with only IPv6. A page cannot ask the DNS for its NAT64's prefix, so it tries the well-known one
+ * (RFC 6052, 2.1).
+ */
+function throughNat64([host, port]: Address): Address[] {
+  if (!IPV4.test(host) || PRIVATE.test(host)) return [];
+  const hex = host.replace(/(\d+)\.?/g, (_, part: string) => Number(part).toString(16).padStart(2, "0"));
+  return [[`64:ff9b::${hex.slice(0, 4)}:${hex.slice(4)}`, port]];
+}
+
+export class Dialling {
+  /** By door. */
+  private readonly latest = new Map<string, Attempt>();
+  private readonly unreached = new Set<string>();
+  private stalledAt = -Infinity;
+
+  constructor(private readonly ofLink: Address[]) {}
+
+  /** UDP suits a call better, so it is tried again after each try by TCP alone, even one that worked. */
+  next(door: Door, now: number): Attempt {
+    const last = this.latest.get(nameOf(door));
+    const stalled = last?.reached === true && last.greetedAt === undefined;
+    if (last && !last.reached && !last.tcpOnly) this.unreached.add(nameOf(door));
+    // One failure may be chance. Now both ways have failed.
+    if (last?.tcpOnly && last.greetedAt === undefined) this.stalledAt = now;
+    const translated = this.unreached.has(nameOf(door)) ? door.addresses.flatMap(throughNat64) : [];
+    const attempt = { tcpOnly: stalled && !last.tcpOnly, addresses: [...door.addresses, ...translated] };
+    this.latest.set(nameOf(door), attempt);
+    return attempt;
+  }
+
+  /** What is known to keep this page out, or nothing. */
+  fault(now: number): string {
+    // A node that greets shows that the trouble was with another, or is over.
+    const isOver = [...this.latest.values()].some(({ greetedAt = -Infinity }) => greetedAt > this.stalledAt);
+    if (now - this.stalledAt < STALL_REMEMBERED_MS && !isOver) return `${CAUSES.handshake} ${KEEPS_TRYING}`;
+    return navigator.onLine === false ? `${CAUSES.offline} ${KEEPS_TRYING}` : "";
+  }
+
+  /** The likeliest reason why nobody has answered. */
+  guess(): string {
+    const hosts = this.ofLink.map(([host]) => host);
+    const inside = hosts.filter((host) => PRIVATE.test(host));
+    const hasNames = hosts.some((host) => !IPV4.test(host) && !host.includes(":"));
+    let cause = inside.length > 0 && inside.length === hosts.length ? CAUSES.inside : CAUSES.unknown;
+    if (hasNames && navigator.userAgent.includes("Firefox/")) cause = CAUSES.byName;
+    if ([...this.latest.values()].some(({ hasNoSource }) => hasNoSource)) cause = CAUSES.noWebRtc;
+    return [cause, ...(inside.length > 0 ? [PERMISSION] : []), KEEPS_TRYING].join(" ");
+  }
+}
