@@ -80,6 +80,9 @@ All the other entries follow, by subject.
 - [membership](membership.md): knowing everybody, and finding who is near.
 - [floods](floods.md): budgets for whatever others can ask, and keeping made-up members out.
 - [reachability](reachability.md): getting through NATs.
+- [own-addresses](own-addresses.md): answering from the address that was asked, a LAN beside a VPN, and NAT64.
+- [router-leases](router-leases.md): one remembered mapping, at routers that lose, refuse or move it.
+- [pasted-invitations](pasted-invitations.md): letting the checksum find an invitation in a mail.
 - [real-lines-days](real-lines-days.md): what 600 people on real lines showed, mostly about sites.
 - [sites](sites.md): many people behind one line, and why one of them fetches for all.
 - [stalls](stalls.md): Wi-Fi and busy laptops, and the three rules that mistook them.
@@ -115,6 +118,8 @@ All the other entries follow, by subject.
 - [pasted-text](pasted-text.md): tabs, direction marks, long names and where a link ends.
 - [screen](screen.md): a shared screen as blocks that stand alone, and not as video.
 - [guests](guests.md): a browser in the meeting, with no signalling server, and an SCTP that random loss does not slow.
+- [guest-dialling](guest-dialling.md): browsers' growing packets, trying another way, and remembering the way in.
+- [feed-framing](feed-framing.md): where a feed's picture ends, and what a burst of sound is.
 - [recorder](recorder.md): a film that outlives its recorder.
 
 ## How we know
