@@ -19,13 +19,13 @@ On a path that drops UDP over 1,200 bytes the browser's checks pass, so it choos
 - **Dialling both ways at once** doubles every host's handshakes, and the connections that Chromium counts against a page, for a rare fault.
 - **Trying another way next** was chosen. A door that answered checks and never greeted is next dialled by TCP alone. One that answered nothing gets its address under NAT64's well-known prefix too.
 
-TCP is not kept once it has worked, since a handshake can also fail by chance, and TCP suits a call worse. So on such a path each new host costs 5 s more.
+TCP is not kept once it has worked, since a handshake can also fail by chance, and TCP suits a call worse. So on such a path each new host costs 5 s more. At an MTU of 1,200 Firefox was in after 5.7 s, and Chromium played 30 of 30 frames a second.
 
 **The sibling** is worse than the fault: a path that fits the handshake and not a full packet gives a guest who is connected and sees nothing. So each end now begins with a message that fills a packet,
 on the channel where the greeting waits behind it. That costs 1.2 kB each way for a dial, and no round trip.
 
 **What the page says.** When both ways have failed at a door that answers checks, it says that handshakes are failing. That also covers [a forger](bug-forged-handshake.md), who must now spoil TCP as well.
-It also names being offline, a browser with WebRTC turned off, and a link that leads only into a private network. For Chromium's permission for the local network it goes by the link's addresses, and does not ask the browser,
+It also names being offline, and a link that leads only into a private network. A browser that finds no address to dial from is named only as a further cause, since one that forbids only UDP may still get in. For Chromium's permission for the local network it goes by the link's addresses, and does not ask the browser,
 whose answer would not say whether WebRTC is subject to it.
 
 ## A reload forgot the way in

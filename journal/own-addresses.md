@@ -18,6 +18,9 @@ It asks the system's routes once for each peer that it answers, and again after 
 A named source that the machine has lost is dropped at the first refusal. One that may have lost only its way out is used for every second datagram while the peer is silent.
 The table has 16,384 places under a secret hash, and a flood that is not answered pushes out nobody who is.
 
+On loopback, with 200 peers, one datagram in and one out took 4.10 to 4.32 µs on a socket with one address, which keeps no table; 4.04 to 4.40 on one with every address; and 4.43 to 4.66 with every source named (three runs each).
+On Windows only the receiving half has been seen to work, since Wine's `WSASendMsg` drops the source.
+
 Tests: `NatTest.AHostAnswersFromTheAddressThatWasAsked`, `UdpSocket.GoesOnAnswering*`.
 
 ## Which addresses a link names

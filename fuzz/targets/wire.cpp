@@ -3,7 +3,7 @@
 #include "target.h"
 #include "wire/frame_seal.h"
 #include "wire/greeting.h"
-#include "wire/invitation.h"
+#include "wire/pasted_invitation.h"
 
 namespace tidemesh::fuzz {
 namespace {
@@ -22,6 +22,7 @@ void invitation(ByteView input) {
   if (const Result<Invitation> parsed = Invitation::parse(as_text(input))) {
     TM_CHECK(Invitation::parse(parsed->to_string())->doors == parsed->doors);
   }
+  (void)find_invitation(as_text(input));
   if (const std::optional<Address> address = Address::parse(as_text(input))) {
     TM_CHECK(Address::parse(address->to_string()) == address);
   }

@@ -73,7 +73,7 @@ bool looks_like_check(ByteView packet) {
 }
 
 std::optional<Check> read_check(ByteView packet, std::string_view password) {
-  if (!looks_like_check(packet) || !ends_in_its_fingerprint(packet)) return std::nullopt;
+  if (!looks_like_check(packet)) return std::nullopt;
   Check check;
   Reader in{packet.subspan(8)};
   in.fill(check.transaction);
@@ -85,7 +85,7 @@ std::optional<Check> read_check(ByteView packet, std::string_view password) {
     if (type != integrity) continue;
     Bytes covered(before.begin(), before.end());
     if (check.username.empty() || !same_secret(value, integrity_of(covered, password))) break;
-    return check;
+    return ends_in_its_fingerprint(packet) ? std::optional{check} : std::nullopt;
   }
   return std::nullopt;
 }

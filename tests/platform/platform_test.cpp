@@ -187,6 +187,10 @@ TEST_F(Platform, DatagramsComeInOrderAndWakeTheirWatcherThoughAPeerHasGone) {
 }
 
 TEST_F(Platform, ASocketAtEveryAddressAnswersFromTheOneThatWasAsked) {
+#ifdef _WIN32
+  if (GetProcAddress(GetModuleHandleA("ntdll"), "wine_get_version"))
+    GTEST_SKIP() << "Wine's WSASendMsg passes on no source address";
+#endif
   for (const Address& everywhere : {Address::v4(0, 0), Address{}}) {
     UdpSocket host = UdpSocket::open(everywhere).value();
     UdpSocket peer = UdpSocket::open(kLoopback).value();

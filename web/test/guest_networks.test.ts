@@ -79,6 +79,23 @@ const stories: Record<string, (owner: Owner) => Promise<unknown>> = {
     await ben.getByText(/only into a private network.*access to the local network/).waitFor();
   },
 
+  async "is told that its browser holds WebRTC back, or that it is offline"(t) {
+    const host = await startMember(t, "Ada", ...HOST);
+    const ben = await openTab(await launch(t));
+    // As an extension for privacy does.
+    await ben.addInitScript(() => {
+      window.RTCPeerConnection = class extends RTCPeerConnection {
+        constructor() {
+          super({ iceTransportPolicy: "relay" });
+        }
+      };
+    });
+    await enter(ben, guestLink(await invitationOf(host)), "Ben");
+    await ben.getByText("holds back direct connections").waitFor();
+    await ben.context().setOffline(true);
+    await ben.getByText("this device is offline").waitFor();
+  },
+
   async "is back after a reload though the member in its link has left"(t) {
     const first = await startMember(t, "Ada", ...HOST);
     const invitation = await invitationOf(first);

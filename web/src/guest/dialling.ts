@@ -15,11 +15,13 @@ const CAUSES = {
   handshake:
     "A computer of the meeting answers, but the handshakes with it keep failing. Something on the way, such as a VPN or a firewall, drops or alters packets. Try without the VPN, or on another network.",
   offline: `${SILENT}, because this device is offline.`,
-  noWebRtc: `${SILENT}. This browser seems to allow no direct connections: a setting, an extension or a policy has turned WebRTC off. Try another browser.`,
   byName: `${SILENT} at the addresses in this link, and Firefox cannot try the names in it. If the meeting has begun, open the link in Chrome or Edge, or ask for a fresh one.`,
   inside: `${SILENT}. This link leads only into a private network, so you must be on that network or its VPN.`,
   unknown: `${SILENT}. It may not have begun, the link may be out of date, or this network may block it.`,
 };
+// Chromium may still get through by TCP, so this is not sure to be the cause.
+const NO_SOURCE =
+  "This browser also holds back direct connections (WebRTC), by a setting, an extension or a policy: try another.";
 const PERMISSION =
   "If you are on the host's own network, allow this site access to the local network in your browser's settings.";
 
@@ -81,7 +83,9 @@ export class Dialling {
     const hasNames = hosts.some((host) => !IPV4.test(host) && !host.includes(":"));
     let cause = inside.length > 0 && inside.length === hosts.length ? CAUSES.inside : CAUSES.unknown;
     if (hasNames && navigator.userAgent.includes("Firefox/")) cause = CAUSES.byName;
-    if ([...this.latest.values()].some(({ hasNoSource }) => hasNoSource)) cause = CAUSES.noWebRtc;
-    return [cause, ...(inside.length > 0 ? [PERMISSION] : []), KEEPS_TRYING].join(" ");
+    const hasNoSource = [...this.latest.values()].some((attempt) => attempt.hasNoSource);
+    return [cause, inside.length > 0 && PERMISSION, hasNoSource && NO_SOURCE, KEEPS_TRYING]
+      .filter(Boolean)
+      .join(" ");
   }
 }
