@@ -11,7 +11,7 @@
 | speaks only PCP | gave up | asks by PCP |
 
 **The design.** `PortLease` holds the one mapping: who granted it, and until when. The three protocols are each a `Router`. It is given the time, so its tests take seconds where a renewal takes two minutes.
-A lease is given up when the gateway or the inside address changes. If only the router's hardware address has changed, it is forgotten and not closed: many homes have the same addresses, and that port there is somebody else's.
+A lease is given up when the gateway or the inside address changes. If only the router's hardware address has changed, it is forgotten and not closed: many homes have the same addresses, and that port there is somebody else's. For the same reason UPnP is asked whose a mapping is before it is closed.
 
 **PCP** is 60 bytes each way, and Debian has no library for it. RFC 6887 would ask by PCP first. We ask by NAT-PMP first, which a router with only PCP must refuse by name, so a silent router keeps `host` waiting no longer than before.
 A killed node's PCP mapping can be renewed by nobody, as its nonce is gone. It still forwards, but the next run may not name it for up to 10 minutes.

@@ -65,7 +65,7 @@ class Upnp final : public Router {
       int result = add(outside->port);
       // Some routers refuse to renew a mapping, even one that an earlier run of this node has left.
       if (result == kConflict && leads_here(outside->port).value_or(is_held)) {
-        unmap(*outside);
+        remove(outside->port);
         result = add(outside->port);
       }
       if (result == 0) return Grant{*outside, kLease};
@@ -75,12 +75,17 @@ class Upnp final : public Router {
     return std::nullopt;
   }
 
+  // Once it has run out, or at another router with the same address, that port may be somebody else's.
   void unmap(const Address& held) override {
-    UPNP_DeletePortMapping(urls_.controlURL, service(), std::to_string(held.port).c_str(), "UDP", nullptr);
+    if (leads_here(held.port).value_or(true)) remove(held.port);
   }
 
  private:
   const char* service() const { return gateway_.first.servicetype; }
+
+  void remove(uint16_t outside_port) {
+    UPNP_DeletePortMapping(urls_.controlURL, service(), std::to_string(outside_port).c_str(), "UDP", nullptr);
+  }
 
   // A lease of zero outlives a killed node, so it is asked only of a router that says it takes no other.
   int add(uint16_t outside_port) {

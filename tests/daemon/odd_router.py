@@ -105,6 +105,7 @@ class Binary(socketserver.DatagramRequestHandler):
         self.wfile.write(answer)
 
 
+socketserver.TCPServer.allow_reuse_address = True  # for a restart
 searches = socketserver.UDPServer(("", 1900), Search)
 group = socket.inet_aton("239.255.255.250") + socket.inet_aton(IP)
 searches.socket.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, group)

@@ -76,6 +76,13 @@ TEST_F(APortLease, LeavesAnotherMachinesMappingAlone) {
   expect_closed_on_leaving(" 7400>192.168.1.3/600");
 }
 
+TEST_F(APortLease, EvenIfARestartedRouterHasGivenThatMachineItsPort) {
+  start_router("none");
+  renewed_at(0s);
+  start_router("port-taken");
+  expect_closed_on_leaving(" 7400>192.168.1.3/600");
+}
+
 TEST_F(APortLease, OutlastsLostRequestsUntilItRunsOutAndIsStillClosed) {
   start_router("none");
   renewed_at(0s);
