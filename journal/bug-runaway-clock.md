@@ -27,6 +27,18 @@ and no more than the least timed round trip is believed (`LinkClock.DoesNotTakeH
 Measuring the change from the floors' base, which follows a longer path, took two equal queues of which one drains for a runaway.
 
 **What is left.** The first milliseconds of a sudden runaway look like jitter: `known.sudden-runaway`. A queue on the way in hides it for longer, and so does a path that has lengthened.
-Those further down a chain learn of it with their next feed. Doubting every link for good would end that, and charge every link under heavy jitter or a way back that is filling. That was not tried.
+Those further down a chain learn of it with their next feed.
+
+**Doubting every link for good** ends that: with `doubted_drift_` never under 1%, the known test passes. It takes 1% of a timing's age off the deadline on each link of a path, some 7 ms in all, and parity makes up for the lost time.
+A link's offset is worked out for the next 400 ms. Working it out for 120 ms (`LinkClock::holds_for`) halves the cost. All is simulated:
+
+| pairs served; on time; upload per useful byte | as it is | in doubt for good | and 120 ms |
+| --- | --- | --- | --- |
+| `quick/daily-call`, seed 5101 | 100%; 99.987%; 1.313 | 99.94%; 99.900%; 1.395 | 100%; 99.954%; 1.355 |
+| seed 5102 | 100%; 99.988%; 1.309 | 99.87%; 99.954%; 1.401 | 100%; 99.972%; 1.364 |
+| `call-200`, seed 5101 | 100%; 99.996% | 100%; 99.973% | |
+| `daily-call`, seed 5103 | | 99.96%; 99.967%; 1.313 | |
+
+The first form loses the daily call's 100%. The second costs every meeting 4% more upload and up to three times the missed frames. It has not been played at full size, nor against the other tests, and is not in the code.
 
 **Found by** somebody during the round's mending. Who it was is not recorded.
