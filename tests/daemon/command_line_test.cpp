@@ -140,8 +140,8 @@ TEST(CommandLine, AnInvitationMayBeWrappedOrInUtf16AndItsInputMayStayOpen) {
   const std::string file = folder / "invitation";
   ASSERT_EQ(run(fmt::format("{} | iconv -t UTF-16 >{}", mail, file)).exit_code, 0);
   const RunningNode by_file{"tidemesh join --invitation-file " + file + kLocal, folder / "file"};
-  ASSERT_EQ(run(fmt::format("mkfifo {0}.pipe {0}.open", file)).exit_code, 0);
-  const Process writer{fmt::format("cat <({}) - <>{}.pipe >{}.open", mail, file, file)};
+  ASSERT_EQ(run(fmt::format("{1} >{0}.txt && mkfifo {0}.pipe {0}.open", file, mail)).exit_code, 0);
+  const Process writer{fmt::format("exec cat {0}.txt - <>{0}.pipe >{0}.open", file)};
   const RunningNode by_input{fmt::format("tidemesh join - <{}.open {}", file, kLocal), folder / "input"};
   EXPECT_TRUE(host.comes_to_know(3));
 }
