@@ -105,6 +105,7 @@ test("a tab that is left on the air", async (t) => {
     await aWhile();
     links = 0;
     await passOverAMinute();
+    await ada.getByText("The others have left, or cannot be reached").waitFor();
     await ada.getByText("has turned your camera, microphone and screen off").waitFor();
     await button(ada, "Start camera").waitFor();
     tap.toPage = (message) => message;

@@ -122,6 +122,28 @@ test("the header and Health", async (t) => {
     },
   );
 
+  await t.test("are not green when nothing comes at all, so that not even a miss is counted", async () => {
+    await button(ada, "Start camera").click();
+    tap.toPage = (message, notice) => {
+      if (notice?.type !== "status") return notice?.type === "frame" ? null : message;
+      const figures = { state: "connecting", framesPlayed: 0, framesMissed: 0 };
+      const streams = notice.status.streams.map((stream) => ({ ...stream, ...figures }));
+      return jsonMessage(message[0]!, { ...notice.status, streams });
+    };
+    await summary.getByText("1 camera not coming through").waitFor();
+    await button(ada, "Stop camera").click();
+    await summary.and(ben.locator('[data-tone="plain"]')).getByText("no sound").waitFor();
+  });
+
+  await t.test("a node of another version is told of", async () => {
+    tap.toPage = (message, notice) =>
+      notice?.type === "status"
+        ? jsonMessage(message[0]!, { ...notice.status, counters: { older_version_greetings: 1 } })
+        : message;
+    await ben.getByText("Somebody with an older version of Tidemesh was refused").waitFor();
+    tap.toPage = (message) => message;
+  });
+
   const claimsNothing = async () => {
     await summary.getByText("Not connected").waitFor();
     await tileOf(ben, "Ben (you)").getByText("Not sent: not connected").waitFor();
@@ -132,34 +154,34 @@ test("the header and Health", async (t) => {
     guest.child.kill("SIGSTOP");
     await claimsNothing().finally(() => guest.child.kill("SIGCONT"));
     await health.getByText("Linked to").waitFor();
+    // Until it has caught up, a node that wakes refuses a hand, and says so.
+    await eventually("it has caught up", async () => {
+      return JSON.parse(await tidemesh(guestState, "chair", "show", "--json")).standing === "admitted";
+    });
   });
 
-  await t.test(
-    "or stopped, when a press gets an answer; and hand and draft outlast that and a reload",
-    async () => {
-      await button(ben, "Raise hand").click();
-      await button(ben, "Lower hand").waitFor();
-      await ben.goto(guest.page); // the tap's port would not pass the node's proof
-      await enter(ben, guest.page, BEN.name);
-      await button(ben, "Start camera").click();
-      await button(ben, "Lower hand").waitFor();
-      await open(ben, "Health");
-      await stop(guest.child, "SIGINT");
-      await claimsNothing();
-      await button(ben, "Lower hand").click();
-      await ben.getByText("Your hand was not lowered: this page is not connected").waitFor();
-      await open(ben, "Chat");
-      await ben.getByLabel("Write to everybody").fill("Still here");
-      await button(ben, "Send").click();
-      await ben.getByText("Your message was not sent").waitFor();
-      await open(ada, "People");
-      await ada.locator("#hands").waitFor({ state: "hidden" });
+  await t.test("or stopped; a press is then answered, and hand and draft are kept", async () => {
+    // The tap's port would not pass the node's proof.
+    await enter(ben, guest.page, BEN.name);
+    await button(ben, "Start camera").click();
+    await button(ben, "Raise hand").click();
+    await button(ben, "Lower hand").waitFor();
+    await open(ben, "Health");
+    await stop(guest.child, "SIGINT");
+    await claimsNothing();
+    await button(ben, "Lower hand").click();
+    await ben.getByText("Your hand was not lowered: this page is not connected").waitFor();
+    await open(ben, "Chat");
+    await ben.getByLabel("Write to everybody").fill("Still here");
+    await button(ben, "Send").click();
+    await ben.getByText("Your message was not sent").waitFor();
+    await open(ada, "People");
+    await ada.locator("#hands").waitFor({ state: "hidden" });
 
-      await startNode(t, guestState, "join");
-      await ada.locator("#hands-list").getByText("Ben").waitFor();
-      await ben.reload();
-      await open(ben, "Chat");
-      assert.equal(await ben.getByLabel("Write to everybody").inputValue(), "Still here");
-    },
-  );
+    await startNode(t, guestState, "join");
+    await ada.locator("#hands-list").getByText("Ben").waitFor();
+    await ben.reload();
+    await open(ben, "Chat");
+    assert.equal(await ben.getByLabel("Write to everybody").inputValue(), "Still here");
+  });
 });

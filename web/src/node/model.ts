@@ -164,6 +164,8 @@ export interface Status {
   /** Another tab or program has that track of the node on. */
   othersCamera?: boolean;
   othersMicrophone?: boolean;
+  /** Not for a guest. These count the nodes of other versions that have tried to link. */
+  counters?: { olderVersionGreetings: number; newerVersionGreetings: number };
   /** Only for a guest. `forged` counts the frames that failed their signatures. */
   guest?: { host: PeerId; rttMs: number; forged: number; cutOff?: boolean };
 }

@@ -15,6 +15,8 @@ export interface Recent {
   video: Tally;
   /** Frames that came in time, and that this computer was too slow for. */
   dropped: number;
+  /** For how much of that time its video was asked for. */
+  watchedMs: number;
 }
 
 type Step = Tally & { at: number; source: PeerId; kind: "speech" | "video" };
@@ -49,10 +51,19 @@ export class Reception {
   bySource(): Map<PeerId, Recent> {
     const all = new Map<PeerId, Recent>();
     for (const { source } of this.totals.values())
-      all.set(source, { speech: { played: 0, missed: 0 }, video: { played: 0, missed: 0 }, dropped: 0 });
-    for (const { source, kind, played, missed } of this.steps) {
-      const tally = all.get(source)?.[kind];
-      if (tally) [tally.played, tally.missed] = [tally.played + played, tally.missed + missed];
+      all.set(source, {
+        speech: { played: 0, missed: 0 },
+        video: { played: 0, missed: 0 },
+        dropped: 0,
+        watchedMs: 0,
+      });
+    const now = this.steps.at(-1)?.at ?? 0;
+    for (const { at, source, kind, played, missed } of this.steps) {
+      const recent = all.get(source);
+      if (!recent) continue;
+      recent[kind].played += played;
+      recent[kind].missed += missed;
+      if (kind === "video") recent.watchedMs = Math.max(recent.watchedMs, now - at);
     }
     for (const { source } of this.drops) if (all.has(source)) all.get(source)!.dropped++;
     return all;

@@ -20,7 +20,7 @@ const QUALITIES: [Quality, string, Tone | ""][] = [
   ["broken", "Breaking up", "warn"],
   ["rough", "A few gaps", "warn"],
   ["clear", "Clear", "good"],
-  ["quiet", "Nothing just now", ""],
+  ["quiet", "Silent", ""],
 ];
 const rankOf = ({ quality }: Source) =>
   QUALITIES.findIndex(([each]) => each === quality.speech || each === quality.video);

@@ -6,7 +6,7 @@ import type { Grid } from "./grid";
 import { screenKey } from "./layout";
 import type { Panels } from "./panels";
 import { isTooFar } from "./verdict";
-import { count, ownVideoTrouble, sentFromElsewhere } from "./words";
+import { count, describeOtherVersions, ownVideoTrouble, sentFromElsewhere } from "./words";
 
 const LEAVE_SHOWN_MS = 20_000;
 
@@ -35,12 +35,13 @@ const offering = (text: string, label: string, run: () => void): Notice => ({
 
 /** These hold in the lobby too. */
 function aboutThisPage(meeting: Meeting): Notice[] {
-  const { node, own } = meeting;
+  const { node, own, status } = meeting;
   return [
     // A guest who is early has done nothing wrong.
     { tone: node.isGuest ? "warn" : "bad", text: node.problem },
     { ...warning(sentFromElsewhere(meeting)), stays: true },
     warning(node.refusal),
+    warning(status && node.inTouch && describeOtherVersions(status)),
     ...[own.camera, own.microphone].map(
       (input): Notice => ({ ...warning(input.problem), offer: ["Try again", () => input.retry()] }),
     ),

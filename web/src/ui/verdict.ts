@@ -12,6 +12,8 @@ const ACCEPTABLE_MISSES = 0.02;
 const NOTICEABLE_MISSES = 0.1;
 // Fewer than this are a hiccup, whatever share they are of the few frames that a short word has.
 const LEAST_MISSES = 5;
+// It usually takes under 2 s, and longer while a crowd is coming in.
+const CAMERA_STARTS_MS = 8000;
 // Beyond this people talk over each other (ITU-T G.114).
 const AWKWARD_DELAY_MS = 400;
 
@@ -42,6 +44,9 @@ export function sourcesOf({ status, players }: Meeting): Source[] {
     const of = (speech: boolean) =>
       withoutReplaced(streams).filter(({ track }) => (track === "speech") === speech);
     const quality = { speech: qualityOf(recent.speech, of(true)), video: qualityOf(recent.video, of(false)) };
+    // A camera never pauses, so one that gives nothing is lost, though no gap in its frames shows that yet.
+    if (quality.video === "quiet" && of(false).length > 0 && recent.watchedMs > CAMERA_STARTS_MS)
+      quality.video = "lost";
     const played = recent.speech.played + recent.video.played;
     const tooBusy = recent.dropped >= Math.max(LEAST_MISSES, NOTICEABLE_MISSES * played);
     return { ...recent, id, streams, quality, tooBusy };
@@ -52,14 +57,15 @@ export function sourcesOf({ status, players }: Meeting): Source[] {
 export const isTooFar = ({ guest, deadlineMs }: Status): boolean => !!guest && guest.rttMs >= deadlineMs;
 
 export interface Verdict {
-  tone: Tone;
+  /** Plain where nothing has been measured either way. */
+  tone: Tone | "plain";
   /** For the header. */
   text: string;
   /** What it means, and what to do. */
   detail: string;
 }
 
-const verdict = (tone: Tone, text: string, detail: string): Verdict => ({ tone, text, detail });
+const verdict = (tone: Verdict["tone"], text: string, detail: string): Verdict => ({ tone, text, detail });
 
 function judgeConnection({ status, node, people, players }: Meeting): Verdict | undefined {
   if (!node.inTouch || !status)
@@ -109,7 +115,10 @@ function judgeReception(meeting: Meeting): Verdict | undefined {
 
 function judgeDelay({ people, players }: Meeting, now: number): Verdict {
   const slowest = Math.max(0, ...people.map(({ id }) => players.of(id)?.timeline.speechDelay(now) ?? 0));
-  if (slowest === 0) return verdict("good", "Connected", "Nobody has been heard in the last few seconds.");
+  // A silent microphone sends nothing, so silence cannot be told from the loss of every frame.
+  const silence =
+    "Nobody has been heard in the last few seconds. If somebody is speaking, it is not reaching you.";
+  if (slowest === 0) return verdict("plain", "Connected · no sound", silence);
   // In steps, so that it stands still enough to be read.
   const ms = 5 * Math.round(slowest / 5);
   return slowest > AWKWARD_DELAY_MS

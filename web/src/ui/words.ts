@@ -47,6 +47,18 @@ export function describeConnection({ joined, links, reach }: Status): string {
   return `Linked to ${count(links, "other computer")}.${reachable}`;
 }
 
+/** Nodes of different versions cannot link. The terminal says the same: see src/daemon/wording.cpp. */
+export function describeOtherVersions({ joined, counters }: Status): string {
+  if (counters?.newerVersionGreetings)
+    return joined
+      ? "Somebody with a newer version of Tidemesh could not get in. The members must upgrade."
+      : "This meeting runs a newer version of Tidemesh. Upgrade yours to get in.";
+  if (!counters?.olderVersionGreetings) return "";
+  return joined
+    ? "Somebody with an older version of Tidemesh was refused. Tell them to upgrade."
+    : "This meeting runs an older version of Tidemesh. Ask its members to upgrade.";
+}
+
 /** What the node has found out about its line, and who shares it. */
 export function describeLine(
   { id, line, site = [], siteGateway }: Status,
